@@ -50,7 +50,7 @@ pub fn gather(folder: &Folder, plan: &Plan) -> Result<PathBuf> {
         std::fs::remove_dir_all(&dir)?;
     }
     let mut writer = RunWriter::create(&dir, &summary, &toml)?;
-    files.iter().try_for_each(|(name, bytes)| writer.attach(name, bytes[..].into()))?;
+    files.iter().try_for_each(|(name, bytes)| writer.attach(name, bytes.clone().into()))?;
     fabric_engine::transcribe(&experiment, records, (writer, summary))?;
     Ok(dir)
 }

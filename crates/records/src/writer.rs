@@ -4,8 +4,9 @@
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::thread::{self, JoinHandle};
+
+use bytes::Bytes;
 
 use crate::error::{At, Error};
 use crate::folder::{
@@ -108,7 +109,7 @@ impl RunWriter {
 
     /// Puts an extra file in the folder, such as an input that the scenario refers to. It is
     /// written beside the run, and is there by the time that this writer is finished or dropped.
-    pub fn attach(&mut self, name: &str, bytes: Arc<[u8]>) -> Result<(), Error> {
+    pub fn attach(&mut self, name: &str, bytes: Bytes) -> Result<(), Error> {
         let path = self.dir.join(name);
         let is_reserved = [SUMMARY, SCENARIO].contains(&name)
             || TABLES.iter().any(|table| table_path(&self.dir, table) == path);

@@ -147,7 +147,7 @@ fn an_attachment_cannot_replace_a_record_or_leave_the_folder() {
     let mut writer = start(&dir);
     writer.attach("flows.csv", b"id\n"[..].into()).unwrap();
     for name in ["summary.json", "drops.parquet", "../flows.csv"] {
-        assert!(writer.attach(name, [].into()).is_err(), "{name}");
+        assert!(writer.attach(name, Vec::new().into()).is_err(), "{name}");
     }
     drop(writer);
 

@@ -1,14 +1,15 @@
 //! The only place where files are read. Each is read once, and kept.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, Read, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
+use bytes::Bytes;
 use flate2::read::MultiGzDecoder;
+use rayon::prelude::*;
 
 use crate::error::Error;
 use crate::shipped;
@@ -16,28 +17,42 @@ use crate::source::{Place, Source};
 
 /// The most that a file may hold, before or after it is unpacked.
 const MOST_BYTES: u64 = 1 << 30;
+/// A large file is read side by side, in pieces of this size.
+const PIECE_BYTES: usize = 2 << 20;
+const BYTE_ORDER_MARK: char = '\u{feff}';
 const GZIP_MAGIC: &[u8] = &[0x1f, 0x8b];
 
 /// Where files come from, and those that have been read.
 #[derive(Debug, Default)]
 pub(crate) struct Shelf {
-    files: Mutex<BTreeMap<PathBuf, Arc<[u8]>>>,
+    files: Mutex<BTreeMap<PathBuf, Shelved>>,
     /// Whether the disk is out of bounds.
     is_sealed: bool,
 }
+
+#[derive(Debug, Clone)]
+struct Shelved {
+    contents: Bytes,
+    /// The same memory, if it was read here and is plain text.
+    text: Option<Arc<Source>>,
+}
+
+/// Lends a file's text as its contents.
+struct Verbatim(Arc<Source>);
 
 /// The files that a scenario refers to.
 #[derive(Debug, Clone)]
 pub(crate) struct Inputs {
     shelf: Arc<Shelf>,
     /// Each one's name in a run folder, and its contents.
-    by_path: BTreeMap<PathBuf, (String, Arc<[u8]>)>,
+    by_path: BTreeMap<PathBuf, (String, Bytes)>,
 }
 
 impl Shelf {
     /// A shelf that holds these files and will never hold another.
-    pub fn sealed(files: impl IntoIterator<Item = (PathBuf, Arc<[u8]>)>) -> Self {
-        Self { files: Mutex::new(files.into_iter().collect()), is_sealed: true }
+    pub fn sealed(files: impl IntoIterator<Item = (PathBuf, Bytes)>) -> Self {
+        let files = files.into_iter().map(|(path, contents)| (path, contents.into()));
+        Self { files: Mutex::new(files.collect()), is_sealed: true }
     }
 
     /// The path of the scenario that a user calls `name`.
@@ -46,20 +61,54 @@ impl Shelf {
     }
 
     /// A file's contents, and its text, which is unpacked if it is gzipped.
-    pub fn read(&self, path: &Path) -> Result<(Arc<[u8]>, Arc<Source>), Error> {
-        let contents = match self.files.lock().expect("reading does not panic").entry(path.into()) {
-            Entry::Occupied(entry) => entry.get().clone(),
-            Entry::Vacant(_) if self.is_sealed => {
+    pub fn read(&self, path: &Path) -> Result<(Bytes, Arc<Source>), Error> {
+        let files = || self.files.lock().expect("nothing panics while it is locked");
+        let known = files().get(path).cloned();
+        let shelved = match known {
+            Some(known) => known,
+            None if self.is_sealed => {
                 let problem = format!("{} is not one of the attached files", path.display());
                 return Err(Error::new(problem, "a submitted scenario can name no other"));
             }
-            Entry::Vacant(entry) => match shipped::contents(path) {
-                Some(shipped) => entry.insert(shipped.into()).clone(),
-                None => entry.insert(read_from_disk(path)?).clone(),
-            },
+            // It is not locked meanwhile: a thread that waits for its pieces takes on other work.
+            None => {
+                let shipped = shipped::contents(path).map(|it| Bytes::from(it).into());
+                let read = shipped.map_or_else(|| Shelved::read(path), Ok)?;
+                files().entry(path.into()).or_insert(read).clone()
+            }
         };
-        let source = decode(path, &contents, MOST_BYTES)?;
+        let Shelved { contents, text } = shelved;
+        let source = text.map_or_else(|| decode(path, &contents, MOST_BYTES), Ok)?;
         Ok((contents, source))
+    }
+}
+
+impl Shelved {
+    fn read(path: &Path) -> Result<Self, Error> {
+        let contents = read_from_disk(path).map_err(|error| {
+            let remedy = "check the path; in a scenario file it is relative to that file";
+            Error::new(format!("cannot read {}: {error}", path.display()), remedy)
+        })?;
+        Ok(match String::from_utf8(contents) {
+            Ok(text) if text.starts_with(BYTE_ORDER_MARK) => Bytes::from(text).into(),
+            Ok(text) => {
+                let text = Source::file(path, text);
+                Self { contents: Bytes::from_owner(Verbatim(text.clone())), text: Some(text) }
+            }
+            Err(not_text) => Bytes::from(not_text.into_bytes()).into(),
+        })
+    }
+}
+
+impl From<Bytes> for Shelved {
+    fn from(contents: Bytes) -> Self {
+        Self { contents, text: None }
+    }
+}
+
+impl AsRef<[u8]> for Verbatim {
+    fn as_ref(&self) -> &[u8] {
+        self.0.text().as_bytes()
     }
 }
 
@@ -81,7 +130,7 @@ impl Inputs {
     }
 
     /// Each file's local name, and its contents as they were on disk.
-    pub fn into_files(self) -> Vec<(String, Arc<[u8]>)> {
+    pub fn into_files(self) -> Vec<(String, Bytes)> {
         self.by_path.into_values().collect()
     }
 }
@@ -91,43 +140,48 @@ pub(crate) fn is_csv(source: &Arc<Source>) -> bool {
     source.lines().next().is_some_and(|line| line.text.contains(','))
 }
 
-fn read_from_disk(path: &Path) -> Result<Arc<[u8]>, Error> {
-    let mut contents = Vec::new();
-    File::open(path).and_then(|file| read_at_most(file, MOST_BYTES, &mut contents)).map_err(
-        |error| {
-            let remedy = "check the path; in a scenario file it is relative to that file";
-            Error::new(format!("cannot read {}: {error}", path.display()), remedy)
-        },
-    )?;
-    Ok(contents.into())
+fn read_from_disk(path: &Path) -> io::Result<Vec<u8>> {
+    let mut file = File::open(path)?;
+    // A pipe claims no length, and is read to its end below.
+    let (length, mut contents) = (file.metadata()?.len(), Vec::new());
+    if (PIECE_BYTES as u64..=MOST_BYTES).contains(&length) {
+        contents = vec![0; length as usize];
+        let pieces = contents.par_chunks_mut(PIECE_BYTES).enumerate();
+        pieces.try_for_each(|(at, piece)| file.read_exact_at(piece, (at * PIECE_BYTES) as u64))?;
+        file.seek(SeekFrom::Start(length))?;
+    }
+    read_at_most(file, MOST_BYTES, &mut contents).map(|()| contents)
 }
 
 fn decode(path: &Path, contents: &[u8], most_bytes: u64) -> Result<Arc<Source>, Error> {
     // Prose after the records may be in any encoding.
     let source = |bytes| {
-        let text = str::from_utf8(bytes).map_or_else(|_| String::from_utf8_lossy(bytes), Cow::from);
-        Source::file(path, text.trim_start_matches('\u{feff}').to_owned())
+        let mut text = String::from_utf8(bytes)
+            .unwrap_or_else(|not_text| String::from_utf8_lossy(not_text.as_bytes()).into_owned());
+        text.drain(..text.len() - text.trim_start_matches(BYTE_ORDER_MARK).len());
+        Source::file(path, text)
     };
     if !contents.starts_with(GZIP_MAGIC) {
-        return Ok(source(contents));
+        return Ok(source(contents.to_vec()));
     }
     let mut unpacked = Vec::new();
     match read_at_most(MultiGzDecoder::new(contents), most_bytes, &mut unpacked) {
-        Ok(()) => Ok(source(&unpacked)),
+        Ok(()) => Ok(source(unpacked)),
         Err(error) if error.kind() == io::ErrorKind::FileTooLarge => {
             let problem = format!("once unpacked, {error}");
-            Err(Error::new(problem, "use a smaller file").at(&source(&[]).last_line()))
+            Err(Error::new(problem, "use a smaller file").at(&source(Vec::new()).last_line()))
         }
         Err(error) => {
             let problem = format!("the gzip data is truncated or damaged ({error})");
             Err(Error::new(problem, "copy or pack the file again")
-                .at(&source(&unpacked).last_line()))
+                .at(&source(unpacked).last_line()))
         }
     }
 }
 
+/// Adds all of `from`, unless `into` would then be longer than `most_bytes`.
 fn read_at_most(from: impl Read, most_bytes: u64, into: &mut Vec<u8>) -> io::Result<()> {
-    let mut from = from.take(most_bytes);
+    let mut from = from.take(most_bytes - into.len() as u64);
     from.read_to_end(into)?;
     if from.into_inner().read(&mut [0])? == 0 {
         return Ok(());

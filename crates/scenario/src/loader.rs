@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
+use bytes::Bytes;
 use fabric_model::topology::Topology;
 use fabric_model::workload::Traffic;
 
@@ -41,7 +42,7 @@ pub(crate) struct Ground {
 impl Loader {
     /// A loader for untrusted scenarios. It knows these files, by exactly these names, and never
     /// opens one on the disk.
-    pub fn sealed(files: impl IntoIterator<Item = (PathBuf, Arc<[u8]>)>) -> Self {
+    pub fn sealed(files: impl IntoIterator<Item = (PathBuf, Bytes)>) -> Self {
         Self { shelf: Arc::new(Shelf::sealed(files)), latest: Mutex::default() }
     }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use fabric_model::Experiment;
 use fabric_model::fault::Fault;
 use fabric_model::workload::Traffic;
@@ -24,7 +25,7 @@ pub struct Scenario {
     ground: Arc<Ground>,
     /// The faults that no seed changes.
     faults: Vec<Fault>,
-    files: Vec<(String, Arc<[u8]>)>,
+    files: Vec<(String, Bytes)>,
     warnings: Vec<String>,
 }
 
@@ -34,7 +35,7 @@ pub struct Resolved {
     /// The scenario with one scheme and seed, and every default spelt out.
     pub toml: String,
     /// The files that it refers to, by name. They belong in the same folder.
-    pub files: Vec<(String, Arc<[u8]>)>,
+    pub files: Vec<(String, Bytes)>,
 }
 
 impl Scenario {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use fabric_scenario::{Loader, Request, Scenario};
 use serde::{Deserialize, Serialize};
 
@@ -32,14 +33,14 @@ pub struct Job {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Attachment {
-    contents: Arc<[u8]>,
+    contents: Bytes,
     #[serde(skip)]
     hash: Arc<OnceLock<Key>>,
 }
 
 impl Attachment {
     /// A file that holds `contents`.
-    pub fn new(contents: Arc<[u8]>) -> Self {
+    pub fn new(contents: Bytes) -> Self {
         Self { contents, hash: Arc::default() }
     }
 
@@ -48,7 +49,7 @@ impl Attachment {
         &self.contents
     }
 
-    pub(crate) fn shared(&self) -> Arc<[u8]> {
+    pub(crate) fn shared(&self) -> Bytes {
         self.contents.clone()
     }
 
@@ -68,7 +69,7 @@ impl JobMaker {
         let resolved = scenario.resolved(label, seed);
         let mut known = self.0.lock().expect("nothing panics while it is locked");
         let files = resolved.files.into_iter().map(|(name, contents)| {
-            let same = known.iter().find(|it| Arc::ptr_eq(&it.contents, &contents)).cloned();
+            let same = known.iter().find(|it| std::ptr::eq(it.contents(), &*contents)).cloned();
             (name, same.unwrap_or_else(|| known.push_mut(Attachment::new(contents)).clone()))
         });
         Job { label: label.to_owned(), seed, scenario: resolved.toml, files: files.collect() }
@@ -108,7 +109,7 @@ impl Job {
     pub fn load(&self) -> Result<Scenario, Error> {
         let path = PathBuf::from("scenario.toml");
         let files = self.files.iter().map(|(name, file)| (name.into(), file.contents.clone()));
-        let loader = Loader::sealed(files.chain([(path.clone(), self.scenario.as_bytes().into())]));
+        let loader = Loader::sealed(files.chain([(path.clone(), self.scenario.clone().into())]));
         let schemes = vec![self.label.clone()];
         Ok(loader.load(&Request { scenario: Some(path), schemes, ..Request::default() })?)
     }
