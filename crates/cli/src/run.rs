@@ -1,5 +1,6 @@
 //! `fabric-bench run`: every scheme on every seed, then the comparison.
 
+use std::mem::ManuallyDrop;
 use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -40,7 +41,8 @@ pub fn run(args: &RunArgs) -> Outcome {
     if let Some(folder) = resume::lone_folder(args)? {
         return resume_folder(args, folder);
     }
-    let scenario = study::load(&Planner::new(args.what.request()))?;
+    // The process ends next, which frees a million flows sooner than this thread could.
+    let scenario = ManuallyDrop::new(study::load(&Planner::new(args.what.request()))?);
     let seeds = args.what.seeds(args.seeds).of(&scenario)?;
     let name = folder_name(scenario.name());
     let out = match &args.out {

@@ -30,7 +30,8 @@ impl Origin {
     pub fn deal(experiment: &Experiment) -> Vec<Self> {
         let (dealer, nodes) = (Dealer::new(experiment), experiment.fabric.topology.node_count());
         let origin = |id| Self::Load(Box::new(dealer.workload(NodeId(id))));
-        (0..nodes as u32).into_par_iter().map(origin).collect()
+        // One host may have a large part of the load, so no other is tied to it.
+        (0..nodes as u32).into_par_iter().with_max_len(1).map(origin).collect()
     }
 
     /// The node, and its arrivals in no order.

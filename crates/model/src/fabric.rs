@@ -14,7 +14,7 @@ use crate::settings::{
 };
 use crate::topology::{Cable, Paths, Topology};
 use crate::units::{Bytes, Duration, Time};
-use crate::workload::{Flow, Load, LoadKind, Step, Traffic};
+use crate::workload::{FlowList, Load, LoadKind, Step, Traffic};
 
 /// One run, ready to start: a scheme and a seed on a fabric with its load.
 #[derive(Debug, Clone, PartialEq)]
@@ -22,7 +22,7 @@ pub struct Experiment {
     /// What all nodes share.
     pub fabric: Fabric,
     /// Messages listed one by one. Each host is given only its own.
-    pub flows: Arc<Vec<Flow>>,
+    pub flows: Arc<FlowList>,
     /// What hosts do between those messages.
     pub steps: Vec<Step>,
     /// The labels of messages.
@@ -126,7 +126,7 @@ impl Experiment {
             data_header,
             ack_frame,
             has_link_loss,
-            has_dependencies: !steps.is_empty() || flows.iter().any(|flow| !flow.after.is_empty()),
+            has_dependencies: !steps.is_empty() || flows.tally().has_dependencies,
         };
         fabric.validate()?;
         fabric.fit_watchdog()?;
@@ -147,8 +147,7 @@ impl Experiment {
                 rates.map(|rate| rate.bytes_in(plan.until - plan.from) * plan.load).sum()
             }
         };
-        let listed = self.flows.iter().map(|flow| flow.message.bytes.as_f64());
-        self.fabric.loads.iter().map(of_load).chain(listed).sum()
+        self.fabric.loads.iter().map(of_load).sum::<f64>() + self.flows.tally().payload
     }
 }
 

@@ -1,6 +1,7 @@
 //! What a summary says before the run has begun.
 
 use fabric_model::Experiment;
+use fabric_model::ids::TagId;
 use fabric_model::units::Bytes;
 use fabric_model::workload::{self, Load};
 use fabric_records::{LoadKind, PauseTotals, Summary};
@@ -10,10 +11,9 @@ pub fn describe(experiment: &Experiment, scenario: &str, label: &str) -> Summary
     let fabric = &experiment.fabric;
     let mut loads: Vec<_> =
         fabric.loads.iter().flat_map(|load| generated(load, experiment)).collect();
-    let mut is_listed = vec![false; experiment.tags.len()];
-    experiment.flows.iter().for_each(|flow| is_listed[flow.message.tag.0 as usize] = true);
-    let listed = experiment.tags.iter().zip(is_listed).filter(|&(_, is_listed)| is_listed);
-    loads.extend(listed.map(|(tag, _)| fabric_records::Load {
+    let tags = (0..).map(TagId).zip(&experiment.tags);
+    let listed = tags.filter(|&(id, _)| experiment.flows.tally().has_tag(id));
+    loads.extend(listed.map(|(_, tag)| fabric_records::Load {
         tag: tag.clone(),
         kind: LoadKind::Flows,
         first_id: 0,

@@ -3,13 +3,28 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use super::{Flow, Load, LoadKind};
+use super::{FlowList, Load, LoadKind};
 use crate::ids::NodeId;
+
+/// How many hosts send to one, and how many messages.
+pub(super) type Intake = (usize, usize);
+
+/// For each receiver, given the source of each of its messages.
+pub(super) fn intakes(sources: Vec<Vec<NodeId>>) -> Vec<Intake> {
+    let nodes = sources.iter().flatten().max().map_or(0, |last| last.index() + 1);
+    let mut last_receivers = vec![None; nodes];
+    let intake = |(receiver, sources): (usize, Vec<NodeId>)| {
+        let is_new =
+            |src: &&NodeId| last_receivers[src.index()].replace(receiver) != Some(receiver);
+        (sources.iter().filter(is_new).count(), sources.len())
+    };
+    sources.into_iter().enumerate().map(intake).collect()
+}
 
 /// The host that the most senders answer or send listed flows to, if any has two. Among equals it
 /// is the one that gets the most messages.
-pub(crate) fn largest_incast(loads: &[Load], flows: &[Flow]) -> Option<NodeId> {
-    let mut senders_and_messages = BTreeMap::<NodeId, (usize, usize)>::new();
+pub(crate) fn largest_incast(loads: &[Load], flows: &FlowList) -> Option<NodeId> {
+    let mut senders_and_messages = BTreeMap::<NodeId, Intake>::new();
     let mut add = |receiver, senders, messages| {
         let counts = senders_and_messages.entry(receiver).or_default();
         *counts = (counts.0.max(senders), counts.1 + messages);
@@ -20,13 +35,8 @@ pub(crate) fn largest_incast(loads: &[Load], flows: &[Flow]) -> Option<NodeId> {
             plan.reads.iter().for_each(|read| add(read.client, fan_in, fan_in));
         }
     }
-    let nodes = flows.iter().map(|it| it.src.max(it.message.dst).index() + 1).max().unwrap_or(0);
-    let (mut sources, mut last_receivers) = (vec![Vec::new(); nodes], vec![None; nodes]);
-    flows.iter().for_each(|flow| sources[flow.message.dst.index()].push(flow.src));
-    for (receiver, sources) in (0..).map(NodeId).zip(sources) {
-        let is_new =
-            |src: &&NodeId| last_receivers[src.index()].replace(receiver) != Some(receiver);
-        add(receiver, sources.iter().filter(is_new).count(), sources.len());
+    for (receiver, &(senders, messages)) in (0..).map(NodeId).zip(&flows.tally().intakes) {
+        add(receiver, senders, messages);
     }
     let incasts = senders_and_messages.into_iter().filter(|&(_, (senders, _))| senders > 1);
     incasts.min_by_key(|&(_, counts)| Reverse(counts)).map(|(receiver, _)| receiver)

@@ -2,117 +2,78 @@
 //! can be made side by side.
 
 use super::script::{Script, Task};
-use super::{Cue, Cues, StepId, Watchers, Workload};
+use super::{Flow, Index, Step, StepId, Watchers, Workload};
 use crate::fabric::Experiment;
 use crate::ids::NodeId;
-use crate::units::Duration;
+use crate::prefetch::prefetch;
 
-/// How many waits are looked at one by one, before all are searched.
-const NEAR: usize = 16;
+/// One host's flows lie far apart in memory, so each is asked for this many before its turn.
+const FLOWS_AHEAD: usize = 8;
 
 /// Makes any node's [`Workload`].
 pub struct Dealer<'a> {
     experiment: &'a Experiment,
-    /// For each node, the positions of its entries, which run through the flows and then the steps.
-    /// With each is where the `waits` for it begin.
-    entries: Vec<Vec<(u32, u32)>>,
+    flows: &'a Index,
+    steps: Index,
     /// For each node, the loads that it is in, and its position in each.
     roles: Vec<Vec<(usize, u32)>>,
-    /// Every cue with each host that waits for it, in order of cue.
-    waits: Vec<(Cue, NodeId)>,
-}
-
-/// A flow or a step.
-#[derive(Clone, Copy)]
-struct Entry<'a> {
-    host: NodeId,
-    task: Task,
-    after: &'a Cues,
-    delay: Duration,
-}
-
-impl Entry<'_> {
-    /// What others can wait for in it, and where that happens.
-    fn outcome(self) -> (Cue, NodeId) {
-        match self.task {
-            Task::Send(message) => (Cue::Delivered(message.id), message.dst),
-            Task::Step(id, _) => (Cue::Done(id), self.host),
-        }
-    }
 }
 
 impl<'a> Dealer<'a> {
     /// Finds who has a part in what.
     pub fn new(experiment: &'a Experiment) -> Self {
         let Experiment { fabric, flows, steps, .. } = experiment;
-        let nodes = fabric.topology.node_count();
-        let (entries, roles) = (vec![Vec::new(); nodes], vec![Vec::new(); nodes]);
-        let mut dealer = Self { experiment, entries, roles, waits: Vec::new() };
-        let positions = 0..(flows.len() + steps.len()) as u32;
-        for position in positions.clone() {
-            let Entry { host, after, .. } = dealer.entry(position);
-            dealer.waits.extend(after.iter().map(|&cue| (cue, host)));
-        }
-        // Files are mostly in order already, which a stable sort makes use of.
-        dealer.waits.sort_by_key(|&(cue, _)| cue);
-        let mut first_wait = 0;
-        for position in positions {
-            let entry = dealer.entry(position);
-            first_wait = dealer.first_wait_for(entry.outcome().0, first_wait);
-            dealer.entries[entry.host.index()].push((position, first_wait as u32));
-        }
+        let mut roles = vec![Vec::new(); fabric.topology.node_count()];
         for (number, load) in fabric.loads.iter().enumerate() {
             for (position, host) in (0..).zip(&load.hosts) {
-                dealer.roles[host.index()].push((number, position));
+                roles[host.index()].push((number, position));
             }
         }
-        dealer
+        let steps = Index::of(steps.iter().map(|step| (step.host, &step.after)), flows);
+        Self { experiment, flows: flows.index(), steps, roles }
     }
 
     /// That of `node`. A switch's is empty.
     pub fn workload(&self, node: NodeId) -> Workload {
-        let positions = &self.entries[node.index()];
-        let mut script = Script::with_capacity(positions.len());
-        for &(position, first_wait) in positions {
-            let entry @ Entry { task, after, delay, .. } = self.entry(position);
-            script.add(task, after.clone(), delay, self.watchers(entry, first_wait));
-        }
-        let mut workload = Workload { script, ..Workload::default() };
+        let mut workload = Workload { script: self.script(node), ..Workload::default() };
         for &(load, position) in &self.roles[node.index()] {
             workload.join(&self.experiment.fabric, load, node, position);
         }
         workload
     }
 
-    fn entry(&self, position: u32) -> Entry<'a> {
+    fn script(&self, node: NodeId) -> Script {
         let Experiment { flows, steps, .. } = self.experiment;
-        if let Some(flow) = flows.get(position as usize) {
-            let task = Task::Send(flow.message);
-            return Entry { host: flow.src, task, after: &flow.after, delay: flow.delay };
+        let indexes = [self.flows, &self.steps];
+        let [own_flows, own_steps] = indexes.map(|index| index.share(node));
+        let lines = own_flows.positions.len() + own_steps.positions.len();
+        let mut script = Script::with_capacity(lines, own_flows.cues + own_steps.cues);
+        for (place, &position) in own_flows.positions.iter().enumerate() {
+            if let Some(&soon) = own_flows.positions.get(place + FLOWS_AHEAD) {
+                prefetch(&flows[soon as usize]);
+            }
+            let Flow { message, ref after, delay, .. } = flows[position as usize];
+            let waiters = indexes.iter().flat_map(|index| index.waiting_for_flow(position));
+            script.add(Task::Send(message), after, delay, &watchers(waiters, message.dst));
         }
-        let id = StepId(position - flows.len() as u32);
-        let step = &steps[id.0 as usize];
-        let task = Task::Step(id, step.action);
-        Entry { host: step.host, task, after: &step.after, delay: step.delay }
-    }
-
-    /// It is quickest if the answer is soon after `guess`.
-    fn first_wait_for(&self, cue: Cue, guess: usize) -> usize {
-        let is_before = |&(other, _): &(Cue, NodeId)| other < cue;
-        let (earlier, later) = self.waits.split_at(guess);
-        let near = later.iter().take(NEAR).position(|wait| !is_before(wait));
-        match near.filter(|_| earlier.last().is_none_or(is_before)) {
-            Some(distance) => guess + distance,
-            None => self.waits.partition_point(is_before),
+        for &position in &own_steps.positions {
+            let Step { action, ref after, delay, .. } = steps[position as usize];
+            let waiters = indexes.iter().flat_map(|index| index.waiting_for_step(position));
+            script.add(
+                Task::Step(StepId(position), action),
+                after,
+                delay,
+                &watchers(waiters, node),
+            );
         }
+        script
     }
+}
 
-    fn watchers(&self, entry: Entry<'_>, first_wait: u32) -> Watchers {
-        let ((cue, scene), later) = (entry.outcome(), &self.waits[first_wait as usize..]);
-        let waiting = later.iter().take_while(|&&(other, _)| other == cue).map(|&(_, host)| host);
-        let mut watchers: Watchers = waiting.filter(|&host| host != scene).collect();
-        watchers.sort_unstable();
-        watchers.dedup();
-        watchers
-    }
+/// Those who must be told of something that happens at `scene`.
+fn watchers(waiters: impl Iterator<Item = NodeId>, scene: NodeId) -> Watchers {
+    let mut watchers: Watchers = waiters.filter(|&host| host != scene).collect();
+    watchers.sort_unstable();
+    watchers.dedup();
+    watchers
 }

@@ -4,9 +4,12 @@
 //! messages one at a time as they fall due.
 
 mod background;
+mod chains;
 mod collective;
 mod convergence;
 mod dealer;
+mod flow_list;
+mod index;
 mod reads;
 mod script;
 mod step;
@@ -18,6 +21,8 @@ pub use background::{Background, Sizes};
 pub use collective::{Algorithm, Collective, Operation, Stragglers};
 pub(crate) use convergence::largest_incast;
 pub use dealer::Dealer;
+pub use flow_list::{FlowList, Tally};
+pub use index::Index;
 pub use reads::{Read, Reads};
 pub(crate) use script::Watchers;
 pub use step::{Action, Address, Cue, Cues, Step, StepId};

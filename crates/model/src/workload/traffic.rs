@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Background, Collective, Cues, Reads, Step};
+use super::{Background, Collective, Cues, FlowList, Reads, Step};
 use crate::ids::{MessageId, NodeId, Priority, TagId};
 use crate::units::{Bytes, Duration};
 
@@ -18,7 +18,7 @@ pub struct Traffic {
     pub loads: Vec<Load>,
     /// Messages listed one by one. Those that are due together start in this order. All of
     /// a scenario's runs share them.
-    pub flows: Arc<Vec<Flow>>,
+    pub flows: Arc<FlowList>,
     /// What hosts do between those messages.
     pub steps: Vec<Step>,
 }

@@ -4,15 +4,17 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use csv::StringRecord;
-use fabric_model::ids::{MessageId, NodeId};
+use fabric_model::ids::{MessageId, NodeId, Priority, TagId};
+use fabric_model::topology::Topology;
 use fabric_model::units::{Bytes, Duration};
-use fabric_model::workload::{Cue, Flow, Message};
+use fabric_model::workload::{Cue, Cues, Flow, Message};
 use rayon::prelude::*;
 
 use super::{FlowFile, Listing, priority, start};
 use crate::error::Error;
 use crate::loads::Tags;
 use crate::source::{Place, Source, whole};
+use crate::topology::reach;
 
 const COLUMNS: [&str; 8] = ["id", "src", "dst", "bytes", "start_ns", "priority", "after", "tag"];
 const REQUIRED: [&str; 4] = ["src", "dst", "bytes", "start_ns"];
@@ -20,9 +22,9 @@ const REQUIRED: [&str; 4] = ["src", "dst", "bytes", "start_ns"];
 /// Where each of [`COLUMNS`] is in a row.
 type Layout = [Option<usize>; COLUMNS.len()];
 
-/// Rows are parsed side by side, in pieces of about so many bytes, and so many pieces at a time.
+/// Rows are parsed side by side, in pieces of about so many bytes.
 const PIECE_BYTES: usize = 1 << 16;
-const PIECES_AT_ONCE: usize = 64;
+const SHORTEST_ROW: &str = "0,1,0,0";
 
 /// The rows in part of a file, but for the blank ones.
 struct Rows<'a> {
@@ -31,11 +33,18 @@ struct Rows<'a> {
     reader: csv::Reader<&'a [u8]>,
 }
 
-/// What is in some rows, up to the first mistake.
+/// Some rows, and their places in the listing. Flows are parsed straight into those, since one
+/// thread would take longer to copy them there than all take to parse them.
+struct Room<'a> {
+    span: Range<usize>,
+    flows: &'a mut [Flow],
+    offsets: &'a mut [usize],
+}
+
+/// What was in the rows of a room, up to the first mistake.
 #[derive(Default)]
 struct Piece {
-    /// Each with the offset of its line.
-    flows: Vec<(Flow, usize)>,
+    count: usize,
     tags: Tags,
     mistake: Option<Error>,
 }
@@ -48,26 +57,70 @@ pub(super) fn read(
     let (mut rows, mut header) = (Rows::of(source, 0..source.text().len()), StringRecord::new());
     let Some(offset) = rows.read(&mut header)? else { return Ok(()) };
     let layout @ [id_column, ..] = layout(&header, &source.line_at(offset), listing)?;
-    let parse = |span: &Range<usize>| {
-        let mut piece = Piece::default();
-        piece.mistake =
-            piece.fill(Rows::of(source, span.clone()), header.len(), &layout, file).err();
+    let spans = split(source.text(), rows.offset());
+    let sizes: Vec<_> = spans.par_iter().map(|it| most_rows(&source.text()[it.clone()])).collect();
+    let (first, topology) = (listing.flows.len(), listing.topology);
+    let parse = |room: Room<'_>| {
+        let (mut piece, rows) = (Piece::default(), Rows::of(source, room.span.clone()));
+        piece.mistake = piece.fill(room, rows, header.len(), &layout, file, topology).err();
         piece
     };
-    for spans in split(source.text(), rows.offset()).chunks(PIECES_AT_ONCE) {
-        for Piece { flows, tags, mistake } in spans.par_iter().map(parse).collect::<Vec<_>>() {
-            let tags: Vec<_> = Vec::from(tags).iter().map(|tag| listing.tags.id(tag)).collect();
-            for (mut flow, offset) in flows {
-                flow.message.tag = tags[flow.message.tag.0 as usize];
-                if id_column.is_none() {
-                    flow.message.id = listing.next_id;
-                }
-                listing.add(flow, offset).map_err(|error| error.at(&source.line_at(offset)))?;
+    let pieces: Vec<_> = make_rooms(spans, &sizes, listing).into_par_iter().map(parse).collect();
+
+    let (mut room_start, mut end) = (first, first);
+    for (Piece { count, tags, mistake }, size) in pieces.into_iter().zip(sizes) {
+        let tags: Vec<_> = Vec::from(tags).iter().map(|tag| listing.tags.id(tag)).collect();
+        for place in room_start..room_start + count {
+            if place != end {
+                listing.flows.swap(place, end);
+                listing.offsets.swap(place, end);
             }
-            mistake.map_or(Ok(()), Err)?;
+            let message = &mut listing.flows[end].message;
+            message.tag = tags[message.tag.0 as usize];
+            if id_column.is_none() {
+                message.id = listing.next_id;
+            }
+            let message = *message;
+            listing.admit(message).map_err(|error| error.at(&listing.place_of(end)))?;
+            end += 1;
         }
+        mistake.map_or(Ok(()), Err)?;
+        room_start += size;
     }
+    listing.flows.truncate(end);
+    listing.offsets.truncate(end);
     Ok(())
+}
+
+/// No more sound rows than this are in `text`. Most often there are just so many.
+fn most_rows(text: &str) -> usize {
+    let is_break = |byte: u8| (byte == b'\n') | (byte == b'\r');
+    let with_earlier = text.bytes().zip(text.bytes().skip(1));
+    let later_lines = with_earlier.filter(|&(earlier, byte)| is_break(earlier) & !is_break(byte));
+    let lines = usize::from(!text.starts_with(['\r', '\n'])) + later_lines.count();
+    lines.min(text.len() / SHORTEST_ROW.len())
+}
+
+/// Adds rooms of these `sizes` to the end of the `listing`.
+fn make_rooms<'a>(
+    spans: Vec<Range<usize>>,
+    sizes: &[usize],
+    Listing { flows, offsets, .. }: &'a mut Listing,
+) -> Vec<Room<'a>> {
+    let (first, total) = (flows.len(), sizes.iter().sum());
+    let (id, priority, tag) = (MessageId(0), Priority::default(), TagId(0));
+    let message = Message { id, dst: NodeId(0), bytes: Bytes::ZERO, priority, tag };
+    let blank = |_| Flow { src: NodeId(0), message, delay: Duration::ZERO, after: Cues::new() };
+    rayon::join(
+        || flows.par_extend((0..total).into_par_iter().map(blank)),
+        || offsets.par_extend(rayon::iter::repeat_n(0, total)),
+    );
+    let (mut flows, mut offsets) = (&mut flows[first..], &mut offsets[first..]);
+    let room = |(span, &size)| {
+        let (flows, offsets) = flows.split_off_mut(..size).zip(offsets.split_off_mut(..size))?;
+        Some(Room { span, flows, offsets })
+    };
+    spans.into_iter().zip(sizes).map_while(room).collect()
 }
 
 /// Cuts `text` between rows, from `start` on. A line break may be within quotes, so a file with
@@ -115,10 +168,12 @@ impl<'a> Rows<'a> {
 impl Piece {
     fn fill(
         &mut self,
+        room: Room<'_>,
         mut rows: Rows<'_>,
         length: usize,
         layout: &Layout,
         file: &FlowFile,
+        topology: &Topology,
     ) -> Result<(), Error> {
         let mut row = StringRecord::new();
         while let Some(offset) = rows.read(&mut row)? {
@@ -129,7 +184,10 @@ impl Piece {
                 let remedy = "if the file was truncated, copy it again; otherwise mend the row";
                 return Err(here(Error::new(problem, remedy)));
             }
-            self.flows.push((flow(&row, layout, file, &mut self.tags).map_err(here)?, offset));
+            let flow = flow(&row, layout, file, &mut self.tags).map_err(here)?;
+            reach::check_pair(topology, flow.src, flow.message.dst).map_err(here)?;
+            (room.flows[self.count], room.offsets[self.count]) = (flow, offset);
+            self.count += 1;
         }
         Ok(())
     }

@@ -1,11 +1,7 @@
 //! Checks that every listed flow can start: its id is its own, and what it waits for can finish.
 
-use std::ops::Range;
-
-use fabric_model::ids::MessageId;
 use fabric_model::units::Duration;
-use fabric_model::workload::{Cue, Flow, Message};
-use rustc_hash::FxHashMap;
+use fabric_model::workload::{Cue, Flow, FlowList};
 
 use crate::error::Error;
 use crate::source::Place;
@@ -18,42 +14,14 @@ enum Visit {
     Done(Duration),
 }
 
-/// Where each id is among the flows.
-enum Positions {
-    /// Ids count up, as they do in most files.
-    Counted(Range<u64>),
-    Listed(FxHashMap<MessageId, usize>),
-}
-
-impl Positions {
-    fn of(flows: &[Flow], place_of: impl Fn(usize) -> Place) -> Result<Self, Error> {
-        let first = flows.first().map_or(0, |flow| flow.message.id.0);
-        let ids = first..first + flows.len() as u64;
-        if flows.iter().map(|flow| flow.message.id.0).eq(ids.clone()) {
-            return Ok(Self::Counted(ids));
-        }
-        let mut positions = FxHashMap::with_capacity_and_hasher(flows.len(), Default::default());
-        for (position, Flow { message: Message { id, .. }, .. }) in flows.iter().enumerate() {
-            if let Some(first) = positions.insert(*id, position) {
-                let problem = format!("duplicate id {id}, first used at {}", place_of(first));
-                let error = Error::new(problem, "give each flow its own id");
-                return Err(error.at(&place_of(position)));
-            }
-        }
-        Ok(Self::Listed(positions))
-    }
-
-    fn get(&self, id: MessageId) -> Option<usize> {
-        match self {
-            Self::Counted(ids) => ids.contains(&id.0).then(|| (id.0 - ids.start) as usize),
-            Self::Listed(positions) => positions.get(&id).copied(),
-        }
-    }
-}
-
 /// `place_of` finds the line of the flow at a position.
-pub(super) fn check(flows: &[Flow], place_of: impl Fn(usize) -> Place) -> Result<(), Error> {
-    let positions = Positions::of(flows, &place_of)?;
+pub(super) fn check(flows: &FlowList, place_of: impl Fn(usize) -> Place) -> Result<(), Error> {
+    if let Some(position) = flows.first_duplicate() {
+        let id = flows[position].message.id;
+        let first = place_of(flows.position(id).expect("a flow has it"));
+        let problem = format!("duplicate id {id}, first used at {first}");
+        return Err(Error::new(problem, "give each flow its own id").at(&place_of(position)));
+    }
 
     // Depth first, on a stack of our own: a chain can be millions long. Each entry is a flow, how
     // many of its `after` are done, and the latest start among those.
@@ -79,7 +47,7 @@ pub(super) fn check(flows: &[Flow], place_of: impl Fn(usize) -> Place) -> Result
                 path.pop();
                 continue;
             };
-            let Some(awaited) = positions.get(*id) else {
+            let Some(awaited) = flows.position(*id) else {
                 return refuse(
                     format!("`after` names unknown id {id}"),
                     "add that flow, or remove the id",

@@ -15,7 +15,7 @@ use fabric_model::ids::{MessageId, Priority};
 use fabric_model::settings::HostList;
 use fabric_model::topology::Topology;
 use fabric_model::units::{Bytes, Duration};
-use fabric_model::workload::{Flow, Traffic};
+use fabric_model::workload::{Flow, FlowList, Message, Traffic};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -82,9 +82,11 @@ pub(crate) fn import<'a>(
         listing.sources.push((listing.flows.len(), source.clone()));
         read(&source, file, table, &mut listing)?;
     }
-    dependencies::check(&listing.flows, |position| listing.place_of(position))?;
-    let steps = listing.steps.finish(&listing.flows)?;
-    Ok(Traffic { tags: listing.tags.into(), loads: Vec::new(), flows: listing.flows.into(), steps })
+    let flows = FlowList::from(std::mem::take(&mut listing.flows));
+    let check = || dependencies::check(&flows, |position| listing.place_of(position));
+    rayon::join(check, || rayon::join(|| flows.tally(), || flows.index())).0?;
+    let steps = listing.steps.finish(&flows)?;
+    Ok(Traffic { tags: listing.tags.into(), loads: Vec::new(), flows: flows.into(), steps })
 }
 
 /// Tells the format by how the file starts, since a pipe or a copy may have any name.
@@ -117,8 +119,15 @@ fn read(
 impl Listing<'_> {
     /// Adds the `flow` that is written at `offset` in the latest file.
     fn add(&mut self, flow: Flow, offset: usize) -> Result<(), Error> {
-        let message = &flow.message;
-        reach::check_pair(self.topology, flow.src, message.dst)?;
+        reach::check_pair(self.topology, flow.src, flow.message.dst)?;
+        self.admit(flow.message)?;
+        self.flows.push(flow);
+        self.offsets.push(offset);
+        Ok(())
+    }
+
+    /// Checks a message, and takes note of its id.
+    fn admit(&mut self, message: Message) -> Result<(), Error> {
         if message.id.0 >= ID_LIMIT {
             return Err(Error::new(
                 format!("id {} is too large", message.id),
@@ -130,8 +139,6 @@ impl Listing<'_> {
             return Err(Error::new("this message is too large", remedy));
         }
         self.next_id = self.next_id.max(MessageId(message.id.0 + 1));
-        self.flows.push(flow);
-        self.offsets.push(offset);
         Ok(())
     }
 

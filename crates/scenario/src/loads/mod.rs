@@ -81,7 +81,7 @@ impl Generators {
             pool: Pool::new(topology, claims, Random::new(seed, "placement", 0)),
             tags: Tags::starting_with(&listed.tags),
             loads: Vec::new(),
-            next_id: listed.flows.iter().map(|flow| flow.message.id.0 + 1).max().unwrap_or(0),
+            next_id: listed.flows.tally().next_id,
         };
         for (jobs, table) in self.training.iter().zip(root.items("training")) {
             jobs.add_to(&mut draft, table, nic.connections.per_pair(), seed)?;
