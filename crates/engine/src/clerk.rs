@@ -3,13 +3,12 @@
 //! A thread that wrote beside the run would hold up whichever shard lost its core, and so all of
 //! them. Instead records pile up, and at one stop in many all the run's cores work through them.
 
-use fabric_model::record::Record;
 use rayon::ThreadPool;
 use rayon::prelude::*;
 
 use crate::Error;
 use crate::checkpoint::Keeper;
-use crate::recorder::Recorder;
+use crate::recorder::{Recorder, Stretch};
 
 /// Some milliseconds of work, which is enough to be worth waking threads for.
 const RECORDS_AT_ONCE: usize = 1 << 17;
@@ -18,8 +17,8 @@ pub(crate) struct Clerk<'a> {
     pub recorder: Recorder<'a>,
     pub keeper: Option<Keeper>,
     helpers: &'a ThreadPool,
-    /// The records of each stretch of fabric time that have yet to be written, in pieces.
-    pile: Vec<Vec<Vec<Record>>>,
+    /// What has yet to be written.
+    pile: Vec<Stretch>,
     piled: usize,
 }
 
@@ -29,7 +28,7 @@ impl<'a> Clerk<'a> {
     }
 
     /// Takes all the records of one stretch of fabric time.
-    pub fn add(&mut self, pieces: Vec<Vec<Record>>) -> Result<(), Error> {
+    pub fn add(&mut self, pieces: Stretch) -> Result<(), Error> {
         self.piled += pieces.iter().map(Vec::len).sum::<usize>();
         self.pile.extend((!pieces.is_empty()).then_some(pieces));
         if self.piled < RECORDS_AT_ONCE { Ok(()) } else { self.catch_up() }
@@ -40,9 +39,11 @@ impl<'a> Clerk<'a> {
         let Self { recorder, keeper, helpers, pile, piled } = self;
         *piled = 0;
         Ok(helpers.install(|| {
-            let sorted: Vec<_> = pile.par_drain(..).map(Recorder::sort).collect();
+            let sorted = Recorder::sort(pile);
             let log = || keeper.iter_mut().for_each(|keeper| keeper.log(&sorted));
-            rayon::join(|| recorder.write_sorted(&sorted), log).0
+            let written = rayon::join(|| recorder.write(&sorted), log).0;
+            pile.par_drain(..).for_each(drop);
+            written
         })?)
     }
 }

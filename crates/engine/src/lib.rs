@@ -109,7 +109,7 @@ pub fn transcribe(
     (writer, summary): (RunWriter, Summary),
 ) -> Result<(), Error> {
     let mut recorder = Recorder::new(experiment, &writer, summary)?;
-    recorder.write(records)?;
+    recorder.write(&Recorder::sort(&[vec![records]]))?;
     let summary = recorder.into_summary();
     Ok(writer.finish(&summary)?)
 }

@@ -29,9 +29,9 @@ pub fn replay<E: From<Error>>(
         let mut from = Time::ZERO;
         while from < end {
             let survey = crew.advance(from, from.next_multiple(EPOCH).min(end))?;
-            for record in Recorder::sort(survey.records) {
-                if let Event::Sighted(sighting) = record.event {
-                    on_sighting(record.at, record.node, *sighting)?;
+            for record in Recorder::sort(&[survey.records]) {
+                if let Event::Sighted(sighting) = &record.event {
+                    on_sighting(record.at, record.node, **sighting)?;
                 }
             }
             from = survey.next_event;

@@ -206,6 +206,27 @@ impl<R: Row> TableWriter<R> {
 
     pub fn push(&mut self, row: R) -> Result<(), Error> {
         self.pending.push(row);
+        self.write_if_full()
+    }
+
+    pub fn extend_side_by_side<Item: Sync, Scratch: Default>(
+        &mut self,
+        mut items: &[Item],
+        row_of: impl Fn(&mut Scratch, &Item) -> R + Sync,
+    ) -> Result<(), Error> {
+        while !items.is_empty() {
+            let room = ROWS_PER_GROUP - self.pending.len();
+            let (fitting, rest) = items.split_at(room.min(items.len()));
+            self.pending.reserve_exact(room);
+            let fitting = fitting.par_iter().with_min_len(ROWS_PER_BATCH);
+            self.pending.par_extend(fitting.map_init(Scratch::default, &row_of));
+            self.write_if_full()?;
+            items = rest;
+        }
+        Ok(())
+    }
+
+    fn write_if_full(&mut self) -> Result<(), Error> {
         if self.pending.len() >= ROWS_PER_GROUP {
             self.write_pending().writing(&self.path)?;
         }

@@ -107,6 +107,16 @@ impl RunWriter {
         rows.into_iter().try_for_each(|row| table.push(row))
     }
 
+    /// Adds a row for each of the `items`, in order. The rows are made side by side, and each
+    /// thread has some `Scratch` of its own for that.
+    pub fn extend_side_by_side<Item: Sync, Scratch: Default, R: Row>(
+        &self,
+        items: &[Item],
+        row_of: impl Fn(&mut Scratch, &Item) -> R + Sync,
+    ) -> Result<(), Error> {
+        R::writer(&self.tables).lock().expect(UNPOISONED).extend_side_by_side(items, row_of)
+    }
+
     /// Puts an extra file in the folder, such as an input that the scenario refers to. It is
     /// written beside the run, and is there by the time that this writer is finished or dropped.
     pub fn attach(&mut self, name: &str, bytes: Bytes) -> Result<(), Error> {

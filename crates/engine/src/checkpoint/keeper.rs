@@ -16,6 +16,8 @@ use crate::origin::Snapshot;
 
 /// The run waits for the store only once this many pieces of the log are waiting for it.
 const MOST_TASKS: usize = 8;
+/// Entries of the log are encoded side by side.
+const RECORDS_PER_ENTRY: usize = 1 << 13;
 /// A run goes on for this many times as long as it last stood still.
 const REST_AFTER_STANDING: u32 = 50;
 /// The store rests for this many times as long as it last took. Most of that time is waiting.
@@ -56,10 +58,11 @@ impl Keeper {
         Self { log: Vec::new(), interval, due, began, earlier_wall_time, tasks, next_due }
     }
 
-    /// Adds the records of successive stretches of fabric time to the log.
-    pub fn log(&mut self, stretches: &[Vec<Record>]) {
+    /// Adds records to the log, in the order in which they are written.
+    pub fn log(&mut self, records: &[&Record]) {
         let encode = |records| postcard::to_stdvec(records).expect("records are plain data");
-        let entries: Vec<_> = stretches.par_iter().map(encode).collect();
+        let entries: Vec<_> = records.par_chunks(RECORDS_PER_ENTRY).map(encode).collect();
+        self.log.reserve(entries.iter().map(Vec::len).sum());
         entries.iter().for_each(|entry| self.log.extend_from_slice(entry));
         if self.log.len() >= BLOB_BYTES {
             self.hand_over_log();

@@ -12,6 +12,7 @@ use std::io;
 use std::time::Duration;
 
 use blake3::Hash;
+use fabric_model::record::Record;
 use serde::{Deserialize, Serialize};
 
 pub use folder::CheckpointFolder;
@@ -96,8 +97,8 @@ impl Checkpoints<'_> {
             log.extend(blob);
             // What is left over runs on into the next blob.
             let mut unread = log.as_slice();
-            while let Ok((records, rest)) = postcard::take_from_bytes(unread) {
-                recorder.write(records)?;
+            while let Ok((records, rest)) = postcard::take_from_bytes::<Vec<Record>>(unread) {
+                recorder.write(&Vec::from_iter(&records))?;
                 unread = rest;
             }
             log = unread.to_vec();

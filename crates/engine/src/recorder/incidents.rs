@@ -6,9 +6,9 @@ use fabric_model::record::{Incident, PausedPort};
 use fabric_model::units::Time;
 use fabric_records::{self as rows, Error};
 
-use super::Recorder;
+use super::totals::Totals;
 
-impl Recorder<'_> {
+impl Totals<'_> {
     /// Writes down every fault of the scenario.
     pub(super) fn write_faults(&mut self) -> Result<(), Error> {
         self.fabric.faults.iter().try_for_each(|fault| {

@@ -5,12 +5,8 @@ use fabric_model::record::{Event, Record};
 use fabric_records::{BackoffRow, DeliveryRow, Error, IncastRow, QueueRow, RunWriter};
 use rayon::prelude::*;
 
-pub(super) fn write(
-    stretches: &[Vec<Record>],
-    fabric: &Fabric,
-    writer: &RunWriter,
-) -> Result<(), Error> {
-    let records = || stretches.iter().flatten();
+pub(super) fn write(records: &[&Record], fabric: &Fabric, writer: &RunWriter) -> Result<(), Error> {
+    let records = || records.iter().copied();
     let tables: [&(dyn Fn() -> _ + Sync); _] = [
         &|| writer.extend(records().filter_map(|record| delivery(record, fabric))),
         &|| writer.extend(records().filter_map(queue)),

@@ -1,0 +1,83 @@
+//! The `messages` table, whose rows join what a sender and a receiver wrote down.
+
+use std::sync::Arc;
+
+use fabric_model::Experiment;
+use fabric_model::ids::MessageId;
+use fabric_model::record::{Ending, Event, Record};
+use fabric_model::topology::Paths;
+use fabric_model::units::Time;
+use fabric_model::workload::Message;
+use fabric_records::{Error, MessageRow, Outcome, RunWriter};
+use rustc_hash::FxHashMap;
+
+/// Each thread has its own copies. Counting the owners of shared ones would make them take turns.
+type Tags = FxHashMap<u32, Arc<str>>;
+
+pub(super) struct Messages<'a> {
+    experiment: &'a Experiment,
+    paths: Paths<'a>,
+    /// When receivers handed over the messages whose senders do not know it yet.
+    delivered: FxHashMap<MessageId, Time>,
+}
+
+/// The record of a message's end, and when the message was delivered.
+pub(super) type Pair<'a> = (&'a Record, Option<Time>);
+
+impl<'a> Messages<'a> {
+    pub fn new(experiment: &'a Experiment) -> Self {
+        let paths = Paths::new(&experiment.fabric.topology);
+        Self { experiment, paths, delivered: FxHashMap::default() }
+    }
+
+    /// For each of the `records` that ends a message.
+    pub fn pair<'r>(&mut self, records: &[&'r Record]) -> Vec<Pair<'r>> {
+        let mut pairs = Vec::with_capacity(records.len() / 2);
+        for &record in records {
+            match record.event {
+                Event::Delivered { id, .. } => _ = self.delivered.insert(id, record.at),
+                Event::Ended { message, .. } => {
+                    pairs.push((record, self.delivered.remove(&message.id)));
+                }
+                _ => {}
+            }
+        }
+        pairs
+    }
+
+    pub fn write(&self, pairs: &[Pair<'_>], writer: &RunWriter) -> Result<(), Error> {
+        writer.extend_side_by_side(pairs, |tags, &pair| self.row(pair, tags))
+    }
+
+    fn row(&self, (record, delivered): Pair<'_>, tags: &mut Tags) -> MessageRow {
+        let Record { at, node: src, event: Event::Ended { message, posting, ending } } = *record
+        else {
+            unreachable!("only the end of a message is paired")
+        };
+        let Message { id, dst, bytes, priority, tag } = message;
+        let Experiment { fabric, tags: names, .. } = self.experiment;
+        MessageRow {
+            id: id.0,
+            src: src.0,
+            dst: dst.0,
+            bytes: bytes.0,
+            priority: priority.into(),
+            tag: tags.entry(tag.0).or_insert_with(|| names[tag.0 as usize].as_str().into()).clone(),
+            connection: posting.map(|posting| fabric.connection_number(src, posting.connection)),
+            sequence: posting.map(|posting| posting.sequence),
+            start_ns: posting.map(|posting| posting.start.as_nanos()),
+            delivered_ns: delivered.map(Time::as_nanos),
+            acked_ns: (ending == Ending::Acked).then(|| at.as_nanos()),
+            ideal_ns: self.paths.ideal_time(src, dst, bytes, &fabric.settings.packet).as_nanos(),
+            outcome: outcome(ending),
+        }
+    }
+}
+
+pub(super) fn outcome(ending: Ending) -> Outcome {
+    match ending {
+        Ending::Acked => Outcome::Delivered,
+        Ending::Failed => Outcome::Failed,
+        Ending::Unfinished(_) => Outcome::Unfinished,
+    }
+}

@@ -1,0 +1,162 @@
+//! The records that add to the summary, and so are taken one after another.
+
+use fabric_model::Fabric;
+use fabric_model::ids::{NodeId, PortId, Priority};
+use fabric_model::record::{DropCause, Ending, Event, PortTotals, Record};
+use fabric_model::topology::{Tier, Topology};
+use fabric_model::units::{Bytes, Time};
+use fabric_model::workload::Message;
+use fabric_records::{self as rows, Error, RunWriter, Summary};
+
+use super::diagnosis::Diagnosis;
+
+pub(super) struct Totals<'a> {
+    pub fabric: &'a Fabric,
+    pub writer: &'a RunWriter,
+    pub summary: Summary,
+    pub diagnosis: Diagnosis,
+}
+
+impl Totals<'_> {
+    /// Counts a record. Unless it is a message's, its row is written too.
+    pub fn write(&mut self, record: &Record) -> Result<(), Error> {
+        let (at, at_ns, node) = (record.at, record.at.as_nanos(), record.node);
+        match record.event {
+            Event::Ended { ref message, ending, .. } => {
+                self.count_message(node, message, ending);
+                Ok(())
+            }
+            Event::Delivered { .. }
+            | Event::BackedOff { .. }
+            | Event::QueueSampled { .. }
+            | Event::Metered { .. } => Ok(()),
+            Event::Dropped { port, priority, src, dst, cause } => {
+                let is_lossless = self.fabric.settings.priorities.lossless.contains(priority);
+                let (node, port, priority) = (node.0, port.number(), priority.into());
+                let (src, dst, cause) = (src.0, dst.0, self.count_drop(cause, is_lossless));
+                self.writer.push(rows::DropRow { at_ns, node, port, priority, src, dst, cause })
+            }
+            Event::PauseEnded { port, priority, since } => {
+                self.write_pause(node, port, priority, since, at)
+            }
+            Event::Watchdog { incident, priority, ref ports } => {
+                self.write_incident(at, incident, priority, ports)
+            }
+            Event::Blocked { ingress, egress, priority } => {
+                let upstream = self.fabric.topology.ports(node)[ingress.index()];
+                let waiter = (upstream.peer, upstream.peer_port, priority);
+                self.diagnosis.add_wait(waiter, (node, egress, priority));
+                Ok(())
+            }
+            Event::Sighted(_) => unreachable!("only a replay has a tap"),
+            Event::PortTotals { port, ref totals } => self.write_port(node, port, totals),
+            Event::NodeTotals { buffer, peak_buffer, resent_packets } => {
+                self.write_node(node, buffer, peak_buffer, resent_packets)
+            }
+        }
+    }
+
+    fn count_message(&mut self, src: NodeId, message: &Message, ending: Ending) {
+        let counts = &mut self.summary.messages;
+        counts.total += 1;
+        match ending {
+            Ending::Acked => {
+                counts.delivered += 1;
+                counts.delivered_bytes += message.bytes.0;
+            }
+            Ending::Failed => counts.failed += 1,
+            Ending::Unfinished(waiting) => self.diagnosis.add_message(src, message, waiting),
+        }
+    }
+
+    fn count_drop(&mut self, cause: DropCause, is_lossless: bool) -> rows::DropCause {
+        let drops = &mut self.summary.drops;
+        let (count, cause) = match cause {
+            DropCause::Overflow => (&mut drops.overflow, rows::DropCause::Overflow),
+            DropCause::Lossy => (&mut drops.lossy, rows::DropCause::Lossy),
+            DropCause::CrashedOrCut => (&mut drops.crashed_or_cut, rows::DropCause::CrashedOrCut),
+            DropCause::Watchdog => (&mut drops.watchdog, rows::DropCause::Watchdog),
+            DropCause::Ttl => (&mut drops.ttl, rows::DropCause::Ttl),
+            DropCause::LinkError => (&mut drops.link_error, rows::DropCause::LinkError),
+        };
+        // The causes that bear on promise 1 count only lossless packets.
+        *count += u64::from(
+            is_lossless || matches!(cause, rows::DropCause::Lossy | rows::DropCause::LinkError),
+        );
+        cause
+    }
+
+    fn write_pause(
+        &mut self,
+        node: NodeId,
+        port: PortId,
+        priority: Priority,
+        from: Time,
+        until: Time,
+    ) -> Result<(), Error> {
+        let (from_ns, until_ns) = (from.as_nanos(), until.as_nanos());
+        let totals = &mut self.summary.pause;
+        totals.total_ns += until_ns - from_ns;
+        totals.longest_ns = totals.longest_ns.max(until_ns - from_ns);
+        let (node, port, priority) = (node.0, port.number(), priority.into());
+        self.writer.push(rows::PauseRow { node, port, priority, from_ns, until_ns })
+    }
+
+    fn write_port(&mut self, node: NodeId, port: PortId, totals: &PortTotals) -> Result<(), Error> {
+        self.summary.pause.frames += totals.pause_frames_sent;
+        self.writer.push(port_row(&self.fabric.topology, node, port, totals))
+    }
+
+    fn write_node(
+        &mut self,
+        node: NodeId,
+        buffer: Bytes,
+        peak: Bytes,
+        resent_packets: u64,
+    ) -> Result<(), Error> {
+        let tier = match self.fabric.topology.tier(node) {
+            Tier::Host => rows::Tier::Host,
+            Tier::Leaf => rows::Tier::Leaf,
+            Tier::Aggregation => rows::Tier::Aggregation,
+            Tier::Core => rows::Tier::Core,
+        };
+        let (node, buffer_bytes, peak_buffer_bytes) = (node.0, buffer.0, peak.0);
+        self.writer.push(rows::NodeRow {
+            node,
+            tier,
+            buffer_bytes,
+            peak_buffer_bytes,
+            resent_packets,
+        })
+    }
+}
+
+pub(crate) fn port_row(
+    topology: &Topology,
+    node: NodeId,
+    port: PortId,
+    totals: &PortTotals,
+) -> rows::PortRow {
+    let PortTotals { traffic, marked_packets, pause_frames_sent, paused, peak_queue, filled } =
+        *totals;
+    let link = topology.ports(node)[port.index()];
+    rows::PortRow {
+        node: node.0,
+        port: port.number(),
+        peer: link.peer.0,
+        peer_port: link.peer_port.number(),
+        rate_bps: link.cable.rate.as_bps() as u64,
+        delay_ps: link.cable.delay.as_picos(),
+        loss_ppb: (link.cable.loss * 1e9).ceil() as u64,
+        sent_packets: traffic.sent_packets,
+        sent_bytes: traffic.sent_bytes.0,
+        received_packets: traffic.received_packets,
+        received_bytes: traffic.received_bytes.0,
+        marked_packets,
+        pause_frames_sent,
+        paused_ns: paused.as_nanos(),
+        peak_queue_bytes: peak_queue.0,
+        limit_reached_ns: filled.map(|(at, _)| at.as_nanos()),
+        fill_ns: filled.map(|(_, took)| took.as_nanos()),
+    }
+}
