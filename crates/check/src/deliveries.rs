@@ -5,14 +5,16 @@
 
 use std::collections::hash_map::Entry;
 
-use fabric_records::{DeliveryRow, Error, MessageRow, Outcome, Records, Status, Summary};
+use fabric_records::{Bookmark, DeliveryRow, Error, MessageRow, Outcome, Records, Status, Summary};
 use rustc_hash::FxHashMap;
 
 use crate::folder::Totals;
-use crate::order::Order;
+use crate::order::{Fates, Order};
 use crate::{Finding, Promise};
 
 const DUPLICATE: &str = "duplicate deliveries";
+/// The order of so many messages is judged while as many more are paired.
+const MESSAGES_AT_ONCE: usize = 1 << 14;
 
 /// Pairs messages with their deliveries.
 struct Matcher {
@@ -24,7 +26,7 @@ struct Matcher {
     repeats: Vec<DeliveryRow>,
     /// The messages that have had no delivery yet.
     awaited: FxHashMap<u64, MessageRow>,
-    order: Order,
+    fates: Fates,
 }
 
 /// A set that takes a few bits for each id, if they are close together.
@@ -48,22 +50,22 @@ pub(crate) fn check(
     records: &Records,
     totals: &mut Totals,
 ) -> Result<Finding, Error> {
-    let (listed, early, repeats, awaited, order) = Default::default();
+    let (listed, early, repeats, awaited, fates) = Default::default();
     let finding = Finding::new(Promise::ExactlyOnce);
-    let mut matcher = Matcher { finding, listed, early, repeats, awaited, order };
+    let mut matcher = Matcher { finding, listed, early, repeats, awaited, fates };
     let mut deliveries = records.deliveries.start();
-    records.messages.try_for_each(|message| {
-        while let Some(delivery) = deliveries.next_if(|it| Some(it.at_ns) <= message.acked_ns)? {
-            matcher.add_delivery(delivery);
+    let (mut order, mut paired) = (Order::default(), Fates::default());
+    for group in 0..records.messages.group_count() {
+        for messages in records.messages.group(group)?.chunks(MESSAGES_AT_ONCE) {
+            std::mem::swap(&mut paired, &mut matcher.fates);
+            let pair = || matcher.add_messages(messages, &mut deliveries, totals);
+            rayon::join(pair, || order.walk(&mut paired)).0?;
         }
-        totals.add_message(message);
-        matcher.add_message(message);
-        Ok(())
-    })?;
+    }
     while let Some(delivery) = deliveries.next_if(|_| true)? {
         matcher.add_delivery(delivery);
     }
-    let (mut finding, counts) = (matcher.finish(), totals.messages);
+    let (mut finding, counts) = (matcher.finish(order), totals.messages);
     finding.evidence = format!(
         "{} messages delivered, {} failed, {} unfinished",
         counts.delivered,
@@ -81,6 +83,23 @@ pub(crate) fn check(
 }
 
 impl Matcher {
+    /// Adds each of the `messages` after the `deliveries` that came before it was acknowledged.
+    fn add_messages(
+        &mut self,
+        messages: &[MessageRow],
+        deliveries: &mut Bookmark<'_, DeliveryRow>,
+        totals: &mut Totals,
+    ) -> Result<(), Error> {
+        for message in messages {
+            while let Some(it) = deliveries.next_if(|it| Some(it.at_ns) <= message.acked_ns)? {
+                self.add_delivery(it);
+            }
+            totals.add_message(message);
+            self.add_message(message);
+        }
+        Ok(())
+    }
+
     fn add_message(&mut self, message: &MessageRow) {
         if !self.listed.insert(message.id) {
             self.finding.breach("messages listed twice", || format!("message {}", message.id));
@@ -108,12 +127,12 @@ impl Matcher {
         if let Some(offence) = offence(message, delivery) {
             self.finding.breach(offence, || describe(delivery));
         }
-        self.order.add(message, Some(delivery.at_ns));
+        self.fates.add(message, Some(delivery.at_ns));
     }
 
     /// Judges all that has found no partner.
-    fn finish(self) -> Finding {
-        let Self { mut finding, listed, early, repeats: mut strays, awaited, mut order } = self;
+    fn finish(self, mut order: Order) -> Finding {
+        let Self { mut finding, listed, early, repeats: mut strays, awaited, mut fates } = self;
         strays.extend(early.into_values());
         strays.sort_by_key(|delivery| (delivery.at_ns, delivery.id));
         for delivery in strays {
@@ -127,8 +146,9 @@ impl Matcher {
             if message.outcome == Outcome::Delivered {
                 finding.breach("reported delivered but never received", || name(message));
             }
-            order.add(message, None);
+            fates.add(message, None);
         }
+        order.walk(&mut fates);
         order.check(&mut finding);
         finding
     }

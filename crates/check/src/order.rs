@@ -9,17 +9,18 @@ use crate::Finding;
 /// There may be a connection for every message, so they are walked in groups, side by side. It is a
 /// prime, since connections' numbers come in steps.
 const GROUPS: usize = 13;
-/// So many of one group wait before all groups are walked.
-const WAITING_MAX: usize = 2_048;
 
 /// Takes messages in any order. It keeps only those that come out of turn, or may be at fault.
 #[derive(Default)]
 pub(crate) struct Order([Group; GROUPS]);
 
+/// Messages that have yet to be walked, by group.
+#[derive(Default)]
+pub(crate) struct Fates([Vec<Fate>; GROUPS]);
+
 /// Some of the connections.
 #[derive(Default)]
 struct Group {
-    waiting: Vec<Fate>,
     lines: FxHashMap<Option<u64>, Line>,
     held_over: Vec<Fate>,
 }
@@ -42,17 +43,21 @@ struct Line {
     latest_received_ns: Option<u64>,
 }
 
-impl Order {
+impl Fates {
     pub fn add(&mut self, message: &MessageRow, received_ns: Option<u64>) {
         let MessageRow { connection, id, start_ns, outcome, .. } = *message;
         let (Some(sequence), has_failed) = (message.sequence, outcome == Outcome::Failed) else {
             return;
         };
-        let waiting = &mut self.0[connection.unwrap_or_default() as usize % GROUPS].waiting;
+        let waiting = &mut self.0[connection.unwrap_or_default() as usize % GROUPS];
         waiting.push(Fate { connection, sequence, id, start_ns, received_ns, has_failed });
-        if waiting.len() == WAITING_MAX {
-            self.0.par_iter_mut().for_each(Group::walk);
-        }
+    }
+}
+
+impl Order {
+    /// Takes all of the `fates`.
+    pub fn walk(&mut self, fates: &mut Fates) {
+        self.0.par_iter_mut().zip(&mut fates.0).for_each(|(group, fates)| group.walk(fates));
     }
 
     pub fn check(self, finding: &mut Finding) {
@@ -61,8 +66,8 @@ impl Order {
 }
 
 impl Group {
-    fn walk(&mut self) {
-        for fate in self.waiting.drain(..) {
+    fn walk(&mut self, fates: &mut Vec<Fate>) {
+        for fate in fates.drain(..) {
             let line = self.lines.entry(fate.connection).or_default();
             if line.offences(&fate).next().is_none() {
                 line.pass(&fate);
@@ -74,7 +79,6 @@ impl Group {
 
     /// Walks the rest of each connection, up to the last message that was received.
     fn check(mut self, finding: &mut Finding) {
-        self.walk();
         self.held_over.sort_unstable_by_key(|fate| (fate.connection, fate.sequence, fate.id));
         for fates in self.held_over.chunk_by(|a, b| a.connection == b.connection) {
             let line = self.lines.entry(fates[0].connection).or_default();
