@@ -30,6 +30,12 @@ impl<R: Row> LongTable<R> {
         self.held.as_ref()
     }
 
+    /// An empty list with room for something of each row that is held. A list that had to grow
+    /// would touch twice the memory.
+    pub fn room_for_each<T>(&self) -> Vec<T> {
+        Vec::with_capacity(self.held().map_or(0, Table::len))
+    }
+
     /// How much of it may be in memory.
     pub fn bytes_max(&self) -> usize {
         self.bytes_max
@@ -55,18 +61,10 @@ impl<R: Row> LongTable<R> {
 
     /// Goes through the rows in the order they were written.
     pub fn for_each(&self, mut visit: impl FnMut(&R)) -> Result<(), Error> {
-        self.try_for_each(|row| {
-            visit(row);
-            Ok(())
-        })
-    }
-
-    /// The same, until `visit` fails.
-    pub fn try_for_each(
-        &self,
-        mut visit: impl FnMut(&R) -> Result<(), Error>,
-    ) -> Result<(), Error> {
-        (0..self.group_count).try_for_each(|at| self.group(at)?.iter().try_for_each(&mut visit))
+        for at in 0..self.group_count {
+            self.group(at)?.iter().for_each(&mut visit);
+        }
+        Ok(())
     }
 
     /// A place before the first row, for going through two tables together.

@@ -17,10 +17,11 @@ mod scene;
 use std::collections::BTreeMap;
 
 use fabric_model::Fabric;
-use fabric_records::{Error, Load, LoadKind, MessageRow, Records, Run, Summary};
+use fabric_records::{Error, LoadKind, MessageRow, Records, Run, Summary};
 use serde::Serialize;
 
 use crate::Setup;
+use crate::measure::Loads;
 use archive::Archive;
 use blame::{Blame, Source};
 use scene::Scene;
@@ -78,23 +79,6 @@ pub enum Work {
     Collectives,
     /// All else.
     Other,
-}
-
-/// The loads that have operations, in order of first id.
-struct Loads<'a>(Vec<&'a Load>);
-
-impl<'a> Loads<'a> {
-    fn of(summary: &'a Summary) -> Self {
-        let mut loads: Vec<_> = summary.loads.iter().filter(|load| load.operations > 0).collect();
-        loads.sort_by_key(|load| load.first_id);
-        Self(loads)
-    }
-
-    /// The load and the operation that a message belongs to.
-    fn owner(&self, id: u64) -> Option<(&'a Load, u64)> {
-        let load = *self.0[..self.0.partition_point(|load| load.first_id <= id)].last()?;
-        Some((load, load.operation_of(id)?))
-    }
 }
 
 /// A run, indexed for questions.

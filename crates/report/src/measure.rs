@@ -11,6 +11,7 @@ use fabric_records::{Error, MessageRow, NodeRow, Outcome, Run, Status, Summary};
 
 pub use congestion::{Congestion, LimitReached, PeakBuffer};
 pub(crate) use incast::{Shares, throughput};
+pub(crate) use operations::Loads;
 pub use paused_share::PausedShare;
 pub use throughput::Throughput;
 pub(crate) use traffic::slowdown;

@@ -228,7 +228,7 @@ fn cut_by(fault: &FaultRow, scene: &Scene) -> FxHashSet<End> {
 fn sending_at_start(outbreak: &Outbreak, flows: &Flows) -> FxHashMap<u64, u64> {
     let start = Span::at(outbreak.span.from_ns);
     let since = |flow: &Flow| Some((flow.number, flow.during(start).first()?.span.from_ns));
-    flows.through(outbreak.origin).filter_map(since).collect()
+    flows.during(start).filter(|flow| flow.takes(outbreak.origin)).filter_map(since).collect()
 }
 
 /// How many of those that were `sending` had backed off by then.
@@ -286,9 +286,9 @@ impl Cast {
                 met.iter().any(|spans| !it.span.among(spans, |&span| span).is_empty())
             }
         };
-        let others = flows.all().par_iter().filter(|flow| {
-            flow.priority == outbreak.origin.1 && !flow.during(part).is_empty() && !is_blamed(flow)
-        });
+        let others = flows
+            .during(part)
+            .filter(|flow| flow.priority == outbreak.origin.1 && !is_blamed(flow));
         let hit = others.flat_map_iter(|flow| {
             let hit = flow.during(part).iter().filter(is_new).filter(meets_pauses(flow));
             hit.map(|message| (&message.row.tag, slowdown(message.row)))

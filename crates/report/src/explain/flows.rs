@@ -47,8 +47,6 @@ struct Passage {
 pub(super) struct Flows<'a> {
     /// In order of number, which is the order in which each sender opened its own.
     flows: Vec<Flow<'a>>,
-    /// Each lane with the place of each flow whose data leaves by it, in order.
-    by_lane: Vec<(Lane, u32)>,
     /// Where the data and the ACKs that leave by a lane go next, for the lanes that were paused.
     turns: FxHashMap<Lane, Vec<Turn>>,
     /// Until when the paths are certain. `None` if only their ends are known.
@@ -71,6 +69,11 @@ impl<'a> Flow<'a> {
         span.among(self.messages, |message| message.span)
     }
 
+    /// Whether its data leaves by this lane.
+    pub fn takes(&self, (end, priority): Lane) -> bool {
+        self.priority == priority && self.path.contains(&end)
+    }
+
     /// The payload that it delivered within `span`, if each message moved at an even pace.
     pub fn bytes_during(&self, span: Span) -> f64 {
         let delivered = self.during(span).iter().filter(|it| delivered_ns(it.row).is_some());
@@ -83,10 +86,11 @@ impl<'a> Flow<'a> {
 impl<'a> Flows<'a> {
     /// Gathers the messages that were [`carried`].
     pub fn of(carried: &'a [Carried<'a>], records: &Records, tracer: Option<&Tracer>) -> Self {
-        let connections = carried.par_chunk_by(|a, b| a.connection == b.connection);
+        // Flows are large. Once it is known how many there are, each is made in its place.
+        let connections: Vec<_> =
+            carried.par_chunk_by(|a, b| a.connection == b.connection).collect();
         let mut flows = Self {
-            flows: connections.map(Flow::of).collect(),
-            by_lane: Vec::new(),
+            flows: connections.into_par_iter().map(Flow::of).collect(),
             turns: FxHashMap::default(),
             certain_until_ns: None,
         };
@@ -97,11 +101,6 @@ impl<'a> Flows<'a> {
             Some(()) => flows.certain_until_ns = Some(upsets.min().unwrap_or(u64::MAX)),
             None => flows.keep_to_the_edges(records),
         }
-        let lanes = flows.flows.par_iter().enumerate().flat_map_iter(|(place, flow)| {
-            flow.path.iter().map(move |&end| ((end, flow.priority), place as u32))
-        });
-        flows.by_lane = lanes.collect();
-        flows.by_lane.par_sort_unstable();
         flows
     }
 
@@ -175,10 +174,10 @@ impl<'a> Flows<'a> {
         Some(&self.flows[place])
     }
 
-    /// The connections whose data leaves by `lane`.
-    pub fn through(&self, lane: Lane) -> impl Iterator<Item = &Flow<'a>> {
-        let later = &self.by_lane[self.by_lane.partition_point(|it| it.0 < lane)..];
-        later.iter().take_while(move |it| it.0 == lane).map(|it| &self.flows[it.1 as usize])
+    /// The connections that have a message under way during `span`. Few questions are asked, so
+    /// looking at them all costs less than an index would.
+    pub fn during(&self, span: Span) -> impl ParallelIterator<Item = &Flow<'a>> {
+        self.flows.par_iter().filter(move |flow| !flow.during(span).is_empty())
     }
 
     /// The ports by which the next node sends on what `lane` brings it, if `lane` was ever paused.
@@ -211,7 +210,8 @@ pub(super) fn carried<'a>(summary: &Summary, messages: &'a Table<MessageRow>) ->
         let (connection, sequence) = (row.connection?, row.sequence.unwrap_or_default());
         Some(Carried { row, span: span_of(row, summary)?, connection, sequence })
     };
-    let mut all: Vec<_> = messages.par_iter().filter_map(of_row).collect();
+    let rows: Vec<_> = messages.par_iter().filter(|row| of_row(row).is_some()).collect();
+    let mut all: Vec<_> = rows.into_par_iter().map(|row| of_row(row).expect("as above")).collect();
     all.par_sort_unstable_by_key(|it| (it.connection, it.sequence));
     all.par_chunk_by_mut(|a, b| a.connection == b.connection).for_each(|messages| {
         // The records do not say when a message failed, but it had before the next was delivered.

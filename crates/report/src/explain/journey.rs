@@ -1,6 +1,7 @@
 //! What one message met on its way.
 
 use fabric_records::{Error, MessageRow};
+use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
@@ -72,8 +73,11 @@ impl Journey {
         let span = flow.messages[place].span;
         let is_within = |at_ns| (span.from_ns..=span.until_ns).contains(&at_ns);
 
-        let hop = |&end| Hop::of((end, message.priority), flow, span, inquiry, evidence);
-        journey.hops = flow.path.iter().filter_map(hop).collect();
+        let lanes = || flow.path.iter().map(|&end| (end, message.priority));
+        let is_rival = |it: &&Flow| it.number != flow.number && lanes().any(|lane| it.takes(lane));
+        let rivals: Vec<_> = flows.during(span).filter(is_rival).collect();
+        let hop = |lane| Hop::of(lane, &rivals, span, inquiry, evidence);
+        journey.hops = lanes().filter_map(hop).collect();
         journey.is_path_certain = flows.are_certain_at(span.until_ns);
         if let Some(earlier) = flow.messages[..place].last() {
             let end_ns = delivered_ns(earlier.row).unwrap_or(earlier.span.until_ns);
@@ -93,12 +97,13 @@ impl Journey {
 }
 
 impl Hop {
+    /// The `rivals` are the other connections that share any of the path during `span`.
     fn of(
         lane: Lane,
-        own: &Flow,
+        rivals: &[&Flow],
         span: Span,
         Inquiry { scene, blame, .. }: &Inquiry,
-        Evidence { flows, depths }: &Evidence,
+        Evidence { depths, .. }: &Evidence,
     ) -> Option<Self> {
         let link = scene.link(lane.0)?;
         let (mut paused_ns, mut by_origin) = (0, FxHashMap::<_, u64>::default());
@@ -111,8 +116,7 @@ impl Hop {
             }
         }
         let origin = by_origin.into_iter().max_by_key(|&(origin, paused_ns)| (paused_ns, origin));
-        let is_other = |flow: &&Flow| flow.number != own.number && !flow.during(span).is_empty();
-        let others: Vec<_> = flows.through(lane).filter(is_other).collect();
+        let others: Vec<_> = rivals.iter().filter(|it| it.takes(lane)).collect();
         let others_ns = link.time_for(others.iter().map(|it| it.bytes_during(span) as u64).sum());
         Some(Self {
             port: link.port,

@@ -1,6 +1,6 @@
 //! Fairness among messages that converge on one host.
 
-use fabric_records::MessageRow;
+use fabric_records::{Error, LongTable, MessageRow};
 use rayon::prelude::*;
 
 use super::elapsed_ns;
@@ -37,38 +37,36 @@ pub fn throughput(message: &MessageRow) -> f64 {
         .map_or(0.0, |elapsed_ns| message.bytes as f64 / elapsed_ns.max(1) as f64)
 }
 
-/// Finds incasts in a load that declares none: messages that start together, for one host.
-#[derive(Default)]
-pub struct IncastFinder {
-    candidates: Vec<Candidate>,
-}
-
 struct Candidate {
     dst: u32,
     start_ns: u64,
     src: u32,
+    /// It keeps ties in order, without the memory that a stable sort takes.
+    place: usize,
     throughput: f64,
 }
 
-impl IncastFinder {
-    pub fn add(&mut self, message: &MessageRow) {
-        if let Some(start_ns) = message.start_ns {
-            let (dst, src, throughput) = (message.dst, message.src, throughput(message));
-            self.candidates.push(Candidate { dst, start_ns, src, throughput });
+/// The fairness of each incast in a load that declares none: messages that start together, for
+/// one host. Only those count that are `is_loose`.
+pub fn fairnesses(
+    messages: &LongTable<MessageRow>,
+    is_loose: impl Fn(&MessageRow) -> bool,
+) -> Result<Vec<Fairness>, Error> {
+    let mut candidates = messages.room_for_each();
+    messages.for_each(|message @ &MessageRow { dst, src, start_ns, .. }| {
+        if let Some(start_ns) = start_ns.filter(|_| is_loose(message)) {
+            let (place, throughput) = (candidates.len(), throughput(message));
+            candidates.push(Candidate { dst, start_ns, src, place, throughput });
         }
-    }
-
-    /// The fairness of each incast.
-    pub fn finish(mut self) -> Vec<Fairness> {
-        self.candidates.par_sort_by_key(|one| (one.dst, one.start_ns, one.src));
-        self.candidates
-            .chunk_by(|a, b| (a.dst, a.start_ns) == (b.dst, b.start_ns))
-            .filter(|group| group.chunk_by(|a, b| a.src == b.src).count() >= INCAST_SOURCES_MIN)
-            .filter_map(|group| {
-                let mut shares = Shares::default();
-                group.iter().for_each(|one| shares.add(one.throughput));
-                shares.fairness()
-            })
-            .collect()
-    }
+    })?;
+    candidates.par_sort_unstable_by_key(|one| (one.dst, one.start_ns, one.src, one.place));
+    Ok(candidates
+        .par_chunk_by(|a, b| (a.dst, a.start_ns) == (b.dst, b.start_ns))
+        .filter(|group| group.chunk_by(|a, b| a.src == b.src).count() >= INCAST_SOURCES_MIN)
+        .filter_map(|group| {
+            let mut shares = Shares::default();
+            group.iter().for_each(|one| shares.add(one.throughput));
+            shares.fairness()
+        })
+        .collect())
 }

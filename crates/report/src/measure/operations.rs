@@ -42,34 +42,50 @@ impl Operation {
     }
 }
 
+/// The loads that have operations, in order of first id.
+pub struct Loads<'a>(Vec<&'a Load>);
+
+impl<'a> Loads<'a> {
+    pub fn of(summary: &'a Summary) -> Self {
+        let has_any = |load: &&Load| load.operations > 0 && load.ids_per_operation > 0;
+        let mut loads: Vec<_> = summary.loads.iter().filter(has_any).collect();
+        loads.sort_by_key(|load| load.first_id);
+        Self(loads)
+    }
+
+    /// The load and the operation that a message belongs to.
+    pub fn owner(&self, id: u64) -> Option<(&'a Load, u64)> {
+        self.locate(id).map(|(place, operation)| (self.0[place], operation))
+    }
+
+    /// The same, with the load's place.
+    fn locate(&self, id: u64) -> Option<(usize, u64)> {
+        let place = self.0.partition_point(|load| load.first_id <= id).checked_sub(1)?;
+        Some((place, self.0[place].operation_of(id)?))
+    }
+}
+
 /// The operations of every load that has any.
 pub struct Operations<'a> {
-    /// In order of first id.
-    by_load: Vec<(&'a Load, Vec<Operation>)>,
+    loads: Loads<'a>,
+    by_load: Vec<Vec<Operation>>,
 }
 
 impl<'a> Operations<'a> {
     pub fn of(summary: &'a Summary) -> Self {
-        let mut by_load: Vec<_> = (summary.loads.iter())
-            .filter(|load| load.operations > 0 && load.ids_per_operation > 0)
-            .map(|load| (load, vec![Operation::default(); load.operations as usize]))
-            .collect();
-        by_load.sort_by_key(|(load, _)| load.first_id);
-        Self { by_load }
+        let loads = Loads::of(summary);
+        let by_load = loads.0.iter().map(|it| vec![Operation::default(); it.operations as usize]);
+        Self { by_load: by_load.collect(), loads }
     }
 
-    /// Adds a message to its operation, and says whether it has one.
-    pub fn claim(&mut self, message: &MessageRow) -> bool {
-        self.owner(message.id).map(|operation| operation.add(message)).is_some()
-    }
-
-    fn owner(&mut self, id: u64) -> Option<&mut Operation> {
-        let begun = self.by_load.partition_point(|(load, _)| load.first_id <= id);
-        let (load, operations) = self.by_load[..begun].last_mut()?;
-        operations.get_mut(load.operation_of(id)? as usize)
+    /// Adds a message to its operation, if it has one.
+    pub fn add(&mut self, message: &MessageRow) {
+        if let Some((load, operation)) = self.loads.locate(message.id) {
+            self.by_load[load][operation as usize].add(message);
+        }
     }
 
     pub fn by_load(self) -> impl Iterator<Item = (&'a Load, Vec<Operation>)> {
-        self.by_load.into_iter()
+        self.loads.0.into_iter().zip(self.by_load)
     }
 }

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use fabric_records::{MessageRow, Outcome};
+use fabric_records::{Error, LongTable, MessageRow, Outcome};
 use rayon::prelude::*;
+use rustc_hash::FxHashMap;
 
 use crate::units::{Bytes, GigabitsPerSecond, Nanos};
 
@@ -35,60 +36,61 @@ impl Throughput {
     }
 }
 
-/// Gathers one run's messages by tag.
-pub struct ThroughputMeter {
-    run_end_ns: u64,
-    tags: BTreeMap<Arc<str>, TagMeter>,
-}
-
-#[derive(Default)]
-struct TagMeter {
-    offered_bytes: f64,
-    delivered_bytes: f64,
-    outstanding: Vec<Outstanding>,
-}
-
 /// Ordered by connection and then start.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Outstanding {
-    connection: (u32, Option<u64>),
+    line: Line,
     from_ns: u64,
     until_ns: u64,
 }
 
-impl ThroughputMeter {
-    pub fn new(run_end_ns: u64) -> Self {
-        Self { run_end_ns, tags: BTreeMap::new() }
-    }
-
-    pub fn add(&mut self, message: &MessageRow) {
-        let meter = self.tags.entry(message.tag.clone()).or_default();
-        meter.offered_bytes += message.bytes as f64;
-        if message.outcome == Outcome::Delivered {
-            meter.delivered_bytes += message.bytes as f64;
-        }
-        meter.outstanding.extend(message.start_ns.map(|from_ns| Outstanding {
-            connection: (message.src, message.connection),
-            from_ns,
-            until_ns: message.acked_ns.unwrap_or(self.run_end_ns),
-        }));
-    }
-
-    pub fn finish(self) -> BTreeMap<Arc<str>, Throughput> {
-        self.tags.into_iter().map(|(tag, meter)| (tag, meter.finish())).collect()
-    }
+/// The messages with one tag on one connection.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Line {
+    connection: u64,
+    src: u32,
+    /// Tags are numbered as they come.
+    tag: u32,
 }
 
-impl TagMeter {
-    fn finish(mut self) -> Throughput {
-        self.outstanding.par_sort_unstable();
-        let connections = self.outstanding.chunk_by(|a, b| a.connection == b.connection);
-        Throughput {
-            offered: Bytes(self.offered_bytes),
-            delivered: Bytes(self.delivered_bytes),
-            busy: connections.map(busy_ns).sum::<u64>().into(),
+/// That of the `messages` which are `is_loose`.
+pub fn by_tag(
+    messages: &LongTable<MessageRow>,
+    is_loose: impl Fn(&MessageRow) -> bool,
+    run_end_ns: u64,
+) -> Result<BTreeMap<Arc<str>, Throughput>, Error> {
+    let (mut tags, mut totals) = (FxHashMap::default(), Vec::<Throughput>::new());
+    let mut outstanding = messages.room_for_each();
+    messages.for_each(|message| {
+        if !is_loose(message) {
+            return;
         }
+        let tag = tags.get(&message.tag).copied().unwrap_or_else(|| {
+            totals.push(Throughput::default());
+            *tags.entry(message.tag.clone()).or_insert(totals.len() as u32 - 1)
+        });
+        let Throughput { offered, delivered, .. } = &mut totals[tag as usize];
+        offered.0 += message.bytes as f64;
+        if message.outcome == Outcome::Delivered {
+            delivered.0 += message.bytes as f64;
+        }
+        outstanding.extend(message.start_ns.map(|from_ns| Outstanding {
+            line: Line {
+                connection: message.connection.unwrap_or(u64::MAX),
+                src: message.src,
+                tag,
+            },
+            from_ns,
+            until_ns: message.acked_ns.unwrap_or(run_end_ns),
+        }));
+    })?;
+    outstanding.par_sort_unstable();
+    let mut busy = vec![0; totals.len()];
+    for intervals in outstanding.chunk_by(|a, b| a.line == b.line) {
+        busy[intervals[0].line.tag as usize] += busy_ns(intervals);
     }
+    let throughput = |tag: usize| Throughput { busy: busy[tag].into(), ..totals[tag] };
+    Ok(tags.into_iter().map(|(name, tag)| (name, throughput(tag as usize))).collect())
 }
 
 /// The length of the union of intervals, which are in order of start.

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use fabric_records::{Error, LoadKind, LongTable, MessageRow, Status, Summary};
 
 use super::elapsed_ns;
-use super::incast::IncastFinder;
-use super::operations::{Operation, Operations};
-use super::throughput::{Throughput, ThroughputMeter};
+use super::incast::fairnesses;
+use super::operations::{Loads, Operation, Operations};
+use super::throughput::{self, Throughput};
 use crate::Samples;
 use crate::units::{Fairness, GigabytesPerSecond, Nanos, Slowdown};
 
@@ -100,34 +100,30 @@ impl SizeClass {
 impl Traffic {
     /// Measures one run.
     pub fn of(summary: &Summary, messages: &LongTable<MessageRow>) -> Result<Self, Error> {
-        let (traffic, slowdown) =
-            rayon::join(|| Self::but_for_slowdowns(summary, messages), || slowdowns(messages));
-        Ok(Self { slowdown: slowdown?, ..traffic? })
+        let loads = Loads::of(summary);
+        let is_loose = |message: &MessageRow| loads.owner(message.id).is_none();
+        let has_reads = summary.loads.iter().any(|load| load.kind == LoadKind::Reads);
+        let throughput = || throughput::by_tag(messages, is_loose, summary.fabric_time_ns);
+        let incasts = || if has_reads { Ok(Vec::new()) } else { fairnesses(messages, is_loose) };
+        let operations = || Self::of_operations(summary, messages);
+        let ((throughput, incasts), (traffic, slowdown)) = rayon::join(
+            || rayon::join(throughput, incasts),
+            || rayon::join(operations, || slowdowns(messages)),
+        );
+        let mut traffic = Self { throughput: throughput?, slowdown: slowdown?, ..traffic? };
+        traffic.fairness.add(incasts?);
+        Ok(traffic)
     }
 
-    fn but_for_slowdowns(
-        summary: &Summary,
-        messages: &LongTable<MessageRow>,
-    ) -> Result<Self, Error> {
-        let has_reads = summary.loads.iter().any(|load| load.kind == LoadKind::Reads);
-        let mut operations = Operations::of(summary);
-        let mut throughput = ThroughputMeter::new(summary.fabric_time_ns);
-        let mut incasts = IncastFinder::default();
-        let mut last_delivery_ns = None;
+    /// The figures of reads and collectives, and the last delivery.
+    fn of_operations(summary: &Summary, messages: &LongTable<MessageRow>) -> Result<Self, Error> {
+        let (mut operations, mut last_delivery_ns) = (Operations::of(summary), None);
         messages.for_each(|message| {
             last_delivery_ns = last_delivery_ns.max(message.delivered_ns);
-            if !operations.claim(message) {
-                throughput.add(message);
-                if !has_reads {
-                    incasts.add(message);
-                }
-            }
+            operations.add(message);
         })?;
-
-        let (throughput, fairness) =
-            rayon::join(|| throughput.finish(), || Samples::from_iter(incasts.finish()));
-        let last_delivery = last_delivery_ns.map(Nanos::from);
-        let mut traffic = Self { throughput, fairness, last_delivery, ..Self::default() };
+        let mut traffic =
+            Self { last_delivery: last_delivery_ns.map(Nanos::from), ..Self::default() };
         for (load, operations) in operations.by_load() {
             traffic.add_operations(&load.kind, &operations, summary.status);
         }

@@ -42,7 +42,7 @@ pub fn of(summary: &Summary, records: &Records) -> Result<Vec<Bystanders>, Error
     tags.sort_by_key(|&tag| (tag != "victim", tag != "control", tag));
     tags.dedup();
     tags.truncate(TAGS_SHOWN);
-    let mut marks = Vec::from_iter(tags.iter().map(|_| Vec::new()));
+    let mut marks = Vec::from_iter(tags.iter().map(|_| records.messages.room_for_each()));
     records.messages.for_each(|message| {
         let place = tags.iter().position(|&tag| *tag == *message.tag);
         if let (Some(place), Some(start_ns)) = (place, message.start_ns) {
