@@ -4,6 +4,8 @@ use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
+use crate::prefetch::prefetch;
+
 /// One list of some [`Chains`]. By default it is empty.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Chain(Option<NonZeroU32>);
@@ -34,6 +36,11 @@ impl<T: Copy> Chains<T> {
         let (item, rest) = self.0[chain.0?.get() as usize - 1];
         *chain = rest;
         Some(item)
+    }
+
+    /// Starts loading the front of `chain` into the cache.
+    pub fn warm(&self, chain: Chain) {
+        chain.0.inspect(|front| prefetch(&self.0[front.get() as usize - 1]));
     }
 
     pub fn iter(&self, mut chain: Chain) -> impl Iterator<Item = T> {

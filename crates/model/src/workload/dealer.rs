@@ -8,7 +8,7 @@ use crate::ids::NodeId;
 use crate::prefetch::prefetch;
 
 /// One host's flows lie far apart in memory, so each is asked for this many before its turn.
-const FLOWS_AHEAD: usize = 8;
+const AHEAD: usize = 4;
 
 /// Makes any node's [`Workload`].
 pub struct Dealer<'a> {
@@ -49,7 +49,8 @@ impl<'a> Dealer<'a> {
         let lines = own_flows.positions.len() + own_steps.positions.len();
         let mut script = Script::with_capacity(lines, own_flows.cues + own_steps.cues);
         for (place, &position) in own_flows.positions.iter().enumerate() {
-            if let Some(&soon) = own_flows.positions.get(place + FLOWS_AHEAD) {
+            if let Some(&[soon, .., later]) = own_flows.positions[place..].get(AHEAD..=2 * AHEAD) {
+                self.flows.warm(soon, later);
                 prefetch(&flows[soon as usize]);
             }
             let Flow { message, ref after, delay, .. } = flows[position as usize];

@@ -4,6 +4,7 @@ use super::chains::{Chain, Chains};
 use super::flow_list::grown_to;
 use super::{Cue, Cues, FlowList};
 use crate::ids::NodeId;
+use crate::prefetch::prefetch;
 
 /// Room is made for so many for each entry. What is not used is never touched.
 const CUES_EXPECTED: usize = 4;
@@ -35,7 +36,8 @@ impl Index {
         flows: &FlowList,
     ) -> Self {
         let chains = Chains::with_capacity(entries.size_hint().0 * CUES_EXPECTED);
-        let mut index = Self { chains, ..Self::default() };
+        let mut index =
+            Self { chains, flow_waiters: Vec::with_capacity(flows.len()), ..Self::default() };
         for (position, (host, after)) in (0..).zip(entries) {
             let share = grown_to(&mut index.shares, host.index());
             share.positions.push(position);
@@ -59,6 +61,12 @@ impl Index {
     pub(super) fn share(&self, node: NodeId) -> &Share {
         static NONE: Share = Share { positions: Vec::new(), cues: 0 };
         self.shares.get(node.index()).unwrap_or(&NONE)
+    }
+
+    /// Starts loading into the cache who waits for the flow at `soon`, and where to look for `later`.
+    pub(super) fn warm(&self, soon: u32, later: u32) {
+        self.flow_waiters.get(soon as usize).inspect(|&&chain| self.chains.warm(chain));
+        self.flow_waiters.get(later as usize).inspect(|&chain| prefetch(chain));
     }
 
     pub(super) fn waiting_for_flow(&self, position: u32) -> impl Iterator<Item = NodeId> {
