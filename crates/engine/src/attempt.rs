@@ -18,8 +18,8 @@ use crate::{Error, Placement, Watch, machines, processes, threads};
 /// How many times a run is started before lost processes leave it incomplete.
 const MOST_ATTEMPTS: u32 = 3;
 
-/// A table has about as many columns, and each is one thread's work.
-const MOST_HELPERS: usize = 16;
+/// The records that are written at one stop make about as many tasks.
+const MOST_HELPERS: usize = 32;
 
 pub(crate) struct Attempts<'a> {
     pub experiment: &'a Experiment,

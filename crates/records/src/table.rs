@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use parquet::basic::{Compression, Encoding, Type as Physical};
-use parquet::column::writer::{ColumnWriter, get_column_writer};
+use parquet::column::writer::{ColumnCloseResult, ColumnWriter, get_column_writer};
 use parquet::errors::Result as ParquetResult;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::reader::{FileReader, RowGroupReader, SerializedFileReader};
@@ -192,7 +192,11 @@ pub struct TableWriter<R> {
     path: PathBuf,
     file: SerializedFileWriter<File>,
     pending: Vec<R>,
+    /// The columns of the last group, which go to the file while the next is encoded.
+    encoded: Vec<Encoded>,
 }
+
+type Encoded = (Bytes, ColumnCloseResult);
 
 impl<R: Row> TableWriter<R> {
     pub fn create(dir: &Path) -> Result<Self, Error> {
@@ -201,7 +205,7 @@ impl<R: Row> TableWriter<R> {
         let properties = Arc::new(properties(&schema));
         let file = File::create_new(&path).writing(&path)?;
         let file = SerializedFileWriter::new(file, Arc::new(schema), properties).writing(&path)?;
-        Ok(Self { path, file, pending: Vec::new() })
+        Ok(Self { path, file, pending: Vec::new(), encoded: Vec::new() })
     }
 
     pub fn push(&mut self, row: R) -> Result<(), Error> {
@@ -237,12 +241,14 @@ impl<R: Row> TableWriter<R> {
         if !self.pending.is_empty() {
             self.write_pending().writing(&self.path)?;
         }
+        append_group(&mut self.file, self.encoded).writing(&self.path)?;
         self.file.into_inner().map(drop).writing(&self.path)
     }
 
     /// Encodes the columns side by side.
     fn write_pending(&mut self) -> ParquetResult<()> {
-        let (schema, properties) = (self.file.schema_descr(), self.file.properties());
+        let (schema, properties) =
+            (self.file.schema_descr().clone(), self.file.properties().clone());
         let encode = |position| {
             let mut bytes = TrackedWrite::new(Vec::new());
             let pages = Box::new(SerializedPageWriter::new(&mut bytes));
@@ -251,14 +257,22 @@ impl<R: Row> TableWriter<R> {
             let closed = column.close()?;
             Ok((Bytes::from(bytes.into_inner()?), closed))
         };
-        let columns: ParquetResult<Vec<_>> =
-            (0..R::WRITERS.len()).into_par_iter().map(encode).collect();
-        let mut group = self.file.next_row_group()?;
-        columns?.into_iter().try_for_each(|(bytes, closed)| group.append_column(&bytes, closed))?;
-        group.close()?;
+        let encode_all = || (0..R::WRITERS.len()).into_par_iter().map(encode).collect();
+        let append = || append_group(&mut self.file, std::mem::take(&mut self.encoded));
+        let (encoded, appended): (ParquetResult<_>, _) = rayon::join(encode_all, append);
+        self.encoded = appended.and(encoded)?;
         self.pending.clear();
         Ok(())
     }
+}
+
+fn append_group(file: &mut SerializedFileWriter<File>, columns: Vec<Encoded>) -> ParquetResult<()> {
+    if columns.is_empty() {
+        return Ok(());
+    }
+    let mut group = file.next_row_group()?;
+    columns.into_iter().try_for_each(|(bytes, closed)| group.append_column(&bytes, closed))?;
+    group.close().map(drop)
 }
 
 /// The rows of a table, in the order they were written.

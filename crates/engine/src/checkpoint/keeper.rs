@@ -17,15 +17,13 @@ use crate::origin::Snapshot;
 /// The run waits for the store only once this many pieces of the log are waiting for it.
 const MOST_TASKS: usize = 8;
 /// Entries of the log are encoded side by side.
-const RECORDS_PER_ENTRY: usize = 1 << 13;
+const RECORDS_PER_ENTRY: usize = 1 << 12;
 /// A run goes on for this many times as long as it last stood still.
 const REST_AFTER_STANDING: u32 = 50;
 /// The store rests for this many times as long as it last took. Most of that time is waiting.
 const REST_AFTER_STORING: u32 = 10;
 
 pub(crate) struct Keeper {
-    /// The end of the log, which is not yet in a blob.
-    log: Vec<u8>,
     interval: Option<Duration>,
     /// Unless the interval is fixed, this is `None` until the last checkpoint has been stored.
     due: Option<Instant>,
@@ -36,8 +34,14 @@ pub(crate) struct Keeper {
 }
 
 enum Task {
-    Log(Vec<u8>),
-    Checkpoint { stop: Stop, snapshots: Vec<Snapshot>, wall_time: Duration, stood: Duration },
+    /// Some entries of the log.
+    Log(Vec<Vec<u8>>),
+    Checkpoint {
+        stop: Stop,
+        snapshots: Vec<Snapshot>,
+        wall_time: Duration,
+        stood: Duration,
+    },
 }
 
 impl Keeper {
@@ -52,21 +56,16 @@ impl Keeper {
             Some(last) => (last.manifest.log.clone(), last.manifest.wall_time),
             None => Default::default(),
         };
-        scope.spawn(move || Scribe { checkpoints, log, last }.work(to_do, &done));
+        scope.spawn(move || Scribe { checkpoints, log, tail: Vec::new(), last }.work(to_do, &done));
         let (began, interval) = (Instant::now(), checkpoints.interval);
         let due = began.checked_add(interval.unwrap_or(checkpoints.store.shortest_interval()));
-        Self { log: Vec::new(), interval, due, began, earlier_wall_time, tasks, next_due }
+        Self { interval, due, began, earlier_wall_time, tasks, next_due }
     }
 
     /// Adds records to the log, in the order in which they are written.
     pub fn log(&mut self, records: &[&Record]) {
         let encode = |records| postcard::to_stdvec(records).expect("records are plain data");
-        let entries: Vec<_> = records.par_chunks(RECORDS_PER_ENTRY).map(encode).collect();
-        self.log.reserve(entries.iter().map(Vec::len).sum());
-        entries.iter().for_each(|entry| self.log.extend_from_slice(entry));
-        if self.log.len() >= BLOB_BYTES {
-            self.hand_over_log();
-        }
+        self.hand_over(Task::Log(records.par_chunks(RECORDS_PER_ENTRY).map(encode).collect()));
     }
 
     pub fn is_due(&mut self) -> bool {
@@ -79,17 +78,9 @@ impl Keeper {
         let started = Instant::now();
         let snapshots = crew.save()?;
         let wall_time = self.earlier_wall_time + self.began.elapsed();
-        self.hand_over_log();
         self.hand_over(Task::Checkpoint { stop, snapshots, wall_time, stood: started.elapsed() });
         self.due = self.interval.and_then(|interval| Instant::now().checked_add(interval));
         Ok(())
-    }
-
-    fn hand_over_log(&mut self) {
-        if !self.log.is_empty() {
-            let log = std::mem::take(&mut self.log);
-            self.hand_over(Task::Log(log));
-        }
     }
 
     fn hand_over(&self, task: Task) {
@@ -101,6 +92,8 @@ impl Keeper {
 struct Scribe<'a> {
     checkpoints: Checkpoints<'a>,
     log: Vec<Hash>,
+    /// The end of the log, which is not yet in a blob.
+    tail: Vec<u8>,
     last: Option<Checkpoint>,
 }
 
@@ -109,8 +102,16 @@ impl Scribe<'_> {
     fn work(mut self, tasks: Receiver<Task>, next_due: &Sender<Instant>) -> io::Result<()> {
         for task in tasks {
             match task {
-                Task::Log(bytes) => self.log.extend(self.checkpoints.write_in_pieces(&bytes)?),
+                Task::Log(entries) => {
+                    for entry in entries {
+                        if self.tail.len() + entry.len() > BLOB_BYTES {
+                            self.store_tail()?;
+                        }
+                        self.tail.extend(entry);
+                    }
+                }
                 Task::Checkpoint { stop, snapshots, wall_time, stood } => {
+                    self.store_tail()?;
                     let started = Instant::now();
                     // The next one may have better luck.
                     _ = self.store(stop, snapshots, wall_time);
@@ -121,6 +122,12 @@ impl Scribe<'_> {
                 }
             }
         }
+        Ok(())
+    }
+
+    fn store_tail(&mut self) -> io::Result<()> {
+        self.log.extend(self.checkpoints.write_in_pieces(&self.tail)?);
+        self.tail.clear();
         Ok(())
     }
 

@@ -9,7 +9,10 @@ use fabric_model::topology::Paths;
 use fabric_model::units::Time;
 use fabric_model::workload::Message;
 use fabric_records::{Error, MessageRow, Outcome, RunWriter};
+use rayon::prelude::*;
 use rustc_hash::FxHashMap;
+
+use super::RECORDS_PER_TASK;
 
 /// Each thread has its own copies. Counting the owners of shared ones would make them take turns.
 type Tags = FxHashMap<u32, Arc<str>>;
@@ -30,19 +33,21 @@ impl<'a> Messages<'a> {
         Self { experiment, paths, delivered: FxHashMap::default() }
     }
 
-    /// For each of the `records` that ends a message.
+    /// For each of the `records` that ends a message. Most end soon after their delivery, and are
+    /// paired side by side.
     pub fn pair<'r>(&mut self, records: &[&'r Record]) -> Vec<Pair<'r>> {
-        let mut pairs = Vec::with_capacity(records.len() / 2);
-        for &record in records {
-            match record.event {
-                Event::Delivered { id, .. } => _ = self.delivered.insert(id, record.at),
-                Event::Ended { message, .. } => {
-                    pairs.push((record, self.delivered.remove(&message.id)));
+        let pieces: Vec<_> = records.par_chunks(RECORDS_PER_TASK).map(pair_within).collect();
+        let mut all = Vec::with_capacity(pieces.iter().map(|(pairs, _)| pairs.len()).sum());
+        for (mut pairs, left_over) in pieces {
+            for (record, delivered) in pairs.iter_mut().filter(|(_, it)| it.is_none()) {
+                if let Event::Ended { message, .. } = record.event {
+                    *delivered = self.delivered.remove(&message.id);
                 }
-                _ => {}
             }
+            self.delivered.extend(left_over);
+            all.append(&mut pairs);
         }
-        pairs
+        all
     }
 
     pub fn write(&self, pairs: &[Pair<'_>], writer: &RunWriter) -> Result<(), Error> {
@@ -72,6 +77,19 @@ impl<'a> Messages<'a> {
             outcome: outcome(ending),
         }
     }
+}
+
+/// Also returns the deliveries that are left over.
+fn pair_within<'r>(records: &[&'r Record]) -> (Vec<Pair<'r>>, FxHashMap<MessageId, Time>) {
+    let (mut pairs, mut delivered) = (Vec::with_capacity(records.len()), FxHashMap::default());
+    for &record in records {
+        match record.event {
+            Event::Delivered { id, .. } => _ = delivered.insert(id, record.at),
+            Event::Ended { message, .. } => pairs.push((record, delivered.remove(&message.id))),
+            _ => {}
+        }
+    }
+    (pairs, delivered)
 }
 
 pub(super) fn outcome(ending: Ending) -> Outcome {

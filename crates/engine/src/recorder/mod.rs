@@ -26,6 +26,9 @@ use totals::Totals;
 /// The records of one stretch of fabric time, in a piece from each shard that wrote any.
 pub(crate) type Stretch = Vec<Vec<Record>>;
 
+/// A thread takes so many records at a time, which fit in its cache.
+const RECORDS_PER_TASK: usize = 1 << 12;
+
 /// Its parts work side by side, since the run stands still meanwhile.
 pub(crate) struct Recorder<'a> {
     totals: Totals<'a>,

@@ -5,13 +5,29 @@ use fabric_model::record::{Event, Record};
 use fabric_records::{BackoffRow, DeliveryRow, Error, IncastRow, QueueRow, RunWriter};
 use rayon::prelude::*;
 
+use super::RECORDS_PER_TASK;
+
+/// Those of some records.
+struct Rows {
+    deliveries: Vec<DeliveryRow>,
+    queues: Vec<QueueRow>,
+    backoffs: Vec<BackoffRow>,
+    incast: Vec<IncastRow>,
+}
+
 pub(super) fn write(records: &[&Record], fabric: &Fabric, writer: &RunWriter) -> Result<(), Error> {
-    let records = || records.iter().copied();
+    let rows = |records: &[&Record]| Rows {
+        deliveries: records.iter().filter_map(|record| delivery(record, fabric)).collect(),
+        queues: records.iter().filter_map(|record| queue(record)).collect(),
+        backoffs: records.iter().filter_map(|record| backoff(record, fabric)).collect(),
+        incast: records.iter().filter_map(|record| incast(record)).collect(),
+    };
+    let pieces: Vec<_> = records.par_chunks(RECORDS_PER_TASK).map(rows).collect();
     let tables: [&(dyn Fn() -> _ + Sync); _] = [
-        &|| writer.extend(records().filter_map(|record| delivery(record, fabric))),
-        &|| writer.extend(records().filter_map(queue)),
-        &|| writer.extend(records().filter_map(|record| backoff(record, fabric))),
-        &|| writer.extend(records().filter_map(incast)),
+        &|| writer.extend(pieces.iter().flat_map(|it| &it.deliveries).cloned()),
+        &|| writer.extend(pieces.iter().flat_map(|it| &it.queues).cloned()),
+        &|| writer.extend(pieces.iter().flat_map(|it| &it.backoffs).cloned()),
+        &|| writer.extend(pieces.iter().flat_map(|it| &it.incast).cloned()),
     ];
     tables.par_iter().try_for_each(|write| write())
 }
