@@ -41,6 +41,11 @@ impl<R: Row> LongTable<R> {
         self.bytes_max
     }
 
+    /// How many rows its file says that it has.
+    pub fn len(&self) -> usize {
+        self.row_count
+    }
+
     /// Whether it has no rows.
     pub fn is_empty(&self) -> bool {
         self.row_count == 0

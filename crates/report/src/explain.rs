@@ -118,6 +118,7 @@ impl Explanation {
         records: &Records,
         fabric: Option<&Fabric>,
     ) -> Result<Self, Error> {
+        let loads = &Loads::of(summary);
         Inquiry::with(summary, records, fabric, |inquiry| {
             let mut worst = Vec::from_iter(&inquiry.blame.outbreaks);
             worst.sort_by_key(|outbreak| std::cmp::Reverse(outbreak.paused_ns));
@@ -127,16 +128,19 @@ impl Explanation {
                 let is_large = outbreak.paused_ns >= worst[0].paused_ns / TOO_SMALL;
                 (place < EPISODES_TOLD && is_large) || Some(place) == deadlock
             }));
-            let episodes = || inquiry.archive.each(&told, |(_, it)| Episode::of(it, inquiry));
-            let (scene, loads) = (inquiry.scene, &Loads::of(summary));
-            let overview = || Overview::of(scene, loads);
+            let (scene, archive) = (inquiry.scene, inquiry.archive);
+            let episodes = || archive.each(&told, |(_, it)| Episode::of(it, inquiry));
+            let slowest = || {
+                let overview = Overview::of(scene, loads)?;
+                let journey = |&(&work, message): &_| Ok((work, Journey::of(message, inquiry)?));
+                let journeys = archive.each(&Vec::from_iter(&overview.slowest), journey)?;
+                Ok::<_, Error>((overview, journeys))
+            };
             let ceilings =
                 || rayon::join(|| Backlog::of(scene, loads), || Crowding::of(inquiry, loads));
-            let (episodes, (overview, (backlog, crowding))) =
-                rayon::join(episodes, || rayon::join(overview, ceilings));
-            let overview = overview?;
-            let journey = |&(&work, message): &_| Ok((work, Journey::of(message, inquiry)?));
-            let slowest = inquiry.archive.each(&Vec::from_iter(&overview.slowest), journey)?;
+            let ((episodes, slowest), (backlog, crowding)) =
+                rayon::join(|| archive.both(episodes, slowest), ceilings);
+            let (overview, slowest) = slowest?;
             Ok(Self {
                 episodes: episodes?,
                 episode_count: worst.len() as u64,

@@ -100,6 +100,18 @@ impl Archive<'_> {
         }
     }
 
+    /// The same for two questions of different kinds.
+    pub fn both<A: Send, B: Send>(
+        &self,
+        first: impl FnOnce() -> A + Send,
+        second: impl FnOnce() -> B + Send,
+    ) -> (A, B) {
+        match self.stock {
+            Stock::Whole(_) => rayon::join(first, second),
+            Stock::Shelved { .. } => (first(), second()),
+        }
+    }
+
     /// Lends `ask` what bears on `span`.
     pub fn during<T>(&self, span: Span, ask: impl FnOnce(&Evidence<'_>) -> T) -> Result<T, Error> {
         let (openers, message_groups, queue_groups) = match &self.stock {

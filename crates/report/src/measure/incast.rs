@@ -1,7 +1,10 @@
 //! Fairness among messages that converge on one host.
 
+use std::hash::BuildHasher;
+
 use fabric_records::{Error, LongTable, MessageRow};
 use rayon::prelude::*;
+use rustc_hash::FxBuildHasher;
 
 use super::elapsed_ns;
 use crate::units::Fairness;
@@ -37,12 +40,13 @@ pub fn throughput(message: &MessageRow) -> f64 {
         .map_or(0.0, |elapsed_ns| message.bytes as f64 / elapsed_ns.max(1) as f64)
 }
 
+/// The most counters that [`fairnesses`] takes. With fewer than messages it only sifts less well.
+const COUNTERS_MAX: usize = 1 << 26;
+
 struct Candidate {
     dst: u32,
     start_ns: u64,
     src: u32,
-    /// It keeps ties in order, without the memory that a stable sort takes.
-    place: usize,
     throughput: f64,
 }
 
@@ -52,16 +56,28 @@ pub fn fairnesses(
     messages: &LongTable<MessageRow>,
     is_loose: impl Fn(&MessageRow) -> bool,
 ) -> Result<Vec<Fairness>, Error> {
-    let mut candidates = messages.room_for_each();
-    messages.for_each(|message @ &MessageRow { dst, src, start_ns, .. }| {
-        if let Some(start_ns) = start_ns.filter(|_| is_loose(message)) {
-            let (place, throughput) = (candidates.len(), throughput(message));
-            candidates.push(Candidate { dst, start_ns, src, place, throughput });
+    // Most messages start alone. Counting them by a hash rules those out, for a byte each.
+    let counters = messages.len().min(COUNTERS_MAX).next_power_of_two();
+    let counter_of = |message: &MessageRow| {
+        let start_ns = message.start_ns.filter(|_| is_loose(message))?;
+        Some((FxBuildHasher.hash_one((message.dst, start_ns)) as usize % counters, start_ns))
+    };
+    let (mut counts, mut candidates) = (vec![0_u8; counters], Vec::new());
+    messages.for_each(|message| {
+        if let Some((counter, _)) = counter_of(message) {
+            counts[counter] = counts[counter].saturating_add(1);
         }
     })?;
-    candidates.par_sort_unstable_by_key(|one| (one.dst, one.start_ns, one.src, one.place));
+    messages.for_each(|message @ &MessageRow { dst, src, .. }| {
+        if let Some((counter, start_ns)) = counter_of(message)
+            && usize::from(counts[counter]) >= INCAST_SOURCES_MIN
+        {
+            candidates.push(Candidate { dst, start_ns, src, throughput: throughput(message) });
+        }
+    })?;
+    candidates.par_sort_by_key(|one| (one.dst, one.start_ns, one.src));
     Ok(candidates
-        .par_chunk_by(|a, b| (a.dst, a.start_ns) == (b.dst, b.start_ns))
+        .chunk_by(|a, b| (a.dst, a.start_ns) == (b.dst, b.start_ns))
         .filter(|group| group.chunk_by(|a, b| a.src == b.src).count() >= INCAST_SOURCES_MIN)
         .filter_map(|group| {
             let mut shares = Shares::default();
