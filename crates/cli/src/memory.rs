@@ -3,13 +3,15 @@
 //! A large fabric touches more small pages in one window than a core can remember the addresses
 //! of. See `journal/035-allocator-and-builds.md`.
 
-use std::ffi::CStr;
+use std::ffi::{CStr, CString};
+use std::ptr::null_mut;
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Each arena keeps huge pages of its own, so there are few.
 const OURS: &CStr = c"thp:always,narenas:8";
+const ARENAS: usize = 8;
 
 // SAFETY: jemalloc declares this symbol weakly, as a pointer to a C string, for programs to define.
 #[expect(unsafe_code, reason = "it must be read before anything is allocated")]
@@ -26,4 +28,20 @@ pub fn keep_children_small() {
     unsafe {
         std::env::set_var("_RJEM_MALLOC_CONF", "thp:default");
     }
+}
+
+/// Starts giving the system back all that has been freed.
+///
+/// What a simulation frees is in pieces too small for a report's tables. Without this the report
+/// would take its memory on top.
+pub fn release_freed() {
+    let purge = |arena| {
+        let order = CString::new(format!("arena.{arena}.purge")).expect("it holds no NUL");
+        #[expect(unsafe_code, reason = "no crate has a safe way to give this order")]
+        // SAFETY: the name is a C string, and this order neither reads nor writes a value.
+        unsafe {
+            tikv_jemalloc_sys::mallctl(order.as_ptr(), null_mut(), null_mut(), null_mut(), 0);
+        }
+    };
+    (0..ARENAS).for_each(|arena| rayon::spawn(move || purge(arena)));
 }

@@ -76,6 +76,7 @@ fn carry_out(args: &RunArgs, jobs: &[Planned<'_>], mut runs: Vec<Run>, out: &Pat
     let expected = runs.len() + jobs.len();
     let should_stop = stop_on_signals().map_err(Failure::incomplete)?;
     runs.extend(Bench { args, bars: Bars::default(), should_stop }.run_all(jobs)?);
+    crate::memory::release_freed();
     let setup_of = |run: &Run| match jobs.iter().find(|job| job.dir == run.dir) {
         Some(job) => Setup::given(job.scenario, run),
         None => Setup::of(run),
