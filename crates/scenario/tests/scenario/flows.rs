@@ -95,7 +95,8 @@ fn a_cycle_is_shown_without_what_merely_waits_for_it() {
 fn a_long_file_keeps_its_order_and_its_first_mistake_is_the_one_shown() {
     let row = |number: u64| format!("0,1,{number},0,t{}\n", number % 7 + number / 10_000);
     let text = format!("src,dst,bytes,start_ns,tag\n{}", String::from_iter((0..50_000).map(row)));
-    for text in [text.clone(), text.replace(",t3\n", ",\"t3\n\"\n")] {
+    let with_blanks = text.replace(",t3\n", ",t3\r\n\n  \r");
+    for text in [text.clone(), with_blanks, text.replace(",t3\n", ",\"t3\n\"\n")] {
         let run = first_run(import(text));
         assert_eq!(run.flows.len(), 50_000);
         for (number, flow) in (0..).zip(run.flows.iter()) {
@@ -105,6 +106,9 @@ fn a_long_file_keeps_its_order_and_its_first_mistake_is_the_one_shown() {
     }
     let spoilt = text.replace("0,1,30000,", "1,1,30000,").replace(",40000,", ",many,");
     assert_refused(import(spoilt), "f:30002", "itself");
+    let after_blanks =
+        text.replace(",t0\n", ",t0\n \n").replace(",30000,", ",9999999999999999999,");
+    assert_refused(import(after_blanks), "f:31431", "too large");
 }
 
 #[test]
