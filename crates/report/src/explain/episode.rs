@@ -228,7 +228,7 @@ fn cut_by(fault: &FaultRow, scene: &Scene) -> FxHashSet<End> {
 fn sending_at_start(outbreak: &Outbreak, flows: &Flows) -> FxHashMap<u64, u64> {
     let start = Span::at(outbreak.span.from_ns);
     let since = |flow: &Flow| Some((flow.number, flow.during(start).first()?.span.from_ns));
-    flows.during(start).filter(|flow| flow.takes(outbreak.origin)).filter_map(since).collect()
+    flows.all().par_iter().filter(|flow| flow.takes(outbreak.origin)).filter_map(since).collect()
 }
 
 /// How many of those that were `sending` had backed off by then.

@@ -116,8 +116,12 @@ impl<'a> Flows<'a> {
 
         let of_sender = |flows: &mut [(u32, u32, &mut Flow)]| {
             let (mut history, mut passages) = (History::default(), Vec::new());
-            for &mut (_, place, ref mut flow) in flows {
-                let MessageRow { id, src, dst, priority, .. } = *flow.messages[0].row;
+            // These rows lie far apart. A loop that does nothing else waits for many at once.
+            let firsts = flows.iter().map(|(.., flow)| flow.messages[0].row);
+            let firsts = Vec::from_iter(firsts.map(|row| (row.id, row.dst, row.priority)));
+            for (&mut (src, place, ref mut flow), (id, dst, priority)) in
+                flows.iter_mut().zip(firsts)
+            {
                 let (hosts, class) = ((NodeId(src), NodeId(dst)), priority.try_into().ok()?);
                 let trace = tracer.open(&mut history, hosts, class, MessageId(id))?;
                 flow.path = trace.data.iter().map(end_of).collect();
