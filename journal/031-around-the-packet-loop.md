@@ -22,7 +22,8 @@ takes off the wall time of a quiet run was not measured; `scripts/bench` gives t
 The promise about status stands. A folder appears only once its `incomplete` summary is durable, and `finished` only once the tables are.
 
 On one thread, 1.2% of the CPU time of `clos2048-mixed` is outside the packet loop. For `uneven-chains`, with its 500,000 messages, it is 13%,
-two thirds of that in the report. Most of it runs on all cores. What does not is reading the file and listing its flows: 0.14 to 0.39 s, at least half of it in the kernel.
+two thirds of that in the report. Most of it runs on all cores. What did not was reading the file and listing its flows: 0.14 to 0.39 s, at least half of it in the kernel.
+[036](036-flow-files-outside-the-loop.md) goes on from there.
 
 32,768 hosts took 5.5 s to start on 6 starved threads, which was 0.8% of a run with an eighth of the load. Nothing was changed there.
 
