@@ -88,4 +88,5 @@ calls! {
     "peer/hold" Hold => Holder, LENGTHY;
     "peer/collect" Collect => (), BRIEF;
     "peer/standing" GetStanding => Standing, Duration::from_secs(1);
+    "peer/log" GetLog => Log, BRIEF;
 }

@@ -39,3 +39,22 @@ pub(crate) struct Standing {
     /// How far each server's log is known to have reached, by the server's index.
     pub marks: BTreeMap<usize, u64>,
 }
+
+/// As [`GetStanding`], but it takes a read of the disk.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetLog {}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Log {
+    /// `None` if it has no log that etcd can start from.
+    pub end: Option<LogEnd>,
+    /// It has begun to rejoin, and may have no vote.
+    pub is_joining: bool,
+}
+
+/// A log's last entry. They are ordered as Raft orders them in an election.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct LogEnd {
+    pub term: u64,
+    pub index: u64,
+}

@@ -2,6 +2,7 @@
 //! `protoc`, and is the same from etcd 3.4 on.
 
 mod members;
+mod wal;
 mod wire;
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -10,6 +11,7 @@ use std::time::Duration;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::{Value, json};
 
+pub(crate) use wal::log_end;
 pub(crate) use wire::{Entry, Event, Guard, Op, Page, Range};
 
 use crate::error::{Error, Kind, Result};

@@ -55,6 +55,12 @@ pub(super) fn judge(
     }
 }
 
+/// Whether a server's disk is known to be old, given every server's standing by index.
+pub(super) fn is_exposed(index: usize, all: &[Standing]) -> bool {
+    let mark = |standing: &Standing| standing.marks.get(&index).copied().unwrap_or(0);
+    all.iter().any(|witness| mark(witness) > mark(&all[index]))
+}
+
 /// Takes in what another server has witnessed. A server's own mark comes only from its own log.
 pub(super) fn merge(marks: &mut Marks, own_index: usize, theirs: &Marks) {
     theirs.iter().filter(|(index, _)| **index != own_index).for_each(|(&i, &m)| raise(marks, i, m));

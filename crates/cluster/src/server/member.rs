@@ -4,22 +4,24 @@
 //! restored cannot tell that it has. So whenever the others have a quorum, a member that starts
 //! does not trust its log at all: it is removed, added as a learner, and promoted once it has
 //! caught up. Only when they have none does it vote with its own log, and then every server's
-//! [`marks`] must agree.
+//! [`marks`] must agree, and it must have [`precedence`].
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use tokio::time::{sleep, timeout};
 
 use super::marks::{self, Marks, Verdict};
+use super::precedence;
 use crate::ServerFile;
-use crate::api::{GetStanding, Standing};
+use crate::api::{GetLog, GetStanding, Log, Standing};
 use crate::config::{listening_address, server_name, write_private};
 use crate::error::{At, Kind, Result};
-use crate::etcd::Etcd;
+use crate::etcd::{Etcd, log_end};
 use crate::link::Link;
 use crate::process::{off_thread, tied_to_this_thread};
 
@@ -28,6 +30,8 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 const QUORUM_DEADLINE: Duration = Duration::from_secs(1);
 /// If enough of the others' members are running, they get this long to elect a leader.
 const TIME_TO_ELECT: Duration = Duration::from_secs(5);
+/// One may be only a port that the last etcd has yet to let go of.
+const FAILURES_OF_A_BROKEN_DISK: u32 = 3;
 const ETCD_FLAGS: [&str; 8] = [
     // A member that comes back from a partition must not depose a leader that is well.
     "--pre-vote=true",
@@ -50,6 +54,8 @@ pub(super) struct Member {
     /// Each server's member, by index.
     members: Vec<Etcd>,
     standing: Mutex<Standing>,
+    /// How often etcd has given up since it last answered.
+    failures: AtomicU32,
 }
 
 /// What the operator says of a server's disk. It holds for one start.
@@ -76,13 +82,21 @@ impl Member {
         let member = |url: &String| Etcd::new(http.clone(), vec![url.clone()], &file.etcd.prefix);
         let members = file.etcd.endpoints.iter().map(member).collect();
         let (file, dir) = (file.clone(), dir.to_owned());
-        let member = Self { file, dir, links, members, standing: Mutex::default() };
+        let (standing, failures) = Default::default();
+        let member = Self { file, dir, links, members, standing, failures };
         member.lock().marks = member.marks_on_disk();
         Ok(member)
     }
 
     pub fn standing(&self) -> Standing {
         self.lock().clone()
+    }
+
+    pub async fn log(&self) -> Result<Log> {
+        let (dir, is_joining) = (self.log_dir(), self.joining_path().exists());
+        let is_usable = self.has_log() && self.failures.load(Relaxed) < FAILURES_OF_A_BROKEN_DISK;
+        let end = off_thread(move || if is_usable { log_end(&dir).at(&dir) } else { Ok(None) });
+        Ok(Log { end: end.await?, is_joining })
     }
 
     /// Starts etcd, and again whenever it ends. It must be polled by the main thread.
@@ -134,13 +148,24 @@ impl Member {
                 },
                 (None, Verdict::Wait(why)) => why,
                 (None, _) if is_electing => "the other servers are electing a leader".to_owned(),
-                (None, _) => return self.with_first_members(),
+                (None, _) if is_trusted => return self.with_first_members(),
+                (None, _) => match self.must_wait().await {
+                    Ok(None) => return self.with_first_members(),
+                    Ok(Some(why)) => why,
+                    Err(error) => format!("cannot compare the servers' logs: {error}"),
+                },
             };
             if self.lock().waiting_because.replace(why.clone()).as_ref() != Some(&why) {
                 tracing::warn!("waiting: {why}");
             }
             sleep(RETRY_AFTER).await;
         }
+    }
+
+    async fn must_wait(&self) -> Result<Option<String>> {
+        let logs = try_join_all(self.links.iter().map(|link| link.call(&GetLog {}))).await?;
+        let all = try_join_all(self.links.iter().map(|link| link.call(&GetStanding {}))).await?;
+        Ok(precedence::must_wait(self.file.index(), &all, &logs))
     }
 
     /// etcd ignores these flags if it has a log.
@@ -168,6 +193,7 @@ impl Member {
             .zip(others)
             .filter(|(_, it)| matches!(it, Some(Standing { etcd_pid: Some(_), .. })));
         let running: Vec<_> = running.map(|(index, _)| &peers[index]).collect();
+        save(self.joining_path(), Vec::new()).await?;
         for member in etcd.members().await? {
             // etcd allows one learner, so one that died half-way must go too.
             let is_dead_learner = member.is_learner && !running.contains(&&member.peer_urls[0]);
@@ -210,6 +236,8 @@ impl Member {
             }
         };
         let ended = tokio::select! { ended = etcd.wait() => ended.at(Path::new("etcd"))?, never = tend => never };
+        // Being killed says nothing of its disk.
+        self.failures.fetch_add(ended.code().is_some().into(), Relaxed);
         Err(Kind::Local.because(format!("etcd ended: {ended}")))
     }
 
@@ -225,9 +253,10 @@ impl Member {
         })
         .await?;
         let Some(status) = status else { return Ok(false) };
-        if status.is_learner
-            && let Some(etcd) = self.quorum_of_others().await
-        {
+        self.failures.store(0, Relaxed);
+        if !status.is_learner {
+            _ = fs::remove_file(self.joining_path());
+        } else if let Some(etcd) = self.quorum_of_others().await {
             etcd.promote(status.id()).await?;
         }
         Ok(!status.is_learner)
@@ -238,13 +267,7 @@ impl Member {
         let mut marks = self.standing().marks;
         change(&mut marks);
         if marks != self.marks_on_disk() {
-            let (path, json) = (self.marks_path(), serde_json::to_vec(&marks).at(&self.dir)?);
-            off_thread(move || {
-                let dir = path.parent().expect("it is in etcd's folder");
-                fs::create_dir_all(dir).at(dir)?;
-                write_private(&path, &json).and_then(|()| crate::store::sync(dir))
-            })
-            .await?;
+            save(self.marks_path(), serde_json::to_vec(&marks).at(&self.dir)?).await?;
         }
         self.lock().marks = marks;
         Ok(())
@@ -314,8 +337,17 @@ impl Member {
         self.dir.join("etcd/marks.json")
     }
 
+    /// It is there from before the member is removed until it has a vote again.
+    fn joining_path(&self) -> PathBuf {
+        self.dir.join("etcd/joining")
+    }
+
+    fn log_dir(&self) -> PathBuf {
+        self.data_dir().join("member/wal")
+    }
+
     fn has_log(&self) -> bool {
-        self.data_dir().join("member/wal").exists()
+        self.log_dir().exists()
     }
 
     fn marks_on_disk(&self) -> Marks {
@@ -325,6 +357,16 @@ impl Member {
     fn lock(&self) -> MutexGuard<'_, Standing> {
         self.standing.lock().expect("nothing panics while it is locked")
     }
+}
+
+/// Writes a file so that it outlasts a power loss.
+async fn save(path: PathBuf, bytes: Vec<u8>) -> Result<()> {
+    off_thread(move || {
+        let dir = path.parent().expect("it is in etcd's folder");
+        fs::create_dir_all(dir).at(dir)?;
+        write_private(&path, &bytes).and_then(|()| crate::store::sync(dir))
+    })
+    .await
 }
 
 pub(crate) fn check_installed() -> Result<()> {

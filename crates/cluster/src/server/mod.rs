@@ -8,6 +8,7 @@ mod marks;
 mod member;
 mod mirror;
 mod musters;
+mod precedence;
 mod queue;
 mod routes;
 mod runs;

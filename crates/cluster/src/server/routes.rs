@@ -12,7 +12,7 @@ use futures_util::TryStreamExt;
 
 use super::Server;
 use crate::Hash;
-use crate::api::{Call, FILES, GetStanding, HEALTH, MOST_REQUEST_BYTES, OWN_FILES};
+use crate::api::{Call, FILES, GetLog, GetStanding, HEALTH, MOST_REQUEST_BYTES, OWN_FILES};
 use crate::error::{Error, Kind, Result};
 use crate::link::chunks_of;
 
@@ -54,6 +54,7 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
         // A server that is only slow must not cost its workers their leases. etcd decides on those.
         .answer(Server::heartbeat)
         .answer(|server, _: GetStanding| async move { Ok(server.member.standing()) })
+        .answer(|server, _: GetLog| async move { server.member.log().await })
         .with_state(server.clone())
         .merge(pages)
         .layer(DefaultBodyLimit::max(MOST_REQUEST_BYTES))

@@ -1,6 +1,7 @@
 //! Processes and disks that fail under running sweeps.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use rustix::process::Signal;
 
 use super::load::under_load;
 use super::{Cluster, SERVERS, bundle, signal};
-use crate::harness::wait_for;
+use crate::harness::{Running, wait_for};
 
 const WORKERS: usize = 3;
 
@@ -46,6 +47,22 @@ impl Cluster {
         self.kill_server("server-1");
         self.kill_server("server-2");
         self.roll_back("server-1");
+    }
+
+    /// Leaves the disks as they are when everything happens between two marks.
+    fn forget_marks(&self) {
+        for server in SERVERS {
+            _ = fs::remove_file(self.desk.path(&format!("c/{server}/etcd/marks.json")));
+        }
+    }
+
+    /// Starts a server whose etcd takes longer to start than the others take to hold an election.
+    fn start_slow_server(&self, name: &str) -> Running {
+        let etcd = "#!/bin/sh\n[ $1 = --version ] || sleep 8\nPATH=${PATH#*:} exec etcd \"$@\"";
+        self.desk.write("etcd", etcd);
+        fs::set_permissions(self.desk.path("etcd"), fs::Permissions::from_mode(0o755)).unwrap();
+        self.desk.write("slowly", "PATH=$PWD:$PATH exec \"$@\"");
+        self.desk.start_under("sh slowly", &format!("cluster server c/{name}.toml --dir c/{name}"))
     }
 
     /// How far `witness` has written down that server number `index + 1` has come.
@@ -209,6 +226,36 @@ fn assert_a_result_outlives_a_copy_of_server_1_made_now(cluster: &Cluster) {
     wait_for("all three", || {
         (cluster.remote.call(&GetStatus {}).ok()?.servers.len() == 3).then_some(())
     });
+    assert_eq!(Vec::from_iter(cluster.runs().iter().map(|run| run.state)), [State::Finished]);
+}
+
+#[test]
+fn an_old_disk_that_no_mark_exposes_does_not_outvote_a_slow_server_with_the_longest_log() {
+    let cluster = Cluster::with_workers(1);
+    cluster.kill_server("server-3");
+    cluster.snapshot("server-1");
+    cluster.confirm_a_run_that_server_1_then_forgets();
+    cluster.forget_marks();
+
+    let _forgetful = ["server-1", "server-3"].map(|name| cluster.start_server(name));
+    let _slow = cluster.start_slow_server("server-2");
+    let servers_up = || cluster.remote.call(&GetStatus {}).map_or(0, |it| it.servers.len());
+    wait_for("a quorum", || (servers_up() > 0).then_some(()));
+    assert_eq!(Vec::from_iter(cluster.runs().iter().map(|run| run.state)), [State::Finished]);
+    wait_for("all three", || (servers_up() == 3).then_some(()));
+}
+
+#[test]
+fn a_longest_log_that_etcd_cannot_start_from_does_not_hold_up_the_others() {
+    let cluster = Cluster::with_workers(1);
+    cluster.call("run scenario.toml --scheme hpcc --out o").exits(0);
+    cluster.kill_server("server-3");
+    cluster.snapshot("server-1");
+    cluster.confirm_a_run_that_server_1_then_forgets();
+    cluster.forget_marks();
+    cluster.desk.write("c/server-2/etcd/data/member/snap/db", "rot".repeat(20_000));
+
+    cluster.up(1);
     assert_eq!(Vec::from_iter(cluster.runs().iter().map(|run| run.state)), [State::Finished]);
 }
 
