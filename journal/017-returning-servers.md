@@ -16,6 +16,7 @@ a backup. A and C are a majority that has never heard of the result, and B will 
 
 We use the third whenever the others have a quorum. When they have none we use the second and the last together, and an operator
 can waive the last with `--trust-this-disk`. The first was not built. At first a majority was enough, and [that lost results](029-what-the-audit-found.md).
+Marks miss the last second, so [the logs are compared too](037-the-longest-log.md).
 While a member is out, two of two must agree, which is what two of three needed while it was down.
 
 The order matters. A member is removed before its log is deleted, since until then the others may need it. A learner writes its mark

@@ -38,3 +38,4 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Balancing threads: three ways that lost to fixed parts](034-balancing-threads.md)
 - [Huge pages won, and profile-guided builds did not](035-allocator-and-builds.md)
 - [Half a million messages, outside the packet loop](036-flow-files-outside-the-loop.md)
+- [After a power loss, the longest log must lead](037-the-longest-log.md)
