@@ -2,7 +2,7 @@
 //! cut off.
 
 use fabric_records::{
-    DropCause, DropRow, ESCAPE_PRIORITY, Incident, Records, Summary, WatchdogRow,
+    DropCause, DropRow, ESCAPE_PRIORITY, Error, Incident, Records, Summary, WatchdogRow,
 };
 
 use crate::folder::Totals;
@@ -14,17 +14,17 @@ pub(crate) fn check(
     wiring: &Wiring,
     mut outages: Outages<'_>,
     totals: &mut Totals,
-) -> Finding {
+) -> Result<Finding, Error> {
     let mut finding = Finding::new(Promise::NoDrops);
     let (mut excused, mut unexcused) = (0_u64, 0_u64);
-    for drop in &records.drops {
+    records.drops.for_each(|drop| {
         let is_lossless = drop.priority == ESCAPE_PRIORITY
             || summary.lossless_priorities.contains(&drop.priority);
         if is_lossless || matches!(drop.cause, DropCause::Lossy | DropCause::LinkError) {
             *totals.drops.entry(drop.cause).or_default() += 1;
         }
         if !is_lossless {
-            continue;
+            return;
         }
         match offence(drop, wiring, &mut outages) {
             Some(offence) => {
@@ -33,7 +33,7 @@ pub(crate) fn check(
             }
             None => excused += 1,
         }
-    }
+    })?;
     for report in &records.watchdog {
         let WatchdogRow { at_ns, incident, node, port, peer, .. } = *report;
         if incident == Incident::Storm && !outages.is_peer_at_fault((node, port), at_ns) {
@@ -44,7 +44,7 @@ pub(crate) fn check(
     }
     finding.evidence =
         format!("{unexcused} lossless packets dropped without excuse, {excused} with one");
-    finding
+    Ok(finding)
 }
 
 /// What is wrong with the drop of a lossless packet, unless it is excused.

@@ -44,9 +44,9 @@ pub fn check_records(run: &Run, records: &Records) -> Result<Judgement, Error> {
     let outages = Outages::from_rows(&records.faults, &wiring);
     let mut totals = Totals::default();
     let findings = vec![
-        drops::check(summary, records, &wiring, outages, &mut totals),
+        drops::check(summary, records, &wiring, outages, &mut totals)?,
         deliveries::check(summary, records, &mut totals)?,
-        pauses::check(summary, records, &wiring, &mut totals),
+        pauses::check(summary, records, &wiring, &mut totals)?,
         folder::check_totals(summary, &totals),
     ];
     Ok(Judgement::new(run, findings))

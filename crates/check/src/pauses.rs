@@ -1,8 +1,7 @@
 //! Promise 3: no port stays paused beyond the bound, and cycles are broken and reported.
 
-use std::collections::BTreeMap;
-
-use fabric_records::{Incident, PauseRow, Records, Summary, WatchdogRow};
+use fabric_records::{Error, Incident, PauseRow, Records, Summary, WatchdogRow};
+use itertools::Itertools;
 
 use crate::folder::Totals;
 use crate::wiring::Link;
@@ -13,24 +12,22 @@ pub(crate) fn check(
     records: &Records,
     wiring: &Wiring,
     totals: &mut Totals,
-) -> Finding {
+) -> Result<Finding, Error> {
     let mut finding = Finding::new(Promise::BoundedPauses);
-    // Rows are in no promised order, so the times have to be kept and sorted.
-    let mut by_queue = BTreeMap::<_, Vec<_>>::new();
     let mut count = 0_u64;
-    for pause in &records.pauses {
+    records.pauses.for_each(|pause| {
         totals.add_pause(pause);
         count += 1;
         if pause.until_ns < pause.from_ns {
             finding.breach("pauses that end before they begin", || describe(pause));
-            continue;
         }
-        let times = by_queue.entry((pause.node, pause.port, pause.priority)).or_default();
-        times.push((pause.from_ns, pause.until_ns));
-    }
+    })?;
+    let sorted = records.pauses.by_queue()?;
+    let sound = sorted.iter().filter(|pause| pause.from_ns <= pause.until_ns);
     // Where no bound was set, no pause can be within it.
     let (bound_ns, mut longest_ns) = (summary.pause.bound_ns.unwrap_or(0), 0);
-    for ((node, port, priority), times) in by_queue {
+    for ((node, port, priority), pauses) in &sound.chunk_by(|it| (it.node, it.port, it.priority)) {
+        let times = pauses.map(|pause| (pause.from_ns, pause.until_ns));
         for (from_ns, until_ns) in join(times, wiring.link((node, port))) {
             longest_ns = longest_ns.max(until_ns - from_ns);
             if until_ns - from_ns > bound_ns {
@@ -49,31 +46,32 @@ pub(crate) fn check(
          {} deadlocks and {} storms reported",
         totals.watchdog.deadlocks, totals.watchdog.storms
     );
-    finding
+    Ok(finding)
 }
 
-/// Makes one pause of those with no real release between them.
+/// Makes one pause of those with no real release between them. The `times` are in order.
 ///
 /// A busy port is often paused again at once, for packets that were still on the wire, and sends
 /// a frame in every gap. Once the wire is empty, or the port has had more such gaps than it ever
 /// sent packets, a pause that comes so soon has seen no progress.
-fn join(mut times: Vec<(u64, u64)>, link: Option<&Link>) -> Vec<(u64, u64)> {
-    times.sort_unstable();
+fn join(
+    times: impl Iterator<Item = (u64, u64)>,
+    link: Option<&Link>,
+) -> impl Iterator<Item = (u64, u64)> {
     let mut packets_left = link.map_or(0, |link| link.sent_packets);
-    times.dedup_by(|(from_ns, until_ns), (earlier_from_ns, earlier_until_ns)| {
-        let gap_ns = from_ns.saturating_sub(*earlier_until_ns);
-        let is_short = link.is_some_and(|link| gap_ns < link.release_ns);
-        let was_brief =
-            link.is_some_and(|link| *earlier_until_ns - *earlier_from_ns <= link.echo_ns);
-        let is_same_pause = gap_ns == 0 || (is_short && !(was_brief && packets_left > 0));
-        if is_same_pause {
-            *earlier_until_ns = (*until_ns).max(*earlier_until_ns);
-        } else if is_short {
-            packets_left -= 1;
-        }
-        is_same_pause
-    });
-    times
+    times.coalesce(
+        move |earlier @ (earlier_from_ns, earlier_until_ns), later @ (from_ns, until_ns)| {
+            let gap_ns = from_ns.saturating_sub(earlier_until_ns);
+            let is_short = link.is_some_and(|link| gap_ns < link.release_ns);
+            let was_brief =
+                link.is_some_and(|link| earlier_until_ns - earlier_from_ns <= link.echo_ns);
+            if gap_ns == 0 || (is_short && !(was_brief && packets_left > 0)) {
+                return Ok((earlier_from_ns, until_ns.max(earlier_until_ns)));
+            }
+            packets_left -= u64::from(is_short);
+            Err((earlier, later))
+        },
+    )
 }
 
 /// Counts the watchdogs' reports. In a cycle, every node that pauses a port has a paused port too.

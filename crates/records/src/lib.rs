@@ -11,6 +11,8 @@ mod folder;
 mod loaded;
 mod lock;
 mod long;
+mod pause_order;
+mod pile;
 mod run;
 mod summary;
 mod table;
@@ -22,6 +24,8 @@ pub use folder::{run_dir, treat_folders_as_scratch};
 pub use loaded::Table;
 pub use lock::FolderLock;
 pub use long::{Bookmark, LongTable};
+pub use pause_order::PausesByQueue;
+pub use pile::{Pile, Sorted};
 pub use run::Run;
 pub use summary::{
     DropCounts, Load, LoadKind, MessageCounts, PauseTotals, Status, Summary, WatchdogCounts,

@@ -3,7 +3,12 @@
 use std::borrow::Cow;
 
 use crate::loaded::Load;
-use crate::{Error, Row, Run, Table};
+use crate::{Error, MessageRow, Pile, Row, Run, Table};
+
+/// A pile may take one part in so many of what a table may, for a table that is held and one that
+/// is not. A dozen are made at once, and a short run's should not need the disk.
+const PILE_ONE_PART_IN_HELD: usize = 4;
+const PILE_ONE_PART_IN_STREAMED: usize = 32;
 
 /// A table that is held in memory if it is short, and otherwise read again for each pass.
 #[derive(Debug)]
@@ -19,7 +24,10 @@ impl<R: Row> Load for LongTable<R> {
     fn load(run: &Run, bytes_max: usize) -> Result<Self, Error> {
         let rows = run.rows::<R>()?;
         let (row_count, group_count) = (rows.row_count(), rows.group_count());
-        let held = (row_count <= bytes_max / size_of::<R>()).then(|| run.table()).transpose()?;
+        // Once the messages must be streamed, holding the other tables would save little time.
+        let is_short = run.summary.messages.total <= (bytes_max / size_of::<MessageRow>()) as u64;
+        let fits = row_count <= bytes_max / size_of::<R>();
+        let held = (is_short && fits).then(|| run.table()).transpose()?;
         Ok(Self { run: run.clone(), held, row_count, group_count, bytes_max })
     }
 }
@@ -30,10 +38,10 @@ impl<R: Row> LongTable<R> {
         self.held.as_ref()
     }
 
-    /// An empty list with room for something of each row that is held. A list that had to grow
-    /// would touch twice the memory.
-    pub fn room_for_each<T>(&self) -> Vec<T> {
-        Vec::with_capacity(self.held().map_or(0, Table::len))
+    /// An empty pile, for sorting something of each row.
+    pub fn pile<const N: usize>(&self) -> Pile<N> {
+        let parts = self.held().map_or(PILE_ONE_PART_IN_STREAMED, |_| PILE_ONE_PART_IN_HELD);
+        Pile::within(self.bytes_max / parts)
     }
 
     /// How much of it may be in memory.

@@ -126,7 +126,7 @@ tables! {
     }
 
     /// A packet was dropped.
-    drops: Table<DropRow> {
+    drops: LongTable<DropRow> {
         /// When.
         at_ns: u64,
         /// The node that dropped it.
@@ -144,7 +144,7 @@ tables! {
     }
 
     /// A port was paused by its peer.
-    pauses: Table<PauseRow> {
+    pauses: LongTable<PauseRow> {
         /// The node that had to stop sending.
         node: u32,
         /// Its port.
@@ -175,7 +175,7 @@ tables! {
 
     /// What one sender got through to the receiver of the load's largest incast, between two
     /// readings. A sender that got nothing through has no row.
-    incast: Table<IncastRow> {
+    incast: LongTable<IncastRow> {
         /// The reading before.
         from_ns: u64,
         /// This reading.

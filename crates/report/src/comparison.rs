@@ -17,6 +17,9 @@ const MESSAGES_AT_ONCE: u64 = 4_000_000;
 /// Finds a run's setup.
 pub type SetupOf<'a> = dyn Fn(&Run) -> Result<Setup, fabric_scenario::Error> + Sync + 'a;
 
+/// Reads a run's tables.
+type Read<'a> = dyn Fn(&Run) -> Result<Records, Error> + Sync + 'a;
+
 /// Schemes side by side.
 #[derive(Clone, Debug)]
 pub struct Comparison {
@@ -66,6 +69,15 @@ impl Comparison {
 
     /// The same, for a caller who has a quicker way to some runs' setups than [`Setup::of`].
     pub fn with_setups(runs: &[Run], setup_of: &SetupOf<'_>) -> Result<Self, Error> {
+        Self::reading(runs, setup_of, &Records::read)
+    }
+
+    /// The same as [`Self::of`], if no table may take more than `bytes_max` of memory.
+    pub fn within(runs: &[Run], bytes_max: usize) -> Result<Self, Error> {
+        Self::reading(runs, &Setup::of, &|run| Records::read_within(run, bytes_max))
+    }
+
+    fn reading(runs: &[Run], setup_of: &SetupOf<'_>, read: &Read<'_>) -> Result<Self, Error> {
         rayon::spawn(page::prepare);
         let largest = runs.iter().map(|run| run.summary.messages.total).max().unwrap_or(0);
         let at_once = (MESSAGES_AT_ONCE / largest.max(1)).max(1) as usize;
@@ -73,7 +85,7 @@ impl Comparison {
         let featured = timeline::featured(runs);
         let measure = |run: &Run| {
             let timelines = featured.iter().any(|it| it.dir == run.dir).then_some(featured.len());
-            Seed::of(run, timelines, setup_of)
+            Seed::of(run, timelines, setup_of, read)
         };
         for batch in runs.chunks(at_once) {
             for (seed, traffic) in batch.par_iter().map(measure).collect::<Result<Vec<_>, _>>()? {
@@ -131,9 +143,10 @@ impl Seed {
         run: &Run,
         timelines: Option<usize>,
         setup_of: &SetupOf<'_>,
+        read: &Read<'_>,
     ) -> Result<(Self, Traffic), Error> {
         let summary = run.summary.clone();
-        let read = || has_records(run)?.then(|| Records::read(run)).transpose();
+        let read = || has_records(run)?.then(|| read(run)).transpose();
         let (records, setup) = rayon::join(read, || setup_of(run));
         let Some(owned) = records? else {
             let (metrics, promises) = (Metrics::default(), fabric_check::check(run)?);

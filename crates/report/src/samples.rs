@@ -1,34 +1,58 @@
-//! Observations of one quantity, and their statistics.
+//! Observations of one quantity, and their statistics. These are exact, in bounded memory.
 
 use std::marker::PhantomData;
 
-use rayon::prelude::*;
+use fabric_records::{Pile, Sorted};
+
+const SIGN: u64 = 1 << 63;
 
 /// Observations of the quantity `Q`. Infinite ones count like any other. Each statistic is `None`
 /// if there are no observations.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Samples<Q> {
-    ascending: Vec<f64>,
+    keys: Sorted<1>,
     quantity: PhantomData<Q>,
+}
+
+/// Takes observations one at a time.
+#[derive(Default)]
+pub(crate) struct Sampler<Q> {
+    keys: Pile<1>,
+    quantity: PhantomData<Q>,
+}
+
+impl<Q: Into<f64>> Sampler<Q> {
+    /// It adds to a pile that is empty, or holds only other observations.
+    pub fn on(keys: Pile<1>) -> Self {
+        Self { keys, quantity: PhantomData }
+    }
+
+    pub fn push(&mut self, observation: Q) {
+        self.keys.push([key_of(observation.into())]);
+    }
+
+    pub fn finish(self) -> Samples<Q> {
+        Samples { keys: self.keys.sort(), quantity: PhantomData }
+    }
 }
 
 impl<Q: From<f64> + Into<f64>> FromIterator<Q> for Samples<Q> {
     fn from_iter<I: IntoIterator<Item = Q>>(observations: I) -> Self {
-        let mut ascending = Vec::from_iter(observations.into_iter().map(Q::into));
-        ascending.par_sort_unstable_by(f64::total_cmp);
-        Self { ascending, quantity: PhantomData }
+        let mut samples = Self { keys: Sorted::default(), quantity: PhantomData };
+        samples.add(observations);
+        samples
     }
 }
 
 impl<Q: From<f64> + Into<f64>> Samples<Q> {
     /// The observations, smallest first.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Q> {
-        self.ascending.iter().map(|&value| value.into())
+        self.keys.iter().map(|[key]| value_of(key).into())
     }
 
     /// The smallest observation that is at least as large as `percent` of them (nearest rank).
     pub fn percentile(&self, percent: f64) -> Option<Q> {
-        self.ascending.get(rank(self.ascending.len(), percent) - 1).map(|&value| value.into())
+        Self::percentile_of_all(&[self], percent)
     }
 
     /// The smallest.
@@ -43,35 +67,66 @@ impl<Q: From<f64> + Into<f64>> Samples<Q> {
 
     /// The arithmetic mean.
     pub fn mean(&self) -> Option<Q> {
-        let count = self.ascending.len();
-        (count > 0).then(|| (self.ascending.iter().sum::<f64>() / count as f64).into())
+        let count = self.keys.len();
+        (count > 0).then(|| (self.iter().map(Q::into).sum::<f64>() / count as f64).into())
+    }
+
+    /// How many are infinite.
+    pub(crate) fn infinite_count(&self) -> usize {
+        let up_to = |value| self.keys.count_up_to([key_of(value)]);
+        up_to(f64::INFINITY) - up_to(f64::MAX)
     }
 
     /// Takes in the observations of `other`.
     pub(crate) fn pool(&mut self, other: Self) {
-        if self.ascending.is_empty() { *self = other } else { self.add(other.iter()) }
+        if self.keys.is_empty() { *self = other } else { self.add(other.iter()) }
     }
 
     /// The same as [`Self::percentile`] of all the `parts` together, without a copy of them.
     pub(crate) fn percentile_of_all(parts: &[&Self], percent: f64) -> Option<Q> {
-        let rank = rank(parts.iter().map(|part| part.ascending.len()).sum(), percent);
-        let is_too_small = |value: &f64| {
-            let up_to = |part: &&Self| part.ascending.partition_point(|other| other <= value);
-            parts.iter().map(up_to).sum::<usize>() < rank
-        };
-        let least =
-            parts.iter().map(|it| it.ascending.get(it.ascending.partition_point(is_too_small)));
-        least.flatten().copied().min_by(f64::total_cmp).map(Q::from)
+        let count: usize = parts.iter().map(|part| part.keys.len()).sum();
+        let rank = ((percent * count as f64 / 100.0).ceil() as usize).max(1);
+        let up_to = |key| parts.iter().map(|part| part.keys.count_up_to([key])).sum::<usize>();
+        // The least key with that many at or under it is that of an observation.
+        let (mut low, mut high) = (0, u64::MAX);
+        while low < high {
+            let middle = low.midpoint(high);
+            if up_to(middle) < rank { low = middle + 1 } else { high = middle }
+        }
+        (rank <= count).then(|| value_of(low).into())
     }
 
     /// Adds observations. It sorts, so give it many at a time.
     pub(crate) fn add(&mut self, observations: impl IntoIterator<Item = Q>) {
-        self.ascending.extend(observations.into_iter().map(Q::into));
-        self.ascending.par_sort_by(f64::total_cmp);
+        let mut sampler = Sampler::on(std::mem::take(&mut self.keys).reopen());
+        observations.into_iter().for_each(|observation| sampler.push(observation));
+        *self = sampler.finish();
     }
 }
 
-/// From 1.
-fn rank(count: usize, percent: f64) -> usize {
-    ((percent * count as f64 / 100.0).ceil() as usize).max(1)
+/// An integer that sorts as [`f64::total_cmp`] would sort the `value`.
+fn key_of(value: f64) -> u64 {
+    if value.is_sign_negative() { !value.to_bits() } else { value.to_bits() | SIGN }
+}
+
+fn value_of(key: u64) -> f64 {
+    f64::from_bits(if key & SIGN == 0 { !key } else { key & !SIGN })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn percentiles_are_exact_when_most_observations_are_on_disk() {
+        let mut sampler = Sampler::on(Pile::within(800));
+        (0..990).for_each(|k| sampler.push(f64::from(k * 7 % 990 - 10) / 4.0));
+        (0..10).for_each(|_| sampler.push(f64::INFINITY));
+        let samples = sampler.finish();
+
+        let percentiles = [0.0, 50.0, 99.0, 99.1].map(|at| samples.percentile(at).unwrap());
+        assert_eq!(percentiles, [-2.5, 122.25, 244.75, f64::INFINITY]);
+        assert_eq!(samples.infinite_count(), 10);
+        assert_eq!(Samples::<f64>::default().max(), None);
+    }
 }

@@ -43,7 +43,7 @@ impl Timeline {
     /// One of `schemes` timelines that share a page.
     pub fn of(summary: &Summary, records: &Records, schemes: usize) -> Result<Self, Error> {
         let map = Map::of(records);
-        let incidents = incidents::of(summary, records, &map);
+        let incidents = incidents::of(summary, records, &map)?;
         let bytes_max = FILMS_BYTES_MAX / schemes;
         let shoot = || Film::of(summary, records, &map, &incidents, bytes_max);
         let queues = || Queues::of(summary, records, &map);
@@ -53,6 +53,7 @@ impl Timeline {
         let (film, ((paused_ports, queues), (incast, bystanders))) =
             rayon::join(shoot, || rayon::join(fabric, traffic));
         let (film, queues, incast, bystanders) = (film?, queues?, incast?, bystanders?);
+        let paused_ports = paused_ports?;
         let end_ns = summary.fabric_time_ns;
         Ok(Self { end_ns, map, film, incidents, paused_ports, queues, incast, bystanders })
     }

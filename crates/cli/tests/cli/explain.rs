@@ -201,6 +201,24 @@ fn a_run_that_is_too_long_to_hold_is_measured_judged_and_explained_all_the_same(
 }
 
 #[test]
+fn the_report_is_the_same_when_every_table_is_streamed_and_sorted_on_disk() {
+    let load = "[[reads]]\nservers = 16\nclients = 2\ncount = 12\nwithin = \"3ms\"\n\
+                bytes = \"300kB\"\n[[background]]\nhosts = 12\nbytes = \"4kB\"\nload = 0.05\n\
+                duration = \"3ms\"\n";
+    let desk = Desk::with_scenario(&[CLOS, load].concat());
+    let run = run(&desk, "--scheme pfc-only,dcqcn --seeds 2");
+    let records = Records::read_within(&run, 8_000).unwrap();
+    assert!(records.pauses.held().is_none() && records.pauses.len() > 100);
+    assert!(records.incast.held().is_none() && records.incast.len() > 100);
+
+    let runs = Run::find(&desk.path("out")).unwrap();
+    let [held, on_disk] = [usize::MAX, 8_000].map(|it| Comparison::within(&runs, it).unwrap());
+    assert_eq!(held.table(), on_disk.table());
+    assert_eq!(held.explanations(), on_disk.explanations());
+    assert!(held.html() == on_disk.html(), "the pages differ");
+}
+
+#[test]
 fn a_scheme_that_had_nothing_to_act_on_is_said_to() {
     let inaction = |args| explained(&Desk::with_scenario(INCAST), args).inaction;
     assert_eq!(inaction("--scheme hpcc --set reads.bytes=4kB"), Some(Inaction::ShortMessages));

@@ -12,7 +12,7 @@ use fabric_records::{Error, LongTable, MessageRow, QueueRow, Records, Row, Summa
 use rayon::prelude::*;
 
 use super::depths::Depths;
-use super::flows::{self, Carried, Flows};
+use super::flows::{self, Carried, Flows, Troubles};
 use super::scene::{Scene, Span};
 
 /// Each group takes several megabytes while it is read.
@@ -48,6 +48,7 @@ struct Source<'a> {
     summary: &'a Summary,
     records: &'a Records,
     tracer: Option<Tracer<'a>>,
+    troubles: Troubles,
     sample_interval_ns: u64,
 }
 
@@ -62,7 +63,8 @@ impl Archive<'_> {
         let recorded = fabric.map_or(RecordSettings::default(), |it| it.settings.records.clone());
         let (tracer, sample_interval_ns) =
             (fabric.and_then(Tracer::new), recorded.queue_interval.as_nanos());
-        let source = &Source { summary, records, tracer, sample_interval_ns };
+        let troubles = Troubles::of(records)?;
+        let source = &Source { summary, records, tracer, troubles, sample_interval_ns };
         let carried = OnceLock::new();
         let open = || match records.messages.held().zip(records.queues.held()) {
             Some((messages, queues)) => {
@@ -72,7 +74,7 @@ impl Archive<'_> {
             None => source.shelve(),
         };
         let (archive, scene) = rayon::join(open, || Scene::of(summary, records, fabric));
-        ask(&scene, &archive?)
+        ask(&scene?, &archive?)
     }
 
     /// Which chapter a time is in.
@@ -142,7 +144,7 @@ impl Source<'_> {
     ) -> Evidence<'a> {
         let trace = || {
             let carried = carried.get_or_init(|| flows::carried(self.summary, messages));
-            Flows::of(carried, self.records, self.tracer.as_ref())
+            Flows::of(carried, self.records, &self.troubles, self.tracer.as_ref())
         };
         let (flows, depths) = rayon::join(trace, || Depths::of(queues, self.sample_interval_ns));
         Evidence { flows, depths }

@@ -15,9 +15,10 @@ use super::archive::Evidence;
 use super::blame::{Outbreak, Source};
 use super::flows::{Carried, Flow, Flows};
 use super::scene::{End, Lane, Port, Scene, Span};
+use crate::Figure;
 use crate::measure::slowdown;
+use crate::samples::Sampler;
 use crate::units::Slowdown;
-use crate::{Figure, Samples};
 
 /// A flow file may have a tag for every message.
 const TAGS_KEPT: usize = 3;
@@ -124,7 +125,7 @@ pub struct Victim {
 struct Cast {
     culprits: BTreeMap<Arc<str>, Culprit>,
     /// By tag, the slowdown of each message.
-    victims: BTreeMap<Arc<str>, Vec<Slowdown>>,
+    victims: BTreeMap<Arc<str>, Sampler<Slowdown>>,
 }
 
 impl Episode {
@@ -294,7 +295,8 @@ impl Cast {
             hit.map(|message| (&message.row.tag, slowdown(message.row)))
         });
         for alike in hit.collect::<Vec<_>>().chunk_by(|a, b| a.0 == b.0) {
-            self.victims.entry(alike[0].0.clone()).or_default().extend(alike.iter().map(|it| it.1));
+            let slowdowns = self.victims.entry(alike[0].0.clone()).or_default();
+            alike.iter().for_each(|it| slowdowns.push(it.1));
         }
     }
 
@@ -312,9 +314,9 @@ impl Cast {
         let mut culprits: Vec<_> = self.culprits.into_values().collect();
         culprits.sort_by_key(|culprit| Reverse(culprit.bytes));
         culprits.truncate(TAGS_KEPT);
-        let victim = |(tag, slowdowns): (Arc<str>, Vec<Slowdown>)| {
-            let messages = slowdowns.len() as u64;
-            let median = Samples::from_iter(slowdowns).percentile(50.0)?;
+        let victim = |(tag, slowdowns): (Arc<str>, Sampler<Slowdown>)| {
+            let slowdowns = slowdowns.finish();
+            let (messages, median) = (slowdowns.iter().len() as u64, slowdowns.percentile(50.0)?);
             Some(Victim { tag, messages, slowdown: Figure(median.0) })
         };
         let mut victims: Vec<_> = self.victims.into_iter().filter_map(victim).collect();

@@ -2,7 +2,7 @@
 
 use fabric_model::ecmp::{History, Tracer};
 use fabric_model::ids::{MessageId, NodeId, PortId};
-use fabric_records::{MessageRow, Records, Summary, Table};
+use fabric_records::{Error, MessageRow, Records, Summary, Table};
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
@@ -53,6 +53,25 @@ pub(super) struct Flows<'a> {
     pub certain_until_ns: Option<u64>,
 }
 
+/// What went wrong anywhere in a run.
+pub(super) struct Troubles {
+    /// The lanes that were ever paused.
+    paused: FxHashSet<Lane>,
+    /// A fault moves routes, and a sender that hears nothing after a drop tries another path.
+    first_upset_ns: u64,
+}
+
+impl Troubles {
+    pub fn of(records: &Records) -> Result<Self, Error> {
+        let mut paused = FxHashSet::default();
+        records.pauses.for_each(|it| _ = paused.insert(((it.node, it.port), it.priority)))?;
+        let faults = records.faults.iter().map(|fault| fault.from_ns);
+        let mut first_upset_ns = faults.min().unwrap_or(u64::MAX);
+        records.drops.for_each(|drop| first_upset_ns = first_upset_ns.min(drop.at_ns))?;
+        Ok(Self { paused, first_upset_ns })
+    }
+}
+
 impl<'a> Flow<'a> {
     fn of(messages: &'a [Carried<'a>]) -> Self {
         let Carried { connection: number, row: &MessageRow { priority, src, .. }, .. } =
@@ -85,7 +104,12 @@ impl<'a> Flow<'a> {
 
 impl<'a> Flows<'a> {
     /// Gathers the messages that were [`carried`].
-    pub fn of(carried: &'a [Carried<'a>], records: &Records, tracer: Option<&Tracer>) -> Self {
+    pub fn of(
+        carried: &'a [Carried<'a>],
+        records: &Records,
+        troubles: &Troubles,
+        tracer: Option<&Tracer>,
+    ) -> Self {
         // Flows are large. Once it is known how many there are, each is made in its place.
         let connections: Vec<_> =
             carried.par_chunk_by(|a, b| a.connection == b.connection).collect();
@@ -94,21 +118,16 @@ impl<'a> Flows<'a> {
             turns: FxHashMap::default(),
             certain_until_ns: None,
         };
-        // A fault moves routes, and a sender that hears nothing after a drop tries another path.
-        let faults = records.faults.iter().map(|fault| fault.from_ns);
-        let upsets = faults.chain(records.drops.iter().map(|drop| drop.at_ns));
-        match tracer.and_then(|tracer| flows.trace(tracer, records)) {
-            Some(()) => flows.certain_until_ns = Some(upsets.min().unwrap_or(u64::MAX)),
+        match tracer.and_then(|tracer| flows.trace(tracer, &troubles.paused)) {
+            Some(()) => flows.certain_until_ns = Some(troubles.first_upset_ns),
             None => flows.keep_to_the_edges(records),
         }
         flows
     }
 
     /// Finds every path, for all senders side by side.
-    fn trace(&mut self, tracer: &Tracer, records: &Records) -> Option<()> {
+    fn trace(&mut self, tracer: &Tracer, paused: &FxHashSet<Lane>) -> Option<()> {
         let ack_priority = tracer.fabric().settings.nic.ack_priority;
-        let paused: FxHashSet<Lane> =
-            records.pauses.iter().map(|it| ((it.node, it.port), it.priority)).collect();
         let with_sender = self.flows.par_iter_mut().enumerate();
         let mut by_sender: Vec<_> =
             with_sender.map(|(place, flow)| (flow.src, place as u32, flow)).collect();

@@ -90,8 +90,10 @@ impl Journey {
         })?;
         journey.backoffs_ns.sort_unstable();
         let hosts = [(message.src, message.dst), (message.dst, message.src)];
-        let drops = scene.records.drops.iter().filter(|drop| hosts.contains(&(drop.src, drop.dst)));
-        journey.drops = drops.filter(|drop| is_within(drop.at_ns)).count() as u64;
+        scene.records.drops.for_each(|drop| {
+            journey.drops +=
+                u64::from(hosts.contains(&(drop.src, drop.dst)) && is_within(drop.at_ns));
+        })?;
         Ok(journey)
     }
 }

@@ -1,7 +1,7 @@
 //! A run's links and pauses, by port and time.
 
 use fabric_model::Fabric;
-use fabric_records::{FaultKind, FaultRow, PortRow, Records, Summary, Tier};
+use fabric_records::{Error, FaultKind, FaultRow, PauseRow, PortRow, Records, Summary, Tier};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
@@ -99,32 +99,35 @@ pub(super) struct Scene<'a> {
 }
 
 impl<'a> Scene<'a> {
-    pub fn of(summary: &'a Summary, records: &'a Records, fabric: Option<&Fabric>) -> Self {
+    pub fn of(
+        summary: &'a Summary,
+        records: &'a Records,
+        fabric: Option<&Fabric>,
+    ) -> Result<Self, Error> {
         let tiers: FxHashMap<_, _> = records.nodes.iter().map(|it| (it.node, it.tier)).collect();
         let links = records.ports.iter().filter_map(|row| {
             let PortRow { node, port, peer, .. } = *row;
             let (tier, peer_tier) = (*tiers.get(&node)?, *tiers.get(&peer)?);
             Some(((node, port), Link { port: Port { node, tier, port, peer, peer_tier }, row }))
         });
-        let pauses = records.pauses.iter().map(|row| Pause {
-            lane: ((row.node, row.port), row.priority),
-            span: Span { from_ns: row.from_ns, until_ns: row.until_ns },
-        });
-        let mut pauses: Vec<_> = pauses.collect();
+        let mut pauses = Vec::with_capacity(records.pauses.len());
+        records.pauses.for_each(|&PauseRow { node, port, priority, from_ns, until_ns }| {
+            pauses.push(Pause { lane: ((node, port), priority), span: Span { from_ns, until_ns } });
+        })?;
         pauses.par_sort_unstable_by_key(|pause| (pause.span.from_ns, pause.lane));
         let mut pauses_by_lane = FxHashMap::<_, Vec<_>>::default();
         for (place, pause) in pauses.iter().enumerate() {
             pauses_by_lane.entry(pause.lane).or_default().push(place);
         }
         let slow = fabric.iter().flat_map(|fabric| &fabric.settings.nic.slow_receivers);
-        Self {
+        Ok(Self {
             summary,
             records,
             pauses,
             slow_receivers: slow.flat_map(|slow| slow.hosts.iter()).map(|host| host.0).collect(),
             links: links.collect(),
             pauses_by_lane,
-        }
+        })
     }
 
     pub fn link(&self, end: End) -> Option<&Link<'a>> {

@@ -52,12 +52,10 @@ pub struct LimitReached {
 impl Congestion {
     /// Measures one run.
     pub fn of(summary: &Summary, records: &Records) -> Result<Self, Error> {
-        let mut congestion = Self {
-            longest_pause: summary.pause.longest_ns.into(),
-            first_pause: records.pauses.iter().map(|it| it.from_ns).min().map(Nanos::from),
-            ..Self::default()
-        };
-        let first_backoff = &mut congestion.first_backoff;
+        let mut congestion =
+            Self { longest_pause: summary.pause.longest_ns.into(), ..Self::default() };
+        let Self { first_pause, first_backoff, .. } = &mut congestion;
+        records.pauses.for_each(|it| keep_least(first_pause, Some(it.from_ns.into())))?;
         records.backoffs.for_each(|it| keep_least(first_backoff, Some(it.at_ns.into())))?;
         let mut tiers = HashMap::new();
         for node in &records.nodes {

@@ -3,10 +3,11 @@
 use std::hash::BuildHasher;
 
 use fabric_records::{Error, LongTable, MessageRow};
-use rayon::prelude::*;
+use itertools::Itertools;
 use rustc_hash::FxBuildHasher;
 
 use super::elapsed_ns;
+use crate::Samples;
 use crate::units::Fairness;
 
 /// The fewest different senders that make an incast out of messages that no read ties together.
@@ -41,48 +42,45 @@ pub fn throughput(message: &MessageRow) -> f64 {
 }
 
 /// The most counters that [`fairnesses`] takes. With fewer than messages it only sifts less well.
-const COUNTERS_MAX: usize = 1 << 26;
-
-struct Candidate {
-    dst: u32,
-    start_ns: u64,
-    src: u32,
-    throughput: f64,
-}
+const COUNTERS_MAX: usize = 1 << 22;
 
 /// The fairness of each incast in a load that declares none: messages that start together, for
 /// one host. Only those count that are `is_loose`.
 pub fn fairnesses(
     messages: &LongTable<MessageRow>,
     is_loose: impl Fn(&MessageRow) -> bool,
-) -> Result<Vec<Fairness>, Error> {
+) -> Result<Samples<Fairness>, Error> {
     // Most messages start alone. Counting them by a hash rules those out, for a byte each.
     let counters = messages.len().min(COUNTERS_MAX).next_power_of_two();
     let counter_of = |message: &MessageRow| {
         let start_ns = message.start_ns.filter(|_| is_loose(message))?;
         Some((FxBuildHasher.hash_one((message.dst, start_ns)) as usize % counters, start_ns))
     };
-    let (mut counts, mut candidates) = (vec![0_u8; counters], Vec::new());
+    let (mut counts, mut candidates) = (vec![0_u8; counters], messages.pile());
     messages.for_each(|message| {
         if let Some((counter, _)) = counter_of(message) {
             counts[counter] = counts[counter].saturating_add(1);
         }
     })?;
+    let mut place = 0;
     messages.for_each(|message @ &MessageRow { dst, src, .. }| {
         if let Some((counter, start_ns)) = counter_of(message)
             && usize::from(counts[counter]) >= INCAST_SOURCES_MIN
         {
-            candidates.push(Candidate { dst, start_ns, src, throughput: throughput(message) });
+            place += 1;
+            let bits = throughput(message).to_bits();
+            candidates.push([dst.into(), start_ns, src.into(), place, bits]);
         }
     })?;
-    candidates.par_sort_by_key(|one| (one.dst, one.start_ns, one.src));
-    Ok(candidates
-        .chunk_by(|a, b| (a.dst, a.start_ns) == (b.dst, b.start_ns))
-        .filter(|group| group.chunk_by(|a, b| a.src == b.src).count() >= INCAST_SOURCES_MIN)
-        .filter_map(|group| {
-            let mut shares = Shares::default();
-            group.iter().for_each(|one| shares.add(one.throughput));
-            shares.fairness()
-        })
-        .collect())
+    let candidates = candidates.sort();
+    let groups = candidates.iter().chunk_by(|&[dst, start_ns, ..]| (dst, start_ns));
+    let fairnesses = groups.into_iter().filter_map(|(_, group)| {
+        let (mut shares, mut sources, mut last_src) = (Shares::default(), 0, None);
+        for [_, _, src, _, bits] in group {
+            sources += usize::from(last_src.replace(src) != Some(src));
+            shares.add(f64::from_bits(bits));
+        }
+        shares.fairness().filter(|_| sources >= INCAST_SOURCES_MIN)
+    });
+    Ok(fairnesses.collect())
 }

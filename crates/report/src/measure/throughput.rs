@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use fabric_records::{Error, LongTable, MessageRow, Outcome};
-use rayon::prelude::*;
+use itertools::Itertools;
 use rustc_hash::FxHashMap;
 
 use crate::units::{Bytes, GigabitsPerSecond, Nanos};
@@ -36,31 +36,15 @@ impl Throughput {
     }
 }
 
-/// Ordered by connection and then start.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Outstanding {
-    line: Line,
-    from_ns: u64,
-    until_ns: u64,
-}
-
-/// The messages with one tag on one connection.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Line {
-    connection: u64,
-    src: u32,
-    /// Tags are numbered as they come.
-    tag: u32,
-}
-
 /// That of the `messages` which are `is_loose`.
 pub fn by_tag(
     messages: &LongTable<MessageRow>,
     is_loose: impl Fn(&MessageRow) -> bool,
     run_end_ns: u64,
 ) -> Result<BTreeMap<Arc<str>, Throughput>, Error> {
+    // Tags are numbered as they come.
     let (mut tags, mut totals) = (FxHashMap::default(), Vec::<Throughput>::new());
-    let mut outstanding = messages.room_for_each();
+    let mut outstanding = messages.pile().with_room_for(messages.len());
     messages.for_each(|message| {
         if !is_loose(message) {
             return;
@@ -74,31 +58,30 @@ pub fn by_tag(
         if message.outcome == Outcome::Delivered {
             delivered.0 += message.bytes as f64;
         }
-        outstanding.extend(message.start_ns.map(|from_ns| Outstanding {
-            line: Line {
-                connection: message.connection.unwrap_or(u64::MAX),
-                src: message.src,
-                tag,
-            },
-            from_ns,
-            until_ns: message.acked_ns.unwrap_or(run_end_ns),
-        }));
+        if let Some(from_ns) = message.start_ns {
+            let connection = message.connection.unwrap_or(u64::MAX);
+            let src_and_tag = u64::from(message.src) << u32::BITS | u64::from(tag);
+            let until_ns = message.acked_ns.unwrap_or(run_end_ns);
+            outstanding.push([connection, src_and_tag, from_ns, until_ns]);
+        }
     })?;
-    outstanding.par_sort_unstable();
-    let mut busy = vec![0; totals.len()];
-    for intervals in outstanding.chunk_by(|a, b| a.line == b.line) {
-        busy[intervals[0].line.tag as usize] += busy_ns(intervals);
+    let (outstanding, mut busy) = (outstanding.sort(), vec![0; totals.len()]);
+    let lines =
+        outstanding.iter().chunk_by(|&[connection, src_and_tag, ..]| (connection, src_and_tag));
+    for ((_, src_and_tag), line) in &lines {
+        let intervals = line.map(|[.., from_ns, until_ns]| (from_ns, until_ns));
+        busy[src_and_tag as u32 as usize] += busy_ns(intervals);
     }
     let throughput = |tag: usize| Throughput { busy: busy[tag].into(), ..totals[tag] };
     Ok(tags.into_iter().map(|(name, tag)| (name, throughput(tag as usize))).collect())
 }
 
 /// The length of the union of intervals, which are in order of start.
-fn busy_ns(intervals: &[Outstanding]) -> u64 {
+fn busy_ns(intervals: impl Iterator<Item = (u64, u64)>) -> u64 {
     let (mut busy_ns, mut counted_until_ns) = (0, 0);
-    for interval in intervals {
-        busy_ns += interval.until_ns.saturating_sub(interval.from_ns.max(counted_until_ns));
-        counted_until_ns = counted_until_ns.max(interval.until_ns);
+    for (from_ns, until_ns) in intervals {
+        busy_ns += until_ns.saturating_sub(from_ns.max(counted_until_ns));
+        counted_until_ns = counted_until_ns.max(until_ns);
     }
     busy_ns
 }

@@ -11,6 +11,7 @@ use super::incast::fairnesses;
 use super::operations::{Loads, Operation, Operations};
 use super::throughput::{self, Throughput};
 use crate::Samples;
+use crate::samples::Sampler;
 use crate::units::{Fairness, GigabytesPerSecond, Nanos, Slowdown};
 
 /// How the load fared, in one run or pooled over several.
@@ -104,14 +105,15 @@ impl Traffic {
         let is_loose = |message: &MessageRow| loads.owner(message.id).is_none();
         let has_reads = summary.loads.iter().any(|load| load.kind == LoadKind::Reads);
         let throughput = || throughput::by_tag(messages, is_loose, summary.fabric_time_ns);
-        let incasts = || if has_reads { Ok(Vec::new()) } else { fairnesses(messages, is_loose) };
+        let incasts =
+            || if has_reads { Ok(Samples::default()) } else { fairnesses(messages, is_loose) };
         let operations = || Self::of_operations(summary, messages);
         let ((throughput, incasts), (traffic, slowdown)) = rayon::join(
             || rayon::join(throughput, incasts),
             || rayon::join(operations, || slowdowns(messages)),
         );
         let mut traffic = Self { throughput: throughput?, slowdown: slowdown?, ..traffic? };
-        traffic.fairness.add(incasts?);
+        traffic.fairness.pool(incasts?);
         Ok(traffic)
     }
 
@@ -187,10 +189,12 @@ impl Traffic {
 fn slowdowns(
     messages: &LongTable<MessageRow>,
 ) -> Result<BTreeMap<SizeClass, Samples<Slowdown>>, Error> {
-    let mut by_size = BTreeMap::<_, Vec<_>>::new();
-    messages
-        .for_each(|it| by_size.entry(SizeClass::of(it.bytes)).or_default().push(slowdown(it)))?;
-    Ok(by_size.into_iter().map(|(class, all)| (class, Samples::from_iter(all))).collect())
+    let mut by_size = BTreeMap::new();
+    messages.for_each(|message| {
+        let class = by_size.entry(SizeClass::of(message.bytes));
+        class.or_insert_with(|| Sampler::on(messages.pile())).push(slowdown(message));
+    })?;
+    Ok(by_size.into_iter().map(|(class, sampler)| (class, sampler.finish())).collect())
 }
 
 pub(crate) fn slowdown(message: &MessageRow) -> Slowdown {

@@ -46,7 +46,10 @@ impl Distributions {
         let size = |(&bytes, results): (&u64, &Collective)| Size {
             bytes,
             mean: results.bus_bandwidth.mean().unwrap_or_default().0,
-            spread: Spread { never: never(&results.time), ..Spread::of(&results.bus_bandwidth) },
+            spread: Spread {
+                never: results.time.infinite_count(),
+                ..Spread::of(&results.bus_bandwidth)
+            },
         };
         let collectives = traffic.collectives.iter();
         Self {
@@ -66,7 +69,7 @@ impl Distributions {
 impl Reads {
     fn of(traffic: &Traffic) -> Self {
         let count = traffic.read_time.iter().len();
-        let finished = count - never(&traffic.read_time);
+        let finished = count - traffic.read_time.infinite_count();
         let stride = finished.div_ceil(STEPS_MAX).max(1);
         let ranked = traffic.read_time.iter().take(finished).enumerate();
         let kept = ranked.filter(|(rank, _)| rank % stride == 0 || rank + TAIL_STEPS >= finished);
@@ -78,10 +81,6 @@ impl Spread {
     fn of<Q: From<f64> + Into<f64>>(samples: &Samples<Q>) -> Self {
         let at = |percent| Figure(samples.percentile(percent).map_or(0.0, Q::into));
         let percentiles = [0.0, 25.0, 50.0, 75.0, 99.0, 100.0].map(at);
-        Self { count: samples.iter().len(), never: never(samples), percentiles }
+        Self { count: samples.iter().len(), never: samples.infinite_count(), percentiles }
     }
-}
-
-fn never<Q: From<f64> + Into<f64>>(samples: &Samples<Q>) -> usize {
-    samples.iter().map(Q::into).filter(|value: &f64| value.is_infinite()).count()
 }

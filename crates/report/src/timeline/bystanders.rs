@@ -1,11 +1,11 @@
 //! The throughput of each message of the victims, the controls, or other traffic on the side.
 
-use fabric_records::{Error, LoadKind, Outcome, Records, Summary};
-use rayon::prelude::*;
+use fabric_records::{Error, LoadKind, Outcome, Records, Sorted, Summary};
 use serde::Serialize;
 
 use super::{Series, rounded};
 use crate::measure::throughput;
+use crate::samples::Sampler;
 
 const TAGS_SHOWN: usize = 3;
 /// More messages than this are summed up in stretches.
@@ -32,6 +32,17 @@ struct Mark {
     is_delivered: bool,
 }
 
+impl Mark {
+    /// These sort by start, and then by `place` in the table.
+    fn to_words(&self, place: u64) -> [u64; 3] {
+        [self.start_ns, place << 1 | u64::from(self.is_delivered), self.gbps.to_bits()]
+    }
+
+    fn from_words([start_ns, place, gbps]: [u64; 3]) -> Self {
+        Self { start_ns, gbps: f64::from_bits(gbps), is_delivered: place & 1 == 1 }
+    }
+}
+
 /// Victims and controls if there are any, and then the first other tags that have no operations.
 pub fn of(summary: &Summary, records: &Records) -> Result<Vec<Bystanders>, Error> {
     let loads = summary
@@ -42,36 +53,50 @@ pub fn of(summary: &Summary, records: &Records) -> Result<Vec<Bystanders>, Error
     tags.sort_by_key(|&tag| (tag != "victim", tag != "control", tag));
     tags.dedup();
     tags.truncate(TAGS_SHOWN);
-    let mut marks = Vec::from_iter(tags.iter().map(|_| records.messages.room_for_each()));
-    records.messages.for_each(|message| {
-        let place = tags.iter().position(|&tag| *tag == *message.tag);
-        if let (Some(place), Some(start_ns)) = (place, message.start_ns) {
+    let (messages, mut place) = (&records.messages, 0);
+    let mut marks =
+        Vec::from_iter(tags.iter().map(|_| messages.pile().with_room_for(messages.len())));
+    messages.for_each(|message| {
+        let tag = tags.iter().position(|&tag| *tag == *message.tag);
+        if let (Some(tag), Some(start_ns)) = (tag, message.start_ns) {
             let is_delivered = message.outcome == Outcome::Delivered;
-            marks[place].push(Mark { start_ns, gbps: 8.0 * throughput(message), is_delivered });
+            let mark = Mark { start_ns, gbps: 8.0 * throughput(message), is_delivered };
+            marks[tag].push(mark.to_words(place));
+            place += 1;
         }
     })?;
-    Ok(tags.into_iter().zip(marks).map(|(tag, marks)| Bystanders::of(tag, marks)).collect())
+    Ok(tags.into_iter().zip(marks).map(|(tag, marks)| Bystanders::of(tag, &marks.sort())).collect())
 }
 
 impl Bystanders {
-    fn of(tag: &str, mut started: Vec<Mark>) -> Self {
-        started.par_sort_by_key(|mark| mark.start_ns);
+    fn of(tag: &str, started: &Sorted<3>) -> Self {
         let per_stretch =
             if started.len() > MARKS_MAX { started.len().div_ceil(STRETCHES) } else { 1 };
-        let stretch = |marks: &[Mark]| {
-            let mut rates = Vec::from_iter(marks.iter().map(|mark| mark.gbps));
-            rates.sort_unstable_by(f64::total_cmp);
-            let last = rates.len() - 1;
-            (marks[last / 2].start_ns, [0, last / 2, last].map(|rank| rounded(rates[rank])))
-        };
-        let undelivered = started.iter().filter(|mark| !mark.is_delivered);
-        let undelivered = Vec::from_iter(undelivered.map(|mark| (mark.start_ns, 0.0)));
+        let marks = || started.iter().map(Mark::from_words);
+        let mut left = marks();
+        let stretches = std::iter::from_fn(|| stretch(left.by_ref().take(per_stretch)));
+        let undelivered =
+            || marks().filter(|mark| !mark.is_delivered).map(|mark| (mark.start_ns, 0.0));
         Self {
             tag: tag.to_owned(),
             per_stretch,
-            stretches: started.par_chunks(per_stretch).map(stretch).collect(),
-            undelivered: Series::keeping_peaks(&undelivered, MARKS_MAX),
-            undelivered_count: undelivered.len(),
+            stretches: stretches.collect(),
+            undelivered: Series::keeping_peaks(undelivered, MARKS_MAX),
+            undelivered_count: undelivered().count(),
         }
     }
+}
+
+/// One of [`Bystanders::stretches`], unless there are no `marks`.
+fn stretch(marks: impl ExactSizeIterator<Item = Mark>) -> Option<(u64, [f32; 3])> {
+    let middle = marks.len().checked_sub(1)? / 2;
+    let (mut middle_ns, mut rates) = (0, Sampler::default());
+    for (place, mark) in marks.enumerate() {
+        if place == middle {
+            middle_ns = mark.start_ns;
+        }
+        rates.push(mark.gbps);
+    }
+    let rates = rates.finish();
+    Some((middle_ns, [rates.min()?, rates.percentile(50.0)?, rates.max()?].map(rounded)))
 }

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use fabric_records::{Error, PauseRow, Records, Summary};
-use rayon::prelude::*;
+use fabric_records::{Error, PauseRow, PausesByQueue, Records, Sorted, Summary};
+use itertools::Itertools;
 use serde::Serialize;
 
 use super::incidents::Incident;
@@ -34,8 +34,8 @@ pub struct Film {
 #[derive(Clone, Debug, Serialize)]
 struct Track(usize, String);
 
-/// The pauses between two places, in order of port and then time.
-type Links<'a> = BTreeMap<(usize, usize), Vec<&'a PauseRow>>;
+/// When the link from one place to another was first paused.
+type Links = BTreeMap<(usize, usize), u64>;
 
 impl Film {
     pub fn of(
@@ -45,46 +45,50 @@ impl Film {
         incidents: &[Incident],
         bytes_max: usize,
     ) -> Result<Self, Error> {
-        let links = links(records, map);
+        let pauses = records.pauses.by_queue()?;
+        let (links, spans) = survey(&pauses, records, map);
         let frames_max = (bytes_max / links.len().max(1)).max(FRAMES_MIN);
-        let cuts = Cuts::choose(summary.fabric_time_ns, &links, map, incidents, frames_max);
+        let cuts = Cuts::choose(summary.fabric_time_ns, &links, &spans, map, incidents, frames_max);
         let of_switches =
             records.ports.iter().filter(|port| map.place(port.node) < Some(map.switch_places()));
         let deepest = || of_switches.map(|port| port.peak_queue_bytes).max();
         let full_bytes = summary.queue_limit_bytes.or_else(deepest).unwrap_or(0).max(1);
-        let pauses =
-            || links.par_iter().map(|(&(from, to), rows)| (from, to, cuts.paused(rows))).collect();
+        let pauses = || cuts.paused(&pauses, map);
         let (pauses, depths) =
             rayon::join(pauses, || cuts.depths(summary, records, map, full_bytes));
         Ok(Self { cuts_ns: cuts.0, pauses, depths: depths?, full_bytes })
     }
 }
 
-fn links<'a>(records: &'a Records, map: &Map) -> Links<'a> {
-    let mut rows = Vec::from_iter(&records.pauses);
-    rows.par_sort_unstable_by_key(|row| (row.node, row.port, row.priority, row.from_ns));
+/// The places at the two ends of a port's link.
+fn ends(node: u32, port: u16, map: &Map) -> Option<(usize, usize)> {
+    map.place(node).zip(map.place(map.peer(node, port)?))
+}
+
+/// The links that were paused, and the end and the start of each of their pauses.
+fn survey(pauses: &PausesByQueue, records: &Records, map: &Map) -> (Links, Sorted<2>) {
     let mut links = Links::new();
-    for port in rows.chunk_by(|a, b| (a.node, a.port) == (b.node, b.port)) {
-        let peer = map.peer(port[0].node, port[0].port).and_then(|peer| map.place(peer));
-        if let Some(ends) = map.place(port[0].node).zip(peer) {
-            links.entry(ends).or_default().extend(port);
+    let mut spans = records.pauses.pile().with_room_for(records.pauses.len());
+    for ((node, port), pauses) in &pauses.iter().chunk_by(|row| (row.node, row.port)) {
+        let Some(ends) = ends(node, port, map) else { continue };
+        let first_ns = links.entry(ends).or_insert(u64::MAX);
+        for PauseRow { from_ns, until_ns, .. } in pauses {
+            *first_ns = from_ns.min(*first_ns);
+            spans.push([until_ns.max(from_ns), from_ns]);
         }
     }
-    links
+    (links, spans.sort())
 }
 
 /// From the first pause until a little after four fifths of all time paused has ended.
-fn bulk_of_pauses(links: &Links) -> Option<(u64, u64)> {
-    let spans = links.values().flatten().map(|row| (row.until_ns.max(row.from_ns), row.from_ns));
-    let mut spans = Vec::from_iter(spans);
-    spans.par_sort_unstable();
-    let length = |&(until_ns, from_ns): &(u64, u64)| (until_ns - from_ns) as f64;
+fn bulk_of_pauses(links: &Links, spans: &Sorted<2>) -> Option<(u64, u64)> {
+    let length = |[until_ns, from_ns]: [u64; 2]| (until_ns - from_ns) as f64;
     let mut left_ns = 0.8 * spans.iter().map(length).sum::<f64>();
-    let &(until_ns, _) = spans.iter().find(|span| {
+    let [until_ns, _] = spans.iter().find(|&span| {
         left_ns -= length(span);
         left_ns <= 0.0
     })?;
-    let first_ns = spans.iter().map(|&(_, from_ns)| from_ns).min()?;
+    let first_ns = *links.values().min()?;
     Some((first_ns, until_ns.saturating_add((until_ns - first_ns) / 2)))
 }
 
@@ -95,6 +99,7 @@ impl Cuts {
     fn choose(
         end_ns: u64,
         links: &Links,
+        spans: &Sorted<2>,
         map: &Map,
         incidents: &[Incident],
         frames_max: usize,
@@ -104,12 +109,12 @@ impl Cuts {
             (0..=EVEN_FRAMES).map(move |k| from + until.saturating_sub(from) / EVEN_FRAMES * k)
         };
         let mut cuts = BTreeSet::from_iter(evenly(0, end_ns).take(EVEN_FRAMES as usize));
-        let bulk = bulk_of_pauses(links).filter(|(from, until)| until - from < end_ns / 2);
+        let bulk = bulk_of_pauses(links, spans).filter(|(from, until)| until - from < end_ns / 2);
         cuts.extend(bulk.into_iter().flat_map(|(from, until)| evenly(from, until)));
         let mut steps = BTreeMap::<_, Vec<u64>>::new();
-        for (&(from, to), rows) in links {
+        for (&(from, to), &first_ns) in links {
             let step = steps.entry((map.tier_at(from), map.tier_at(to))).or_default();
-            step.extend(rows.iter().map(|row| row.from_ns).min());
+            step.push(first_ns);
         }
         for onsets in steps.values_mut() {
             onsets.sort_unstable();
@@ -131,11 +136,13 @@ impl Cuts {
         first..self.0.partition_point(|&cut| cut < until_ns).min(self.frame_count())
     }
 
-    fn paused(&self, link: &[&PauseRow]) -> Track {
-        let mut levels = vec![0; self.frame_count()];
-        for queue in
-            link.chunk_by(|a, b| (a.node, a.port, a.priority) == (b.node, b.port, b.priority))
+    fn paused(&self, pauses: &PausesByQueue, map: &Map) -> Vec<(usize, usize, Track)> {
+        let mut links = BTreeMap::new();
+        for ((node, port, _), queue) in
+            &pauses.iter().chunk_by(|it| (it.node, it.port, it.priority))
         {
+            let Some(ends) = ends(node, port, map) else { continue };
+            let levels = links.entry(ends).or_insert_with(|| vec![0; self.frame_count()]);
             let mut paused_ns = vec![0; self.frame_count()];
             for pause in queue {
                 for frame in self.frames(pause.from_ns, pause.until_ns) {
@@ -146,7 +153,7 @@ impl Cuts {
                 }
             }
         }
-        Track::of(&levels)
+        links.into_iter().map(|((from, to), levels)| (from, to, Track::of(&levels))).collect()
     }
 
     fn depths(

@@ -1,8 +1,9 @@
 //! The senders' rates in the largest incast, and how fair they are, over time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use fabric_records::{Error, Records, Summary};
+use itertools::Itertools;
 use serde::Serialize;
 
 use super::rounded;
@@ -38,22 +39,25 @@ struct Window {
     shown: Vec<Option<f32>>,
 }
 
-/// For each sender, the spans in which it had a message outstanding: apart, and in order.
+/// For each sender, the spans in which it had a message outstanding: apart, and in order. Only those
+/// are kept that reach an edge of a window, since no others are asked about.
 type Busy = BTreeMap<u32, Vec<(u64, u64)>>;
 
 impl Incast {
     pub fn of(summary: &Summary, records: &Records) -> Result<Option<Self>, Error> {
-        let Some(host) = records.incast.iter().next().map(|it| it.host) else { return Ok(None) };
+        let first = records.incast.start().next_if(|_| true)?.map(|row| row.host);
+        let Some(host) = first else { return Ok(None) };
         let ports = records.ports.iter().filter(|port| port.node == host);
         let line_gbps = ports.map(|port| port.rate_bps as f64 / 1e9).sum::<f64>();
-        let busy = busy(host, summary, records)?;
+        let edges = edges(summary, records)?;
+        let busy = busy(host, &edges, summary, records)?;
         let packet_ns = 8.0 * summary.full_frame_bytes as f64 / line_gbps;
-        let cuts = cuts(summary, records, &busy, packet_ns);
+        let cuts = cuts(&edges, &busy, packet_ns);
         let mut arrived = vec![BTreeMap::<u32, u64>::new(); cuts.len()];
-        for row in &records.incast {
+        records.incast.for_each(|row| {
             let window = cuts.partition_point(|&cut| cut <= row.from_ns) - 1;
             *arrived[window].entry(row.src).or_default() += row.bytes;
-        }
+        })?;
         let shown =
             Vec::from_iter(busy.keys().copied().step_by(busy.len().div_ceil(SENDERS_SHOWN).max(1)));
         let window = |(span, arrived): (&[u64], BTreeMap<u32, u64>)| {
@@ -91,22 +95,43 @@ impl Window {
     }
 }
 
-fn busy(host: u32, summary: &Summary, records: &Records) -> Result<Busy, Error> {
-    let mut busy = Busy::new();
-    records.messages.for_each(|message| {
-        if message.dst == host {
-            let until_ns = message.delivered_ns.unwrap_or(summary.fabric_time_ns);
-            let span = message.start_ns.map(|from_ns| (from_ns, until_ns));
-            busy.entry(message.src).or_default().extend(span);
+/// Where windows may meet: 0, and then readings, so that no bytes are split between windows.
+fn edges(summary: &Summary, records: &Records) -> Result<Vec<u64>, Error> {
+    let (mut readings, mut last) = (records.incast.pile(), None);
+    readings.push([summary.fabric_time_ns]);
+    records.incast.for_each(|row| {
+        if last.replace((row.from_ns, row.until_ns)) != Some((row.from_ns, row.until_ns)) {
+            readings.extend([[row.from_ns], [row.until_ns]]);
         }
     })?;
-    for spans in busy.values_mut() {
-        spans.sort_unstable();
-        spans.dedup_by(|later, earlier| {
-            let overlaps = later.0 <= earlier.1;
-            earlier.1 = if overlaps { earlier.1.max(later.1) } else { earlier.1 };
-            overlaps
-        });
+    let readings = readings.sort();
+    let distinct = || readings.iter().dedup().map(|[at_ns]| at_ns);
+    Ok([0]
+        .into_iter()
+        .chain(distinct().step_by(distinct().count().div_ceil(WINDOWS_MAX)))
+        .collect())
+}
+
+fn busy(host: u32, edges: &[u64], summary: &Summary, records: &Records) -> Result<Busy, Error> {
+    let (mut busy, mut spans) = (Busy::new(), records.messages.pile());
+    records.messages.for_each(|message| {
+        if message.dst == host {
+            busy.entry(message.src).or_default();
+            let until_ns = message.delivered_ns.unwrap_or(summary.fabric_time_ns);
+            spans.extend(message.start_ns.map(|from_ns| [message.src.into(), from_ns, until_ns]));
+        }
+    })?;
+    let join = |earlier @ [src, from_ns, until_ns]: [u64; 3], later: [u64; 3]| match later {
+        [same, next_from_ns, next_until_ns] if same == src && next_from_ns <= until_ns => {
+            Ok([src, from_ns, until_ns.max(next_until_ns)])
+        }
+        _ => Err((earlier, later)),
+    };
+    for [src, from_ns, until_ns] in spans.sort().iter().coalesce(join) {
+        let next_edge = edges.get(edges.partition_point(|&edge| edge < from_ns));
+        if next_edge.is_some_and(|&edge| edge <= until_ns) {
+            busy.entry(src as u32).or_default().push((from_ns, until_ns));
+        }
     }
     Ok(busy)
 }
@@ -118,14 +143,11 @@ fn busy_throughout(busy: &Busy, from_ns: u64, until_ns: u64) -> impl Iterator<It
     })
 }
 
-/// The windows' edges, from 0. Each is a reading, so no bytes are split between windows.
-fn cuts(summary: &Summary, records: &Records, busy: &Busy, packet_ns: f64) -> Vec<u64> {
-    let mut readings: BTreeSet<_> =
-        records.incast.iter().flat_map(|row| [row.from_ns, row.until_ns]).collect();
-    readings.insert(summary.fabric_time_ns);
+/// Those of the `edges` that leave each window long enough.
+fn cuts(edges: &[u64], busy: &Busy, packet_ns: f64) -> Vec<u64> {
     let mut cuts = vec![0];
     let mut from_ns = 0;
-    for &at_ns in readings.iter().step_by(readings.len().div_ceil(WINDOWS_MAX)) {
+    for &at_ns in edges {
         let senders = busy_throughout(busy, from_ns, from_ns).count() as f64;
         if (at_ns - from_ns) as f64 > PACKETS_PER_SENDER_MIN * senders * packet_ns {
             from_ns = at_ns;

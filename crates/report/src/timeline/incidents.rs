@@ -1,6 +1,6 @@
 //! Faults, storms and deadlock cycles, as they are drawn on the fabric.
 
-use fabric_records::{self as rows, FaultKind, FaultRow, Records, Summary, WatchdogRow};
+use fabric_records::{self as rows, Error, FaultKind, FaultRow, Records, Summary, WatchdogRow};
 use serde::Serialize;
 
 use super::map::Map;
@@ -28,17 +28,17 @@ enum Kind {
 }
 
 /// In order of their beginnings.
-pub fn of(summary: &Summary, records: &Records, map: &Map) -> Vec<Incident> {
+pub fn of(summary: &Summary, records: &Records, map: &Map) -> Result<Vec<Incident>, Error> {
     let end_ns = summary.fabric_time_ns;
     let begun = records.faults.iter().filter(|fault| fault.from_ns < end_ns);
     let faults = begun.map(|row| fault(row, end_ns, map)).take(SHOWN_MAX);
     let mut rows = Vec::from_iter(&records.watchdog);
     rows.sort_by_key(|row| row.report);
     let reports = rows.chunk_by(|a, b| a.report == b.report).map(|ports| report(ports, map));
-    let frozen = last_deadlock(summary, records, map);
+    let frozen = last_deadlock(summary, records, map)?;
     let mut incidents = Vec::from_iter(faults.chain(reports.take(SHOWN_MAX)).chain(frozen));
     incidents.sort_by_key(|incident| incident.from_ns);
-    incidents
+    Ok(incidents)
 }
 
 fn incident(
@@ -83,16 +83,27 @@ fn report(ports: &[&WatchdogRow], map: &Map) -> Incident {
 }
 
 /// The cycle that ended the run, from when each of its switches was paused by the next for good.
-fn last_deadlock(summary: &Summary, records: &Records, map: &Map) -> Option<Incident> {
+fn last_deadlock(
+    summary: &Summary,
+    records: &Records,
+    map: &Map,
+) -> Result<Option<Incident>, Error> {
     let (nodes, end_ns) = (&summary.cycle, summary.fabric_time_ns);
+    let mut lasting = Vec::new();
+    if !nodes.is_empty() {
+        records
+            .pauses
+            .for_each(|row| lasting.extend((row.until_ns >= end_ns).then(|| row.clone())))?;
+    }
     let since = |(&node, &next): (&u32, &u32)| {
-        let lasting =
-            records.pauses.iter().filter(|row| row.node == node && row.until_ns >= end_ns);
-        lasting.filter(|row| map.peer(node, row.port) == Some(next)).map(|row| row.from_ns).min()
+        let own = lasting.iter().filter(|row| row.node == node);
+        own.filter(|row| map.peer(node, row.port) == Some(next)).map(|row| row.from_ns).min()
     };
-    let from_ns = nodes.iter().zip(nodes.iter().cycle().skip(1)).filter_map(since).max()?;
-    let text = format!("Deadlock: {}. Nothing ever breaks it.", cycle(nodes, map));
-    Some(incident(Kind::Deadlock, (from_ns, end_ns), nodes, text, map))
+    let from_ns = nodes.iter().zip(nodes.iter().cycle().skip(1)).filter_map(since).max();
+    Ok(from_ns.map(|from_ns| {
+        let text = format!("Deadlock: {}. Nothing ever breaks it.", cycle(nodes, map));
+        incident(Kind::Deadlock, (from_ns, end_ns), nodes, text, map)
+    }))
 }
 
 fn cycle(nodes: &[u32], map: &Map) -> String {

@@ -1,30 +1,45 @@
 //! How many ports are paused, over time.
 
-use fabric_records::{PauseRow, Records, Tier};
+use fabric_records::{Error, PauseRow, Records, Sorted, Tier};
+use itertools::Itertools;
 
 use super::Series;
 use super::map::Map;
 
 const POINTS_MAX: usize = 800;
+const BEGINS: u64 = 0;
+const ENDS: u64 = 1;
 
 /// For each tier in which any port was paused. A port counts once for each paused priority.
-pub fn by_tier(records: &Records, map: &Map) -> Vec<(&'static str, Series)> {
-    let of_tier = |&tier: &Tier| {
-        let steps = steps(records.pauses.iter().filter(|row| map.tier(row.node) == Some(tier)));
-        (!steps.is_empty()).then(|| (tier.name(), Series::keeping_peaks(&steps, POINTS_MAX)))
-    };
-    Tier::ALL.iter().filter_map(of_tier).collect()
+pub fn by_tier(records: &Records, map: &Map) -> Result<Vec<(&'static str, Series)>, Error> {
+    let mut tiers = Vec::new();
+    for &tier in Tier::ALL {
+        let series = holding(records, |row| map.tier(row.node) == Some(tier), POINTS_MAX)?;
+        tiers.extend((series != Series::default()).then_some((tier.name(), series)));
+    }
+    Ok(tiers)
 }
 
-/// How many of these pauses hold, from each time at which one begins or ends.
-pub fn steps<'a>(pauses: impl Iterator<Item = &'a PauseRow>) -> Vec<(u64, f64)> {
-    let mut changes: Vec<_> =
-        pauses.flat_map(|row| [(row.from_ns, 1), (row.until_ns, -1)]).collect();
-    changes.sort_unstable_by_key(|&(at_ns, _)| at_ns);
-    let mut holding = 0;
-    let step = |together: &[(u64, i32)]| {
-        holding += together.iter().map(|&(_, change)| change).sum::<i32>();
-        (together[0].0, f64::from(holding))
-    };
-    changes.chunk_by(|a, b| a.0 == b.0).map(step).collect()
+/// How many of the pauses that count hold, from each time at which one begins or ends.
+pub fn holding(
+    records: &Records,
+    counts: impl Fn(&PauseRow) -> bool,
+    points_max: usize,
+) -> Result<Series, Error> {
+    let mut changes = records.pauses.pile();
+    records.pauses.for_each(|row| {
+        if counts(row) {
+            changes.extend([[row.from_ns, BEGINS], [row.until_ns, ENDS]]);
+        }
+    })?;
+    let changes = changes.sort();
+    Ok(Series::keeping_peaks(|| steps(&changes), points_max))
+}
+
+fn steps(changes: &Sorted<2>) -> impl Iterator<Item = (u64, f64)> {
+    let after_each = changes.iter().scan(0.0, |holding, [at_ns, change]| {
+        *holding += if change == BEGINS { 1.0 } else { -1.0 };
+        Some((at_ns, *holding))
+    });
+    after_each.coalesce(|a, b| if a.0 == b.0 { Ok(b) } else { Err((a, b)) })
 }

@@ -1,9 +1,9 @@
 //! The deepest queues over time, with the thresholds that act on them.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 
-use fabric_records::{Error, PortRow, Records, Summary, Tier};
+use fabric_records::{Error, PauseRow, Pile, PortRow, Records, Summary, Tier};
+use itertools::Itertools;
 use serde::Serialize;
 
 use super::map::Map;
@@ -40,49 +40,48 @@ impl Queues {
         let mut ports: Vec<_> = records.ports.iter().filter(is_used).collect();
         ports.sort_unstable_by_key(|port| (Reverse(port.peak_queue_bytes), port.node, port.port));
         ports.truncate(QUEUES_SHOWN);
-        let mut samples = vec![BTreeMap::new(); ports.len()];
+        let mut samples = vec![records.queues.pile(); ports.len()];
         records.queues.for_each(|row| {
             if let Some(rank) =
                 ports.iter().position(|it| (it.node, it.port) == (row.node, row.port))
             {
-                let peak = samples[rank].entry(row.at_ns).or_insert(0);
-                *peak = row.peak_bytes.max(*peak);
+                samples[rank].push([row.at_ns, row.peak_bytes]);
             }
         })?;
         let queue = |(port, samples): (&&PortRow, _)| Queue {
             name: format!("{} port {} → {}", map.name(port.node), port.port, map.name(port.peer)),
             peak_bytes: port.peak_queue_bytes,
-            depth: Series::keeping_peaks(&with_gaps_at_zero(samples, summary), POINTS_MAX),
+            depth: depth(samples, summary),
         };
         let deepest = ports.first();
         let at_rate = |(port, (min, max)): (&&PortRow, (u64, u64))| {
             [min, max].map(|bytes| bytes as f64 * port.rate_bps as f64 / ECN_RATE_BPS)
         };
-        let paused = records
-            .pauses
-            .iter()
-            .filter(|row| map.peer(row.node, row.port) == deepest.map(|port| port.node));
+        let is_by_deepest =
+            |row: &PauseRow| map.peer(row.node, row.port) == deepest.map(|port| port.node);
         Ok(Self {
             hottest: ports.iter().zip(samples).map(queue).collect(),
             ecn_bytes: deepest.zip(summary.ecn_bytes).map(at_rate),
             limit_bytes: summary.queue_limit_bytes,
             floor_bytes: summary.queue_floor_bytes,
-            pausing: Series::keeping_peaks(&pauses::steps(paused), POINTS_MAX / 2),
+            pausing: pauses::holding(records, is_by_deepest, POINTS_MAX / 2)?,
         })
     }
 }
 
-/// A queue under the floor has no samples. Without these zeros a line would bridge that time.
-fn with_gaps_at_zero(samples: BTreeMap<u64, u64>, summary: &Summary) -> Vec<(u64, f64)> {
-    let mut points = samples.clone();
-    for &at_ns in samples.keys() {
-        let after_ns = (at_ns + summary.queue_interval_ns).min(summary.fabric_time_ns);
-        for beside_ns in [at_ns.saturating_sub(summary.queue_interval_ns), after_ns] {
-            // The run ends before the sample that is due at its last instant.
-            if beside_ns < summary.fabric_time_ns {
-                points.entry(beside_ns).or_insert(0);
-            }
-        }
-    }
-    points.into_iter().map(|(at_ns, bytes)| (at_ns, bytes as f64)).collect()
+/// From a queue's `samples`, each a time and a depth.
+fn depth(samples: Pile<2>, summary: &Summary) -> Series {
+    let Summary { queue_interval_ns, fabric_time_ns, .. } = *summary;
+    let samples = samples.sort();
+    let points = || {
+        // A queue under the floor has no samples. Without these zeros a line would bridge that time.
+        let before = samples.iter().map(|[at_ns, _]| at_ns.saturating_sub(queue_interval_ns));
+        let after = samples.iter().map(|[at_ns, _]| at_ns + queue_interval_ns);
+        // The run ends before the sample that is due at its last instant.
+        let zeros = before.merge(after).filter(|&at_ns| at_ns < fabric_time_ns);
+        let all = samples.iter().merge(zeros.map(|at_ns| [at_ns, 0]));
+        let deepest = all.coalesce(|a, b| if a[0] == b[0] { Ok(b) } else { Err((a, b)) });
+        deepest.map(|[at_ns, bytes]| (at_ns, bytes as f64))
+    };
+    Series::keeping_peaks(points, POINTS_MAX)
 }

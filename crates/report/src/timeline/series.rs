@@ -1,6 +1,7 @@
 //! Points of a plot, thinned without losing a peak.
 
-use std::collections::BTreeSet;
+use std::cmp::{max_by, min_by};
+use std::collections::BTreeMap;
 
 use serde::Serialize;
 
@@ -14,23 +15,34 @@ impl Series {
     /// Of points in order of time, keeps the first, last, lowest and highest of each stretch: about
     /// `count_max` at most. A stretch is short in time, so that no value is held across a lull, and
     /// has few points, so that a burst can be zoomed into.
-    pub fn keeping_peaks(points: &[(u64, f64)], count_max: usize) -> Self {
-        let stretches = count_max / 8;
-        let span_ns = points.last().map_or(0, |last| last.0 - points[0].0);
-        let (most_ns, most_points) = (span_ns / stretches as u64, points.len() / stretches);
-        let by_value = |a: &usize, b: &usize| points[*a].1.total_cmp(&points[*b].1);
-        let (mut kept, mut first) = (BTreeSet::new(), 0);
-        while let Some(&(from_ns, _)) = points.get(first) {
-            let count = points[first..].partition_point(|&(at_ns, _)| at_ns - from_ns <= most_ns);
-            let places = first..first + count.min(most_points + 1);
-            kept.extend([places.start, places.end - 1]);
-            kept.extend(
-                places.clone().min_by(by_value).into_iter().chain(places.clone().max_by(by_value)),
-            );
-            first = places.end;
+    ///
+    /// It goes through the `points` twice, and holds none but those that it keeps.
+    pub fn keeping_peaks<I>(points: impl Fn() -> I, count_max: usize) -> Self
+    where
+        I: Iterator<Item = (u64, f64)>,
+    {
+        let (mut series, stretches) = (Self::default(), count_max / 8);
+        let Some((last_place, (last_ns, _))) = points().enumerate().last() else { return series };
+        let mut points = points().enumerate().peekable();
+        let span_ns = points.peek().map_or(0, |(_, (first_ns, _))| last_ns - first_ns);
+        let (most_ns, most_points) = (span_ns / stretches as u64, (last_place + 1) / stretches);
+        while let Some(first @ (first_place, (from_ns, _))) = points.next() {
+            let is_within = |&(place, (at_ns, _)): &(usize, (u64, f64))| {
+                place - first_place <= most_points && at_ns - from_ns <= most_ns
+            };
+            let (mut last, mut lowest, mut highest) = (first, first, first);
+            let by_value =
+                |(_, (_, a)): &(_, (_, f64)), (_, (_, b)): &(_, (_, f64))| a.total_cmp(b);
+            while let Some(point) = points.next_if(is_within) {
+                (last, lowest, highest) =
+                    (point, min_by(lowest, point, by_value), max_by(highest, point, by_value));
+            }
+            for (at_ns, value) in BTreeMap::from([first, last, lowest, highest]).into_values() {
+                series.at_ns.push(at_ns);
+                series.values.push(rounded(value));
+            }
         }
-        let (at_ns, values) = kept.iter().map(|&at| (points[at].0, rounded(points[at].1))).unzip();
-        Self { at_ns, values }
+        series
     }
 }
 
@@ -47,7 +59,7 @@ mod tests {
     fn a_lone_spike_and_a_lone_dip_survive_among_a_hundred_thousand_points() {
         let mut points: Vec<_> = (0..100_000).map(|at_ns| (at_ns, 5.0)).collect();
         (points[31_337].1, points[31_338].1) = (900.0, 0.0);
-        let series = Series::keeping_peaks(&points, 100);
+        let series = Series::keeping_peaks(|| points.iter().copied(), 100);
 
         assert!(series.at_ns.len() <= 102);
         let spike = series.at_ns.iter().position(|&at_ns| at_ns == 31_337).unwrap();
@@ -60,10 +72,10 @@ mod tests {
         let burst = |from_ns: u64| {
             (0..1_001).map(move |k| (from_ns + k, if k == 1_000 { 3.0 } else { (k % 7) as f64 }))
         };
-        let series = Series::keeping_peaks(&Vec::from_iter(burst(0).chain(burst(1_000_000))), 100);
+        let series = Series::keeping_peaks(|| burst(0).chain(burst(1_000_000)), 100);
 
         let before_lull = series.at_ns.partition_point(|&at_ns| at_ns < 1_000_000) - 1;
         assert_eq!((series.at_ns[before_lull], series.values[before_lull]), (1_000, 3.0));
-        assert_eq!(Series::keeping_peaks(&[], 100), Series::default());
+        assert_eq!(Series::keeping_peaks(std::iter::empty, 100), Series::default());
     }
 }

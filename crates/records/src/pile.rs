@@ -1,0 +1,220 @@
+//! Sorting in bounded memory, for questions that need something of every row of a long run.
+//!
+//! Items are a few integers each, and are compared from the first. Once there are too many, they are
+//! sorted and put aside as a batch, in a file that has no name. Reading merges the batches.
+
+use std::borrow::Cow;
+use std::fs::File;
+use std::io::{self, Seek, SeekFrom, Write};
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, Mutex};
+
+use itertools::Itertools;
+use rayon::prelude::*;
+use zerocopy::IntoBytes;
+
+const DEFAULT_BYTES_MAX: usize = 4 << 20;
+/// However many batches there are, each is read at least so many items at a time.
+const ITEMS_PER_READ_MIN: usize = 64;
+/// `/tmp` is often memory itself.
+const DEFAULT_FOLDER: &str = "/var/tmp";
+const UNPOISONED: &str = "reading and writing a batch does not panic";
+
+/// Items that are yet to be sorted.
+#[derive(Clone, Debug)]
+pub struct Pile<const N: usize> {
+    held: Vec<[u64; N]>,
+    held_max: usize,
+    batches: Vec<Batch>,
+}
+
+/// The items of a [`Pile`], smallest first.
+#[derive(Clone, Debug, Default)]
+pub struct Sorted<const N: usize>(Pile<N>);
+
+/// Sorted items in a file. All of a pile's batches share one, and so do its clones.
+#[derive(Clone, Debug)]
+struct Batch {
+    file: Arc<Mutex<File>>,
+    offset: u64,
+    len: usize,
+}
+
+impl<const N: usize> Default for Pile<N> {
+    fn default() -> Self {
+        Self::within(DEFAULT_BYTES_MAX)
+    }
+}
+
+impl<const N: usize> Pile<N> {
+    /// An empty pile that holds no more than `bytes_max` in memory.
+    pub fn within(bytes_max: usize) -> Self {
+        let held_max = (bytes_max / size_of::<[u64; N]>()).max(1);
+        Self { held: Vec::new(), held_max, batches: Vec::new() }
+    }
+
+    /// The same, ready for so many items. A list that had to grow would touch twice the memory.
+    pub fn with_room_for(mut self, count: usize) -> Self {
+        self.held.reserve_exact(count.min(self.held_max));
+        self
+    }
+
+    /// Adds an item.
+    pub fn push(&mut self, item: [u64; N]) {
+        if self.held.len() >= self.held_max && self.put_aside().is_err() {
+            // A full or read-only disk costs memory, but not the answer.
+            self.held_max = usize::MAX;
+        }
+        self.held.push(item);
+    }
+
+    /// Puts the items in order.
+    pub fn sort(mut self) -> Sorted<N> {
+        self.held.par_sort_unstable();
+        Sorted(self)
+    }
+
+    #[cold]
+    fn put_aside(&mut self) -> io::Result<()> {
+        let file = match self.batches.last() {
+            Some(batch) => batch.file.clone(),
+            None => {
+                let folder = std::env::var_os("TMPDIR").unwrap_or(DEFAULT_FOLDER.into());
+                Arc::new(Mutex::new(tempfile::tempfile_in(folder)?))
+            }
+        };
+        // On this thread alone. One that waits for others takes up their work, with its memory.
+        self.held.sort_unstable();
+        let mut locked = file.lock().expect(UNPOISONED);
+        let offset = locked.seek(SeekFrom::End(0))?;
+        locked.write_all(self.held.as_bytes())?;
+        drop(locked);
+        self.batches.push(Batch { file, offset, len: self.held.len() });
+        self.held.clear();
+        Ok(())
+    }
+}
+
+impl<const N: usize> Extend<[u64; N]> for Pile<N> {
+    fn extend<I: IntoIterator<Item = [u64; N]>>(&mut self, items: I) {
+        items.into_iter().for_each(|item| self.push(item));
+    }
+}
+
+impl<const N: usize> Sorted<N> {
+    /// How many items there are.
+    pub fn len(&self) -> usize {
+        self.0.held.len() + self.0.batches.iter().map(|batch| batch.len).sum::<usize>()
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// The items, smallest first.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = [u64; N]> {
+        let Pile { held, batches, .. } = &self.0;
+        let share = batches.first().map_or(0, |batch| batch.len / batches.len());
+        let per_read = share.max(ITEMS_PER_READ_MIN);
+        let start = |items, batch| Reader { items, next: 0, batch, unread_from: 0, per_read };
+        let readers = batches.iter().map(|batch| start(Cow::Borrowed(&[][..]), Some(batch)));
+        let mut merged = readers.chain([start(Cow::Borrowed(held), None)]).kmerge();
+        (0..self.len()).map(move |_| merged.next().expect("they were counted"))
+    }
+
+    /// How many items are no greater than `bound`.
+    pub fn count_up_to(&self, bound: [u64; N]) -> usize {
+        let in_batch = |batch: &Batch| {
+            let (mut low, mut high) = (0, batch.len);
+            while low < high {
+                let middle = low.midpoint(high);
+                if batch.read(middle, 1)[0] <= bound { low = middle + 1 } else { high = middle }
+            }
+            low
+        };
+        let held = self.0.held.partition_point(|item| *item <= bound);
+        held + self.0.batches.iter().map(in_batch).sum::<usize>()
+    }
+
+    /// The pile again, to add more to.
+    pub fn reopen(self) -> Pile<N> {
+        self.0
+    }
+}
+
+impl<const N: usize> PartialEq for Sorted<N> {
+    fn eq(&self, other: &Self) -> bool {
+        self.iter().eq(other.iter())
+    }
+}
+
+impl Batch {
+    /// Up to `count` items. Nobody else can reach the file, so failing is as fatal as in memory.
+    fn read<const N: usize>(&self, first: usize, count: usize) -> Vec<[u64; N]> {
+        let mut items = vec![[0; N]; count.min(self.len - first)];
+        let offset = self.offset + (first * size_of::<[u64; N]>()) as u64;
+        let read = self.file.lock().expect(UNPOISONED).read_exact_at(items.as_mut_bytes(), offset);
+        read.expect("the disk gives back what was put aside for sorting");
+        items
+    }
+}
+
+/// Goes through `items`, and then through the rest of a `batch`.
+struct Reader<'a, const N: usize> {
+    items: Cow<'a, [[u64; N]]>,
+    next: usize,
+    batch: Option<&'a Batch>,
+    unread_from: usize,
+    per_read: usize,
+}
+
+impl<const N: usize> Iterator for Reader<'_, N> {
+    type Item = [u64; N];
+
+    fn next(&mut self) -> Option<[u64; N]> {
+        if self.next == self.items.len() {
+            self.items = self.batch?.read(self.unread_from, self.per_read).into();
+            (self.next, self.unread_from) = (0, self.unread_from + self.items.len());
+        }
+        let item = *self.items.get(self.next)?;
+        self.next += 1;
+        Some(item)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn scrambled(count: u64) -> impl Iterator<Item = [u64; 2]> {
+        (0..count).map(|k| [k * 7_919 % 101, k * 31 % 17])
+    }
+
+    #[test]
+    fn a_pile_that_outgrows_its_memory_is_sorted_all_the_same() {
+        for count in [0, 1, 200, 201, 10_000] {
+            let mut pile = Pile::within(200 * 16);
+            pile.extend(scrambled(count));
+            assert!(pile.held.len() <= 200);
+            let (sorted, expected) = (pile.sort(), Vec::from_iter(scrambled(count).sorted()));
+
+            assert_eq!(Vec::from_iter(sorted.iter()), expected);
+            for bound in [[0, 0], [50, 8], [200, 0]] {
+                assert_eq!(sorted.count_up_to(bound), expected.partition_point(|it| *it <= bound));
+            }
+        }
+    }
+
+    #[test]
+    fn a_clone_does_not_see_what_its_original_is_given() {
+        let mut original = Pile::within(160);
+        original.extend(scrambled(55));
+        let mut clone = original.clone();
+        original.extend([[1_000, 0]; 30]);
+        clone.extend([[2_000, 0]; 30]);
+
+        assert!(original.sort().iter().eq(scrambled(55).sorted().chain([[1_000, 0]; 30])));
+        assert!(clone.sort().iter().eq(scrambled(55).sorted().chain([[2_000, 0]; 30])));
+    }
+}
