@@ -6,13 +6,14 @@
 //! is looked at halfway through, since what keeps a long one going need not be what set it off.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU16;
 
 use fabric_records::{Error, Incident, Tier};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use super::archive::{Archive, Evidence};
-use super::scene::{End, Lane, Pause, Scene, Span};
+use super::scene::{End, Lane, Pause, Place, Scene, Span};
 
 /// An origin that causes no pause for this long has ended its episode.
 const QUIET_NS: u64 = 1_000_000;
@@ -34,6 +35,8 @@ pub(super) enum Source {
 
 /// The pauses from one source, in one stretch of time.
 pub(super) struct Outbreak {
+    /// Its place in [`Blame::outbreaks`].
+    pub number: u32,
     pub source: Source,
     /// The source's lane, or the first lane of a cycle to be paused.
     pub origin: Lane,
@@ -41,32 +44,49 @@ pub(super) struct Outbreak {
     /// When the last pause that came straight from the source ended.
     pub source_until_ns: u64,
     pub paused_ns: u64,
-    /// Its places in [`Scene::pauses`], in order.
-    pub pauses: Vec<usize>,
 }
 
 /// Where a pause belongs.
 #[derive(Clone, Copy)]
 pub(super) struct Descent {
-    /// A place in [`Blame::outbreaks`].
-    pub outbreak: usize,
+    /// Its [`Outbreak::number`].
+    pub outbreak: u32,
     /// How many links the pauses had crossed, with this one.
-    pub hops: u16,
+    pub hops: NonZeroU16,
 }
 
 pub(super) struct Blame {
     pub outbreaks: Vec<Outbreak>,
     /// For each of [`Scene::pauses`], unless it could not be traced.
-    pub descents: Vec<Option<Descent>>,
+    descents: Vec<Option<Descent>>,
 }
 
 /// What lies directly behind a pause.
 #[derive(Clone, Copy)]
 enum Reason {
-    Source(Source),
+    /// A [`Source::Queue`], of the pause's own priority.
+    Queue {
+        node: u32,
+        port: u16,
+    },
+    /// The [`Source::Peer`] of its own lane.
+    Peer,
+    Cycle,
     /// This other pause had stopped the queue behind it.
-    Pause(usize),
+    Pause(Place),
     Unknown,
+}
+
+impl Reason {
+    /// The source, if a pause of `lane` came straight from one.
+    fn source(self, lane: Lane) -> Option<Source> {
+        match self {
+            Self::Queue { node, port } => Some(Source::Queue(((node, port), lane.1))),
+            Self::Peer => Some(Source::Peer(lane)),
+            Self::Cycle => Some(Source::Cycle),
+            Self::Pause(_) | Self::Unknown => None,
+        }
+    }
 }
 
 impl Blame {
@@ -76,26 +96,46 @@ impl Blame {
         let mut blame = Self { outbreaks: Vec::new(), descents: vec![None; reasons.len()] };
         blame.open_outbreaks(&reasons, &scene.pauses);
         blame.hand_down(reasons);
-        for (place, (pause, descent)) in scene.pauses.iter().zip(&blame.descents).enumerate() {
+        for (pause, descent) in scene.pauses.iter().zip(&blame.descents) {
             let Some(descent) = descent else { continue };
-            let outbreak = &mut blame.outbreaks[descent.outbreak];
+            let outbreak = &mut blame.outbreaks[descent.outbreak as usize];
             outbreak.span.until_ns = outbreak.span.until_ns.max(pause.span.until_ns);
             outbreak.paused_ns += pause.span.length_ns();
-            outbreak.pauses.push(place);
         }
         Ok(blame)
+    }
+
+    /// The outbreak that a pause belongs to, unless it could not be traced.
+    pub fn outbreak_of(&self, place: Place) -> Option<&Outbreak> {
+        self.descents[place as usize].map(|descent| &self.outbreaks[descent.outbreak as usize])
+    }
+
+    /// Whether any of the pauses at these `places` belongs to `outbreak`.
+    pub fn has_any(&self, outbreak: &Outbreak, places: &[Place]) -> bool {
+        places.iter().filter_map(|&it| self.outbreak_of(it)).any(|it| it.number == outbreak.number)
+    }
+
+    /// The pauses of `outbreak` in order, each with its [`Descent::hops`].
+    pub fn pauses_of<'a>(
+        &self,
+        outbreak: &Outbreak,
+        scene: &'a Scene,
+    ) -> impl Iterator<Item = (&'a Pause, u16)> {
+        scene.pauses.iter().zip(&self.descents).filter_map(|(pause, descent)| {
+            Some((pause, descent.filter(|it| it.outbreak == outbreak.number)?.hops.get()))
+        })
     }
 
     /// Groups the pauses that come straight from a source.
     fn open_outbreaks(&mut self, reasons: &[Reason], pauses: &[Pause]) {
         let mut latest = FxHashMap::default();
         for (place, (&reason, &Pause { lane, span })) in reasons.iter().zip(pauses).enumerate() {
-            let Reason::Source(source) = reason else { continue };
-            let fresh = self.outbreaks.len();
+            let Some(source) = reason.source(lane) else { continue };
+            let fresh = self.outbreaks.len() as u32;
             let outbreak = latest.entry(source).or_insert(fresh);
             let is_going_on =
                 |it: &&mut Outbreak| span.with_lead(QUIET_NS).from_ns <= it.source_until_ns;
-            if let Some(known) = self.outbreaks.get_mut(*outbreak).filter(is_going_on) {
+            if let Some(known) = self.outbreaks.get_mut(*outbreak as usize).filter(is_going_on) {
                 known.source_until_ns = known.source_until_ns.max(span.until_ns);
             } else {
                 let origin = match source {
@@ -104,15 +144,15 @@ impl Blame {
                 };
                 *outbreak = fresh;
                 self.outbreaks.push(Outbreak {
+                    number: fresh,
                     source,
                     origin,
                     span,
                     source_until_ns: span.until_ns,
                     paused_ns: 0,
-                    pauses: Vec::new(),
                 });
             }
-            self.descents[place] = Some(Descent { outbreak: *outbreak, hops: 1 });
+            self.descents[place] = Some(Descent { outbreak: *outbreak, hops: NonZeroU16::MIN });
         }
     }
 
@@ -125,7 +165,7 @@ impl Blame {
             while let Reason::Pause(behind) =
                 std::mem::replace(&mut reasons[place], Reason::Unknown)
             {
-                chain.push(std::mem::replace(&mut place, behind));
+                chain.push(std::mem::replace(&mut place, behind as usize));
             }
             let mut descent = self.descents[place];
             while let Some(place) = chain.pop() {
@@ -144,33 +184,31 @@ fn mark_cycles(reasons: &mut [Reason], scene: &Scene) {
     for row in reported {
         let lane = ((row.node, row.port), row.priority);
         if let Some(&place) = scene.pauses_during(lane, Span::at(row.paused_since_ns)).last() {
-            reasons[place] = Reason::Source(Source::Cycle);
+            reasons[place as usize] = Reason::Cycle;
         }
     }
     let is_believed = crate::measure::deadlocks(scene.summary) > 0;
     let mut first_walks = vec![None; reasons.len()];
-    for walk in 0..reasons.len() {
-        let mut place = walk;
+    for walk in 0..reasons.len() as Place {
+        let mut place = walk as usize;
         while first_walks[place].is_none() {
             first_walks[place] = Some(walk);
             let Reason::Pause(behind) = reasons[place] else { break };
-            place = behind;
+            place = behind as usize;
         }
         while let (true, Reason::Pause(behind)) = (first_walks[place] == Some(walk), reasons[place])
         {
-            reasons[place] =
-                if is_believed { Reason::Source(Source::Cycle) } else { Reason::Unknown };
-            place = behind;
+            reasons[place] = if is_believed { Reason::Cycle } else { Reason::Unknown };
+            place = behind as usize;
         }
     }
 }
 
 /// For each of [`Scene::pauses`].
 fn reasons(scene: &Scene, archive: &Archive) -> Result<Vec<Reason>, Error> {
-    let mut chapters = BTreeMap::<_, (Span, Vec<usize>)>::new();
-    let times: Vec<_> = scene.pauses.par_iter().map(|pause| decisive_time(pause, scene)).collect();
-    for (place, when) in times.into_iter().enumerate() {
-        let Some(when) = when else { continue };
+    let mut chapters = BTreeMap::<_, (Span, Vec<Place>)>::new();
+    for (place, pause) in (0..).zip(&scene.pauses) {
+        let Some(when) = decisive_time(pause, scene) else { continue };
         let chapter = chapters.entry(archive.chapter_at(when.until_ns));
         let (span, places) = chapter.or_insert((when, Vec::new()));
         *span = span.hull(when);
@@ -179,10 +217,10 @@ fn reasons(scene: &Scene, archive: &Archive) -> Result<Vec<Reason>, Error> {
     let mut reasons = vec![Reason::Unknown; scene.pauses.len()];
     for (span, places) in chapters.into_values() {
         let found: Vec<_> = archive.during(span, |evidence| {
-            places.par_iter().map(|&place| reason(&scene.pauses[place], scene, evidence)).collect()
+            places.par_iter().map(|&place| reason(scene.pause(place), scene, evidence)).collect()
         })?;
         for (place, reason) in places.into_iter().zip(found) {
-            reasons[place] = reason.unwrap_or(Reason::Unknown);
+            reasons[place as usize] = reason.unwrap_or(Reason::Unknown);
         }
     }
     Ok(reasons)
@@ -200,18 +238,18 @@ fn reason(pause: &Pause, scene: &Scene, evidence: &Evidence) -> Option<Reason> {
     let (end, priority) = pause.lane;
     let (link, when) = (scene.link(end)?, decisive_time(pause, scene)?);
     if link.port.peer_tier == Tier::Host || scene.hang_of(link.port.peer, when).is_some() {
-        return Some(Reason::Source(Source::Peer(pause.lane)));
+        return Some(Reason::Peer);
     }
     let (queue, depth) = queue_behind(pause.lane, link.port.peer, when, scene, evidence)?;
 
     let lately = when.with_lead(scene.link(queue)?.time_for(depth));
     let stops = scene.pauses_during((queue, priority), lately).iter().copied();
-    let stopped_ns = |&place: &usize| scene.pauses[place].span.overlap_ns(lately);
+    let stopped_ns = |&place: &Place| scene.pause(place).span.overlap_ns(lately);
     let total_ns: u64 = stops.clone().map(|place| stopped_ns(&place)).sum();
     let longest = stops.max_by_key(stopped_ns);
     Some(match longest.filter(|_| total_ns * PAUSED_ONE_PART_IN >= lately.length_ns()) {
         Some(behind) => Reason::Pause(behind),
-        None => Reason::Source(Source::Queue((queue, priority))),
+        None => Reason::Queue { node: queue.0, port: queue.1 },
     })
 }
 

@@ -14,7 +14,7 @@ use super::Inquiry;
 use super::archive::Evidence;
 use super::blame::{Outbreak, Source};
 use super::flows::{Carried, Flow, Flows};
-use super::scene::{End, Lane, Port, Scene, Span};
+use super::scene::{End, Port, Scene, Span};
 use crate::Figure;
 use crate::measure::slowdown;
 use crate::samples::Sampler;
@@ -142,11 +142,13 @@ impl Episode {
         let is_blamed = |flow: &&Flow| {
             flow.priority == lane.1 && flow.path.iter().any(|end| blamed.contains(end))
         };
+        let ports = paused_ports(outbreak, inquiry);
+        let paused = FxHashSet::from_iter(ports.iter().map(|it| (it.port.node, it.port.port)));
         let (mut cast, mut sending, mut peak_queue_bytes) = (Cast::default(), None, 0);
         let mut are_paths_certain = false;
         for part in archive.by_chapter(span) {
             archive.during(part, |Evidence { flows, depths }| {
-                cast.add(outbreak, part, is_blamed, scene, flows);
+                cast.add(outbreak, part, is_blamed, &paused, inquiry, flows);
                 sending.get_or_insert_with(|| sending_at_start(outbreak, flows));
                 peak_queue_bytes = peak_queue_bytes.max(depths.depth(lane, part));
                 are_paths_certain = flows.are_certain_at(span.until_ns);
@@ -167,7 +169,7 @@ impl Episode {
             culprits,
             connections_at_start: sending.len() as u64,
             backed_off_at_start: backed_off(&sending, span.from_ns, scene)?,
-            ports: paused_ports(outbreak, inquiry),
+            ports,
             victims,
             cycle: cycle(outbreak, inquiry),
             is_unended: scene.summary.reason.is_some()
@@ -246,45 +248,41 @@ fn backed_off(sending: &FxHashMap<u64, u64>, by_ns: u64, scene: &Scene) -> Resul
 
 fn paused_ports(outbreak: &Outbreak, Inquiry { scene, blame, .. }: &Inquiry) -> Vec<PausedPort> {
     let (mut ports, mut places) = (Vec::new(), FxHashMap::default());
-    for &place in &outbreak.pauses {
-        let pause = scene.pauses[place];
-        let (Some(link), Some(descent)) = (scene.link(pause.lane.0), blame.descents[place]) else {
-            continue;
-        };
+    for (pause, hops) in blame.pauses_of(outbreak, scene) {
+        let Some(link) = scene.link(pause.lane.0) else { continue };
         let known = *places.entry(pause.lane).or_insert_with(|| {
             let from_ns = pause.span.from_ns.max(outbreak.span.from_ns);
-            ports.push(PausedPort { port: link.port, hops: descent.hops, from_ns, paused_ns: 0 });
+            ports.push(PausedPort { port: link.port, hops, from_ns, paused_ns: 0 });
             ports.len() - 1
         });
-        ports[known].hops = ports[known].hops.min(descent.hops);
+        ports[known].hops = ports[known].hops.min(hops);
         ports[known].paused_ns += pause.span.length_ns();
     }
     ports
 }
 
 impl Cast {
-    /// Adds the messages that first had to do with the outbreak in this `part` of it.
+    /// Adds the messages that first had to do with the outbreak in this `part` of it, which
+    /// `paused` these ports.
     fn add(
         &mut self,
         outbreak: &Outbreak,
         part: Span,
         is_blamed: impl Fn(&&Flow) -> bool + Sync,
-        scene: &Scene,
+        paused: &FxHashSet<End>,
+        Inquiry { scene, blame, .. }: &Inquiry,
         flows: &Flows,
     ) {
         let is_new = |it: &&Carried| it.span.from_ns.max(outbreak.span.from_ns) >= part.from_ns;
         for flow in flows.all().par_iter().filter(&is_blamed).collect::<Vec<_>>() {
             flow.during(part).iter().filter(is_new).for_each(|it| self.add_culprit(it.row));
         }
-        let mut pauses = FxHashMap::<Lane, Vec<Span>>::default();
-        for pause in outbreak.pauses.iter().map(|&place| scene.pauses[place]) {
-            pauses.entry(pause.lane).or_default().push(pause.span);
-        }
         let meets_pauses = |flow: &Flow| {
-            let lanes = flow.path.iter().map(|&end| (end, outbreak.origin.1));
-            let met: SmallVec<[_; 6]> = lanes.filter_map(|lane| pauses.get(&lane)).collect();
+            let met: SmallVec<[_; 6]> =
+                flow.path.iter().copied().filter(|end| paused.contains(end)).collect();
             move |it: &&Carried| {
-                met.iter().any(|spans| !it.span.among(spans, |&span| span).is_empty())
+                let during = |&end| scene.pauses_during((end, outbreak.origin.1), it.span);
+                met.iter().any(|end| blame.has_any(outbreak, during(end)))
             }
         };
         let others = flows
@@ -326,12 +324,11 @@ impl Cast {
     }
 }
 
-fn cycle(outbreak: &Outbreak, Inquiry { scene, .. }: &Inquiry) -> Vec<Port> {
+fn cycle(outbreak: &Outbreak, Inquiry { scene, blame, .. }: &Inquiry) -> Vec<Port> {
     let deadlocks = || scene.records.watchdog.iter().filter(|it| it.incident == Incident::Deadlock);
     let is_ours = |row: &&WatchdogRow| {
         let lane = ((row.node, row.port), row.priority);
-        let pauses = scene.pauses_during(lane, Span::at(row.paused_since_ns));
-        pauses.iter().any(|place| outbreak.pauses.binary_search(place).is_ok())
+        blame.has_any(outbreak, scene.pauses_during(lane, Span::at(row.paused_since_ns)))
     };
     let first = deadlocks().filter(is_ours).map(|row| row.report).min();
     let rows = deadlocks().filter(|row| Some(row.report) == first);

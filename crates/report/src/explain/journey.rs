@@ -110,10 +110,9 @@ impl Hop {
         let link = scene.link(lane.0)?;
         let (mut paused_ns, mut by_origin) = (0, FxHashMap::<_, u64>::default());
         for &place in scene.pauses_during(lane, span) {
-            let overlap_ns = scene.pauses[place].span.overlap_ns(span);
+            let overlap_ns = scene.pause(place).span.overlap_ns(span);
             paused_ns += overlap_ns;
-            if let Some(descent) = blame.descents[place] {
-                let Outbreak { origin, source, .. } = blame.outbreaks[descent.outbreak];
+            if let Some(&Outbreak { origin, source, .. }) = blame.outbreak_of(place) {
                 *by_origin.entry((origin.0, source == Source::Cycle)).or_default() += overlap_ns;
             }
         }

@@ -12,6 +12,10 @@ pub(super) type End = (u32, u16);
 /// One priority of a port: what has a queue, and can be paused.
 pub(super) type Lane = (End, u8);
 
+/// A pause's place in [`Scene::pauses`]. All of a run's pauses are in memory, so what is kept for
+/// each is small.
+pub(super) type Place = u32;
+
 /// A port, with enough to name it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Port {
@@ -95,7 +99,7 @@ pub(super) struct Scene<'a> {
     pub slow_receivers: Vec<u32>,
     links: FxHashMap<End, Link<'a>>,
     /// Each lane's places in `pauses`.
-    pauses_by_lane: FxHashMap<Lane, Vec<usize>>,
+    pauses_by_lane: FxHashMap<Lane, Vec<Place>>,
 }
 
 impl<'a> Scene<'a> {
@@ -116,9 +120,10 @@ impl<'a> Scene<'a> {
         })?;
         pauses.par_sort_unstable_by_key(|pause| (pause.span.from_ns, pause.lane));
         let mut pauses_by_lane = FxHashMap::<_, Vec<_>>::default();
-        for (place, pause) in pauses.iter().enumerate() {
+        for (place, pause) in (0..).zip(&pauses) {
             pauses_by_lane.entry(pause.lane).or_default().push(place);
         }
+        pauses_by_lane.values_mut().for_each(Vec::shrink_to_fit);
         let slow = fabric.iter().flat_map(|fabric| &fabric.settings.nic.slow_receivers);
         Ok(Self {
             summary,
@@ -134,10 +139,14 @@ impl<'a> Scene<'a> {
         self.links.get(&end)
     }
 
+    pub fn pause(&self, place: Place) -> &Pause {
+        &self.pauses[place as usize]
+    }
+
     /// The places in [`Self::pauses`] of a lane's pauses that touch `span`.
-    pub fn pauses_during(&self, lane: Lane, span: Span) -> &[usize] {
+    pub fn pauses_during(&self, lane: Lane, span: Span) -> &[Place] {
         let places = self.pauses_by_lane.get(&lane).map_or(&[][..], Vec::as_slice);
-        span.among(places, |&place| self.pauses[place].span)
+        span.among(places, |&place| self.pause(place).span)
     }
 
     /// The faults that are in force at some time in `span`.
