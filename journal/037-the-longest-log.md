@@ -44,6 +44,9 @@ On a shared machine, whose load was not the same for the two rows.
 
 The new test takes the luck out: it removes the marks, and makes server 2's etcd 8 s late. Before the change it found the ledger empty.
 
+Seven of the audit's faults for servers, with old and empty disks and a power loss during a rejoin among them, then kept all 13 checks over 307 results.
+They were run by the author of this change, with a debug build.
+
 Our reading of etcd 3.4.23's files gave the term and index that etcd itself did, five times over two segments, in 0.02 to 0.07 s each.
 No later etcd was tried. If one changes the format, the new test will say so.
 
