@@ -4,6 +4,7 @@
 //! sorted and put aside as a batch, in a file that has no name. Reading merges the batches.
 
 use std::borrow::Cow;
+use std::cmp::Ordering;
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
@@ -70,7 +71,7 @@ impl<const N: usize> Pile<N> {
 
     /// Puts the items in order.
     pub fn sort(mut self) -> Sorted<N> {
-        self.held.par_sort_unstable();
+        self.held.par_sort_unstable_by(compare);
         Sorted(self)
     }
 
@@ -84,7 +85,7 @@ impl<const N: usize> Pile<N> {
             }
         };
         // On this thread alone. One that waits for others takes up their work, with its memory.
-        self.held.sort_unstable();
+        self.held.sort_unstable_by(compare);
         let mut locked = file.lock().expect(UNPOISONED);
         let offset = locked.seek(SeekFrom::End(0))?;
         locked.write_all(self.held.as_bytes())?;
@@ -93,6 +94,13 @@ impl<const N: usize> Pile<N> {
         self.held.clear();
         Ok(())
     }
+}
+
+/// The same as `Ord::cmp`, which for arrays is a loop in a function of its own.
+#[inline(always)]
+fn compare<const N: usize>(a: &[u64; N], b: &[u64; N]) -> Ordering {
+    let differing = (0..N - 1).find(|&at| a[at] != b[at]).unwrap_or(N - 1);
+    a[differing].cmp(&b[differing])
 }
 
 impl<const N: usize> Extend<[u64; N]> for Pile<N> {

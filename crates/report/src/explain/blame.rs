@@ -22,6 +22,9 @@ const QUIET_NS: u64 = 1_000_000;
 /// takes to drain.
 const PAUSED_ONE_PART_IN: u64 = 20;
 
+/// Enough to keep all threads busy.
+const PAUSES_AT_ONCE: usize = 1 << 16;
+
 /// Where pauses begin.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Source {
@@ -207,8 +210,11 @@ fn mark_cycles(reasons: &mut [Reason], scene: &Scene) {
 /// For each of [`Scene::pauses`].
 fn reasons(scene: &Scene, archive: &Archive) -> Result<Vec<Reason>, Error> {
     let mut chapters = BTreeMap::<_, (Span, Vec<Place>)>::new();
-    for (place, pause) in (0..).zip(&scene.pauses) {
-        let Some(when) = decisive_time(pause, scene) else { continue };
+    let times = scene.pauses.chunks(PAUSES_AT_ONCE).flat_map(|some| {
+        some.par_iter().map(|pause| decisive_time(pause, scene)).collect::<Vec<_>>()
+    });
+    for (place, when) in (0..).zip(times) {
+        let Some(when) = when else { continue };
         let chapter = chapters.entry(archive.chapter_at(when.until_ns));
         let (span, places) = chapter.or_insert((when, Vec::new()));
         *span = span.hull(when);
