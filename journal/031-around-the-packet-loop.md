@@ -49,7 +49,7 @@ The one known difference: a message that failed seems to last until the next one
 
 So it still grows, by about 55 bytes a message on this load: exact percentiles, pauses and connections. The extra 9 s are under 1% of that run's CPU.
 The simulation itself does not grow: it had reached 575 MB in the first tenth of that run's wall time, and ended at 589 MB. That was with
-checkpoints, and before the change below.
+checkpoints, and before the change below. [039](039-a-flat-report.md) takes away most of the growth.
 
 ## The allocator
 

@@ -80,4 +80,4 @@ Giving it back costs about 0.2 s of CPU, and waiting for it cost 33 ms, which wa
 - Still on one thread: the check for cycles and the index of waiters (25 to 80 ms), closing and syncing the tables (30 ms), and pairing deliveries in the check (75 ms or more).
 - A file with a quotation mark in it, a gzipped file's unpacking, and the formats other than CSV are still read by one thread.
 - A long run's report [still grows](031-around-the-packet-loop.md#a-report-on-a-long-run). It keeps every pause, a slowdown for each message, and some more for each message
-  of a flow file or of background traffic. That growth was not measured again.
+  of a flow file or of background traffic. [039](039-a-flat-report.md) measures that, and mends most of it.
