@@ -2,33 +2,32 @@
 //!
 //! The last one in is still in the cache, which an allocator's choice seldom is.
 
-use crate::packet::Packet;
+use crate::packet::Body;
 
 /// CNPs and grants travel one way, and would pile up here without a limit.
 const MOST: usize = 4096;
 
 #[derive(Debug, Default)]
 #[expect(clippy::vec_box, reason = "the boxes are what is being kept")]
-pub(crate) struct Spares(Vec<Box<Packet>>);
+pub(crate) struct Spares(Vec<Box<Body>>);
 
 impl Spares {
-    pub fn keep(&mut self, packet: Box<Packet>) {
+    pub const fn new() -> Self {
+        Self(Vec::new())
+    }
+
+    #[inline(always)]
+    pub fn keep(&mut self, body: Box<Body>) {
         if self.0.len() < MOST {
-            self.0.push(packet);
+            self.0.push(body);
         }
     }
 
-    /// Puts a new data packet in a box, with blank telemetry if it is to `carry` any.
+    /// A body with blank telemetry, and anything in its other fields.
     #[inline(always)]
-    pub fn pack(&mut self, packet: Packet, carries_telemetry: bool) -> Box<Packet> {
-        let Some(mut spare) = self.0.pop() else {
-            return Box::new(Packet { telemetry: carries_telemetry.then(Box::default), ..packet });
-        };
-        let telemetry = spare.telemetry.take().filter(|_| carries_telemetry);
-        *spare = Packet { telemetry, ..packet };
-        if carries_telemetry {
-            spare.telemetry.get_or_insert_default().clear();
-        }
-        spare
+    pub fn take(&mut self) -> Box<Body> {
+        let mut body = self.0.pop().unwrap_or_default();
+        body.telemetry.clear();
+        body
     }
 }
