@@ -29,7 +29,6 @@ pub mod settings;
 mod spares;
 mod switch;
 pub mod tap;
-mod telemetry;
 pub mod topology;
 pub mod units;
 pub mod workload;

@@ -1,13 +1,13 @@
 //! What crosses a link.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::control::Control;
 use crate::ids::{ConnectionId, MessageId, NodeId, PortId, Priority, PrioritySet};
 use crate::parcel::Cargo;
-use crate::prefetch::{prefetch, prefetch_if};
-pub use crate::telemetry::{Hop, Telemetry};
-use crate::units::{Bytes, Time};
+use crate::prefetch;
+use crate::units::{Bytes, Rate, Time};
 use crate::workload::{Cue, Fate, Watchers};
 
 /// Something that reaches a node. This is all that nodes ever tell each other.
@@ -22,45 +22,40 @@ pub struct Arrival {
     pub(crate) frame: Frame,
 }
 
+/// Every kind is boxed, so that a frame passes from hand to hand in two registers.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Frame {
-    Packet(Packet),
+    Packet(#[serde(deserialize_with = "crate::reuse::packet")] Box<Packet>),
     Pfc(Box<PfcFrame>),
     Control(Box<Control>),
     Notice(Box<Notice>),
 }
 
-/// A RoCEv2 packet. What switches read is passed from hand to hand. The rest stays where the sender
-/// wrote it, and comes back in the ACK.
+/// A RoCEv2 packet. It stays in one cache line from its sender to its receiver, and comes back in
+/// it as the ACK. What few packets carry lives in the annex.
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[repr(align(64))]
 pub(crate) struct Packet {
     pub kind: Kind,
     pub src: NodeId,
     pub dst: NodeId,
+    /// Numbered by the host that sends the data.
+    pub connection: ConnectionId,
     /// The UDP source port, which switches hash to choose a path.
     pub entropy: u16,
+    /// Data: where it starts in the connection's stream. ACK or NAK: what the receiver wants next.
+    pub offset: Bytes,
+    /// When the data packet left, in nanoseconds, wrapping. Its ACK echoes this.
+    pub stamp: u32,
     pub frame_bytes: u16,
     pub priority: Priority,
     pub ttl: u8,
     /// Data: a switch marked it. ACK: the data was marked.
     pub is_marked: bool,
-    #[serde(deserialize_with = "crate::reuse::body")]
-    pub body: Box<Body>,
-}
-
-/// Without telemetry only its first cache line is used. What few packets carry lives in the annex.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-#[repr(C, align(64))]
-pub(crate) struct Body {
-    /// Numbered by the host that sends the data.
-    pub connection: ConnectionId,
-    /// When the data packet left, in nanoseconds, wrapping. Its ACK echoes this.
-    pub stamp: u32,
-    /// Data: where it starts in the connection's stream. ACK or NAK: what the receiver wants next.
-    pub offset: Bytes,
-    pub annex: Option<Box<Annex>>,
     /// If the scheme needs it: written on the way out, and echoed by the ACK.
-    pub telemetry: Telemetry,
+    #[serde(deserialize_with = "crate::reuse::telemetry")]
+    pub telemetry: Option<Box<Telemetry>>,
+    pub annex: Option<Box<Annex>>,
 }
 
 /// What a packet is for.
@@ -120,6 +115,31 @@ pub(crate) struct Envelope {
     pub watchers: Watchers,
 }
 
+/// What the switches on a packet's way wrote in it.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[repr(C, align(64))]
+pub struct Telemetry {
+    /// A hash of the ports that it left by.
+    pub path: u32,
+    /// The load of the busiest of them, if a [`crate::load_code::LoadCode`] replaces the rest.
+    pub coded_load: u16,
+    /// One entry for each switch, in order.
+    pub hops: SmallVec<[Hop; 5]>,
+}
+
+/// The state of a switch's port as a packet left by it.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Hop {
+    /// When.
+    pub at: Time,
+    /// All that the port had put on the wire before.
+    pub sent: Bytes,
+    /// What the packet left behind in its queue.
+    pub queued: Bytes,
+    /// The link's rate.
+    pub rate: Rate,
+}
+
 /// An 802.1Qbb frame: these priorities are to stop, and those may go on.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct PfcFrame {
@@ -144,23 +164,22 @@ impl Arrival {
         Self { at, node, port, frame: Frame::Pfc(Box::new(frame)) }
     }
 
-    /// Starts loading into the cache what a NIC will read of it.
-    #[inline(always)]
-    pub fn warm_for_host(&self, has_telemetry: bool) {
-        if let Frame::Packet(Packet { kind, body, .. }) = &self.frame {
-            prefetch(&body.connection);
-            if has_telemetry {
-                prefetch_if(*kind == Kind::Ack, body.telemetry.place_of(2));
-                prefetch_if(*kind == Kind::Ack, body.telemetry.place_of(4));
-            }
+    /// Starts loading its packet into the cache.
+    #[inline]
+    pub fn warm(&self) {
+        if let Frame::Packet(packet) = &self.frame {
+            prefetch(&**packet);
         }
     }
 
-    /// Starts loading into the cache where a switch will write its telemetry.
-    #[inline(always)]
-    pub fn warm_for_stamp(&self) {
-        if let Frame::Packet(packet) = &self.frame {
-            packet.warm_for_stamp();
+    /// Once that has come, starts loading its telemetry if its node will use it.
+    #[inline]
+    pub fn warm_telemetry(&self) {
+        if let Frame::Packet(packet) = &self.frame
+            && let Some(telemetry) = &packet.telemetry
+            && (packet.kind == Kind::Data) != (packet.dst == self.node)
+        {
+            prefetch(&**telemetry);
         }
     }
 }
@@ -171,27 +190,33 @@ impl Packet {
 
     /// The priority that its sender gave it.
     pub fn own_priority(&self) -> Priority {
-        self.body.annex.as_ref().and_then(|annex| annex.escaped_from).unwrap_or(self.priority)
+        self.annex.as_ref().and_then(|annex| annex.escaped_from).unwrap_or(self.priority)
     }
 
     /// Its size in a buffer, without preamble and gap.
     pub fn frame(&self) -> Bytes {
         Bytes(self.frame_bytes.into())
     }
+}
 
-    /// See [`Arrival::warm_for_stamp`].
-    #[inline(always)]
-    pub fn warm_for_stamp(&self) {
-        let (is_data, hop) = (self.kind == Kind::Data, Self::FULL_TTL.wrapping_sub(self.ttl));
-        prefetch_if(is_data, &self.body.connection);
-        prefetch_if(is_data, self.body.telemetry.place_of(hop.into()));
+impl Telemetry {
+    pub(crate) fn clear(&mut self) {
+        (self.path, self.coded_load) = (0, 0);
+        self.hops.clear();
+    }
+
+    /// Becomes a copy of `other`, without allocating.
+    pub fn copy_from(&mut self, other: &Self) {
+        (self.path, self.coded_load) = (other.path, other.coded_load);
+        self.hops.clear();
+        self.hops.extend_from_slice(&other.hops);
     }
 }
 
 #[cfg(test)]
 mod tests {
     #[test]
-    fn an_arrival_is_five_words() {
-        assert_eq!(size_of::<Option<super::Arrival>>(), 40);
+    fn a_packet_fills_one_cache_line_and_an_arrival_half_of_one() {
+        assert_eq!((size_of::<super::Packet>(), size_of::<super::Arrival>()), (64, 32));
     }
 }

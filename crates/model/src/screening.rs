@@ -58,6 +58,6 @@ fn is_sound(packet: &Packet, at: NodeId, fabric: &Fabric) -> bool {
         && (least..=fabric.largest_frame()).contains(&packet.frame())
         && packet.ttl <= Packet::FULL_TTL
         && packet.own_priority() != Priority::ESCAPE
-        && (packet.kind == Kind::Grant || packet.body.offset <= Bytes::LARGEST)
-        && packet.body.annex.as_deref().is_none_or(is_annex_sound)
+        && (packet.kind == Kind::Grant || packet.offset <= Bytes::LARGEST)
+        && packet.annex.as_deref().is_none_or(is_annex_sound)
 }

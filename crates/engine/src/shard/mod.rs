@@ -111,6 +111,8 @@ impl<'a> Shard<'a> {
     /// Takes in something for one of its nodes.
     #[inline]
     pub fn accept(&mut self, arrival: Arrival) {
+        // Its packet is in the cache of the core that sent it.
+        arrival.warm();
         match self.addresses[arrival.node.index()] {
             Address::Place(place) => self.file(place as usize, arrival),
             Address::Part(_) => panic!("mail goes to its node's part"),
@@ -189,12 +191,10 @@ impl<'a> Shard<'a> {
                 station(Node::WARMING_STEPS - 1 - step).inspect(|it| it.node.warm(step));
             }
             prefetch(first(3));
+            first(1).iter().for_each(Arrival::warm);
         }
-        if let Some(next) = station(0).filter(|it| self.fabric.topology.is_host(it.node.id())) {
-            let has_telemetry = self.fabric.needs.telemetry;
-            next.inbox.first_few().iter().for_each(|it| it.warm_for_host(has_telemetry));
-        } else if self.fabric.needs.telemetry {
-            first(0).iter().for_each(Arrival::warm_for_stamp);
+        if self.fabric.needs.telemetry {
+            first(0).iter().for_each(Arrival::warm_telemetry);
         }
     }
 
@@ -216,7 +216,7 @@ impl<'a> Shard<'a> {
         let has_telemetry = self.fabric.needs.telemetry;
         let arrivals = std::iter::from_fn(|| {
             if has_telemetry && let Some(Some(coming)) = due.get(TELEMETRY_AHEAD) {
-                coming.warm_for_stamp();
+                coming.warm_telemetry();
             }
             due.split_off_first_mut()?.take()
         });

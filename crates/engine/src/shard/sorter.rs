@@ -80,6 +80,7 @@ impl Sorter {
         let (slots, starts) = (&mut self.slots[..waiting.len()], &mut self.starts[..]);
         for arrival in waiting.drain(..) {
             let place = &mut starts[bucket(arrival.at)];
+            arrival.warm();
             fill(&mut slots[*place as usize], arrival);
             *place += 1;
         }

@@ -122,15 +122,15 @@ impl Connection {
         };
         if let Some(demand) = petition.request(&self.stream, self.throttle.up_to(), cx.now) {
             let Heading { id, dst, entropy, .. } = self.heading;
-            let mut request = petition::control(Kind::Request, (dst, id), entropy, cx);
-            request.body.annex = Some(Box::new(Annex { demand, ..Annex::default() }));
-            outlet.add_reply(request, cx);
+            let blank = petition::control(Kind::Request, (dst, id), entropy, cx);
+            let annex = Some(Box::new(Annex { demand, ..Annex::default() }));
+            outlet.add_reply(Box::new(Packet { annex, ..blank }), cx);
         }
         petition.next_retry()
     }
 
     /// Makes the next packet, which [`Self::outlook`] has allowed.
-    pub fn send(&mut self, tally: &mut Tally, cx: &mut Context<'_>) -> Packet {
+    pub fn send(&mut self, tally: &mut Tally, cx: &mut Context<'_>) -> Box<Packet> {
         if self.stream.in_flight() == Bytes::ZERO {
             self.waiting_since = cx.now;
         }
@@ -157,20 +157,22 @@ impl Connection {
                 ..Annex::default()
             })
         });
-        let mut body = cx.out.spares.take();
-        (body.connection, body.offset, body.annex) = (self.heading.id, segment.offset, annex);
-        body.stamp = cx.now.as_nanos() as u32;
-        Packet {
+        let packet = Packet {
             kind: Kind::Data,
             src: cx.node,
             dst: self.heading.dst,
+            connection: self.heading.id,
             entropy: self.heading.entropy,
+            offset: segment.offset,
+            stamp: cx.now.as_nanos() as u32,
             frame_bytes: frame.0 as u16,
             priority: self.heading.priority,
             ttl: Packet::FULL_TTL,
             is_marked: false,
-            body,
-        }
+            telemetry: None,
+            annex,
+        };
+        cx.out.spares.pack(packet, cx.fabric.needs.telemetry)
     }
 
     /// Takes in an ACK, a NAK, a CNP or a grant.
@@ -178,26 +180,25 @@ impl Connection {
         if reply.kind == Kind::Grant {
             return self.on_grant(reply, cx);
         }
-        let rtt =
-            Duration::from_nanos((cx.now.as_nanos() as u32).wrapping_sub(reply.body.stamp).into());
-        let mut newly_acked = self.stream.acknowledge(reply.body.offset);
+        let rtt = Duration::from_nanos((cx.now.as_nanos() as u32).wrapping_sub(reply.stamp).into());
+        let mut newly_acked = self.stream.acknowledge(reply.offset);
         if newly_acked > Bytes::ZERO {
             (self.waiting_since, self.progress_at, self.setbacks) = (cx.now, cx.now, 0);
             self.acked_at = cx.now;
         }
         // An answer to a packet that left after the last news can only say less if the receiver
         // has restarted. Any other that says less has been overtaken.
-        let is_behind = reply.body.offset < self.stream.acked();
+        let is_behind = reply.offset < self.stream.acked();
         match reply.kind {
             Kind::Ack | Kind::Nak if is_behind && cx.now - rtt > self.acked_at => {
-                self.stream.forget_acks_beyond(reply.body.offset);
+                self.stream.forget_acks_beyond(reply.offset);
                 self.go_back(cx);
                 self.acked_at = cx.now;
             }
             Kind::Ack => {
                 if let Some(board) = &mut self.scoreboard {
-                    let early = reply.body.annex.as_ref().and_then(|annex| annex.early);
-                    newly_acked = board.on_ack(cx.now, rtt, reply.body.offset, early);
+                    let early = reply.annex.as_ref().and_then(|annex| annex.early);
+                    newly_acked = board.on_ack(cx.now, rtt, reply.offset, early);
                 }
                 let ack = Ack {
                     acked: self.stream.acked(),
@@ -206,7 +207,7 @@ impl Connection {
                     is_marked: reply.is_marked,
                     rtt,
                     hops: Packet::FULL_TTL - reply.ttl,
-                    telemetry: cx.fabric.needs.telemetry.then_some(&reply.body.telemetry),
+                    telemetry: reply.telemetry.as_deref(),
                 };
                 self.throttle.signal(cx.now, Signal::Ack(&ack), cx.fabric);
             }
@@ -300,13 +301,13 @@ impl Connection {
             self.progress_at = cx.now;
         }
         if let Some(petition) = &mut self.petition {
-            let next_within = Duration::from_nanos(grant.body.stamp.into());
+            let next_within = Duration::from_nanos(grant.stamp.into());
             petition.hear(next_within, cx);
             if petition.is_rationed(next_within) {
                 self.note_backoff(cx);
             }
         }
-        self.throttle.signal(cx.now, Signal::Grant(grant.body.offset), cx.fabric);
+        self.throttle.signal(cx.now, Signal::Grant(grant.offset), cx.fabric);
     }
 
     fn note_backoff(&mut self, cx: &mut Context<'_>) {

@@ -34,17 +34,17 @@ impl Dock {
     /// Unloads a data packet, and passes it on to the `receiver`.
     pub fn receive(
         &mut self,
-        mut packet: Packet,
+        mut packet: Box<Packet>,
         receiver: &mut Receiver,
         cx: &mut Context<'_>,
     ) -> Reception {
-        let connection = (packet.src, packet.body.connection);
-        match packet.body.annex.as_mut().and_then(|annex| annex.cargo.take()).map(|cargo| *cargo) {
+        let connection = (packet.src, packet.connection);
+        match packet.annex.as_mut().and_then(|annex| annex.cargo.take()).map(|cargo| *cargo) {
             // Delivering might be the second time, and acknowledging might be a lie. It will fail.
             Some(Cargo::Load(posted_at)) if posted_at < self.started_at => {
                 return Reception::default();
             }
-            Some(Cargo::Slice(slice)) if packet.body.offset >= receiver.expected(connection) => {
+            Some(Cargo::Slice(slice)) if packet.offset >= receiver.expected(connection) => {
                 self.keep(connection, slice, cx);
             }
             _ => {}

@@ -82,8 +82,8 @@ impl Grants {
     /// Notes what a data packet or a request asks for. A request is answered with what has been
     /// granted so far, which replaces a lost grant and shows that this host is alive.
     pub fn hear(&mut self, port: PortId, packet: &Packet, now: Time) -> Option<Grant> {
-        let peer = (packet.src, packet.body.connection);
-        self.note(peer, (port, packet.entropy), packet.body.annex.as_ref()?.demand, now);
+        let peer = (packet.src, packet.connection);
+        self.note(peer, (port, packet.entropy), packet.annex.as_ref()?.demand, now);
         if packet.kind != Kind::Request {
             return None;
         }
@@ -144,9 +144,8 @@ impl Pacer {
 impl Grant {
     pub fn into_packet(self, cx: &Context<'_>) -> Packet {
         let stamp = u32::try_from(self.next_within.as_nanos()).unwrap_or(u32::MAX);
-        let mut grant = super::petition::control(Kind::Grant, self.peer, self.entropy, cx);
-        (grant.body.offset, grant.body.stamp) = (self.up_to, stamp);
-        grant
+        let blank = super::petition::control(Kind::Grant, self.peer, self.entropy, cx);
+        Packet { offset: self.up_to, stamp, ..blank }
     }
 }
 

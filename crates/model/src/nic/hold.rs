@@ -23,7 +23,7 @@ pub(super) struct Hold(BTreeMap<MessageId, Vec<u8>>);
 impl Hold {
     /// Fills a data packet that has just been cut from `stream`.
     pub fn load(&self, packet: &mut Packet, stream: &Stream, fabric: &Fabric) {
-        let (posted, within) = stream.locate(packet.body.offset);
+        let (posted, within) = stream.locate(packet.offset);
         let slice = |parcel: &Vec<u8>| {
             let payload = fabric.settings.packet.payload;
             let number = within.0 / (payload + fabric.stream_overhead()).0;
@@ -33,7 +33,7 @@ impl Hold {
             Cargo::Slice(Slice { sequence: posted.sequence, number, count, bytes })
         };
         let cargo = self.0.get(&posted.message.id).map_or(Cargo::Load(posted.start), slice);
-        let annex = packet.body.annex.get_or_insert_default();
+        let annex = packet.annex.get_or_insert_default();
         annex.cargo = Some(Box::new(cargo));
         // A receiver that has restarted would otherwise wait for the start of the stream.
         annex.skip_to = stream.begin();

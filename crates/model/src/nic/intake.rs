@@ -18,7 +18,7 @@ pub(super) struct Intake {
     /// None for a NIC that takes packets in at once when it is not frozen.
     byte_time: Option<ByteTime>,
     is_frozen: bool,
-    waiting: VecDeque<(PortId, Packet)>,
+    waiting: VecDeque<(PortId, Box<Packet>)>,
     /// When the first of them will have been taken in.
     next_done: Time,
     inlets: Vec<Inlet>,
@@ -66,7 +66,13 @@ impl Intake {
         }
     }
 
-    pub fn add(&mut self, port: PortId, link: &mut Port, packet: Packet, cx: &mut Context<'_>) {
+    pub fn add(
+        &mut self,
+        port: PortId,
+        link: &mut Port,
+        packet: Box<Packet>,
+        cx: &mut Context<'_>,
+    ) {
         let room = cx.fabric.settings.nic.receive_buffer;
         let inlet = &mut self.inlets[port.index()];
         let held = &mut inlet.held[packet.priority.index()];
@@ -99,7 +105,7 @@ impl Intake {
     }
 
     /// Removes the first packet, whether or not its time has come.
-    pub fn take(&mut self, cx: &Context<'_>) -> Option<(PortId, Packet)> {
+    pub fn take(&mut self, cx: &Context<'_>) -> Option<(PortId, Box<Packet>)> {
         let (port, packet) = self.waiting.pop_front()?;
         self.inlets[port.index()].held[packet.priority.index()] -= packet.frame();
         self.time_next(cx);

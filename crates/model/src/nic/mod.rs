@@ -61,7 +61,7 @@ pub(crate) struct Nic {
     workload: Workload,
     meter: Option<Box<Meter>>,
     /// Replies that wait out the reaction time or a CNP interval, soonest first.
-    delayed: VecDeque<(Time, PortId, Packet)>,
+    delayed: VecDeque<(Time, PortId, Box<Packet>)>,
 }
 
 impl Nic {
@@ -103,7 +103,7 @@ impl Nic {
         self.sender.warm(step);
     }
 
-    fn receive_packet(&mut self, port: PortId, packet: Packet, cx: &mut Context<'_>) {
+    fn receive_packet(&mut self, port: PortId, packet: Box<Packet>, cx: &mut Context<'_>) {
         let link = &mut self.outlets[port.index()].link;
         if !link.take_in(&packet, cx) {
             return;
@@ -117,19 +117,19 @@ impl Nic {
         }
     }
 
-    fn process(&mut self, port: PortId, packet: Packet, cx: &mut Context<'_>) {
+    fn process(&mut self, port: PortId, packet: Box<Packet>, cx: &mut Context<'_>) {
         if let Some(grants) = &mut self.grants {
             let answer = grants.hear(port, &packet, cx.now);
             self.next_chore = self.next_chore.min(grants.next_due());
             if let Some(answer) = answer {
-                return self.reply(cx.now, port, answer.into_packet(cx), cx);
+                return self.reply(cx.now, port, Box::new(answer.into_packet(cx)), cx);
             }
         }
         if packet.kind == Kind::Data {
             self.take_in(port, packet, cx);
         } else {
             self.sender.on_reply(&packet, &mut self.outlets, cx);
-            cx.out.spares.keep(packet.body);
+            cx.out.spares.keep(packet);
         }
     }
 
@@ -140,7 +140,7 @@ impl Nic {
         }
     }
 
-    fn take_in(&mut self, port: PortId, data: Packet, cx: &mut Context<'_>) {
+    fn take_in(&mut self, port: PortId, data: Box<Packet>, cx: &mut Context<'_>) {
         let Reception { cnp, answer, delivered } = match &mut self.dock {
             None => self.receiver.receive(data, cx),
             Some(dock) => dock.receive(data, &mut self.receiver, cx),
@@ -153,7 +153,7 @@ impl Nic {
         }
     }
 
-    fn reply(&mut self, due: Time, port: PortId, reply: Packet, cx: &Context<'_>) {
+    fn reply(&mut self, due: Time, port: PortId, reply: Box<Packet>, cx: &Context<'_>) {
         let at = due + cx.fabric.settings.nic.reaction;
         if at == cx.now {
             return self.outlets[port.index()].add_reply(reply, cx);
@@ -211,7 +211,7 @@ impl Nic {
             self.process(port, packet, cx);
         }
         while let Some(grant) = self.grants.as_mut().and_then(|grants| grants.take_due(cx.now)) {
-            self.reply(cx.now, grant.port, grant.into_packet(cx), cx);
+            self.reply(cx.now, grant.port, Box::new(grant.into_packet(cx)), cx);
         }
         while let Some((_, port, reply)) = self.delayed.pop_front_if(|(at, ..)| *at <= cx.now) {
             self.outlets[port.index()].add_reply(reply, cx);

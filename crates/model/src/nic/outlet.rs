@@ -14,7 +14,7 @@ use crate::prefetch::{prefetch, prefetch_start};
 pub(super) struct Outlet {
     pub link: Port,
     /// ACKs that go first and ignore pauses, if the settings ask for that.
-    unstoppable: VecDeque<Packet>,
+    unstoppable: VecDeque<Box<Packet>>,
     control_sent: u64,
     lines: Box<[Line; Priority::COUNT]>,
 }
@@ -22,13 +22,13 @@ pub(super) struct Outlet {
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[repr(align(64))]
 struct Line {
-    replies: VecDeque<Packet>,
+    replies: VecDeque<Box<Packet>>,
     connections: VecDeque<ConnectionId>,
 }
 
 /// What is to leave next.
 pub(super) enum Turn {
-    Reply(Packet),
+    Reply(Box<Packet>),
     Connection(ConnectionId),
 }
 
@@ -52,7 +52,7 @@ impl Outlet {
     }
 
     /// Queues a reply. None is made for a port that is not usable.
-    pub fn add_reply(&mut self, reply: Packet, cx: &Context<'_>) {
+    pub fn add_reply(&mut self, reply: Box<Packet>, cx: &Context<'_>) {
         if !self.link.is_usable() {
             return;
         }
@@ -68,7 +68,7 @@ impl Outlet {
         self.lines[priority.index()].connections.push_back(id);
     }
 
-    pub fn send_reply(&mut self, reply: Packet, cx: &mut Context<'_>) {
+    pub fn send_reply(&mut self, reply: Box<Packet>, cx: &mut Context<'_>) {
         self.control_sent += u64::from(reply.kind.is_control());
         self.link.transmit(reply, cx);
     }
@@ -90,7 +90,11 @@ impl Outlet {
     pub fn clear(&mut self) -> Vec<Packet> {
         self.link.backlog = PrioritySet::EMPTY;
         let lines = std::mem::take(&mut *self.lines).into_iter();
-        self.unstoppable.drain(..).chain(lines.flat_map(|line| line.replies)).collect()
+        self.unstoppable
+            .drain(..)
+            .chain(lines.flat_map(|line| line.replies))
+            .map(|it| *it)
+            .collect()
     }
 
     #[inline(always)]

@@ -10,7 +10,7 @@ use super::throttle::BACKED_OFF;
 use crate::fabric::Fabric;
 use crate::ids::{ConnectionId, NodeId};
 use crate::node::Context;
-use crate::packet::{Body, Demand, Kind, Packet};
+use crate::packet::{Demand, Kind, Packet};
 use crate::units::{Bytes, Duration, Rate, Time};
 
 /// Unanswered requests are at most this share of `nic.give_up_after` apart.
@@ -121,11 +121,15 @@ pub(super) fn control(
         kind,
         src: cx.node,
         dst,
+        connection,
         entropy,
+        offset: Bytes::ZERO,
+        stamp: 0,
         frame_bytes: cx.fabric.settings.packet.cnp.0 as u16,
         priority: cx.fabric.settings.nic.cnp_priority,
         ttl: Packet::FULL_TTL,
         is_marked: false,
-        body: Box::new(Body { connection, ..Body::default() }),
+        telemetry: None,
+        annex: None,
     }
 }

@@ -8,7 +8,7 @@ use super::recent_map::RecentMap;
 use super::reorder_buffer::ReorderBuffer;
 use crate::ids::{ConnectionId, MessageId, NodeId};
 use crate::node::Context;
-use crate::packet::{Body, Envelope, Kind, Packet};
+use crate::packet::{Envelope, Kind, Packet};
 use crate::record::Event;
 use crate::schemes::Needs;
 use crate::settings::Recovery;
@@ -56,25 +56,25 @@ impl Inbound {
 #[derive(Default)]
 pub(super) struct Reception {
     /// A CNP, and when it is due.
-    pub cnp: Option<(Time, Packet)>,
+    pub cnp: Option<(Time, Box<Packet>)>,
     /// An ACK or a NAK.
-    pub answer: Option<Packet>,
+    pub answer: Option<Box<Packet>>,
     /// The messages that it completed, and whose fate is news.
     pub delivered: Vec<Envelope>,
 }
 
 impl Receiver {
     #[inline(always)]
-    pub fn receive(&mut self, mut packet: Packet, cx: &mut Context<'_>) -> Reception {
-        let inbound = self.inbound.get_or_default((packet.src, packet.body.connection));
+    pub fn receive(&mut self, mut packet: Box<Packet>, cx: &mut Context<'_>) -> Reception {
+        let inbound = self.inbound.get_or_default((packet.src, packet.connection));
         let mut cnp = None;
         if packet.is_marked
             && let Some(at) = inbound.book_cnp(cx.now, &cx.fabric.needs)
         {
-            cnp = Some((at, reply(Kind::Cnp, without_load(&packet), Bytes::ZERO, cx)));
+            cnp = Some((at, Box::new(reply(Kind::Cnp, &packet, Bytes::ZERO, cx))));
         }
         let mut envelope = None;
-        if let Some(annex) = &mut packet.body.annex {
+        if let Some(annex) = &mut packet.annex {
             inbound.expected = inbound.expected.max(annex.skip_to);
             inbound.settled = inbound.settled.max(annex.skip_to);
             envelope = annex.envelope.take();
@@ -82,11 +82,11 @@ impl Receiver {
 
         let span = packet.frame() - cx.fabric.data_header + cx.fabric.stream_overhead();
         let mut delivered = Vec::new();
-        if packet.body.offset == inbound.expected {
+        if packet.offset == inbound.expected {
             inbound.expected += span;
             inbound.last_stray = Bytes::ZERO;
             delivered.extend(envelope.map(|envelope| (envelope, inbound.expected)));
-        } else if packet.body.offset > inbound.expected {
+        } else if packet.offset > inbound.expected {
             if cx.fabric.settings.nic.recovery == Recovery::GoBackN {
                 return Reception {
                     cnp,
@@ -95,14 +95,14 @@ impl Receiver {
                 };
             }
             let early = inbound.early.get_or_insert_default();
-            early.keep(packet.body.offset, packet.body.offset + span, envelope);
+            early.keep(packet.offset, packet.offset + span, envelope);
         }
         if let Some(early) = &mut inbound.early {
             early.release(&mut inbound.expected, &mut delivered);
         }
 
         let mut news = Vec::new();
-        let (src, connection) = (packet.src, packet.body.connection);
+        let (src, connection) = (packet.src, packet.connection);
         for (envelope @ Envelope { id, sequence, .. }, end) in delivered {
             if !cx.fabric.is_live {
                 let passed = inbound.next_sequence..sequence;
@@ -112,10 +112,11 @@ impl Receiver {
             cx.record(Event::Delivered { id, src, connection, sequence });
             news.extend((!self.written_off.remove(&id)).then_some(envelope));
         }
-        let early = Some(packet.body.offset).filter(|&offset| offset > inbound.expected);
-        let mut packet = reply(Kind::Ack, packet, inbound.expected, cx);
+        let early = Some(packet.offset).filter(|&offset| offset > inbound.expected);
+        let telemetry = packet.telemetry.take();
+        *packet = Packet { telemetry, ..reply(Kind::Ack, &packet, inbound.expected, cx) };
         if early.is_some() {
-            packet.body.annex.get_or_insert_default().early = early;
+            packet.annex.get_or_insert_default().early = early;
         }
         Reception { cnp, answer: Some(packet), delivered: news }
     }
@@ -162,36 +163,31 @@ impl Receiver {
 
 impl Inbound {
     /// One NAK for a gap, and another each time the sender goes back and loses it again.
-    fn discard(&mut self, stray: &Packet, cx: &Context<'_>) -> Option<Packet> {
-        let is_news = self.last_stray <= self.expected || stray.body.offset <= self.last_stray;
-        self.last_stray = stray.body.offset;
-        is_news.then(|| reply(Kind::Nak, without_load(stray), self.expected, cx))
+    fn discard(&mut self, stray: &Packet, cx: &Context<'_>) -> Option<Box<Packet>> {
+        let is_news = self.last_stray <= self.expected || stray.offset <= self.last_stray;
+        self.last_stray = stray.offset;
+        is_news.then(|| Box::new(reply(Kind::Nak, stray, self.expected, cx)))
     }
 }
 
-/// A copy of `data` for a second reply to be made of.
-fn without_load(data: &Packet) -> Packet {
-    let Body { connection, stamp, .. } = *data.body;
-    Packet { body: Box::new(Body { connection, stamp, ..Body::default() }), ..*data }
-}
-
-/// Turns `data` round.
 #[inline(always)]
-fn reply(kind: Kind, mut data: Packet, offset: Bytes, cx: &Context<'_>) -> Packet {
+fn reply(kind: Kind, data: &Packet, offset: Bytes, cx: &Context<'_>) -> Packet {
     let settings = &cx.fabric.settings;
     let (frame, priority) = match kind {
         Kind::Cnp => (settings.packet.cnp, settings.nic.cnp_priority),
         _ => (cx.fabric.ack_frame, settings.nic.ack_priority.unwrap_or(data.priority)),
     };
-    (data.body.offset, data.body.annex) = (offset, None);
     Packet {
         kind,
         src: data.dst,
         dst: data.src,
+        offset,
         frame_bytes: frame.0 as u16,
         priority,
         ttl: Packet::FULL_TTL,
-        ..data
+        telemetry: None,
+        annex: None,
+        ..*data
     }
 }
 

@@ -126,7 +126,7 @@ impl Sender {
 
     /// Takes in an ACK, a NAK, a CNP or a grant.
     pub fn on_reply(&mut self, reply: &Packet, outlets: &mut [Outlet], cx: &mut Context<'_>) {
-        self.update(reply.body.connection, outlets, cx, |entry, _, cx| {
+        self.update(reply.connection, outlets, cx, |entry, _, cx| {
             entry.connection.on_reply(reply, cx);
         });
     }

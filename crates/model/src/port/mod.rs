@@ -187,7 +187,7 @@ impl Port {
 
     /// Starts sending `packet`. The port must be idle.
     #[inline(always)]
-    pub fn transmit(&mut self, packet: Packet, cx: &mut Context<'_>) {
+    pub fn transmit(&mut self, packet: Box<Packet>, cx: &mut Context<'_>) {
         let on_wire = packet.frame() + cx.fabric.settings.packet.gap;
         self.traffic.sent_packets += 1;
         self.traffic.sent_bytes += on_wire;

@@ -58,7 +58,8 @@ mod tests {
     ) {
         let at = Time::ZERO + Duration::from_micros(micros);
         let hop = Hop { at, sent: Bytes(sent), queued: Bytes(queued), rate: Rate::REFERENCE };
-        let mut telemetry = Telemetry::new(0, CODE.encode(upstream, 0.5), &[]);
+        let mut telemetry =
+            Telemetry { coded_load: CODE.encode(upstream, 0.5), ..Telemetry::default() };
         meter.stamp(
             &mut telemetry,
             &hop,

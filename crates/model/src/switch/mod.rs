@@ -109,7 +109,7 @@ impl Switch {
     }
 
     #[inline(always)]
-    fn forward(&mut self, ingress: PortId, mut packet: Packet, cx: &mut Context<'_>) {
+    fn forward(&mut self, ingress: PortId, mut packet: Box<Packet>, cx: &mut Context<'_>) {
         let link = &mut self.ports[ingress.index()].link;
         if !link.take_in(&packet, cx) {
             return;
@@ -140,7 +140,13 @@ impl Switch {
     }
 
     #[inline(always)]
-    fn enqueue(&mut self, ingress: PortId, egress: PortId, packet: Packet, cx: &mut Context<'_>) {
+    fn enqueue(
+        &mut self,
+        ingress: PortId,
+        egress: PortId,
+        packet: Box<Packet>,
+        cx: &mut Context<'_>,
+    ) {
         let settings = &cx.fabric.settings.switch;
         let priority = packet.priority;
         let (account, queue) = ((ingress, priority), (egress, priority));
@@ -209,7 +215,7 @@ impl Switch {
         if depth == Bytes::ZERO {
             self.ports[egress.index()].link.backlog.remove(priority);
         } else {
-            self.queues.warm_next(queue, cx.fabric.needs.telemetry);
+            self.queues.warm_head(queue);
         }
         self.transmit(egress, packet, depth, cx);
         self.release((ingress, charged_to), size, cx);
@@ -232,7 +238,13 @@ impl Switch {
 
     /// Sends `packet`, which leaves `depth` behind it in its queue.
     #[inline(always)]
-    fn transmit(&mut self, egress: PortId, mut packet: Packet, depth: Bytes, cx: &mut Context<'_>) {
+    fn transmit(
+        &mut self,
+        egress: PortId,
+        mut packet: Box<Packet>,
+        depth: Bytes,
+        cx: &mut Context<'_>,
+    ) {
         let SwitchPort { link, signals, .. } = &mut self.ports[egress.index()];
         signals.mark(&mut packet, depth, &mut self.random, cx);
         if cx.fabric.needs.telemetry && packet.kind == Kind::Data {
@@ -241,7 +253,7 @@ impl Switch {
         }
         self.transmissions += u64::from(!packet.kind.is_control());
         if packet.priority == Priority::ESCAPE && !link.joins_switches() {
-            let own = packet.body.annex.as_mut().and_then(|annex| annex.escaped_from.take());
+            let own = packet.annex.as_mut().and_then(|annex| annex.escaped_from.take());
             packet.priority = own.expect("it was noted when the packet escaped");
         }
         link.transmit(packet, cx);

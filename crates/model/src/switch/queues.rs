@@ -23,7 +23,7 @@ pub(super) struct Queues {
 /// A packet in a queue.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Queued {
-    pub packet: Packet,
+    pub packet: Box<Packet>,
     pub ingress: PortId,
     /// The priority that it came in on.
     pub charged_to: Priority,
@@ -32,6 +32,7 @@ pub(super) struct Queued {
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[repr(align(32))]
 struct Slot {
     queued: Option<Queued>,
     next: u32,
@@ -102,22 +103,14 @@ impl Queues {
         self.queues.warm(priority);
     }
 
-    /// Starts loading the slot at the head into the cache.
+    /// Starts loading the packet at the head into the cache, and the slot after it.
     #[inline(always)]
     pub fn warm_head(&self, egress: Lane) {
-        self.slots.get(self.queues[egress].head as usize).map(prefetch);
-    }
-
-    /// Once that has come, starts loading where its packet is to be stamped, and the slot after it.
-    #[inline(always)]
-    pub fn warm_next(&self, egress: Lane, is_stamped: bool) {
         if let Some(Slot { queued: Some(head), next }) =
             self.slots.get(self.queues[egress].head as usize)
         {
+            prefetch(&*head.packet);
             self.slots.get(*next as usize).map(prefetch);
-            if is_stamped {
-                head.packet.warm_for_stamp();
-            }
         }
     }
 

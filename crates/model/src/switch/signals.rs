@@ -6,7 +6,7 @@ use super::load_meter::LoadMeter;
 use crate::fabric::Fabric;
 use crate::ids::PortId;
 use crate::node::Context;
-use crate::packet::{Hop, Kind, Packet};
+use crate::packet::{Hop, Kind, Packet, Telemetry};
 use crate::random::Random;
 use crate::units::{Bytes, Rate};
 
@@ -79,10 +79,9 @@ impl Signals {
         random: &mut Random,
         cx: &Context<'_>,
     ) {
-        let telemetry = &mut packet.body.telemetry;
-        if telemetry.is_full() {
-            return;
-        }
+        // A packet that goes round a loop fills its header, and is not stamped after that.
+        let has_room = |it: &&mut Telemetry| it.hops.len() < Packet::FULL_TTL.into();
+        let Some(telemetry) = packet.telemetry.as_deref_mut().filter(has_room) else { return };
         if cx.fabric.needs.load_code.is_some()
             && let Some(meter) = &mut self.seldom.meter
         {
@@ -92,7 +91,7 @@ impl Signals {
         let units = &cx.fabric.settings.telemetry;
         let place = cx.node.0 << 10 ^ u32::from(port.0);
         telemetry.path = (telemetry.path ^ place).wrapping_mul(0x9E37_79B1);
-        telemetry.push(Hop {
+        telemetry.hops.push(Hop {
             at: cx.now,
             sent: sent.rounded_down(units.sent_unit),
             queued: depth.rounded_down(units.queue_unit),

@@ -164,7 +164,7 @@ impl Switch {
     /// came in on, or that port's next pause would stop the wrong traffic (Hu et al., "Tagger").
     fn evacuate(&mut self, queue @ (_, priority): Lane, cx: &mut Context<'_>) {
         for mut queued in self.take_all(queue, cx) {
-            queued.packet.body.annex.get_or_insert_default().escaped_from = Some(priority);
+            queued.packet.annex.get_or_insert_default().escaped_from = Some(priority);
             queued.packet.priority = Priority::ESCAPE;
             self.queue_for_escape(queued, cx);
         }
