@@ -30,12 +30,14 @@ mod spares;
 mod switch;
 pub mod tap;
 pub mod topology;
+mod trays;
 pub mod units;
 pub mod workload;
 
 pub use fabric::{Experiment, Fabric};
 pub use node::{Census, Node, Outbox};
 pub use prefetch::prefetch;
+pub use trays::Trays;
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/adding-a-scheme.md")]

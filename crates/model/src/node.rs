@@ -13,6 +13,7 @@ use crate::record::{DropCause, Event, Record};
 use crate::spares::Spares;
 use crate::switch::Switch;
 use crate::tap::Inspection;
+use crate::trays::Trays;
 use crate::units::{Bytes, Time};
 use crate::workload::Workload;
 
@@ -38,7 +39,7 @@ enum AnyDevice {
 #[derive(Debug, Default)]
 pub struct Outbox {
     /// None is due sooner than [`Fabric::lookahead`] or [`Fabric::notice_delay`] after it was sent.
-    pub arrivals: Vec<Arrival>,
+    pub arrivals: Trays,
     /// Each node's are in order of time.
     pub records: Vec<Record>,
     /// The parcels that have arrived whole, each with its sender.
@@ -46,6 +47,13 @@ pub struct Outbox {
     /// In a live fabric, the messages of which more has been acknowledged, but not yet all.
     pub moving: Vec<MessageId>,
     pub(crate) spares: Spares,
+}
+
+impl Outbox {
+    /// One that sorts arrivals into these trays.
+    pub fn with(arrivals: Trays) -> Self {
+        Self { arrivals, ..Self::default() }
+    }
 }
 
 /// How far some nodes have got. Censuses add up.
@@ -248,7 +256,7 @@ impl Context<'_> {
 
     /// Tells another host something, outside the fabric.
     pub fn notify(&mut self, host: NodeId, notice: Notice) {
-        self.out.arrivals.push(Arrival {
+        self.out.arrivals.put(Arrival {
             at: self.now + self.fabric.notice_delay,
             node: host,
             port: PortId::OUTSIDE,

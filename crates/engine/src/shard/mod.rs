@@ -2,7 +2,7 @@
 //! the cache and needs no queue of events across nodes. `lookahead` says how long a window can be.
 
 mod calendar;
-mod inbox;
+mod shelf;
 mod sorter;
 
 use std::ops::Range;
@@ -10,14 +10,14 @@ use std::ops::Range;
 use fabric_model::ids::NodeId;
 use fabric_model::packet::Arrival;
 use fabric_model::units::Time;
-use fabric_model::{Census, Fabric, Node, Outbox, prefetch};
+use fabric_model::{Census, Fabric, Node, Outbox, Trays, prefetch};
 
 use crate::conductor::Survey;
 use crate::lookahead::{BANDS, Source, band_of, sources};
 use crate::origin::{Origin, Snapshot};
 use crate::partition::Partition;
 use calendar::Calendar;
-use inbox::Inbox;
+use shelf::Shelf;
 use sorter::Sorter;
 
 /// So many nodes fit in a core's cache, and need no warming.
@@ -27,32 +27,27 @@ const TELEMETRY_AHEAD: usize = 6;
 
 pub(crate) struct Shard<'a> {
     fabric: &'a Fabric,
-    /// For every node of the fabric.
-    addresses: Vec<Address>,
     /// Band after band. A node's *place* is its position here.
     stations: Vec<Station>,
-    /// For each node, its windows and arrivals, counted.
-    events: Vec<u64>,
     /// For each node, its last census, and its count of events at the time.
     censuses: Vec<Option<(Census, u64)>>,
     bands: [Band; BANDS.len()],
     calendar: Calendar,
     sorter: Sorter,
+    /// It has a tray for each station, and then one for each part.
     outbox: Outbox,
+    /// Whether it has accepted anything that is not yet in the calendar.
+    has_mail: bool,
     /// Kept for its memory.
     due_places: Vec<usize>,
-}
-
-#[derive(Clone, Copy)]
-enum Address {
-    Place(u32),
-    Part(u32),
 }
 
 #[repr(align(64))]
 struct Station {
     node: Node,
-    inbox: Inbox,
+    shelf: Shelf,
+    /// Its windows and arrivals, counted.
+    events: u64,
 }
 
 struct Band {
@@ -71,11 +66,9 @@ impl<'a> Shard<'a> {
     ) -> Self {
         nodes.sort_by_key(|&(id, _)| (band_of(id, fabric), id));
         let part = partition.part_of(nodes[0].0);
-        let elsewhere = |id| Address::Part(partition.part_of(id) as u32);
-        let mut addresses: Vec<_> = fabric.topology.nodes().map(elsewhere).collect();
-        (0..)
-            .zip(&nodes)
-            .for_each(|(place, (id, _))| addresses[id.index()] = Address::Place(place));
+        let elsewhere = |id| (nodes.len() + partition.part_of(id)) as u32;
+        let mut tray_of: Vec<_> = fabric.topology.nodes().map(elsewhere).collect();
+        (0..).zip(&nodes).for_each(|(place, (id, _))| tray_of[id.index()] = place);
         let sources = sources(fabric, partition, nodes.iter().map(|&(id, _)| id));
         let first_of = |band| nodes.partition_point(|&(id, _)| band_of(id, fabric) < band);
         let bands = std::array::from_fn(|band| Band {
@@ -85,43 +78,61 @@ impl<'a> Shard<'a> {
         });
         let mut shard = Self {
             fabric,
-            addresses,
             stations: Vec::with_capacity(nodes.len()),
-            events: vec![0; nodes.len()],
             censuses: vec![None; nodes.len()],
             bands,
             calendar: Calendar::new(nodes.len()),
             sorter: Sorter::default(),
-            outbox: Outbox::default(),
+            outbox: Outbox::with(Trays::new(nodes.len() + partition.parts(), tray_of)),
+            has_mail: false,
             due_places: Vec::new(),
         };
         for (place, (id, origin)) in nodes.into_iter().enumerate() {
             let (node, arrivals) = origin.into_node(fabric, id);
             shard.calendar.note(place, node.next_timer());
-            shard.stations.push(Station { node, inbox: Inbox::default() });
+            shard.stations.push(Station { node, shelf: Shelf::default(), events: 0 });
             arrivals.into_iter().for_each(|arrival| shard.accept(arrival));
         }
         shard
     }
 
-    pub fn next_event(&self) -> Time {
+    pub fn next_event(&mut self) -> Time {
+        self.note_mail();
         self.calendar.next_event()
     }
 
     /// Takes in something for one of its nodes.
-    #[inline]
+    #[inline(always)]
     pub fn accept(&mut self, arrival: Arrival) {
         // Its packet is in the cache of the core that sent it.
         arrival.warm();
-        match self.addresses[arrival.node.index()] {
-            Address::Place(place) => self.file(place as usize, arrival),
-            Address::Part(_) => panic!("mail goes to its node's part"),
+        self.outbox.arrivals.put(arrival);
+        self.has_mail = true;
+    }
+
+    /// Enters in the calendar what it has accepted.
+    #[inline]
+    fn note_mail(&mut self) {
+        if std::mem::take(&mut self.has_mail) {
+            self.pass_on(&mut |_, _| panic!("mail goes to its node's part"));
         }
+    }
+
+    /// Enters what is new in its nodes' trays in the calendar, and has `export` empty other parts'.
+    #[inline]
+    fn pass_on(&mut self, export: &mut impl FnMut(usize, &mut Vec<Arrival>)) {
+        let places = self.censuses.len();
+        self.outbox.arrivals.read_news(|tray, arrivals, due| match tray.checked_sub(places) {
+            None => self.calendar.note(tray, due),
+            Some(part) => export(part, arrivals),
+        });
     }
 
     /// Runs until `until`, skipping idle time, and hands `export` whatever is for another part.
     /// All that other parts send before then must have been accepted.
     pub fn run(&mut self, until: Time, mut export: impl FnMut(usize, Arrival)) {
+        let mut export =
+            |part, mail: &mut Vec<_>| mail.drain(..).for_each(|arrival| export(part, arrival));
         loop {
             self.skip_idle_time(until);
             if self.has_reached(until) {
@@ -158,13 +169,15 @@ impl<'a> Shard<'a> {
         sources.map(|source| source.horizon(self.clock(source.band))).fold(Time::NEVER, Time::min)
     }
 
-    /// Runs `band` until `end`, and says whether any node had something to do.
+    /// Runs `band` until `end`, and says whether any node had something to do. `export` must take
+    /// all the mail that it is shown for another part.
     pub fn advance(
         &mut self,
         band: usize,
         end: Time,
-        export: &mut impl FnMut(usize, Arrival),
+        export: &mut impl FnMut(usize, &mut Vec<Arrival>),
     ) -> bool {
+        self.note_mail();
         let Band { places, clock, .. } = &mut self.bands[band];
         if end <= *clock {
             return false;
@@ -174,7 +187,10 @@ impl<'a> Shard<'a> {
         self.calendar.take_due(places, end, &mut due);
         for turn in 0..due.len() {
             self.warm(&due[turn + 1..]);
-            self.run_node(due[turn], window, export);
+            self.run_node(due[turn], window);
+        }
+        if !due.is_empty() {
+            self.pass_on(export);
         }
         self.due_places = due;
         !self.due_places.is_empty()
@@ -185,7 +201,11 @@ impl<'a> Shard<'a> {
     #[inline(always)]
     fn warm(&self, coming: &[usize]) {
         let station = |turn: usize| coming.get(turn).map(|&place| &self.stations[place]);
-        let first = |turn| station(turn).map_or(&[][..], |station| station.inbox.first_few());
+        // All that a NIC usually has.
+        let first = |turn: usize| {
+            let tray = coming.get(turn).map_or(&[][..], |&place| &self.outbox.arrivals[place]);
+            &tray[..tray.len().min(12)]
+        };
         if self.stations.len() > FEW_NODES {
             for step in 0..Node::WARMING_STEPS {
                 station(Node::WARMING_STEPS - 1 - step).inspect(|it| it.node.warm(step));
@@ -198,18 +218,14 @@ impl<'a> Shard<'a> {
         }
     }
 
-    fn run_node(
-        &mut self,
-        place: usize,
-        window @ (start, end): (Time, Time),
-        export: &mut impl FnMut(usize, Arrival),
-    ) {
+    fn run_node(&mut self, place: usize, window @ (start, end): (Time, Time)) {
         let is_cold = self.stations.len() > FEW_NODES;
-        let Station { node, inbox } = &mut self.stations[place];
-        let (mut due, next_arrival) = inbox.take(window, &mut self.sorter);
+        let Station { node, shelf, events } = &mut self.stations[place];
+        let tray = &mut self.outbox.arrivals[place];
+        let (mut due, next_arrival) = shelf.take(tray, window, &mut self.sorter);
         let is_late = due.first().and_then(Option::as_ref).is_some_and(|first| first.at < start);
         assert!(!is_late, "an arrival came too late for its window");
-        self.events[place] += 1 + due.len() as u64;
+        *events += 1 + due.len() as u64;
         if is_cold {
             node.warm_for(due.len());
         }
@@ -222,35 +238,19 @@ impl<'a> Shard<'a> {
         });
         node.advance(self.fabric, arrivals, end, &mut self.outbox);
         self.calendar.note(place, node.next_timer().min(next_arrival));
-
-        let mut sent = std::mem::take(&mut self.outbox.arrivals);
-        for arrival in sent.drain(..) {
-            match self.addresses[arrival.node.index()] {
-                Address::Place(place) => self.file(place as usize, arrival),
-                Address::Part(part) => export(part as usize, arrival),
-            }
-        }
-        self.outbox.arrivals = sent;
-    }
-
-    #[inline(always)]
-    fn file(&mut self, place: usize, arrival: Arrival) {
-        self.calendar.note(place, arrival.at);
-        self.stations[place].inbox.add(arrival);
     }
 
     /// The state of its nodes at the stop at `now`.
     pub fn survey(&mut self, now: Time) -> Survey {
+        let hosts = self.stations.get_mut(self.bands[0].places.clone()).unwrap_or_default();
         if let Some(host) = self.fabric.metered_host
-            && let Address::Place(place) = self.addresses[host.index()]
-            && let Some(station) = self.stations.get_mut(place as usize)
+            && let Ok(place) = hosts.binary_search_by_key(&host, |station| station.node.id())
         {
-            station.node.read_meter(self.fabric, now, &mut self.outbox);
+            hosts[place].node.read_meter(self.fabric, now, &mut self.outbox);
         }
-        let nodes = self.stations.iter().zip(&self.events);
-        let censuses = self.censuses.iter_mut().zip(nodes).map(|(last, (station, &events))| {
-            last.take_if(|&mut (_, then)| then != events);
-            last.get_or_insert_with(|| (station.node.census(self.fabric), events)).0
+        let censuses = self.censuses.iter_mut().zip(&self.stations).map(|(last, station)| {
+            last.take_if(|&mut (_, then)| then != station.events);
+            last.get_or_insert_with(|| (station.node.census(self.fabric), station.events)).0
         });
         let records = std::mem::take(&mut self.outbox.records);
         Survey {
@@ -263,16 +263,21 @@ impl<'a> Shard<'a> {
 
     /// Takes a snapshot of every node. All that other parts have sent must have been accepted.
     pub fn save(&self) -> Survey {
-        let snapshot = |Station { node, inbox }: &Station| Snapshot::of(node, inbox.iter());
-        Survey { snapshots: self.stations.iter().map(snapshot).collect(), ..Survey::empty() }
+        let snapshot = |(place, Station { node, shelf, .. }): (usize, &Station)| {
+            Snapshot::of(node, self.outbox.arrivals[place].iter().chain(shelf.iter()))
+        };
+        let snapshots = self.stations.iter().enumerate().map(snapshot).collect();
+        Survey { snapshots, ..Survey::empty() }
     }
 
     /// Gives up its nodes to be dealt again, each with how many events it has had here.
-    pub fn disband(self) -> Vec<(NodeId, Origin, u64)> {
-        let leave = |(Station { node, inbox }, events)| {
-            (node.id(), Origin::Moved(node, inbox.into_arrivals()), events)
+    pub fn disband(mut self) -> Vec<(NodeId, Origin, u64)> {
+        let leave = |(place, Station { node, mut shelf, events })| {
+            let mut arrivals = std::mem::take(&mut self.outbox.arrivals[place]);
+            shelf.put_back(&mut arrivals, Time::NEVER);
+            (node.id(), Origin::Moved(node, arrivals), events)
         };
-        self.stations.into_iter().zip(self.events).map(leave).collect()
+        self.stations.into_iter().enumerate().map(leave).collect()
     }
 
     /// Ends the run. The shard has no nodes afterwards.

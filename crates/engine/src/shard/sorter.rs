@@ -4,15 +4,24 @@
 use fabric_model::packet::Arrival;
 use fabric_model::units::Time;
 
-/// Up to this many are sorted by insertion, whether in all or in one bucket.
+/// Up to this many are sorted by insertion alone.
 const FEW: usize = 12;
+/// A window is cut into at most so many buckets.
+const BUCKETS: usize = 4096;
+/// Insertion is given up if it takes more steps than this for each arrival.
+const MOST_STEPS: usize = 6;
 
-/// Room for sorting, shared by the inboxes of a shard so that it stays in the cache.
-#[derive(Default)]
+/// Room for sorting, shared by the nodes of a shard so that it stays in the cache.
 pub(super) struct Sorter {
     /// Empty between windows.
     slots: Vec<Option<Arrival>>,
-    starts: Vec<u32>,
+    starts: Box<[u32; BUCKETS]>,
+}
+
+impl Default for Sorter {
+    fn default() -> Self {
+        Self { slots: Vec::new(), starts: Box::new([0; BUCKETS]) }
+    }
 }
 
 impl Sorter {
@@ -27,57 +36,40 @@ impl Sorter {
         if self.slots.len() < waiting.len() {
             self.slots.resize(waiting.len(), None);
         }
-        let count = waiting.iter().filter(|arrival| arrival.at < end).count();
-        let is_crowded = count > FEW && self.spread(waiting, window, count) > FEW;
-        if count <= FEW {
-            self.pick(waiting, end, count);
-        }
+        let count = match waiting.len() {
+            ..=FEW => self.pick(waiting, end),
+            _ => self.spread(waiting, window),
+        };
         let due = &mut self.slots[..count];
-        if is_crowded {
-            // Senders that start together do this.
-            due.sort_unstable_by_key(order);
-        }
-        for next in 1..due.len() {
-            let (key, mut place) = (order(&due[next]), next);
-            while place > 0 && order(&due[place - 1]) > key {
-                due.swap(place - 1, place);
-                place -= 1;
-            }
-        }
+        finish_sorting(due);
         (due, waiting.iter().map(|arrival| arrival.at).fold(Time::NEVER, Time::min))
     }
 
-    /// Moves the `count` that are due to the first slots, in the order in which they were added if
-    /// that costs nothing, as it is usually the right one.
+    /// Moves those that are due to the first slots, and counts them. They keep the order in which
+    /// they were added, which is usually the right one.
     #[inline(always)]
-    fn pick(&mut self, waiting: &mut Vec<Arrival>, end: Time, count: usize) {
-        let mut place = waiting.len();
-        for slot in self.slots[..count].iter_mut().rev() {
-            let due = waiting[..place].iter().rposition(|arrival| arrival.at < end);
-            place = due.expect("they were counted");
-            fill(slot, waiting.swap_remove(place));
-        }
+    fn pick(&mut self, waiting: &mut Vec<Arrival>, end: Time) -> usize {
+        let due = waiting.extract_if(.., |arrival| arrival.at < end);
+        due.zip(&mut self.slots).map(|(arrival, slot)| fill(slot, arrival)).count()
     }
 
-    /// Moves them there in order of bucket, and returns how many the fullest has.
+    /// Moves them there in order of bucket.
     #[inline(never)]
-    fn spread(&mut self, waiting: &mut Vec<Arrival>, window: (Time, Time), count: usize) -> usize {
-        let (start, end) = window;
+    fn spread(&mut self, waiting: &mut Vec<Arrival>, (start, end): (Time, Time)) -> usize {
         let span = (end - start).as_picos();
-        let shift = (span / count as u64).max(1).ilog2();
+        let shift = (span / waiting.len().min(BUCKETS / 4) as u64).max(1).ilog2();
         // Counted back from the window's end, so that bucket 0 takes all that is not yet due.
         let round_up = (1 << shift) - 1;
-        let bucket = |at: Time| (((end - at).as_picos().min(span) + round_up) >> shift) as usize;
-        self.starts.clear();
-        self.starts.resize(bucket(start) + 1, 0);
-        waiting.iter().for_each(|arrival| self.starts[bucket(arrival.at)] += 1);
-        let (mut before, mut fullest) = (0, 0);
-        for start in self.starts[1..].iter_mut().rev() {
-            fullest = fullest.max(*start);
+        let bucket = |at: Time| (((end - at).as_picos() + round_up) >> shift) as usize % BUCKETS;
+        let (slots, starts) = (&mut self.slots[..waiting.len()], &mut *self.starts);
+        starts[..=bucket(start)].fill(0);
+        waiting.iter().for_each(|arrival| starts[bucket(arrival.at)] += 1);
+        let mut before = 0;
+        for start in starts[..=bucket(start)].iter_mut().rev() {
             before += std::mem::replace(start, before);
         }
-        self.starts[0] = before;
-        let (slots, starts) = (&mut self.slots[..waiting.len()], &mut self.starts[..]);
+        assert_eq!(before as usize, waiting.len(), "an arrival came too late for its window");
+        let count = starts[0] as usize;
         for arrival in waiting.drain(..) {
             let place = &mut starts[bucket(arrival.at)];
             arrival.warm();
@@ -85,14 +77,36 @@ impl Sorter {
             *place += 1;
         }
         waiting.extend(slots[count..].iter_mut().filter_map(Option::take));
-        fullest as usize
+        count
+    }
+}
+
+/// Sorts slots that are likely to be nearly in order.
+#[inline(always)]
+fn finish_sorting(slots: &mut [Option<Arrival>]) {
+    let (mut steps, mut latest) = (0, Time::ZERO);
+    for next in 0..slots.len() {
+        let Some(Arrival { at, port, .. }) = slots[next] else { unreachable!("it was filled") };
+        if at > latest {
+            latest = at;
+            continue;
+        }
+        let mut place = next;
+        while place > 0 && order(&slots[place - 1]) > Some((at, port.0)) {
+            slots.swap(place - 1, place);
+            place -= 1;
+        }
+        steps += next - place;
+        if steps > slots.len() * MOST_STEPS {
+            // Senders that start together do this.
+            return slots.sort_unstable_by_key(order);
+        }
     }
 }
 
 #[inline(always)]
-fn order(slot: &Option<Arrival>) -> u128 {
-    let key = |it: &Arrival| u128::from(it.at.elapsed().as_picos()) << 64 | u128::from(it.port.0);
-    slot.as_ref().map_or(0, key)
+fn order(slot: &Option<Arrival>) -> Option<(Time, u16)> {
+    slot.as_ref().map(|arrival| (arrival.at, arrival.port.0))
 }
 
 /// Assigning would first look into the empty slot for something to drop.

@@ -132,7 +132,8 @@ mod tests {
         }
 
         fn send(&mut self, host: usize, at: Time) {
-            self.posts[host].send(SWITCH.index(), Arrival::blank(at, SWITCH, PortId(host as u16)));
+            let arrival = Arrival::blank(at, SWITCH, PortId(host as u16));
+            self.posts[host].send(SWITCH.index(), &mut vec![arrival]);
         }
 
         fn announce(&self, clocks: [Time; 2]) {

@@ -1,6 +1,5 @@
 //! What threads pass to each other as they run: mail, and how far their bands have got.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use crossbeam_utils::CachePadded;
@@ -9,7 +8,7 @@ use fabric_model::packet::Arrival;
 use fabric_model::prefetch;
 use fabric_model::topology::Topology;
 use fabric_model::units::Time;
-use rtrb::{Consumer, Producer, PushError, RingBuffer};
+use rtrb::{Consumer, Producer, RingBuffer};
 
 use crate::lookahead::BANDS;
 use crate::partition::Partition;
@@ -28,7 +27,7 @@ pub(super) struct Post {
     outgoing: Vec<Producer<Arrival>>,
     incoming: Vec<Consumer<Arrival>>,
     /// What found its ring full, and for which part it is.
-    unsent: VecDeque<(usize, Arrival)>,
+    unsent: Vec<(usize, Vec<Arrival>)>,
 }
 
 impl Post {
@@ -46,7 +45,7 @@ impl Post {
             clocks: clocks.clone(),
             outgoing: Vec::new(),
             incoming: Vec::new(),
-            unsent: VecDeque::new(),
+            unsent: Vec::new(),
         };
         let mut posts: Vec<_> = (0..parts).map(post).collect();
         for (from, to) in (0..parts).flat_map(|from| (0..parts).map(move |to| (from, to))) {
@@ -66,18 +65,25 @@ impl Post {
         self.clocks.len()
     }
 
+    /// Empties `mail` into the ring to `part`, or keeps what does not fit.
     #[inline]
-    pub fn send(&mut self, part: usize, arrival: Arrival) {
-        if let Err(PushError::Full(arrival)) = self.outgoing[part].push(arrival) {
-            self.unsent.push_back((part, arrival));
+    pub fn send(&mut self, part: usize, mail: &mut Vec<Arrival>) {
+        let ring = &mut self.outgoing[part];
+        if let Ok(room) = ring.write_chunk_uninit(mail.len()) {
+            room.fill_from_iter(mail.drain(..));
+        } else {
+            let room = ring.write_chunk_uninit(ring.slots().min(mail.len()));
+            let room = room.expect("room only grows");
+            let fitting = room.len();
+            room.fill_from_iter(mail.drain(mail.len() - fitting..));
+            self.unsent.extend((!mail.is_empty()).then(|| (part, mail.split_off(0))));
         }
     }
 
     /// Tries again with what found its ring full, and says whether all has now gone.
     pub fn flush(&mut self) -> bool {
-        for _ in 0..self.unsent.len() {
-            let (part, arrival) = self.unsent.pop_front().expect("it was counted");
-            self.send(part, arrival);
+        for (part, mut mail) in std::mem::take(&mut self.unsent) {
+            self.send(part, &mut mail);
         }
         self.unsent.is_empty()
     }
