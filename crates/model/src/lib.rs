@@ -29,6 +29,7 @@ pub mod settings;
 mod spares;
 mod switch;
 pub mod tap;
+mod telemetry;
 pub mod topology;
 mod trays;
 pub mod units;

@@ -76,6 +76,9 @@ pub struct Census {
 /// What switches and NICs have in common.
 pub(crate) trait Device {
     fn receive(&mut self, port: PortId, frame: Frame, cx: &mut Context<'_>);
+    /// The same, for the usual kind of frame.
+    fn receive_packet(&mut self, port: PortId, packet: Box<Packet>, cx: &mut Context<'_>)
+    -> Timers;
     fn next_timer(&self) -> Time;
     /// Does at least one thing that is due at `cx.now`, which is `next_timer`.
     fn on_timer(&mut self, cx: &mut Context<'_>);
@@ -83,6 +86,13 @@ pub(crate) trait Device {
     fn census(&self, fabric: &Fabric) -> Census;
     /// Writes down its totals, and whatever is left undone.
     fn finish(self, cx: &mut Context<'_>);
+}
+
+/// What a packet has done to [`Device::next_timer`].
+#[derive(PartialEq, Eq)]
+pub(crate) enum Timers {
+    Unchanged,
+    MayHaveChanged,
 }
 
 /// All that a device may know and touch, beyond itself.
@@ -211,21 +221,41 @@ fn advance(
     until: Time,
     cx: &mut Context<'_>,
 ) {
+    let mut timer = device.next_timer();
     loop {
         let arrival = arrivals.next();
         let limit = arrival.as_ref().map_or(until, |arrival| arrival.at);
-        while let timer = device.next_timer()
-            && timer < limit
-        {
+        while timer < limit {
             cx.move_to(timer);
             device.on_timer(cx);
+            timer = device.next_timer();
         }
-        let Some(arrival) = arrival else { return };
-        cx.move_to(arrival.at);
-        if !inspection.as_mut().is_some_and(|it| it.spoil(&arrival, cx)) {
-            device.receive(arrival.port, arrival.frame, cx);
+        let Some(Arrival { at, port, frame, .. }) = arrival else { return };
+        cx.move_to(at);
+        let timers = match frame {
+            Frame::Packet(packet) if inspection.is_none() => {
+                device.receive_packet(port, packet, cx)
+            }
+            frame => inspect_and_receive(device, inspection.as_deref_mut(), (port, frame), cx),
+        };
+        if timers == Timers::MayHaveChanged {
+            timer = device.next_timer();
         }
     }
+}
+
+#[inline(never)]
+fn inspect_and_receive(
+    device: &mut impl Device,
+    inspection: Option<&mut Inspection>,
+    (port, frame): (PortId, Frame),
+    cx: &mut Context<'_>,
+) -> Timers {
+    let arrival = Arrival { at: cx.now, node: cx.node, port, frame };
+    if !inspection.is_some_and(|it| it.spoil(&arrival, cx)) {
+        device.receive(port, arrival.frame, cx);
+    }
+    Timers::MayHaveChanged
 }
 
 impl Context<'_> {

@@ -1,13 +1,13 @@
 //! What crosses a link.
 
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 use crate::control::Control;
 use crate::ids::{ConnectionId, MessageId, NodeId, PortId, Priority, PrioritySet};
 use crate::parcel::Cargo;
-use crate::prefetch;
-use crate::units::{Bytes, Rate, Time};
+use crate::prefetch::{prefetch, prefetch_if};
+pub use crate::telemetry::{Hop, Telemetry};
+use crate::units::{Bytes, Time};
 use crate::workload::{Cue, Fate, Watchers};
 
 /// Something that reaches a node. This is all that nodes ever tell each other.
@@ -115,31 +115,6 @@ pub(crate) struct Envelope {
     pub watchers: Watchers,
 }
 
-/// What the switches on a packet's way wrote in it.
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
-#[repr(C, align(64))]
-pub struct Telemetry {
-    /// A hash of the ports that it left by.
-    pub path: u32,
-    /// The load of the busiest of them, if a [`crate::load_code::LoadCode`] replaces the rest.
-    pub coded_load: u16,
-    /// One entry for each switch, in order.
-    pub hops: SmallVec<[Hop; 5]>,
-}
-
-/// The state of a switch's port as a packet left by it.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct Hop {
-    /// When.
-    pub at: Time,
-    /// All that the port had put on the wire before.
-    pub sent: Bytes,
-    /// What the packet left behind in its queue.
-    pub queued: Bytes,
-    /// The link's rate.
-    pub rate: Rate,
-}
-
 /// An 802.1Qbb frame: these priorities are to stop, and those may go on.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct PfcFrame {
@@ -172,14 +147,26 @@ impl Arrival {
         }
     }
 
-    /// Once that has come, starts loading its telemetry if its node will use it.
-    #[inline]
-    pub fn warm_telemetry(&self) {
+    /// Once that has come, starts loading where a switch will stamp it.
+    #[inline(always)]
+    pub fn warm_for_stamp(&self) {
         if let Frame::Packet(packet) = &self.frame
             && let Some(telemetry) = &packet.telemetry
-            && (packet.kind == Kind::Data) != (packet.dst == self.node)
         {
-            prefetch(&**telemetry);
+            let hop = Packet::FULL_TTL.wrapping_sub(packet.ttl);
+            prefetch_if(packet.kind == Kind::Data, &telemetry.path);
+            prefetch_if(packet.kind == Kind::Data, telemetry.place_of(hop.into()));
+        }
+    }
+
+    /// Or else all the telemetry that it brings back to its sender.
+    #[inline(always)]
+    pub fn warm_echo(&self) {
+        if let Frame::Packet(packet) = &self.frame
+            && let Some(telemetry) = &packet.telemetry
+        {
+            let places = [0, 2, 4].map(|hop| telemetry.place_of(hop));
+            places.into_iter().for_each(|place| prefetch_if(packet.kind != Kind::Data, place));
         }
     }
 }
@@ -196,20 +183,6 @@ impl Packet {
     /// Its size in a buffer, without preamble and gap.
     pub fn frame(&self) -> Bytes {
         Bytes(self.frame_bytes.into())
-    }
-}
-
-impl Telemetry {
-    pub(crate) fn clear(&mut self) {
-        (self.path, self.coded_load) = (0, 0);
-        self.hops.clear();
-    }
-
-    /// Becomes a copy of `other`, without allocating.
-    pub fn copy_from(&mut self, other: &Self) {
-        (self.path, self.coded_load) = (other.path, other.coded_load);
-        self.hops.clear();
-        self.hops.extend_from_slice(&other.hops);
     }
 }
 

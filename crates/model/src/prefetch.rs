@@ -17,6 +17,14 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     }
 }
 
+/// The same for the line in which `value` begins, if it is `wanted`. No branch depends on that.
+#[inline(always)]
+pub fn prefetch_if<T>(wanted: bool, value: &T) {
+    let at_hand = std::mem::MaybeUninit::<u8>::uninit();
+    let address = std::ptr::from_ref(value).cast();
+    prefetch_line(std::hint::select_unpredictable(wanted, address, at_hand.as_ptr()));
+}
+
 /// The same for where `items` begin, or would if there were any.
 #[inline(always)]
 pub fn prefetch_start<T>(items: &[T]) {

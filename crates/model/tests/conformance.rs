@@ -83,13 +83,13 @@ impl Connection {
     }
 
     fn acknowledge(&mut self, echo: &Echo) {
-        let mut telemetry =
-            Telemetry { path: echo.path, coded_load: echo.coded_load, ..Telemetry::default() };
+        let mut hops = Vec::new();
         for (&(queued, more), sent) in echo.hops.iter().zip(&mut self.hops_sent) {
             *sent += Bytes(more);
             let (queued, rate) = (Bytes(queued), self.path.line_rate);
-            telemetry.hops.push(Hop { at: self.now, sent: *sent, queued, rate });
+            hops.push(Hop { at: self.now, sent: *sent, queued, rate });
         }
+        let telemetry = Telemetry::new(echo.path, echo.coded_load, &hops);
         let newly_acked = (self.path.packet * echo.packets).min(self.sent - self.acked);
         self.acked += newly_acked;
         self.signal(Signal::Ack(&Ack {

@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use fabric_model::ids::NodeId;
 use fabric_model::packet::Arrival;
+use fabric_model::topology::Tier;
 use fabric_model::units::Time;
 use fabric_model::{Census, Fabric, Node, Outbox, Trays, prefetch};
 
@@ -186,8 +187,13 @@ impl<'a> Shard<'a> {
         let mut due = std::mem::take(&mut self.due_places);
         self.calendar.take_due(places, end, &mut due);
         for turn in 0..due.len() {
-            self.warm(&due[turn + 1..]);
-            self.run_node(due[turn], window);
+            if BANDS[band] == Tier::Host {
+                self.warm_hosts(&due[turn + 1..]);
+                self.run_node(due[turn], window, Arrival::warm_echo);
+            } else {
+                self.warm_switches(&due[turn..]);
+                self.run_node(due[turn], window, Arrival::warm_for_stamp);
+            }
         }
         if !due.is_empty() {
             self.pass_on(export);
@@ -196,43 +202,58 @@ impl<'a> Shard<'a> {
         !self.due_places.is_empty()
     }
 
-    /// Starts loading what the `coming` nodes will need. The nearer its turn, the more of a node's
+    /// Starts loading what the `coming` hosts will need. The nearer its turn, the more of a host's
     /// pointers have been followed.
     #[inline(always)]
-    fn warm(&self, coming: &[usize]) {
-        let station = |turn: usize| coming.get(turn).map(|&place| &self.stations[place]);
-        // All that a NIC usually has.
-        let first = |turn: usize| {
-            let tray = coming.get(turn).map_or(&[][..], |&place| &self.outbox.arrivals[place]);
-            &tray[..tray.len().min(12)]
-        };
+    fn warm_hosts(&self, coming: &[usize]) {
         if self.stations.len() > FEW_NODES {
             for step in 0..Node::WARMING_STEPS {
-                station(Node::WARMING_STEPS - 1 - step).inspect(|it| it.node.warm(step));
+                if let Some(&place) = coming.get(Node::WARMING_STEPS - 1 - step) {
+                    self.stations[place].node.warm(step);
+                }
             }
-            prefetch(first(3));
-            first(1).iter().for_each(Arrival::warm);
+            prefetch(self.first_arrivals(coming.get(3)));
+            self.first_arrivals(coming.get(1)).iter().for_each(Arrival::warm);
         }
         if self.fabric.needs.telemetry {
-            first(0).iter().for_each(Arrival::warm_telemetry);
+            self.first_arrivals(coming.first()).iter().for_each(Arrival::warm_echo);
         }
     }
 
-    fn run_node(&mut self, place: usize, window @ (start, end): (Time, Time)) {
-        let is_cold = self.stations.len() > FEW_NODES;
+    /// The same for the switch that is about to run, and the one after it.
+    #[inline(always)]
+    fn warm_switches(&self, coming: &[usize]) {
+        if self.stations.len() > FEW_NODES {
+            self.stations[coming[0]].node.warm_for(self.outbox.arrivals[coming[0]].len());
+            prefetch(self.first_arrivals(coming.get(2)));
+            self.first_arrivals(coming.get(1)).iter().for_each(Arrival::warm);
+        }
+    }
+
+    /// All that a NIC usually has.
+    #[inline(always)]
+    fn first_arrivals(&self, place: Option<&usize>) -> &[Arrival] {
+        let tray = place.map_or(&[][..], |&place| &self.outbox.arrivals[place]);
+        &tray[..tray.len().min(12)]
+    }
+
+    #[inline(always)]
+    fn run_node(
+        &mut self,
+        place: usize,
+        window @ (start, end): (Time, Time),
+        warm_telemetry: impl Fn(&Arrival),
+    ) {
         let Station { node, shelf, events } = &mut self.stations[place];
         let tray = &mut self.outbox.arrivals[place];
         let (mut due, next_arrival) = shelf.take(tray, window, &mut self.sorter);
         let is_late = due.first().and_then(Option::as_ref).is_some_and(|first| first.at < start);
         assert!(!is_late, "an arrival came too late for its window");
         *events += 1 + due.len() as u64;
-        if is_cold {
-            node.warm_for(due.len());
-        }
         let has_telemetry = self.fabric.needs.telemetry;
         let arrivals = std::iter::from_fn(|| {
             if has_telemetry && let Some(Some(coming)) = due.get(TELEMETRY_AHEAD) {
-                coming.warm_telemetry();
+                warm_telemetry(coming);
             }
             due.split_off_first_mut()?.take()
         });

@@ -27,7 +27,7 @@ use crate::agenda::Agenda;
 use crate::fabric::Fabric;
 use crate::fault::{self, Change};
 use crate::ids::{NodeId, PortId, Priority};
-use crate::node::{Census, Context, Device};
+use crate::node::{Census, Context, Device, Timers};
 use crate::packet::{Envelope, Frame, Kind, Notice, Packet};
 use crate::port::{PfcTimer, Port};
 use crate::record::{Ending, Event};
@@ -101,20 +101,6 @@ impl Nic {
         }
         self.receiver.warm(step);
         self.sender.warm(step);
-    }
-
-    fn receive_packet(&mut self, port: PortId, packet: Box<Packet>, cx: &mut Context<'_>) {
-        let link = &mut self.outlets[port.index()].link;
-        if !link.take_in(&packet, cx) {
-            return;
-        }
-        match &mut self.intake {
-            Some(intake) if intake.delays(packet.kind == Kind::Data) => {
-                intake.add(port, link, packet, cx);
-                self.plan_chores();
-            }
-            _ => self.process(port, packet, cx),
-        }
     }
 
     fn process(&mut self, port: PortId, packet: Box<Packet>, cx: &mut Context<'_>) {
@@ -283,12 +269,7 @@ impl Nic {
 impl Device for Nic {
     fn receive(&mut self, port: PortId, frame: Frame, cx: &mut Context<'_>) {
         match frame {
-            Frame::Packet(packet) => {
-                let first_record = cx.out.records.len();
-                self.receive_packet(port, packet, cx);
-                self.pass_on_endings(first_record, cx);
-                return self.serve(cx);
-            }
+            Frame::Packet(packet) => _ = self.receive_packet(port, packet, cx),
             Frame::Pfc(frame) => {
                 self.outlets[port.index()].link.receive_pfc(*frame, &mut self.pfc_timers, cx);
             }
@@ -308,9 +289,35 @@ impl Device for Nic {
         self.plan_chores();
     }
 
+    #[inline(always)]
+    fn receive_packet(
+        &mut self,
+        port: PortId,
+        packet: Box<Packet>,
+        cx: &mut Context<'_>,
+    ) -> Timers {
+        let (link, first_record) = (&mut self.outlets[port.index()].link, cx.out.records.len());
+        if link.take_in(&packet, cx) {
+            match &mut self.intake {
+                Some(intake) if intake.delays(packet.kind == Kind::Data) => {
+                    intake.add(port, link, packet, cx);
+                    self.plan_chores();
+                }
+                _ => self.process(port, packet, cx),
+            }
+        }
+        self.pass_on_endings(first_record, cx);
+        self.serve(cx);
+        Timers::MayHaveChanged
+    }
+
+    #[inline(always)]
     fn next_timer(&self) -> Time {
-        let wakes = self.outlets.iter().map(|outlet| outlet.link.wake_time());
-        wakes.fold(self.next_chore.min(self.sender.next_timer()), Time::min)
+        let others = self.next_chore.min(self.sender.next_timer());
+        match &self.outlets[..] {
+            [only] => others.min(only.link.wake_time()),
+            all => all.iter().map(|outlet| outlet.link.wake_time()).fold(others, Time::min),
+        }
     }
 
     fn on_timer(&mut self, cx: &mut Context<'_>) {

@@ -112,7 +112,7 @@ mod tests {
     fn expect_rates(ack_stride: u32, rates: &[f64]) {
         let law = HpccPint { log_base: 2.0, ack_stride, ..HpccPint::default() };
         let mut flow = Driver::new(AnyScheme::HpccPint(law));
-        let twice_full = Telemetry { coded_load: 10, ..Telemetry::default() };
+        let twice_full = Telemetry::new(0, 10, &[]);
         for (number, &gbps) in (1..).zip(rates) {
             ack_with(&mut flow, number, &twice_full).expect_gbps(gbps);
         }

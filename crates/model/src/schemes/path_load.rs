@@ -27,7 +27,7 @@ impl PathLoad {
         measure: impl Fn(&Hop, &Hop) -> f64,
     ) -> Option<f64> {
         let is_comparable = telemetry.path == self.previous.path;
-        let busiest = (telemetry.hops.iter().zip(&self.previous.hops))
+        let busiest = (telemetry.hops().iter().zip(self.previous.hops()))
             .filter(|(hop, earlier)| hop.at > earlier.at)
             .map(|(hop, earlier)| (measure(hop, earlier), hop.at - earlier.at))
             .reduce(|busiest, next| if next.0 > busiest.0 { next } else { busiest });
@@ -65,7 +65,7 @@ pub(super) mod trace {
         path: u32,
         hops: &[Hop],
     ) -> &'a Driver {
-        ack_with(flow, number, &Telemetry { path, hops: hops.into(), ..Telemetry::default() })
+        ack_with(flow, number, &Telemetry::new(path, 0, hops))
     }
 
     pub fn ack<'a>(flow: &'a mut Driver, number: u64, hops: &[Hop]) -> &'a Driver {

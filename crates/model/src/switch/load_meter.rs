@@ -58,8 +58,7 @@ mod tests {
     ) {
         let at = Time::ZERO + Duration::from_micros(micros);
         let hop = Hop { at, sent: Bytes(sent), queued: Bytes(queued), rate: Rate::REFERENCE };
-        let mut telemetry =
-            Telemetry { coded_load: CODE.encode(upstream, 0.5), ..Telemetry::default() };
+        let mut telemetry = Telemetry::new(0, CODE.encode(upstream, 0.5), &[]);
         meter.stamp(
             &mut telemetry,
             &hop,

@@ -22,7 +22,7 @@ use crate::agenda::Agenda;
 use crate::fabric::Fabric;
 use crate::fault::{self, Change};
 use crate::ids::{NodeId, PortId, Priority};
-use crate::node::{Census, Context, Device};
+use crate::node::{Census, Context, Device, Timers};
 use crate::packet::{Frame, Kind, Packet};
 use crate::port::{PfcTimer, Port};
 use crate::random::Random;
@@ -105,37 +105,6 @@ impl Switch {
         if arrivals > self.ports.len() {
             self.buffer.warm(self.recent_priority);
             self.gauges.warm(self.recent_priority);
-        }
-    }
-
-    #[inline(always)]
-    fn forward(&mut self, ingress: PortId, mut packet: Box<Packet>, cx: &mut Context<'_>) {
-        let link = &mut self.ports[ingress.index()].link;
-        if !link.take_in(&packet, cx) {
-            return;
-        }
-        // Only the time that a queue takes to reach its limit is counted from this.
-        let is_timed = cx.fabric.settings.switch.queue_limit.is_some();
-        let first_bit = if is_timed { cx.now - link.time_for(packet.frame(), cx) } else { cx.now };
-        packet.ttl = packet.ttl.saturating_sub(1);
-
-        let candidates = self.router.ports_to(packet.dst, &cx.fabric.topology);
-        let mut egress = self.balancer.pick(&packet, candidates, cx);
-        let is_refused = !self.ports[egress.index()].link.accepts(packet.priority);
-        if is_refused || packet.priority == Priority::ESCAPE || packet.ttl == 0 {
-            match self.route_carefully(&packet, cx) {
-                Ok(port) => egress = port,
-                Err((port, cause)) => return cx.record_drop(port, &packet, cause),
-            }
-        }
-
-        let port = &mut self.ports[egress.index()];
-        let begins_burst = (port.link.free_at() < cx.now) & port.link.backlog.is_empty();
-        port.busy_since = std::hint::select_unpredictable(begins_burst, first_bit, port.busy_since);
-        if port.link.is_idle(cx.now) && !port.link.is_blocked(packet.priority) {
-            self.transmit(egress, packet, Bytes::ZERO, cx);
-        } else {
-            self.enqueue(ingress, egress, packet, cx);
         }
     }
 
@@ -287,15 +256,55 @@ impl Switch {
 }
 
 impl Device for Switch {
-    #[inline(always)]
     fn receive(&mut self, port: PortId, frame: Frame, cx: &mut Context<'_>) {
         match frame {
-            Frame::Packet(packet) => self.forward(port, packet, cx),
+            Frame::Packet(packet) => _ = self.receive_packet(port, packet, cx),
             Frame::Pfc(frame) => {
                 self.ports[port.index()].link.receive_pfc(*frame, &mut self.pfc_timers, cx);
             }
             Frame::Control(control) => self.receive_control(port, *control, cx),
             Frame::Notice(_) => unreachable!("notices pass between hosts"),
+        }
+    }
+
+    #[inline(always)]
+    fn receive_packet(
+        &mut self,
+        ingress: PortId,
+        mut packet: Box<Packet>,
+        cx: &mut Context<'_>,
+    ) -> Timers {
+        let link = &mut self.ports[ingress.index()].link;
+        if !link.take_in(&packet, cx) {
+            return Timers::Unchanged;
+        }
+        // Only the time that a queue takes to reach its limit is counted from this.
+        let is_timed = cx.fabric.settings.switch.queue_limit.is_some();
+        let first_bit = if is_timed { cx.now - link.time_for(packet.frame(), cx) } else { cx.now };
+        packet.ttl = packet.ttl.saturating_sub(1);
+
+        let candidates = self.router.ports_to(packet.dst, &cx.fabric.topology);
+        let mut egress = self.balancer.pick(&packet, candidates, cx);
+        let is_refused = !self.ports[egress.index()].link.accepts(packet.priority);
+        if is_refused || packet.priority == Priority::ESCAPE || packet.ttl == 0 {
+            match self.route_carefully(&packet, cx) {
+                Ok(port) => egress = port,
+                Err((port, cause)) => {
+                    cx.record_drop(port, &packet, cause);
+                    return Timers::Unchanged;
+                }
+            }
+        }
+
+        let port = &mut self.ports[egress.index()];
+        let begins_burst = (port.link.free_at() < cx.now) & port.link.backlog.is_empty();
+        port.busy_since = std::hint::select_unpredictable(begins_burst, first_bit, port.busy_since);
+        if port.link.is_idle(cx.now) && !port.link.is_blocked(packet.priority) {
+            self.transmit(egress, packet, Bytes::ZERO, cx);
+            Timers::Unchanged
+        } else {
+            self.enqueue(ingress, egress, packet, cx);
+            Timers::MayHaveChanged
         }
     }
 

@@ -6,7 +6,7 @@ use super::load_meter::LoadMeter;
 use crate::fabric::Fabric;
 use crate::ids::PortId;
 use crate::node::Context;
-use crate::packet::{Hop, Kind, Packet, Telemetry};
+use crate::packet::{Hop, Kind, Packet};
 use crate::random::Random;
 use crate::units::{Bytes, Rate};
 
@@ -79,9 +79,7 @@ impl Signals {
         random: &mut Random,
         cx: &Context<'_>,
     ) {
-        // A packet that goes round a loop fills its header, and is not stamped after that.
-        let has_room = |it: &&mut Telemetry| it.hops.len() < Packet::FULL_TTL.into();
-        let Some(telemetry) = packet.telemetry.as_deref_mut().filter(has_room) else { return };
+        let Some(telemetry) = packet.telemetry.as_mut().filter(|it| !it.is_full()) else { return };
         if cx.fabric.needs.load_code.is_some()
             && let Some(meter) = &mut self.seldom.meter
         {
@@ -91,7 +89,7 @@ impl Signals {
         let units = &cx.fabric.settings.telemetry;
         let place = cx.node.0 << 10 ^ u32::from(port.0);
         telemetry.path = (telemetry.path ^ place).wrapping_mul(0x9E37_79B1);
-        telemetry.hops.push(Hop {
+        telemetry.push(Hop {
             at: cx.now,
             sent: sent.rounded_down(units.sent_unit),
             queued: depth.rounded_down(units.queue_unit),
