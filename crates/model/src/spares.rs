@@ -12,6 +12,7 @@ const MOST: usize = 4096;
 pub(crate) struct Spares(Vec<Box<Packet>>);
 
 impl Spares {
+    #[inline(always)]
     pub fn keep(&mut self, packet: Box<Packet>) {
         if self.0.len() < MOST {
             self.0.push(packet);

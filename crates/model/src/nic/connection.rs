@@ -116,7 +116,7 @@ impl Connection {
 
     /// Sends a request if it lacks credit and one is due, and says when to look again.
     pub fn ask_for_credit(&mut self, outlet: &mut Outlet, cx: &Context<'_>) -> Time {
-        let lacks_credit = self.lacks_credit();
+        let lacks_credit = self.petition.is_some() && self.lacks_credit();
         let Some(petition) = self.petition.as_mut().filter(|_| lacks_credit) else {
             return Time::NEVER;
         };

@@ -103,7 +103,8 @@ impl Nic {
         self.sender.warm(step);
     }
 
-    fn process(&mut self, port: PortId, packet: Box<Packet>, cx: &mut Context<'_>) {
+    #[inline(always)]
+    fn process(&mut self, port: PortId, mut packet: Box<Packet>, cx: &mut Context<'_>) {
         if let Some(grants) = &mut self.grants {
             let answer = grants.hear(port, &packet, cx.now);
             self.next_chore = self.next_chore.min(grants.next_due());
@@ -111,11 +112,13 @@ impl Nic {
                 return self.reply(cx.now, port, Box::new(answer.into_packet(cx)), cx);
             }
         }
-        if packet.kind == Kind::Data {
-            self.take_in(port, packet, cx);
-        } else {
+        if packet.kind != Kind::Data {
             self.sender.on_reply(&packet, &mut self.outlets, cx);
             cx.out.spares.keep(packet);
+        } else if self.dock.is_none() && self.receiver.receive_plain(&mut packet, cx) {
+            self.reply(cx.now, port, packet, cx);
+        } else {
+            self.take_in(port, packet, cx);
         }
     }
 
@@ -126,6 +129,7 @@ impl Nic {
         }
     }
 
+    #[inline(never)]
     fn take_in(&mut self, port: PortId, data: Box<Packet>, cx: &mut Context<'_>) {
         let Reception { cnp, answer, delivered } = match &mut self.dock {
             None => self.receiver.receive(data, cx),
@@ -139,11 +143,18 @@ impl Nic {
         }
     }
 
+    #[inline(always)]
     fn reply(&mut self, due: Time, port: PortId, reply: Box<Packet>, cx: &Context<'_>) {
         let at = due + cx.fabric.settings.nic.reaction;
         if at == cx.now {
-            return self.outlets[port.index()].add_reply(reply, cx);
+            self.outlets[port.index()].add_reply(reply, cx);
+        } else {
+            self.delay(at, port, reply);
         }
+    }
+
+    #[inline(never)]
+    fn delay(&mut self, at: Time, port: PortId, reply: Box<Packet>) {
         let place = self.delayed.partition_point(|&(other, ..)| other <= at);
         self.delayed.insert(place, (at, port, reply));
         self.next_chore = self.next_chore.min(at);
@@ -183,6 +194,7 @@ impl Nic {
         }
     }
 
+    #[inline(never)]
     fn do_chores(&mut self, cx: &mut Context<'_>) {
         while let Some(change) = self.changes.take_due(cx.now) {
             self.undergo(change, cx);
@@ -239,7 +251,14 @@ impl Nic {
     }
 
     /// Starts a frame on every idle port that has one, and arranges to come back for the rest.
+    #[inline(always)]
     fn serve(&mut self, cx: &mut Context<'_>) {
+        if self.outlets.iter().any(Outlet::needs_serving) {
+            self.serve_outlets(cx);
+        }
+    }
+
+    fn serve_outlets(&mut self, cx: &mut Context<'_>) {
         let (outlets, mut has_signalled) = (&mut self.outlets[..], false);
         for port in 0..outlets.len() {
             while let outlet = &mut outlets[port]
@@ -320,6 +339,7 @@ impl Device for Nic {
         }
     }
 
+    #[inline(always)]
     fn on_timer(&mut self, cx: &mut Context<'_>) {
         let first_record = cx.out.records.len();
         if self.next_chore <= cx.now {

@@ -9,6 +9,7 @@ use crate::node::Context;
 use crate::packet::Packet;
 use crate::port::Port;
 use crate::prefetch::{prefetch, prefetch_start};
+use crate::units::Time;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Outlet {
@@ -52,6 +53,7 @@ impl Outlet {
     }
 
     /// Queues a reply. None is made for a port that is not usable.
+    #[inline(always)]
     pub fn add_reply(&mut self, reply: Box<Packet>, cx: &Context<'_>) {
         if !self.link.is_usable() {
             return;
@@ -68,6 +70,7 @@ impl Outlet {
         self.lines[priority.index()].connections.push_back(id);
     }
 
+    #[inline(always)]
     pub fn send_reply(&mut self, reply: Box<Packet>, cx: &mut Context<'_>) {
         self.control_sent += u64::from(reply.kind.is_control());
         self.link.transmit(reply, cx);
@@ -80,6 +83,12 @@ impl Outlet {
 
     pub fn has_work(&self) -> bool {
         self.link.has_work() || self.has_unstoppable()
+    }
+
+    /// Whether it has work, and nobody is coming back for it.
+    #[inline(always)]
+    pub fn needs_serving(&self) -> bool {
+        self.link.wake_time() == Time::NEVER && self.has_work()
     }
 
     fn has_unstoppable(&self) -> bool {

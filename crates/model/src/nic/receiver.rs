@@ -64,7 +64,21 @@ pub(super) struct Reception {
 }
 
 impl Receiver {
+    /// Turns `packet` into its ACK and says so, if it is the next of a message and nothing more.
     #[inline(always)]
+    pub fn receive_plain(&mut self, packet: &mut Packet, cx: &Context<'_>) -> bool {
+        let inbound = self.inbound.get_or_default((packet.src, packet.connection));
+        let is_plain = packet.offset == inbound.expected
+            && packet.annex.is_none()
+            && !packet.is_marked
+            && inbound.early.is_none();
+        if is_plain {
+            inbound.advance(span(packet, cx));
+            turn_round(packet, inbound.expected, cx);
+        }
+        is_plain
+    }
+
     pub fn receive(&mut self, mut packet: Box<Packet>, cx: &mut Context<'_>) -> Reception {
         let inbound = self.inbound.get_or_default((packet.src, packet.connection));
         let mut cnp = None;
@@ -80,11 +94,10 @@ impl Receiver {
             envelope = annex.envelope.take();
         }
 
-        let span = packet.frame() - cx.fabric.data_header + cx.fabric.stream_overhead();
+        let span = span(&packet, cx);
         let mut delivered = Vec::new();
         if packet.offset == inbound.expected {
-            inbound.expected += span;
-            inbound.last_stray = Bytes::ZERO;
+            inbound.advance(span);
             delivered.extend(envelope.map(|envelope| (envelope, inbound.expected)));
         } else if packet.offset > inbound.expected {
             if cx.fabric.settings.nic.recovery == Recovery::GoBackN {
@@ -113,8 +126,7 @@ impl Receiver {
             news.extend((!self.written_off.remove(&id)).then_some(envelope));
         }
         let early = Some(packet.offset).filter(|&offset| offset > inbound.expected);
-        let telemetry = packet.telemetry.take();
-        *packet = Packet { telemetry, ..reply(Kind::Ack, &packet, inbound.expected, cx) };
+        turn_round(&mut packet, inbound.expected, cx);
         if early.is_some() {
             packet.annex.get_or_insert_default().early = early;
         }
@@ -162,12 +174,31 @@ impl Receiver {
 }
 
 impl Inbound {
+    /// Notes that the next `span` of the stream has come.
+    #[inline(always)]
+    fn advance(&mut self, span: Bytes) {
+        (self.expected, self.last_stray) = (self.expected + span, Bytes::ZERO);
+    }
+
     /// One NAK for a gap, and another each time the sender goes back and loses it again.
     fn discard(&mut self, stray: &Packet, cx: &Context<'_>) -> Option<Box<Packet>> {
         let is_news = self.last_stray <= self.expected || stray.offset <= self.last_stray;
         self.last_stray = stray.offset;
         is_news.then(|| Box::new(reply(Kind::Nak, stray, self.expected, cx)))
     }
+}
+
+/// What a data packet takes of its stream.
+#[inline(always)]
+fn span(data: &Packet, cx: &Context<'_>) -> Bytes {
+    data.frame() - cx.fabric.data_header + cx.fabric.stream_overhead()
+}
+
+/// Makes a data packet into its ACK.
+#[inline(always)]
+fn turn_round(packet: &mut Packet, expected: Bytes, cx: &Context<'_>) {
+    let telemetry = packet.telemetry.take();
+    *packet = Packet { telemetry, ..reply(Kind::Ack, packet, expected, cx) };
 }
 
 #[inline(always)]

@@ -20,15 +20,20 @@ impl<K: Eq + Hash, V> Default for RecentMap<K, V> {
 }
 
 impl<K: Copy + Eq + Hash, V: Default> RecentMap<K, V> {
-    #[inline]
+    #[inline(always)]
     pub fn get_or_default(&mut self, key: K) -> &mut V {
         if self.entries.get(self.recent).is_none_or(|(recent, _)| *recent != key) {
-            self.recent = *self.places.entry(key).or_insert_with(|| {
-                self.entries.push((key, V::default()));
-                self.entries.len() - 1
-            });
+            self.look_up(key);
         }
         &mut self.entries[self.recent].1
+    }
+
+    #[inline(never)]
+    fn look_up(&mut self, key: K) {
+        self.recent = *self.places.entry(key).or_insert_with(|| {
+            self.entries.push((key, V::default()));
+            self.entries.len() - 1
+        });
     }
 
     pub fn get(&self, key: &K) -> Option<&V> {

@@ -132,6 +132,7 @@ impl Sender {
     }
 
     /// Acts on the alarms and checks that are due.
+    #[inline(always)]
     pub fn on_timer(&mut self, outlets: &mut [Outlet], cx: &mut Context<'_>) {
         while let Some(id) = self.alarms.take_due(cx.now) {
             if let Some(entry) = &mut self.entries[id.place(self.first_id)]
@@ -141,6 +142,13 @@ impl Sender {
                 entry.line_up(outlets, &mut self.alarms, cx);
             }
         }
+        if self.checks.next_time() <= cx.now {
+            self.check_on_acks(outlets, cx);
+        }
+    }
+
+    #[cold]
+    fn check_on_acks(&mut self, outlets: &mut [Outlet], cx: &mut Context<'_>) {
         while let Some(id) = self.checks.take_due(cx.now) {
             let mut next_check = Time::NEVER;
             self.update(id, outlets, cx, |entry, outlets, cx| {

@@ -114,6 +114,7 @@ impl Stream {
     }
 
     /// Cuts off the next packet. There must be something unsent.
+    #[inline(always)]
     pub fn take_segment(&mut self, fabric: &Fabric) -> Segment {
         let segment = self.cut(&self.posted[self.cursor], self.next, fabric);
         self.next += segment.span;
@@ -140,7 +141,7 @@ impl Stream {
         (&self.posted[place], offset - begin)
     }
 
-    #[inline]
+    #[inline(always)]
     fn cut(&self, posted: &Posted, offset: Bytes, fabric: &Fabric) -> Segment {
         let overhead = fabric.stream_overhead();
         let span = (posted.ends_at - offset).min(fabric.settings.packet.payload + overhead);

@@ -41,12 +41,14 @@ impl Throttle {
         self.react(self.allowance.next_tick, Signal::Tick, fabric);
     }
 
+    #[inline(always)]
     pub fn signal(&mut self, now: Time, signal: Signal<'_>, fabric: &Fabric) {
         self.catch_up(now, fabric);
         self.react(now, signal, fabric);
     }
 
     /// Notes that a `frame` has started, which takes `span` of the window.
+    #[inline(always)]
     pub fn on_sent(&mut self, now: Time, frame: Bytes, span: Bytes, fabric: &Fabric) {
         self.allowance = fabric.scheme.react(&mut self.state, &self.path, now, Signal::Sent(span));
         self.last_sent = Some((now, frame));
@@ -82,7 +84,7 @@ impl Throttle {
         self.allowance.rate <= slow || self.allowance.window <= small
     }
 
-    #[inline]
+    #[inline(always)]
     fn react(&mut self, now: Time, signal: Signal<'_>, fabric: &Fabric) {
         let rate = self.allowance.rate;
         self.allowance = fabric.scheme.react(&mut self.state, &self.path, now, signal);

@@ -112,7 +112,7 @@ macro_rules! register {
             ///
             /// # Panics
             /// If `state` was started by another scheme.
-            #[inline]
+            #[inline(always)]
             pub fn react(
                 &self,
                 state: &mut AnyState,
