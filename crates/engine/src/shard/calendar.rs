@@ -39,16 +39,17 @@ impl Calendar {
             if self.firsts[block] >= end {
                 continue;
             }
-            let (mut found, mut count, mut first) = ([0; BLOCK], 0, Time::NEVER);
-            for (place, time) in (block * BLOCK..).zip(&mut self.times[block]) {
-                let is_due = (*time < end) & (place.wrapping_sub(places.start) < places.len());
-                found[count % BLOCK] = place;
-                count += usize::from(is_due);
-                *time = std::hint::select_unpredictable(is_due, Time::NEVER, *time);
-                first = first.min(*time);
+            let times = &mut self.times[block];
+            let mut bits = times.iter().rfold(0u32, |bits, &at| bits << 1 | u32::from(at < end));
+            while bits != 0 {
+                let offset = bits.trailing_zeros() as usize % BLOCK;
+                bits &= bits - 1;
+                if places.contains(&(block * BLOCK + offset)) {
+                    times[offset] = Time::NEVER;
+                    due.push(block * BLOCK + offset);
+                }
             }
-            self.firsts[block] = first;
-            due.extend_from_slice(&found[..count]);
+            self.firsts[block] = times.iter().copied().fold(Time::NEVER, Time::min);
         }
     }
 }

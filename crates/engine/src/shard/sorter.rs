@@ -6,6 +6,8 @@ use fabric_model::units::Time;
 
 /// Up to this many are sorted by insertion alone.
 const FEW: usize = 12;
+/// Of so many, only a few may be due, since short windows leave most waiting.
+const WORTH_COUNTING: usize = 96;
 /// A window is cut into at most so many buckets.
 const BUCKETS: usize = 4096;
 /// Insertion is given up if it takes more steps than this for each arrival.
@@ -36,8 +38,9 @@ impl Sorter {
         if self.slots.len() < waiting.len() {
             self.slots.resize(waiting.len(), None);
         }
-        let count = match waiting.len() {
-            ..=FEW => self.pick(waiting, end),
+        let due = waiting.iter().filter(|arrival| arrival.at < end);
+        let count = match (waiting.len() <= WORTH_COUNTING).then(|| due.count()) {
+            Some(count @ ..=FEW) => self.pick(waiting, end, count),
             _ => self.spread(waiting, window),
         };
         let due = &mut self.slots[..count];
@@ -45,15 +48,20 @@ impl Sorter {
         (due, waiting.iter().map(|arrival| arrival.at).fold(Time::NEVER, Time::min))
     }
 
-    /// Moves those that are due to the first slots, and counts them. They keep the order in which
-    /// they were added, which is usually the right one.
+    /// Moves the `count` that are due to the first slots, in the order in which they were added if
+    /// that costs nothing, as it is usually the right one.
     #[inline(always)]
-    fn pick(&mut self, waiting: &mut Vec<Arrival>, end: Time) -> usize {
-        let due = waiting.extract_if(.., |arrival| arrival.at < end);
-        due.zip(&mut self.slots).map(|(arrival, slot)| fill(slot, arrival)).count()
+    fn pick(&mut self, waiting: &mut Vec<Arrival>, end: Time, count: usize) -> usize {
+        let mut place = waiting.len();
+        for slot in self.slots[..count].iter_mut().rev() {
+            let due = waiting[..place].iter().rposition(|arrival| arrival.at < end);
+            place = due.expect("they were counted");
+            fill(slot, waiting.swap_remove(place));
+        }
+        count
     }
 
-    /// Moves them there in order of bucket.
+    /// Moves them there in order of bucket, and counts them.
     #[inline(never)]
     fn spread(&mut self, waiting: &mut Vec<Arrival>, (start, end): (Time, Time)) -> usize {
         let span = (end - start).as_picos();

@@ -6,7 +6,7 @@ use std::sync::mpsc::{Receiver, TryRecvError};
 const SPINS: u32 = 1_000;
 /// About a millisecond more, in which any other thread that wants this core gets it.
 const YIELDS: u32 = 2_000;
-const SPINS_BETWEEN_CHORES: u32 = 32;
+const SPINS_BETWEEN_CHORES: u32 = 256;
 
 #[derive(Default)]
 pub(super) struct Patience {
