@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use fabric_model::Fabric;
 use fabric_model::ids::NodeId;
-use fabric_model::units::Time;
+use fabric_model::units::{Duration, Time};
 
 use super::hearing::Hearing;
 use super::patience::Patience;
@@ -23,6 +23,9 @@ pub(super) struct Hand<'a> {
     post: Post,
     seat: Seat,
     hearing: [Hearing; BANDS.len()],
+    /// A band whose cables are much longer than another's has time in hand. It runs when there is
+    /// nothing else to do, in slices this long, so that those who wait for the other need not.
+    slices: [Option<Duration>; BANDS.len()],
     announced: [Time; BANDS.len()],
     /// Set if another thread has panicked, and will never catch up.
     is_abandoned: &'a AtomicBool,
@@ -38,12 +41,18 @@ impl<'a> Hand<'a> {
     ) -> Self {
         let sources = sources(fabric, partition, nodes.iter().map(|&(id, _)| id));
         let hearing = sources.map(|sources| Hearing::new(sources, post.part()));
+        let mut lookaheads = hearing.each_ref().map(Hearing::shortest_lookahead);
+        // Hosts keep in step with their leaves, whoever else they hear from.
+        lookaheads[0] = None;
+        let slice = lookaheads.iter().flatten().min().map(|&shortest| shortest * 2);
+        let slices = lookaheads.map(|own| slice.filter(|&slice| own > Some(slice * 2)));
         let shard = Shard::new(fabric, partition, nodes);
         Self {
             seat: Seat::default(),
             shard,
             post,
             hearing,
+            slices,
             announced: BANDS.map(|_| Time::ZERO),
             is_abandoned,
         }
@@ -58,7 +67,12 @@ impl<'a> Hand<'a> {
         while !self.shard.has_reached(until) {
             let mut has_worked = false;
             for band in 0..BANDS.len() {
-                if let Some(end) = self.next_window(band, from, until) {
+                let end = match self.slices[band] {
+                    None => self.next_window(band, from, until),
+                    Some(_) if has_worked => None,
+                    Some(slice) => self.next_slice(band, from, until, slice),
+                };
+                if let Some(end) = end {
                     has_worked |=
                         self.shard.advance(band, end, &mut |to, it| self.post.send(to, it));
                 }
@@ -92,6 +106,20 @@ impl<'a> Hand<'a> {
         let accept = |arrival| self.shard.accept(arrival);
         let end = hearing.listen(&mut self.post, from, least..=wanted, accept);
         (end >= least).then_some(end.min(wanted))
+    }
+
+    /// The same, but no more than a `slice` of it.
+    fn next_slice(
+        &mut self,
+        band: usize,
+        from: Time,
+        until: Time,
+        slice: Duration,
+    ) -> Option<Time> {
+        let clock = self.shard.clock(band);
+        let allowed = self.hearing[band].limit().min(self.shard.horizon(band)).min(until);
+        let end = if allowed > clock { allowed } else { self.next_window(band, from, until)? };
+        Some(end.min(clock + slice))
     }
 
     fn announce(&mut self, band: usize) {

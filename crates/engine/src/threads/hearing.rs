@@ -42,6 +42,10 @@ impl Hearing {
         }
     }
 
+    pub fn shortest_lookahead(&self) -> Option<Duration> {
+        (!self.speakers.is_empty()).then_some(self.least_window)
+    }
+
     pub fn limit(&self) -> Time {
         self.limit
     }
