@@ -9,6 +9,7 @@ mod hand;
 mod hearing;
 mod patience;
 mod post;
+mod ring;
 mod seat;
 
 use std::iter::Cycle;

@@ -5,11 +5,10 @@ use std::sync::Arc;
 use crossbeam_utils::CachePadded;
 use crossbeam_utils::atomic::AtomicCell;
 use fabric_model::packet::Arrival;
-use fabric_model::prefetch;
 use fabric_model::topology::Topology;
 use fabric_model::units::Time;
-use rtrb::{Consumer, Producer, RingBuffer};
 
+use super::ring::{Reader, Writer, fan};
 use crate::lookahead::BANDS;
 use crate::partition::Partition;
 
@@ -24,8 +23,8 @@ pub(super) struct Post {
     part: usize,
     /// By part.
     clocks: Arc<[Clocks]>,
-    outgoing: Vec<Producer<Arrival>>,
-    incoming: Vec<Consumer<Arrival>>,
+    outgoing: Vec<Writer>,
+    incoming: Vec<Reader>,
     /// What found its ring full, and for which part it is.
     unsent: Vec<(usize, Vec<Arrival>)>,
 }
@@ -48,11 +47,12 @@ impl Post {
             unsent: Vec::new(),
         };
         let mut posts: Vec<_> = (0..parts).map(post).collect();
-        for (from, to) in (0..parts).flat_map(|from| (0..parts).map(move |to| (from, to))) {
-            let room = if from == to { 1 } else { LEAST_ROOM + links[from][to] * ROOM_PER_LINK };
-            let (producer, consumer) = RingBuffer::new(room);
-            posts[from].outgoing.push(producer);
-            posts[to].incoming.push(consumer);
+        for (from, links) in links.iter().enumerate() {
+            let room = |to| if from == to { 1 } else { LEAST_ROOM + links[to] * ROOM_PER_LINK };
+            for (to, (writer, reader)) in fan(&Vec::from_iter((0..parts).map(room))).into_iter().enumerate() {
+                posts[from].outgoing.push(writer);
+                posts[to].incoming.push(reader);
+            }
         }
         posts
     }
@@ -68,16 +68,8 @@ impl Post {
     /// Empties `mail` into the ring to `part`, or keeps what does not fit.
     #[inline]
     pub fn send(&mut self, part: usize, mail: &mut Vec<Arrival>) {
-        let ring = &mut self.outgoing[part];
-        if let Ok(room) = ring.write_chunk_uninit(mail.len()) {
-            room.fill_from_iter(mail.drain(..));
-        } else {
-            let room = ring.write_chunk_uninit(ring.slots().min(mail.len()));
-            let room = room.expect("room only grows");
-            let fitting = room.len();
-            room.fill_from_iter(mail.drain(mail.len() - fitting..));
-            self.unsent.extend((!mail.is_empty()).then(|| (part, mail.split_off(0))));
-        }
+        self.outgoing[part].write(mail);
+        self.unsent.extend((!mail.is_empty()).then(|| (part, mail.split_off(0))));
     }
 
     /// Tries again with what found its ring full, and says whether all has now gone.
@@ -90,6 +82,7 @@ impl Post {
 
     /// Tells the others that all that `band` sends before `clock` is in their rings.
     pub fn announce(&self, band: usize, clock: Time) {
+        fabric_model::prefetch(&*self.clocks[self.part][band]);
         self.clocks[self.part][band].store(clock);
     }
 
@@ -101,21 +94,17 @@ impl Post {
     /// Has the loads of a clock and of the end of a ring under way, with nothing waiting on them.
     #[inline]
     pub fn glance(&self, part: usize, band: usize) {
-        _ = (self.clock(part, band), self.incoming[part].slots());
+        _ = (self.clock(part, band), self.incoming[part].waiting());
     }
 
     /// Starts loading the mail from `part` into the cache.
     #[inline]
     pub fn warm(&self, part: usize) {
-        self.incoming[part].peek().into_iter().for_each(prefetch);
+        self.incoming[part].warm();
     }
 
     #[inline]
     pub fn collect(&mut self, part: usize, accept: impl FnMut(Arrival)) {
-        let ring = &mut self.incoming[part];
-        let waiting = ring.slots();
-        if waiting > 0 {
-            ring.read_chunk(waiting).expect("they were counted").into_iter().for_each(accept);
-        }
+        self.incoming[part].read(accept);
     }
 }
