@@ -250,7 +250,11 @@ impl<'a> Shard<'a> {
         let is_late = due.first().and_then(Option::as_ref).is_some_and(|first| first.at < start);
         assert!(!is_late, "an arrival came too late for its window");
         *events += 1 + due.len() as u64;
-        let has_telemetry = self.fabric.needs.telemetry;
+        let (has_telemetry, is_warm) =
+            (self.fabric.needs.telemetry, place < self.bands[0].places.end);
+        if has_telemetry && !is_warm {
+            due.iter().take(TELEMETRY_AHEAD).flatten().for_each(&warm_telemetry);
+        }
         let arrivals = std::iter::from_fn(|| {
             if has_telemetry && let Some(Some(coming)) = due.get(TELEMETRY_AHEAD) {
                 warm_telemetry(coming);

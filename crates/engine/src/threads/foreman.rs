@@ -17,8 +17,8 @@ const SHORT_REST: u32 = 8;
 const UPHEAVAL: f64 = 3.0;
 /// Speeds differ this much by chance, and too few threads cost more than too many.
 const FEWER_MUST_GAIN: f64 = 1.15;
-/// Threads that get less than this share of their cores are in each other's way, or in another's.
-const STARVED: f64 = 0.85;
+/// A thread that gets less than this share of a core is in another's way, and holds up the rest.
+const STARVED: f64 = 0.7;
 /// Transmissions a second that one thread might match. Halving a team that mostly waits gains
 /// nothing, so one that is slower than this tries a single thread.
 const SPEED_OF_ONE: f64 = 2e7;
@@ -31,6 +31,8 @@ pub(super) struct Shift {
     pub wall: Duration,
     /// Summed over its threads, whether they worked or waited.
     pub processor: Duration,
+    /// The same for whichever had least in each stretch.
+    pub least_processor: Duration,
 }
 
 impl Shift {
@@ -93,6 +95,7 @@ impl Foreman {
         shift.transmissions += stretch.transmissions;
         shift.wall += stretch.wall;
         shift.processor += stretch.processor;
+        shift.least_processor += stretch.least_processor;
         let team = if self.team > self.most {
             self.most
         } else if shift.wall < SHIFT.max(changeover * 2) {
@@ -132,7 +135,7 @@ impl Foreman {
         self.rested += self.shift.wall;
         let change = self.shift.density() / self.density;
         let cores = self.shift.processor.div_duration_f64(self.shift.wall);
-        let is_starved = cores < self.team as f64 * STARVED;
+        let is_starved = self.shift.least_processor < self.shift.wall.mul_f64(STARVED);
         let is_upheaval = !(1.0 / UPHEAVAL..UPHEAVAL).contains(&change);
         let rest = if is_upheaval || is_starved { SHORT_REST } else { REST };
         if self.most == 1 || self.rested < self.loss * rest {
@@ -151,7 +154,7 @@ impl Foreman {
             return self.team + (step.min(self.most - self.team) >> halvings).max(1);
         }
         match halvings {
-            0 if is_starved => (cores as usize).max(1),
+            0 if is_starved => (cores as usize).clamp(1, self.team - 1),
             0 if self.shift.speed() < SPEED_OF_ONE => 1,
             _ => self.team - ((self.team / 2) >> halvings).max(1),
         }
@@ -171,7 +174,9 @@ mod tests {
             _ => 2_000_000,
         };
         let wall = Duration::from_nanos(transmissions * 100 / team as u64 + 100 * meeting);
-        Shift { stretches: 1, transmissions, wall, processor: wall * team.min(free_cores) as u32 }
+        let processor = wall * team.min(free_cores) as u32;
+        let least_processor = wall / team.div_ceil(free_cores) as u32;
+        Shift { stretches: 1, transmissions, wall, processor, least_processor }
     }
 
     /// How much longer it takes than with the best team for each phase of (stretches, their
@@ -201,7 +206,7 @@ mod tests {
 
     #[test]
     fn it_leaves_the_cores_that_others_use() {
-        for free_cores in [2, 5, 16, 24] {
+        for free_cores in [2, 5, 16, 24, 31] {
             let slowdown = slowdown(&[(2_000, 500_000, free_cores)]);
             assert!(slowdown < 1.3, "{slowdown} with {free_cores} cores");
         }

@@ -46,8 +46,9 @@ struct Report {
     survey: Survey,
     /// Each with how many events it has had since it was dealt.
     nodes: Vec<(NodeId, Origin, u64)>,
-    /// How long the thread had a core.
+    /// How long the threads had a core in all, and the one that had it least.
     processor: Duration,
+    least_processor: Duration,
 }
 
 /// One thread, whether or not it is in the team.
@@ -126,7 +127,8 @@ impl Worker<'_> {
             (Order::Disband, hand) => nodes = hand.take().map_or(nodes, |it| it.shard.disband()),
             (_, None) => unreachable!("only the team gets orders"),
         }
-        Report { survey, nodes, processor: began.elapsed() }
+        let processor = began.elapsed();
+        Report { survey, nodes, processor, least_processor: processor }
     }
 }
 
@@ -147,6 +149,7 @@ impl Team<'_> {
             total.survey.merge(report.survey);
             total.nodes.append(&mut report.nodes);
             total.processor += report.processor;
+            total.least_processor = total.least_processor.min(report.least_processor);
         }
         total
     }
@@ -181,11 +184,12 @@ impl Crew for Team<'_> {
             self.resize(size);
         }
         let began = Instant::now();
-        let Report { survey, processor, .. } = self.command(|| Order::Advance { from, until });
+        let Report { survey, processor, least_processor, .. } =
+            self.command(|| Order::Advance { from, until });
         let sent = survey.census.transmissions;
         if let Some(before) = self.transmissions.replace(sent) {
             let (transmissions, wall) = (sent.saturating_sub(before), began.elapsed());
-            let stretch = Shift { stretches: 1, transmissions, wall, processor };
+            let stretch = Shift { stretches: 1, transmissions, wall, processor, least_processor };
             self.next_size = self.foreman.review(stretch, self.changeover);
         }
         Ok(survey)

@@ -49,7 +49,9 @@ impl Post {
         let mut posts: Vec<_> = (0..parts).map(post).collect();
         for (from, links) in links.iter().enumerate() {
             let room = |to| if from == to { 1 } else { LEAST_ROOM + links[to] * ROOM_PER_LINK };
-            for (to, (writer, reader)) in fan(&Vec::from_iter((0..parts).map(room))).into_iter().enumerate() {
+            for (to, (writer, reader)) in
+                fan(&Vec::from_iter((0..parts).map(room))).into_iter().enumerate()
+            {
                 posts[from].outgoing.push(writer);
                 posts[to].incoming.push(reader);
             }

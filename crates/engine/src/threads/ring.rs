@@ -46,16 +46,31 @@ impl Ring {
     }
 }
 
-pub struct Writer { ring: Ring, written: u32, read: u32 }
-pub struct Reader { ring: Ring, read: u32, told: u32 }
+pub struct Writer {
+    ring: Ring,
+    written: u32,
+    read: u32,
+}
+pub struct Reader {
+    ring: Ring,
+    read: u32,
+    told: u32,
+}
 
 pub fn fan(rooms: &[usize]) -> Vec<(Writer, Reader)> {
-    let ends: Arc<[Ends]> = (0..rooms.len().div_ceil(ENDS_IN_A_LINE)).map(|_| Ends::default()).collect();
-    rooms.iter().enumerate().map(|(number, room)| {
-        let slots = (0..room.next_power_of_two()).map(|_| Slot(UnsafeCell::new(MaybeUninit::uninit()))).collect();
-        let ring = Ring { slots, ends: ends.clone(), number, read: Arc::default() };
-        (Writer { ring: ring.clone(), written: 0, read: 0 }, Reader { ring, read: 0, told: 0 })
-    }).collect()
+    let ends: Arc<[Ends]> =
+        (0..rooms.len().div_ceil(ENDS_IN_A_LINE)).map(|_| Ends::default()).collect();
+    rooms
+        .iter()
+        .enumerate()
+        .map(|(number, room)| {
+            let slots = (0..room.next_power_of_two())
+                .map(|_| Slot(UnsafeCell::new(MaybeUninit::uninit())))
+                .collect();
+            let ring = Ring { slots, ends: ends.clone(), number, read: Arc::default() };
+            (Writer { ring: ring.clone(), written: 0, read: 0 }, Reader { ring, read: 0, told: 0 })
+        })
+        .collect()
 }
 
 impl Writer {
