@@ -16,8 +16,8 @@ pub(super) struct Hearing {
     /// All mail that is due before this has been collected.
     limit: Time,
     least_window: Duration,
-    /// The speaker that it found furthest behind, if that was too far.
-    waits_for: Option<usize>,
+    /// The speaker that it last waited for.
+    slowest: usize,
 }
 
 struct Speaker {
@@ -38,7 +38,7 @@ impl Hearing {
             limit: if speakers.is_empty() { Time::NEVER } else { Time::ZERO },
             least_window: shortest.unwrap_or(Duration::from_picos(1)),
             speakers,
-            waits_for: None,
+            slowest: 0,
         }
     }
 
@@ -66,28 +66,24 @@ impl Hearing {
         mut accept: impl FnMut(Arrival),
     ) -> Time {
         let (least, most) = wanted.into_inner();
-        let is_late = |slowest: usize| self.speakers[slowest].read(post, from, least) < least;
-        if self.limit >= most || self.waits_for.is_some_and(is_late) {
+        if self.limit >= most || self.speakers[self.slowest].read(post, from, least) < least {
             return self.limit;
         }
-        let unknown = self.speakers.iter().filter(|speaker| speaker.posted < most);
-        unknown.for_each(|speaker| post.glance(speaker.source.part, speaker.source.band));
         let horizons = self.speakers.iter_mut().map(|speaker| speaker.read(post, from, most));
         let (end, slowest) = horizons.zip(0..).min().expect("it hears from somebody");
-        self.waits_for = (end < least).then_some(slowest);
-        // If it must wait, it spends the time on the mail of those who are ready.
-        let needed = end.max(least);
+        self.slowest = slowest;
+        if end < least {
+            return self.limit;
+        }
         // Looking at every ring before emptying any has the loads under way together.
-        let is_owed = |speaker: &Speaker| speaker.collected < needed && speaker.posted >= needed;
+        let is_owed = |speaker: &Speaker| speaker.collected < end;
         self.speakers.iter().filter(|it| is_owed(it)).for_each(|it| post.warm(it.source.part));
         for speaker in self.speakers.iter_mut().filter(|it| is_owed(it)) {
             speaker.collected = speaker.posted;
             post.collect(speaker.source.part, &mut accept);
         }
-        if end >= least {
-            self.limit = end;
-        }
-        self.limit
+        self.limit = end;
+        end
     }
 }
 

@@ -93,12 +93,6 @@ impl Post {
         self.clocks[part][band].load()
     }
 
-    /// Has the loads of a clock and of the end of a ring under way, with nothing waiting on them.
-    #[inline]
-    pub fn glance(&self, part: usize, band: usize) {
-        _ = (self.clock(part, band), self.incoming[part].waiting());
-    }
-
     /// Starts loading the mail from `part` into the cache.
     #[inline]
     pub fn warm(&self, part: usize) {
