@@ -16,6 +16,9 @@ use crate::partition::Partition;
 /// other.
 pub(crate) const BANDS: [Tier; 4] = [Tier::Host, Tier::Aggregation, Tier::Leaf, Tier::Core];
 
+/// The place of the hosts in [`BANDS`].
+pub(crate) const HOSTS: usize = 0;
+
 /// The place in [`BANDS`] of the band that `node` is in.
 pub(crate) fn band_of(node: NodeId, fabric: &Fabric) -> usize {
     let tier = fabric.topology.tier(node);
@@ -64,6 +67,11 @@ pub(crate) fn sources(
     // Any host may send a notice to any other. Most runs never do, and are not held back by it.
     let (silent_until, lookahead) = (fabric.earliest_notice(), fabric.notice_delay);
     let notifiers = (0..partition.parts()).filter(|_| has_hosts);
-    sources[0].extend(notifiers.map(|part| Source { part, band: 0, silent_until, lookahead }));
+    sources[HOSTS].extend(notifiers.map(|part| Source {
+        part,
+        band: HOSTS,
+        silent_until,
+        lookahead,
+    }));
     sources
 }

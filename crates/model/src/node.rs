@@ -1,6 +1,6 @@
 //! A switch or a NIC, as an engine sees it.
 
-use derive_more::{Add, Sum};
+use derive_more::{Add, Sub, Sum};
 use serde::{Deserialize, Serialize};
 
 use crate::fabric::Fabric;
@@ -57,7 +57,7 @@ impl Outbox {
 }
 
 /// How far some nodes have got. Censuses add up.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Add, Sum, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Add, Sub, Sum, Serialize, Deserialize)]
 pub struct Census {
     /// Hosts with a message still to start or to finish.
     pub busy_hosts: u64,

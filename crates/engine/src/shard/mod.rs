@@ -14,7 +14,7 @@ use fabric_model::units::Time;
 use fabric_model::{Census, Fabric, Node, Outbox, Trays, prefetch};
 
 use crate::conductor::Survey;
-use crate::lookahead::{BANDS, Source, band_of, sources};
+use crate::lookahead::{BANDS, HOSTS, Source, band_of, sources};
 use crate::origin::{Origin, Snapshot};
 use crate::partition::Partition;
 use calendar::Calendar;
@@ -30,8 +30,10 @@ pub(crate) struct Shard<'a> {
     fabric: &'a Fabric,
     /// Band after band. A node's *place* is its position here.
     stations: Vec<Station>,
-    /// For each node, its last census, and its count of events at the time.
-    censuses: Vec<Option<(Census, u64)>>,
+    /// Each node's last census, their sum, and the places of the nodes that have run since.
+    censuses: Vec<Census>,
+    census: Census,
+    uncounted: Vec<usize>,
     bands: [Band; BANDS.len()],
     calendar: Calendar,
     sorter: Sorter,
@@ -49,6 +51,7 @@ struct Station {
     shelf: Shelf,
     /// Its windows and arrivals, counted.
     events: u64,
+    is_counted: bool,
 }
 
 struct Band {
@@ -80,7 +83,9 @@ impl<'a> Shard<'a> {
         let mut shard = Self {
             fabric,
             stations: Vec::with_capacity(nodes.len()),
-            censuses: vec![None; nodes.len()],
+            censuses: vec![Census::default(); nodes.len()],
+            census: Census::default(),
+            uncounted: (0..nodes.len()).collect(),
             bands,
             calendar: Calendar::new(nodes.len()),
             sorter: Sorter::default(),
@@ -91,7 +96,12 @@ impl<'a> Shard<'a> {
         for (place, (id, origin)) in nodes.into_iter().enumerate() {
             let (node, arrivals) = origin.into_node(fabric, id);
             shard.calendar.note(place, node.next_timer());
-            shard.stations.push(Station { node, shelf: Shelf::default(), events: 0 });
+            shard.stations.push(Station {
+                node,
+                shelf: Shelf::default(),
+                events: 0,
+                is_counted: false,
+            });
             arrivals.into_iter().for_each(|arrival| shard.accept(arrival));
         }
         shard
@@ -244,14 +254,17 @@ impl<'a> Shard<'a> {
         window @ (start, end): (Time, Time),
         warm_telemetry: impl Fn(&Arrival),
     ) {
-        let Station { node, shelf, events } = &mut self.stations[place];
+        let Station { node, shelf, events, is_counted } = &mut self.stations[place];
+        if std::mem::take(is_counted) {
+            self.uncounted.push(place);
+        }
         let tray = &mut self.outbox.arrivals[place];
         let (mut due, next_arrival) = shelf.take(tray, window, &mut self.sorter);
         let is_late = due.first().and_then(Option::as_ref).is_some_and(|first| first.at < start);
         assert!(!is_late, "an arrival came too late for its window");
         *events += 1 + due.len() as u64;
         let (has_telemetry, is_warm) =
-            (self.fabric.needs.telemetry, place < self.bands[0].places.end);
+            (self.fabric.needs.telemetry, place < self.bands[HOSTS].places.end);
         if has_telemetry && !is_warm {
             due.iter().take(TELEMETRY_AHEAD).flatten().for_each(&warm_telemetry);
         }
@@ -267,22 +280,29 @@ impl<'a> Shard<'a> {
 
     /// The state of its nodes at the stop at `now`.
     pub fn survey(&mut self, now: Time) -> Survey {
-        let hosts = self.stations.get_mut(self.bands[0].places.clone()).unwrap_or_default();
+        let hosts = self.stations.get_mut(self.bands[HOSTS].places.clone()).unwrap_or_default();
         if let Some(host) = self.fabric.metered_host
             && let Ok(place) = hosts.binary_search_by_key(&host, |station| station.node.id())
         {
             hosts[place].node.read_meter(self.fabric, now, &mut self.outbox);
         }
-        let censuses = self.censuses.iter_mut().zip(&self.stations).map(|(last, station)| {
-            last.take_if(|&mut (_, then)| then != station.events);
-            last.get_or_insert_with(|| (station.node.census(self.fabric), station.events)).0
-        });
+        self.count();
         let records = std::mem::take(&mut self.outbox.records);
         Survey {
-            census: censuses.sum(),
+            census: self.census,
             next_event: self.next_event(),
             records: Vec::from_iter((!records.is_empty()).then_some(records)),
             snapshots: Vec::new(),
+        }
+    }
+
+    /// Brings its census up to date. In a quiet stretch that takes few nodes.
+    fn count(&mut self) {
+        for place in self.uncounted.drain(..) {
+            let (station, last) = (&mut self.stations[place], &mut self.censuses[place]);
+            let census = station.node.census(self.fabric);
+            self.census = self.census + census - std::mem::replace(last, census);
+            station.is_counted = true;
         }
     }
 
@@ -297,7 +317,7 @@ impl<'a> Shard<'a> {
 
     /// Gives up its nodes to be dealt again, each with how many events it has had here.
     pub fn disband(mut self) -> Vec<(NodeId, Origin, u64)> {
-        let leave = |(place, Station { node, mut shelf, events })| {
+        let leave = |(place, Station { node, mut shelf, events, .. })| {
             let mut arrivals = std::mem::take(&mut self.outbox.arrivals[place]);
             shelf.put_back(&mut arrivals, Time::NEVER);
             (node.id(), Origin::Moved(node, arrivals), events)
@@ -307,6 +327,7 @@ impl<'a> Shard<'a> {
 
     /// Ends the run. The shard has no nodes afterwards.
     pub fn finish(&mut self, now: Time) -> Survey {
+        self.count();
         for station in self.stations.drain(..) {
             station.node.finish(self.fabric, now, &mut self.outbox);
         }

@@ -7,13 +7,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use fabric_model::Fabric;
 use fabric_model::ids::NodeId;
+use fabric_model::topology::Tier;
 use fabric_model::units::{Duration, Time};
 
 use super::hearing::Hearing;
 use super::patience::Patience;
 use super::post::Post;
 use super::seat::Seat;
-use crate::lookahead::{BANDS, sources};
+use crate::lookahead::{BANDS, HOSTS, sources};
 use crate::origin::Origin;
 use crate::partition::Partition;
 use crate::shard::Shard;
@@ -43,7 +44,7 @@ impl<'a> Hand<'a> {
         let hearing = sources.map(|sources| Hearing::new(sources, post.part()));
         let mut lookaheads = hearing.each_ref().map(Hearing::shortest_lookahead);
         // Hosts keep in step with their leaves, whoever else they hear from.
-        lookaheads[0] = None;
+        lookaheads[HOSTS] = None;
         let slice = lookaheads.iter().flatten().min().map(|&shortest| shortest * 2);
         let slices = lookaheads.map(|own| slice.filter(|&slice| own > Some(slice * 2)));
         let shard = Shard::new(fabric, partition, nodes);
@@ -99,7 +100,10 @@ impl<'a> Hand<'a> {
     fn next_window(&mut self, band: usize, from: Time, until: Time) -> Option<Time> {
         let (clock, hearing) = (self.shard.clock(band), &mut self.hearing[band]);
         let wanted = self.shard.horizon(band).min(until);
-        if wanted <= clock {
+        // Notices hold hosts to steps of half the length that their leaves allow. Unless the leaves
+        // wait to be overtaken, every switch takes the short steps too.
+        let awaits_hosts = BANDS[band] == Tier::Leaf && self.shard.clock(HOSTS) <= clock;
+        if wanted <= clock || awaits_hosts {
             return None;
         }
         let least = (clock + hearing.least_window()).min(wanted);
