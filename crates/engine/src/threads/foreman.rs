@@ -148,15 +148,16 @@ impl Foreman {
         let tries_more =
             self.team == 1 || (self.tries_more && self.team < self.most && !is_starved);
         // The boldest step comes first, then smaller ones, then the boldest again.
-        let halvings = self.failures[usize::from(tries_more)] % 3;
+        let attempt = self.failures[usize::from(tries_more)] % 3;
         if tries_more {
             let step = (self.team as f64 * change.max(1.0)) as usize;
-            return self.team + (step.min(self.most - self.team) >> halvings).max(1);
+            return self.team + (step.min(self.most - self.team) >> attempt).max(1);
         }
-        match halvings {
+        let is_slow = self.shift.speed() < SPEED_OF_ONE;
+        match attempt {
             0 if is_starved => (cores as usize).clamp(1, self.team - 1),
-            0 if self.shift.speed() < SPEED_OF_ONE => 1,
-            _ => self.team - ((self.team / 2) >> halvings).max(1),
+            0 if is_slow => 1,
+            _ => self.team - ((self.team / 2) >> (attempt.saturating_sub(is_slow.into()))).max(1),
         }
     }
 }
