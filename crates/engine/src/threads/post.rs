@@ -5,10 +5,11 @@ use std::sync::Arc;
 use crossbeam_utils::CachePadded;
 use crossbeam_utils::atomic::AtomicCell;
 use fabric_model::packet::Arrival;
+use fabric_model::prefetch;
 use fabric_model::topology::Topology;
 use fabric_model::units::Time;
 
-use super::ring::{Reader, Writer, fan};
+use super::ring::{Reader, Writer, rings};
 use crate::lookahead::BANDS;
 use crate::partition::Partition;
 
@@ -47,11 +48,10 @@ impl Post {
             unsent: Vec::new(),
         };
         let mut posts: Vec<_> = (0..parts).map(post).collect();
-        for (from, links) in links.iter().enumerate() {
-            let room = |to| if from == to { 1 } else { LEAST_ROOM + links[to] * ROOM_PER_LINK };
-            for (to, (writer, reader)) in
-                fan(&Vec::from_iter((0..parts).map(room))).into_iter().enumerate()
-            {
+        for (to, links) in links.iter().enumerate() {
+            let room = |from| if from == to { 1 } else { LEAST_ROOM + links[from] * ROOM_PER_LINK };
+            let rings = rings(&Vec::from_iter((0..parts).map(room)));
+            for (from, (writer, reader)) in rings.into_iter().enumerate() {
                 posts[from].outgoing.push(writer);
                 posts[to].incoming.push(reader);
             }
@@ -84,7 +84,7 @@ impl Post {
 
     /// Tells the others that all that `band` sends before `clock` is in their rings.
     pub fn announce(&self, band: usize, clock: Time) {
-        fabric_model::prefetch(&*self.clocks[self.part][band]);
+        prefetch(&*self.clocks[self.part][band]);
         self.clocks[self.part][band].store(clock);
     }
 

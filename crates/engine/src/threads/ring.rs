@@ -1,12 +1,11 @@
-//! Rings of arrivals from one thread to each of the others.
+//! Rings that carry arrivals from each of several threads to one.
 //!
-//! A library's ring has its end in a cache line of its own. Writing to eight of them then waits for
-//! eight lines in turn. Here one sender's ends lie together, and every line is asked for ahead.
+//! A library's ring has its end in a cache line of its own, and the reader of 32 must then fetch 32
+//! lines to learn what has come. Here they share two. See `journal/037-fewer-instructions.md`.
 
 #![expect(unsafe_code, reason = "a slot passes between two threads without a lock")]
 
 use std::cell::UnsafeCell;
-use std::mem::MaybeUninit;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
@@ -15,23 +14,56 @@ use fabric_model::packet::Arrival;
 use fabric_model::prefetch;
 
 const ENDS_IN_A_LINE: usize = 16;
+/// The processor finds the rest of a longer run of slots by itself.
+const SLOTS_WARMED: u32 = 16;
 
-#[repr(align(64))]
-#[derive(Default)]
-struct Ends([AtomicU32; ENDS_IN_A_LINE]);
+/// The one end that fills a ring. Counts wrap.
+pub(super) struct Writer {
+    ring: Ring,
+    written: u32,
+    /// What the reader had read, when it last looked.
+    read: u32,
+}
 
-#[repr(align(32))]
-struct Slot(UnsafeCell<MaybeUninit<Arrival>>);
+/// The one end that empties it.
+pub(super) struct Reader {
+    ring: Ring,
+    read: u32,
+}
 
-// SAFETY: only one end may touch a slot at a time, as the two counts say.
-unsafe impl Sync for Slot {}
-
+/// The slots from the reader's count up to the writer's are the reader's, and the rest are the
+/// writer's. Each hands slots over by storing its count.
 #[derive(Clone)]
 struct Ring {
+    /// A power of two of them.
     slots: Arc<[Slot]>,
+    read: Arc<CachePadded<AtomicU32>>,
+    /// How much has been written to each of the reader's rings, and which of those this is.
     ends: Arc<[Ends]>,
     number: usize,
-    read: Arc<CachePadded<AtomicU32>>,
+}
+
+#[derive(Default)]
+#[repr(align(64))]
+struct Ends([AtomicU32; ENDS_IN_A_LINE]);
+
+#[derive(Default)]
+#[repr(align(32))]
+struct Slot(UnsafeCell<Option<Arrival>>);
+
+// SAFETY: a slot is one end's at a time, as `Ring` says, and an arrival may change threads.
+unsafe impl Sync for Slot where Arrival: Send {}
+
+/// Makes one reader's rings, each with at least so much room.
+pub(super) fn rings(rooms: &[usize]) -> Vec<(Writer, Reader)> {
+    let ends: Arc<[_]> = rooms.chunks(ENDS_IN_A_LINE).map(|_| Ends::default()).collect();
+    let ring = |(number, &room): (usize, &usize)| {
+        assert!(room <= 1 << 31, "counts must not wrap right round");
+        let slots = (0..room.next_power_of_two()).map(|_| Slot::default()).collect();
+        let ring = Ring { slots, read: Arc::default(), ends: ends.clone(), number };
+        (Writer { ring: ring.clone(), written: 0, read: 0 }, Reader { ring, read: 0 })
+    };
+    rooms.iter().enumerate().map(ring).collect()
 }
 
 impl Ring {
@@ -46,34 +78,8 @@ impl Ring {
     }
 }
 
-pub struct Writer {
-    ring: Ring,
-    written: u32,
-    read: u32,
-}
-pub struct Reader {
-    ring: Ring,
-    read: u32,
-    told: u32,
-}
-
-pub fn fan(rooms: &[usize]) -> Vec<(Writer, Reader)> {
-    let ends: Arc<[Ends]> =
-        (0..rooms.len().div_ceil(ENDS_IN_A_LINE)).map(|_| Ends::default()).collect();
-    rooms
-        .iter()
-        .enumerate()
-        .map(|(number, room)| {
-            let slots = (0..room.next_power_of_two())
-                .map(|_| Slot(UnsafeCell::new(MaybeUninit::uninit())))
-                .collect();
-            let ring = Ring { slots, ends: ends.clone(), number, read: Arc::default() };
-            (Writer { ring: ring.clone(), written: 0, read: 0 }, Reader { ring, read: 0, told: 0 })
-        })
-        .collect()
-}
-
 impl Writer {
+    /// Takes as much of `mail` as there is room for.
     #[inline]
     pub fn write(&mut self, mail: &mut Vec<Arrival>) {
         let room = |read| self.ring.slots.len() - self.written.wrapping_sub(read) as usize;
@@ -81,41 +87,101 @@ impl Writer {
             self.read = self.ring.read.load(Ordering::Acquire);
         }
         let staying = mail.len().saturating_sub(room(self.read));
+        // Stores wait for their lines one after another, and prefetches all at once.
+        prefetch(self.ring.written());
         for arrival in mail.drain(staying..) {
             let slot = self.ring.slot(self.written);
             prefetch(slot);
-            unsafe { (*slot.0.get()).write(arrival) };
+            // SAFETY: there was room, so the reader has handed this slot back, empty.
+            unsafe { slot.0.get().write(Some(arrival)) };
             self.written = self.written.wrapping_add(1);
         }
         prefetch(self.ring.slot(self.written.wrapping_add(2)));
-        prefetch(self.ring.written());
         self.ring.written().store(self.written, Ordering::Release);
     }
 }
 
 impl Reader {
-    #[inline]
-    pub fn waiting(&self) -> u32 {
-        self.ring.written().load(Ordering::Acquire).wrapping_sub(self.read)
-    }
-
+    /// Starts loading what waits into the cache.
     #[inline]
     pub fn warm(&self) {
-        for ahead in (0..self.waiting().min(16)).step_by(2) {
-            prefetch(self.ring.slot(self.read.wrapping_add(ahead)));
+        let waiting = self.waiting().min(SLOTS_WARMED);
+        (0..waiting).step_by(2).for_each(|it| prefetch(self.ring.slot(self.read.wrapping_add(it))));
+    }
+
+    /// Hands `accept` all that waits.
+    #[inline]
+    pub fn read(&mut self, mut accept: impl FnMut(Arrival)) {
+        let waiting = self.waiting();
+        for _ in 0..waiting {
+            // SAFETY: the writer has handed this slot over, and it has not been handed back.
+            let arrival = unsafe { (*self.ring.slot(self.read).0.get()).take() };
+            self.read = self.read.wrapping_add(1);
+            accept(arrival.expect("the writer has filled it"));
+        }
+        if waiting > 0 {
+            self.ring.read.store(self.read, Ordering::Release);
         }
     }
 
-    #[inline]
-    pub fn read(&mut self, mut accept: impl FnMut(Arrival)) {
-        for _ in 0..self.waiting() {
-            let arrival = unsafe { (*self.ring.slot(self.read).0.get()).assume_init_read() };
-            self.read = self.read.wrapping_add(1);
-            accept(arrival);
+    #[inline(always)]
+    fn waiting(&self) -> u32 {
+        self.ring.written().load(Ordering::Acquire).wrapping_sub(self.read)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use fabric_model::ids::{NodeId, PortId};
+    use fabric_model::units::Time;
+
+    use super::*;
+
+    fn numbered(numbers: std::ops::Range<u32>) -> Vec<Arrival> {
+        numbers.map(|number| Arrival::blank(Time::ZERO, NodeId(number), PortId(0))).collect()
+    }
+
+    #[test]
+    fn what_does_not_fit_stays_with_the_writer_until_there_is_room() {
+        let (mut writer, mut reader) = rings(&[4]).remove(0);
+        let (mut mail, mut count) = (numbered(0..7), 0);
+        writer.write(&mut mail);
+        writer.write(&mut mail);
+        assert_eq!(mail.len(), 3);
+
+        reader.read(|_| count += 1);
+        writer.write(&mut mail);
+        assert_eq!((count, mail.len()), (4, 0));
+    }
+
+    #[test]
+    fn everything_arrives_once_from_several_threads_even_as_the_counts_wrap() {
+        const EACH: u32 = if cfg!(miri) { 60 } else { 6_000 };
+        let (mut writers, mut readers): (Vec<_>, Vec<_>) = rings(&[1, 8, 30]).into_iter().unzip();
+        let late = u32::MAX - EACH / 2;
+        for (writer, reader) in writers.iter_mut().zip(&mut readers) {
+            (writer.written, writer.read, reader.read) = (late, late, late);
+            writer.ring.written().store(late, Ordering::Relaxed);
+            writer.ring.read.store(late, Ordering::Relaxed);
         }
-        if self.read != self.told {
-            self.told = self.read;
-            self.ring.read.store(self.read, Ordering::Release);
-        }
+
+        let mut got = Vec::new();
+        std::thread::scope(|scope| {
+            for (first, mut writer) in (0..).step_by(EACH as usize).zip(writers) {
+                let mut mail = numbered(first..first + EACH);
+                scope.spawn(move || {
+                    while !mail.is_empty() {
+                        writer.write(&mut mail);
+                        std::thread::yield_now();
+                    }
+                });
+            }
+            while got.len() < 3 * EACH as usize {
+                readers.iter_mut().for_each(|it| it.read(|arrival| got.push(arrival.node.0)));
+                std::thread::yield_now();
+            }
+        });
+        got.sort_unstable();
+        assert_eq!(got, Vec::from_iter(0..3 * EACH));
     }
 }
