@@ -11,9 +11,9 @@ const USUAL_HOPS: usize = 5;
 /// What the switches on a packet's way wrote in it.
 ///
 /// It is laid out by hand so that the place of each hop is known without reading anything, and a
-/// switch can ask for that cache line ahead of time.
+/// switch can ask for that cache line ahead of time. It fills three.
 #[derive(Debug, Clone, Default)]
-#[repr(C, align(64))]
+#[repr(C)]
 pub struct Telemetry {
     /// A hash of the ports that it left by.
     pub path: u32,

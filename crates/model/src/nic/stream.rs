@@ -64,6 +64,10 @@ impl Stream {
     pub fn post(&mut self, message: Message, watchers: Watchers, start: Time, fabric: &Fabric) {
         self.end += fabric.stream_span(message.bytes);
         let (sequence, ends_at, has_backed_off) = (self.next_sequence, self.end, false);
+        if self.posted.capacity() == 0 {
+            // Most of a flow file's connections never have two messages at once.
+            self.posted.reserve_exact(1);
+        }
         self.posted.push_back(Posted {
             message,
             watchers,
