@@ -140,7 +140,7 @@ impl Bench<'_> {
             let bar = self.bars.add(format!("{}, seed {}", planned.label, planned.seed));
             let ready = Ready::new(planned.scenario, planned.label, planned.seed)?;
             let ready = ready.with(self.args.recovery.recovery());
-            let threads = lane.keep(if is_exact { cores } else { ready.useful_threads() });
+            let threads = lane.placement(if is_exact { cores } else { ready.useful_threads() });
             let placement = self.placement(&planned.dir, threads).map_err(Failure::incomplete)?;
             let watch =
                 Watch { on_progress: &|share| bar.set(share), should_stop: &self.should_stop };
@@ -148,14 +148,14 @@ impl Bench<'_> {
         })
     }
 
-    fn placement(&self, dir: &Path, threads: usize) -> std::io::Result<Placement> {
+    fn placement(&self, dir: &Path, on_threads: Placement) -> std::io::Result<Placement> {
         Ok(match self.args.processes {
             Some(Processes(count)) => Placement::Processes {
                 count: count.map(NonZeroUsize::get),
                 command: vec![std::env::current_exe()?.into(), "node".into()],
                 dir: dir.join("processes"),
             },
-            None => Placement::Threads(threads),
+            None => on_threads,
         })
     }
 }

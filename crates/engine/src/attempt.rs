@@ -58,7 +58,9 @@ impl Attempts<'_> {
     /// Threads that work only while the nodes stand still, on the cores that the nodes were given.
     fn helpers(&self) -> ThreadPool {
         let wanted = match *self.placement {
-            Placement::Threads(count) | Placement::Processes { count: Some(count), .. } => count,
+            Placement::Threads(count)
+            | Placement::Growing { threads: count, .. }
+            | Placement::Processes { count: Some(count), .. } => count,
             Placement::Processes { count: None, .. } => MOST_HELPERS,
             Placement::Rota(_) | Placement::Machines(_) => 1,
         };
@@ -111,10 +113,12 @@ impl Attempts<'_> {
         let Self { experiment, watch, .. } = *self;
         let topology = &experiment.fabric.topology;
         let (summary, parts, kind) = match self.placement {
-            Placement::Threads(count) => self.on_threads(*count, &[], origins, conductor),
+            Placement::Threads(count) | Placement::Growing { threads: count, .. } => {
+                self.on_threads(*count, origins, conductor)
+            }
             Placement::Rota(sizes) => {
                 let most = sizes.iter().max().expect("a rota has a team");
-                self.on_threads(*most, sizes, origins, conductor)
+                self.on_threads(*most, origins, conductor)
             }
             Placement::Processes { count, command, dir } => {
                 let partition = Partition::exactly(topology, count.unwrap_or(usize::MAX));
@@ -136,13 +140,13 @@ impl Attempts<'_> {
     fn on_threads(
         &self,
         most: usize,
-        rota: &[usize],
         origins: Vec<Origin>,
         conductor: Conductor<'_>,
     ) -> (Result<Summary, Error>, usize, [&'static str; 2]) {
         let partition = Partition::by_rack(&self.experiment.fabric.topology, most);
         let conduct = |crew: &mut dyn Crew| conductor.conduct(crew);
-        let summary = threads::with_crew(self.experiment, &partition, rota, origins, conduct);
+        let summary =
+            threads::with_crew(self.experiment, &partition, self.placement, origins, conduct);
         (summary, partition.parts(), ["thread", "threads"])
     }
 }

@@ -19,6 +19,7 @@ mod processes;
 mod recorder;
 mod replay;
 mod shard;
+mod spare;
 mod threads;
 mod wire;
 
@@ -35,6 +36,7 @@ pub use partition::useful_threads;
 pub use processes::serve_as_worker;
 pub use recorder::describe;
 pub use replay::replay;
+pub use spare::SpareCores;
 
 use attempt::Attempts;
 use recorder::Recorder;
@@ -43,7 +45,16 @@ use recorder::Recorder;
 pub enum Placement {
     /// In this process, on at most this many threads.
     Threads(usize),
-    /// The same, but on teams of these sizes in turn, one for each stop, however slow that is.
+    /// The same, but it takes on more threads as other runs leave their cores.
+    Growing {
+        /// How many it has to begin with.
+        threads: usize,
+        /// How many it could use.
+        most: usize,
+        /// Where it finds the cores, and leaves them when it has done.
+        spare: SpareCores,
+    },
+    /// In this process, on teams of these sizes in turn, one for each stop, however slow that is.
     /// Tests need it, since a small fabric is soon left to one thread. There must be one at least.
     Rota(Vec<usize>),
     /// In other processes, joined by sockets.

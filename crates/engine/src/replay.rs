@@ -25,7 +25,8 @@ pub fn replay<E: From<Error>>(
 ) -> Result<Vec<PortRow>, E> {
     let topology = &experiment.fabric.topology;
     let partition = Partition::by_rack(topology, threads);
-    threads::with_crew(experiment, &partition, &[], Origin::deal(experiment), |crew| {
+    let placement = crate::Placement::Threads(partition.parts());
+    threads::with_crew(experiment, &partition, &placement, Origin::deal(experiment), |crew| {
         let mut from = Time::ZERO;
         while from < end {
             let survey = crew.advance(from, from.next_multiple(EPOCH).min(end))?;

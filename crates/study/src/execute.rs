@@ -82,18 +82,18 @@ impl<'a> Ready<'a> {
 }
 
 impl Job {
-    /// Runs it into `dir`, or goes on with it there, and measures it. `threads` is told how many
-    /// would be useful, and says how many to use.
+    /// Runs it into `dir`, or goes on with it there, and measures it. `place` is told how many
+    /// threads would be useful.
     pub fn run(
         &self,
         dir: &Path,
-        threads: impl FnOnce(usize) -> usize,
+        place: impl FnOnce(usize) -> Placement,
         watch: &Watch<'_>,
     ) -> Result<Measured, Error> {
         let scenario = self.load()?;
         let ready = Ready::new(&scenario, &self.label, self.seed)?;
         let ready = ready.with(Recovery { may_resume: true, ..Recovery::default() });
-        let placement = Placement::Threads(threads(ready.useful_threads()));
+        let placement = place(ready.useful_threads());
         Measured::of(&ready.run(dir, &placement, watch)?)
     }
 }

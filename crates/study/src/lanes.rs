@@ -1,11 +1,14 @@
 //! Shares a machine's cores between runs.
 //!
 //! Runs side by side need no meetings, so one core each is the most efficient. But 35 runs on 32
-//! cores would end with 29 cores idle, and a run cannot take on threads once it has begun. So the
-//! odd three go first, on ten or eleven cores each, and the rest follow as those cores come free.
+//! cores would end with three on all of them. So the odd three go first, on ten or eleven cores
+//! each, and the rest follow as those cores come free. Once all have begun, cores that come free go
+//! to the runs that are left.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Condvar, Mutex, MutexGuard};
+
+use fabric_engine::{Placement, SpareCores};
 
 /// The cores that one task holds, until it is dropped.
 pub struct Lane<'a> {
@@ -16,6 +19,7 @@ pub struct Lane<'a> {
 struct Pool {
     free: Mutex<usize>,
     freed: Condvar,
+    spare: SpareCores,
 }
 
 impl Pool {
@@ -25,8 +29,13 @@ impl Pool {
 }
 
 impl Lane<'_> {
+    /// Where a run goes that can use at `most` so many threads.
+    pub fn placement(&mut self, most: usize) -> Placement {
+        Placement::Growing { threads: self.keep(most), most, spare: self.pool.spare.clone() }
+    }
+
     /// Gives back all but `most` of its cores, and says how many it still has.
-    pub fn keep(&mut self, most: usize) -> usize {
+    fn keep(&mut self, most: usize) -> usize {
         let spare = self.cores.saturating_sub(most);
         self.cores -= spare;
         *self.pool.free() += spare;
@@ -49,7 +58,8 @@ pub fn side_by_side<Task: Sync, Done: Send, Failure: Send>(
     should_stop: &AtomicBool,
     work: impl Fn(&Task, &mut Lane<'_>) -> Result<Done, Failure> + Sync,
 ) -> Result<Vec<Done>, Failure> {
-    let pool = &Pool { free: Mutex::new(cores), freed: Condvar::new() };
+    let pool =
+        &Pool { free: Mutex::new(cores), freed: Condvar::new(), spare: SpareCores::default() };
     let results = Mutex::new(Vec::new());
     let (work, shared) = (&work, &results);
     std::thread::scope(|scope| {
@@ -66,6 +76,12 @@ pub fn side_by_side<Task: Sync, Done: Send, Failure: Send>(
                 should_stop.fetch_or(result.is_err(), Ordering::Relaxed);
                 shared.lock().expect("pushing does not panic").push((position, result));
             });
+        }
+        let (mut free, mut left) = (pool.free(), 0);
+        while *free + left < cores {
+            left += *free;
+            pool.spare.give(std::mem::take(&mut free));
+            free = pool.freed.wait_while(free, |free| *free == 0).expect("as above");
         }
     });
     let mut results = results.into_inner().expect("pushing does not panic");
@@ -109,6 +125,24 @@ mod tests {
             if *held + cores <= 4 { Ok(task) } else { Err("too many") }
         });
         assert_eq!(results, Ok(tasks));
+    }
+
+    #[test]
+    fn the_last_task_is_offered_the_cores_of_those_that_have_ended() {
+        let (all_have_begun, should_stop) = (std::sync::Barrier::new(3), AtomicBool::new(false));
+        let gained = side_by_side(&[0, 0, 4], 6, &should_stop, |&wanted, lane| {
+            let Placement::Growing { threads: 2, spare, .. } = lane.placement(6) else {
+                return Err("it has not a third of the cores");
+            };
+            all_have_begun.wait();
+            let mut gained = 0;
+            while gained < wanted {
+                gained += spare.take(6);
+                std::thread::yield_now();
+            }
+            Ok(gained)
+        });
+        assert_eq!(gained, Ok(vec![0, 0, 4]));
     }
 
     #[test]

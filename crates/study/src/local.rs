@@ -75,7 +75,7 @@ impl Local {
         if !Run::open(&folder).is_ok_and(|run| run.summary.can_resume()) {
             files::remove(&folder)?;
         }
-        let measured = match job.run(&folder, |useful| lane.keep(useful), watch) {
+        let measured = match job.run(&folder, |useful| lane.placement(useful), watch) {
             // A load can be sound on one seed and not on another. That is this job's trouble alone.
             Err(Error::Scenario(error)) => return Ok(Outcome::Failed(error.to_string())),
             measured => measured?,

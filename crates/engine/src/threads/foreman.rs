@@ -83,6 +83,22 @@ impl Foreman {
         }
     }
 
+    pub fn most(&self) -> usize {
+        self.most
+    }
+
+    /// Allows so many more threads. A team that had nearly all it was allowed is to take them now.
+    pub fn allow_more(&mut self, threads: usize) -> Option<usize> {
+        let team = self.rival.map_or(self.team, |(rival, _)| rival.max(self.team));
+        let was_full = team * 4 >= self.most * 3;
+        self.most += threads;
+        was_full.then(|| {
+            let Self { most, loss, density, .. } = *self;
+            *self = Self { loss, density, ..Self::new(most, most) };
+            most
+        })
+    }
+
     /// Takes note of one stretch, and says if the next should have another team. The last change
     /// of team took `changeover`.
     pub fn review(&mut self, stretch: Shift, changeover: Duration) -> Option<usize> {
@@ -211,6 +227,12 @@ mod tests {
             let slowdown = slowdown(&[(2_000, 500_000, free_cores)]);
             assert!(slowdown < 1.3, "{slowdown} with {free_cores} cores");
         }
+    }
+
+    #[test]
+    fn a_full_team_takes_new_cores_at_once_and_a_small_one_leaves_them_for_later() {
+        assert_eq!(Foreman::new(16, 16).allow_more(16), Some(32));
+        assert_eq!(Foreman::new(1, 16).allow_more(16), None);
     }
 
     #[test]

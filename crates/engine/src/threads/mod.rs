@@ -24,10 +24,10 @@ use fabric_model::ids::NodeId;
 use fabric_model::units::Time;
 use fabric_model::{Experiment, Fabric};
 
-use crate::Error;
 use crate::conductor::{Crew, Survey};
 use crate::origin::{Origin, Snapshot};
 use crate::partition::Partition;
+use crate::{Error, Placement, SpareCores};
 use foreman::{Foreman, Shift};
 use hand::Hand;
 use patience::receive;
@@ -61,6 +61,9 @@ struct Worker<'a> {
 struct Team<'a> {
     own: Worker<'a>,
     others: Vec<(Sender<Order>, Receiver<Report>)>,
+    /// Starts another thread.
+    hire: &'a dyn Fn() -> (Sender<Order>, Receiver<Report>),
+    loan: Loan,
     size: usize,
     foreman: Foreman,
     /// Sizes that overrule the foreman, if there are any.
@@ -71,21 +74,37 @@ struct Team<'a> {
     transmissions: Option<u64>,
 }
 
+/// The cores that a team has taken on since it began.
+#[derive(Default)]
+struct Loan {
+    spare: SpareCores,
+    taken: usize,
+    most: usize,
+}
+
 /// Starts a thread for each part but the first, and lends the whole crew to `conduct`.
 pub(crate) fn with_crew<T>(
     experiment: &Experiment,
     partition: &Partition,
-    rota: &[usize],
+    placement: &Placement,
     origins: Vec<Origin>,
     conduct: impl FnOnce(&mut dyn Crew) -> T,
 ) -> T {
     let (fabric, size) = (&experiment.fabric, partition.parts());
     let is_abandoned = &AtomicBool::new(false);
     let worker = || Worker { fabric, hand: None, is_abandoned };
-    let cores =
-        if size == 1 { 1 } else { std::thread::available_parallelism().map_or(1, usize::from) };
+    let (mut rota, mut loan) = (&[][..], Loan::default());
+    let cores = || std::thread::available_parallelism().map_or(1, usize::from);
+    match placement {
+        Placement::Rota(sizes) => rota = sizes,
+        Placement::Growing { most, spare, .. } if *most > size => {
+            let most = Partition::by_rack(&fabric.topology, cores().min(*most)).parts();
+            (loan.spare, loan.most) = (spare.clone(), most.saturating_sub(size));
+        }
+        _ => {}
+    }
     std::thread::scope(|scope| {
-        let start = |_| {
+        let hire = &|| {
             let ((orders, inbox), (outbox, reports)) = (channel(), channel());
             let mut worker = worker();
             scope.spawn(move || {
@@ -97,9 +116,11 @@ pub(crate) fn with_crew<T>(
         };
         let mut team = Team {
             own: worker(),
-            others: (1..size).map(start).collect(),
+            others: (1..size).map(|_| hire()).collect(),
+            hire,
+            loan,
             size,
-            foreman: Foreman::new(size, size.min(cores)),
+            foreman: Foreman::new(size, if size == 1 { 1 } else { size.min(cores()) }),
             rota: rota.iter().cycle(),
             next_size: None,
             changeover: Duration::ZERO,
@@ -138,7 +159,23 @@ impl Drop for Worker<'_> {
     }
 }
 
+impl Drop for Loan {
+    fn drop(&mut self) {
+        self.spare.give(self.taken);
+    }
+}
+
 impl Team<'_> {
+    /// Starts a thread for each spare core that it can use, and lets the foreman try them.
+    fn grow(&mut self) {
+        let cores = self.loan.spare.take(self.loan.most - self.loan.taken);
+        if cores > 0 {
+            self.loan.taken += cores;
+            self.others.extend((0..cores).map(|_| (self.hire)()));
+            self.next_size = self.foreman.allow_more(cores).or(self.next_size);
+        }
+    }
+
     /// Has each of the team carry out the next of `orders`, all at once, and adds up their reports.
     fn command(&mut self, mut orders: impl FnMut() -> Order) -> Report {
         let (own_order, others) = (orders(), &self.others[..self.size - 1]);
@@ -177,6 +214,7 @@ impl Team<'_> {
 
 impl Crew for Team<'_> {
     fn advance(&mut self, from: Time, until: Time) -> Result<Survey, Error> {
+        self.grow();
         let asked_for = self.next_size.take();
         if let Some(size) = self.rota.next().copied().or(asked_for)
             && size != self.size
@@ -200,6 +238,10 @@ impl Crew for Team<'_> {
     }
 
     fn finish(&mut self, now: Time) -> Result<Survey, Error> {
+        // After a quiet tail, one thread would have every connection to free.
+        if self.size * 4 <= self.foreman.most() {
+            self.resize(self.foreman.most());
+        }
         Ok(self.command(|| Order::Finish { now }).survey)
     }
 }

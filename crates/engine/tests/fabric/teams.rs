@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use fabric_engine::Placement;
+use fabric_engine::{Placement, SpareCores};
 use fastrand::Rng;
 
 use crate::harness::{Results, Setup, flow};
@@ -108,4 +108,14 @@ fn the_first_news_of_a_failure_is_in_time_though_it_outruns_every_cable() {
 
     let results = same_on_every_team(&setup);
     assert_eq!(results.summary().messages.failed, results.summary().messages.total);
+}
+
+#[test]
+fn a_run_that_takes_on_spare_cores_gives_the_same_records_and_leaves_them_again() {
+    let (setup, spare) = (troubled_scenario(1), SpareCores::default());
+    spare.give(5);
+
+    let grown = setup.run_on(&Placement::Growing { threads: 1, most: 4, spare: spare.clone() });
+    assert_eq!(grown.summary().digest, setup.run().summary().digest);
+    assert_eq!(spare.take(usize::MAX), 5);
 }
