@@ -19,7 +19,7 @@ use crate::{Error, Placement, Watch, machines, processes, threads};
 const MOST_ATTEMPTS: u32 = 3;
 
 /// The records that are written at one stop make about as many tasks.
-const MOST_HELPERS: usize = 32;
+const MOST_HELPERS: usize = 16;
 
 pub(crate) struct Attempts<'a> {
     pub experiment: &'a Experiment,

@@ -19,6 +19,8 @@ const UPHEAVAL: f64 = 3.0;
 const FEWER_MUST_GAIN: f64 = 1.15;
 /// A thread that gets less than this share of a core is in another's way, and holds up the rest.
 const STARVED: f64 = 0.7;
+/// Threads that are at work for this share of the time can hardly be beaten by fewer.
+const BUSY: f64 = 0.45;
 /// Transmissions a second that one thread might match. Halving a team that mostly waits gains
 /// nothing, so one that is slower than this tries a single thread.
 const SPEED_OF_ONE: f64 = 2e7;
@@ -33,6 +35,8 @@ pub(super) struct Shift {
     pub processor: Duration,
     /// The same for whichever had least in each stretch.
     pub least_processor: Duration,
+    /// Summed over its threads, without their waiting.
+    pub at_work: Duration,
 }
 
 impl Shift {
@@ -111,6 +115,7 @@ impl Foreman {
         shift.transmissions += stretch.transmissions;
         shift.wall += stretch.wall;
         shift.processor += stretch.processor;
+        shift.at_work += stretch.at_work;
         shift.least_processor += stretch.least_processor;
         let team = if self.team > self.most {
             self.most
@@ -136,9 +141,8 @@ impl Foreman {
         // If the fabric changed during the trial, that proved nothing, and the next comes soon.
         (self.density, self.rested) = (before.density(), Duration::ZERO);
         if gain >= if self.team > rival { 1.0 } else { FEWER_MUST_GAIN } {
-            // The other way is tried soon, in case this was luck.
-            (*failures, self.loss) = (0, Duration::ZERO);
-            self.tries_more = self.team > rival;
+            // The load may have eased during the trial, so fewer must win the return match too.
+            (*failures, self.loss, self.tries_more) = (0, Duration::ZERO, true);
             return self.team;
         }
         *failures += 1;
@@ -153,16 +157,23 @@ impl Foreman {
         let cores = self.shift.processor.div_duration_f64(self.shift.wall);
         let is_starved = self.shift.least_processor < self.shift.wall.mul_f64(STARVED);
         let is_upheaval = !(1.0 / UPHEAVAL..UPHEAVAL).contains(&change);
-        let rest = if is_upheaval || is_starved { SHORT_REST } else { REST };
-        if self.most == 1 || self.rested < self.loss * rest {
+        let is_busy = self.shift.at_work > self.shift.wall.mul_f64(self.team as f64 * BUSY);
+        let is_thriving = self.team > 1 && is_busy && !is_starved;
+        let rest = match (is_upheaval || is_starved, is_thriving) {
+            (true, _) => SHORT_REST,
+            (false, true) => REST.min(SHORT_REST << self.failures[1].min(3)),
+            (false, false) => REST,
+        };
+        let is_content = self.team == self.most && (is_thriving || self.most == 1);
+        if is_content || self.rested < self.loss * rest {
             return self.team;
         }
         if is_upheaval {
             (self.tries_more, self.failures) = (change > 1.0, [0; 2]);
         }
         self.rival = Some((self.team, self.shift));
-        let tries_more =
-            self.team == 1 || (self.tries_more && self.team < self.most && !is_starved);
+        let may_grow = self.team < self.most && !is_starved;
+        let tries_more = self.team == 1 || (may_grow && (self.tries_more || is_thriving));
         // The boldest step comes first, then smaller ones, then the boldest again.
         let attempt = self.failures[usize::from(tries_more)] % 3;
         if tries_more {
@@ -193,7 +204,8 @@ mod tests {
         let wall = Duration::from_nanos(transmissions * 100 / team as u64 + 100 * meeting);
         let processor = wall * team.min(free_cores) as u32;
         let least_processor = wall / team.div_ceil(free_cores) as u32;
-        Shift { stretches: 1, transmissions, wall, processor, least_processor }
+        let at_work = Duration::from_nanos(transmissions * 100);
+        Shift { stretches: 1, transmissions, wall, processor, least_processor, at_work }
     }
 
     /// How much longer it takes than with the best team for each phase of (stretches, their
@@ -217,8 +229,13 @@ mod tests {
     }
 
     #[test]
-    fn trials_cost_a_quiet_machine_little() {
-        assert!(slowdown(&[(2_000, 500_000, 32)]) < 1.04);
+    fn a_busy_team_on_a_quiet_machine_is_left_alone() {
+        assert_eq!(slowdown(&[(2_000, 500_000, 32)]), 1.0);
+    }
+
+    #[test]
+    fn trials_cost_a_team_that_often_waits_little() {
+        assert!(slowdown(&[(5_000, 100_000, 32)]) < 1.04);
     }
 
     #[test]

@@ -14,6 +14,7 @@ use super::hearing::Hearing;
 use super::patience::Patience;
 use super::post::Post;
 use super::seat::Seat;
+use super::stopwatch::Stopwatch;
 use crate::lookahead::{BANDS, HOSTS, sources};
 use crate::origin::Origin;
 use crate::partition::Partition;
@@ -60,11 +61,12 @@ impl<'a> Hand<'a> {
     }
 
     /// Runs until `until`, and takes in all that the others send until then. Nothing is due
-    /// anywhere before `from`.
-    pub fn run(&mut self, from: Time, until: Time) {
+    /// anywhere before `from`. Returns how long it was at work.
+    pub fn run(&mut self, from: Time, until: Time) -> std::time::Duration {
         self.seat.settle();
         self.shard.skip_idle_time(from.min(until));
-        let mut patience = Patience::default();
+        let (mut patience, mut stopwatch) = (Patience::default(), Stopwatch::default());
+        stopwatch.start();
         while !self.shard.has_reached(until) {
             let mut has_worked = false;
             for band in 0..BANDS.len() {
@@ -74,6 +76,7 @@ impl<'a> Hand<'a> {
                     Some(slice) => self.next_slice(band, from, until, slice),
                 };
                 if let Some(end) = end {
+                    stopwatch.start();
                     has_worked |=
                         self.shard.advance(band, end, &mut |to, it| self.post.send(to, it));
                 }
@@ -82,11 +85,15 @@ impl<'a> Hand<'a> {
             if has_worked {
                 patience = Patience::default();
             } else {
+                if self.post.parts() > 1 {
+                    stopwatch.stop();
+                }
                 let limit = self.hearing.iter().map(Hearing::limit).fold(until, Time::min);
                 self.shard.skip_idle_time(limit);
                 self.wait(&mut patience);
             }
         }
+        stopwatch.stop();
         (0..BANDS.len()).for_each(|band| self.announce(band));
         for part in 0..self.post.parts() {
             while (0..BANDS.len()).any(|band| self.post.clock(part, band) < until) {
@@ -94,6 +101,7 @@ impl<'a> Hand<'a> {
             }
             self.post.collect(part, |arrival| self.shard.accept(arrival));
         }
+        stopwatch.total()
     }
 
     /// How far `band` can run now, if that is worth a window. Its mail until then is collected.

@@ -11,6 +11,7 @@ mod patience;
 mod post;
 mod ring;
 mod seat;
+mod stopwatch;
 
 use std::iter::Cycle;
 use std::slice::Iter;
@@ -49,6 +50,8 @@ struct Report {
     /// How long the threads had a core in all, and the one that had it least.
     processor: Duration,
     least_processor: Duration,
+    /// How long they were not waiting for each other.
+    at_work: Duration,
 }
 
 /// One thread, whether or not it is in the team.
@@ -134,13 +137,13 @@ pub(crate) fn with_crew<T>(
 impl Worker<'_> {
     fn obey(&mut self, order: Order) -> Report {
         let began = ThreadTime::now();
-        let (mut survey, mut nodes) = (Survey::empty(), Vec::new());
+        let (mut survey, mut nodes, mut at_work) = (Survey::empty(), Vec::new(), Duration::ZERO);
         match (order, &mut self.hand) {
             (Order::Form { partition, nodes, post }, hand) => {
                 *hand = Some(Hand::new(self.fabric, &partition, nodes, post, self.is_abandoned));
             }
             (Order::Advance { from, until }, Some(hand)) => {
-                hand.run(from, until);
+                at_work = hand.run(from, until);
                 survey = hand.shard.survey(until);
             }
             (Order::Save, Some(hand)) => survey = hand.shard.save(),
@@ -149,7 +152,7 @@ impl Worker<'_> {
             (_, None) => unreachable!("only the team gets orders"),
         }
         let processor = began.elapsed();
-        Report { survey, nodes, processor, least_processor: processor }
+        Report { survey, nodes, processor, least_processor: processor, at_work }
     }
 }
 
@@ -186,6 +189,7 @@ impl Team<'_> {
             total.survey.merge(report.survey);
             total.nodes.append(&mut report.nodes);
             total.processor += report.processor;
+            total.at_work += report.at_work;
             total.least_processor = total.least_processor.min(report.least_processor);
         }
         total
@@ -222,12 +226,13 @@ impl Crew for Team<'_> {
             self.resize(size);
         }
         let began = Instant::now();
-        let Report { survey, processor, least_processor, .. } =
+        let Report { survey, processor, least_processor, at_work, .. } =
             self.command(|| Order::Advance { from, until });
         let sent = survey.census.transmissions;
         if let Some(before) = self.transmissions.replace(sent) {
             let (transmissions, wall) = (sent.saturating_sub(before), began.elapsed());
-            let stretch = Shift { stretches: 1, transmissions, wall, processor, least_processor };
+            let stretch =
+                Shift { stretches: 1, transmissions, wall, processor, least_processor, at_work };
             self.next_size = self.foreman.review(stretch, self.changeover);
         }
         Ok(survey)
