@@ -18,7 +18,7 @@ use crate::{Error, Placement, Watch, machines, processes, threads};
 /// How many times a run is started before lost processes leave it incomplete.
 const MOST_ATTEMPTS: u32 = 3;
 
-/// The records that are written at one stop make about as many tasks.
+/// More were no quicker at writing records, and took more memory.
 const MOST_HELPERS: usize = 16;
 
 pub(crate) struct Attempts<'a> {

@@ -15,6 +15,8 @@ const PORTS_PER_THREAD: usize = 96;
 /// An event takes a NIC about this many times as long as a switch.
 const HOST_EVENT_COST: u64 = 2;
 
+const FAR_HEAVIER: f64 = 1.5;
+
 /// The most threads that are likely to make a run on `topology` faster.
 pub fn useful_threads(topology: &Topology) -> usize {
     (topology.cables().count() / PORTS_PER_THREAD).max(1)
@@ -31,17 +33,24 @@ impl Partition {
     /// At most `parts` parts, none of which parts a leaf from its hosts. Those links are the
     /// busiest and the shortest, and only links that are cut make parts wait for each other.
     pub fn by_rack(topology: &Topology, parts: usize) -> Self {
-        Self::by_events(topology, parts, &vec![0; topology.node_count()])
+        Self::by_weight(topology, parts, weigh(topology, &vec![0; topology.node_count()]))
     }
 
-    /// The same, for nodes that have lately had so many `events` each.
+    /// The same, for nodes that have lately had so many `events` each. A deal by ports gives each
+    /// part its share of every tier, and tiers take turns, so it stays unless it is far more uneven.
     pub fn by_events(topology: &Topology, parts: usize, events: &[u64]) -> Self {
-        // A node that has been idle may not stay so.
-        let per_port = events.iter().sum::<u64>() / (topology.cables().count() as u64 * 16 + 1) + 1;
-        let weight = |node: NodeId| {
-            let expected = events[node.index()] + per_port * topology.ports(node).len() as u64;
-            1 + expected * if topology.is_host(node) { HOST_EVENT_COST } else { 1 }
+        let weight = weigh(topology, events);
+        let heaviest = |partition: &Self| {
+            let mut loads = vec![0; partition.parts];
+            topology.nodes().for_each(|node| loads[partition.part_of(node)] += weight(node));
+            loads.into_iter().max().unwrap_or(0) as f64
         };
+        let by_ports = Self::by_rack(topology, parts);
+        let by_events = Self::by_weight(topology, parts, &weight);
+        if heaviest(&by_ports) > heaviest(&by_events) * FAR_HEAVIER { by_events } else { by_ports }
+    }
+
+    fn by_weight(topology: &Topology, parts: usize, weight: impl Fn(NodeId) -> u64) -> Self {
         let mut racks = vec![Group::default(); topology.node_count()];
         for node in topology.nodes() {
             let uplink = topology.ports(node).first().filter(|_| topology.is_host(node));
@@ -123,6 +132,16 @@ impl Partition {
     }
 }
 
+/// How much work each node is likely to be, given its recent `events`.
+fn weigh<'a>(topology: &'a Topology, events: &'a [u64]) -> impl Fn(NodeId) -> u64 + 'a {
+    // A node that has been idle may not stay so.
+    let per_port = events.iter().sum::<u64>() / (topology.cables().count() as u64 * 16 + 1) + 1;
+    move |node| {
+        let expected = events[node.index()] + per_port * topology.ports(node).len() as u64;
+        1 + expected * if topology.is_host(node) { HOST_EVENT_COST } else { 1 }
+    }
+}
+
 /// Nodes that are not to be parted.
 #[derive(Clone, Default)]
 struct Group {
@@ -166,4 +185,28 @@ fn pods(topology: &Topology) -> Vec<Option<NodeId>> {
         }
     }
     pods
+}
+
+#[cfg(test)]
+mod tests {
+    use fabric_scenario::{Request, Scenario};
+
+    use super::*;
+
+    /// How many of eight parts share Kestrel's first pod, if its hosts are so many times busier.
+    fn parts_with_the_first_pod(times_busier: f64) -> usize {
+        let request = Request { scenario: Some("kestrel".into()), ..Request::default() };
+        let topology = Scenario::load(&request).unwrap().build("hpcc", 1).unwrap().fabric.topology;
+        let events = |node: NodeId| (1e3 * if node.0 < 512 { times_busier } else { 1.0 }) as u64;
+        let partition =
+            Partition::by_events(&topology, 8, &Vec::from_iter(topology.nodes().map(events)));
+        let parts = (0..512).map(|host| partition.part_of(NodeId(host)));
+        parts.collect::<std::collections::BTreeSet<_>>().len()
+    }
+
+    #[test]
+    fn a_pod_keeps_to_its_share_of_the_parts_unless_it_has_most_of_the_work() {
+        assert_eq!(parts_with_the_first_pod(1.5), 2);
+        assert_eq!(parts_with_the_first_pod(100.0), 8);
+    }
 }

@@ -2,7 +2,7 @@
 //!
 //! The caller's thread is the first of them, and gives the others their orders. Between two of the
 //! conductor's stops they keep in step by themselves (`hand`). At a stop the `foreman` may ask for
-//! a larger or smaller team, and the nodes are then dealt again by how busy each has been.
+//! a larger or smaller team, and the nodes are then dealt again.
 
 mod foreman;
 mod hand;

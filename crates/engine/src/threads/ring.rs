@@ -1,7 +1,7 @@
 //! Rings that carry arrivals from each of several threads to one.
 //!
 //! A library's ring has its end in a cache line of its own, and the reader of 32 must then fetch 32
-//! lines to learn what has come. Here they share two. See `journal/037-fewer-instructions.md`.
+//! lines to learn what has come. Here they share two. See `journal/040-threads-again.md`.
 
 #![expect(unsafe_code, reason = "a slot passes between two threads without a lock")]
 
