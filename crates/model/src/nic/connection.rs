@@ -84,14 +84,6 @@ impl Connection {
         self.stream.post(due.message, due.watchers, cx.now, cx.fabric);
     }
 
-    pub fn next_tick(&self) -> Time {
-        self.throttle.next_tick()
-    }
-
-    pub fn tick(&mut self, cx: &Context<'_>) {
-        self.throttle.catch_up(cx.now, cx.fabric);
-    }
-
     pub fn stream(&self) -> &Stream {
         &self.stream
     }

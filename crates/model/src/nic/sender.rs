@@ -39,8 +39,6 @@ pub(super) struct Sender {
     alarms: Agenda<ConnectionId>,
     /// One for each connection that has messages: when to check on its ACKs.
     checks: Agenda<ConnectionId>,
-    /// When each connection's scheme next ticks.
-    ticks: Agenda<ConnectionId>,
     /// How many connections have messages.
     busy: usize,
     pub tally: Tally,
@@ -57,7 +55,6 @@ struct Entry {
     has_check: bool,
     /// Its earliest alarm. Later ones may be left over, and are ignored.
     alarm: Time,
-    tick: Time,
     connection: Connection,
 }
 
@@ -79,7 +76,6 @@ impl Sender {
             hold: fabric.is_live.then(Box::default),
             alarms: Agenda::default(),
             checks: Agenda::default(),
-            ticks: Agenda::default(),
             busy: 0,
             tally: Tally::default(),
             pools: FxHashMap::default(),
@@ -112,7 +108,7 @@ impl Sender {
     }
 
     pub fn next_timer(&self) -> Time {
-        self.alarms.next_time().min(self.checks.next_time()).min(self.ticks.next_time())
+        self.alarms.next_time().min(self.checks.next_time())
     }
 
     pub fn post(&mut self, due: Due, outlets: &mut [Outlet], cx: &mut Context<'_>) {
@@ -138,15 +134,6 @@ impl Sender {
     /// Acts on the alarms and checks that are due.
     #[inline(always)]
     pub fn on_timer(&mut self, outlets: &mut [Outlet], cx: &mut Context<'_>) {
-        while let Some(id) = self.ticks.take_due(cx.now) {
-            if let Some(entry) = &mut self.entries[id.place(self.first_id)]
-                && entry.tick == cx.now
-            {
-                entry.tick = Time::NEVER;
-                entry.connection.tick(cx);
-                entry.plan_tick(&mut self.ticks, cx);
-            }
-        }
         while let Some(id) = self.alarms.take_due(cx.now) {
             if let Some(entry) = &mut self.entries[id.place(self.first_id)]
                 && entry.alarm == cx.now
@@ -236,7 +223,6 @@ impl Sender {
         let Some(Some(entry)) = self.entries.get_mut(id.place(self.first_id)) else { return };
         let was_busy = !entry.connection.is_idle();
         change(entry, outlets, cx);
-        entry.plan_tick(&mut self.ticks, cx);
         if !entry.connection.is_idle() {
             return entry.line_up(outlets, &mut self.alarms, cx);
         }
@@ -264,27 +250,13 @@ impl Sender {
         let ports = self.routes.as_ref().map(|routes| routes.ports_to(dst, &cx.fabric.topology));
         let port = ports.map_or(PortId(0), |ports| ports[draw as usize % ports.len()]);
         let connection = Connection::new(Heading { id, dst, priority, port, entropy }, cx);
-        let entry = Entry {
-            is_in_line: false,
-            has_check: false,
-            alarm: Time::NEVER,
-            tick: Time::NEVER,
-            connection,
-        };
+        let entry = Entry { is_in_line: false, has_check: false, alarm: Time::NEVER, connection };
         self.entries.push(Some(Box::new(entry)));
         id
     }
 }
 
 impl Entry {
-    fn plan_tick(&mut self, ticks: &mut Agenda<ConnectionId>, cx: &Context<'_>) {
-        let at = self.connection.next_tick().max(cx.now);
-        if at < self.tick {
-            self.tick = at;
-            ticks.add(at, self.connection.heading.id);
-        }
-    }
-
     fn leave_dead_port(&mut self, outlets: &[Outlet], cx: &Context<'_>) {
         if !outlets[self.connection.heading.port.index()].link.is_usable() {
             self.try_another_path(outlets, cx);
