@@ -39,7 +39,7 @@ own job again, as a worker would.
 
 ## Sharing cores
 
-A run cannot take on threads once it has begun. With one core each, 35 runs on 32 cores end with 29 cores
+A run could not take on threads once it had begun ([now it can](040-threads-again.md#cores-that-a-run-leaves)). With one core each, 35 runs on 32 cores end with 29 cores
 idle. Giving the last three more threads means waiting for cores to come free, so the odd three go
 *first*, on all the cores, and single-threaded runs follow. A run gives back the cores that its fabric is
 too small to use. This is reasoned, not timed, and does nothing about one scheme being slower than the rest.

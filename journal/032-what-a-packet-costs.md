@@ -25,7 +25,7 @@ at every hop, and the loads that followed those stores stalled. A pointer that i
 
 **Telemetry outside the packet** came with the box, so it was not timed alone. Schemes without telemetry now never touch those 192 bytes.
 
-**Timers were lazy from the start** ([005](005-scheme-trait.md)). An eager version was not built.
+**Timers were lazy from the start** ([005](005-scheme-trait.md)). [038](038-fewer-instructions.md) compares them with eager ones.
 
 ## Merging links, against sorting
 
@@ -60,6 +60,6 @@ On one thread it read 1 and 5% slower, in one pair each.
 ## What is left
 
 On one thread a transmission takes about 110 ns for `dcqcn` and 135 for `hpcc`. A third of that is in NICs, and no line of the code has 4% of the samples.
-A switch reads each packet's own cache line. Carrying what it needs in the arrival instead might save a tenth; that was not built.
+A switch reads each packet's own cache line. Carrying what it needs in the arrival instead looked likely to save a tenth. [It lost](038-fewer-instructions.md).
 
 The prefetches cost readability: a dozen small `warm` methods, and one line of `unsafe`. None can change a result.

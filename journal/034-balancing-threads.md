@@ -49,4 +49,4 @@ a tenth sooner than `hpcc`, and its cores then stand idle.
 
 ## The choice
 
-Fixed parts, dealt by counts of events whenever the foreman changes the team.
+Fixed parts, dealt by counts of events whenever the foreman changes the team. [040](040-threads-again.md) found later that counts of ports usually do better.

@@ -39,4 +39,6 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Huge pages won, and profile-guided builds did not](035-allocator-and-builds.md)
 - [Half a million messages, outside the packet loop](036-flow-files-outside-the-loop.md)
 - [After a power loss, the longest log must lead](037-the-longest-log.md)
+- [Fewer instructions, not fewer cache lines](038-fewer-instructions.md)
 - [A report whose memory stays flat](039-a-flat-report.md)
+- [Threads again: where the waiting goes, and a foreman that did harm](040-threads-again.md)
