@@ -1,6 +1,7 @@
 """What is done to a cluster while its users work. Each fault is healed before the next."""
 
 import contextlib
+import os
 import random
 import signal
 import time
@@ -8,7 +9,7 @@ import time
 from .. import plan
 from ..lab import disk
 from ..lab.machine import partitioned, paused, powered_off, send_signal
-from ..waiting import in_background
+from ..waiting import in_background, until
 from .clients import Clients
 from .stage import LEASE_SECONDS, Stage
 from .team import Team
@@ -140,11 +141,29 @@ def empty_disk(stage):
         server.disk.replace(stage.team.data_of(server))
 
 
-def copy_of_disk(stage, server):
+def copy_while_paused(stage, server):
     with paused(server.pids()):
-        old = disk.keep_copy(stage.team.data_of(server), "old")
+        return disk.keep_copy(stage.team.data_of(server), "old")
+
+
+def freshest_copy_of_disk(stage, server):
+    """Only until the next result is confirmed, which is often before servers next compare notes."""
+    old = copy_while_paused(stage, server)
+    stage.note("pause for a copy", server)
+    before = len(stage.clients.confirmed)
+    until(lambda: len(stage.clients.confirmed) > before, 30, every=0.005)
+    return old
+
+
+def barely_old_copy_of_disk(stage, server):
+    old = copy_while_paused(stage, server)
     stage.await_results(30)
-    time.sleep(3)  # docs/cluster.md does not promise to notice a disk that lost only its last second or so.
+    return old
+
+
+def copy_of_disk(stage, server):
+    old = barely_old_copy_of_disk(stage, server)
+    time.sleep(3)  # Servers compare notes twice a second, so one that can hear this one now knows the copy to be old.
     return old
 
 
@@ -156,18 +175,18 @@ def old_disk(stage):
     server.disk.replace(stage.team.data_of(server), old)
 
 
-def forget_beside_a_stale_server(stage, disk_from):
+def forget_beside_a_stale_server(stage, disk_from, copy=copy_of_disk):
     """Two servers confirm results without the third. One of them forgets, and the other is away.
 
     The forgetful one and the stale one are a majority, and must not act as one.
     """
     forgetful, stale, away = stage.servers()
-    old = copy_of_disk(stage, forgetful) if disk_from == "before the partition" else None
+    old = copy(stage, forgetful) if disk_from == "before the partition" else None
     stage.note("partition", stale)
     with partitioned([stale], [forgetful, away]):
         stage.expect_work_to_resume("a partition")
         if disk_from == "during the partition":
-            old = copy_of_disk(stage, forgetful)
+            old = copy(stage, forgetful)
         stage.note("cut", away)
         away.unplug()
         stage.note("old disk" if old else "empty disk", forgetful)
@@ -189,6 +208,58 @@ def old_disk_beside_a_stale_server(stage):
 
 def old_disk_that_no_witness_can_expose(stage):
     forget_beside_a_stale_server(stage, disk_from="during the partition")
+
+
+def barely_old_disk_that_no_witness_can_expose(stage):
+    forget_beside_a_stale_server(stage, disk_from="during the partition", copy=barely_old_copy_of_disk)
+
+
+def disk_that_lost_only_its_last_moment(stage):
+    forget_beside_a_stale_server(stage, disk_from="during the partition", copy=freshest_copy_of_disk)
+
+
+def power_loss_with_only_one_whole_log(stage):
+    """All three start again at once: one stale, one without its last moment, and one whole, whose etcd is slow.
+
+    The first two are a majority, and must not elect a leader without the third.
+    """
+    team, (forgetful, stale, whole) = stage.team, stage.servers()
+    stage.note("kill", stale)
+    stale.kill()
+    stage.expect_work_to_resume("a kill")
+    old = freshest_copy_of_disk(stage, forgetful)
+    stage.note("power loss", *team.servers)
+    with powered_off(team.servers):
+        stage.take_census("after a power loss", needs=2)
+    stage.note("old disk", forgetful)
+    forgetful.disk.replace(team.data_of(forgetful), old)
+    team.start(*team.servers)
+    etcd = until(lambda: set(whole.pids()) - {team.commands[whole].process.pid}, 30, every=0.005)
+    stage.note("pause etcd", whole)
+    with paused(etcd):
+        time.sleep(6)
+
+
+def tear(log, rng):
+    """Ends one of etcd's logs with a record of which only the first sectors reached the disk."""
+    with log.open("r+b") as file:
+        end = 0
+        while word := int.from_bytes(file.read(8), "little"):  # A record's length, with its padding in the top byte.
+            end = file.seek((word & (1 << 56) - 1) + (word >> 56 & 7), os.SEEK_CUR)
+        file.seek(end)  # Zeros follow, or nothing if etcd has cut a tear off before.
+        file.write((4096).to_bytes(8, "little") + rng.randbytes(-(end + 8) % 512 + 512 * rng.randrange(4)))
+
+
+def power_loss_that_tears_logs(stage):
+    """A real power loss seldom falls inside a write, so the tears are made by hand."""
+    team, torn = stage.team, stage.servers()[: stage.rng.randint(2, 3)]
+    stage.note("power loss", *team.servers)
+    with powered_off(team.servers):
+        stage.take_census("after a power loss", needs=2)
+    stage.note("torn logs", *torn)
+    for server in torn:
+        tear(max(team.data_of(server).glob("etcd/**/*.wal")), stage.rng)
+        server.disk.sync()
 
 
 def corrupt_the_ledger(stage):
@@ -251,6 +322,10 @@ FAULTS = [
     old_disk,
     old_disk_beside_a_stale_server,
     old_disk_that_no_witness_can_expose,
+    barely_old_disk_that_no_witness_can_expose,
+    disk_that_lost_only_its_last_moment,
+    power_loss_with_only_one_whole_log,
+    power_loss_that_tears_logs,
     empty_disk_beside_a_stale_server,
     corrupt_the_ledger,
     corrupt_stored_files,
