@@ -12,7 +12,7 @@ We told the test's story 48 times, 8 at once, and kept the logs. Server 3 is kil
 - All three servers then started with their own logs, and raced. Server 2, which alone had the result, won 19 times.
 - Three times, 1 and 3 elected a leader without it. The result was gone, and server 2 never caught up.
 
-`docs/cluster.md` listed this as a limit, and the audit sleeps for 3 s to keep clear of it. But the test was right, and had been passing by luck.
+`docs/cluster.md` listed this as a limit, and the audit slept for 3 s to keep clear of it. But the test was right, and had been passing by luck.
 
 ## Options
 
