@@ -8,7 +8,7 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use futures_util::TryStreamExt;
+use futures_util::{TryStream, TryStreamExt};
 
 use super::Server;
 use crate::Hash;
@@ -86,16 +86,23 @@ impl IntoResponse for Error {
 }
 
 async fn require_quorum(State(server): Shared, request: Request, next: Next) -> Result<Response> {
-    server.check_health()?;
+    if let Err(refusal) = server.check_health() {
+        hear_out(request.into_body().into_data_stream()).await;
+        return Err(refusal);
+    }
     Ok(next.run(request).await)
+}
+
+/// A sender that is hung up on sees a broken pipe, and not the reason.
+async fn hear_out(mut chunks: impl TryStream + Unpin) {
+    while let Ok(Some(_)) = chunks.try_next().await {}
 }
 
 async fn upload(State(server): Shared, Path(hash): Path<Hash>, body: Body) -> Result<()> {
     let mut chunks = body.into_data_stream().map_err(|error| Kind::Unavailable.because(error));
     let stored = server.store.admit(hash, &mut chunks).await;
-    // A sender that is hung up on sees a broken pipe, and not the reason.
     if stored.as_ref().is_err_and(|error| error.kind == Kind::DiskFull) {
-        while let Ok(Some(_)) = chunks.try_next().await {}
+        hear_out(chunks).await;
     }
     stored
 }

@@ -1,12 +1,14 @@
 //! Processes and disks that fail under running sweeps.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 use std::time::Duration;
 
 use fabric_cluster::api::{FindSweep, GetStatus, OpenSweep, Sweep};
-use fabric_cluster::{Hash, Kind, State};
+use fabric_cluster::{ClusterFile, Hash, Kind, State};
 use fabric_study::BUILD;
 use rustix::process::Signal;
 
@@ -278,6 +280,26 @@ fn two_of_three_servers_go_on_after_a_power_loss_if_told_to_and_then_outlive_the
     signal(etcd, Signal::KILL);
     wait_for("another etcd", || first_etcd().filter(|&pid| pid != etcd));
     assert_eq!(Vec::from_iter(cluster.runs().iter().map(|run| run.state)), [State::Finished]);
+}
+
+#[test]
+fn a_waiting_server_lets_an_upload_end_and_then_says_whom_it_waits_for() {
+    let cluster = Cluster::with_workers(0);
+    SERVERS.iter().for_each(|server| cluster.kill_server(server));
+    let _alone = cluster.start_server("server-1");
+    let says_why = |text: &str| text.contains("--trust-this-disk");
+    wait_for("it to wait", || {
+        cluster.remote.call(&GetStatus {}).err().filter(|it| says_why(&it.message))
+    });
+
+    let file = ClusterFile::read(&cluster.desk.path("c/cluster.toml")).unwrap();
+    let (body, mut answer) = (vec![0; 64 << 20], String::new());
+    let head = format!("Authorization: Bearer {}\r\nContent-Length: {}", file.token, body.len());
+    let mut stream = TcpStream::connect(&file.servers[0]["http://".len()..]).unwrap();
+    write!(stream, "PUT /api/files/{} HTTP/1.0\r\n{head}\r\n\r\n", Hash::of(&body)).unwrap();
+    stream.write_all(&body).expect("it does not hang up");
+    stream.read_to_string(&mut answer).unwrap();
+    assert!(says_why(&answer), "{answer}");
 }
 
 #[test]
