@@ -50,7 +50,8 @@ impl Site {
     /// The whole answer to a request that no client has tidied.
     pub fn ask(&self, request: &str, headers: &str) -> String {
         let mut socket = TcpStream::connect(self.token_and_host().1).unwrap();
-        write!(socket, "{request} HTTP/1.0\r\n{headers}\r\n").unwrap();
+        // In one piece, since a server that wants TLS rightly hangs up after the first.
+        socket.write_all(format!("{request} HTTP/1.0\r\n{headers}\r\n").as_bytes()).unwrap();
         let mut answer = Vec::new();
         _ = socket.read_to_end(&mut answer);
         String::from_utf8_lossy(&answer).into_owned()
