@@ -12,6 +12,7 @@ pub mod measure;
 mod metrics;
 mod out_of_reach;
 mod page;
+mod phrases;
 mod render;
 mod samples;
 mod setup;

@@ -3,7 +3,7 @@
 use fabric_scenario::{Metric, Unit};
 
 use crate::explain::{Backlog, Crowding, Explanation};
-use crate::render::counted;
+use crate::phrases::counted;
 use crate::units::{GigabytesPerSecond, Nanos};
 use crate::verdict::{Assessment, Mark};
 use crate::{Column, Verdict, show};

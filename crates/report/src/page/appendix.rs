@@ -8,8 +8,8 @@ use serde_json::Value;
 use super::document::scheme;
 use super::report::Section;
 use super::why::prose;
+use crate::phrases::listed;
 use crate::render::answers::unsaved;
-use crate::render::listed;
 use crate::render::scorecard::Scorecard;
 use crate::{Column, Comparison};
 

@@ -8,7 +8,8 @@ use maud::{Markup, html};
 
 use super::document::scheme;
 use super::why::prose;
-use crate::render::{counted, gap_word, why_incomplete};
+use crate::phrases::counted;
+use crate::render::{gap_word, why_incomplete};
 use crate::verdict::{CONFIDENCE, Grade, Lead, Mark, Standing, typical};
 use crate::{Column, Comparison, Metric, Unit, Verdict, show};
 

@@ -8,7 +8,7 @@ use maud::{Markup, html};
 use super::report::Section;
 use crate::Comparison;
 use crate::measure::Traffic;
-use crate::render::listed;
+use crate::phrases::listed;
 use crate::timeline::Timeline;
 use crate::units::{Bytes, Nanos};
 

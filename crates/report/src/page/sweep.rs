@@ -7,7 +7,7 @@ use maud::{Markup, html};
 use serde::Serialize;
 
 use super::document::{document, navigation};
-use crate::render::counted;
+use crate::phrases::counted;
 use crate::{Better, Figure, Metric, Metrics, Unit};
 
 /// The runs of a sweep or a search.

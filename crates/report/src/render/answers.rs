@@ -3,8 +3,9 @@
 
 use fabric_records::{DropCause, Summary};
 
-use super::{counted, why_incomplete};
+use super::why_incomplete;
 use crate::measure::Congestion;
+use crate::phrases::counted;
 use crate::units::{Bytes, Nanos};
 use crate::{Column, Comparison};
 

@@ -6,8 +6,8 @@ use std::fmt::{self, Display, Formatter};
 use fabric_records::{FaultKind, FaultRow, Tier};
 
 use super::terminal::bullets;
-use super::{counted, listed};
 use crate::explain::{Cause, Culprit, Episode, Explanation, Inaction, Port, Victim};
+use crate::phrases::{counted, listed};
 use crate::units::{Bytes, Nanos, Slowdown};
 use crate::{Unit, show};
 

@@ -2,11 +2,11 @@
 
 use comfy_table::CellAlignment;
 
-use super::counted;
 use super::explanation::name_tag;
 use super::terminal::{bullets, printable, table_of};
 use crate::explain::{Hop, Journey, Work};
 use crate::measure::{delivered_ns, slowdown};
+use crate::phrases::counted;
 use crate::units::{Bytes, Nanos};
 
 /// A share of a message's time, or of a link, that is too small to be given as a reason.

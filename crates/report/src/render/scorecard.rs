@@ -6,7 +6,8 @@ use std::fmt::Display;
 use fabric_records::{DropCause, Summary};
 use thousands::Separable;
 
-use super::{counted, why_incomplete};
+use super::why_incomplete;
+use crate::phrases::counted;
 use crate::units::{Bytes, Nanos};
 use crate::{Column, Comparison};
 

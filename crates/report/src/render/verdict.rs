@@ -4,18 +4,21 @@ use super::terminal::{bullets, paragraph, printable, table_of};
 use crate::verdict::{CONFIDENCE, Gap, Grade, Lead, Mark, Standing, Verdict};
 use crate::{Metric, show};
 
-pub fn verdict(verdict: &Verdict) -> String {
-    let mut parts = Vec::new();
-    parts.extend(bullets("What the verdict assumes", &verdict.assumptions));
-    parts.extend(requirements(verdict));
-    parts.extend(ranking(verdict));
-    for standing in &verdict.standings {
-        parts.extend(bullets(&heading(standing), &standing.why));
+impl Verdict {
+    /// For a terminal, ending in the two sentences and with no final newline.
+    pub fn text(&self) -> String {
+        let mut parts = Vec::new();
+        parts.extend(bullets("What the verdict assumes", &self.assumptions));
+        parts.extend(requirements(self));
+        parts.extend(ranking(self));
+        for standing in &self.standings {
+            parts.extend(bullets(&heading(standing), &standing.why));
+        }
+        parts.extend(bullets("Notes", &self.notes));
+        let [first, second] = &self.sentences;
+        parts.push(format!("Verdict\n{}\n{}", paragraph(first), paragraph(second)));
+        parts.join("\n\n")
     }
-    parts.extend(bullets("Notes", &verdict.notes));
-    let [first, second] = &verdict.sentences;
-    parts.push(format!("Verdict\n{}\n{}", paragraph(first), paragraph(second)));
-    parts.join("\n\n")
 }
 
 fn heading(standing: &Standing) -> String {

@@ -4,7 +4,7 @@
 use fabric_model::Fabric;
 use fabric_model::settings::{Balance, Recovery, WatchdogAction};
 
-use crate::render::listed;
+use crate::phrases::listed;
 use crate::units::{Bytes, Nanos};
 
 const NOT_MODELLED: &str = "Hosts are ideal, and switches add no latency of their own: memory, \

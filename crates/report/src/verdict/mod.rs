@@ -191,11 +191,6 @@ impl Verdict {
         self.standings.iter().find(|standing| standing.scheme == scheme)
     }
 
-    /// For a terminal, ending in the two sentences and with no final newline.
-    pub fn text(&self) -> String {
-        crate::render::verdict(self)
-    }
-
     /// The verdict as `verdict.json` holds it.
     pub fn json(&self) -> String {
         serde_json::to_string_pretty(self).expect("a verdict is plain data") + "\n"

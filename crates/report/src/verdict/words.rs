@@ -1,7 +1,7 @@
 //! The verdict in plain words.
 
 use super::{Assessment, CONFIDENCE, Call, Ending, Grade, Lead, Mark, Standing, Trial, Verdict};
-use crate::render::{counted, listed};
+use crate::phrases::{counted, listed};
 use crate::{Figure, show};
 
 pub(super) fn fill_in(verdict: &mut Verdict, trials: &[Trial]) {

@@ -1,0 +1,15 @@
+//! Counts and lists, as a sentence has them.
+
+use thousands::Separable;
+
+/// "1 queue", "2,048 queues".
+pub(crate) fn counted(count: u64, noun: &str) -> String {
+    format!("{} {noun}{}", count.separate_with_commas(), if count == 1 { "" } else { "s" })
+}
+
+/// "a", "a and b", "a, b and c"; or `None` if there are none.
+pub(crate) fn listed(items: impl IntoIterator<Item: ToString>) -> Option<String> {
+    let mut items: Vec<_> = items.into_iter().map(|item| item.to_string()).collect();
+    let last = items.pop()?;
+    Some(if items.is_empty() { last } else { format!("{} and {last}", items.join(", ")) })
+}
