@@ -9,7 +9,7 @@ use thousands::Separable;
 
 use crate::Samples;
 use crate::measure::{Congestion, PausedShare, Throughput, Traffic, deadlocks};
-use crate::units::{Bytes, Fairness, GigabitsPerSecond, GigabytesPerSecond, Nanos, Slowdown};
+use crate::units::{Bytes, GigabitsPerSecond, GigabytesPerSecond, Nanos, Plain, Slowdown};
 
 /// One run's figures, each in its metric's [`Unit`].
 ///
@@ -106,10 +106,10 @@ pub fn show(unit: Unit, figure: f64) -> String {
         Unit::Bytes => Bytes(figure).to_string(),
         Unit::GigabytesPerSecond => GigabytesPerSecond(figure).to_string(),
         Unit::GigabitsPerSecond => GigabitsPerSecond(figure).to_string(),
-        Unit::Share => format!("{}%", Fairness(100.0 * figure)),
+        Unit::Share => format!("{}%", Plain(100.0 * figure)),
         Unit::Times => Slowdown(figure).to_string(),
-        Unit::Index => Fairness(figure).to_string(),
-        Unit::Count => Fairness(figure).to_string().separate_with_commas(),
+        Unit::Index => Plain(figure).to_string(),
+        Unit::Count => Plain(figure).to_string().separate_with_commas(),
     }
 }
 

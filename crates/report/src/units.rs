@@ -60,6 +60,11 @@ quantity! {
     Fairness, [(1.0, "")]
 }
 
+quantity! {
+    /// A number that has no unit.
+    Plain, [(1.0, "")]
+}
+
 impl Nanos {
     /// The time taken by what never finished.
     pub const NEVER: Self = Self(f64::INFINITY);
