@@ -1,8 +1,6 @@
 //! The command line.
 
-use std::num::NonZeroUsize;
 use std::path::PathBuf;
-use std::str::FromStr;
 
 use clap::{Parser, Subcommand};
 
@@ -22,7 +20,7 @@ pub enum Command {
     /// Write a commented scenario to start from
     Init(crate::init::Args),
     /// Run a scenario under several schemes, and compare them
-    Run(RunArgs),
+    Run(crate::run::Args),
     /// Run a grid or a random sample of settings, and put all the runs in one table
     Sweep(crate::study::sweep::Args),
     /// Say where a run's pauses began and whom they hurt, or what one message met
@@ -43,13 +41,13 @@ pub enum Command {
         dir: PathBuf,
     },
     /// Run the cases in a folder, and compare with the results of HPCC's simulator
-    Validate(ValidateArgs),
+    Validate(crate::validate::Args),
     /// Send messages through a live fabric, and print what became of each
     Send(crate::post::send::Args),
     /// Print the messages that a host of a live fabric receives
     Recv(crate::post::recv::Args),
     /// Run a fabric that stays up, with a process for each node, for real clients
-    Live(crate::live::LiveArgs),
+    Live(crate::live::Args),
     /// Start, watch and stop a team's servers and workers
     #[command(subcommand)]
     Cluster(crate::cluster::Command),
@@ -76,61 +74,4 @@ pub enum Command {
     /// Be one of the processes of `run --processes`
     #[command(hide = true)]
     Node { dir: PathBuf },
-}
-
-#[derive(clap::Args)]
-pub struct RunArgs {
-    #[command(flatten)]
-    pub what: crate::study::ScenarioArgs,
-    /// How many seeds to run each scheme on
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=100_000))]
-    pub seeds: u64,
-    /// Where to put the results (default: a new folder in results/)
-    #[arg(long, value_name = "DIR")]
-    pub out: Option<PathBuf>,
-    /// The most threads to use, over all runs (default: every core)
-    #[arg(long, value_name = "N")]
-    pub threads: Option<NonZeroUsize>,
-    /// Put the nodes in separate processes, joined by sockets, and do one run at a time; with
-    /// --cluster, split each run over this many workers
-    #[arg(long, value_name = "N|per-node")]
-    pub processes: Option<Processes>,
-    /// Have this cluster do the runs and save them, and fetch the results
-    #[arg(long, value_name = "CLUSTER.toml", conflicts_with = "resume")]
-    pub cluster: Option<PathBuf>,
-    #[command(flatten)]
-    pub recovery: crate::resume::ResumeArgs,
-}
-
-#[derive(clap::Args)]
-pub struct ValidateArgs {
-    /// A case or a folder of cases, such as validation/; see its README
-    pub folder: PathBuf,
-    /// Only these schemes (default: all that have results there)
-    #[arg(long = "scheme", value_name = "A,B", value_delimiter = ',')]
-    pub schemes: Vec<String>,
-    /// Change one of the profile's settings, to see what it is worth
-    #[arg(long = "set", value_name = "KEY=VALUE")]
-    pub sets: Vec<String>,
-    /// The most threads to use (default: every core)
-    #[arg(long, value_name = "N")]
-    pub threads: Option<NonZeroUsize>,
-    /// Also write the tables to this Markdown file, with plots in a folder beside it
-    #[arg(long, value_name = "FILE")]
-    pub page: Option<PathBuf>,
-}
-
-/// How many processes hold the nodes. `None` is one for each.
-#[derive(Clone, Copy)]
-pub struct Processes(pub Option<NonZeroUsize>);
-
-impl FromStr for Processes {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        if text == "per-node" {
-            return Ok(Self(None));
-        }
-        text.parse().map(|count| Self(Some(count))).map_err(|_| "give a number from 1, or per-node")
-    }
 }

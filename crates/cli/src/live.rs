@@ -20,16 +20,16 @@ use crate::exit::{Exit, Failure, Outcome, say};
 const TIME_TO_REJOIN: WallTime = WallTime::from_secs(15);
 
 #[derive(clap::Args)]
-pub struct LiveArgs {
+pub struct Args {
     #[command(subcommand)]
-    command: LiveCommand,
+    command: Command,
     /// The fabric's folder on this machine
     #[arg(long, global = true, value_name = "DIR", default_value = "fabric")]
     dir: PathBuf,
 }
 
 #[derive(Subcommand)]
-enum LiveCommand {
+enum Command {
     /// Start this machine's nodes that are not running, and return once their links are up
     Up(Box<UpArgs>),
     /// List this machine's nodes
@@ -96,24 +96,24 @@ fn silence(text: &str) -> Result<WallTime, String> {
     span.ok_or_else(|| "give 100ms or more".to_owned())
 }
 
-pub fn live(LiveArgs { command, dir }: LiveArgs) -> Outcome {
+pub fn live(Args { command, dir }: Args) -> Outcome {
     let folder = &Folder::at(&dir).map_err(refused)?;
     let read_plan = || Plan::read(folder).map_err(refused);
     match command {
-        LiveCommand::Up(args) => up(folder, *args),
-        LiveCommand::Status { json } => status(&fabric_live::status(folder, &read_plan()?), json),
-        LiveCommand::Restart { node } => {
+        Command::Up(args) => up(folder, *args),
+        Command::Status { json } => status(&fabric_live::status(folder, &read_plan()?), json),
+        Command::Restart { node } => {
             let plan = read_plan()?;
             let id = plan.local_node(node).map_err(refused)?;
             status(&[launcher(folder, &plan, TIME_TO_REJOIN)?.restart(id).map_err(failed)?], false)
         }
-        LiveCommand::Down => {
+        Command::Down => {
             let plan = read_plan()?;
             fabric_live::down(folder, &plan).map_err(failed)?;
             let record = fabric_live::gather(folder, &plan).map_err(failed)?;
             say(format_args!("The fabric is down. Its record is in {}", record.display()))
         }
-        LiveCommand::Node { folder, id } => Ok(be_node(&folder, NodeId(id)).map_or_else(
+        Command::Node { folder, id } => Ok(be_node(&folder, NodeId(id)).map_or_else(
             // Plainly, because `status` repeats it.
             |error| {
                 eprintln!("{error:#}");

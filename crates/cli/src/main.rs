@@ -13,7 +13,6 @@ mod post;
 mod progress;
 mod reference;
 mod report;
-mod resume;
 mod run;
 mod schemes;
 mod serve;

@@ -1,15 +1,33 @@
 //! `fabric-bench validate`.
 
 use std::num::NonZeroUsize;
+use std::path::PathBuf;
 
 use fabric_validation::{Error, Plan, render};
 
-use crate::args::ValidateArgs;
 use crate::exit::{Exit, Failure, Outcome, say};
 use crate::progress::Bars;
 
-pub fn validate(args: ValidateArgs) -> Outcome {
-    let ValidateArgs { folder, schemes, sets, threads, page } = args;
+#[derive(clap::Args)]
+pub struct Args {
+    /// A case or a folder of cases, such as validation/; see its README
+    folder: PathBuf,
+    /// Only these schemes (default: all that have results there)
+    #[arg(long = "scheme", value_name = "A,B", value_delimiter = ',')]
+    schemes: Vec<String>,
+    /// Change one of the profile's settings, to see what it is worth
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    sets: Vec<String>,
+    /// The most threads to use (default: every core)
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+    /// Also write the tables to this Markdown file, with plots in a folder beside it
+    #[arg(long, value_name = "FILE")]
+    page: Option<PathBuf>,
+}
+
+pub fn validate(args: Args) -> Outcome {
+    let Args { folder, schemes, sets, threads, page } = args;
     let plan = Plan { folder, schemes, sets, threads: threads.map_or(0, NonZeroUsize::get) };
     let bar = Bars::default().add("validating".to_owned());
     let agreements = fabric_validation::validate(&plan, &|share| bar.set(share))?;

@@ -1,6 +1,5 @@
 //! `fabric-bench cluster`, and what the commands that use a cluster share.
 
-pub mod run;
 pub mod runs;
 mod setup;
 mod status;

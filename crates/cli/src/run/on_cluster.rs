@@ -9,21 +9,21 @@ use fabric_records::{Status, run_dir};
 use fabric_scenario::Scenario;
 use fabric_study::{Batch, BatchWatch, JobMaker, Outcome, Runner};
 
-use crate::args::{Processes, RunArgs};
+use super::args::{Args, Processes};
 use crate::exit::{self, Exit, Failure};
 use crate::progress::Tally;
 use crate::report::after_run;
 use crate::signals::stop_on_signals;
 
 pub fn run(
-    args: &RunArgs,
+    args: &Args,
     cluster: &Path,
     scenario: &Scenario,
     seeds: Range<u64>,
     out: &Path,
 ) -> exit::Outcome {
     let manner = Manner { guests: guests(args)?, checkpoint_every: args.recovery.checkpoint_every };
-    let (mut remote, maker) = (super::open(cluster)?, JobMaker::default());
+    let (mut remote, maker) = (crate::cluster::open(cluster)?, JobMaker::default());
     remote.client.manner = manner;
     let runs = seeds.flat_map(|seed| scenario.labels().iter().map(move |label| (label, seed)));
     let jobs = runs.map(|(label, seed)| (maker.job(scenario, label, seed), Vec::new()));
@@ -59,7 +59,7 @@ pub fn run(
 }
 
 /// How many workers join the one that takes a run.
-fn guests(args: &RunArgs) -> Result<usize, Failure> {
+fn guests(args: &Args) -> Result<usize, Failure> {
     match args.processes {
         None => Ok(0),
         Some(Processes(Some(workers))) if workers.get() - 1 <= MOST_GUESTS => Ok(workers.get() - 1),

@@ -1,5 +1,9 @@
 //! `fabric-bench run`: every scheme on every seed, then the comparison.
 
+mod args;
+mod on_cluster;
+mod resume;
+
 use std::mem::ManuallyDrop;
 use std::num::NonZeroUsize;
 use std::ops::Range;
@@ -14,12 +18,13 @@ use fabric_scenario::Scenario;
 use fabric_study::lanes::side_by_side;
 use fabric_study::{Planner, Ready};
 
-use crate::args::{Processes, RunArgs};
+pub use args::Args;
+
 use crate::exit::{Exit, Failure, Outcome};
 use crate::progress::Bars;
-use crate::resume;
 use crate::signals::stop_on_signals;
 use crate::study;
+use args::Processes;
 
 /// One scheme on one seed.
 struct Planned<'a> {
@@ -30,12 +35,12 @@ struct Planned<'a> {
 }
 
 struct Bench<'a> {
-    args: &'a RunArgs,
+    args: &'a Args,
     bars: Bars,
     should_stop: Arc<AtomicBool>,
 }
 
-pub fn run(args: &RunArgs) -> Outcome {
+pub fn run(args: &Args) -> Outcome {
     // This fails only if the threads are there already.
     _ = rayon::ThreadPoolBuilder::new().num_threads(cores(args.threads)).build_global();
     if let Some(folder) = resume::lone_folder(args)? {
@@ -52,13 +57,13 @@ pub fn run(args: &RunArgs) -> Outcome {
     };
     let plan = plan(&scenario, seeds.clone(), &out, args.recovery.resume)?;
     match &args.cluster {
-        Some(cluster) => crate::cluster::run::run(args, cluster, &scenario, seeds, &out),
+        Some(cluster) => on_cluster::run(args, cluster, &scenario, seeds, &out),
         None => carry_out(args, &plan, Vec::new(), &out),
     }
 }
 
 /// Goes on with the runs in `folder` that were cut short, each from its own resolved scenario.
-fn resume_folder(args: &RunArgs, folder: &Path) -> Outcome {
+fn resume_folder(args: &Args, folder: &Path) -> Outcome {
     let (cut_short, ended): (Vec<_>, _) =
         resume::idle_runs(folder)?.into_iter().partition(|run| run.summary.can_resume());
     let scenarios = cut_short.iter().map(resume::scenario_of).collect::<Result<Vec<_>, _>>()?;
@@ -72,7 +77,7 @@ fn resume_folder(args: &RunArgs, folder: &Path) -> Outcome {
 }
 
 /// Does the `jobs`, and reports on them together with the `runs` that have ended already.
-fn carry_out(args: &RunArgs, jobs: &[Planned<'_>], mut runs: Vec<Run>, out: &Path) -> Outcome {
+fn carry_out(args: &Args, jobs: &[Planned<'_>], mut runs: Vec<Run>, out: &Path) -> Outcome {
     let expected = runs.len() + jobs.len();
     let should_stop = stop_on_signals().map_err(Failure::incomplete)?;
     runs.extend(Bench { args, bars: Bars::default(), should_stop }.run_all(jobs)?);

@@ -1,37 +1,15 @@
 //! `run --resume`: finding the runs to go on with.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use fabric_records::{Run, RunWriter};
 use fabric_scenario::{Request, Scenario};
-use fabric_study::Recovery;
 
-use crate::args::RunArgs;
+use super::args::Args;
 use crate::exit::Failure;
 
-#[derive(clap::Args)]
-pub struct ResumeArgs {
-    /// Go on with runs that were cut short: repeat their command, or give only their folder
-    #[arg(long)]
-    pub resume: bool,
-    /// The wall time between checkpoints, such as 30s, or never (default: 10 s, or more if they are slow)
-    #[arg(long, value_name = "TIME", value_parser = parse_interval)]
-    pub checkpoint_every: Option<Duration>,
-}
-
-impl ResumeArgs {
-    pub fn recovery(&self) -> Recovery<'static> {
-        Recovery { store: None, interval: self.checkpoint_every, may_resume: self.resume }
-    }
-}
-
-fn parse_interval(text: &str) -> Result<Duration, humantime::DurationError> {
-    if text == "never" { Ok(Recovery::NEVER) } else { humantime::parse_duration(text) }
-}
-
 /// The folder to resume, if it was given instead of a scenario.
-pub fn lone_folder(args: &RunArgs) -> Result<Option<&Path>, Failure> {
+pub fn lone_folder(args: &Args) -> Result<Option<&Path>, Failure> {
     let folder = match (&args.what.scenario, &args.out) {
         (Some(folder), _) if args.recovery.resume && folder.is_dir() => folder,
         (None, Some(folder)) if args.recovery.resume && args.what.topology.is_none() => folder,
