@@ -3,18 +3,9 @@
 use std::path::Path;
 
 use fabric_check::Verdict;
-use fabric_records::Run;
 
 use crate::exit::{Exit, Failure, Outcome, say};
-
-/// The run in `dir`, or all below it. There is at least one.
-pub fn runs_in(dir: &Path) -> Result<Vec<Run>, Failure> {
-    let runs = Run::find(dir).map_err(Failure::bad_input)?;
-    if runs.is_empty() {
-        return Err(Failure::bad_input(format!("there are no runs in {}", dir.display())));
-    }
-    Ok(runs)
-}
+use crate::folders::runs_in;
 
 pub fn check(dir: &Path) -> Outcome {
     let runs = runs_in(dir)?;

@@ -7,6 +7,7 @@ use fabric_report::explain::Journey;
 use fabric_report::{Comparison, measure};
 
 use crate::exit::{Exit, Failure, Outcome, say};
+use crate::folders::runs_in;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -18,7 +19,7 @@ pub struct Args {
 }
 
 pub fn explain(args: &Args) -> Outcome {
-    let runs = crate::check::runs_in(&args.run)?;
+    let runs = runs_in(&args.run)?;
     let mut is_any_readable = false;
     for run in &runs {
         is_any_readable |= measure::has_records(run).map_err(Failure::bad_input)?;

@@ -11,6 +11,7 @@ use fabric_records::{Error, Run};
 use fabric_report::measure::Traffic;
 use fabric_validation::{Error::Records, Export};
 
+use crate::cores::cores;
 use crate::exit::{Exit, Failure, Outcome, say};
 
 #[derive(clap::Args)]
@@ -75,7 +76,7 @@ impl FileArgs {
         let missing = || Failure::bad_input("say which port to capture, as in --port 2048:1");
         let (node, port) = self.port.ok_or_else(missing)?;
         let snap_length = self.snap.unwrap_or(u16::MAX).into();
-        let threads = crate::run::cores(self.threads);
+        let threads = cores(self.threads);
         let capture = Capture { node, port, span: self.span()?, snap_length, threads };
         self.write_whole(|out| capture.write(run, out))
     }

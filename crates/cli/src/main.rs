@@ -3,9 +3,11 @@
 mod args;
 mod check;
 mod cluster;
+mod cores;
 mod exit;
 mod explain;
 mod export;
+mod folders;
 mod init;
 mod live;
 mod memory;

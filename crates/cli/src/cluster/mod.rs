@@ -17,8 +17,8 @@ use serde::Serialize;
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
+use crate::cores::cores;
 use crate::exit::{Exit, Failure, Outcome, say};
-use crate::run::cores;
 
 const USUAL_DIR: &str = "cluster";
 

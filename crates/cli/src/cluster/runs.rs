@@ -8,12 +8,13 @@ use fabric_cluster::api::{
     DeleteRuns, FindRun, FindSweep, ForgetSweep, ListRuns, MOST_RUNS, VerifyRun,
 };
 use fabric_cluster::{Attempt, Hash, Remote, RunRecord, State};
-use fabric_records::{Run, Summary, run_dir};
+use fabric_records::{Summary, run_dir};
 use fabric_report::show;
 use serde::Deserialize;
 
 use super::{ClusterArg, local_time, say_json, table};
 use crate::exit::{Exit, Failure, Outcome, say};
+use crate::folders::runs_in;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -104,11 +105,7 @@ pub fn runs(args: &Args) -> Outcome {
 
 pub fn save(args: &SaveArgs) -> Outcome {
     let (remote, mut exit) = (args.cluster.open()?, Exit::Done);
-    let runs = Run::find(&args.dir).map_err(Failure::bad_input)?;
-    if runs.is_empty() {
-        return Err(Failure::bad_input(format!("there is no run in {}", args.dir.display())));
-    }
-    for run in runs {
+    for run in runs_in(&args.dir)? {
         if run.summary.can_resume() {
             eprintln!("{} was interrupted, so there is nothing to save", run.dir.display());
             exit = Exit::Incomplete;

@@ -20,7 +20,9 @@ use fabric_study::{Planner, Ready};
 
 pub use args::Args;
 
+use crate::cores::cores;
 use crate::exit::{Exit, Failure, Outcome};
+use crate::folders::{folder_name, fresh_folder, latest_folder};
 use crate::progress::Bars;
 use crate::signals::stop_on_signals;
 use crate::study;
@@ -34,7 +36,8 @@ struct Planned<'a> {
     dir: PathBuf,
 }
 
-struct Bench<'a> {
+/// Does runs on this machine.
+struct Here<'a> {
     args: &'a Args,
     bars: Bars,
     should_stop: Arc<AtomicBool>,
@@ -52,7 +55,7 @@ pub fn run(args: &Args) -> Outcome {
     let name = folder_name(scenario.name());
     let out = match &args.out {
         Some(out) => out.clone(),
-        None if args.recovery.resume => resume::latest_folder(&name)?,
+        None if args.recovery.resume => latest_folder(&name)?,
         None => fresh_folder(&name)?,
     };
     let plan = plan(&scenario, seeds.clone(), &out, args.recovery.resume)?;
@@ -80,7 +83,7 @@ fn resume_folder(args: &Args, folder: &Path) -> Outcome {
 fn carry_out(args: &Args, jobs: &[Planned<'_>], mut runs: Vec<Run>, out: &Path) -> Outcome {
     let expected = runs.len() + jobs.len();
     let should_stop = stop_on_signals().map_err(Failure::incomplete)?;
-    runs.extend(Bench { args, bars: Bars::default(), should_stop }.run_all(jobs)?);
+    runs.extend(Here { args, bars: Bars::default(), should_stop }.run_all(jobs)?);
     crate::memory::release_freed();
     let setup_of = |run: &Run| match jobs.iter().find(|job| job.dir == run.dir) {
         Some(job) => Setup::given(job.scenario, run),
@@ -92,26 +95,6 @@ fn carry_out(args: &Args, jobs: &[Planned<'_>], mut runs: Vec<Run>, out: &Path) 
     }
     let finished = runs.iter().filter(|run| run.summary.status == Status::Finished).count();
     Ok(if finished == expected { Exit::Done } else { Exit::Incomplete })
-}
-
-/// Makes `results/<name>-<n>`, for the first n that is free.
-fn fresh_folder(name: &str) -> Result<PathBuf, Failure> {
-    let refuse =
-        |error| Failure::bad_input(format!("cannot write to results/: {error}; use --out"));
-    std::fs::create_dir_all("results").map_err(refuse)?;
-    let mut number = 1;
-    loop {
-        let dir = PathBuf::from(format!("results/{name}-{number}"));
-        match std::fs::create_dir(&dir) {
-            Err(error) if error.kind() == std::io::ErrorKind::AlreadyExists => number += 1,
-            made => return made.map(|()| dir).map_err(refuse),
-        }
-    }
-}
-
-/// A scenario's name, made safe for a folder's.
-pub fn folder_name(name: &str) -> String {
-    name.replace(|c: char| !c.is_alphanumeric() && c != '_', "-")
 }
 
 fn plan<'a>(
@@ -136,7 +119,7 @@ fn plan<'a>(
     Ok(jobs)
 }
 
-impl Bench<'_> {
+impl Here<'_> {
     fn run_all(&self, plan: &[Planned<'_>]) -> Result<Vec<Run>, Failure> {
         let cores = if self.args.processes.is_some() { 1 } else { cores(self.args.threads) };
         // Threads that the user asked for are used, even on a fabric too small to gain from them.
@@ -163,9 +146,4 @@ impl Bench<'_> {
             None => on_threads,
         })
     }
-}
-
-/// How many cores `--threads` allows.
-pub fn cores(threads: Option<NonZeroUsize>) -> usize {
-    threads.or(std::thread::available_parallelism().ok()).map_or(1, usize::from)
 }

@@ -1,12 +1,13 @@
 //! `run --resume`: finding the runs to go on with.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use fabric_records::{Run, RunWriter};
 use fabric_scenario::{Request, Scenario};
 
 use super::args::Args;
 use crate::exit::Failure;
+use crate::folders::runs_in;
 
 /// The folder to resume, if it was given instead of a scenario.
 pub fn lone_folder(args: &Args) -> Result<Option<&Path>, Failure> {
@@ -32,10 +33,7 @@ pub fn lone_folder(args: &Args) -> Result<Option<&Path>, Failure> {
 
 /// The runs in or below `folder`. None may be alive.
 pub fn idle_runs(folder: &Path) -> Result<Vec<Run>, Failure> {
-    let runs = Run::find(folder).map_err(Failure::bad_input)?;
-    if runs.is_empty() {
-        return Err(Failure::bad_input(format!("there is no run in {}", folder.display())));
-    }
+    let runs = runs_in(folder)?;
     runs.iter().try_for_each(|run| RunWriter::ensure_idle(&run.dir)).map_err(Failure::bad_input)?;
     Ok(runs)
 }
@@ -44,13 +42,4 @@ pub fn idle_runs(folder: &Path) -> Result<Vec<Run>, Failure> {
 pub fn scenario_of(run: &Run) -> Result<Scenario, Failure> {
     let schemes = vec![run.summary.scheme.clone()];
     Ok(Scenario::load(&Request { scenario: Some(run.scenario()), schemes, ..Request::default() })?)
-}
-
-/// The last of the folders `results/<name>-<n>`.
-pub fn latest_folder(name: &str) -> Result<PathBuf, Failure> {
-    let number = |entry: &str| entry.strip_prefix(name)?.strip_prefix('-')?.parse::<u64>().ok();
-    let entries = std::fs::read_dir("results").into_iter().flatten().flatten();
-    let latest = entries.filter_map(|entry| number(entry.file_name().to_str()?)).max();
-    let none = || Failure::bad_input(format!("there is no results/{name}-1 to resume; use --out"));
-    latest.map(|number| format!("results/{name}-{number}").into()).ok_or_else(none)
 }

@@ -12,9 +12,10 @@ use fabric_scenario::{Request, Scenario};
 use fabric_study::{BatchWatch, Bench, Keep, Local, Planner, Runner, Seeds};
 use serde::{Deserialize, Serialize};
 
+use crate::cores::cores;
 use crate::exit::Failure;
+use crate::folders::folder_name;
 use crate::progress::Tally;
-use crate::run::{cores, folder_name};
 use crate::signals::stop_on_signals;
 
 /// What to run.

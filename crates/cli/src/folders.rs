@@ -1,0 +1,45 @@
+//! Where results go unless the user says, and finding runs again.
+
+use std::path::{Path, PathBuf};
+
+use fabric_records::Run;
+
+use crate::exit::Failure;
+
+/// The run in `dir`, or all below it. There is at least one.
+pub fn runs_in(dir: &Path) -> Result<Vec<Run>, Failure> {
+    let runs = Run::find(dir).map_err(Failure::bad_input)?;
+    if runs.is_empty() {
+        return Err(Failure::bad_input(format!("there are no runs in {}", dir.display())));
+    }
+    Ok(runs)
+}
+
+/// Makes `results/<name>-<n>`, for the first n that is free.
+pub fn fresh_folder(name: &str) -> Result<PathBuf, Failure> {
+    let refuse =
+        |error| Failure::bad_input(format!("cannot write to results/: {error}; use --out"));
+    std::fs::create_dir_all("results").map_err(refuse)?;
+    let mut number = 1;
+    loop {
+        let dir = PathBuf::from(format!("results/{name}-{number}"));
+        match std::fs::create_dir(&dir) {
+            Err(error) if error.kind() == std::io::ErrorKind::AlreadyExists => number += 1,
+            made => return made.map(|()| dir).map_err(refuse),
+        }
+    }
+}
+
+/// A scenario's name, made safe for a folder's.
+pub fn folder_name(name: &str) -> String {
+    name.replace(|c: char| !c.is_alphanumeric() && c != '_', "-")
+}
+
+/// The last of the folders `results/<name>-<n>`.
+pub fn latest_folder(name: &str) -> Result<PathBuf, Failure> {
+    let number = |entry: &str| entry.strip_prefix(name)?.strip_prefix('-')?.parse::<u64>().ok();
+    let entries = std::fs::read_dir("results").into_iter().flatten().flatten();
+    let latest = entries.filter_map(|entry| number(entry.file_name().to_str()?)).max();
+    let none = || Failure::bad_input(format!("there is no results/{name}-1 to resume; use --out"));
+    latest.map(|number| format!("results/{name}-{number}").into()).ok_or_else(none)
+}
