@@ -6,8 +6,8 @@ mod tracer;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+use crate::context::Context;
 use crate::ids::NodeId;
-use crate::node::Context;
 use crate::packet::{Kind, Packet};
 use crate::random::{Random, mix};
 

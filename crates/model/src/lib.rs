@@ -6,7 +6,9 @@
 
 mod agenda;
 mod compatibility;
+mod context;
 mod control;
+mod device;
 pub mod ecmp;
 mod fabric;
 pub mod fault;
@@ -35,8 +37,10 @@ mod trays;
 pub mod units;
 pub mod workload;
 
+pub use context::Outbox;
+pub use device::Census;
 pub use fabric::{Experiment, Fabric};
-pub use node::{Census, Node, Outbox};
+pub use node::Node;
 pub use prefetch::prefetch;
 pub use trays::Trays;
 

@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::context::Context;
 use crate::fabric::Fabric;
 use crate::ids::NodeId;
-use crate::node::Context;
 use crate::packet::{Arrival, Frame};
 use crate::random::Random;
 use crate::record::DropCause;

@@ -1,20 +1,18 @@
 //! A switch or a NIC, as an engine sees it.
 
-use derive_more::{Add, Sub, Sum};
 use serde::{Deserialize, Serialize};
 
+use crate::context::{Context, Outbox};
+use crate::device::{Census, Device, Timers};
 use crate::fabric::Fabric;
 use crate::fault::Change;
-use crate::ids::{MessageId, NodeId, PortId, Priority};
+use crate::ids::{NodeId, PortId};
 use crate::nic::Nic;
-use crate::packet::{Arrival, Frame, Notice, Packet};
+use crate::packet::{Arrival, Frame};
 use crate::parcel::{Parcel, Restart};
-use crate::record::{DropCause, Event, Record};
-use crate::spares::Spares;
 use crate::switch::Switch;
 use crate::tap::Inspection;
-use crate::trays::Trays;
-use crate::units::{Bytes, Time};
+use crate::units::Time;
 use crate::workload::Workload;
 
 /// A switch or a NIC.
@@ -33,74 +31,6 @@ pub struct Node {
 enum AnyDevice {
     Nic(Box<Nic>),
     Switch(Box<Switch>),
-}
-
-/// What nodes have sent and written down, for the engine to take away.
-#[derive(Debug, Default)]
-pub struct Outbox {
-    /// None is due sooner than [`Fabric::lookahead`] or [`Fabric::notice_delay`] after it was sent.
-    pub arrivals: Trays,
-    /// Each node's are in order of time.
-    pub records: Vec<Record>,
-    /// The parcels that have arrived whole, each with its sender.
-    pub parcels: Vec<(NodeId, Vec<u8>)>,
-    /// In a live fabric, the messages of which more has been acknowledged, but not yet all.
-    pub moving: Vec<MessageId>,
-    pub(crate) spares: Spares,
-}
-
-impl Outbox {
-    /// One that sorts arrivals into these trays.
-    pub fn with(arrivals: Trays) -> Self {
-        Self { arrivals, ..Self::default() }
-    }
-}
-
-/// How far some nodes have got. Censuses add up.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Add, Sub, Sum, Serialize, Deserialize)]
-pub struct Census {
-    /// Hosts with a message still to start or to finish.
-    pub busy_hosts: u64,
-    /// Hosts that are working through packets that they have received.
-    pub draining_hosts: u64,
-    /// Nodes that know of a fault, a repair or new routes still to come.
-    pub expectant_nodes: u64,
-    /// What waits in the buffers of switches that are not frozen.
-    pub buffered: Bytes,
-    /// Data packets, ACKs and NAKs, once for each link that they were sent on.
-    pub transmissions: u64,
-    /// Payload sent for the first time.
-    pub payload_sent: Bytes,
-}
-
-/// What switches and NICs have in common.
-pub(crate) trait Device {
-    fn receive(&mut self, port: PortId, frame: Frame, cx: &mut Context<'_>);
-    /// The same, for the usual kind of frame.
-    fn receive_packet(&mut self, port: PortId, packet: Box<Packet>, cx: &mut Context<'_>)
-    -> Timers;
-    fn next_timer(&self) -> Time;
-    /// Does at least one thing that is due at `cx.now`, which is `next_timer`.
-    fn on_timer(&mut self, cx: &mut Context<'_>);
-    fn schedule(&mut self, at: Time, change: Change);
-    fn census(&self, fabric: &Fabric) -> Census;
-    /// Writes down its totals, and whatever is left undone.
-    fn finish(self, cx: &mut Context<'_>);
-}
-
-/// What a packet has done to [`Device::next_timer`].
-#[derive(PartialEq, Eq)]
-pub(crate) enum Timers {
-    Unchanged,
-    MayHaveChanged,
-}
-
-/// All that a device may know and touch, beyond itself.
-pub(crate) struct Context<'a> {
-    pub fabric: &'a Fabric,
-    pub node: NodeId,
-    pub now: Time,
-    pub out: &'a mut Outbox,
 }
 
 impl Node {
@@ -256,41 +186,4 @@ fn inspect_and_receive(
         device.receive(port, arrival.frame, cx);
     }
     Timers::MayHaveChanged
-}
-
-impl Context<'_> {
-    fn move_to(&mut self, time: Time) {
-        assert!(time >= self.now, "time went backwards at node {}", self.node);
-        self.now = time;
-    }
-
-    pub fn record(&mut self, event: Event) {
-        self.out.records.push(Record { at: self.now, node: self.node, event });
-    }
-
-    /// Throws away a packet for which there is no room.
-    pub fn drop_for_room(&mut self, port: PortId, packet: &Packet) {
-        let is_lossless = self.is_lossless(packet.priority);
-        let cause = if is_lossless { DropCause::Overflow } else { DropCause::Lossy };
-        self.record_drop(port, packet, cause);
-    }
-
-    pub fn record_drop(&mut self, port: PortId, packet: &Packet, cause: DropCause) {
-        let (priority, src, dst) = (packet.own_priority(), packet.src, packet.dst);
-        self.record(Event::Dropped { port, priority, src, dst, cause });
-    }
-
-    pub fn is_lossless(&self, priority: Priority) -> bool {
-        self.fabric.settings.priorities.lossless.contains(priority) || priority == Priority::ESCAPE
-    }
-
-    /// Tells another host something, outside the fabric.
-    pub fn notify(&mut self, host: NodeId, notice: Notice) {
-        self.out.arrivals.put(Arrival {
-            at: self.now + self.fabric.notice_delay,
-            node: host,
-            port: PortId::OUTSIDE,
-            frame: Frame::Notice(Box::new(notice)),
-        });
-    }
 }

@@ -2,10 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::context::Context;
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId, Priority, PrioritySet};
 use crate::link_errors::LinkErrors;
-use crate::node::Context;
 use crate::packet::{Arrival, Frame, Kind};
 use crate::record::Event;
 use crate::units::Bytes;

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Nic;
 use super::receiver::{Receiver, Reception};
+use crate::context::Context;
 use crate::ids::{ConnectionId, NodeId};
-use crate::node::Context;
 use crate::packet::Packet;
 use crate::parcel::{Cargo, Restart, Slice};
 use crate::units::Time;

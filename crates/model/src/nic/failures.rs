@@ -7,9 +7,9 @@
 use super::Nic;
 use super::grants::Grants;
 use super::intake::Intake;
+use crate::context::Context;
 use crate::fault::Change;
 use crate::ids::PortId;
-use crate::node::Context;
 use crate::port::{Alarm, PfcTimer};
 use crate::record::DropCause;
 

@@ -9,9 +9,9 @@ use std::collections::VecDeque;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use crate::context::Context;
 use crate::fabric::Fabric;
 use crate::ids::{ConnectionId, NodeId, PortId};
-use crate::node::Context;
 use crate::packet::{Demand, Kind, Packet};
 use crate::units::{ByteTime, Bytes, Duration, Rate, Time};
 

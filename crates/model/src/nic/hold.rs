@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Nic;
 use super::stream::Stream;
+use crate::context::Context;
 use crate::fabric::Fabric;
 use crate::ids::{MessageId, TagId};
-use crate::node::Context;
 use crate::packet::Packet;
 use crate::parcel::{Cargo, Parcel, Slice};
 use crate::units::Bytes;

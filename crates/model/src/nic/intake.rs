@@ -5,9 +5,9 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
+use crate::context::Context;
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId, Priority};
-use crate::node::Context;
 use crate::packet::Packet;
 use crate::port::Port;
 use crate::settings::Headroom;

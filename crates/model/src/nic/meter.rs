@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::receiver::Receiver;
+use crate::context::Context;
 use crate::ids::NodeId;
-use crate::node::Context;
 use crate::record::Event;
 use crate::units::{Bytes, Time};
 

@@ -24,10 +24,11 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::agenda::Agenda;
+use crate::context::Context;
+use crate::device::{Census, Device, Timers};
 use crate::fabric::Fabric;
 use crate::fault::{self, Change};
 use crate::ids::{NodeId, PortId, Priority};
-use crate::node::{Census, Context, Device, Timers};
 use crate::packet::{Envelope, Frame, Kind, Notice, Packet};
 use crate::port::{PfcTimer, Port};
 use crate::record::{Ending, Event};

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
+use crate::context::Context;
 use crate::ids::{ConnectionId, Priority, PrioritySet};
-use crate::node::Context;
 use crate::packet::Packet;
 use crate::port::Port;
 use crate::prefetch::{prefetch, prefetch_start};

@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use super::stream::Stream;
 use super::throttle::BACKED_OFF;
+use crate::context::Context;
 use crate::fabric::Fabric;
 use crate::ids::{ConnectionId, NodeId};
-use crate::node::Context;
 use crate::packet::{Demand, Kind, Packet};
 use crate::units::{Bytes, Duration, Rate, Time};
 

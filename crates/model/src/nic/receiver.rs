@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use super::recent_map::RecentMap;
 use super::reorder_buffer::ReorderBuffer;
+use crate::context::Context;
 use crate::ids::{ConnectionId, MessageId, NodeId};
-use crate::node::Context;
 use crate::packet::{Envelope, Kind, Packet};
 use crate::record::Event;
 use crate::schemes::Needs;

@@ -4,10 +4,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{PfcTimer, Port};
 use crate::agenda::Agenda;
+use crate::context::Context;
 use crate::control::Control;
 use crate::fault::Change;
 use crate::ids::{Priority, PrioritySet};
-use crate::node::Context;
 use crate::units::Time;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]

@@ -15,10 +15,10 @@ pub(crate) use pfc::PfcTimer;
 pub(crate) use watch::Alarm;
 
 use crate::agenda::Agenda;
+use crate::context::Context;
 use crate::control::Control;
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId, Priority, PrioritySet};
-use crate::node::Context;
 use crate::packet::{Arrival, Frame, Packet};
 use crate::record::{DropCause, PortTotals, PortTraffic};
 use crate::topology::Attachment;

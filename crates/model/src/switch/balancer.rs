@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::context::Context;
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId};
-use crate::node::Context;
 use crate::packet::Packet;
 use crate::random::Random;
 use crate::settings::Balance;

@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use super::grid::{Grid, Lane};
 use super::queues::Queues;
+use crate::context::Context;
 use crate::ids::{PortId, Priority, PrioritySet};
-use crate::node::Context;
 use crate::record::{Event, PortTotals};
 use crate::units::{Bytes, Duration, Time};
 

@@ -19,10 +19,11 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::agenda::Agenda;
+use crate::context::Context;
+use crate::device::{Census, Device, Timers};
 use crate::fabric::Fabric;
 use crate::fault::{self, Change};
 use crate::ids::{NodeId, PortId, Priority};
-use crate::node::{Census, Context, Device, Timers};
 use crate::packet::{Frame, Kind, Packet};
 use crate::port::{PfcTimer, Port};
 use crate::random::Random;

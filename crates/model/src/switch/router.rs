@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::context::Context;
 use crate::control::Advert;
 use crate::ids::{NodeId, PortId};
-use crate::node::Context;
 use crate::random::Random;
 use crate::topology::{Outages, Routes, Topology};
 use crate::units::Time;

@@ -3,9 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use super::load_meter::LoadMeter;
+use crate::context::Context;
 use crate::fabric::Fabric;
 use crate::ids::PortId;
-use crate::node::Context;
 use crate::packet::{Hop, Kind, Packet};
 use crate::random::Random;
 use crate::units::{Bytes, Rate};
