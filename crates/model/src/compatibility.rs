@@ -1,10 +1,73 @@
-//! Choices of path, recovery and scheme that are each sound, but cannot work together.
+//! Settings that are each sound, but cannot work together or on this topology.
 
 use crate::fabric::Fabric;
-use crate::invalid::Invalid;
-use crate::settings::{Balance, Recovery};
+use crate::invalid::{Invalid, require};
+use crate::settings::{Balance, Recovery, Settings, WatchdogSettings, round_trip_of_pause};
 
-pub(crate) fn check(fabric: &Fabric) -> Result<(), Invalid> {
+/// Refuses them, or where that is harmless makes them fit.
+pub(crate) fn check(fabric: &mut Fabric) -> Result<(), Invalid> {
+    check_buffers(fabric)?;
+    fit_watchdog(fabric)?;
+    check_paths(fabric)
+}
+
+fn check_buffers(fabric: &Fabric) -> Result<(), Invalid> {
+    let Settings { switch, pfc, packet, nic, .. } = &fabric.settings;
+    let frame = switch.in_cells(fabric.largest_frame());
+    let holds_a_frame = format!("at least one full frame, {frame}");
+    let limit = switch.queue_limit.unwrap_or(frame);
+    require(limit >= frame, "switch.queue_limit", &holds_a_frame)?;
+    require(nic.receive_buffer >= frame, "nic.receive_buffer", &holds_a_frame)?;
+    // The repeat is due at half time, and may have to wait for a full frame.
+    let repeat = (fabric.largest_frame() + packet.pause + packet.gap * 2) * 2;
+    let enough = format!("more than {}, so that a pause is repeated in time", repeat.0 / 64);
+    require(!pfc.expires || pfc.hold_bytes() > repeat, "pfc.quanta", &enough)?;
+    let mut slow = nic.slow_receivers.iter().flat_map(|slow| slow.hosts.iter());
+    let are_hosts = slow.all(|host| fabric.topology.is_host(host));
+    require(are_hosts, "nic.slow_receivers", "a list that names only hosts")?;
+
+    for node in fabric.topology.nodes().filter(|&node| !fabric.topology.is_host(node)) {
+        let needed = fabric.set_aside(node);
+        if needed > switch.buffer.saturating_sub(frame) {
+            let ports = fabric.topology.ports(node).len();
+            return Err(Invalid::new(
+                &["switch.headroom", "switch.buffer", "priorities.lossless", "switch.reserve"],
+                format!(
+                    "switch {node} needs {needed} of headroom and reserves for its {ports} \
+                         ports, which leaves nothing of its {} buffer",
+                    switch.buffer
+                ),
+                "raise `switch.buffer`, lower `switch.headroom`, or use fewer lossless \
+                     priorities or shorter cables",
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// Timers shorter than a link's round trip would cut off healthy nodes. A tight bound that
+/// needs them is refused. Under the default they are stretched, so that slow links can still be
+/// simulated, and any pause beyond it is reported.
+fn fit_watchdog(fabric: &mut Fabric) -> Result<(), Invalid> {
+    let watchdog = &fabric.settings.watchdog;
+    let exchange = |cable| round_trip_of_pause(cable, &fabric.settings, fabric.largest_frame());
+    let slowest = fabric.topology.cables().map(exchange).max().unwrap_or_default();
+    let shortest = WatchdogSettings::shortest_bound(slowest);
+    if watchdog.is_on() && watchdog.bound < shortest.min(WatchdogSettings::default().bound) {
+        return Err(Invalid::new(
+            &["watchdog.bound", "watchdog.action"],
+            format!(
+                "a bound of {} cannot be kept: a pause takes {slowest} to act on the slowest link",
+                watchdog.bound
+            ),
+            format!("set `watchdog.bound` to {shortest} or more, or `watchdog.action` to \"off\""),
+        ));
+    }
+    fabric.settings.watchdog.bound = watchdog.bound.max(shortest);
+    Ok(())
+}
+
+fn check_paths(fabric: &Fabric) -> Result<(), Invalid> {
     let (routing, nic) = (&fabric.settings.routing, &fabric.settings.nic);
     if routing.balance == Balance::Flowlet {
         return check_flowlet_gap(fabric);

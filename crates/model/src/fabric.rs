@@ -1,33 +1,14 @@
 //! What every node knows from the start and nobody changes.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
 
-use crate::compatibility;
 use crate::fault::Fault;
 use crate::ids::{ConnectionId, NodeId, PortId};
-use crate::invalid::{Invalid, require};
-use crate::schemes::{AnyScheme, Marking, Needs};
-use crate::settings::{
-    BaseRttCounts, Settings, WatchdogSettings, WindowCounts, round_trip_of_pause,
-};
-use crate::topology::{Cable, Paths, Topology};
+use crate::schemes::{AnyScheme, Needs};
+use crate::settings::{Settings, WindowCounts};
+use crate::topology::{Cable, Topology};
 use crate::units::{Bytes, Duration, Time};
-use crate::workload::{FlowList, Load, LoadKind, Step, Traffic};
-
-/// One run, ready to start: a scheme and a seed on a fabric with its load.
-#[derive(Debug, Clone, PartialEq)]
-pub struct Experiment {
-    /// What all nodes share.
-    pub fabric: Fabric,
-    /// Messages listed one by one. Each host is given only its own.
-    pub flows: Arc<FlowList>,
-    /// What hosts do between those messages.
-    pub steps: Vec<Step>,
-    /// The labels of messages.
-    pub tags: Vec<String>,
-}
+use crate::workload::Load;
 
 /// The configuration that all nodes share.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -63,104 +44,9 @@ pub struct Fabric {
     /// Whether any link loses packets at random.
     pub(crate) has_link_loss: bool,
     /// Whether any listed message or step waits for another.
-    has_dependencies: bool,
+    pub(crate) has_dependencies: bool,
     /// The one host that writes down how much each of its senders gets through.
     pub metered_host: Option<NodeId>,
-}
-
-impl Experiment {
-    /// Checks that the settings can work on this topology. A scheme's keys start with `scheme.`.
-    pub fn new(
-        topology: Topology,
-        settings: Settings,
-        scheme: AnyScheme,
-        traffic: Traffic,
-        seed: u64,
-    ) -> Result<Self, Invalid> {
-        settings.validate()?;
-        scheme.validate().map_err(|mut invalid| {
-            invalid.keys.iter_mut().for_each(|key| key.insert_str(0, "scheme."));
-            invalid
-        })?;
-        let sizes = &settings.packet;
-        let telemetry = match scheme.needs(Duration::ZERO) {
-            Needs { telemetry: false, .. } => Bytes::ZERO,
-            Needs { load_code: Some(code), .. } => code.header(),
-            Needs { load_code: None, .. } => settings.telemetry.header,
-        };
-        let (data_header, ack_frame) =
-            (sizes.header + sizes.timestamp + telemetry, sizes.ack + telemetry);
-        let round_trip = |cable: Cable| {
-            let time = |frame| sizes.time_on_link(frame, cable.rate.byte_time());
-            let sending = match settings.nic.base_rtt_counts {
-                BaseRttCounts::Frames => time(sizes.payload + data_header) + time(ack_frame),
-                BaseRttCounts::Payload => cable.rate.byte_time().times(sizes.payload),
-            };
-            cable.delay * 2 + sending
-        };
-        let longest_round_trip =
-            || Paths::new(&topology).longest(round_trip) + settings.nic.reaction;
-        let base_rtt = settings.nic.base_rtt.unwrap_or_else(longest_round_trip);
-        let longest_link = topology.cables().map(|cable| cable.delay).max().unwrap_or_default();
-        let has_link_loss = topology.cables().any(|cable| cable.loss > 0.0);
-        let mut needs = scheme.needs(base_rtt);
-        needs.marking = needs.marking.map(|advice| marking(advice, &settings)).transpose()?;
-        let notice_delay = settings.dependencies.notice_delay;
-        let notice_delay = notice_delay.unwrap_or(longest_link.max(Duration::from_nanos(1)));
-
-        let Traffic { tags, loads, flows, steps } = traffic;
-        let mut fabric = Fabric {
-            promised_bound: settings.watchdog.bound,
-            metered_host: crate::workload::largest_incast(&loads, &flows),
-            topology,
-            settings,
-            scheme,
-            loads,
-            faults: Vec::new(),
-            seed,
-            base_rtt,
-            notice_delay,
-            needs,
-            is_live: false,
-            tap: None,
-            data_header,
-            ack_frame,
-            has_link_loss,
-            has_dependencies: !steps.is_empty() || flows.tally().has_dependencies,
-        };
-        fabric.validate()?;
-        fabric.fit_watchdog()?;
-        compatibility::check(&fabric)?;
-        Ok(Self { fabric, flows, steps, tags })
-    }
-
-    /// The payload of all messages; for background traffic, its expected value.
-    pub fn expected_payload(&self) -> f64 {
-        let topology = &self.fabric.topology;
-        let of_load = |load: &Load| match &load.kind {
-            LoadKind::Collective(job) => job.payload(load.hosts.len()),
-            LoadKind::Reads(plan) => {
-                plan.bytes.as_f64() * f64::from(plan.fan_in) * plan.reads.len() as f64
-            }
-            LoadKind::Background(plan) => {
-                let rates = load.hosts.iter().map(|&host| topology.ports(host)[0].cable.rate);
-                rates.map(|rate| rate.bytes_in(plan.until - plan.from) * plan.load).sum()
-            }
-        };
-        self.fabric.loads.iter().map(of_load).sum::<f64>() + self.flows.tally().payload
-    }
-}
-
-/// The scheme's advice, overridden by whatever the scenario sets.
-fn marking(advice: Marking, settings: &Settings) -> Result<Marking, Invalid> {
-    let ecn = &settings.switch.ecn;
-    let (min, max) = (ecn.min.unwrap_or(advice.min), ecn.max.unwrap_or(advice.max));
-    if min > max {
-        let problem = format!("marking would start at {min}, above its end at {max}");
-        let remedy = "set `switch.ecn.min` no higher than `switch.ecn.max`";
-        return Err(Invalid::new(&["switch.ecn.min", "switch.ecn.max"], problem, remedy));
-    }
-    Ok(Marking { min, max, probability: ecn.probability.unwrap_or(advice.probability) })
 }
 
 impl Fabric {
@@ -254,63 +140,5 @@ impl Fabric {
     /// The number in the tables of one of `src`'s connections. It is unique in the run.
     pub fn connection_number(&self, src: NodeId, connection: ConnectionId) -> u64 {
         u64::from(connection.0) * self.topology.node_count() as u64 + u64::from(src.0)
-    }
-
-    fn validate(&self) -> Result<(), Invalid> {
-        let Settings { switch, pfc, packet, nic, .. } = &self.settings;
-        let frame = switch.in_cells(self.largest_frame());
-        let holds_a_frame = format!("at least one full frame, {frame}");
-        let limit = switch.queue_limit.unwrap_or(frame);
-        require(limit >= frame, "switch.queue_limit", &holds_a_frame)?;
-        require(nic.receive_buffer >= frame, "nic.receive_buffer", &holds_a_frame)?;
-        // The repeat is due at half time, and may have to wait for a full frame.
-        let repeat = (self.largest_frame() + packet.pause + packet.gap * 2) * 2;
-        let enough = format!("more than {}, so that a pause is repeated in time", repeat.0 / 64);
-        require(!pfc.expires || pfc.hold_bytes() > repeat, "pfc.quanta", &enough)?;
-        let mut slow = nic.slow_receivers.iter().flat_map(|slow| slow.hosts.iter());
-        let are_hosts = slow.all(|host| self.topology.is_host(host));
-        require(are_hosts, "nic.slow_receivers", "a list that names only hosts")?;
-
-        for node in self.topology.nodes().filter(|&node| !self.topology.is_host(node)) {
-            let needed = self.set_aside(node);
-            if needed > switch.buffer.saturating_sub(frame) {
-                let ports = self.topology.ports(node).len();
-                return Err(Invalid::new(
-                    &["switch.headroom", "switch.buffer", "priorities.lossless", "switch.reserve"],
-                    format!(
-                        "switch {node} needs {needed} of headroom and reserves for its {ports} \
-                         ports, which leaves nothing of its {} buffer",
-                        switch.buffer
-                    ),
-                    "raise `switch.buffer`, lower `switch.headroom`, or use fewer lossless \
-                     priorities or shorter cables",
-                ));
-            }
-        }
-        Ok(())
-    }
-
-    /// Timers shorter than a link's round trip would cut off healthy nodes. A tight bound that
-    /// needs them is refused. Under the default they are stretched, so that slow links can still be
-    /// simulated, and any pause beyond it is reported.
-    fn fit_watchdog(&mut self) -> Result<(), Invalid> {
-        let watchdog = &self.settings.watchdog;
-        let exchange = |cable| round_trip_of_pause(cable, &self.settings, self.largest_frame());
-        let slowest = self.topology.cables().map(exchange).max().unwrap_or_default();
-        let shortest = WatchdogSettings::shortest_bound(slowest);
-        if watchdog.is_on() && watchdog.bound < shortest.min(WatchdogSettings::default().bound) {
-            return Err(Invalid::new(
-                &["watchdog.bound", "watchdog.action"],
-                format!(
-                    "a bound of {} cannot be kept: a pause takes {slowest} to act on the slowest link",
-                    watchdog.bound
-                ),
-                format!(
-                    "set `watchdog.bound` to {shortest} or more, or `watchdog.action` to \"off\""
-                ),
-            ));
-        }
-        self.settings.watchdog.bound = watchdog.bound.max(shortest);
-        Ok(())
     }
 }

@@ -10,6 +10,7 @@ mod context;
 mod control;
 mod device;
 pub mod ecmp;
+mod experiment;
 mod fabric;
 pub mod fault;
 pub mod ids;
@@ -39,7 +40,8 @@ pub mod workload;
 
 pub use context::Outbox;
 pub use device::Census;
-pub use fabric::{Experiment, Fabric};
+pub use experiment::Experiment;
+pub use fabric::Fabric;
 pub use node::Node;
 pub use prefetch::prefetch;
 pub use trays::Trays;

@@ -3,7 +3,7 @@
 
 use super::script::{Script, Task};
 use super::{Flow, Index, Step, StepId, Watchers, Workload};
-use crate::fabric::Experiment;
+use crate::experiment::Experiment;
 use crate::ids::NodeId;
 use crate::prefetch::prefetch;
 

@@ -29,7 +29,8 @@ pub use step::{Action, Address, Cue, Cues, Step, StepId};
 pub use traffic::{Flow, Load, LoadKind, Message, Traffic};
 
 use crate::agenda::Agenda;
-use crate::fabric::{Experiment, Fabric};
+use crate::experiment::Experiment;
+use crate::fabric::Fabric;
 use crate::ids::{MessageId, NodeId};
 use crate::random::Random;
 use crate::record::Waiting;

@@ -1,0 +1,118 @@
+//! Puts a run together from its parts, and works out what follows from them.
+
+use std::sync::Arc;
+
+use crate::compatibility;
+use crate::fabric::Fabric;
+use crate::invalid::Invalid;
+use crate::schemes::{AnyScheme, Marking, Needs};
+use crate::settings::{BaseRttCounts, Settings};
+use crate::topology::{Cable, Paths, Topology};
+use crate::units::{Bytes, Duration};
+use crate::workload::{FlowList, Load, LoadKind, Step, Traffic};
+
+/// One run, ready to start: a scheme and a seed on a fabric with its load.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Experiment {
+    /// What all nodes share.
+    pub fabric: Fabric,
+    /// Messages listed one by one. Each host is given only its own.
+    pub flows: Arc<FlowList>,
+    /// What hosts do between those messages.
+    pub steps: Vec<Step>,
+    /// The labels of messages.
+    pub tags: Vec<String>,
+}
+
+impl Experiment {
+    /// Checks that the settings can work on this topology. A scheme's keys start with `scheme.`.
+    pub fn new(
+        topology: Topology,
+        settings: Settings,
+        scheme: AnyScheme,
+        traffic: Traffic,
+        seed: u64,
+    ) -> Result<Self, Invalid> {
+        settings.validate()?;
+        scheme.validate().map_err(|mut invalid| {
+            invalid.keys.iter_mut().for_each(|key| key.insert_str(0, "scheme."));
+            invalid
+        })?;
+        let sizes = &settings.packet;
+        let telemetry = match scheme.needs(Duration::ZERO) {
+            Needs { telemetry: false, .. } => Bytes::ZERO,
+            Needs { load_code: Some(code), .. } => code.header(),
+            Needs { load_code: None, .. } => settings.telemetry.header,
+        };
+        let (data_header, ack_frame) =
+            (sizes.header + sizes.timestamp + telemetry, sizes.ack + telemetry);
+        let round_trip = |cable: Cable| {
+            let time = |frame| sizes.time_on_link(frame, cable.rate.byte_time());
+            let sending = match settings.nic.base_rtt_counts {
+                BaseRttCounts::Frames => time(sizes.payload + data_header) + time(ack_frame),
+                BaseRttCounts::Payload => cable.rate.byte_time().times(sizes.payload),
+            };
+            cable.delay * 2 + sending
+        };
+        let longest_round_trip =
+            || Paths::new(&topology).longest(round_trip) + settings.nic.reaction;
+        let base_rtt = settings.nic.base_rtt.unwrap_or_else(longest_round_trip);
+        let longest_link = topology.cables().map(|cable| cable.delay).max().unwrap_or_default();
+        let has_link_loss = topology.cables().any(|cable| cable.loss > 0.0);
+        let mut needs = scheme.needs(base_rtt);
+        needs.marking = needs.marking.map(|advice| marking(advice, &settings)).transpose()?;
+        let notice_delay = settings.dependencies.notice_delay;
+        let notice_delay = notice_delay.unwrap_or(longest_link.max(Duration::from_nanos(1)));
+
+        let Traffic { tags, loads, flows, steps } = traffic;
+        let mut fabric = Fabric {
+            promised_bound: settings.watchdog.bound,
+            metered_host: crate::workload::largest_incast(&loads, &flows),
+            topology,
+            settings,
+            scheme,
+            loads,
+            faults: Vec::new(),
+            seed,
+            base_rtt,
+            notice_delay,
+            needs,
+            is_live: false,
+            tap: None,
+            data_header,
+            ack_frame,
+            has_link_loss,
+            has_dependencies: !steps.is_empty() || flows.tally().has_dependencies,
+        };
+        compatibility::check(&mut fabric)?;
+        Ok(Self { fabric, flows, steps, tags })
+    }
+
+    /// The payload of all messages; for background traffic, its expected value.
+    pub fn expected_payload(&self) -> f64 {
+        let topology = &self.fabric.topology;
+        let of_load = |load: &Load| match &load.kind {
+            LoadKind::Collective(job) => job.payload(load.hosts.len()),
+            LoadKind::Reads(plan) => {
+                plan.bytes.as_f64() * f64::from(plan.fan_in) * plan.reads.len() as f64
+            }
+            LoadKind::Background(plan) => {
+                let rates = load.hosts.iter().map(|&host| topology.ports(host)[0].cable.rate);
+                rates.map(|rate| rate.bytes_in(plan.until - plan.from) * plan.load).sum()
+            }
+        };
+        self.fabric.loads.iter().map(of_load).sum::<f64>() + self.flows.tally().payload
+    }
+}
+
+/// The scheme's advice, overridden by whatever the scenario sets.
+fn marking(advice: Marking, settings: &Settings) -> Result<Marking, Invalid> {
+    let ecn = &settings.switch.ecn;
+    let (min, max) = (ecn.min.unwrap_or(advice.min), ecn.max.unwrap_or(advice.max));
+    if min > max {
+        let problem = format!("marking would start at {min}, above its end at {max}");
+        let remedy = "set `switch.ecn.min` no higher than `switch.ecn.max`";
+        return Err(Invalid::new(&["switch.ecn.min", "switch.ecn.max"], problem, remedy));
+    }
+    Ok(Marking { min, max, probability: ecn.probability.unwrap_or(advice.probability) })
+}
