@@ -14,6 +14,7 @@ mod experiment;
 mod fabric;
 pub mod fault;
 pub mod ids;
+mod inspection;
 pub mod invalid;
 mod link_errors;
 pub mod load_code;

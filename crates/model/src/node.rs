@@ -7,11 +7,11 @@ use crate::device::{Census, Device, Timers};
 use crate::fabric::Fabric;
 use crate::fault::Change;
 use crate::ids::{NodeId, PortId};
+use crate::inspection::Inspection;
 use crate::nic::Nic;
 use crate::packet::{Arrival, Frame};
 use crate::parcel::{Parcel, Restart};
 use crate::switch::Switch;
-use crate::tap::Inspection;
 use crate::units::Time;
 use crate::workload::Workload;
 

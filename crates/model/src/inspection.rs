@@ -1,0 +1,66 @@
+//! What is done to a node's arrivals before it sees them: a tap looks, and a bad link loses some.
+
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+use crate::fabric::Fabric;
+use crate::ids::{NodeId, PortId};
+use crate::link_errors::LinkErrors;
+use crate::packet::{Arrival, Frame, Kind};
+use crate::record::Event;
+use crate::tap::{Headers, Sighting};
+
+/// Most nodes have none, and pay one test for it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Inspection {
+    tapped: Option<PortId>,
+    errors: Option<LinkErrors>,
+}
+
+impl Inspection {
+    pub fn of(node: NodeId, fabric: &Fabric) -> Option<Self> {
+        let ends = fabric.tap.into_iter().flat_map(|(near, port)| {
+            let link = fabric.topology.ports(near)[port.index()];
+            [(near, port), (link.peer, link.peer_port)]
+        });
+        let tapped = ends.filter(|&(end, _)| end == node).map(|(_, port)| port).next_back();
+        let errors = LinkErrors::of(node, fabric);
+        (tapped.is_some() || errors.is_some()).then_some(Self { tapped, errors })
+    }
+
+    /// Whether `arrival` is lost on its link. The tap sees it either way.
+    pub fn spoil(&mut self, arrival: &Arrival, cx: &mut Context<'_>) -> bool {
+        if self.tapped == Some(arrival.port)
+            && let Some(sighting) = sight(arrival, cx.fabric)
+        {
+            cx.record(Event::Sighted(Box::new(sighting)));
+        }
+        self.errors.as_mut().is_some_and(|errors| errors.spoil(arrival, cx))
+    }
+}
+
+/// All that captures know of how frames are laid out in memory.
+fn sight(arrival: &Arrival, fabric: &Fabric) -> Option<Sighting> {
+    let packet = match &arrival.frame {
+        Frame::Packet(packet) => packet,
+        Frame::Pfc(pfc) => return Some(Sighting::Pfc { pause: pfc.pause, resume: pfc.resume }),
+        Frame::Control(_) => return Some(Sighting::Control),
+        Frame::Notice(_) => return None,
+    };
+    let sender = match packet.kind {
+        Kind::Data | Kind::Request => packet.src,
+        Kind::Ack | Kind::Nak | Kind::Cnp | Kind::Grant => packet.dst,
+    };
+    Some(Sighting::Packet(Headers {
+        kind: packet.kind,
+        src: packet.src,
+        dst: packet.dst,
+        connection: fabric.connection_number(sender, packet.connection),
+        entropy: packet.entropy,
+        offset: packet.offset,
+        frame: packet.frame(),
+        priority: packet.priority,
+        ttl: packet.ttl,
+        is_marked: packet.is_marked,
+    }))
+}
