@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::outlet::Outlet;
-use super::petition::{self, Petition};
+use super::requests::{self, Requests};
 use super::scoreboard::Scoreboard;
 use super::stream::{Posted, Segment, Stream};
 use super::throttle::Throttle;
@@ -37,7 +37,7 @@ pub(super) struct Connection {
     throttle: Throttle,
     /// Only under selective repeat.
     scoreboard: Option<Box<Scoreboard>>,
-    petition: Option<Box<Petition>>,
+    requests: Option<Box<Requests>>,
     /// The retransmission timer runs from here.
     waiting_since: Time,
     /// The last time that the receiver was heard to have got further, or that nothing was amiss.
@@ -67,7 +67,7 @@ impl Connection {
             throttle: Throttle::new(line_rate, cx.fabric),
             scoreboard: is_selective
                 .then(|| Box::new(Scoreboard::new(heading.priority, cx.fabric))),
-            petition: Petition::new(line_rate, cx.fabric).map(Box::new),
+            requests: Requests::new(line_rate, cx.fabric).map(Box::new),
             waiting_since: cx.now,
             progress_at: cx.now,
             acked_at: cx.now,
@@ -77,8 +77,8 @@ impl Connection {
     }
 
     pub fn post(&mut self, due: Due, cx: &Context<'_>) {
-        if let Some(petition) = self.petition.as_ref().filter(|_| self.is_idle()) {
-            let up_to = self.stream.sent() + petition.speculative;
+        if let Some(requests) = self.requests.as_ref().filter(|_| self.is_idle()) {
+            let up_to = self.stream.sent() + requests.speculative;
             self.throttle.signal(cx.now, Signal::Grant(up_to), cx.fabric);
         }
         self.stream.post(due.message, due.watchers, cx.now, cx.fabric);
@@ -116,17 +116,17 @@ impl Connection {
 
     /// Sends a request if it lacks credit and one is due, and says when to look again.
     pub fn ask_for_credit(&mut self, outlet: &mut Outlet, cx: &Context<'_>) -> Time {
-        let lacks_credit = self.petition.is_some() && self.lacks_credit();
-        let Some(petition) = self.petition.as_mut().filter(|_| lacks_credit) else {
+        let lacks_credit = self.requests.is_some() && self.lacks_credit();
+        let Some(requests) = self.requests.as_mut().filter(|_| lacks_credit) else {
             return Time::NEVER;
         };
-        if let Some(demand) = petition.request(&self.stream, self.throttle.up_to(), cx.now) {
+        if let Some(demand) = requests.request(&self.stream, self.throttle.up_to(), cx.now) {
             let Heading { id, dst, entropy, .. } = self.heading;
-            let blank = petition::control(Kind::Request, (dst, id), entropy, cx);
+            let blank = requests::control(Kind::Request, (dst, id), entropy, cx);
             let annex = Some(Box::new(Annex { demand, ..Annex::default() }));
             outlet.add_reply(Box::new(Packet { annex, ..blank }), cx);
         }
-        petition.next_retry()
+        requests.next_retry()
     }
 
     /// Makes the next packet, which [`Self::outlook`] has allowed.
@@ -146,8 +146,8 @@ impl Connection {
         let frame = segment.payload + cx.fabric.data_header;
         self.throttle.on_sent(cx.now, frame, segment.span, cx.fabric);
         let has_annex = segment.envelope.is_some() || segment.skip_to.is_some();
-        let petition = self.petition.as_mut();
-        let demand = petition.map(|it| it.tell(&self.stream, self.throttle.up_to(), cx.now));
+        let requests = self.requests.as_mut();
+        let demand = requests.map(|it| it.tell(&self.stream, self.throttle.up_to(), cx.now));
         let annex = (has_annex || demand.is_some()).then(|| {
             let (envelope, skip_to) = (segment.envelope, segment.skip_to.unwrap_or_default());
             Box::new(Annex {
@@ -262,7 +262,7 @@ impl Connection {
 
     /// Whether it has timed out on the same packet, or the same request, more than once.
     pub fn is_stuck(&self) -> bool {
-        self.setbacks > 1 || self.petition.as_ref().is_some_and(|petition| petition.repeats > 1)
+        self.setbacks > 1 || self.requests.as_ref().is_some_and(|requests| requests.repeats > 1)
     }
 
     /// Loses its rate state, and its place within the messages that are not yet acknowledged.
@@ -300,10 +300,10 @@ impl Connection {
         if !self.stream.awaits_ack() {
             self.progress_at = cx.now;
         }
-        if let Some(petition) = &mut self.petition {
+        if let Some(requests) = &mut self.requests {
             let next_within = Duration::from_nanos(grant.stamp.into());
-            petition.hear(next_within, cx);
-            if petition.is_rationed(next_within) {
+            requests.hear(next_within, cx);
+            if requests.is_rationed(next_within) {
                 self.note_backoff(cx);
             }
         }

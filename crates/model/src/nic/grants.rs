@@ -144,7 +144,7 @@ impl Pacer {
 impl Grant {
     pub fn into_packet(self, cx: &Context<'_>) -> Packet {
         let stamp = u32::try_from(self.next_within.as_nanos()).unwrap_or(u32::MAX);
-        let blank = super::petition::control(Kind::Grant, self.peer, self.entropy, cx);
+        let blank = super::requests::control(Kind::Grant, self.peer, self.entropy, cx);
         Packet { offset: self.up_to, stamp, ..blank }
     }
 }

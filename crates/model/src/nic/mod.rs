@@ -1,22 +1,22 @@
 //! A host: its applications, and the NIC that carries their messages.
 
 mod connection;
-mod dock;
 mod failures;
 mod grants;
-mod hold;
 mod intake;
 mod loss_detector;
 mod meter;
 mod outlet;
-mod petition;
+mod packer;
 mod receiver;
 mod recent_map;
 mod reorder_buffer;
+mod requests;
 mod scoreboard;
 mod sender;
 mod stream;
 mod throttle;
+mod unpacker;
 
 use std::collections::VecDeque;
 
@@ -34,13 +34,13 @@ use crate::port::{PfcTimer, Port};
 use crate::record::{Ending, Event};
 use crate::units::{Bytes, Time};
 use crate::workload::{Cue, Due, Fate, Workload};
-use dock::Dock;
 use grants::Grants;
 use intake::Intake;
 use meter::Meter;
 use outlet::{Outlet, Turn};
 use receiver::{Receiver, Reception};
 use sender::Sender;
+use unpacker::Unpacker;
 
 /// In the order written, with what every packet touches first.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -52,7 +52,7 @@ pub(crate) struct Nic {
     next_chore: Time,
     intake: Option<Box<Intake>>,
     grants: Option<Box<Grants>>,
-    dock: Option<Box<Dock>>,
+    unpacker: Option<Box<Unpacker>>,
     receiver: Receiver,
     sender: Sender,
     changes: Agenda<Change>,
@@ -81,7 +81,7 @@ impl Nic {
             workload,
             intake: is_slow.then(|| Box::new(Intake::new(fabric, id))),
             grants: Grants::new(fabric, id).map(Box::new),
-            dock: fabric.is_live.then(Box::default),
+            unpacker: fabric.is_live.then(Box::default),
             meter: (fabric.metered_host == Some(id)).then(Box::default),
             delayed: VecDeque::new(),
         }
@@ -96,7 +96,7 @@ impl Nic {
     pub fn warm(&self, step: usize) {
         if step == 0 {
             crate::prefetch(&self.outlets);
-            crate::prefetch(&self.dock);
+            crate::prefetch(&self.unpacker);
         } else {
             self.outlets[0].warm(step, self.sender.recent_priority);
         }
@@ -116,7 +116,7 @@ impl Nic {
         if packet.kind != Kind::Data {
             self.sender.on_reply(&packet, &mut self.outlets, cx);
             cx.out.spares.keep(packet);
-        } else if self.dock.is_none() && self.receiver.receive_plain(&mut packet, cx) {
+        } else if self.unpacker.is_none() && self.receiver.receive_plain(&mut packet, cx) {
             self.reply(cx.now, port, packet, cx);
         } else {
             self.take_in(port, packet, cx);
@@ -132,9 +132,9 @@ impl Nic {
 
     #[inline(never)]
     fn take_in(&mut self, port: PortId, data: Box<Packet>, cx: &mut Context<'_>) {
-        let Reception { cnp, answer, delivered } = match &mut self.dock {
+        let Reception { cnp, answer, delivered } = match &mut self.unpacker {
             None => self.receiver.receive(data, cx),
-            Some(dock) => dock.receive(data, &mut self.receiver, cx),
+            Some(unpacker) => unpacker.receive(data, &mut self.receiver, cx),
         };
         cnp.into_iter().for_each(|(at, cnp)| self.reply(at, port, cnp, cx));
         answer.into_iter().for_each(|answer| self.reply(cx.now, port, answer, cx));
@@ -235,7 +235,7 @@ impl Nic {
             if let Event::Ended { message, ending, .. } = record.event {
                 let fate = if ending == Ending::Acked { Fate::Delivered } else { Fate::Failed };
                 self.workload.learn_of_cue(cx.now, Cue::Acked(message.id), fate);
-                self.sender.hold.iter_mut().for_each(|hold| hold.release(message.id));
+                self.sender.packer.iter_mut().for_each(|packer| packer.release(message.id));
                 self.plan_chores();
             }
         }

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::connection::{Connection, Heading, Tally};
-use super::hold::Hold;
 use super::outlet::Outlet;
+use super::packer::Packer;
 use crate::agenda::Agenda;
 use crate::context::Context;
 use crate::ecmp::{Opener, Purpose};
@@ -35,7 +35,7 @@ pub(super) struct Sender {
     /// Of the connection that sent last, which is the likeliest to be needed next.
     recent_place: u32,
     pub recent_priority: Priority,
-    pub hold: Option<Box<Hold>>,
+    pub packer: Option<Box<Packer>>,
     alarms: Agenda<ConnectionId>,
     /// One for each connection that has messages: when to check on its ACKs.
     checks: Agenda<ConnectionId>,
@@ -73,7 +73,7 @@ impl Sender {
             first_id: 0,
             recent_place: 0,
             recent_priority: Priority::ROCE,
-            hold: fabric.is_live.then(Box::default),
+            packer: fabric.is_live.then(Box::default),
             alarms: Agenda::default(),
             checks: Agenda::default(),
             busy: 0,
@@ -175,8 +175,8 @@ impl Sender {
         let (ready_at, _) = entry.connection.outlook(cx);
         if ready_at <= cx.now {
             let mut packet = entry.connection.send(&mut self.tally, cx);
-            if let Some(hold) = &self.hold {
-                hold.load(&mut packet, entry.connection.stream(), cx.fabric);
+            if let Some(packer) = &self.packer {
+                packer.load(&mut packet, entry.connection.stream(), cx.fabric);
             }
             outlets[entry.connection.heading.port.index()].link.transmit(packet, cx);
         }

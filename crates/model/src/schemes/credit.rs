@@ -1,7 +1,7 @@
 //! Receiver-driven credit, after Ultra Ethernet's RCCC as in the consortium's uet-htsim.
 //!
 //! A sender goes at line rate as far as it has been granted. The NIC does the asking and the
-//! granting (`nic/petition.rs` and `nic/grants.rs`).
+//! granting (`nic/requests.rs` and `nic/grants.rs`).
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};

@@ -18,9 +18,9 @@ use crate::workload::{Due, Fate, Message, Watchers};
 const CHANNEL: u8 = u8::MAX;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(super) struct Hold(BTreeMap<MessageId, Vec<u8>>);
+pub(super) struct Packer(BTreeMap<MessageId, Vec<u8>>);
 
-impl Hold {
+impl Packer {
     /// Fills a data packet that has just been cut from `stream`.
     pub fn load(&self, packet: &mut Packet, stream: &Stream, fabric: &Fabric) {
         let (posted, within) = stream.locate(packet.offset);
@@ -50,7 +50,7 @@ impl Nic {
         let (id, Parcel { dst, priority, bytes, .. }) = (parcel.id(), parcel);
         let message =
             Message { id, dst, bytes: Bytes(bytes.len() as u64), priority, tag: TagId(0) };
-        self.sender.hold.as_mut().expect("the fabric is live").0.insert(id, bytes);
+        self.sender.packer.as_mut().expect("the fabric is live").0.insert(id, bytes);
         let due =
             Due { message, watchers: Watchers::new(), fate: Fate::Delivered, channel: CHANNEL };
         self.sender.post(due, &mut self.outlets, cx);

@@ -17,7 +17,7 @@ use crate::units::{Bytes, Duration, Rate, Time};
 const LONGEST_WAIT: f64 = 1.0 / 16.0;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) struct Petition {
+pub(super) struct Requests {
     /// What an idle connection may send unasked.
     pub speculative: Bytes,
     /// How far beyond what it has sent it asks.
@@ -39,7 +39,7 @@ pub(super) struct Petition {
     pub repeats: u32,
 }
 
-impl Petition {
+impl Requests {
     /// A new connection's, if the scheme needs credit.
     pub fn new(line_rate: Rate, fabric: &Fabric) -> Option<Self> {
         let (granting, nic) = (fabric.needs.granting?, &fabric.settings.nic);

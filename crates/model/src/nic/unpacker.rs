@@ -13,7 +13,7 @@ use crate::parcel::{Cargo, Restart, Slice};
 use crate::units::Time;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(super) struct Dock {
+pub(super) struct Unpacker {
     /// Messages of the load that were posted before this may have been delivered already.
     started_at: Time,
     partial: BTreeMap<Place, Partial>,
@@ -30,7 +30,7 @@ struct Partial {
     heard_at: Time,
 }
 
-impl Dock {
+impl Unpacker {
     /// Unloads a data packet, and passes it on to the `receiver`.
     pub fn receive(
         &mut self,
@@ -78,6 +78,6 @@ impl Nic {
     pub fn succeed(&mut self, restart: Restart) {
         // Far from the numbers of the first NIC, and from overflowing.
         self.sender.first_id = 1 << 30 | restart.random >> 2;
-        self.dock = Some(Box::new(Dock { started_at: restart.at, ..Dock::default() }));
+        self.unpacker = Some(Box::new(Unpacker { started_at: restart.at, ..Unpacker::default() }));
     }
 }
