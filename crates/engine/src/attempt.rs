@@ -9,10 +9,12 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::checkpoint::{Checkpoint, Checkpoints, Keeper};
 use crate::clerk::Clerk;
-use crate::conductor::{Conductor, Crew, Stop};
+use crate::conductor::Conductor;
+use crate::crew::Crew;
 use crate::origin::Origin;
 use crate::partition::Partition;
 use crate::recorder::Recorder;
+use crate::stop::Stop;
 use crate::{Error, Placement, Watch, machines, processes, threads};
 
 /// How many times a run is started before lost processes leave it incomplete.
@@ -123,8 +125,9 @@ impl Attempts<'_> {
             Placement::Processes { count, command, dir } => {
                 let partition = Partition::exactly(topology, count.unwrap_or(usize::MAX));
                 let stop = watch.should_stop;
-                let mut crew =
-                    processes::Crew::launch(experiment, &partition, origins, command, dir, stop)?;
+                let mut crew = processes::Launcher::launch(
+                    experiment, &partition, origins, command, dir, stop,
+                )?;
                 (conductor.conduct(&mut crew), partition.parts(), ["process", "processes"])
             }
             Placement::Machines(mesh) => {

@@ -11,6 +11,7 @@ mod attempt;
 mod checkpoint;
 mod clerk;
 mod conductor;
+mod crew;
 mod lookahead;
 mod machines;
 mod origin;
@@ -20,6 +21,7 @@ mod recorder;
 mod replay;
 mod shard;
 mod spare;
+mod stop;
 mod threads;
 mod wire;
 

@@ -7,11 +7,11 @@ use fabric_model::tap::Sighting;
 use fabric_model::units::Time;
 use fabric_records::PortRow;
 
-use crate::conductor::EPOCH;
 use crate::origin::Origin;
 use crate::partition::Partition;
 use crate::recorder::Recorder;
 use crate::recorder::port_row;
+use crate::stop::EPOCH;
 use crate::{Error, threads};
 
 /// Runs `experiment` until `end` and writes nothing. `on_sighting` hears, in order of time, when

@@ -11,8 +11,9 @@ use rayon::prelude::*;
 
 use super::{BLOB_BYTES, Checkpoint, Checkpoints, Manifest};
 use crate::Error;
-use crate::conductor::{Crew, Stop};
+use crate::crew::Crew;
 use crate::origin::Snapshot;
+use crate::stop::Stop;
 
 /// The run waits for the store only once this many pieces of the log are waiting for it.
 const MOST_TASKS: usize = 8;

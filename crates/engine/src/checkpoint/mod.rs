@@ -18,9 +18,9 @@ use serde::{Deserialize, Serialize};
 pub use folder::CheckpointFolder;
 pub(crate) use keeper::Keeper;
 
-use crate::conductor::Stop;
 use crate::origin::{Origin, Snapshot};
 use crate::recorder::Recorder;
+use crate::stop::Stop;
 
 const BLOB_BYTES: usize = 4 << 20;
 

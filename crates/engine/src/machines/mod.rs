@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use mesh::{Link, Mesh};
 
 use crate::Error;
-use crate::conductor::{Crew, Survey};
+use crate::crew::{Crew, Survey};
 use crate::origin::{Origin, Snapshot};
 use crate::partition::Partition;
 use crate::shard::Shard;

@@ -33,7 +33,7 @@ use fabric_model::units::Time;
 pub use worker::serve_as_worker;
 
 use crate::Error;
-use crate::conductor::{self, Survey};
+use crate::crew::{Crew, Survey};
 use crate::origin::{Origin, Snapshot};
 use crate::partition::Partition;
 use channel::Channel;
@@ -48,8 +48,8 @@ const PATIENCE_SECONDS: u32 = 30;
 /// How long a process that has closed its sockets is given to end.
 const DYING_MILLIS: u32 = 2_000;
 
-/// The processes of one run. Dropping it ends them all.
-pub(crate) struct Crew<'a> {
+/// Starts the processes of one run, and gives them their orders. Dropping it ends them all.
+pub(crate) struct Launcher<'a> {
     root: Channel,
     pace: Pace,
     workers: Vec<(usize, Child)>,
@@ -57,7 +57,7 @@ pub(crate) struct Crew<'a> {
     should_stop: &'a AtomicBool,
 }
 
-impl<'a> Crew<'a> {
+impl<'a> Launcher<'a> {
     /// Starts `command` once for each part, in the folders `dir/0`, `dir/1` and so on.
     pub fn launch(
         experiment: &Experiment,
@@ -185,7 +185,7 @@ impl<'a> Crew<'a> {
     }
 }
 
-impl conductor::Crew for Crew<'_> {
+impl Crew for Launcher<'_> {
     fn advance(&mut self, mut from: Time, until: Time) -> Result<Survey, Error> {
         while from < until {
             let order = self.pace.order(from, until);
@@ -205,7 +205,7 @@ impl conductor::Crew for Crew<'_> {
     }
 }
 
-impl Drop for Crew<'_> {
+impl Drop for Launcher<'_> {
     fn drop(&mut self) {
         // None of these can fail in a way that leaves anything to be done.
         self.workers.iter_mut().for_each(|(_, worker)| _ = worker.kill());

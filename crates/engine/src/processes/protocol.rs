@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::tree::Tree;
-use crate::conductor::Survey;
+use crate::crew::Survey;
 use crate::origin::Origin;
 use crate::partition::Partition;
 

@@ -8,7 +8,7 @@ use fabric_model::units::Time;
 
 use super::post::{Kin, Post};
 use super::protocol::{Order, PLAN_FILE, Plan, Report, Route, SHARE_FILE, Share, read_file};
-use crate::conductor::Survey;
+use crate::crew::Survey;
 use crate::shard::Shard;
 
 const CHILDREN: &[Kin] = &[Kin::Branch, Kin::Twig];

@@ -17,7 +17,7 @@ use rayon::prelude::*;
 pub use outline::describe;
 pub(crate) use totals::port_row;
 
-use crate::conductor::End;
+use crate::stop::End;
 use diagnosis::Diagnosis;
 use digest::Digest;
 use messages::Messages;

@@ -13,7 +13,7 @@ use fabric_model::topology::Tier;
 use fabric_model::units::Time;
 use fabric_model::{Census, Fabric, Node, Outbox, Trays, prefetch};
 
-use crate::conductor::Survey;
+use crate::crew::Survey;
 use crate::lookahead::{BANDS, HOSTS, Source, band_of, sources};
 use crate::origin::{Origin, Snapshot};
 use crate::partition::Partition;

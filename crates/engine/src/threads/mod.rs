@@ -25,7 +25,7 @@ use fabric_model::ids::NodeId;
 use fabric_model::units::Time;
 use fabric_model::{Experiment, Fabric};
 
-use crate::conductor::{Crew, Survey};
+use crate::crew::{Crew, Survey};
 use crate::origin::{Origin, Snapshot};
 use crate::partition::Partition;
 use crate::{Error, Placement, SpareCores};

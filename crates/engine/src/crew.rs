@@ -1,0 +1,51 @@
+//! What the conductor asks of a run's nodes, whether they are on threads, in processes or on
+//! machines, and what they answer.
+
+use fabric_model::Census;
+use fabric_model::record::Record;
+use fabric_model::units::Time;
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+use crate::origin::Snapshot;
+
+/// All the nodes of a run, wherever they are.
+pub(crate) trait Crew {
+    /// Runs everyone until `until`. Nothing is due before `from`.
+    fn advance(&mut self, from: Time, until: Time) -> Result<Survey, Error>;
+    /// Takes a snapshot of every node, in no order, at the stop that it has advanced to.
+    fn save(&mut self) -> Result<Vec<Snapshot>, Error>;
+    /// Ends the run at `now`, and returns the last records.
+    fn finish(&mut self, now: Time) -> Result<Survey, Error>;
+}
+
+/// The state of some nodes at a stop.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Survey {
+    pub next_event: Time,
+    pub census: Census,
+    /// All that they wrote down since the last survey, in a piece for each shard that wrote any.
+    /// Joining the pieces here would keep everyone waiting.
+    pub records: Vec<Vec<Record>>,
+    /// Empty unless they were told to save.
+    pub snapshots: Vec<Snapshot>,
+}
+
+impl Survey {
+    /// The survey of no nodes.
+    pub fn empty() -> Self {
+        Self {
+            next_event: Time::NEVER,
+            census: Census::default(),
+            records: Vec::new(),
+            snapshots: Vec::new(),
+        }
+    }
+
+    pub fn merge(&mut self, mut other: Self) {
+        self.next_event = self.next_event.min(other.next_event);
+        self.census = self.census + other.census;
+        self.records.append(&mut other.records);
+        self.snapshots.append(&mut other.snapshots);
+    }
+}
