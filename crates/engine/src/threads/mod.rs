@@ -1,16 +1,16 @@
 //! A shard on each of a team of threads.
 //!
 //! The caller's thread is the first of them, and gives the others their orders. Between two of the
-//! conductor's stops they keep in step by themselves (`hand`). At a stop the `foreman` may ask for
+//! conductor's stops they keep in step by themselves (`stepper`). At a stop the `foreman` may ask for
 //! a larger or smaller team, and the nodes are then dealt again.
 
 mod foreman;
-mod hand;
 mod hearing;
 mod patience;
 mod post;
 mod ring;
 mod seat;
+mod stepper;
 mod stopwatch;
 
 use std::iter::Cycle;
@@ -30,9 +30,9 @@ use crate::origin::{Origin, Snapshot};
 use crate::partition::Partition;
 use crate::{Error, Placement, SpareCores};
 use foreman::{Foreman, Shift};
-use hand::Hand;
 use patience::receive;
 use post::Post;
+use stepper::Stepper;
 
 enum Order {
     Form { partition: Arc<Partition>, nodes: Vec<(NodeId, Origin)>, post: Post },
@@ -57,7 +57,7 @@ struct Report {
 /// One thread, whether or not it is in the team.
 struct Worker<'a> {
     fabric: &'a Fabric,
-    hand: Option<Hand<'a>>,
+    stepper: Option<Stepper<'a>>,
     is_abandoned: &'a AtomicBool,
 }
 
@@ -95,7 +95,7 @@ pub(crate) fn with_crew<T>(
 ) -> T {
     let (fabric, size) = (&experiment.fabric, partition.parts());
     let is_abandoned = &AtomicBool::new(false);
-    let worker = || Worker { fabric, hand: None, is_abandoned };
+    let worker = || Worker { fabric, stepper: None, is_abandoned };
     let (mut rota, mut loan) = (&[][..], Loan::default());
     let cores = || std::thread::available_parallelism().map_or(1, usize::from);
     match placement {
@@ -138,17 +138,20 @@ impl Worker<'_> {
     fn obey(&mut self, order: Order) -> Report {
         let began = ThreadTime::now();
         let (mut survey, mut nodes, mut at_work) = (Survey::empty(), Vec::new(), Duration::ZERO);
-        match (order, &mut self.hand) {
-            (Order::Form { partition, nodes, post }, hand) => {
-                *hand = Some(Hand::new(self.fabric, &partition, nodes, post, self.is_abandoned));
+        match (order, &mut self.stepper) {
+            (Order::Form { partition, nodes, post }, stepper) => {
+                *stepper =
+                    Some(Stepper::new(self.fabric, &partition, nodes, post, self.is_abandoned));
             }
-            (Order::Advance { from, until }, Some(hand)) => {
-                at_work = hand.run(from, until);
-                survey = hand.shard.survey(until);
+            (Order::Advance { from, until }, Some(stepper)) => {
+                at_work = stepper.run(from, until);
+                survey = stepper.shard.survey(until);
             }
-            (Order::Save, Some(hand)) => survey = hand.shard.save(),
-            (Order::Finish { now }, Some(hand)) => survey = hand.shard.finish(now),
-            (Order::Disband, hand) => nodes = hand.take().map_or(nodes, |it| it.shard.disband()),
+            (Order::Save, Some(stepper)) => survey = stepper.shard.save(),
+            (Order::Finish { now }, Some(stepper)) => survey = stepper.shard.finish(now),
+            (Order::Disband, stepper) => {
+                nodes = stepper.take().map_or(nodes, |it| it.shard.disband())
+            }
             (_, None) => unreachable!("only the team gets orders"),
         }
         let processor = began.elapsed();

@@ -20,7 +20,7 @@ use crate::origin::Origin;
 use crate::partition::Partition;
 use crate::shard::Shard;
 
-pub(super) struct Hand<'a> {
+pub(super) struct Stepper<'a> {
     pub shard: Shard<'a>,
     post: Post,
     seat: Seat,
@@ -33,7 +33,7 @@ pub(super) struct Hand<'a> {
     is_abandoned: &'a AtomicBool,
 }
 
-impl<'a> Hand<'a> {
+impl<'a> Stepper<'a> {
     pub fn new(
         fabric: &'a Fabric,
         partition: &Partition,
