@@ -8,7 +8,7 @@ use fabric_model::workload::Traffic;
 
 use crate::document::Node;
 use crate::error::Error;
-use crate::file::{keys_of, read_part};
+use crate::keys::{keys_of, read_part};
 use crate::layers::Layers;
 use crate::presets;
 use crate::source::Place;

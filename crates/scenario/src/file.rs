@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use fabric_model::settings::Settings;
 use schemars::JsonSchema;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use serde_json::Value as Json;
 
 use crate::column::Column;
@@ -12,13 +12,11 @@ use crate::document::{Node, UNSET};
 use crate::error::Error;
 use crate::faults::Faults;
 use crate::flows::FlowFile;
+use crate::keys::{keys_of, one, read_part};
 use crate::layers::Request;
-use crate::loads::Generators;
+use crate::loads::{Generators, LOAD_KEYS};
 use crate::requirements::Requirements;
 use crate::topology::Shape;
-
-/// The lists of tables that describe traffic.
-pub(crate) const LOAD_KEYS: [&str; 4] = ["training", "reads", "background", "flows"];
 
 /// A fabric, its load, and the schemes to compare on it.
 #[derive(Debug, Clone, Serialize, JsonSchema)]
@@ -65,24 +63,6 @@ pub(crate) struct Whole<'a> {
 
 fn default_schemes() -> Vec<String> {
     vec!["dcqcn".into(), "hpcc".into()]
-}
-
-/// The default of counts.
-pub(crate) fn one<T: From<u8>>() -> T {
-    1.into()
-}
-
-/// The keys of the table that `T` is read from.
-pub(crate) fn keys_of<T: JsonSchema>() -> Vec<String> {
-    let schema = schemars::schema_for!(T);
-    let properties = schema.get("properties").and_then(Json::as_object);
-    properties.into_iter().flat_map(|properties| properties.keys().cloned()).collect()
-}
-
-/// Reads a `T` from those keys of `table` that are its own.
-pub(crate) fn read_part<T: JsonSchema + for<'a> Deserialize<'a>>(table: &Node) -> Result<T, Error> {
-    let keys = keys_of::<T>();
-    T::deserialize(&table.only(|key| keys.iter().any(|own| own == key)))
 }
 
 impl ScenarioFile {

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use crate::document::{Node, Value};
 use crate::error::Error;
 use crate::faults::FAULT_KEYS;
-use crate::file::LOAD_KEYS;
 use crate::inputs::Shelf;
+use crate::loads::LOAD_KEYS;
 use crate::source::Place;
 use crate::{presets, profiles};
 

@@ -17,6 +17,7 @@ mod faults;
 mod file;
 mod flows;
 mod inputs;
+mod keys;
 mod layers;
 mod loader;
 mod loads;

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::document::Node;
 use crate::error::Error;
-use crate::file::one;
 use crate::inputs::Inputs;
+use crate::keys::one;
 use random::RandomFaults;
 
 /// The keys that describe faults.

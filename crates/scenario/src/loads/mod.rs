@@ -30,6 +30,9 @@ use pool::Pool;
 use reads::Reads;
 use training::Training;
 
+/// The lists of tables that describe traffic.
+pub(crate) const LOAD_KEYS: [&str; 4] = ["training", "reads", "background", "flows"];
+
 /// Message ids stay below this, so that they fit the signed integers of other tools.
 pub(crate) const ID_LIMIT: u64 = 1 << 63;
 

@@ -15,7 +15,7 @@ use super::pool::Claim;
 use super::{Draft, check_end};
 use crate::document::Node;
 use crate::error::Error;
-use crate::file::one;
+use crate::keys::one;
 use crate::topology::reach;
 
 /// In all tables together. Every read is planned before the run starts.

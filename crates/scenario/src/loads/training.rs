@@ -15,7 +15,7 @@ use super::sweep::Sweep;
 use super::{Draft, check_end};
 use crate::document::Node;
 use crate::error::Error;
-use crate::file::one;
+use crate::keys::one;
 use crate::topology::reach;
 
 /// Jobs of the same size, each of which repeats a collective.

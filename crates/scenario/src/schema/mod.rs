@@ -11,7 +11,8 @@ use serde_json::{Map, Value as Json, json};
 pub use reference::settings_reference;
 
 use crate::document::UNSET;
-use crate::file::{Whole, keys_of};
+use crate::file::Whole;
+use crate::keys::keys_of;
 
 /// The JSON Schema of a scenario file.
 pub fn schema() -> Schema {

@@ -8,7 +8,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{CableChange, check_size, checked_cable, usual_delay, usual_rate};
-use crate::file::one;
+use crate::keys::one;
 
 /// A Clos. Ids run through hosts, leaves, aggregation switches, then core switches.
 #[derive(Debug, Clone, Serialize, Deserialize, JsonSchema)]
