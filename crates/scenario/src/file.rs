@@ -13,8 +13,8 @@ use crate::error::Error;
 use crate::faults::Faults;
 use crate::flows::FlowFile;
 use crate::keys::{keys_of, one, read_part};
-use crate::layers::Request;
 use crate::loads::{Generators, LOAD_KEYS};
+use crate::request::Request;
 use crate::requirements::Requirements;
 use crate::topology::Shape;
 

@@ -23,6 +23,7 @@ mod loader;
 mod loads;
 mod presets;
 mod profiles;
+mod request;
 mod requirements;
 mod scenario;
 mod schema;
@@ -31,8 +32,8 @@ mod source;
 mod topology;
 
 pub use error::Error;
-pub use layers::Request;
 pub use loader::Loader;
+pub use request::Request;
 pub use requirements::{Better, Metric, Requirement, Unit};
 pub use scenario::{Resolved, Scenario};
 pub use schema::{schema, settings_reference};

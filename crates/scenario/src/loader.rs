@@ -12,7 +12,7 @@ use crate::error::Error;
 use crate::file::ScenarioFile;
 use crate::flows::{self, FlowFile};
 use crate::inputs::{Inputs, Shelf};
-use crate::layers::Request;
+use crate::request::Request;
 use crate::scenario::Scenario;
 use crate::topology::Shape;
 

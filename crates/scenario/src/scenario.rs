@@ -11,8 +11,9 @@ use crate::column::Column;
 use crate::document::Node;
 use crate::error::Error;
 use crate::file::ScenarioFile;
-use crate::layers::{Layers, Request};
+use crate::layers::Layers;
 use crate::loader::{Ground, Loader};
+use crate::request::Request;
 use crate::requirements::Requirement;
 
 /// A scenario that has been read and checked. It needs no file after that.

@@ -1,0 +1,36 @@
+//! A scenario file, and the flags that change it.
+
+use std::path::PathBuf;
+
+/// What the user asked to run.
+#[derive(Debug, Clone, Default)]
+pub struct Request {
+    /// The scenario file, or a shipped one's name. It can be left out if `topology` and `flows`
+    /// are given.
+    pub scenario: Option<PathBuf>,
+    /// The schemes or labels to run, in place of the scenario's own list.
+    pub schemes: Vec<String>,
+    /// A profile, in place of the scenario's own.
+    pub profile: Option<String>,
+    /// Assignments such as `switch.buffer=16MB`. A later one wins.
+    pub sets: Vec<String>,
+    /// An HPCC topology file, in place of the scenario's topology.
+    pub topology: Option<PathBuf>,
+    /// A flow file, in place of all the scenario's loads.
+    pub flows: Option<PathBuf>,
+    /// A file of faults, in place of all the scenario's.
+    pub faults: Option<PathBuf>,
+    /// Assignments that hold only where nothing else sets their keys.
+    pub defaults: Vec<String>,
+    /// Whether the scenario may have no load, because clients will bring their own.
+    pub allows_no_load: bool,
+}
+
+impl Request {
+    /// What a scenario is called if it does not say.
+    pub(crate) fn default_name(&self) -> String {
+        let path = [&self.scenario, &self.flows, &self.topology].into_iter().flatten().next();
+        let name = path.and_then(|path| path.file_prefix());
+        name.map_or("scenario".into(), |name| name.to_string_lossy().into_owned())
+    }
+}
