@@ -24,14 +24,14 @@ const GZIP_MAGIC: &[u8] = &[0x1f, 0x8b];
 
 /// Where files come from, and those that have been read.
 #[derive(Debug, Default)]
-pub(crate) struct Shelf {
-    files: Mutex<BTreeMap<PathBuf, Shelved>>,
+pub(crate) struct FileCache {
+    files: Mutex<BTreeMap<PathBuf, Cached>>,
     /// Whether the disk is out of bounds.
     is_sealed: bool,
 }
 
 #[derive(Debug, Clone)]
-struct Shelved {
+struct Cached {
     contents: Bytes,
     /// The same memory, if it was read here and is plain text.
     text: Option<Arc<Source>>,
@@ -43,13 +43,13 @@ struct Verbatim(Arc<Source>);
 /// The files that a scenario refers to.
 #[derive(Debug, Clone)]
 pub(crate) struct Inputs {
-    shelf: Arc<Shelf>,
+    cache: Arc<FileCache>,
     /// Each one's name in a run folder, and its contents.
     by_path: BTreeMap<PathBuf, (String, Bytes)>,
 }
 
-impl Shelf {
-    /// A shelf that holds these files and will never hold another.
+impl FileCache {
+    /// A cache that holds these files and will never hold another.
     pub fn sealed(files: impl IntoIterator<Item = (PathBuf, Bytes)>) -> Self {
         let files = files.into_iter().map(|(path, contents)| (path, contents.into()));
         Self { files: Mutex::new(files.collect()), is_sealed: true }
@@ -64,7 +64,7 @@ impl Shelf {
     pub fn read(&self, path: &Path) -> Result<(Bytes, Arc<Source>), Error> {
         let files = || self.files.lock().expect("nothing panics while it is locked");
         let known = files().get(path).cloned();
-        let shelved = match known {
+        let cached = match known {
             Some(known) => known,
             None if self.is_sealed => {
                 let problem = format!("{} is not one of the attached files", path.display());
@@ -73,17 +73,17 @@ impl Shelf {
             // It is not locked meanwhile: a thread that waits for its pieces takes on other work.
             None => {
                 let shipped = shipped::contents(path).map(|it| Bytes::from(it).into());
-                let read = shipped.map_or_else(|| Shelved::read(path), Ok)?;
+                let read = shipped.map_or_else(|| Cached::read(path), Ok)?;
                 files().entry(path.into()).or_insert(read).clone()
             }
         };
-        let Shelved { contents, text } = shelved;
+        let Cached { contents, text } = cached;
         let source = text.map_or_else(|| decode(path, &contents, MOST_BYTES), Ok)?;
         Ok((contents, source))
     }
 }
 
-impl Shelved {
+impl Cached {
     fn read(path: &Path) -> Result<Self, Error> {
         let contents = read_from_disk(path).map_err(|error| {
             let remedy = "check the path; in a scenario file it is relative to that file";
@@ -100,7 +100,7 @@ impl Shelved {
     }
 }
 
-impl From<Bytes> for Shelved {
+impl From<Bytes> for Cached {
     fn from(contents: Bytes) -> Self {
         Self { contents, text: None }
     }
@@ -113,15 +113,15 @@ impl AsRef<[u8]> for Verbatim {
 }
 
 impl Inputs {
-    pub fn on(shelf: &Arc<Shelf>) -> Self {
-        Self { shelf: shelf.clone(), by_path: BTreeMap::new() }
+    pub fn on(cache: &Arc<FileCache>) -> Self {
+        Self { cache: cache.clone(), by_path: BTreeMap::new() }
     }
 
     /// Opens the file that `name`, written at `place`, refers to, and changes `name` to that of
     /// its copy in a run folder.
     pub fn import(&mut self, name: &mut String, place: &Place) -> Result<Arc<Source>, Error> {
         let path = place.locate(Path::new(name));
-        let (contents, source) = self.shelf.read(&path).map_err(|error| error.at(place))?;
+        let (contents, source) = self.cache.read(&path).map_err(|error| error.at(place))?;
         let format = if is_csv(&source) { "csv" } else { "txt" };
         let packing = if contents.starts_with(GZIP_MAGIC) { ".gz" } else { "" };
         let local_name = format!("input-{}.{format}{packing}", self.by_path.len() + 1);

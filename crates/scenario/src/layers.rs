@@ -5,7 +5,7 @@ use std::path::Path;
 use crate::document::{Node, Value};
 use crate::error::Error;
 use crate::faults::FAULT_KEYS;
-use crate::inputs::Shelf;
+use crate::inputs::FileCache;
 use crate::loads::LOAD_KEYS;
 use crate::request::Request;
 use crate::source::Place;
@@ -15,10 +15,10 @@ use crate::{presets, profiles};
 pub(crate) struct Layers(Vec<Node>);
 
 impl Layers {
-    pub fn of(request: &Request, shelf: &Shelf) -> Result<Self, Error> {
+    pub fn of(request: &Request, cache: &FileCache) -> Result<Self, Error> {
         let mut layers = Self(Vec::new());
         if let Some(path) = &request.scenario {
-            layers.0.push(Node::parse(&shelf.read(&shelf.locate_scenario(path))?.1)?);
+            layers.0.push(Node::parse(&cache.read(&cache.locate_scenario(path))?.1)?);
         }
         if let Some(path) = &request.topology {
             let mut topology = file_table("--topology", path);

@@ -11,7 +11,7 @@ use crate::document::Node;
 use crate::error::Error;
 use crate::file::ScenarioFile;
 use crate::flows::{self, FlowFile};
-use crate::inputs::{Inputs, Shelf};
+use crate::inputs::{FileCache, Inputs};
 use crate::request::Request;
 use crate::scenario::Scenario;
 use crate::topology::Shape;
@@ -20,7 +20,7 @@ use crate::topology::Shape;
 /// again only when their keys change.
 #[derive(Debug, Default)]
 pub struct Loader {
-    pub(crate) shelf: Arc<Shelf>,
+    pub(crate) cache: Arc<FileCache>,
     latest: Mutex<Option<Arc<Ground>>>,
 }
 
@@ -43,7 +43,7 @@ impl Loader {
     /// A loader for untrusted scenarios. It knows these files, by exactly these names, and never
     /// opens one on the disk.
     pub fn sealed(files: impl IntoIterator<Item = (PathBuf, Bytes)>) -> Self {
-        Self { shelf: Arc::new(Shelf::sealed(files)), latest: Mutex::default() }
+        Self { cache: Arc::new(FileCache::sealed(files)), latest: Mutex::default() }
     }
 
     /// Reads every input, and checks it under every chosen scheme.
@@ -63,7 +63,7 @@ impl Loader {
             (file.topology, file.flows) = ground.resolved.clone();
             return Ok(ground);
         }
-        let (mut inputs, mut warnings) = (Inputs::on(&self.shelf), Vec::new());
+        let (mut inputs, mut warnings) = (Inputs::on(&self.cache), Vec::new());
         let topology = file.topology.build(root.get("topology").unwrap_or(root), &mut inputs)?;
         let files = file.flows.iter_mut().zip(root.items("flows"));
         let listed = flows::import(files, &topology, &mut inputs, &mut warnings)?;

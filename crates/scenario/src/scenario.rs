@@ -46,7 +46,7 @@ impl Scenario {
     }
 
     pub(crate) fn load_with(request: &Request, loader: &Loader) -> Result<Self, Error> {
-        let layers = Layers::of(request, &loader.shelf)?;
+        let layers = Layers::of(request, &loader.cache)?;
         let root = layers.merged(&[])?;
         let mut file = ScenarioFile::read(&root, request)?;
         let columns = Column::read_all(&file.schemes, &layers, &root)?;
