@@ -1,7 +1,8 @@
 //! Which of a folder's runs may stand side by side.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
+use std::ffi::OsString;
+use std::{fs, io};
 
 use fabric_records::Run;
 use toml::{Table, Value};
@@ -12,7 +13,7 @@ struct Inputs {
     /// What every scheme must have in common: the name, the topology, the load and the faults.
     shared: Table,
     /// The files that those name.
-    files: Vec<Vec<u8>>,
+    files: BTreeMap<OsString, Vec<u8>>,
     /// What may differ between schemes, but not between the seeds of one.
     own: Table,
 }
@@ -25,14 +26,20 @@ impl Inputs {
             key == "name" || key == "topology" || !value.is_table()
         };
         let (shared, own): (Table, Table) = scenario.into_iter().partition(is_shared);
-        let parts = shared
-            .values()
-            .flat_map(|it| it.as_array().map_or(std::slice::from_ref(it), Vec::as_slice));
-        let words =
-            parts.filter_map(Value::as_table).flat_map(Table::values).filter_map(Value::as_str);
-        let files = words.filter_map(|name| fs::read(run.dir.join(name)).ok()).collect();
-        Some(Self { shared, files, own })
+        Some(Self { shared, files: input_files(run).ok()?, own })
     }
+}
+
+/// A run folder has a copy of each file that its scenario names, as `input-<n>`.
+fn input_files(run: &Run) -> io::Result<BTreeMap<OsString, Vec<u8>>> {
+    let mut files = BTreeMap::new();
+    for entry in fs::read_dir(&run.dir)? {
+        let name = entry?.file_name();
+        if name.as_encoded_bytes().starts_with(b"input-") {
+            files.insert(name.clone(), fs::read(run.dir.join(name))?);
+        }
+    }
+    Ok(files)
 }
 
 /// Adds to `runs` those of `others` that can be compared with them, and returns how many cannot.

@@ -55,6 +55,17 @@ fn flow_files_of_one_name_and_other_contents_are_not_compared() {
 }
 
 #[test]
+fn runs_that_met_other_faults_are_not_compared() {
+    let desk = Desk::with_scenario(INCAST);
+    for (scheme, for_ns) in [("hpcc", 500_000), ("dcqcn", 1)] {
+        desk.write("faults.csv", format!("at_ns,kind,a,b,for_ns\n1000,freeze,9,,{for_ns}\n"));
+        desk.call(&format!("run scenario.toml --faults faults.csv --scheme {scheme} --out o"))
+            .exits(0);
+    }
+    assert_eq!(covered(&desk), json!({"dcqcn": [1]}));
+}
+
+#[test]
 fn the_page_is_made_again_from_the_runs_alone() {
     let desk = Desk::with_scenario(INCAST);
     desk.call("run scenario.toml --seeds 2 --out o").exits(0);
