@@ -2,9 +2,9 @@
 
 use std::path::PathBuf;
 
-use fabric_records::Run;
+use fabric_records::{Run, run_dir};
 use fabric_report::explain::Journey;
-use fabric_report::{Comparison, measure};
+use fabric_report::{Comparison, comparable_groups, measure};
 
 use crate::exit::{Exit, Failure, Outcome, say};
 use crate::folders::runs_in;
@@ -34,12 +34,18 @@ pub fn explain(args: &Args) -> Outcome {
     }
 }
 
-/// The runs of one command are in `<out>/<scheme>/seed-<n>`. Only those may be compared.
+/// Runs share a verdict only if they would share a report: if they are in the same `--out`, and
+/// comparable. A sweep's runs are named otherwise, and each is explained alone.
 fn explain_runs(mut runs: Vec<Run>) -> Outcome {
-    let out = |run: &Run| run.dir.ancestors().nth(2).map(PathBuf::from);
-    runs.sort_by_key(out);
-    for runs in runs.chunk_by(|a, b| out(a) == out(b)) {
-        say(Comparison::of(runs).map_err(Failure::bad_input)?.explanations() + "\n")?;
+    let home = |Run { dir, summary }: &Run| {
+        let out = dir.ancestors().nth(2);
+        let out = out.filter(|out| run_dir(out, &summary.scheme, summary.seed) == *dir);
+        out.unwrap_or(dir).to_owned()
+    };
+    runs.sort_by_key(home);
+    let together = runs.chunk_by(|a, b| home(a) == home(b));
+    for runs in together.flat_map(|runs| comparable_groups(runs.to_vec())) {
+        say(Comparison::of(&runs).map_err(Failure::bad_input)?.explanations() + "\n")?;
     }
     Ok(Exit::Done)
 }

@@ -4,9 +4,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use fabric_records::Run;
-use fabric_report::{Comparison, Setup, SetupOf, add_comparable};
+use fabric_report::{Comparison, Setup, SetupOf, comparable_groups};
 
 use crate::exit::{Failure, Outcome, say};
+use crate::folders::runs_in;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,38 +24,52 @@ pub fn report(args: &Args) -> Outcome {
             "this folder's report.html is a sweep's; name a folder of runs below it",
         ));
     }
-    let all = Run::find(&args.dir).map_err(Failure::bad_input)?;
-    let written = |run: &&Run| fs::metadata(run.scenario()).and_then(|it| it.modified()).ok();
-    let model = match &args.like {
-        Some(like) => {
-            all.iter().find(|run| run.dir.canonicalize().ok() == like.canonicalize().ok())
-        }
-        None => all.iter().max_by_key(written),
-    };
-    let model = model.ok_or_else(|| {
-        let dir = args.dir.display();
-        Failure::bad_input(match &args.like {
-            Some(like) => format!("{} is not one of the runs in {dir}", like.display()),
-            None => format!("there are no runs in {dir}"),
-        })
+    let all = runs_in(&args.dir)?;
+    let Some(like) = &args.like else { return like_the_latest(&all, &all, &args.dir) };
+    let is_meant = |run: &&Run| run.dir.canonicalize().ok() == like.canonicalize().ok();
+    let meant = all.iter().find(is_meant).ok_or_else(|| {
+        let (like, dir) = (like.display(), args.dir.display());
+        Failure::bad_input(format!("{like} is not one of the runs in {dir}"))
     })?;
-    let mut runs = vec![model.clone()];
-    let left_out = add_comparable(&mut runs, all);
-    runs.sort_by_key(|run| (run.summary.scheme.clone(), run.summary.seed));
-    publish(&runs, left_out, &args.dir, &Setup::of)
+    like_the_latest(std::slice::from_ref(meant), &all, &args.dir)
 }
 
-/// Reports on runs that were just made in `out`, with the comparable ones that were there before.
+/// Reports on the latest of the `candidates`, with those of `all` that are comparable with it.
+pub fn like_the_latest(candidates: &[Run], all: &[Run], out: &Path) -> Outcome {
+    let written = |run: &&Run| fs::metadata(run.scenario()).and_then(|it| it.modified()).ok();
+    let latest = Vec::from_iter(candidates.iter().max_by_key(written).cloned());
+    let (mut runs, left_out) = with_comparable(&latest, all.to_vec());
+    runs.sort_by_key(place);
+    publish(&runs, left_out, out, &Setup::of)
+}
+
+/// Reports on runs that one command has just made in `out`, with the comparable ones that were
+/// there before.
 pub fn after_run(runs: &[Run], out: &Path, setup_of: &SetupOf<'_>) -> Outcome {
     // `out` may be any folder, such as a home folder, so only the places of runs are searched.
     let below =
         |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.path());
-    let mut earlier: Vec<_> =
+    let mut there: Vec<_> =
         below(out.to_owned()).flat_map(below).filter_map(|dir| Run::open(&dir).ok()).collect();
-    earlier.sort_by_key(|run| (run.summary.scheme.clone(), run.summary.seed));
-    let mut runs = runs.to_vec();
-    let left_out = add_comparable(&mut runs, earlier);
+    there.sort_by_key(place);
+    let (runs, left_out) = with_comparable(runs, there);
     publish(&runs, left_out, out, setup_of)
+}
+
+fn place(run: &Run) -> (String, u64) {
+    (run.summary.scheme.clone(), run.summary.seed)
+}
+
+/// The `runs`, those `others` that are comparable with them, and how many are not.
+fn with_comparable(runs: &[Run], mut others: Vec<Run>) -> (Vec<Run>, usize) {
+    others.retain(|other| runs.iter().all(|run| run.dir != other.dir));
+    if runs.is_empty() || others.is_empty() {
+        return (runs.to_vec(), others.len());
+    }
+    let count = runs.len() + others.len();
+    let covered = comparable_groups(runs.iter().cloned().chain(others)).swap_remove(0);
+    let left_out = count - covered.len();
+    (covered, left_out)
 }
 
 fn publish(runs: &[Run], left_out: usize, out: &Path, setup_of: &SetupOf<'_>) -> Outcome {

@@ -4,30 +4,64 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::{fs, io};
 
-use fabric_records::Run;
+use fabric_records::{Run, Summary};
 use toml::{Table, Value};
 
-/// A run's resolved scenario, in two parts.
+/// What every run in a comparison must have in common.
 #[derive(PartialEq)]
-struct Inputs {
-    /// What every scheme must have in common: the name, the topology, the load and the faults.
-    shared: Table,
+struct Shared {
+    version: String,
+    /// The name, the topology, the load and the faults.
+    scenario: Table,
     /// The files that those name.
     files: BTreeMap<OsString, Vec<u8>>,
-    /// What may differ between schemes, but not between the seeds of one.
-    own: Table,
 }
 
-impl Inputs {
-    fn of(run: &Run) -> Option<Self> {
-        let mut scenario: Table = fs::read_to_string(run.scenario()).ok()?.parse().ok()?;
-        scenario.retain(|key, _| !["seed", "schemes", "requirements"].contains(&key));
-        let is_shared = |(key, value): &(String, Value)| {
-            key == "name" || key == "topology" || !value.is_table()
+/// Runs that may be compared.
+#[derive(Default)]
+struct Group {
+    runs: Vec<Run>,
+    /// `None` for a lone run whose inputs cannot be read.
+    shared: Option<Shared>,
+    /// For each label, its own settings and the seeds that it has.
+    labels: BTreeMap<String, (Table, BTreeSet<u64>)>,
+}
+
+/// Sorts runs into groups that may be compared. Each joins the first that it fits.
+///
+/// They must be of the same version, topology, load and faults. A label must mean the same settings
+/// on every seed, and have each seed once.
+pub fn comparable_groups(runs: impl IntoIterator<Item = Run>) -> Vec<Vec<Run>> {
+    let mut groups: Vec<Group> = Vec::new();
+    for run in runs {
+        let Some((shared, own)) = inputs(&run) else {
+            groups.push(Group { runs: vec![run], ..Group::default() });
+            continue;
         };
-        let (shared, own): (Table, Table) = scenario.into_iter().partition(is_shared);
-        Some(Self { shared, files: input_files(run).ok()?, own })
+        let Summary { scheme, seed, .. } = &run.summary;
+        let fits = |group: &&mut Group| {
+            let label = group.labels.get(scheme);
+            label.is_none_or(|(settings, seeds)| !seeds.contains(seed) && *settings == own)
+                && group.shared.as_ref() == Some(&shared)
+        };
+        let group = match groups.iter_mut().find(fits) {
+            Some(group) => group,
+            None => groups.push_mut(Group { shared: Some(shared), ..Group::default() }),
+        };
+        group.labels.entry(scheme.clone()).or_insert((own, BTreeSet::new())).1.insert(*seed);
+        group.runs.push(run);
     }
+    groups.into_iter().map(|group| group.runs).collect()
+}
+
+/// A run's resolved scenario in two parts. The second may differ between schemes.
+fn inputs(run: &Run) -> Option<(Shared, Table)> {
+    let mut whole: Table = fs::read_to_string(run.scenario()).ok()?.parse().ok()?;
+    whole.retain(|key, _| !["seed", "schemes", "requirements"].contains(&key));
+    let is_shared = |(key, value): &(String, Value)| key == "topology" || !value.is_table();
+    let (scenario, own) = whole.into_iter().partition(is_shared);
+    let (version, files) = (run.summary.version.clone(), input_files(run).ok()?);
+    Some((Shared { version, scenario, files }, own))
 }
 
 /// A run folder has a copy of each file that its scenario names, as `input-<n>`.
@@ -40,28 +74,4 @@ fn input_files(run: &Run) -> io::Result<BTreeMap<OsString, Vec<u8>>> {
         }
     }
     Ok(files)
-}
-
-/// Adds to `runs` those of `others` that can be compared with them, and returns how many cannot.
-///
-/// They must be of the same version, topology, load and faults. A label must mean the same settings
-/// on every seed, and have each seed once.
-pub fn add_comparable(runs: &mut Vec<Run>, mut others: Vec<Run>) -> usize {
-    others.retain(|other| runs.iter().all(|run| run.dir != other.dir));
-    let Some(first) = runs.first().filter(|_| !others.is_empty()) else { return others.len() };
-    let (version, model) = (first.summary.version.clone(), Inputs::of(first));
-    let place = |run: &Run| (run.summary.scheme.clone(), run.summary.seed);
-    let mut taken: BTreeSet<_> = runs.iter().map(place).collect();
-    let own = |run: &Run| Some((run.summary.scheme.clone(), Inputs::of(run)?.own));
-    let mut meanings: BTreeMap<_, _> = runs.iter().filter_map(own).collect();
-    let mut is_comparable = |run: &Run| {
-        let Some((model, it)) = model.as_ref().zip(Inputs::of(run)) else { return false };
-        (&run.summary.version, &it.shared, &it.files) == (&version, &model.shared, &model.files)
-            && *meanings.entry(run.summary.scheme.clone()).or_insert(it.own.clone()) == it.own
-            && taken.insert(place(run))
-    };
-    let (added, left_out): (Vec<_>, Vec<_>) =
-        others.into_iter().partition(|run| is_comparable(run));
-    runs.extend(added);
-    left_out.len()
 }

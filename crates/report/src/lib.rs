@@ -20,7 +20,7 @@ mod timeline;
 pub mod units;
 pub mod verdict;
 
-pub use comparable::add_comparable;
+pub use comparable::comparable_groups;
 pub use comparison::{Column, Comparison, Seed, SetupOf};
 pub use fabric_scenario::{Better, Metric, Requirement, Unit};
 pub use metrics::{Figure, Metrics, show};

@@ -8,8 +8,6 @@ use std::mem::ManuallyDrop;
 use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use fabric_engine::{Placement, Watch};
 use fabric_records::{Run, RunWriter, Status, run_dir};
@@ -25,7 +23,7 @@ use crate::exit::{Exit, Failure, Outcome};
 use crate::folders::{folder_name, fresh_folder, latest_folder};
 use crate::progress::Bars;
 use crate::signals::stop_on_signals;
-use crate::study;
+use crate::{report, study};
 use args::Processes;
 
 /// One scheme on one seed.
@@ -34,13 +32,6 @@ struct Planned<'a> {
     label: &'a str,
     seed: u64,
     dir: PathBuf,
-}
-
-/// Does runs on this machine.
-struct Here<'a> {
-    args: &'a Args,
-    bars: Bars,
-    should_stop: Arc<AtomicBool>,
 }
 
 pub fn run(args: &Args) -> Outcome {
@@ -59,15 +50,20 @@ pub fn run(args: &Args) -> Outcome {
         None => fresh_folder(&name)?,
     };
     let plan = plan(&scenario, seeds.clone(), &out, args.recovery.resume)?;
-    match &args.cluster {
-        Some(cluster) => on_cluster::run(args, cluster, &scenario, seeds, &out),
-        None => carry_out(args, &plan, Vec::new(), &out),
+    if let Some(cluster) = &args.cluster {
+        return on_cluster::run(args, cluster, &scenario, seeds, &out);
     }
+    let runs = carry_out(args, &plan)?;
+    report::after_run(&runs, &out, &|run| match plan.iter().any(|job| job.dir == run.dir) {
+        true => Setup::given(&scenario, run),
+        false => Setup::of(run),
+    })?;
+    Ok(conclude(&runs, plan.len()))
 }
 
 /// Goes on with the runs in `folder` that were cut short, each from its own resolved scenario.
 fn resume_folder(args: &Args, folder: &Path) -> Outcome {
-    let (cut_short, ended): (Vec<_>, _) =
+    let (cut_short, ended): (Vec<_>, Vec<_>) =
         resume::idle_runs(folder)?.into_iter().partition(|run| run.summary.can_resume());
     let scenarios = cut_short.iter().map(resume::scenario_of).collect::<Result<Vec<_>, _>>()?;
     let jobs = cut_short.iter().zip(&scenarios).map(|(Run { dir, summary }, scenario)| Planned {
@@ -76,25 +72,49 @@ fn resume_folder(args: &Args, folder: &Path) -> Outcome {
         seed: summary.seed,
         dir: dir.clone(),
     });
-    carry_out(args, &jobs.collect::<Vec<_>>(), ended, folder)
+    let resumed = carry_out(args, &jobs.collect::<Vec<_>>())?;
+    // The folder may hold the runs of several commands, which must not share a verdict.
+    let all = [&ended[..], &resumed].concat();
+    report::like_the_latest(if resumed.is_empty() { &all } else { &resumed }, &all, folder)?;
+    Ok(conclude(&all, ended.len() + cut_short.len()))
 }
 
-/// Does the `jobs`, and reports on them together with the `runs` that have ended already.
-fn carry_out(args: &Args, jobs: &[Planned<'_>], mut runs: Vec<Run>, out: &Path) -> Outcome {
-    let expected = runs.len() + jobs.len();
-    let should_stop = stop_on_signals().map_err(Failure::incomplete)?;
-    runs.extend(Here { args, bars: Bars::default(), should_stop }.run_all(jobs)?);
+/// It gives fewer runs than there are `jobs` if it is stopped.
+fn carry_out(args: &Args, jobs: &[Planned<'_>]) -> Result<Vec<Run>, Failure> {
+    let should_stop = &*stop_on_signals().map_err(Failure::incomplete)?;
+    let cores = if args.processes.is_some() { 1 } else { cores(args.threads) };
+    // Threads that the user asked for are used, even on a fabric too small to gain from them.
+    let (is_exact, bars) = (args.threads.is_some() && jobs.len() <= cores, Bars::default());
+    let runs = side_by_side(jobs, cores, should_stop, |planned, lane| {
+        let bar = bars.add(format!("{}, seed {}", planned.label, planned.seed));
+        let ready = Ready::new(planned.scenario, planned.label, planned.seed)?;
+        let ready = ready.with(args.recovery.recovery());
+        let threads = lane.placement(if is_exact { cores } else { ready.useful_threads() });
+        let placement = placement(args, &planned.dir, threads).map_err(Failure::incomplete)?;
+        let watch = Watch { on_progress: &|share| bar.set(share), should_stop };
+        Ok(ready.run(&planned.dir, &placement, &watch)?)
+    });
     crate::memory::release_freed();
-    let setup_of = |run: &Run| match jobs.iter().find(|job| job.dir == run.dir) {
-        Some(job) => Setup::given(job.scenario, run),
-        None => Setup::of(run),
-    };
-    crate::report::after_run(&runs, out, &setup_of)?;
+    runs
+}
+
+fn placement(args: &Args, dir: &Path, on_threads: Placement) -> std::io::Result<Placement> {
+    Ok(match args.processes {
+        Some(Processes(count)) => Placement::Processes {
+            count: count.map(NonZeroUsize::get),
+            command: vec![std::env::current_exe()?.into(), "node".into()],
+            dir: dir.join("processes"),
+        },
+        None => on_threads,
+    })
+}
+
+fn conclude(runs: &[Run], expected: usize) -> Exit {
     if runs.len() < expected || runs.iter().any(|run| run.summary.can_resume()) {
         eprintln!("To go on from where this stopped, repeat the command with --resume.");
     }
     let finished = runs.iter().filter(|run| run.summary.status == Status::Finished).count();
-    Ok(if finished == expected { Exit::Done } else { Exit::Incomplete })
+    if finished == expected { Exit::Done } else { Exit::Incomplete }
 }
 
 fn plan<'a>(
@@ -117,33 +137,4 @@ fn plan<'a>(
         }
     }
     Ok(jobs)
-}
-
-impl Here<'_> {
-    fn run_all(&self, plan: &[Planned<'_>]) -> Result<Vec<Run>, Failure> {
-        let cores = if self.args.processes.is_some() { 1 } else { cores(self.args.threads) };
-        // Threads that the user asked for are used, even on a fabric too small to gain from them.
-        let is_exact = self.args.threads.is_some() && plan.len() <= cores;
-        side_by_side(plan, cores, &self.should_stop, |planned, lane| {
-            let bar = self.bars.add(format!("{}, seed {}", planned.label, planned.seed));
-            let ready = Ready::new(planned.scenario, planned.label, planned.seed)?;
-            let ready = ready.with(self.args.recovery.recovery());
-            let threads = lane.placement(if is_exact { cores } else { ready.useful_threads() });
-            let placement = self.placement(&planned.dir, threads).map_err(Failure::incomplete)?;
-            let watch =
-                Watch { on_progress: &|share| bar.set(share), should_stop: &self.should_stop };
-            Ok(ready.run(&planned.dir, &placement, &watch)?)
-        })
-    }
-
-    fn placement(&self, dir: &Path, on_threads: Placement) -> std::io::Result<Placement> {
-        Ok(match self.args.processes {
-            Some(Processes(count)) => Placement::Processes {
-                count: count.map(NonZeroUsize::get),
-                command: vec![std::env::current_exe()?.into(), "node".into()],
-                dir: dir.join("processes"),
-            },
-            None => on_threads,
-        })
-    }
 }

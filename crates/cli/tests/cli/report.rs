@@ -66,6 +66,27 @@ fn runs_that_met_other_faults_are_not_compared() {
 }
 
 #[test]
+fn neither_explain_nor_resume_ranks_runs_of_different_loads() {
+    let desk = Desk::with_scenario(INCAST);
+    desk.call("run scenario.toml --scheme hpcc --out o").exits(0);
+    desk.call("run scenario.toml --scheme dcqcn --set reads.0.bytes=8KiB --out o").exits(0);
+
+    let explained = desk.call("explain o").exits(0).stdout;
+    assert_eq!(explained.matches("there is no other scheme").count(), 2, "{explained}");
+    desk.call("run --resume o").exits(0).prints("out: 1.");
+    assert_eq!(covered(&desk), json!({"dcqcn": [1]}));
+}
+
+#[test]
+fn explain_does_not_rank_one_point_of_a_sweep_against_another() {
+    let desk = Desk::with_scenario(INCAST);
+    desk.call("sweep scenario.toml --vary switch.buffer=8MB,16MB --out o").exits(0);
+
+    let explained = desk.call("explain o").exits(0).stdout;
+    assert_eq!(explained.matches("there is no other scheme").count(), 4, "{explained}");
+}
+
+#[test]
 fn the_page_is_made_again_from_the_runs_alone() {
     let desk = Desk::with_scenario(INCAST);
     desk.call("run scenario.toml --seeds 2 --out o").exits(0);
