@@ -219,6 +219,27 @@ fn the_report_is_the_same_when_every_table_is_streamed_and_sorted_on_disk() {
 }
 
 #[test]
+fn a_message_that_failed_long_before_is_not_blamed_when_tables_are_streamed() {
+    let desk = Desk::with_scenario(INCAST);
+    let mut flows = "src,dst,bytes,start_ns,tag\n".to_owned();
+    flows += "1,0,1000,0,failed\n1,0,1000,0,failed\n1,0,1000,2000000,next\n";
+    flows.extend((0..140).map(|k| format!("{},0,100000,3000000,incast\n", 2 + k % 7)));
+    desk.write("flows.csv", flows);
+    desk.write("faults.csv", "at_ns,kind,a,b,for_ns\n0,isolate,1,,1000000\n");
+    let impatient = "--set nic.give_up_after=500us --set nic.retransmit_timeout=100us";
+    let files = "--flows flows.csv --faults faults.csv";
+    let runs = [run(&desk, &format!("--scheme pfc-only {files} {impatient}"))];
+    assert_eq!(runs[0].summary.messages.failed, 2);
+
+    for bytes_max in [usize::MAX, 8_000] {
+        let comparison = Comparison::within(&runs, bytes_max).unwrap();
+        let episode = main_episode(comparison.columns[0].seeds[0].explanation.as_ref().unwrap());
+        assert_eq!(Vec::from_iter(episode.culprits.iter().map(|it| &*it.tag)), ["incast"]);
+        assert_eq!(episode.connections_at_start, 7);
+    }
+}
+
+#[test]
 fn a_scheme_that_had_nothing_to_act_on_is_said_to() {
     let inaction = |args| explained(&Desk::with_scenario(INCAST), args).inaction;
     assert_eq!(inaction("--scheme hpcc --set reads.bytes=4kB"), Some(Inaction::ShortMessages));

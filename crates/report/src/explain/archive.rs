@@ -10,6 +10,7 @@ use fabric_model::ecmp::Tracer;
 use fabric_model::settings::RecordSettings;
 use fabric_records::{Error, LongTable, MessageRow, QueueRow, Records, Row, Summary, Table};
 use rayon::prelude::*;
+use rustc_hash::FxHashSet;
 
 use super::depths::Depths;
 use super::flows::{self, Carried, Flows, Troubles};
@@ -36,12 +37,20 @@ pub(super) struct Archive<'a> {
 enum Stock<'a> {
     Whole(Evidence<'a>),
     Shelved {
-        /// The first message of each connection, which decides its path.
-        openers: Vec<MessageRow>,
+        /// The messages that bear on other times than their own, and so are in all evidence.
+        landmarks: Landmarks,
         /// For each group of each table, the time that its rows cover.
         message_groups: Vec<Option<Span>>,
         queue_groups: Vec<Option<Span>>,
     },
+}
+
+/// The first message of each connection decides its path. One that is acknowledged after another
+/// has failed is the only sign that the other was over by then.
+struct Landmarks {
+    rows: Vec<MessageRow>,
+    /// The connection and sequence of each message that was never acknowledged.
+    unacknowledged: FxHashSet<(u64, u64)>,
 }
 
 struct Source<'a> {
@@ -116,20 +125,20 @@ impl Archive<'_> {
 
     /// Lends `ask` what bears on `span`.
     pub fn during<T>(&self, span: Span, ask: impl FnOnce(&Evidence<'_>) -> T) -> Result<T, Error> {
-        let (openers, message_groups, queue_groups) = match &self.stock {
+        let (landmarks, message_groups, queue_groups) = match &self.stock {
             Stock::Whole(evidence) => return Ok(ask(evidence)),
-            Stock::Shelved { openers, message_groups, queue_groups } => {
-                (openers, message_groups, queue_groups)
+            Stock::Shelved { landmarks, message_groups, queue_groups } => {
+                (landmarks, message_groups, queue_groups)
             }
         };
         let (source, records) = (self.source, self.source.records);
-        let later = |row: &MessageRow| source.message_span(row).filter(|_| !is_opener(row));
+        let others = |row: &MessageRow| source.message_span(row).filter(|_| !landmarks.has(row));
         let (messages, queues) = rayon::join(
-            || select(&records.messages, message_groups, later, span),
+            || select(&records.messages, message_groups, others, span),
             || select(&records.queues, queue_groups, |row| source.sample_span(row), span),
         );
         let mut messages = messages?;
-        messages.push(openers.clone());
+        messages.push(landmarks.rows.clone());
         Ok(ask(&source.index(&messages.into(), &queues?.into(), &OnceLock::new())))
     }
 }
@@ -155,18 +164,22 @@ impl Source<'_> {
         let Records { messages, queues, .. } = self.records;
         let of_messages = |rows: &[MessageRow]| {
             let openers = Vec::from_iter(rows.iter().filter(|row| is_opener(row)).cloned());
-            (extent(rows, |row| self.message_span(row)), openers)
+            let unacknowledged = rows.iter().filter(|row| row.acked_ns.is_none());
+            let unacknowledged = unacknowledged.filter_map(|row| row.connection.zip(row.sequence));
+            (extent(rows, |row| self.message_span(row)), (openers, Vec::from_iter(unacknowledged)))
         };
         let of_queues = |rows: &[QueueRow]| extent(rows, |row| self.sample_span(row));
         let (messages, queues) = rayon::join(
             || map_groups(messages, &Vec::from_iter(0..messages.group_count()), of_messages),
             || map_groups(queues, &Vec::from_iter(0..queues.group_count()), of_queues),
         );
-        let ((message_groups, message_marks), openers): ((_, Vec<_>), Vec<_>) =
-            messages?.into_iter().collect();
+        let (extents, notable): (Vec<_>, Vec<_>) = messages?.into_iter().unzip();
+        let (message_groups, message_marks): (_, Vec<_>) = extents.into_iter().unzip();
+        let (openers, unacknowledged): (Vec<_>, Vec<_>) = notable.into_iter().unzip();
+        let landmarks = Landmarks::of(openers.concat(), unacknowledged.concat(), self.records)?;
         let (queue_groups, queue_marks): (_, Vec<_>) = queues?.into_iter().collect();
         let marks = message_marks.into_iter().chain(queue_marks).flatten().collect();
-        let stock = Stock::Shelved { openers: openers.concat(), message_groups, queue_groups };
+        let stock = Stock::Shelved { landmarks, message_groups, queue_groups };
         let cuts_ns = cuts(marks, self.records.messages.bytes_max() / 2);
         Ok(Archive { source: self, stock, cuts_ns })
     }
@@ -177,6 +190,34 @@ impl Source<'_> {
 
     fn sample_span(&self, row: &QueueRow) -> Option<Span> {
         Some(Span::at(row.at_ns).with_lead(self.sample_interval_ns))
+    }
+}
+
+impl Landmarks {
+    /// It reads the messages again, unless all were acknowledged.
+    fn of(
+        openers: Vec<MessageRow>,
+        unacknowledged: Vec<(u64, u64)>,
+        records: &Records,
+    ) -> Result<Self, Error> {
+        let mut all = Self { rows: openers, unacknowledged: unacknowledged.into_iter().collect() };
+        if !all.unacknowledged.is_empty() {
+            records.messages.for_each(|row| {
+                if all.follows_a_failure(row) {
+                    all.rows.push(row.clone());
+                }
+            })?;
+        }
+        Ok(all)
+    }
+
+    fn has(&self, row: &MessageRow) -> bool {
+        is_opener(row) || self.follows_a_failure(row)
+    }
+
+    fn follows_a_failure(&self, row: &MessageRow) -> bool {
+        let before = row.connection.zip(row.sequence.and_then(|it| it.checked_sub(1)));
+        row.acked_ns.is_some() && before.is_some_and(|it| self.unacknowledged.contains(&it))
     }
 }
 
