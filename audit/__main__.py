@@ -5,19 +5,20 @@ Exit codes: 0 all kept, 1 a promise broken or a check blind, 3 the audit did not
 
 import argparse
 import json
+import os
 import random
+import signal
 import sys
 import time
 from pathlib import Path
 
+from . import parts
 from .cluster import clients as cluster_clients
-from .cluster import faults as cluster_faults
+from .console import say
 from .history import Recorder
-from .lab import sandbox
 from .live import clients as live_clients
-from .live import faults as live_faults
 
-PARTS = ["scenarios", "interruptions", "live", "impatient", "cluster"]
+CORES_FOR_A_PART = 6
 
 
 def parse():
@@ -28,7 +29,9 @@ def parse():
     commands = parser.add_subparsers(dest="command", required=True)
 
     local = commands.add_parser("local", parents=[common], help="the default: load, harm and judge on this computer")
-    local.add_argument("--part", action="append", choices=PARTS, help="only this part; may be repeated")
+    local.add_argument("--part", action="append", choices=parts.PARTS, help="only this part; may be repeated")
+    at_once = max(1, len(os.sched_getaffinity(0)) // CORES_FOR_A_PART)
+    local.add_argument("--at-once", type=int, default=at_once, help=f"how many parts run side by side ({at_once})")
     local.add_argument("--rounds", type=int, default=1, help="how many times to go through each part's faults")
     local.add_argument("--fault", action="append", help="only the faults of this name; may be repeated")
 
@@ -56,7 +59,7 @@ def run_clients(options):
     else:
         recorder = Recorder(options.out, "cluster")
         clients = cluster_clients.Clients(options.file.resolve(), recorder, options.seed)
-    print("The clients have begun.", flush=True)
+    say("The clients have begun.")
     time.sleep(options.seconds)
     clients.finish()
     recorder.note("ended")
@@ -64,24 +67,16 @@ def run_clients(options):
 
 
 def run_locally(options):
-    # These read Parquet. The clients alone need only the standard library.
-    from .runs import campaign, interruptions
-
-    parts = {
-        "scenarios": ("runs", campaign.audit),
-        "interruptions": ("runs", interruptions.audit),
-        "live": ("live", live_faults.audit),
-        "impatient": ("live", live_faults.audit_impatient),
-        "cluster": ("cluster", cluster_faults.audit),
-    }
-    for name in options.part or PARTS:
-        kind, audit = parts[name]
-        recorder = Recorder(options.out / name, kind)
-        sandbox.run(audit, recorder, options)
+    if os.geteuid() != 0:
+        say("Cutting wires and power needs root. The clients and the judge do not: see --help.")
+        return 3
+    signal.signal(signal.SIGHUP, signal.SIG_IGN)
+    parts.run(options)
     return run_judge(options)
 
 
 def run_judge(options):
+    # It reads Parquet. The clients alone need only the standard library.
     from .judge import judge
 
     return judge(options.out, getattr(options, "run", []))
@@ -92,8 +87,9 @@ def main():
     if options.command == "judge":
         return run_judge(options)
     options.out = (options.out or Path(f"target/audit/{options.seed}")).resolve()
-    print(f"Seed {options.seed}. The record goes to {options.out}", flush=True)
+    say(f"Seed {options.seed}. The record goes to {options.out}")
     return run_locally(options) if options.command == "local" else run_clients(options)
 
 
-sys.exit(main())
+if __name__ == "__main__":
+    sys.exit(main())

@@ -11,7 +11,8 @@ from pathlib import Path
 NEW_MOUNTS, NEW_PIDS, NEW_NETWORK = 0x20000, 0x20000000, 0x40000000
 SET_PARENT_DEATH_SIGNAL = 1
 SCRATCH = Path("/run/audit")
-BRIDGE = "bridge"
+BRIDGE, OWN_ADDRESS = "bridge", "10.0.0.254"
+LOG = "audit.log"
 LIBC = ctypes.CDLL(None, use_errno=True)
 
 
@@ -19,39 +20,45 @@ def shell(*words):
     return subprocess.run(list(map(str, words)), check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
-def run(audit, recorder, options):
-    """Calls `audit(recorder, options)` inside, and returns when all that it started has ended."""
-    if os.geteuid() != 0:
-        print("Cutting wires and power needs root. The clients and the judge do not: see --help.")
-        sys.exit(3)
+def start(audit, recorder, options):
+    """Calls `audit(recorder, options)` inside. The process whose id it returns ends when all that it started has."""
 
     def unshare():
+        # When a shell ends, the kernel hangs up on its jobs' stopped processes. A session of its own is no job.
+        os.setsid()
+        signal.signal(signal.SIGHUP, signal.SIG_DFL)
+        with (recorder.folder / LOG).open("w") as log:
+            for stream in (sys.stdout, sys.stderr):
+                os.dup2(log.fileno(), stream.fileno())
         if LIBC.unshare(NEW_MOUNTS | NEW_PIDS | NEW_NETWORK) != 0:
             raise OSError(ctypes.get_errno(), "cannot make namespaces")
-        _in_child(init)
+        _await(_fork(init))
 
     def init():
-        _in_child(work)
+        _await(_fork(work))
 
     def work():
         _furnish()
         audit(recorder, options)
         recorder.note("ended")
 
-    _in_child(unshare)
+    return _fork(unshare)
 
 
-def _in_child(function):
-    """Waits for the child, and meanwhile reaps orphans, as the first process of a namespace must."""
-    child = os.fork()
-    if child == 0:
-        try:
-            LIBC.prctl(SET_PARENT_DEATH_SIGNAL, signal.SIGKILL)
-            function()
-        except Exception:
-            traceback.print_exc()
-        finally:
-            os._exit(0)
+def _fork(function):
+    if child := os.fork():
+        return child
+    try:
+        LIBC.prctl(SET_PARENT_DEATH_SIGNAL, signal.SIGKILL)
+        function()
+    except Exception:  # noqa: BLE001 The history then lacks its end, which the judge reports.
+        traceback.print_exc()
+    finally:
+        os._exit(0)
+
+
+def _await(child):
+    """Meanwhile it reaps orphans, as the first process of a namespace must."""
     while os.wait()[0] != child:
         pass
 
@@ -63,5 +70,5 @@ def _furnish():
     SCRATCH.mkdir()
     shell("ip", "link", "set", "lo", "up")
     shell("ip", "link", "add", "name", BRIDGE, "address", "02:00:00:00:00:fe", "type", "bridge")
-    shell("ip", "address", "add", "10.0.0.254/24", "dev", BRIDGE)
+    shell("ip", "address", "add", f"{OWN_ADDRESS}/24", "dev", BRIDGE)
     shell("ip", "link", "set", "dev", BRIDGE, "up")
