@@ -13,7 +13,7 @@ class Command:
 
     def __init__(self, *words, on=None, log=None):
         # A file rather than a pipe, which the daemons that some commands leave would hold open.
-        self._output = open(log, "a+b") if log else tempfile.TemporaryFile()
+        self._output = open(log, "a+b") if log else tempfile.TemporaryFile()  # noqa: SIM115
         line = [*(on.prefix if on else []), PATH, *map(str, words)]
         self.process = subprocess.Popen(line, stdin=subprocess.DEVNULL, stdout=self._output, stderr=self._output)
         self.exit = None

@@ -44,6 +44,8 @@ class Server:
 def servers_in(cluster_file):
     """Python 3.9 cannot read TOML, and three keys do not need it."""
     text = cluster_file.read_text()
-    urls = re.findall(r'"(https?://[^"]+)"', re.search(r"^servers = \[.*?\]", text, re.M | re.S)[0])
-    authority = re.search(r"-----BEGIN.*?END CERTIFICATE-----", text, re.S)
-    return [Server(url, re.search(r'^token = "(.*)"', text, re.M)[1], authority and authority[0]) for url in urls]
+    urls = re.findall(r'"(https?://[^"]+)"', re.search(r"^servers = \[.*?\]", text, re.MULTILINE | re.DOTALL)[0])
+    authority = re.search(r"-----BEGIN.*?END CERTIFICATE-----", text, re.DOTALL)
+    return [
+        Server(url, re.search(r'^token = "(.*)"', text, re.MULTILINE)[1], authority and authority[0]) for url in urls
+    ]

@@ -8,7 +8,19 @@ from types import SimpleNamespace
 import pyarrow
 import pyarrow.parquet
 
-TABLES = "messages deliveries drops pauses queues incast backoffs ports nodes faults watchdog".split()
+TABLES = [
+    "messages",
+    "deliveries",
+    "drops",
+    "pauses",
+    "queues",
+    "incast",
+    "backoffs",
+    "ports",
+    "nodes",
+    "faults",
+    "watchdog",
+]
 
 
 def read_table(folder, name):
