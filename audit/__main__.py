@@ -18,7 +18,7 @@ from .console import say
 from .history import Recorder
 from .live import clients as live_clients
 
-CORES_FOR_A_PART = 6
+CORES_FOR_A_PART = 8
 
 
 def parse():

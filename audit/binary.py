@@ -11,11 +11,12 @@ PATH = Path(os.environ.get("FABRIC_BENCH", Path(__file__).parent.parent / "targe
 class Command:
     """One `fabric-bench ...`, started at once: here, or on a machine of the lab."""
 
-    def __init__(self, *words, on=None, log=None):
+    def __init__(self, *words, on=None, log=None, env=None):
         # A file rather than a pipe, which the daemons that some commands leave would hold open.
         self._output = open(log, "a+b") if log else tempfile.TemporaryFile()  # noqa: SIM115
         line = [*(on.prefix if on else []), PATH, *map(str, words)]
-        self.process = subprocess.Popen(line, stdin=subprocess.DEVNULL, stdout=self._output, stderr=self._output)
+        streams = {"stdin": subprocess.DEVNULL, "stdout": self._output, "stderr": self._output}
+        self.process = subprocess.Popen(line, env={**os.environ, **(env or {})}, **streams)
         self.exit = None
         self.text = ""
 

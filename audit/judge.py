@@ -1,26 +1,33 @@
 """Judges the histories below a folder. It reads only what was recorded, and runs nothing."""
 
 import contextlib
+import itertools
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field
 
 from .check import checks_in
 from .cluster import checks as cluster_checks
+from .cluster import queue_checks, visitor_checks
 from .console import say
 from .folders import deliveries, drops, pauses, status
 from .folders.run import Run
 from .history import FILE, History
 from .live import checks as live_checks
+from .live import limit_checks
 from .runs import checks as runs_checks
+from .studies import checks as studies_checks
 
 VERDICT = "verdict.txt"
+# Run folders are judged side by side in so many shares. Each share tries the forgeries anew.
+SHARES = 16
 # For each kind of history, the modules that have its checks and figures.
 MODULES = {
     "whole": [],
     "runs": [runs_checks],
-    "live": [live_checks],
-    "cluster": [cluster_checks],
+    "live": [live_checks, limit_checks],
+    "studies": [studies_checks],
+    "cluster": [cluster_checks, queue_checks, visitor_checks],
 }
 FOLDER_CHECKS = checks_in(drops, deliveries, pauses, status)
 CHECKS = {check.name: check for modules in MODULES.values() for check in checks_in(*modules) + FOLDER_CHECKS}
@@ -56,11 +63,8 @@ class Judge:
                 self._apply(check, history, lambda: History(folder), folder)
             self.figures.update({f"{part}: {name}": n for name, n in module.figures(history).items() if n})
         self.figures.update(f"{part}: faults injected" for _ in history["fault"])
-        for event in history["folder"]:
-            self.run_folder(part, folder / event.path, event.inputs and folder / event.inputs, event.must_break or ())
         if not history["ended"]:
             self.cut_short.append(folder)
-        return self
 
     def run_folder(self, part, path, inputs=None, must_break=()):
         """`must_break` names the checks that this run was set up to fail, as with too little headroom."""
@@ -113,7 +117,21 @@ class Judge:
 
 
 def _judge_history(folder):
-    return Judge().history(folder)
+    court = Judge()
+    court.history(folder)
+    return court
+
+
+def _judge_run_folders(folders):
+    court = Judge()
+    for folder in folders:
+        court.run_folder(*folder)
+    return court
+
+
+def _run_folders_of(folder):
+    for event in History(folder)["folder"]:
+        yield folder.name, folder / event.path, event.inputs and folder / event.inputs, event.must_break or ()
 
 
 def judge(folder, run_folders=()):
@@ -121,11 +139,13 @@ def judge(folder, run_folders=()):
     court, histories = Judge(), [path.parent for path in sorted(folder.resolve().rglob(FILE))]
     if not histories:
         say(f"There is no {FILE} below {folder}.")
+    runs = [run for history in histories for run in _run_folders_of(history)] + [
+        ("given", path) for path in run_folders
+    ]
     with ProcessPoolExecutor() as pool:
-        for judged in pool.map(_judge_history, histories):
+        shares = [runs[share::SHARES] for share in range(SHARES)]
+        for judged in itertools.chain(pool.map(_judge_history, histories), pool.map(_judge_run_folders, shares)):
             court.add(judged)
-    for path in run_folders:
-        court.run_folder("given", path)
     report = "\n".join(court.report())
     say(f"\n{report}")
     with contextlib.suppress(OSError):  # The record may be root's.

@@ -11,10 +11,17 @@ from .lab import sandbox
 # The kind of history that each leaves, and its function. Longest first, so that they end together.
 PARTS = {
     "cluster": ("cluster", "cluster.faults:audit"),
+    "queue": ("cluster", "cluster.queue:audit"),
     "live": ("live", "live.faults:audit"),
     "scenarios": ("runs", "runs.campaign:audit"),
+    "five": ("cluster", "cluster.five:audit"),
+    "limits": ("live", "live.limits:audit"),
+    "own_etcd": ("cluster", "cluster.own_etcd:audit"),
+    "survivor": ("cluster", "cluster.survivor:audit"),
+    "studies": ("studies", "studies.faults:audit"),
     "impatient": ("live", "live.faults:audit_impatient"),
     "interruptions": ("runs", "runs.interruptions:audit"),
+    "twin": ("live", "live.twin:audit"),
 }
 
 

@@ -12,6 +12,13 @@ def until(condition, seconds, every=0.2):
     return value
 
 
+def until_still(growing, seconds):
+    """Waits until a collection has not grown for that long."""
+    size = None
+    while size != (size := len(growing)):
+        time.sleep(seconds)
+
+
 def in_background(function, *arguments):
     """A future, so that an exception in the audit's own code is raised rather than lost."""
     return ThreadPoolExecutor(1).submit(function, *arguments)

@@ -4,37 +4,47 @@ import http.client
 import json
 import re
 import ssl
+import urllib.error
 import urllib.request
 
 
 class Server:
-    """A call gives None if the server refuses, breaks off or stays silent."""
+    """A call gives None if the server refuses, breaks off or stays silent. With no authority it takes any certificate."""
 
     def __init__(self, url, token, authority):
-        self.url = url
-        self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
-        tls = ssl.create_default_context(cadata=authority)
-        tls.verify_flags &= ~ssl.VERIFY_X509_STRICT
+        self.url, self.token = url, token
+        self.tls = ssl.create_default_context(cadata=authority)
+        self.tls.verify_flags &= ~ssl.VERIFY_X509_STRICT
+        if not authority:
+            self.tls.check_hostname, self.tls.verify_mode = False, ssl.CERT_NONE
         self._opener = urllib.request.build_opener(
-            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls)
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.tls)
         )
 
-    def get(self, path, body=None):
+    def request(self, url, token, body=None, method=None):
+        """The status and the body. The status is None without a whole answer."""
+        headers = {"Content-Type": "application/json", **({"Authorization": f"Bearer {token}"} if token else {})}
         try:
-            with self._opener.open(
-                urllib.request.Request(f"{self.url}/api/{path}", body, self._headers), timeout=5
-            ) as reply:
-                return reply.read()
+            with self._opener.open(urllib.request.Request(url, body, headers, method=method), timeout=5) as reply:
+                return reply.status, reply.read()
+        except urllib.error.HTTPError as refusal:
+            return refusal.code, None
         except (OSError, http.client.HTTPException):
-            return None
+            return None, None
+
+    def get(self, path, body=None):
+        return self.request(f"{self.url}/api/{path}", self.token, body)[1]
+
+    def page(self, path):
+        return (self.request(f"{self.url}/{path}", self.token)[1] or b"").decode()
 
     def call(self, path, **request):
         reply = self.get(path, json.dumps(request).encode())
         return reply and json.loads(reply)
 
-    def all_runs(self):
+    def all_runs(self, **which):
         runs, after = [], None
-        while page := self.call("runs/list", limit=200, after=after):
+        while page := self.call("runs/list", limit=200, after=after, **which):
             runs += page["runs"]
             if not (after := page["next"]):
                 return runs

@@ -1,6 +1,7 @@
 """Promise 4 and docs/cluster.md, judged from what users and readers wrote down."""
 
 import functools
+import os
 
 from ..check import Check, first, grouped
 from ..folders.run import fingerprints
@@ -224,6 +225,19 @@ def work_resumes(history):
 @work_resumes.forgery
 def _(history):
     first(history["resumed"]).seconds = RESUME_SECONDS + 1
+
+
+@Check
+def keeps_to_its_prefix(history):
+    """In a team's own etcd, all of the cluster's keys have one prefix, and the team's key is as it was."""
+    for keys in history["etcd_keys"]:
+        if keys.teams != keys.put or not os.path.commonprefix(keys.others).strip("/"):
+            yield f"the team's value is {keys.teams}, beside {keys.others[:1]} to {keys.others[-1:]}"
+
+
+@keeps_to_its_prefix.forgery
+def _(history):
+    first(history["etcd_keys"]).others.append("stray")
 
 
 @Check

@@ -10,6 +10,7 @@ import threading
 import time
 
 from ..waiting import in_background, side_by_side, until
+from . import visitors
 from .api import servers_in
 from .users import ID_LENGTH, Users, case_of
 
@@ -40,7 +41,7 @@ def digest_in(bundle):
 
 
 class Clients:
-    def __init__(self, cluster_file, recorder, seed):
+    def __init__(self, cluster_file, recorder, seed, with_visitors=True):
         self.note, self.seed = recorder.note, seed
         self.servers = servers_in(cluster_file)
         self.users = Users(cluster_file, recorder, seed)
@@ -49,6 +50,8 @@ class Clients:
         habits = [self.users.sweep, self.users.sweep, self.users.split, self.users.save, self.users.save_rubbish]
         self._users_at_work = [in_background(self._repeat, habit, user) for user, habit in enumerate(habits)]
         self._readers = [in_background(self._keep_reading, server) for server in self.servers]
+        if with_visitors:
+            self._readers += [in_background(self._keep_visiting, server) for server in self.servers]
 
     def _repeat(self, habit, user):
         rng = random.Random(f"{self.seed}/{user}")
@@ -67,6 +70,14 @@ class Clients:
                 self._read(server, list({*keys[-6:], *rng.choices(keys, k=3)}))
                 self.download(server, rng.choice(keys[-6:]))
             self._list(server)
+
+    def _keep_visiting(self, server):
+        rng = random.Random(f"{self.seed}/{server.url}/visitor")
+        while not self._is_over.wait(0.5):
+            if results := list(self.confirmed.items()):
+                key, bundle = rng.choice(results[-6:])
+                visitors.intrude(self.note, server, rng, key, bundle)
+                visitors.browse(self.note, server, key, self.users.tag)
 
     def _list(self, server):
         page = server.call("runs/list", limit=60, state="finished")

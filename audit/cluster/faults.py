@@ -1,25 +1,15 @@
 """What is done to a cluster while its users work. Each fault is healed before the next."""
 
-import contextlib
 import os
-import random
 import signal
 import time
 
-from .. import plan
 from ..lab import disk
-from ..lab.machine import partitioned, paused, powered_off, send_signal
-from ..waiting import in_background, until
-from .clients import Clients
-from .stage import LEASE_SECONDS, Stage
+from ..lab.machine import partitioned, paused, powered_off, send_signal, unplugged
+from ..waiting import in_background, side_by_side, until
+from .drill import drill
+from .stage import LEASE_SECONDS
 from .team import Team
-
-
-@contextlib.contextmanager
-def unplugged(machine):
-    machine.unplug()
-    yield
-    machine.plug_in()
 
 
 def kill_workers(stage):
@@ -53,7 +43,7 @@ def kill_a_server_or_its_etcd(stage):
     pid = stage.team.commands[server].process.pid
     is_etcd = stage.rng.random() < 0.5
     stage.note("kill etcd" if is_etcd else "kill", server)
-    send_signal(set(server.pids()) - {pid} if is_etcd else [pid], signal.SIGKILL)
+    send_signal(stage.team.children_on(server) if is_etcd else [pid], signal.SIGKILL)
     stage.expect_work_to_resume("a kill")
 
 
@@ -81,12 +71,11 @@ def part_all_servers(stage):
     a, b, c = stage.servers()
     stage.note("partition", a, b, c)
     with partitioned([a], [b, c]), partitioned([b], [c]), stage.without_quorum("three partitions", a, b, c):
-        command = stage.clients.users.start("runs", "list").wait(60)
-        stage.recorder.note("command_without_quorum", exit=command.exit, said=command.last_words)
+        stage.expect_to_give_up()
 
 
-def return_two_of_three(stage):
-    """After a loss of all power, two cannot tell a good disk from an old one. They must wait, and say for whom."""
+def return_all_but_one(stage):
+    """After a loss of all power, a majority cannot tell a good disk from an old one. They must wait, and say for whom."""
     team, (late, *majority) = stage.team, stage.servers()
     stage.note("power loss", "everything")
     with powered_off(team.servers + team.workers):
@@ -104,22 +93,20 @@ def return_two_of_three(stage):
 
 
 def lose_all_power(stage):
-    late, _ = return_two_of_three(stage)
+    late, _ = return_all_but_one(stage)
     stage.team.start(late)
     stage.recorder.note("healed", after="the last server's return", is_well=stage.await_results(90))
 
 
 def lose_all_power_and_trust_two_disks(stage):
-    team, (_, majority) = stage.team, return_two_of_three(stage)
+    team, (_, majority) = stage.team, return_all_but_one(stage)
     for server in majority:
-        server.kill()
-        team.commands[server].wait()
+        team.stop(server)
     team.start(*majority, flags=["--trust-this-disk"])
     stage.recorder.note("healed", after="trusting a majority's disks", is_well=stage.await_results(90))
     for server in majority:  # One at a time, so that no later fault meets the flag.
         team.heal(after="trusting two disks")
-        server.kill()
-        team.commands[server].wait()
+        team.stop(server)
 
 
 def lose_power_while_a_server_rejoins(stage):
@@ -176,26 +163,28 @@ def old_disk(stage):
 
 
 def forget_beside_a_stale_server(stage, disk_from, copy=copy_of_disk):
-    """Two servers confirm results without the third. One of them forgets, and the other is away.
+    """A bare majority confirms results without the stale rest. One of it forgets, and the others are away.
 
-    The forgetful one and the stale one are a majority, and must not act as one.
+    The forgetful one and the stale ones are a majority, and must not act as one.
     """
-    forgetful, stale, away = stage.servers()
+    forgetful, stale, away = stage.one_and_two_halves()
     old = copy(stage, forgetful) if disk_from == "before the partition" else None
-    stage.note("partition", stale)
-    with partitioned([stale], [forgetful, away]):
+    stage.note("partition", *stale)
+    with partitioned(stale, [forgetful, *away]):
         stage.expect_work_to_resume("a partition")
         if disk_from == "during the partition":
             old = copy(stage, forgetful)
-        stage.note("cut", away)
-        away.unplug()
+        stage.note("cut", *away)
+        for server in away:
+            server.unplug()
         stage.note("old disk" if old else "empty disk", forgetful)
         forgetful.kill()
         forgetful.disk.replace(stage.team.data_of(forgetful), old)
-    with stage.without_quorum("a forgetful majority", forgetful, stale):
+    with stage.without_quorum("a forgetful majority", forgetful, *stale):
         stage.team.start(forgetful)
         time.sleep(12)
-    away.plug_in()
+    for server in away:
+        server.plug_in()
 
 
 def empty_disk_beside_a_stale_server(stage):
@@ -219,13 +208,14 @@ def disk_that_lost_only_its_last_moment(stage):
 
 
 def power_loss_with_only_one_whole_log(stage):
-    """All three start again at once: one stale, one without its last moment, and one whole, whose etcd is slow.
+    """All start again at once: one without its last moment, half of the rest stale, and half whole, with a slow etcd.
 
-    The first two are a majority, and must not elect a leader without the third.
+    The first two kinds are a majority, and must not elect a leader without the third.
     """
-    team, (forgetful, stale, whole) = stage.team, stage.servers()
-    stage.note("kill", stale)
-    stale.kill()
+    team, (forgetful, stale, whole) = stage.team, stage.one_and_two_halves()
+    stage.note("kill", *stale)
+    for server in stale:
+        server.kill()
     stage.expect_work_to_resume("a kill")
     old = freshest_copy_of_disk(stage, forgetful)
     stage.note("power loss", *team.servers)
@@ -234,9 +224,9 @@ def power_loss_with_only_one_whole_log(stage):
     stage.note("old disk", forgetful)
     forgetful.disk.replace(team.data_of(forgetful), old)
     team.start(*team.servers)
-    etcd = until(lambda: set(whole.pids()) - {team.commands[whole].process.pid}, 30, every=0.005)
-    stage.note("pause etcd", whole)
-    with paused(etcd):
+    etcds = side_by_side(lambda server: until(lambda: team.children_on(server), 30, every=0.005), whole)
+    stage.note("pause etcd", *whole)
+    with paused(set().union(*etcds)):
         time.sleep(6)
 
 
@@ -335,15 +325,4 @@ FAULTS = [
 
 
 def audit(recorder, options):
-    rng = random.Random(options.seed)
-    team = Team(recorder)
-    team.heal(after="the start")
-    clients = Clients(team.file, recorder, options.seed)
-    stage = Stage(team, clients, rng)
-    for fault in plan.draw(FAULTS, options, rng):
-        recorder.note("healed", after=f"the wait before {fault.__name__}", is_well=stage.await_results(90))
-        fault(stage)
-        if not team.heal(after=fault.__name__):
-            break
-    clients.finish()
-    stage.take_census("in the end", needs=3, patience=60)
+    drill(Team(recorder), FAULTS, options, with_visitors=False)

@@ -18,9 +18,14 @@ class Stage:
         self.recorder = team.recorder
 
     def servers(self):
-        """All three, shuffled so that etcd's leader comes first more often than not."""
-        order, leader = self.rng.sample(self.team.servers, 3), self.team.leader()
+        """All of them, shuffled so that etcd's leader comes first more often than not."""
+        order, leader = self.rng.sample(self.team.servers, len(self.team.servers)), self.team.leader()
         return sorted(order, key=lambda server: server != leader) if self.rng.random() < 0.5 else order
+
+    def one_and_two_halves(self):
+        """The one makes a majority with either half."""
+        one, *others = self.servers()
+        return one, others[: len(others) // 2], others[len(others) // 2 :]
 
     def note(self, kind, *machines):
         self.recorder.fault(kind, " ".join(map(str, machines)))
@@ -45,10 +50,16 @@ class Stage:
         self.recorder.note("resumed", after=after, seconds=seconds)
 
     @contextlib.contextmanager
-    def without_quorum(self, why, *servers):
-        since = time.time()
+    def without_quorum(self, why, *servers, may_relay=False):
+        """One that still reaches servers with a quorum may relay pages from them."""
+        since, urls = time.time(), [self.team.api[server].url for server in servers]
         yield
-        self.recorder.note("no_quorum", why=why, since=since, servers=[self.team.api[server].url for server in servers])
+        self.recorder.note("no_quorum", why=why, since=since, servers=urls, may_relay=may_relay)
+
+    def expect_to_give_up(self):
+        """For a time without a quorum."""
+        command = self.clients.users.start("runs", "list").wait(60)
+        self.recorder.note("command_without_quorum", exit=command.exit, said=command.last_words)
 
     def take_census(self, when, needs, patience=0):
         confirmed = dict(self.clients.confirmed)

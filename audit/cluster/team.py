@@ -1,4 +1,4 @@
-"""Three servers and four workers, each on a machine of the lab, set up and started as docs/cluster.md says."""
+"""Servers and four workers, each on a machine of the lab, set up and started as docs/cluster.md says."""
 
 import hashlib
 from collections import Counter
@@ -11,16 +11,15 @@ from .users import ID_LENGTH
 
 
 class Team:
-    def __init__(self, recorder):
+    def __init__(self, recorder, servers=3, setup_flags=()):
         self.recorder = recorder
-        self.servers = [Machine(f"server-{number}", number) for number in (1, 2, 3)]
+        self.servers = [Machine(f"server-{number}", number) for number in range(1, servers + 1)]
         self.workers = [Machine(f"worker-{number}", 10 + number) for number in (1, 2, 3, 4)]
         self._settings = recorder.folder / "settings"
         addresses = ",".join(server.address for server in self.servers)
         # They share a kernel, so only this flag makes them count as three.
-        Command(
-            "cluster", "setup", "--servers", addresses, "--as-separate-machines", "--dir", self._settings
-        ).must_succeed()
+        flags = ["--as-separate-machines", *setup_flags]
+        Command("cluster", "setup", "--servers", addresses, "--dir", self._settings, *flags).must_succeed()
         self.file = self._settings / "cluster.toml"
         self.api = dict(zip(self.servers, servers_in(self.file)))
         self.commands = {}
@@ -43,6 +42,17 @@ class Team:
                 words += ["--name", machine, "--machine", machine]
             self.commands[machine] = Command("cluster", *words, *flags, on=machine, log=self.log_of(machine))
 
+    def stop(self, machine):
+        machine.kill()
+        self.commands[machine].wait()
+
+    def worker_called(self, name):
+        return next(worker for worker in self.workers if worker.name == name)
+
+    def children_on(self, machine):
+        """A server's etcd, or a worker's runs."""
+        return set(machine.pids()) - {self.commands[machine].process.pid}
+
     def status(self):
         return next(filter(None, (api.call("status") for api in self.api.values())), {"servers": [], "workers": []})
 
@@ -59,9 +69,8 @@ class Team:
                 return False
             status = self.status()
             workers = {worker["name"] for worker in status["workers"]}
-            return [server["lacking"] for server in status["servers"]] == [0, 0, 0] and len(workers) == len(
-                self.workers
-            )
+            lacking = [server["lacking"] for server in status["servers"]]
+            return lacking == [0] * len(self.servers) and len(workers) == len(self.workers)
 
         has_healed = until(is_well, 90, every=0.5)
         self.recorder.note("healed", after=after, is_well=has_healed, status=None if has_healed else self.status())

@@ -33,20 +33,24 @@ class Users:
         self.cluster_file, self.note, self.folder = cluster_file, recorder.note, recorder.folder
         self.tag = f"{seed}x{int(time.time())}"
         self.give_up_at = float("inf")
-        for kind, (length, schemes, seeds) in KINDS.items():
-            self._scenario(kind).write_text(SCENARIO.format(length=length))
-            out = self.folder / "references" / kind
-            words = ["--scheme", ",".join(schemes), "--seeds", seeds, "--threads", 4, "--out", out]
-            Command("run", self._scenario(kind), *words).must_succeed()
-            for summary in out.glob("*/*/summary.json"):
-                case = str(summary.parent.relative_to(out.parent))
-                self.note("reference", case=case, digest=json.loads(summary.read_text())["digest"])
+        for kind, size in KINDS.items():
+            self.add_kind(kind, *size)
 
-    def _scenario(self, kind):
+    def add_kind(self, kind, length, schemes, seeds):
+        """Writes its scenario, and notes the answers that one machine gives."""
+        self.scenario(kind).write_text(SCENARIO.format(length=length))
+        out = self.folder / "references" / kind
+        words = ["--scheme", ",".join(schemes), "--seeds", seeds, "--threads", 4, "--out", out]
+        Command("run", self.scenario(kind), *words).must_succeed()
+        for summary in out.glob("*/*/summary.json"):
+            case = str(summary.parent.relative_to(out.parent))
+            self.note("reference", case=case, digest=json.loads(summary.read_text())["digest"])
+
+    def scenario(self, kind):
         return self.folder / f"{kind}.toml"
 
-    def start(self, *words):
-        return Command(*words, "--cluster", self.cluster_file)
+    def start(self, *words, owner=None):
+        return Command(*words, "--cluster", self.cluster_file, env=owner and {"FABRIC_BENCH_USER": owner})
 
     def _insist(self, *words):
         """Repeats a command until it succeeds, as its user would after an outage."""
@@ -65,7 +69,7 @@ class Users:
     def sweep(self, label, rng: random.Random):
         _, schemes, seeds = KINDS["small"]
         name, out = f"small-{self.tag}-{label}", self.folder / f"sweep-{label}"
-        words = ["sweep", self._scenario("small"), "--scheme", ",".join(schemes), "--seeds", seeds]
+        words = ["sweep", self.scenario("small"), "--scheme", ",".join(schemes), "--seeds", seeds]
         words += ["--set", f"name={name}", "--out", out]
         self.note("asked", name=name, runs=len(schemes) * seeds)
         if rng.random() < 0.3:
@@ -80,7 +84,7 @@ class Users:
 
     def split(self, label, rng):
         name, seed = f"split-{self.tag}-{label}", rng.randint(1, 2)
-        words = ["run", self._scenario("split"), "--scheme", "hpcc", "--seed", seed, "--set", f"name={name}"]
+        words = ["run", self.scenario("split"), "--scheme", "hpcc", "--seed", seed, "--set", f"name={name}"]
         out = self.folder / "fetched" / name
         self.note("asked", name=name, runs=1)
         if self._insist(*words, "--processes", 2, "--checkpoint-every", "500ms", "--out", out):
@@ -102,7 +106,7 @@ class Users:
         """Offers a run that was killed, or one that finished and then lost the end of a table."""
         name, out = f"split-{self.tag}-doomed-{label}", self.folder / f"local-{label}"
         run = Command(
-            "run", self._scenario("split"), "--scheme", "hpcc", "--set", f"name={name}", "--threads", 1, "--out", out
+            "run", self.scenario("split"), "--scheme", "hpcc", "--set", f"name={name}", "--threads", 1, "--out", out
         )
         is_killed = rng.random() < 0.5
         if is_killed:
@@ -122,7 +126,7 @@ class Users:
         label = time.time_ns()
         name, out = f"small-{self.tag}-doomed-{label}", self.folder / f"local-{label}"
         words = ["--scheme", "hpcc", "--set", f"name={name}", "--threads", 1, "--out", out]
-        Command("run", self._scenario("small"), *words).must_succeed()
+        Command("run", self.scenario("small"), *words).must_succeed()
         command = self.start("save", out).wait(60)
         self.note("save_without_quorum", saved=json.loads((out / "hpcc/seed-1/summary.json").read_text())["saved"])
         shutil.rmtree(out)
@@ -133,7 +137,7 @@ class Users:
         is_doomed, seed = rng.random() < 0.5, rng.randint(1, 8)
         name, out = f"small-{self.tag}-{'doomed' if is_doomed else 'local'}-{label}", self.folder / f"local-{label}"
         words = ["--scheme", "hpcc", "--seed", seed, "--set", f"name={name}", "--threads", 1, "--out", out]
-        Command("run", self._scenario("small"), *words).must_succeed()
+        Command("run", self.scenario("small"), *words).must_succeed()
         if saving := self._insist("save", out):
             key = re.search(r"run ([0-9a-f]+)", saving.text)[1][:ID_LENGTH]
             summary = json.loads((out / f"hpcc/seed-{seed}/summary.json").read_text())

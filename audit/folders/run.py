@@ -27,7 +27,7 @@ def read_table(folder, name):
     return pyarrow.parquet.ParquetFile(folder / f"{name}.parquet").read(use_threads=False).to_pylist()
 
 
-def fingerprints(folder):
+def fingerprints(folder, tables=TABLES):
     """A hash of each table's rows, which are in no promised order."""
 
     def fingerprint(name):
@@ -37,7 +37,7 @@ def fingerprints(folder):
             return "unreadable"
         return hashlib.sha256("".join(rows).encode()).hexdigest()[:16]
 
-    return {name: fingerprint(name) for name in TABLES}
+    return {name: fingerprint(name) for name in tables}
 
 
 class Run:

@@ -68,6 +68,13 @@ class Machine:
 
 
 @contextlib.contextmanager
+def unplugged(machine):
+    machine.unplug()
+    yield
+    machine.plug_in()
+
+
+@contextlib.contextmanager
 def powered_off(machines):
     """Their peers hear nothing, and their disks keep only what was fsynced. Nothing runs on them afterwards."""
     send_signal([pid for machine in machines for pid in machine.pids()], signal.SIGSTOP)

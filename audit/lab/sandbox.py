@@ -26,7 +26,8 @@ def start(audit, recorder, options):
     def unshare():
         # When a shell ends, the kernel hangs up on its jobs' stopped processes. A session of its own is no job.
         os.setsid()
-        signal.signal(signal.SIGHUP, signal.SIG_DFL)
+        for number in (signal.SIGHUP, signal.SIGINT):  # If ignored here, they would be by the commands under audit.
+            signal.signal(number, signal.SIG_DFL)
         with (recorder.folder / LOG).open("w") as log:
             for stream in (sys.stdout, sys.stderr):
                 os.dup2(log.fileno(), stream.fileno())

@@ -223,6 +223,17 @@ def _(history):
 
 
 @Check
+def same_as_a_run(history):
+    """Until something really fails, a live fabric does exactly what a measuring run does."""
+    yield from (str(twin) for twin in history["twin"] if twin.live != twin.run)
+
+
+@same_as_a_run.forgery
+def _(history):
+    first(history["twin"]).live["deliveries"] = "other"
+
+
+@Check
 def record_is_honest(history):
     """The fabric's own record is `incomplete`, passes `check`, and has the deliveries that clients saw."""
     for record in history["record"]:

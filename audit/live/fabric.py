@@ -21,13 +21,13 @@ def leaf_of(host):
 
 
 class Fabric:
-    def __init__(self, recorder, scheme, more_settings):
+    def __init__(self, recorder, scheme, more_settings, flags=()):
         self.recorder = recorder
         self.machines = [Machine(f"machine{number}", number + 1) for number in range(4)]
         scenario = recorder.folder / "scenario.toml"
         scenario.write_text(f'schemes = ["{scheme}"]\n{SCENARIO}{more_settings}')
         addresses = ",".join(machine.address for machine in self.machines)
-        self._up_words = [scenario, "--machines", addresses, "--token", TOKEN, "--pace", f"{PACE_NS}ns"]
+        self._up_words = [scenario, "--machines", addresses, "--token", TOKEN, "--pace", f"{PACE_NS}ns", *flags]
         side_by_side(lambda machine: self.up(machine, "60s").must_succeed(), self.machines)
         self.description = json.loads((self._dir(self.machines[0]) / "fabric.json").read_text())
 
@@ -75,7 +75,11 @@ class Fabric:
         self.recorder.note("healed", after=after, unwell=left, fabric_time_ns=latest, pace_ns=PACE_NS)
         return is_well
 
-    def gather(self):
+    def fabric_time_ns(self):
+        """Of the node that is furthest behind."""
+        return min(row["fabric_time_ns"] or 0 for machine in self.machines for row in self._statuses(machine))
+
+    def end(self):
         """Ends the fabric, and puts its record together as docs/live.md says."""
         side_by_side(lambda machine: self._live(machine, "down"), self.machines)
         whole = self.recorder.folder / "fabric"
@@ -83,8 +87,12 @@ class Fabric:
         for machine in self.machines[1:]:
             shutil.copytree(self._dir(machine) / "nodes", whole / "nodes", dirs_exist_ok=True)
         Command("live", "down", "--dir", whole).must_succeed()
-        check = Command("check", whole / "record").wait()
-        rows = Command("export", whole / "record", "deliveries").must_succeed().text.splitlines()
-        status = json.loads((whole / "record/summary.json").read_text())["status"]
+        return whole / "record"
+
+    def gather(self):
+        record = self.end()
+        check = Command("check", record).wait()
+        rows = Command("export", record, "deliveries").must_succeed().text.splitlines()
+        status = json.loads((record / "summary.json").read_text())["status"]
         self.recorder.note("record", status=status, check_exit=check.exit, said=check.text, deliveries=len(rows) - 1)
         self.recorder.note("folder", path="fabric/record", inputs=None, must_break=None)

@@ -1,0 +1,1 @@
+"""Sweeps, tuning, buffer sizing and reports on one machine, cut short and begun again."""
