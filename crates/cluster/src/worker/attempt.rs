@@ -153,6 +153,7 @@ async fn watch_process(
             Ok(Report::Threads(used)) => {
                 drop(cores.split(cores.num_permits().saturating_sub(used)))
             }
+            Ok(Report::MostlyWaiting) => drop(cores.split(cores.num_permits())),
             Ok(Report::Tenths(done)) => tenths.store(done, Relaxed),
             Ok(Report::Done(result)) => outcome = Some(Ok(*result)),
             Ok(Report::Failed(cause, reason)) => outcome = Some(Err(Setback(cause, reason))),

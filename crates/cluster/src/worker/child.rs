@@ -40,6 +40,9 @@ pub(super) struct Task {
 pub(super) enum Report {
     /// It has use for only so many.
     Threads(usize),
+    /// It holds a share of a split run, which mostly waits for the other workers. If that counted
+    /// as a busy core, one split run could stop all other work for as long as it took.
+    MostlyWaiting,
     Tenths(u8),
     Done(Box<RunResult>),
     Failed(Cause, String),
@@ -58,7 +61,9 @@ pub fn run_attempt(dir: &Path) -> Result<()> {
     let task: Task = serde_json::from_slice(&fs::read(dir.join(TASK)).at(dir)?).at(dir)?;
     let gang = Gang { cluster: &task.cluster, attempt: task.attempt, name: &task.worker };
     if let Role::Guest(invitation) = &task.role {
-        return gang.join(invitation).and_then(|mesh| serve_as_guest(&mesh)).map_err(local);
+        let mesh = gang.join(invitation).map_err(local)?;
+        report(&Report::MostlyWaiting);
+        return serve_as_guest(&mesh).map_err(local);
     }
     // This comes first, because the cluster hands out no run while a host gathers its guests.
     let guests = task.job.manner.guests;
@@ -118,7 +123,8 @@ impl Task {
         let ready = Ready::new(&scenario, &job.label, job.seed)?.with(recovery);
         let threads =
             if mesh.is_some() { 1 } else { ready.useful_threads().clamp(1, self.threads) };
-        report(&Report::Threads(threads));
+        let is_split = mesh.as_ref().is_some_and(|mesh| mesh.size() > 1);
+        report(&if is_split { Report::MostlyWaiting } else { Report::Threads(threads) });
         let placement = mesh.map_or(Placement::Threads(threads), Placement::Machines);
         let run = ready.run(&dir.join("run"), &placement, &watch)?;
         Measured::of(&run).map(|measured| (run, measured))

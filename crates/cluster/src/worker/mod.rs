@@ -156,6 +156,8 @@ impl Worker {
             if self.attempts().contains_key(&assignment.attempt) {
                 continue;
             }
+            // A share of an earlier attempt would hold its memory until the next heartbeat.
+            self.drop_attempts(|id| id.run == assignment.attempt.run);
             let more = assignment.threads.saturating_sub(1).min(self.cores.available_permits());
             let more = self.cores.clone().try_acquire_many_owned(more as u32);
             cores.merge(more.expect("only this thread takes cores"));

@@ -60,7 +60,8 @@ impl Mesh {
         Ok(Self { part, peers })
     }
 
-    pub(crate) fn size(&self) -> usize {
+    /// How many machines it joins, this one included.
+    pub fn size(&self) -> usize {
         self.peers.len() + 1
     }
 

@@ -139,6 +139,17 @@ fn split_runs_that_each_want_every_worker_take_turns_with_each_other_and_with_wh
 }
 
 #[test]
+fn a_split_run_that_is_on_every_worker_does_not_stop_other_runs() {
+    let cluster = Cluster::with_workers(2);
+    let _endless = cluster.begin_busy_run("--processes 2 --set background.duration=1000s");
+
+    cluster.call("run scenario.toml --seeds 3 --out whole").exits(0);
+
+    let split = cluster.run_where("the split run", |run| run.state.is_pending());
+    assert_eq!(reasons(&split), [""], "its first attempt goes on");
+}
+
+#[test]
 fn a_split_run_goes_on_without_a_guest_that_is_killed() {
     let cluster = Cluster::with_workers(3);
     let run = cluster.begin_busy_run("--processes 3");
