@@ -70,6 +70,26 @@ impl Nanos {
     pub const NEVER: Self = Self(f64::INFINITY);
 }
 
+/// A point in a run. From one second on it is shown to the microsecond, since HPCC's flow files
+/// start at 2 s and are over within three digits of that.
+#[derive(Clone, Copy, Debug)]
+pub struct Moment(pub Nanos);
+
+impl From<u64> for Moment {
+    fn from(ns: u64) -> Self {
+        Self(ns.into())
+    }
+}
+
+impl Display for Moment {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        match self.0 {
+            Nanos(ns @ 1e9..f64::INFINITY) => write!(formatter, "{} s", (ns / 1e3).round() / 1e6),
+            early => early.fmt(formatter),
+        }
+    }
+}
+
 fn write_scaled(formatter: &mut Formatter<'_>, value: f64, scales: &[(f64, &str)]) -> fmt::Result {
     if value.is_infinite() {
         return formatter.write_str("never");
@@ -98,5 +118,11 @@ mod tests {
         assert_eq!(Nanos::NEVER.to_string(), "never");
         assert_eq!(Bytes(2_097_152.0).to_string(), "2.1 MB");
         assert_eq!(Fairness(0.003_906).to_string(), "0.00391");
+    }
+
+    #[test]
+    fn moments_after_a_late_start_are_told_apart() {
+        assert_eq!(Moment::from(36_049).to_string(), "36 µs");
+        assert_eq!(Moment::from(2_000_036_049).to_string(), "2.000036 s");
     }
 }

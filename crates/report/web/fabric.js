@@ -82,8 +82,8 @@ class Player {
 
   // A strip for each tier, stacked as in the picture.
   drawPlot() {
-    const { paused_ports: tiers, end_ns } = this.timeline;
-    const { time, xaxis } = timeAxis([0, end_ns], tiers.map(([, series]) => series));
+    const { paused_ports: tiers, start_ns, end_ns } = this.timeline;
+    const { time, xaxis } = timeAxis([start_ns, end_ns], tiers.map(([, series]) => series));
     const place = this.choice.value;
     const layout = { xaxis, yaxis: { visible: false }, showlegend: false, hovermode: "x", margin: { ...LAYOUT.margin, l: 120, t: 20 } };
     const label = (text, y, more) => ({ text, y, x: 0, xshift: -120, xref: "paper", yref: "paper", xanchor: "left", showarrow: false, ...more });

@@ -2,17 +2,20 @@
 "use strict";
 
 const timed = () => shownSchemes().filter((scheme) => scheme.timeline);
+const startOf = (schemes) => least(schemes.map((scheme) => scheme.timeline.start_ns));
 
 // It spans these times. But if nearly all of the area under `series` is in its first quarter, it
 // opens on that part and says so.
 function timeAxis(times, series = []) {
   const [first, end] = [least(times), most(times)];
   const bulk = most(series.map(endOfBulk));
-  const last = bulk > first && bulk < end / 4 ? 1.5 * bulk : end;
-  const time = scaleFor("nanoseconds", [last]);
+  const last = bulk > first && bulk - first < (end - first) / 4 ? first + 1.5 * (bulk - first) : end;
+  // After a late start, it takes more digits to tell two times apart.
+  const digits = 4 + (last > first ? Math.floor(Math.log10(last / (last - first))) : 0);
+  const time = { ...scaleFor("nanoseconds", [last]), digits };
   const margin = (last - first) / 80;
   const range = last > first ? { range: [time.of(first - margin), time.of(last + margin)] } : {};
-  const rest = last < end ? `; double-click for all ${show("nanoseconds", end)}` : "";
+  const rest = last < end ? `; double-click for all ${show("nanoseconds", end - first)}` : "";
   return { time, xaxis: axis(`time (${time.name})${rest}`, range) };
 }
 
@@ -23,7 +26,7 @@ function endOfBulk({ at_ns, values }) {
 }
 
 const SMALL_LEGEND = { ...LAYOUT.legend, font: { size: 10 } };
-const hoverOf = (time, unit) => `%{y:.3~r} ${unit} at %{x:.4~r} ${time.name}`;
+const hoverOf = (time, unit) => `%{y:.3~r} ${unit} at %{x:.${time.digits}~r} ${time.name}`;
 const panelsOf = (grid, schemes, note = () => "") =>
   panels(grid, schemes.map((scheme) => [schemeLabel(scheme.place, scheme.label), element("small", {}, ` ${note(scheme)}`)]));
 
@@ -39,7 +42,7 @@ paint("queues", (grid) => {
   const depths = all.flatMap(({ hottest }) => hottest.map(({ depth }) => depth));
   const ends = depths.flatMap((depth) => depth.at_ns.slice(-1));
   const deepest = all.flatMap(({ hottest }) => hottest.slice(0, 1).map(({ depth }) => depth));
-  const { time, xaxis } = timeAxis([0, ...(ends.length > 0 ? ends : schemes.map((scheme) => scheme.timeline.end_ns))], deepest);
+  const { time, xaxis } = timeAxis([startOf(schemes), ...(ends.length > 0 ? ends : schemes.map((scheme) => scheme.timeline.end_ns))], deepest);
   const heights = all.flatMap(({ hottest, limit_bytes, ecn_bytes }) => [hottest[0]?.peak_bytes ?? 0, limit_bytes ?? 0, ...(ecn_bytes ?? [])]);
   const bytes = scaleFor("bytes", heights);
   const pausing = most([1, ...all.flatMap((queues) => queues.pausing.values)]);
@@ -164,7 +167,7 @@ function throughputTraces({ tag, per_stretch, stretches, undelivered, undelivere
 paint("bystanders", (grid) => {
   const schemes = timed();
   const stretches = schemes.flatMap((scheme) => scheme.timeline.bystanders).flatMap((tag) => tag.stretches);
-  const { time, xaxis } = timeAxis([0, ...stretches.map(([at]) => at)]);
+  const { time, xaxis } = timeAxis([startOf(schemes), ...stretches.map(([at]) => at)]);
   const yaxis = sharedAxis("throughput (Gb/s)", stretches.map(([, rates]) => rates[2]));
   const note = ({ victim_share }) => (victim_share === null ? "" : `victims' share: ${show("share", victim_share)}`);
   return panelsOf(grid, schemes, note).map((plot, i) => {

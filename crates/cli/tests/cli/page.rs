@@ -157,3 +157,19 @@ fn a_fabric_too_large_to_draw_node_by_node_shares_its_boxes() {
     assert!(browser.text("#paused-ports").contains("No port was ever paused."));
     browser.assert_is_quiet();
 }
+
+#[test]
+fn flows_that_start_at_two_seconds_as_hpccs_do_still_fill_the_plots_and_the_film() {
+    let desk = Desk::with_scenario("topology = { kind = 'star', hosts = 3 }");
+    desk.write("flows.txt", "2\n0 2 3 100 2000000 2.0\n1 2 3 100 2000000 2.0\n");
+    let browser = report(&desk, "--flows flows.txt", 0);
+
+    for plot in ["#paused-ports", "#queues .plot"] {
+        let from = browser.eval(&format!("document.querySelector('{plot}').layout.xaxis.range[0]"));
+        assert!((1.999..=2.0).contains(&from.as_f64().unwrap()), "{plot} begins at {from} s");
+    }
+    let frames = "data.schemes[0].timeline.film.cuts_ns.filter((cut) => cut > 2e9).length >= 50";
+    assert_eq!(browser.eval(frames), true);
+    assert!(browser.text("body").contains("backed off, first at 2.000"));
+    browser.assert_is_quiet();
+}

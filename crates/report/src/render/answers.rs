@@ -6,7 +6,7 @@ use fabric_records::{DropCause, Summary};
 use super::why_incomplete;
 use crate::measure::Congestion;
 use crate::phrases::counted;
-use crate::units::{Bytes, Nanos};
+use crate::units::{Bytes, Moment, Nanos};
 use crate::{Column, Comparison};
 
 pub const QUESTION: &str =
@@ -122,7 +122,9 @@ fn limit(run: &Summary, congestion: &Congestion) -> Option<String> {
 
 fn backoff(run: &Summary, congestion: &Congestion) -> String {
     let paused = format!("ports were paused for {} in all", Nanos::from(run.pause.total_ns));
-    match (congestion.first_pause, congestion.first_backoff) {
+    let [pause, backoff] =
+        [congestion.first_pause, congestion.first_backoff].map(|at| at.map(Moment));
+    match (pause, backoff) {
         (None, None) => "No port was paused, and no sender backed off.".to_owned(),
         (None, Some(backoff)) if overflowed(run) => format!(
             "No port was paused. Senders backed off, first at {backoff}, \
@@ -134,7 +136,7 @@ fn backoff(run: &Summary, congestion: &Congestion) -> String {
         (Some(pause), None) => {
             format!("No sender backed off: the first pause came at {pause}, and {paused}.")
         }
-        (Some(pause), Some(backoff)) if backoff < pause => format!(
+        (Some(pause), Some(backoff)) if backoff.0 < pause.0 => format!(
             "Some senders backed off early, but that did not prevent pauses: \
              the first back-off came at {backoff}, the first pause at {pause}, and {paused}."
         ),

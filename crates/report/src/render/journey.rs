@@ -7,7 +7,7 @@ use super::terminal::{bullets, printable, table_of};
 use crate::explain::{Hop, Journey, Work};
 use crate::measure::{delivered_ns, slowdown};
 use crate::phrases::counted;
-use crate::units::{Bytes, Nanos};
+use crate::units::{Bytes, Moment, Nanos};
 
 /// A share of a message's time, or of a link, that is too small to be given as a reason.
 const SLIGHT: f64 = 0.1;
@@ -18,7 +18,7 @@ impl Journey {
         let message = &self.message;
         let (bytes, tag) = (Bytes::from(message.bytes), name_tag(&message.tag));
         let (id, src, dst) = (message.id, message.src, message.dst);
-        let started = message.start_ns.map(|at_ns| format!(", started at {}", Nanos::from(at_ns)));
+        let started = message.start_ns.map(|at_ns| format!(", started at {}", Moment::from(at_ns)));
         let mut points = vec![
             format!(
                 "Message {id} is {bytes}, {tag}, from host {src} to host {dst}{}.",
@@ -86,7 +86,7 @@ impl Journey {
             format!("it was behind earlier messages on its connection for {time}")
         });
         let backoff = self.backoffs_ns.first().map(|&at_ns| {
-            format!("its sender was held to half its line rate or less at {}", Nanos::from(at_ns))
+            format!("its sender was held to half its line rate or less at {}", Moment::from(at_ns))
         });
         let drops = (self.drops > 0).then(|| {
             format!("the fabric dropped {} between its hosts", counted(self.drops, "packet"))

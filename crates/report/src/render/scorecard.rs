@@ -8,7 +8,7 @@ use thousands::Separable;
 
 use super::why_incomplete;
 use crate::phrases::counted;
-use crate::units::{Bytes, Nanos};
+use crate::units::{Bytes, Moment, Nanos};
 use crate::{Column, Comparison};
 
 /// A flow file may have a tag for every message, so only the tags with the most bytes get a row.
@@ -195,8 +195,8 @@ fn pauses(section: &mut Section) {
     section.total("Pause frames", |run| run.pause.frames);
     section
         .row("Longest pause", |c| c.congestion.first_pause.and(Some(c.congestion.longest_pause)));
-    section.row("First pause at", |column| column.congestion.first_pause);
-    section.row("First back-off at", |column| column.congestion.first_backoff);
+    section.row("First pause at", |column| column.congestion.first_pause.map(Moment));
+    section.row("First back-off at", |column| column.congestion.first_backoff.map(Moment));
     section.total_if_any("Deadlocks reported", |run| run.watchdog.deadlocks);
     section.total_if_any("Pause storms reported", |run| run.watchdog.storms);
 }
@@ -226,7 +226,7 @@ fn losses(section: &mut Section) {
 }
 
 fn cost(section: &mut Section) {
-    section.row("Fabric time", |column| Some(Nanos::from(column.total(|run| run.fabric_time_ns))));
+    section.row("Fabric time", |column| Some(Moment::from(column.total(|run| run.fabric_time_ns))));
     section.total("Link transmissions", |run| run.link_transmissions);
     section.row("Wall time", |c| Some(Nanos::from(c.total(|run| (run.wall_seconds * 1e9) as u64))));
     section.row("Digest", |column| {

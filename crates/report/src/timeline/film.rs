@@ -43,12 +43,14 @@ impl Film {
         records: &Records,
         map: &Map,
         incidents: &[Incident],
+        start_ns: u64,
         bytes_max: usize,
     ) -> Result<Self, Error> {
         let pauses = records.pauses.by_queue()?;
         let (links, spans) = survey(&pauses, records, map);
         let frames_max = (bytes_max / links.len().max(1)).max(FRAMES_MIN);
-        let cuts = Cuts::choose(summary.fabric_time_ns, &links, &spans, map, incidents, frames_max);
+        let shown_ns = start_ns..summary.fabric_time_ns;
+        let cuts = Cuts::choose(shown_ns, &links, &spans, map, incidents, frames_max);
         let of_switches =
             records.ports.iter().filter(|port| map.place(port.node) < Some(map.switch_places()));
         let deepest = || of_switches.map(|port| port.peak_queue_bytes).max();
@@ -97,19 +99,21 @@ struct Cuts(Vec<u64>);
 
 impl Cuts {
     fn choose(
-        end_ns: u64,
+        shown_ns: Range<u64>,
         links: &Links,
         spans: &Sorted<2>,
         map: &Map,
         incidents: &[Incident],
         frames_max: usize,
     ) -> Self {
-        let end_ns = end_ns.max(1);
+        let (start_ns, end_ns) = (shown_ns.start, shown_ns.end.max(1));
         let evenly = |from: u64, until: u64| {
             (0..=EVEN_FRAMES).map(move |k| from + until.saturating_sub(from) / EVEN_FRAMES * k)
         };
-        let mut cuts = BTreeSet::from_iter(evenly(0, end_ns).take(EVEN_FRAMES as usize));
-        let bulk = bulk_of_pauses(links, spans).filter(|(from, until)| until - from < end_ns / 2);
+        let mut cuts =
+            BTreeSet::from_iter(evenly(start_ns, end_ns).take(EVEN_FRAMES as usize).chain([0]));
+        let bulk = bulk_of_pauses(links, spans)
+            .filter(|(from, until)| until - from < (end_ns - start_ns) / 2);
         cuts.extend(bulk.into_iter().flat_map(|(from, until)| evenly(from, until)));
         let mut steps = BTreeMap::<_, Vec<u64>>::new();
         for (&(from, to), &first_ns) in links {

@@ -4,7 +4,7 @@ use fabric_records::{self as rows, Error, FaultKind, FaultRow, Records, Summary,
 use serde::Serialize;
 
 use super::map::Map;
-use crate::units::Nanos;
+use crate::units::Moment;
 
 /// Of faults, and again of watchdogs' reports, only the first are drawn.
 const SHOWN_MAX: usize = 24;
@@ -72,7 +72,7 @@ fn fault(row: &FaultRow, end_ns: u64, map: &Map) -> Incident {
 fn report(ports: &[&WatchdogRow], map: &Map) -> Incident {
     let WatchdogRow { at_ns, node, peer, .. } = *ports[0];
     let span = (ports.iter().map(|port| port.paused_since_ns).max().unwrap_or(at_ns), at_ns);
-    let at = Nanos::from(at_ns);
+    let at = Moment::from(at_ns);
     if ports[0].incident == rows::Incident::Storm {
         let text = format!("Storm: {} gives up on {} at {at}.", map.name(node), map.name(peer));
         return incident(Kind::Storm, span, &[peer], text, map);

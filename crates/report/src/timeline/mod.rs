@@ -28,6 +28,7 @@ const FILMS_BYTES_MAX: usize = 2_400_000;
 
 #[derive(Clone, Debug, Serialize)]
 pub(crate) struct Timeline {
+    start_ns: u64,
     end_ns: u64,
     map: Map,
     film: Film,
@@ -44,8 +45,9 @@ impl Timeline {
     pub fn of(summary: &Summary, records: &Records, schemes: usize) -> Result<Self, Error> {
         let map = Map::of(records);
         let incidents = incidents::of(summary, records, &map)?;
+        let (start_ns, end_ns) = (start_ns(summary, records, &incidents)?, summary.fabric_time_ns);
         let bytes_max = FILMS_BYTES_MAX / schemes;
-        let shoot = || Film::of(summary, records, &map, &incidents, bytes_max);
+        let shoot = || Film::of(summary, records, &map, &incidents, start_ns, bytes_max);
         let queues = || Queues::of(summary, records, &map);
         let fabric = || rayon::join(|| pauses::by_tier(records, &map), queues);
         let incast = || Incast::of(summary, records);
@@ -54,9 +56,26 @@ impl Timeline {
             rayon::join(shoot, || rayon::join(fabric, traffic));
         let (film, queues, incast, bystanders) = (film?, queues?, incast?, bystanders?);
         let paused_ports = paused_ports?;
-        let end_ns = summary.fabric_time_ns;
-        Ok(Self { end_ns, map, film, incidents, paused_ports, queues, incast, bystanders })
+        Ok(Self {
+            start_ns,
+            end_ns,
+            map,
+            film,
+            incidents,
+            paused_ports,
+            queues,
+            incast,
+            bystanders,
+        })
     }
+}
+
+/// Where plots begin: at 0, unless nothing happens for most of the run, as with HPCC's flow files.
+fn start_ns(summary: &Summary, records: &Records, incidents: &[Incident]) -> Result<u64, Error> {
+    let end_ns = summary.fabric_time_ns;
+    let mut first_ns = incidents.iter().map(|incident| incident.from_ns).fold(end_ns, u64::min);
+    records.messages.for_each(|it| first_ns = first_ns.min(it.start_ns.unwrap_or(end_ns)))?;
+    Ok(if (end_ns / 2..end_ns).contains(&first_ns) { first_ns } else { 0 })
 }
 
 /// For each scheme, the run that is shown over time. They share a seed where they can, so that they
