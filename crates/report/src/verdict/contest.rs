@@ -119,7 +119,6 @@ pub(super) fn hold(contenders: &mut Vec<Entrant>, seeds: &[u64]) -> Option<Call>
 struct Merit {
     requirements_met: usize,
     keeps_promises: bool,
-    /// Less the logarithm of the factor of each miss. Room to spare does not decide anything.
     nearness: Score,
     score: Score,
     /// Ties go to the faster, and then to the fairer.
@@ -143,16 +142,29 @@ impl FromIterator<f64> for Score {
 impl Merit {
     fn of(standing: &Standing, criteria: &Criteria) -> Self {
         let points = criteria.points(standing);
-        let misses = standing.shortfalls().filter(|it| it.mark == Mark::Fail).filter_map(|it| {
-            let (metric, Figure(worst)) = (it.requirement.metric, it.worst?);
-            Some(-(log(metric, worst) - log(metric, it.requirement.limit)).abs())
-        });
         Self {
             requirements_met: standing.requirements.len() - standing.shortfalls().count(),
             keeps_promises: standing.broken_promises.is_empty(),
-            nearness: misses.collect(),
+            nearness: nearness(standing),
             score: points.iter().copied().collect(),
             points,
         }
     }
+}
+
+/// Less the logarithm of the factor of each miss. Room to spare does not decide anything.
+fn nearness(standing: &Standing) -> Score {
+    let misses = standing.shortfalls().filter(|it| it.mark == Mark::Fail).filter_map(|it| {
+        let (metric, Figure(worst)) = (it.requirement.metric, it.worst?);
+        Some(-(log(metric, worst) - log(metric, it.requirement.limit)).abs())
+    });
+    misses.collect()
+}
+
+/// Whether `rival` fails more requirements than `leader`, but by less, all misses taken together.
+pub(super) fn misses_more_by_less(rival: &Standing, leader: &Standing) -> bool {
+    let unmeasured = |of: &Standing| of.shortfalls().filter(|it| it.mark != Mark::Fail).count();
+    rival.shortfalls().count() > leader.shortfalls().count()
+        && unmeasured(rival) <= unmeasured(leader)
+        && nearness(rival) > nearness(leader)
 }

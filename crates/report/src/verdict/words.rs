@@ -1,8 +1,9 @@
 //! The verdict in plain words.
 
+use super::contest::misses_more_by_less;
 use super::{Assessment, CONFIDENCE, Call, Ending, Grade, Lead, Mark, Standing, Trial, Verdict};
 use crate::phrases::{counted, listed};
-use crate::{Figure, show};
+use crate::{Figure, Metric, show};
 
 pub(super) fn fill_in(verdict: &mut Verdict, trials: &[Trial]) {
     verdict.sentences = match verdict.leader() {
@@ -58,9 +59,13 @@ fn who_leads(verdict: &Verdict, leader: &Standing) -> String {
     };
     let claim = match (listed(leader.shortfalls().map(missed)), leader.requirements.is_empty()) {
         (Some(missed), _) if is_alone => format!("{scheme} fails {missed}"),
-        (Some(missed), _) => {
-            format!("No scheme meets {all}: {scheme} comes closest, but fails {missed}")
-        }
+        (Some(missed), _) => match nearer_rivals(verdict, leader) {
+            Some(rivals) => format!(
+                "No scheme meets {all}: {scheme} meets the most, but fails {missed}, and is \
+                 further off overall than {rivals}"
+            ),
+            None => format!("No scheme meets {all}: {scheme} comes closest, but fails {missed}"),
+        },
         (None, true) if is_alone => format!("{scheme} finished, and no requirements are stated"),
         (None, true) if passing == 1 => format!("{subject} alone finished without a deadlock"),
         (None, true) => format!(
@@ -75,6 +80,12 @@ fn who_leads(verdict: &Verdict, leader: &Standing) -> String {
         Some(blemishes) => format!("{claim}; note that it {blemishes}."),
         None => format!("{claim}."),
     }
+}
+
+/// Counting requirements can put first a scheme that misses one of them by far.
+fn nearer_rivals(verdict: &Verdict, leader: &Standing) -> Option<String> {
+    let ranked = verdict.standings.iter().filter(|standing| standing.rank.is_some());
+    listed(ranked.filter(|rival| misses_more_by_less(rival, leader)).map(|rival| &rival.scheme))
 }
 
 fn missed(assessment: &Assessment) -> String {
@@ -187,9 +198,24 @@ fn notes(verdict: &Verdict, trials: &[Trial]) -> Vec<String> {
             )
         }));
     }
+    notes.extend(unmeasurable(verdict));
     notes.extend(freed(verdict, trials));
     notes.extend(sameness(verdict, trials));
     notes
+}
+
+/// A scenario keeps its requirements when `--flows` replaces the loads that they were about.
+fn unmeasurable(verdict: &Verdict) -> Option<String> {
+    let assessments = || verdict.standings.iter().flat_map(|standing| &standing.requirements);
+    let metrics = verdict.leader()?.requirements.iter().map(|it| it.requirement.metric);
+    let is_absent = |&metric: &Metric| {
+        assessments().all(|it| it.requirement.metric != metric || it.worst.is_none())
+    };
+    let absent: Vec<_> = metrics.filter(is_absent).collect();
+    let titles = listed(absent.iter().map(|metric| metric.title()))?;
+    let flags = absent.iter().map(|metric| format!("--set requirements.{}=any", metric.name()));
+    let flags = Vec::from_iter(flags).join(" ");
+    Some(format!("No run of this load has a figure for {titles}. To judge without, add `{flags}`."))
 }
 
 /// Lest "deadlocked" be read as a run that never ended.

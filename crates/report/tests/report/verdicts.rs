@@ -105,6 +105,7 @@ fn a_requirement_that_could_not_be_measured_never_passes() {
     let verdict = judge([reads("a", &[1.0, 1.0])], &[(Metric::BusBandwidth, "over 10GB/s")]);
     assert_eq!(verdict.standings[0].grade, Grade::Fails);
     assert_eq!(verdict.sentences[0], "a fails bus bandwidth over 10 GB/s (not measured).");
+    assert!(verdict.notes[0].contains("--set requirements.bus_bandwidth=any"));
 }
 
 #[test]
@@ -113,6 +114,18 @@ fn when_all_fail_the_nearest_is_named_but_not_chosen() {
     assert_eq!(
         verdict.sentences[0],
         "No scheme meets the requirement: near comes closest, but fails read p99 under 8 ms (9 ms)."
+    );
+}
+
+#[test]
+fn a_scheme_that_meets_the_most_but_misses_by_far_is_not_called_the_closest() {
+    let timid = with(reads("timid", &[80.0, 80.0]), Metric::PausedShare, 0.0);
+    let near = with(reads("near", &[9.0, 9.0]), Metric::PausedShare, 0.02);
+    let verdict = judge([near, timid], &[UNDER_8_MS, (Metric::PausedShare, "under 1%")]);
+    assert_eq!(
+        verdict.sentences[0],
+        "No scheme meets both requirements: timid meets the most, but fails read p99 under 8 ms \
+         (80 ms), and is further off overall than near."
     );
 }
 
