@@ -35,7 +35,7 @@ pub fn unsaved(comparison: &Comparison) -> Option<String> {
     let which = if unsaved < comparison.summaries().count() { "Some of these" } else { "These" };
     (unsaved > 0).then(|| {
         format!(
-            "{which} results are on one machine only, so they are not saved. \
+            "{which} results are on disk, but on one machine only, which counts as not saved. \
              `fabric-bench save DIR --cluster FILE` puts them on two."
         )
     })

@@ -108,6 +108,6 @@ fn one_seeds_back_off_is_not_set_against_another_seeds_pause() {
 fn results_on_one_machine_are_said_not_to_be_saved() {
     let unsaved = run().with(|run| run.saved = false);
 
-    assert!(answer([unsaved.clone()]).contains("\nThese results are on one machine only"));
-    assert!(answer([unsaved, run()]).contains("\nSome of these results are on one machine only"));
+    assert!(answer([unsaved.clone()]).contains("\nThese results are on disk, but"));
+    assert!(answer([unsaved, run()]).contains("\nSome of these results are on disk, but"));
 }
