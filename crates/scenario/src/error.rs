@@ -28,18 +28,8 @@ impl Error {
 
     /// Refuses `name` as a `kind` of thing, and offers the `known` ones.
     pub(crate) fn unknown(kind: &str, name: &str, known: &[impl AsRef<str>]) -> Self {
-        const CLOSE_ENOUGH: f64 = 0.8;
         let known: Vec<_> = known.iter().map(AsRef::as_ref).collect();
-        let scored = known.iter().map(|other| (strsim::jaro_winkler(name, other), other));
-        let list = known.join(", ");
-        let remedy = match scored.max_by(|a, b| a.0.total_cmp(&b.0)) {
-            Some((CLOSE_ENOUGH.., closest)) => {
-                format!("did you mean `{closest}`? The {kind}s are: {list}")
-            }
-            Some(_) => format!("use one of: {list}"),
-            None => format!("remove it; there are no {kind}s here"),
-        };
-        Self::new(format!("unknown {kind} `{name}`"), remedy)
+        Self::new(format!("unknown {kind} `{name}`"), crate::advice::on_unknown(kind, name, &known))
     }
 
     /// Points at `place`, unless it already points somewhere more exact.

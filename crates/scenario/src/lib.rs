@@ -10,6 +10,7 @@
 //!    [`Loader`] shares both between scenarios that differ only in other keys.
 //! 4. `loads` draws the rest, again for each seed.
 
+mod advice;
 mod column;
 mod document;
 mod error;

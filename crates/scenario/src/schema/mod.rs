@@ -8,6 +8,7 @@ use schemars::Schema;
 use schemars::transform::{RecursiveTransform, Transform};
 use serde_json::{Map, Value as Json, json};
 
+pub(crate) use reference::all_keys;
 pub use reference::settings_reference;
 
 use crate::document::UNSET;

@@ -1,6 +1,6 @@
 //! `docs/settings.md`: the schema as a page for people.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::Value as Json;
 
@@ -16,11 +16,15 @@ edit the comments there. `--set KEY=VALUE` changes any key, and `\"none\"` unset
 /// Every key of a scenario with its default and meaning, in Markdown.
 pub fn settings_reference() -> String {
     let root = super::schema().to_value();
-    let mut page = Page { root: &root, text: INTRODUCTION.to_owned(), values: BTreeMap::new() };
-    page.table("At the top of the file", "", "", &root);
+    let mut page = Page::of(&root);
     page.text += "\n## Values\n\n| Value | Written as |\n|---|---|\n";
     let values = page.values.iter().map(|(name, form)| format!("| {name} | {form} |\n"));
     page.text + &values.collect::<String>()
+}
+
+/// Every key and table of a scenario, in full, as in `switch.ecn.min`.
+pub(crate) fn all_keys() -> BTreeSet<String> {
+    Page::of(&super::schema().to_value()).keys
 }
 
 struct Page<'a> {
@@ -28,9 +32,17 @@ struct Page<'a> {
     text: String,
     /// The kinds of value that keys have taken so far, and how each is written.
     values: BTreeMap<String, String>,
+    keys: BTreeSet<String>,
 }
 
 impl<'a> Page<'a> {
+    fn of(root: &'a Json) -> Self {
+        let text = INTRODUCTION.to_owned();
+        let mut page = Self { root, text, values: BTreeMap::new(), keys: BTreeSet::new() };
+        page.table("At the top of the file", "", "", root);
+        page
+    }
+
     /// Lists the keys of a table, and then the tables inside it. `prefix` is its path, with a dot.
     fn table(&mut self, heading: &str, prefix: &str, about: &str, table: &'a Json) {
         let mut inner_tables = Vec::new();
@@ -40,7 +52,9 @@ impl<'a> Page<'a> {
             if field.get("const").is_some() || field["$ref"] == "#/$defs/Set" {
                 continue;
             }
-            let tables = self.tables_in(&format!("{prefix}{key}"), field);
+            let path = format!("{prefix}{key}");
+            let tables = self.tables_in(&path, field);
+            self.keys.insert(path);
             if tables.is_empty() {
                 rows += &self.row(key, field, list(&table["required"]).contains(&key[..].into()));
             }

@@ -155,3 +155,16 @@ fn paths_that_cannot_work_with_the_recovery_or_the_scheme_are_refused() {
     let flowlets = load(SMALL, &["routing.balance=flowlet", gap]);
     assert_refused(flowlets, &format!("--set {gap}"), "a flowlet of its own");
 }
+
+#[test]
+fn a_key_from_another_table_or_another_tool_is_answered_with_ours() {
+    for (set, advice) in [
+        ("buffer=8MB", "did you mean `switch.buffer`?"),
+        ("ecn.min=8kB", "did you mean `switch.ecn`?"),
+        ("packet.mtu=1024", "`packet.payload`"),
+        ("topology.kind=fat-tree", "that is a `clos`"),
+        ("switch.Buffer=8MB", "did you mean `buffer`?"),
+    ] {
+        assert_refused(load(SMALL, &[set]), set, advice);
+    }
+}
