@@ -19,6 +19,8 @@ pub struct Args {
 pub enum Command {
     /// Write a commented scenario to start from
     Init(crate::init::Args),
+    /// Check a scenario without running it, and list its tiers, ids and links
+    Describe(crate::study::ScenarioArgs),
     /// Run a scenario under several schemes, and compare them
     Run(crate::run::Args),
     /// Run a grid or a random sample of settings, and put all the runs in one table

@@ -4,6 +4,7 @@ mod args;
 mod check;
 mod cluster;
 mod cores;
+mod describe;
 mod exit;
 mod explain;
 mod export;
@@ -20,6 +21,7 @@ mod schemes;
 mod serve;
 mod signals;
 mod study;
+mod table;
 mod validate;
 
 use std::process::ExitCode;
@@ -33,6 +35,7 @@ fn main() -> ExitCode {
     memory::keep_children_small();
     let outcome = match Args::parse().command {
         Command::Init(args) => init::init(&args),
+        Command::Describe(args) => describe::describe(&args),
         Command::Run(args) => run::run(&args),
         Command::Sweep(args) => study::sweep::sweep(&args),
         Command::Explain(args) => explain::explain(&args),

@@ -25,6 +25,7 @@ pub use comparison::{Column, Comparison, Seed, SetupOf};
 pub use fabric_scenario::{Better, Metric, Requirement, Unit};
 pub use metrics::{Figure, Metrics, show};
 pub use page::{Sweep, SweepRun};
+pub use phrases::counted;
 pub use render::nccl_tests;
 pub use samples::Samples;
 pub use setup::Setup;

@@ -3,7 +3,7 @@
 use thousands::Separable;
 
 /// "1 queue", "2,048 queues".
-pub(crate) fn counted(count: u64, noun: &str) -> String {
+pub fn counted(count: u64, noun: &str) -> String {
     format!("{} {noun}{}", count.separate_with_commas(), if count == 1 { "" } else { "s" })
 }
 

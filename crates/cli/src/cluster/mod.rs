@@ -10,7 +10,6 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use clap::Subcommand;
-use comfy_table::{Table, presets::NOTHING};
 use fabric_cluster::local::{Folder, Wanted};
 use fabric_cluster::{ClusterFile, Remote, ServerFile, process, server, worker};
 use serde::Serialize;
@@ -19,6 +18,7 @@ use tracing_subscriber::prelude::*;
 
 use crate::cores::cores;
 use crate::exit::{Exit, Failure, Outcome, say};
+use crate::table::table;
 
 const USUAL_DIR: &str = "cluster";
 
@@ -218,12 +218,6 @@ fn log_with_times() {
 
 fn say_json(value: &impl Serialize) -> Outcome {
     say(serde_json::to_string_pretty(value).expect("it is plain data"))
-}
-
-fn table<const N: usize>(header: [&str; N], rows: impl Iterator<Item = [String; N]>) -> String {
-    let mut table = Table::new();
-    table.load_style(NOTHING).set_header(header).add_rows(rows);
-    table.trim_fmt()
 }
 
 fn local_time(time: jiff::Timestamp) -> String {

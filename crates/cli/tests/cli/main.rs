@@ -8,6 +8,7 @@ mod check;
 #[cfg(target_os = "linux")]
 mod cluster;
 mod command;
+mod describe;
 mod explain;
 mod hardware;
 mod harness;
