@@ -59,7 +59,7 @@ fn parse_port(text: &str) -> Result<(u32, Option<u16>), std::num::ParseIntError>
 }
 
 pub fn export(Args { run, table, file }: &Args) -> Outcome {
-    let run = Run::open(run).map_err(Failure::bad_input)?;
+    let run = crate::folders::one_run(run)?;
     match table.as_str() {
         "pcap" => file.capture(&run),
         "perfetto" => file.timeline(&run),

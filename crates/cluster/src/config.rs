@@ -67,9 +67,14 @@ pub(crate) struct EtcdSettings {
 }
 
 impl ClusterFile {
-    /// Reads and checks it.
+    /// Reads and checks it. A cluster's folder stands for the file in it.
     pub fn read(path: &Path) -> Result<Self> {
-        read(path, Self::check)
+        let path = if path.is_dir() { crate::setup::cluster_file(path) } else { path.to_owned() };
+        if matches!(path.try_exists(), Ok(false)) {
+            let remedy = "`cluster up --local` or `cluster setup` writes one, in its --dir";
+            return Err(Kind::Invalid.because(format!("there is no {}; {remedy}", path.display())));
+        }
+        read(&path, Self::check)
     }
 
     fn check(&self) -> Result<(), String> {

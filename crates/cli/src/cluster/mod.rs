@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use clap::Subcommand;
 use fabric_cluster::local::{Folder, Wanted};
 use fabric_cluster::{ClusterFile, Remote, ServerFile, process, server, worker};
+use fabric_report::counted;
 use serde::Serialize;
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
@@ -119,7 +120,9 @@ pub struct ClusterArg {
 
 impl ClusterArg {
     fn path(&self) -> Result<&Path, Failure> {
-        self.cluster.as_deref().ok_or_else(|| Failure::bad_input("say which with --cluster FILE"))
+        self.cluster.as_deref().ok_or_else(|| {
+            Failure::bad_input("name the cluster with --cluster FILE, or FABRIC_BENCH_CLUSTER")
+        })
     }
 
     fn open(&self) -> Result<Remote, Failure> {
@@ -181,7 +184,8 @@ fn up(args: &UpArgs) -> Outcome {
         false => folder.up(&wanted)?,
     };
     let (servers, workers) = (status.servers.len(), status.workers.len());
-    say(format_args!("{servers} servers and {workers} workers are up."))?;
+    let up = [counted(servers as u64, "server"), counted(workers as u64, "worker")];
+    say(format_args!("{} are up.", up.join(" and ")))?;
     if let Some(tasks) = status::slurm(&status.slurm) {
         say(tasks)?;
         if ClusterFile::read(&folder.cluster_file())?.authority.is_none() {
@@ -195,7 +199,9 @@ fn up(args: &UpArgs) -> Outcome {
     } else if status.servers.iter().all(|server| server.machine == status.servers[0].machine) {
         say("They are one machine, so results will have one copy and will not count as saved.")?;
     }
-    say(format_args!("Use them with --cluster {}", folder.cluster_file().display()))
+    say(format_args!("Use them with --cluster {}", folder.cluster_file().display()))?;
+    let Some(server) = status.servers.first() else { return Ok(Exit::Done) };
+    say(format_args!("Their pages are at {}: give any name, and that file's token.", server.url))
 }
 
 /// A client that tells the user why it is waiting.

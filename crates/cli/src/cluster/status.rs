@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use fabric_cluster::api::{ClusterStatus, GetStatus};
 use fabric_cluster::local::Folder;
 use fabric_cluster::slurm::Task;
+use fabric_report::counted;
 use indicatif::DecimalBytes;
 
 use super::{ClusterArg, USUAL_DIR, say_json, table};
@@ -53,8 +54,9 @@ fn text(status: &ClusterStatus) -> String {
             workers.iter().map(|it| [it.name.clone(), it.pid.to_string(), it.threads.to_string()]);
         parts.push(table(["worker", "pid", "threads"], rows));
     }
-    let (count, cores) = (workers.len(), workers.iter().map(|it| it.threads).sum::<usize>());
-    parts.push(format!("{count} workers with {cores} cores; {running} running, {queued} queued."));
+    let count = counted(workers.len() as u64, "worker");
+    let cores = counted(workers.iter().map(|it| it.threads as u64).sum(), "core");
+    parts.push(format!("{count} with {cores}; {running} running, {queued} queued."));
     parts.extend(slurm(&status.slurm));
     parts.extend(status.warnings.iter().map(|warning| format!("warning: {warning}")));
     parts.join("\n\n")

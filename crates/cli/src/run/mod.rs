@@ -128,7 +128,9 @@ fn plan<'a>(
         for label in scenario.labels() {
             let dir = run_dir(out, label, seed);
             if !may_exist && dir.symlink_metadata().is_ok() {
-                return Err(Failure::bad_input(fabric_records::Error::Exists(dir)));
+                let exists = fabric_records::Error::Exists(dir);
+                let remedy = "give another --out, or --resume to do only what is missing";
+                return Err(Failure::bad_input(format!("{exists}; {remedy}")));
             }
             if dir.exists() {
                 RunWriter::ensure_idle(&dir).map_err(Failure::bad_input)?;

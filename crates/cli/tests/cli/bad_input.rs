@@ -125,3 +125,13 @@ fn an_earlier_result_is_never_overwritten() {
     let now = desk.contents();
     assert!(earlier.iter().all(|(path, bytes)| now[path] == *bytes));
 }
+
+#[test]
+fn the_wrong_file_or_folder_is_answered_with_the_right_one() {
+    let desk = Desk::with_scenario(INCAST);
+    desk.call("run scenario.toml --out o").exits(0);
+    refused(&desk, "export o messages").complains("such as o/dcqcn/seed-1");
+    refused(&desk, "check scenario.toml").complains("`describe`");
+    refused(&desk, "run scenario.toml --out o").complains("--resume");
+    refused(&desk, "runs list --cluster o").complains("there is no o/cluster.toml; `cluster up");
+}
