@@ -1,13 +1,21 @@
 //! The command line.
 
 use std::path::PathBuf;
+use std::sync::LazyLock;
 
 use clap::{Parser, Subcommand};
+
+/// The build is what a cluster's machines must share, and what results are reused by.
+static VERSION: LazyLock<String> = LazyLock::new(|| {
+    let commit = option_env!("FABRIC_COMMIT").map(|commit| format!("commit {commit}, "));
+    let (version, build) = (env!("CARGO_PKG_VERSION"), fabric_study::BUILD);
+    format!("{version} ({}build {build})", commit.unwrap_or_default())
+});
 
 /// Compare rate-control schemes on a simulated lossless fabric, packet by packet.
 #[derive(Parser)]
 #[command(
-    version,
+    version = VERSION.as_str(),
     after_help = "Exit codes: 0 done, 1 a promise broken or a figure missed, 2 bad input, 3 incomplete."
 )]
 pub struct Args {

@@ -160,3 +160,8 @@ fn days_of_idle_fabric_time_are_skipped() {
         assert_eq!(starts.last(), Some(&500_000_000_000_000));
     }
 }
+
+#[test]
+fn the_version_names_the_build_that_a_cluster_compares() {
+    Desk::new().call("--version").exits(0).prints(&format!("build {})", fabric_study::BUILD));
+}
