@@ -81,3 +81,41 @@ fn a_finished_run_has_no_unfinished_message() {
     let found = breaches_after(|run| run.messages[2].outcome = Outcome::Unfinished);
     assert_eq!(found, ["unfinished messages in a finished run"]);
 }
+
+#[test]
+fn a_message_listed_twice_is_caught_each_time() {
+    let mut records = Records::clean();
+    records.messages.extend(vec![records.messages[0].clone(); 2]);
+    assert!(records.printed().contains("messages listed twice: 2"));
+    assert_eq!(records.breaches(2), ["messages listed twice"]);
+}
+
+#[test]
+fn many_things_may_happen_in_one_nanosecond() {
+    let found = breaches_after(|run| {
+        run.deliveries.iter_mut().for_each(|delivery| delivery.at_ns = 1_000);
+        for message in &mut run.messages {
+            (message.delivered_ns, message.acked_ns) = (Some(1_000), Some(1_000));
+        }
+    });
+    assert!(found.is_empty(), "{found:?}");
+}
+
+#[test]
+fn messages_still_on_their_way_when_a_run_stops_leave_no_gap() {
+    let found = breaches_after(|run| {
+        run.summary.status = Status::Incomplete;
+        run.deliveries.truncate(1);
+        run.messages[1..].iter_mut().for_each(|message| message.outcome = Outcome::Unfinished);
+    });
+    assert!(found.is_empty(), "{found:?}");
+}
+
+#[test]
+fn a_failed_message_may_not_have_the_number_of_one_that_was_delivered() {
+    let found = breaches_after(|run| {
+        run.deliveries.pop();
+        (run.messages[2].outcome, run.messages[2].sequence) = (Outcome::Failed, Some(1));
+    });
+    assert_eq!(found, ["messages numbered out of turn"]);
+}

@@ -101,3 +101,55 @@ fn cutting_off_a_healthy_node_is_caught() {
     records.watchdog[0].at_ns = 30_000;
     assert_eq!(records.breaches(1), ["storms blamed on a healthy node"]);
 }
+
+/// Both links between the switches are down from 10 µs until 20 µs.
+fn switches_parted() -> FaultRow {
+    fault(FaultKind::LinkDown, NEAR, Some(FAR))
+}
+
+/// Host 0 drops a packet for host 1. Its own link is up.
+fn drop_at_the_source(at_ns: u64) -> DropRow {
+    let cause = DropCause::CrashedOrCut;
+    DropRow { at_ns, node: 0, port: 1, priority: 3, src: 0, dst: 1, cause }
+}
+
+#[test]
+fn a_path_that_has_come_back_excuses_nothing_though_another_link_is_still_down() {
+    let for_good = FaultRow { port: Some(3), until_ns: None, ..switches_parted() };
+    let mut records = Records { faults: vec![switches_parted(), for_good], ..Records::clean() };
+    records.drops = [15_000, 21_335].map(drop_at_the_source).to_vec();
+    assert!(records.keeps(1));
+    records.drops.push(drop_at_the_source(21_336));
+    assert_eq!(records.breaches(1), UNEXPLAINED);
+}
+
+#[test]
+fn a_host_with_two_links_forwards_nothing_but_can_be_reached_by_either() {
+    let mut records = Records { faults: vec![switches_parted()], ..Records::clean() };
+    records.link(1, 4, NEAR);
+    records.drops = vec![drop_at_the_source(15_000)];
+    assert_eq!(records.breaches(1), UNEXPLAINED);
+
+    records.drops = vec![DropRow { node: FAR, src: 1, dst: 0, ..drop_at_the_source(15_000) }];
+    assert!(records.keeps(1));
+}
+
+#[test]
+fn no_fault_parts_a_host_from_itself_or_from_a_host_that_it_has_a_cable_to() {
+    let mut records =
+        Records { faults: vec![fault(FaultKind::Crash, NEAR, None)], ..Records::clean() };
+    records.link(0, 4, 1);
+    for dst in [0, 1] {
+        records.drops = vec![DropRow { port: 4, dst, ..drop_at_the_source(15_000) }];
+        assert_eq!(records.breaches(1), UNEXPLAINED, "{dst}");
+    }
+}
+
+#[test]
+fn the_links_of_a_node_that_left_no_rows_are_known_from_their_other_ends() {
+    let mut records = drop_at(15_000, DropCause::CrashedOrCut, &[]);
+    records.faults =
+        vec![FaultRow { port: Some(2), ..fault(FaultKind::LinkDown, FAR, Some(NEAR)) }];
+    records.ports.retain(|port| port.node != FAR);
+    assert!(records.keeps(1));
+}

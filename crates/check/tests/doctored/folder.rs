@@ -1,5 +1,5 @@
 use fabric_check::{Verdict, check};
-use fabric_records::{Run, RunWriter, TABLES};
+use fabric_records::{Run, RunWriter, Status, TABLES};
 
 use crate::records::Records;
 
@@ -21,7 +21,7 @@ fn saved_needs_two_copies() {
 fn a_summary_must_agree_with_its_rows() {
     let mut records = Records::clean();
     records.summary.drops.overflow = 5;
-    let printed = records.judge().to_string();
+    let printed = records.printed();
     assert!(printed.contains("drops.overflow is 5, but the rows give 0"), "{printed}");
 }
 
@@ -44,4 +44,18 @@ fn a_run_that_died_is_incomplete_and_is_not_said_to_have_kept_anything_of_the_fa
 
     assert_eq!(judgement.verdict(), Verdict::Incomplete);
     assert_eq!(judgement.to_string().matches("not judged").count(), 3);
+}
+
+#[test]
+fn a_run_that_died_cannot_pass_by_calling_itself_finished() {
+    let desk = tempfile::tempdir().unwrap();
+    let dir = desk.path().join("run");
+    drop(RunWriter::create(&dir, &Records::clean().summary, "").unwrap());
+    let mut run = Run::open(&dir).unwrap();
+    run.summary.status = Status::Finished;
+
+    let printed = check(&run).unwrap().to_string();
+
+    assert!(printed.contains("finished although it stopped early"), "{printed}");
+    assert!(printed.contains("unreadable tables in a finished run"), "{printed}");
 }

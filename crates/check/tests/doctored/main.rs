@@ -4,4 +4,5 @@ mod deliveries;
 mod drops;
 mod folder;
 mod pauses;
+mod printing;
 mod records;

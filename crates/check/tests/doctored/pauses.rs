@@ -100,3 +100,19 @@ fn a_reported_cycle_must_close() {
     records.watchdog.pop();
     assert_eq!(records.breaches(3), ["reported cycles that do not close"]);
 }
+
+#[test]
+fn a_pause_may_take_no_time_but_may_not_end_before_it_begins() {
+    assert!(paused(&[(5, 5)]).keeps(3));
+    assert_eq!(paused(&[(5, 4)]).breaches(3), ["pauses that end before they begin"]);
+}
+
+#[test]
+fn a_port_that_left_no_row_has_sent_only_what_its_peer_received() {
+    let times = brief(0, 200);
+    let mut records = sending(times.len(), &times);
+    records.ports.retain(|port| port.node != NEAR);
+    assert_eq!(records.breaches(3), TOO_LONG);
+    records.ports.iter_mut().for_each(|port| port.received_packets = times.len() as u64);
+    assert!(records.keeps(3));
+}

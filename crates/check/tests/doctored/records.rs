@@ -46,6 +46,11 @@ impl Records {
         }
     }
 
+    /// Adds a link, on the port of this `number` at both ends.
+    pub fn link(&mut self, a: u32, number: u16, b: u32) {
+        self.ports.extend([port(a, number, b), port(b, number, a)]);
+    }
+
     pub fn write(&self) -> (TempDir, Run) {
         let desk = TempDir::new().unwrap();
         let dir = desk.path().join("run");
@@ -64,6 +69,10 @@ impl Records {
 
     pub fn judge(&self) -> Judgement {
         check(&self.write().1).unwrap()
+    }
+
+    pub fn printed(&self) -> String {
+        self.judge().to_string()
     }
 
     /// The ways in which the promise of this number is broken.
