@@ -31,6 +31,8 @@ pub mod schemes;
 mod screening;
 pub mod settings;
 mod spares;
+#[cfg(test)]
+mod stories;
 mod switch;
 pub mod tap;
 mod telemetry;

@@ -1,0 +1,165 @@
+//! Probes that follow a chain of pauses, and what a switch does when one has gone round.
+
+use super::stage::{FRAME, Stage, control, pause, pfc, resume, time};
+use crate::control::{Advert, Control, Probe};
+use crate::fault::Change;
+use crate::ids::{NodeId, PortId, Priority};
+use crate::packet::Frame;
+use crate::record::Incident::Deadlock;
+use crate::record::{DropCause, PausedPort};
+use crate::settings::WatchdogAction::{self, Drop, Lossless};
+use crate::units::Bytes;
+
+/// A node, its port, and since when that is paused.
+type Paused = (u32, u16, u64);
+
+const NEIGHBOUR: Paused = (5, 0, 0);
+/// From port 3, round the triangle.
+const ROUND: [Paused; 3] = [(4, 3, 0), (6, 1, 0), (5, 0, 0)];
+
+fn chain(sent_at: u64, trail: &[Paused]) -> Probe {
+    let port = |&(node, port, since)| PausedPort {
+        node: NodeId(node),
+        port: PortId(port),
+        since: time(since),
+    };
+    Probe {
+        priority: Priority::ROCE,
+        sent_at: time(sent_at),
+        trail: trail.iter().map(port).collect(),
+    }
+}
+
+fn probe(sent_at: u64, trail: &[Paused]) -> Frame {
+    control(Control::Probe(chain(sent_at, trail)))
+}
+
+/// Port 3 is paused from the start, and holds so many packets of port 2. Two make that pause.
+fn holding(packets: u64, action: WatchdogAction) -> Stage {
+    let mut switch = Stage::switch(|it| {
+        (it.switch.reserve, it.switch.pause_threshold) = (Bytes::ZERO, Some(FRAME * 2));
+        it.watchdog.action = action;
+    });
+    switch.hears(3, pause()).at(1).takes(packets, 2, 3);
+    switch
+}
+
+/// Whether a probe that comes in at port 2 goes on by port 3.
+fn passes_on(switch: &mut Stage, at: u64, probe: Frame) -> bool {
+    switch.reassured_until(at).frames(3);
+    switch.hears(2, probe).at(at + 1).said(3).contains("probe")
+}
+
+#[test]
+fn a_probe_is_passed_on_once_with_the_port_that_it_has_come_to() {
+    let mut switch = holding(2, Lossless);
+    switch.at(200).hears(2, probe(198, &[NEIGHBOUR])).at(210).hears(2, probe(198, &[NEIGHBOUR]));
+    assert_eq!(switch.at(220).said(3), "200 probe[5, 4]");
+}
+
+#[test]
+fn only_a_probes_first_receiver_answers_it() {
+    let mut switch = holding(0, Lossless);
+    assert_eq!(switch.hears(2, probe(0, &[(6, 1, 0), NEIGHBOUR])).at(10).said(2), "");
+}
+
+#[test]
+fn a_probe_stops_at_a_queue_that_has_been_paused_for_under_an_eighth_of_the_bound() {
+    let mut switch = holding(2, Lossless);
+    assert!(!passes_on(&mut switch, 124, probe(120, &[NEIGHBOUR])));
+    assert!(passes_on(&mut switch, 125, probe(121, &[NEIGHBOUR])));
+}
+
+#[test]
+fn a_pass_in_a_long_pause_does_not_start_that_count_afresh() {
+    for (ends, returns, is_stuck) in [(200, 202, true), (100, 102, false), (130, 240, false)] {
+        let mut switch = holding(0, Lossless);
+        switch
+            .at(ends)
+            .hears(3, resume())
+            .at(returns)
+            .hears(3, pause())
+            .at(returns + 1)
+            .takes(2, 2, 3);
+        assert_eq!(passes_on(&mut switch, returns + 5, probe(returns, &[NEIGHBOUR])), is_stuck);
+    }
+}
+
+#[test]
+fn a_probe_stops_at_a_port_that_is_not_pausing_or_may_yet_drain_or_is_frozen() {
+    assert!(!passes_on(&mut holding(1, Lossless), 200, probe(198, &[NEIGHBOUR])));
+
+    let mut draining = holding(2, Lossless);
+    draining.at(190).hears(0, pause()).at(191).takes(1, 2, 0);
+    assert!(!passes_on(&mut draining, 200, probe(198, &[NEIGHBOUR])));
+    // Now that one is stuck too.
+    assert!(passes_on(&mut draining, 400, probe(398, &[NEIGHBOUR])));
+
+    let mut frozen = holding(2, Lossless);
+    assert!(!passes_on(frozen.undergoes(Change::Freeze), 200, probe(198, &[NEIGHBOUR])));
+}
+
+#[test]
+fn packets_that_have_joined_a_stuck_queue_since_the_last_probe_are_counted() {
+    let mut switch = holding(2, Lossless);
+    assert!(passes_on(&mut switch, 200, probe(198, &[NEIGHBOUR])));
+    assert!(passes_on(switch.takes(1, 2, 3), 210, probe(208, &[NEIGHBOUR])));
+}
+
+#[test]
+fn a_probe_stops_when_it_is_older_than_the_next_or_began_at_a_port_that_is_no_higher() {
+    let mut switch = holding(2, Lossless);
+    assert!(!passes_on(&mut switch, 400, probe(129, &[NEIGHBOUR])));
+    assert!(!passes_on(&mut switch, 410, probe(400, &[(4, 2, 0), NEIGHBOUR])));
+    // This is from its own port, but from another pause.
+    assert!(!passes_on(&mut switch, 420, probe(400, &[(4, 3, 7), NEIGHBOUR])));
+    assert_eq!(switch.incidents(), []);
+}
+
+#[test]
+fn a_probe_that_comes_back_reports_the_cycle_tells_the_rest_of_it_and_frees_the_queue() {
+    let mut switch = holding(2, Lossless);
+    switch.at(280).hears(2, probe(270, &ROUND)).at(300);
+    assert_eq!(switch.incidents(), [(280, Deadlock)]);
+    assert_eq!(
+        switch.said(3),
+        "270 probe[4], 280 cycle[6, 5], 280 data#0/escape, 281 data#1/escape"
+    );
+    assert_eq!(switch.said(2), "1 pause, 281 resume");
+}
+
+#[test]
+fn a_switch_that_is_told_of_a_cycle_frees_its_queue_and_reports_nothing() {
+    let mut switch = holding(2, Lossless);
+    switch.at(200).hears(2, control(Control::Cycle(chain(190, &ROUND[..1])))).at(210);
+    assert_eq!(switch.said(3), "200 data#0/escape, 201 data#1/escape");
+    assert_eq!(switch.incidents(), []);
+}
+
+#[test]
+fn the_shipping_watchdog_reports_a_cycle_once_and_not_as_a_storm_too() {
+    let mut switch = holding(2, Drop);
+    switch.at(280).hears(2, probe(270, &ROUND)).at(290).hears(2, probe(270, &ROUND)).at(1000);
+    assert_eq!(switch.incidents(), [(280, Deadlock)]);
+    assert_eq!(switch.drops(), [(540, DropCause::Watchdog); 2]);
+}
+
+#[test]
+fn what_has_escaped_when_routes_change_keeps_no_port_paused_and_leaves_room_for_more() {
+    let mut switch = holding(0, Lossless);
+    // Two frames and the headroom, which is seven.
+    switch.hears(0, pause()).at(2).takes_as(Priority::ESCAPE, 9, 2, 0);
+    switch.at(10).undergoes(Change::Cut(PortId(3))).at(20).takes_as(Priority::ESCAPE, 2, 2, 0);
+    assert_eq!(switch.said(2), "2 pause/escape, 10 lost[6], 10 resume/escape");
+    switch.at(30).takes_as(Priority::ESCAPE, 7, 2, 0);
+    assert_eq!((switch.said(2), switch.drops()), ("30 pause/escape".to_owned(), vec![]));
+}
+
+#[test]
+fn escaped_packets_take_a_new_route_at_once() {
+    let mut switch = holding(0, Lossless);
+    switch.hears(3, pfc(&[Priority::ESCAPE], &[])).at(2).takes_as(Priority::ESCAPE, 1, 2, 3);
+    let advert = Advert { origin: NodeId(6), version: (time(5), 1), lost: vec![NodeId(4)] };
+    switch.at(10).hears(2, control(Control::Advert(advert))).at(20);
+    assert!(switch.said(2).ends_with("10 data#0/escape"));
+}

@@ -1,0 +1,138 @@
+//! What a receiver answers and hands over, and when a slow one pauses its link.
+
+use super::stage::{FRAME, SPAN, Stage, packet};
+use crate::fault::Change;
+use crate::ids::{MessageId, Priority};
+use crate::packet::{Annex, Envelope, Frame, Kind, Packet};
+use crate::record::{DropCause, Event};
+use crate::settings::{HostList, Recovery, SlowReceivers};
+use crate::units::Rate;
+
+/// Every message has two packets. The sender has given up all before the packet `skip_to`.
+fn data_skipping(number: u64, skip_to: u64) -> Frame {
+    let sequence = number / 2;
+    let envelope = Envelope { id: MessageId(sequence), sequence, watchers: Default::default() };
+    let envelope = (number % 2 == 1).then_some(envelope);
+    let annex = (envelope.is_some() || skip_to > 0)
+        .then(|| Box::new(Annex { envelope, skip_to: SPAN * skip_to, ..Annex::default() }));
+    Frame::Packet(Box::new(Packet { annex, ..packet(Kind::Data, (1, 0), number) }))
+}
+
+/// These packets arrive, ten apart, from `start` on.
+fn arrive<'a>(host: &'a mut Stage, start: u64, numbers: &[u64]) -> &'a mut Stage {
+    for (at, &number) in (start..).step_by(10).zip(numbers) {
+        host.at(at).hears(0, data_skipping(number, 0));
+    }
+    host
+}
+
+fn handed_over(host: &Stage) -> Vec<(u64, u64)> {
+    host.recorded(|event| match event {
+        Event::Delivered { sequence, .. } => Some(*sequence),
+        _ => None,
+    })
+}
+
+fn selective() -> Stage {
+    Stage::host(&[], |it| it.nic.recovery = Recovery::SelectiveRepeat)
+}
+
+#[test]
+fn a_gap_earns_one_nak_and_another_each_time_the_sender_goes_back_and_loses_it_again() {
+    let mut host = Stage::host(&[], |_| {});
+    let said = arrive(&mut host, 0, &[0, 2, 3, 4, 2, 2, 3, 1, 4]).said(0);
+    assert_eq!(said, "0 ack#1, 10 nak#1, 40 nak#1, 50 nak#1, 70 ack#2, 80 nak#2");
+    assert_eq!(handed_over(&host), [(70, 0)]);
+}
+
+#[test]
+fn a_copy_is_acknowledged_again_and_not_handed_over() {
+    for mut host in [Stage::host(&[], |_| {}), selective()] {
+        assert_eq!(
+            arrive(&mut host, 0, &[0, 1, 0, 1]).said(0),
+            "0 ack#1, 10 ack#2, 20 ack#2, 30 ack#2"
+        );
+        assert_eq!(handed_over(&host), [(10, 0)]);
+    }
+}
+
+#[test]
+fn under_selective_repeat_early_packets_wait_for_their_turn_and_their_acks_name_them() {
+    let mut host = selective();
+    let acks = arrive(&mut host, 0, &[3, 1, 0, 2]).frames(0).into_iter().map(|(_, frame)| {
+        let Frame::Packet(ack) = frame else { panic!("{frame:?}") };
+        (ack.offset, ack.annex.and_then(|annex| annex.early))
+    });
+    let expected = [(0, Some(3)), (0, Some(1)), (2, None), (4, None)];
+    assert!(acks.eq(expected.map(|(next, early)| (SPAN * next, early.map(|it| SPAN * it)))));
+    assert_eq!(handed_over(&host), [(20, 0), (30, 1)]);
+}
+
+#[test]
+fn a_message_that_was_given_up_is_never_handed_over_after_a_later_one() {
+    for mut host in [Stage::host(&[], |_| {}), selective()] {
+        arrive(&mut host, 0, &[1]).at(10).hears(0, data_skipping(2, 2));
+        // Even a crash does not make it wait for that message again.
+        arrive(host.undergoes(Change::Crash), 20, &[0, 1, 2, 3]);
+        assert_eq!(handed_over(&host), [(50, 1)]);
+    }
+}
+
+#[test]
+fn a_crash_forgets_half_a_message_and_none_that_was_handed_over() {
+    let mut host = Stage::host(&[], |_| {});
+    arrive(&mut host, 0, &[0, 1, 2]).at(25).undergoes(Change::Crash).frames(0);
+    let said = arrive(&mut host, 30, &[3, 1, 2, 3]).said(0);
+    assert_eq!(said, "30 nak#2, 40 ack#2, 50 ack#3, 60 ack#4");
+    assert_eq!(handed_over(&host), [(10, 0), (60, 1)]);
+}
+
+/// It has room for ten packets and headroom for seven more, and takes one in every `micros`.
+fn slow(micros: f64) -> Stage {
+    Stage::host(&[], |it| {
+        let (hosts, rate) = (HostList::parse("0").unwrap(), Rate::from_gbps(8.0 / micros));
+        it.nic.slow_receivers = vec![SlowReceivers { hosts, rate }];
+        it.nic.receive_buffer = FRAME * 10;
+    })
+}
+
+fn without_acks(said: &str) -> String {
+    Vec::from_iter(said.split(", ").filter(|it| !it.contains("ack"))).join(", ")
+}
+
+#[test]
+fn a_slow_receiver_pauses_when_its_buffer_is_full_and_resumes_when_it_is_half_empty() {
+    let mut host = slow(10.0);
+    host.takes(10, 0, 0).at(1).takes(7, 0, 0).at(2).takes(1, 0, 0).at(500);
+    assert_eq!(without_acks(&host.said(0)), "1 pause, 120 resume");
+    assert_eq!(host.drops(), [(2, DropCause::Overflow)]);
+}
+
+#[test]
+fn lossy_packets_have_no_headroom_there_and_pause_nobody() {
+    let mut host = slow(10.0);
+    host.takes_as(Priority::CNP, 11, 0, 0).at(5);
+    assert_eq!((host.said(0), host.drops()), (String::new(), vec![(0, DropCause::Lossy)]));
+}
+
+#[test]
+fn near_the_bound_it_resumes_as_soon_as_its_headroom_is_free() {
+    // The last packet that is too many is taken in at 789. Half would be gone only at 1,774.
+    let mut host = slow(197.0);
+    host.at(1).takes(14, 0, 0).at(1000);
+    assert_eq!(without_acks(&host.said(0)), "1 pause, 801 resume");
+}
+
+#[test]
+fn a_frozen_host_keeps_packets_until_it_thaws_and_a_crash_loses_them() {
+    for (has_crashed, said, drops) in [(false, "20 ack#1, 20 ack#2", 0), (true, "", 2)] {
+        let mut host = Stage::host(&[], |_| {});
+        host.undergoes(Change::Freeze).at(1).takes(2, 0, 0).at(10);
+        if has_crashed {
+            host.undergoes(Change::Crash);
+        }
+        let answered = host.at(20).undergoes(Change::Thaw).at(30).said(0);
+        assert_eq!(answered.trim_start_matches("20 alive").trim_start_matches(", "), said);
+        assert_eq!(host.drops().len(), drops);
+    }
+}

@@ -1,0 +1,199 @@
+//! When a sender goes back, repeats one packet, or gives up.
+
+use super::stage::{SPAN, Stage, packet, pause};
+use crate::ids::Priority;
+use crate::packet::{Frame, Kind, Packet};
+use crate::record::{Ending, Event};
+use crate::settings::{Balance, Recovery, Settings};
+use crate::units::Duration;
+
+/// The base round trip is 10, the timeout 1,000, and it gives up after 3,500.
+fn sender(messages: &[(u64, u64)], adjust: impl FnOnce(&mut Settings)) -> Stage {
+    Stage::host(messages, |it| {
+        it.nic.base_rtt = Some(Duration::from_micros(10));
+        it.nic.retransmit_timeout = Duration::from_micros(1000);
+        it.nic.give_up_after = Duration::from_micros(3500);
+        adjust(it);
+    })
+}
+
+/// It asks for the packet `next`, in answer to one that `left` at that time.
+fn reply(kind: Kind, next: u64, left: u32) -> Packet {
+    Packet { stamp: left * 1000, ..packet(kind, (1, 0), next) }
+}
+
+fn ack(next: u64, left: u32) -> Frame {
+    Frame::Packet(Box::new(reply(Kind::Ack, next, left)))
+}
+
+fn nak(next: u64, left: u32) -> Frame {
+    Frame::Packet(Box::new(reply(Kind::Nak, next, left)))
+}
+
+/// The packet `early` has arrived before `next`.
+fn sack(next: u64, early: u64, left: u32) -> Frame {
+    let mut ack = reply(Kind::Ack, next, left);
+    ack.annex.get_or_insert_default().early = Some(SPAN * early);
+    Frame::Packet(Box::new(ack))
+}
+
+fn endings(host: &Stage) -> Vec<(u64, Ending)> {
+    host.recorded(|event| match event {
+        Event::Ended { ending, .. } => Some(*ending),
+        _ => None,
+    })
+}
+
+#[test]
+fn a_nak_sends_it_back_at_once_unless_an_ack_has_overtaken_it() {
+    let mut host = sender(&[(0, 4)], |_| {});
+    assert_eq!(host.at(10).said(0), "0 data#0, 1 data#1, 2 data#2, 3 data#3");
+    assert_eq!(host.hears(0, nak(2, 3)).at(20).said(0), "10 data#2, 11 data#3");
+    host.hears(0, ack(3, 10)).at(21).hears(0, nak(2, 3)).hears(0, ack(1, 0));
+    assert_eq!(host.at(100).said(0), "");
+}
+
+#[test]
+fn a_sender_that_keeps_losing_one_packet_waits_a_random_time_that_doubles_up_to_a_limit() {
+    let mut host = sender(&[(0, 1)], |it| {
+        it.nic.retransmit_timeout = Duration::LONGEST;
+        it.nic.give_up_after = Duration::LONGEST;
+    });
+    let waits = Vec::from_iter((0..40).map(|losses| {
+        let now = 3000 * (losses + 1);
+        host.at(now).frames(0);
+        let waited = host.hears(0, nak(0, 0)).at(now + 2999).frames(0)[0].0 - now;
+        assert!(waited < 10 << losses.min(8), "{waited} after {losses}");
+        waited
+    }));
+    assert!(waits[0] == 0 && waits[1..4].iter().sum::<u64>() > 0, "{waits:?}");
+    assert!(waits.iter().any(|&waited| waited > 10 << 7), "{waits:?}");
+}
+
+#[test]
+fn the_timeout_runs_from_the_last_ack_that_was_news() {
+    let mut host = sender(&[(0, 2)], |_| {});
+    host.at(300).hears(0, ack(1, 0)).at(600).hears(0, ack(1, 0)).frames(0);
+    assert_eq!(host.at(2000).said(0), "1300 data#1");
+}
+
+#[test]
+fn later_packets_do_not_put_off_the_timeout_but_an_idle_time_does() {
+    let mut host = sender(&[(0, 1), (400, 1), (800, 1)], |_| {});
+    host.at(10).hears(0, ack(1, 0)).at(900).frames(0);
+    assert_eq!(host.at(2000).said(0), "1400 data#1, 1401 data#2");
+}
+
+#[test]
+fn a_message_fails_once_it_has_waited_so_long_since_its_start_and_since_any_progress() {
+    let mut host = sender(&[(0, 2), (2000, 1)], |_| {});
+    host.at(300).hears(0, ack(1, 0)).at(600).hears(0, ack(1, 0)).at(10_000);
+    assert_eq!(endings(&host), [(3800, Ending::Failed), (5500, Ending::Failed)]);
+}
+
+#[test]
+fn a_message_that_is_held_by_a_pause_from_its_start_fails_too() {
+    let mut host = sender(&[(100, 1)], |_| {});
+    host.hears(0, pause()).reassured_until(5000);
+    assert_eq!(endings(&host), [(3600, Ending::Failed)]);
+}
+
+#[test]
+fn packets_tell_the_receiver_what_was_given_up_until_it_is_heard_to_have_got_further() {
+    let mut host = sender(&[(0, 2), (4000, 1), (4100, 1)], |_| {});
+    host.at(4010).hears(0, ack(3, 4000)).at(4200);
+    let skips = host.frames(0).into_iter().filter_map(|(at, frame)| match frame {
+        Frame::Packet(packet) => Some((at, packet.annex?.skip_to)),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(skips.filter(|(_, to)| to.0 > 0)), [(4000, SPAN * 2)]);
+}
+
+#[test]
+fn a_receiver_that_says_less_about_a_later_packet_has_restarted_and_gets_the_message_again() {
+    let mut host = sender(&[(0, 1), (0, 2), (20, 1)], |_| {});
+    host.at(10).hears(0, ack(2, 1)).at(30).frames(0);
+    // The first message has been handed over, and is never sent again.
+    assert_eq!(host.hears(0, nak(0, 20)).at(40).said(0), "30 data#1, 31 data#2, 32 data#3");
+    // That NAK once more is no news.
+    assert_eq!(host.hears(0, nak(0, 20)).at(100).said(0), "");
+}
+
+#[test]
+fn a_sender_takes_another_path_when_it_has_timed_out_twice_on_one_packet() {
+    let sent = sender(&[(0, 1)], |_| {}).at(2900).frames(0);
+    let paths = Vec::from_iter(sent.iter().filter_map(|(_, frame)| match frame {
+        Frame::Packet(packet) => Some(packet.entropy),
+        _ => None,
+    }));
+    assert!(paths.len() == 3 && paths[0] == paths[1] && paths[1] != paths[2], "{paths:?}");
+}
+
+/// It has sent so many packets, at 0, 1 and so on, under selective repeat.
+fn selective(packets: u64, adjust: impl FnOnce(&mut Settings)) -> Stage {
+    let mut host = sender(&[(0, packets)], |it| {
+        it.nic.recovery = Recovery::SelectiveRepeat;
+        adjust(it);
+    });
+    host.at(packets).frames(0);
+    host
+}
+
+fn lossy_acks(settings: &mut Settings) {
+    settings.nic.ack_priority = Some(Priority::CNP);
+}
+
+fn sprayed_and_lossy(settings: &mut Settings) {
+    settings.routing.balance = Balance::Spray;
+    lossy_acks(settings);
+}
+
+#[test]
+fn on_one_path_a_packet_is_resent_as_soon_as_a_later_one_is_acknowledged_and_so_is_its_copy() {
+    let mut host = selective(4, |_| {});
+    host.at(11).hears(0, sack(0, 1, 1)).at(13).hears(0, sack(0, 3, 3));
+    assert_eq!(host.at(20).said(0), "11 data#0, 13 data#2");
+    assert_eq!(host.at(23).hears(0, sack(0, 2, 13)).at(900).said(0), "23 data#0");
+}
+
+#[test]
+fn the_reorder_window_is_waited_out_first() {
+    let window = |it: &mut Settings| it.nic.reorder_window = Some(Duration::from_micros(7));
+    assert_eq!(selective(2, window).at(11).hears(0, sack(0, 1, 1)).at(20).said(0), "17 data#0");
+    // Where paths vary it is at least the base round trip, or endless if nothing should be lost.
+    let said = selective(2, sprayed_and_lossy).at(11).hears(0, sack(0, 1, 1)).at(30).said(0);
+    assert_eq!(said, "20 data#0");
+    let mut lossless = selective(2, |it| it.routing.balance = Balance::Spray);
+    assert_eq!(lossless.at(11).hears(0, sack(0, 1, 1)).at(999).said(0), "");
+}
+
+#[test]
+fn the_reorder_window_grows_to_twice_the_reordering_seen_and_fades_by_an_eighth_each_round_trip() {
+    let mut host = sender(&[(0, 2), (100, 2)], |it| {
+        it.nic.recovery = Recovery::SelectiveRepeat;
+        sprayed_and_lossy(it);
+    });
+    // The first packet takes 8 longer than the second.
+    host.at(11).hears(0, sack(0, 1, 1)).at(18).hears(0, ack(2, 0)).at(111).frames(0);
+    assert_eq!(host.hears(0, sack(2, 3, 101)).at(130).said(0), "124 data#2");
+}
+
+#[test]
+fn where_losses_are_expected_a_silence_of_two_round_trips_resends_one_packet_ever_more_slowly() {
+    let mut host = selective(1, lossy_acks);
+    assert_eq!(host.at(200).said(0), "20 data#0, 60 data#0, 140 data#0");
+    assert_eq!(selective(1, sprayed_and_lossy).at(80).said(0), "30 data#0");
+    assert_eq!(selective(1, |_| {}).at(1100).said(0), "1000 data#0");
+}
+
+#[test]
+fn that_silence_is_counted_from_the_last_ack_in_round_trips_as_long_as_its_own() {
+    let mut host = selective(2, lossy_acks);
+    assert_eq!(host.at(15).hears(0, ack(1, 0)).at(60).said(0), "45 data#1");
+}
+
+#[test]
+fn the_timeout_forgets_what_was_acknowledged_out_of_order() {
+    let mut host = selective(2, |it| it.routing.balance = Balance::Spray);
+    assert_eq!(host.at(11).hears(0, sack(0, 1, 1)).at(1100).said(0), "1000 data#0, 1001 data#1");
+}

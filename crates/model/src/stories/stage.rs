@@ -1,0 +1,230 @@
+//! One node, whose neighbours are played by a test.
+//!
+//! Three switches form a triangle. [`SWITCH`] has hosts 0 and 1, and the others have hosts 2 and 3,
+//! so its port `n` leads to host `n`. Times are in microseconds: a packet takes one, a cable two,
+//! and the watchdog's bound is 1,000. Pauses are obeyed at once, and hold until they are lifted.
+
+use std::sync::Arc;
+
+use crate::control::{Control, Probe};
+use crate::fault::Change;
+use crate::ids::{ConnectionId, MessageId, NodeId, PortId, Priority, PrioritySet, TagId};
+use crate::packet::{Arrival, Frame, Kind, Packet, PfcFrame};
+use crate::record::{DropCause, Event, Incident};
+use crate::schemes::AnyScheme;
+use crate::settings::Settings;
+use crate::topology::{Cable, Link, Topology};
+use crate::units::{Bytes, Duration, Rate, Time};
+use crate::workload::{Flow, Message, Traffic, Workload};
+use crate::{Experiment, Fabric, Node, Outbox};
+
+pub const SWITCH: NodeId = NodeId(4);
+pub const PAYLOAD: Bytes = Bytes(918);
+/// A packet in a buffer.
+pub const FRAME: Bytes = Bytes(980);
+/// A packet on the wire, or in a connection's stream.
+pub const SPAN: Bytes = Bytes(1000);
+const CABLE: Cable =
+    Cable { rate: Rate::from_gbps(8.0), delay: Duration::from_micros(2), loss: 0.0 };
+
+pub struct Stage {
+    pub fabric: Fabric,
+    node: Node,
+    now: Time,
+    out: Outbox,
+}
+
+impl Stage {
+    pub fn switch(adjust: impl FnOnce(&mut Settings)) -> Self {
+        Self::new(SWITCH, Traffic::default(), adjust)
+    }
+
+    /// Host 0, with messages for host 1: when each starts, and how many packets it has.
+    pub fn host(messages: &[(u64, u64)], adjust: impl FnOnce(&mut Settings)) -> Self {
+        let flows = (0..).zip(messages).map(|(id, &(start, packets))| Flow {
+            src: NodeId(0),
+            message: Message {
+                id: MessageId(id),
+                dst: NodeId(1),
+                bytes: PAYLOAD * packets,
+                priority: Priority::ROCE,
+                tag: TagId(0),
+            },
+            delay: Duration::from_micros(start),
+            after: Default::default(),
+        });
+        let flows = Arc::new(Vec::from_iter(flows).into());
+        Self::new(NodeId(0), Traffic { flows, ..Traffic::default() }, adjust)
+    }
+
+    fn new(id: NodeId, traffic: Traffic, adjust: impl FnOnce(&mut Settings)) -> Self {
+        let ends = [(0, 4), (1, 4), (4, 5), (4, 6), (5, 6), (2, 5), (3, 6)];
+        let links = ends.map(|(a, b)| Link { a: NodeId(a), b: NodeId(b), cable: CABLE });
+        let topology = Topology::new(&[false, false, false, false, true, true, true], &links);
+        let mut settings = Settings::default();
+        settings.packet.payload = PAYLOAD;
+        (settings.pfc.expires, settings.pfc.reaction) = (false, Duration::ZERO);
+        settings.watchdog.bound = Duration::from_millis(1);
+        adjust(&mut settings);
+        let scheme = AnyScheme::named("pfc-only").unwrap();
+        let experiment = Experiment::new(topology, settings, scheme, traffic, 1).unwrap();
+        let workload = Workload::deal(&experiment).swap_remove(id.index());
+        let node = Node::new(&experiment.fabric, id, workload);
+        Self { fabric: experiment.fabric, node, now: Time::ZERO, out: Outbox::default() }
+    }
+
+    /// Lets the node live up to this time.
+    pub fn at(&mut self, micros: u64) -> &mut Self {
+        self.now = time(micros);
+        self.node.advance(&self.fabric, std::iter::empty(), self.now, &mut self.out);
+        self
+    }
+
+    /// The same, while all its neighbours keep saying that they are well.
+    pub fn reassured_until(&mut self, end: u64) -> &mut Self {
+        let ports = self.fabric.topology.ports(self.node.id()).len() as u16;
+        for now in (micros(self.now)..end).step_by(10) {
+            (0..ports).for_each(|port| _ = self.at(now).hears(port, control(Control::Alive)));
+        }
+        self.at(end)
+    }
+
+    pub fn hears(&mut self, port: u16, frame: Frame) -> &mut Self {
+        let arrival = Arrival { at: self.now, node: self.node.id(), port: PortId(port), frame };
+        self.node.advance(&self.fabric, std::iter::once(arrival), self.now, &mut self.out);
+        self
+    }
+
+    /// So many packets come in at `port`, all at once, for the host `dst`.
+    pub fn takes(&mut self, count: u64, port: u16, dst: u32) -> &mut Self {
+        self.takes_as(Priority::ROCE, count, port, dst)
+    }
+
+    pub fn takes_as(&mut self, priority: Priority, count: u64, port: u16, dst: u32) -> &mut Self {
+        for number in 0..count {
+            let mut packet = Packet { priority, ..packet(Kind::Data, (port.into(), dst), number) };
+            if priority == Priority::ESCAPE {
+                packet.annex.get_or_insert_default().escaped_from = Some(Priority::ROCE);
+            }
+            self.hears(port, Frame::Packet(Box::new(packet)));
+        }
+        self
+    }
+
+    pub fn undergoes(&mut self, change: Change) -> &mut Self {
+        self.node.schedule(self.now, change);
+        self
+    }
+
+    /// What `port` has started to send since it was last asked, and when.
+    pub fn frames(&mut self, port: u16) -> Vec<(u64, Frame)> {
+        let link = self.fabric.topology.ports(self.node.id())[usize::from(port)];
+        let is_its = |it: &mut Arrival| (it.node, it.port) == (link.peer, link.peer_port);
+        let sizes = &self.fabric.settings.packet;
+        let sent =
+            self.out.arrivals[0].extract_if(.., is_its).map(|Arrival { at, frame, .. }| {
+                let size = if let Frame::Packet(it) = &frame { it.frame() } else { sizes.pause };
+                (micros(at - CABLE.delay - sizes.time_on_link(size, CABLE.rate.byte_time())), frame)
+            });
+        sent.collect()
+    }
+
+    /// The same, in words.
+    pub fn said(&mut self, port: u16) -> String {
+        let said = self.frames(port).into_iter().map(|(at, it)| format!("{at} {}", describe(&it)));
+        said.collect::<Vec<_>>().join(", ")
+    }
+
+    /// All that it has written down and `pick` takes, and when.
+    pub fn recorded<T>(&self, pick: impl Fn(&Event) -> Option<T>) -> Vec<(u64, T)> {
+        self.out.records.iter().filter_map(|it| Some((micros(it.at), pick(&it.event)?))).collect()
+    }
+
+    pub fn incidents(&self) -> Vec<(u64, Incident)> {
+        self.recorded(|event| match event {
+            Event::Watchdog { incident, .. } => Some(*incident),
+            _ => None,
+        })
+    }
+
+    pub fn drops(&self) -> Vec<(u64, DropCause)> {
+        self.recorded(|event| match event {
+            Event::Dropped { cause, .. } => Some(*cause),
+            _ => None,
+        })
+    }
+}
+
+pub fn time(micros: u64) -> Time {
+    Time::ZERO + Duration::from_micros(micros)
+}
+
+fn micros(time: Time) -> u64 {
+    time.as_nanos() / 1000
+}
+
+/// One that is, or asks for, the packet of this `number` on its connection.
+pub fn packet(kind: Kind, (src, dst): (u32, u32), number: u64) -> Packet {
+    Packet {
+        kind,
+        src: NodeId(src),
+        dst: NodeId(dst),
+        connection: ConnectionId(0),
+        entropy: 0,
+        offset: SPAN * number,
+        stamp: 0,
+        frame_bytes: FRAME.0 as u16,
+        priority: Priority::ROCE,
+        ttl: Packet::FULL_TTL,
+        is_marked: false,
+        telemetry: None,
+        annex: None,
+    }
+}
+
+pub fn pause() -> Frame {
+    pfc(&[Priority::ROCE], &[])
+}
+
+pub fn resume() -> Frame {
+    pfc(&[], &[Priority::ROCE])
+}
+
+pub fn pfc(pause: &[Priority], resume: &[Priority]) -> Frame {
+    Frame::Pfc(Box::new(PfcFrame { pause: pause.to_vec().into(), resume: resume.to_vec().into() }))
+}
+
+pub fn control(control: Control) -> Frame {
+    Frame::Control(Box::new(control))
+}
+
+/// Priorities are named only if they are not the usual one.
+fn describe(frame: &Frame) -> String {
+    let naming = |word: &str, priority: Priority| match priority {
+        Priority::ROCE => word.to_owned(),
+        Priority::ESCAPE => format!("{word}/escape"),
+        other => format!("{word}/{}", other.index()),
+    };
+    let all = |word, set: PrioritySet| set.iter().map(move |priority| naming(word, priority));
+    let nodes = |probe: &Probe| Vec::from_iter(probe.trail.iter().map(|port| port.node.0));
+    match frame {
+        Frame::Packet(it) => {
+            naming(&format!("{:?}#{}", it.kind, it.offset.0 / SPAN.0).to_lowercase(), it.priority)
+        }
+        Frame::Pfc(it) => {
+            Vec::from_iter(all("pause", it.pause).chain(all("resume", it.resume))).join("+")
+        }
+        Frame::Control(it) => match &**it {
+            Control::Hello { is_answer: false } => "hello".to_owned(),
+            Control::Hello { is_answer: true } => "hello-back".to_owned(),
+            Control::Probe(probe) => format!("probe{:?}", nodes(probe)),
+            Control::Cycle(probe) => format!("cycle{:?}", nodes(probe)),
+            Control::Alive => "alive".to_owned(),
+            Control::Silence => "silence".to_owned(),
+            Control::Advert(it) => {
+                format!("lost{:?}", Vec::from_iter(it.lost.iter().map(|it| it.0)))
+            }
+        },
+        Frame::Notice(_) => unreachable!("notices cross no link"),
+    }
+}
