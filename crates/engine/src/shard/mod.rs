@@ -60,6 +60,8 @@ struct Band {
     clock: Time,
     /// The bands of this shard that it hears from.
     sources: Vec<Source>,
+    /// And those of other parts.
+    outside_sources: Vec<Source>,
 }
 
 impl<'a> Shard<'a> {
@@ -75,10 +77,11 @@ impl<'a> Shard<'a> {
         (0..).zip(&nodes).for_each(|(place, (id, _))| tray_of[id.index()] = place);
         let sources = sources(fabric, partition, nodes.iter().map(|&(id, _)| id));
         let first_of = |band| nodes.partition_point(|&(id, _)| band_of(id, fabric) < band);
-        let bands = std::array::from_fn(|band| Band {
-            places: first_of(band)..first_of(band + 1),
-            clock: if first_of(band) == first_of(band + 1) { Time::NEVER } else { Time::ZERO },
-            sources: sources[band].iter().copied().filter(|source| source.part == part).collect(),
+        let bands = std::array::from_fn(|band| {
+            let places = first_of(band)..first_of(band + 1);
+            let clock = if places.is_empty() { Time::NEVER } else { Time::ZERO };
+            let (sources, outside_sources) = sources[band].iter().partition(|it| it.part == part);
+            Band { places, clock, sources, outside_sources }
         });
         let mut shard = Self {
             fabric,
@@ -172,6 +175,11 @@ impl<'a> Shard<'a> {
     /// The nodes of `band` will send nothing more before this.
     pub fn clock(&self, band: usize) -> Time {
         self.bands[band].clock
+    }
+
+    /// The bands of other parts that `band` hears from.
+    pub fn outside_sources(&self, band: usize) -> &[Source] {
+        &self.bands[band].outside_sources
     }
 
     /// How far `band` may run, for all that this shard's own nodes can still send it.

@@ -28,11 +28,10 @@ struct Speaker {
 }
 
 impl Hearing {
-    /// For a band of `part` that hears from `sources`.
-    pub fn new(sources: Vec<Source>, part: usize) -> Self {
-        let others = sources.into_iter().filter(|source| source.part != part);
-        let speaker = |source| Speaker { source, posted: Time::ZERO, collected: Time::ZERO };
-        let speakers: Vec<_> = others.map(speaker).collect();
+    /// For a band that hears from these `sources` on other threads.
+    pub fn new(sources: &[Source]) -> Self {
+        let speaker = |&source| Speaker { source, posted: Time::ZERO, collected: Time::ZERO };
+        let speakers: Vec<_> = sources.iter().map(speaker).collect();
         let shortest = speakers.iter().map(|it| it.source.lookahead).min();
         Self {
             limit: if speakers.is_empty() { Time::NEVER } else { Time::ZERO },
@@ -128,7 +127,7 @@ mod tests {
             let partition = Partition::exactly(&fabric.topology, 3);
             let sources = sources(&fabric, &partition, [SWITCH].into_iter());
             Self {
-                hearing: Hearing::new(sources[band_of(SWITCH, &fabric)].clone(), SWITCH.index()),
+                hearing: Hearing::new(&sources[band_of(SWITCH, &fabric)]),
                 posts: Post::between(&fabric.topology, &partition),
                 host_band: band_of(NodeId(0), &fabric),
                 crossing: fabric.lookahead(fabric.topology.ports(SWITCH)[0].cable),

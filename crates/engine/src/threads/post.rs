@@ -59,10 +59,6 @@ impl Post {
         posts
     }
 
-    pub fn part(&self) -> usize {
-        self.part
-    }
-
     pub fn parts(&self) -> usize {
         self.clocks.len()
     }

@@ -15,7 +15,7 @@ use super::patience::Patience;
 use super::post::Post;
 use super::seat::Seat;
 use super::stopwatch::Stopwatch;
-use crate::lookahead::{BANDS, HOSTS, sources};
+use crate::lookahead::{BANDS, HOSTS};
 use crate::origin::Origin;
 use crate::partition::Partition;
 use crate::shard::Shard;
@@ -41,14 +41,13 @@ impl<'a> Stepper<'a> {
         post: Post,
         is_abandoned: &'a AtomicBool,
     ) -> Self {
-        let sources = sources(fabric, partition, nodes.iter().map(|&(id, _)| id));
-        let hearing = sources.map(|sources| Hearing::new(sources, post.part()));
+        let shard = Shard::new(fabric, partition, nodes);
+        let hearing = std::array::from_fn(|band| Hearing::new(shard.outside_sources(band)));
         let mut lookaheads = hearing.each_ref().map(Hearing::shortest_lookahead);
         // Hosts keep in step with their leaves, whoever else they hear from.
         lookaheads[HOSTS] = None;
         let slice = lookaheads.iter().flatten().min().map(|&shortest| shortest * 2);
         let slices = lookaheads.map(|own| slice.filter(|&slice| own > Some(slice * 2)));
-        let shard = Shard::new(fabric, partition, nodes);
         Self {
             seat: Seat::default(),
             shard,
