@@ -4,6 +4,7 @@
 mod calendar;
 mod shelf;
 mod sorter;
+mod warming;
 
 use std::ops::Range;
 
@@ -11,7 +12,7 @@ use fabric_model::ids::NodeId;
 use fabric_model::packet::Arrival;
 use fabric_model::topology::Tier;
 use fabric_model::units::Time;
-use fabric_model::{Census, Fabric, Node, Outbox, Trays, prefetch};
+use fabric_model::{Census, Fabric, Node, Outbox, Trays};
 
 use crate::crew::Survey;
 use crate::lookahead::{BANDS, HOSTS, Source, band_of, sources};
@@ -21,8 +22,6 @@ use calendar::Calendar;
 use shelf::Shelf;
 use sorter::Sorter;
 
-/// So many nodes fit in a core's cache, and need no warming.
-const FEW_NODES: usize = 200;
 /// How many arrivals ahead of its turn the telemetry of a packet is warmed.
 const TELEMETRY_AHEAD: usize = 6;
 
@@ -218,41 +217,6 @@ impl<'a> Shard<'a> {
         }
         self.due_places = due;
         !self.due_places.is_empty()
-    }
-
-    /// Starts loading what the `coming` hosts will need. The nearer its turn, the more of a host's
-    /// pointers have been followed.
-    #[inline(always)]
-    fn warm_hosts(&self, coming: &[usize]) {
-        if self.stations.len() > FEW_NODES {
-            for step in 0..Node::WARMING_STEPS {
-                if let Some(&place) = coming.get(Node::WARMING_STEPS - 1 - step) {
-                    self.stations[place].node.warm(step);
-                }
-            }
-            prefetch(self.first_arrivals(coming.get(3)));
-            self.first_arrivals(coming.get(1)).iter().for_each(Arrival::warm);
-        }
-        if self.fabric.needs.telemetry {
-            self.first_arrivals(coming.first()).iter().for_each(Arrival::warm_echo);
-        }
-    }
-
-    /// The same for the switch that is about to run, and the one after it.
-    #[inline(always)]
-    fn warm_switches(&self, coming: &[usize]) {
-        if self.stations.len() > FEW_NODES {
-            self.stations[coming[0]].node.warm_for(self.outbox.arrivals[coming[0]].len());
-            prefetch(self.first_arrivals(coming.get(2)));
-            self.first_arrivals(coming.get(1)).iter().for_each(Arrival::warm);
-        }
-    }
-
-    /// All that a NIC usually has.
-    #[inline(always)]
-    fn first_arrivals(&self, place: Option<&usize>) -> &[Arrival] {
-        let tray = place.map_or(&[][..], |&place| &self.outbox.arrivals[place]);
-        &tray[..tray.len().min(12)]
     }
 
     #[inline(always)]

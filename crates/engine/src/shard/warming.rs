@@ -1,0 +1,48 @@
+//! Asks for the memory of the nodes whose turns are next. It changes nothing but speed.
+
+use fabric_model::packet::Arrival;
+use fabric_model::{Node, prefetch};
+
+use super::Shard;
+
+/// So many nodes fit in a core's cache, and need no warming.
+const FEW_NODES: usize = 200;
+
+/// All that a NIC usually has in a window.
+const USUAL_ARRIVALS: usize = 12;
+
+impl Shard<'_> {
+    /// Starts loading what the `coming` hosts will need. The nearer its turn, the more of a host's
+    /// pointers have been followed.
+    #[inline(always)]
+    pub(super) fn warm_hosts(&self, coming: &[usize]) {
+        if self.stations.len() > FEW_NODES {
+            for step in 0..Node::WARMING_STEPS {
+                if let Some(&place) = coming.get(Node::WARMING_STEPS - 1 - step) {
+                    self.stations[place].node.warm(step);
+                }
+            }
+            prefetch(self.first_arrivals(coming.get(3)));
+            self.first_arrivals(coming.get(1)).iter().for_each(Arrival::warm);
+        }
+        if self.fabric.needs.telemetry {
+            self.first_arrivals(coming.first()).iter().for_each(Arrival::warm_echo);
+        }
+    }
+
+    /// The same for the switch that is about to run, and the one after it.
+    #[inline(always)]
+    pub(super) fn warm_switches(&self, coming: &[usize]) {
+        if self.stations.len() > FEW_NODES {
+            self.stations[coming[0]].node.warm_for(self.outbox.arrivals[coming[0]].len());
+            prefetch(self.first_arrivals(coming.get(2)));
+            self.first_arrivals(coming.get(1)).iter().for_each(Arrival::warm);
+        }
+    }
+
+    #[inline(always)]
+    fn first_arrivals(&self, place: Option<&usize>) -> &[Arrival] {
+        let tray = place.map_or(&[][..], |&place| &self.outbox.arrivals[place]);
+        &tray[..tray.len().min(USUAL_ARRIVALS)]
+    }
+}
