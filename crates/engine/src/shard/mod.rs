@@ -10,7 +10,6 @@ use std::ops::Range;
 
 use fabric_model::ids::NodeId;
 use fabric_model::packet::Arrival;
-use fabric_model::topology::Tier;
 use fabric_model::units::Time;
 use fabric_model::{Census, Fabric, Node, Outbox, Trays};
 
@@ -134,7 +133,7 @@ impl<'a> Shard<'a> {
     /// Enters what is new in its nodes' trays in the calendar, and has `export` empty other parts'.
     #[inline]
     fn pass_on(&mut self, export: &mut impl FnMut(usize, &mut Vec<Arrival>)) {
-        let places = self.censuses.len();
+        let places = self.bands[BANDS.len() - 1].places.end;
         self.outbox.arrivals.read_news(|tray, arrivals, due| match tray.checked_sub(places) {
             None => self.calendar.note(tray, due),
             Some(part) => export(part, arrivals),
@@ -204,12 +203,12 @@ impl<'a> Shard<'a> {
         let mut due = std::mem::take(&mut self.due_places);
         self.calendar.take_due(places, end, &mut due);
         for turn in 0..due.len() {
-            if BANDS[band] == Tier::Host {
+            if band == HOSTS {
                 self.warm_hosts(&due[turn + 1..]);
-                self.run_node(due[turn], window, Arrival::warm_echo);
+                self.run_node::<true>(due[turn], window);
             } else {
                 self.warm_switches(&due[turn..]);
-                self.run_node(due[turn], window, Arrival::warm_for_stamp);
+                self.run_node::<false>(due[turn], window);
             }
         }
         if !due.is_empty() {
@@ -220,12 +219,7 @@ impl<'a> Shard<'a> {
     }
 
     #[inline(always)]
-    fn run_node(
-        &mut self,
-        place: usize,
-        window @ (start, end): (Time, Time),
-        warm_telemetry: impl Fn(&Arrival),
-    ) {
+    fn run_node<const IS_HOST: bool>(&mut self, place: usize, window @ (start, end): (Time, Time)) {
         let Station { node, shelf, events, is_counted } = &mut self.stations[place];
         if std::mem::take(is_counted) {
             self.uncounted.push(place);
@@ -235,10 +229,13 @@ impl<'a> Shard<'a> {
         let is_late = due.first().and_then(Option::as_ref).is_some_and(|first| first.at < start);
         assert!(!is_late, "an arrival came too late for its window");
         *events += 1 + due.len() as u64;
-        let (has_telemetry, is_warm) =
-            (self.fabric.needs.telemetry, place < self.bands[HOSTS].places.end);
-        if has_telemetry && !is_warm {
-            due.iter().take(TELEMETRY_AHEAD).flatten().for_each(&warm_telemetry);
+        let has_telemetry = self.fabric.needs.telemetry;
+        let warm_telemetry = |arrival: &Arrival| {
+            if IS_HOST { arrival.warm_echo() } else { arrival.warm_for_stamp() }
+        };
+        // A host's first few were warmed before its turn.
+        if has_telemetry && !IS_HOST {
+            due.iter().take(TELEMETRY_AHEAD).flatten().for_each(warm_telemetry);
         }
         let arrivals = std::iter::from_fn(|| {
             if has_telemetry && let Some(Some(coming)) = due.get(TELEMETRY_AHEAD) {
