@@ -21,8 +21,8 @@ const FEWER_MUST_GAIN: f64 = 1.15;
 const STARVED: f64 = 0.7;
 /// Threads that are at work for this share of the time can hardly be beaten by fewer.
 const BUSY: f64 = 0.45;
-/// Transmissions a second that one thread might match. Halving a team that mostly waits gains
-/// nothing, so one that is slower than this tries a single thread.
+/// Transmissions a second that one thread might match. A slower team tries a single thread first,
+/// and half its size next.
 const SPEED_OF_ONE: f64 = 2e7;
 
 /// What a team has done in some stretches of fabric time.
@@ -31,12 +31,37 @@ pub(super) struct Shift {
     pub stretches: u64,
     pub transmissions: u64,
     pub wall: Duration,
-    /// Summed over its threads, whether they worked or waited.
+    pub effort: Effort,
+}
+
+/// How some threads spent their time.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Effort {
+    /// How long they had a core in all, whether they worked or waited.
     pub processor: Duration,
     /// The same for whichever had least in each stretch.
     pub least_processor: Duration,
-    /// Summed over its threads, without their waiting.
+    /// In all, without their waiting.
     pub at_work: Duration,
+}
+
+impl Effort {
+    /// With that of `other` threads in the same stretch.
+    pub fn beside(self, other: Self) -> Self {
+        Self {
+            least_processor: self.least_processor.min(other.least_processor),
+            ..self.then(other)
+        }
+    }
+
+    /// With that of the same threads in a `later` stretch.
+    fn then(self, later: Self) -> Self {
+        Self {
+            processor: self.processor + later.processor,
+            least_processor: self.least_processor + later.least_processor,
+            at_work: self.at_work + later.at_work,
+        }
+    }
 }
 
 impl Shift {
@@ -114,9 +139,7 @@ impl Foreman {
         shift.stretches += stretch.stretches;
         shift.transmissions += stretch.transmissions;
         shift.wall += stretch.wall;
-        shift.processor += stretch.processor;
-        shift.at_work += stretch.at_work;
-        shift.least_processor += stretch.least_processor;
+        shift.effort = shift.effort.then(stretch.effort);
         let team = if self.team > self.most {
             self.most
         } else if shift.wall < SHIFT.max(changeover * 2) {
@@ -154,10 +177,11 @@ impl Foreman {
     fn consider_trial(&mut self) -> usize {
         self.rested += self.shift.wall;
         let change = self.shift.density() / self.density;
-        let cores = self.shift.processor.div_duration_f64(self.shift.wall);
-        let is_starved = self.shift.least_processor < self.shift.wall.mul_f64(STARVED);
+        let Effort { processor, least_processor, at_work } = self.shift.effort;
+        let cores = processor.div_duration_f64(self.shift.wall);
+        let is_starved = least_processor < self.shift.wall.mul_f64(STARVED);
         let is_upheaval = !(1.0 / UPHEAVAL..UPHEAVAL).contains(&change);
-        let is_busy = self.shift.at_work > self.shift.wall.mul_f64(self.team as f64 * BUSY);
+        let is_busy = at_work > self.shift.wall.mul_f64(self.team as f64 * BUSY);
         let is_thriving = self.team > 1 && is_busy && !is_starved;
         let rest = match (is_upheaval || is_starved, is_thriving) {
             (true, _) => SHORT_REST,
@@ -205,7 +229,12 @@ mod tests {
         let processor = wall * team.min(free_cores) as u32;
         let least_processor = wall / team.div_ceil(free_cores) as u32;
         let at_work = Duration::from_nanos(transmissions * 100);
-        Shift { stretches: 1, transmissions, wall, processor, least_processor, at_work }
+        Shift {
+            stretches: 1,
+            transmissions,
+            wall,
+            effort: Effort { processor, least_processor, at_work },
+        }
     }
 
     /// How much longer it takes than with the best team for each phase of (stretches, their

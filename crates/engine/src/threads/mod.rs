@@ -29,7 +29,7 @@ use crate::crew::{Crew, Survey};
 use crate::origin::{Origin, Snapshot};
 use crate::partition::Partition;
 use crate::{Error, Placement, SpareCores};
-use foreman::{Foreman, Shift};
+use foreman::{Effort, Foreman, Shift};
 use patience::receive;
 use post::Post;
 use stepper::Stepper;
@@ -47,11 +47,7 @@ struct Report {
     survey: Survey,
     /// Each with how many events it has had since it was dealt.
     nodes: Vec<(NodeId, Origin, u64)>,
-    /// How long the threads had a core in all, and the one that had it least.
-    processor: Duration,
-    least_processor: Duration,
-    /// How long they were not waiting for each other.
-    at_work: Duration,
+    effort: Effort,
 }
 
 /// One thread, whether or not it is in the team.
@@ -155,7 +151,7 @@ impl Worker<'_> {
             (_, None) => unreachable!("only the team gets orders"),
         }
         let processor = began.elapsed();
-        Report { survey, nodes, processor, least_processor: processor, at_work }
+        Report { survey, nodes, effort: Effort { processor, least_processor: processor, at_work } }
     }
 }
 
@@ -191,9 +187,7 @@ impl Team<'_> {
             let mut report = receive(reports).expect("no thread of this run has panicked");
             total.survey.merge(report.survey);
             total.nodes.append(&mut report.nodes);
-            total.processor += report.processor;
-            total.at_work += report.at_work;
-            total.least_processor = total.least_processor.min(report.least_processor);
+            total.effort = total.effort.beside(report.effort);
         }
         total
     }
@@ -229,13 +223,11 @@ impl Crew for Team<'_> {
             self.resize(size);
         }
         let began = Instant::now();
-        let Report { survey, processor, least_processor, at_work, .. } =
-            self.command(|| Order::Advance { from, until });
+        let Report { survey, effort, .. } = self.command(|| Order::Advance { from, until });
         let sent = survey.census.transmissions;
         if let Some(before) = self.transmissions.replace(sent) {
             let (transmissions, wall) = (sent.saturating_sub(before), began.elapsed());
-            let stretch =
-                Shift { stretches: 1, transmissions, wall, processor, least_processor, at_work };
+            let stretch = Shift { stretches: 1, transmissions, wall, effort };
             self.next_size = self.foreman.review(stretch, self.changeover);
         }
         Ok(survey)
