@@ -10,12 +10,14 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use crate::checkpoint::{Checkpoint, Checkpoints, Keeper};
 use crate::clerk::Clerk;
 use crate::conductor::Conductor;
-use crate::crew::Crew;
+use crate::machines::Member;
 use crate::origin::Origin;
 use crate::partition::Partition;
+use crate::processes::Launcher;
 use crate::recorder::Recorder;
 use crate::stop::Stop;
-use crate::{Error, Placement, Watch, machines, processes, threads};
+use crate::threads::{self, Staffing};
+use crate::{Error, Placement, Watch};
 
 /// How many times a run is started before lost processes leave it incomplete.
 const MOST_ATTEMPTS: u32 = 3;
@@ -66,8 +68,7 @@ impl Attempts<'_> {
             Placement::Processes { count: None, .. } => MOST_HELPERS,
             Placement::Rota(_) | Placement::Machines(_) => 1,
         };
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let count = wanted.min(cores).clamp(1, MOST_HELPERS);
+        let count = wanted.min(threads::cores()).clamp(1, MOST_HELPERS);
         ThreadPoolBuilder::new().num_threads(count).build().expect("threads can be started")
     }
 
@@ -113,43 +114,28 @@ impl Attempts<'_> {
 
     fn place(&self, origins: Vec<Origin>, conductor: Conductor<'_>) -> Result<Summary, Error> {
         let Self { experiment, watch, .. } = *self;
-        let topology = &experiment.fabric.topology;
-        let (summary, parts, kind) = match self.placement {
-            Placement::Threads(count) | Placement::Growing { threads: count, .. } => {
-                self.on_threads(*count, origins, conductor)
+        let fabric = &experiment.fabric;
+        let staffing = match self.placement {
+            &Placement::Threads(threads) => Staffing { threads, ..Staffing::default() },
+            &Placement::Growing { threads, most, ref spare } => {
+                Staffing { threads, growth: Some((most, spare)), rota: &[] }
             }
-            Placement::Rota(sizes) => {
-                let most = sizes.iter().max().expect("a rota has a team");
-                self.on_threads(*most, origins, conductor)
+            Placement::Rota(rota) => {
+                let threads = *rota.iter().max().expect("a rota has a team");
+                Staffing { threads, growth: None, rota }
             }
             Placement::Processes { count, command, dir } => {
-                let partition = Partition::exactly(topology, count.unwrap_or(usize::MAX));
+                let partition = Partition::exactly(&fabric.topology, count.unwrap_or(usize::MAX));
                 let stop = watch.should_stop;
-                let mut crew = processes::Launcher::launch(
-                    experiment, &partition, origins, command, dir, stop,
-                )?;
-                (conductor.conduct(&mut crew), partition.parts(), ["process", "processes"])
+                let mut crew =
+                    Launcher::launch(experiment, &partition, origins, command, dir, stop)?;
+                return conductor.conduct(&mut crew);
             }
             Placement::Machines(mesh) => {
-                let partition = Partition::exactly(topology, mesh.size());
-                let mut crew =
-                    machines::Member::lead(mesh, &experiment.fabric, &partition, origins)?;
-                (conductor.conduct(&mut crew), partition.parts(), ["worker", "workers"])
+                let partition = Partition::exactly(&fabric.topology, mesh.size());
+                return conductor.conduct(&mut Member::lead(mesh, fabric, &partition, origins)?);
             }
         };
-        Ok(Summary { placement: format!("{parts} {}", kind[usize::from(parts != 1)]), ..summary? })
-    }
-
-    fn on_threads(
-        &self,
-        most: usize,
-        origins: Vec<Origin>,
-        conductor: Conductor<'_>,
-    ) -> (Result<Summary, Error>, usize, [&'static str; 2]) {
-        let partition = Partition::by_rack(&self.experiment.fabric.topology, most);
-        let conduct = |crew: &mut dyn Crew| conductor.conduct(crew);
-        let summary =
-            threads::with_crew(self.experiment, &partition, self.placement, origins, conduct);
-        (summary, partition.parts(), ["thread", "threads"])
+        threads::with_crew(fabric, staffing, origins, |crew| conductor.conduct(crew))
     }
 }

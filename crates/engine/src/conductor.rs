@@ -47,6 +47,10 @@ impl Conductor<'_> {
         clerk.keeper = None;
         clerk.add(crew.finish(now)?.records)?;
         clerk.catch_up()?;
-        Ok(Summary { began_unix_seconds: began, ..clerk.recorder.conclude(end, census, now) })
+        Ok(Summary {
+            began_unix_seconds: began,
+            placement: crew.placement(),
+            ..clerk.recorder.conclude(end, census, now)
+        })
     }
 }

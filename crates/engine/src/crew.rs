@@ -17,6 +17,13 @@ pub(crate) trait Crew {
     fn save(&mut self) -> Result<Vec<Snapshot>, Error>;
     /// Ends the run at `now`, and returns the last records.
     fn finish(&mut self, now: Time) -> Result<Survey, Error>;
+    /// For the summary, such as "4 threads".
+    fn placement(&self) -> String;
+}
+
+/// So many of what is called `one` or `several`.
+pub(crate) fn counted(count: usize, one: &str, several: &str) -> String {
+    format!("{count} {}", if count == 1 { one } else { several })
 }
 
 /// The state of some nodes at a stop.

@@ -1,6 +1,7 @@
 //! Dealing nodes out to threads or processes.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use fabric_model::Fabric;
@@ -15,6 +16,7 @@ const PORTS_PER_THREAD: usize = 96;
 /// An event takes a NIC about this many times as long as a switch.
 const HOST_EVENT_COST: u64 = 2;
 
+/// Nodes are dealt by their events only if a deal by ports has a part this much heavier.
 const FAR_HEAVIER: f64 = 1.5;
 
 /// The most threads that are likely to make a run on `topology` faster.
@@ -53,8 +55,7 @@ impl Partition {
     fn by_weight(topology: &Topology, parts: usize, weight: impl Fn(NodeId) -> u64) -> Self {
         let mut racks = vec![Group::default(); topology.node_count()];
         for node in topology.nodes() {
-            let uplink = topology.ports(node).first().filter(|_| topology.is_host(node));
-            let rack = &mut racks[uplink.map_or(node, |uplink| uplink.peer).index()];
+            let rack = &mut racks[rack_of(node, topology).index()];
             rack.nodes.push(node);
             rack.weight += weight(node);
         }
@@ -130,6 +131,17 @@ impl Partition {
         let cut = links.filter(|(node, port)| self.part_of(*node) != self.part_of(port.peer));
         cut.map(|(_, port)| fabric.lookahead(port.cable)).fold(fabric.notice_delay, Duration::min)
     }
+}
+
+/// The most parts that [`Partition::by_rack`] can make.
+pub(crate) fn rack_count(topology: &Topology) -> usize {
+    BTreeSet::from_iter(topology.nodes().map(|node| rack_of(node, topology))).len()
+}
+
+/// A host is in the rack of the node that its first link leads to. A switch has its own.
+fn rack_of(node: NodeId, topology: &Topology) -> NodeId {
+    let uplink = topology.ports(node).first().filter(|_| topology.is_host(node));
+    uplink.map_or(node, |uplink| uplink.peer)
 }
 
 /// How much work each node is likely to be, given its recent `events`.

@@ -7,12 +7,11 @@ use fabric_model::tap::Sighting;
 use fabric_model::units::Time;
 use fabric_records::PortRow;
 
+use crate::Error;
 use crate::origin::Origin;
-use crate::partition::Partition;
-use crate::recorder::Recorder;
-use crate::recorder::port_row;
+use crate::recorder::{Recorder, port_row};
 use crate::stop::EPOCH;
-use crate::{Error, threads};
+use crate::threads::{Staffing, with_crew};
 
 /// Runs `experiment` until `end` and writes nothing. `on_sighting` hears, in order of time, when
 /// each frame on the tapped link reached which end. Returns the `ports` table that the run would
@@ -24,9 +23,8 @@ pub fn replay<E: From<Error>>(
     mut on_sighting: impl FnMut(Time, NodeId, Sighting) -> Result<(), E>,
 ) -> Result<Vec<PortRow>, E> {
     let topology = &experiment.fabric.topology;
-    let partition = Partition::by_rack(topology, threads);
-    let placement = crate::Placement::Threads(partition.parts());
-    threads::with_crew(experiment, &partition, &placement, Origin::deal(experiment), |crew| {
+    let staffing = Staffing { threads, ..Staffing::default() };
+    with_crew(&experiment.fabric, staffing, Origin::deal(experiment), |crew| {
         let mut from = Time::ZERO;
         while from < end {
             let survey = crew.advance(from, from.next_multiple(EPOCH).min(end))?;

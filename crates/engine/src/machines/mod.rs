@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use mesh::{Link, Mesh};
 
 use crate::Error;
-use crate::crew::{Crew, Survey};
+use crate::crew::{Crew, Survey, counted};
 use crate::origin::{Origin, Snapshot};
 use crate::partition::Partition;
 use crate::shard::Shard;
@@ -151,6 +151,10 @@ impl Crew for Member<'_> {
 
     fn finish(&mut self, now: Time) -> Result<Survey, Error> {
         self.command(Order::Finish { now }).map_err(lost)
+    }
+
+    fn placement(&self) -> String {
+        counted(self.mail.len(), "worker", "workers")
     }
 }
 

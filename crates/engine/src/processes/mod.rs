@@ -33,7 +33,7 @@ use fabric_model::units::Time;
 pub use worker::serve_as_worker;
 
 use crate::Error;
-use crate::crew::{Crew, Survey};
+use crate::crew::{Crew, Survey, counted};
 use crate::origin::{Origin, Snapshot};
 use crate::partition::Partition;
 use channel::Channel;
@@ -202,6 +202,10 @@ impl Crew for Launcher<'_> {
 
     fn finish(&mut self, now: Time) -> Result<Survey, Error> {
         self.ask(Order::Finish { now })
+    }
+
+    fn placement(&self) -> String {
+        counted(self.workers.len(), "process", "processes")
     }
 }
 

@@ -21,14 +21,14 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 
 use cpu_time::ThreadTime;
+use fabric_model::Fabric;
 use fabric_model::ids::NodeId;
 use fabric_model::units::Time;
-use fabric_model::{Experiment, Fabric};
 
-use crate::crew::{Crew, Survey};
+use crate::crew::{Crew, Survey, counted};
 use crate::origin::{Origin, Snapshot};
-use crate::partition::Partition;
-use crate::{Error, Placement, SpareCores};
+use crate::partition::{Partition, rack_count};
+use crate::{Error, SpareCores};
 use foreman::{Effort, Foreman, Shift};
 use patience::receive;
 use post::Post;
@@ -65,7 +65,6 @@ struct Team<'a> {
     loan: Loan,
     size: usize,
     foreman: Foreman,
-    /// Sizes that overrule the foreman, if there are any.
     rota: Cycle<Iter<'a, usize>>,
     /// What the foreman has asked for. It is put off until the run is known to go on.
     next_size: Option<usize>,
@@ -81,27 +80,33 @@ struct Loan {
     most: usize,
 }
 
-/// Starts a thread for each part but the first, and lends the whole crew to `conduct`.
+/// How many threads a run may have.
+#[derive(Default)]
+pub(crate) struct Staffing<'a> {
+    /// The most that it begins with.
+    pub threads: usize,
+    /// The most that it may grow to, on cores that it finds here.
+    pub growth: Option<(usize, &'a SpareCores)>,
+    /// Sizes that overrule the foreman, if there are any.
+    pub rota: &'a [usize],
+}
+
+/// Deals the nodes to a team of threads, and lends that to `conduct`.
 pub(crate) fn with_crew<T>(
-    experiment: &Experiment,
-    partition: &Partition,
-    placement: &Placement,
+    fabric: &Fabric,
+    Staffing { threads, growth, rota }: Staffing<'_>,
     origins: Vec<Origin>,
     conduct: impl FnOnce(&mut dyn Crew) -> T,
 ) -> T {
-    let (fabric, size) = (&experiment.fabric, partition.parts());
+    let partition = Partition::by_rack(&fabric.topology, threads);
+    let size = partition.parts();
     let is_abandoned = &AtomicBool::new(false);
     let worker = || Worker { fabric, stepper: None, is_abandoned };
-    let (mut rota, mut loan) = (&[][..], Loan::default());
-    let cores = || std::thread::available_parallelism().map_or(1, usize::from);
-    match placement {
-        Placement::Rota(sizes) => rota = sizes,
-        Placement::Growing { most, spare, .. } if *most > size => {
-            let most = Partition::by_rack(&fabric.topology, cores().min(*most)).parts();
-            (loan.spare, loan.most) = (spare.clone(), most.saturating_sub(size));
-        }
-        _ => {}
-    }
+    let loan =
+        growth.filter(|&(most, _)| most > size).map_or_else(Loan::default, |(most, spare)| {
+            let most = most.min(cores()).min(rack_count(&fabric.topology));
+            Loan { spare: spare.clone(), taken: 0, most: most.saturating_sub(size) }
+        });
     std::thread::scope(|scope| {
         let hire = &|| {
             let ((orders, inbox), (outbox, reports)) = (channel(), channel());
@@ -125,9 +130,14 @@ pub(crate) fn with_crew<T>(
             changeover: Duration::ZERO,
             transmissions: None,
         };
-        team.form(partition.clone(), origins);
+        team.form(partition, origins);
         conduct(&mut team)
     })
+}
+
+/// How many this process may use. Finding out reads several files.
+pub(crate) fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 impl Worker<'_> {
@@ -243,5 +253,9 @@ impl Crew for Team<'_> {
             self.resize(self.foreman.most());
         }
         Ok(self.command(|| Order::Finish { now }).survey)
+    }
+
+    fn placement(&self) -> String {
+        counted(self.others.len() + 1, "thread", "threads")
     }
 }

@@ -118,4 +118,6 @@ fn a_run_that_takes_on_spare_cores_gives_the_same_records_and_leaves_them_again(
     let grown = setup.run_on(&Placement::Growing { threads: 1, most: 4, spare: spare.clone() });
     assert_eq!(grown.summary().digest, setup.run().summary().digest);
     assert_eq!(spare.take(usize::MAX), 5);
+    let cores = std::thread::available_parallelism().unwrap().get();
+    assert!(grown.summary().placement.starts_with(&format!("{} thread", cores.min(4))));
 }
