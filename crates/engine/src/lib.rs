@@ -16,6 +16,7 @@ mod lookahead;
 mod machines;
 mod origin;
 mod partition;
+mod placement;
 mod processes;
 mod recorder;
 mod replay;
@@ -25,7 +26,6 @@ mod stop;
 mod threads;
 mod wire;
 
-use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
 
 use fabric_model::Experiment;
@@ -35,6 +35,7 @@ use fabric_records::{RunWriter, Summary};
 pub use checkpoint::{CheckpointFolder, CheckpointStore, Checkpoints};
 pub use machines::{Link, Mesh, serve_as_guest};
 pub use partition::useful_threads;
+pub use placement::Placement;
 pub use processes::serve_as_worker;
 pub use recorder::describe;
 pub use replay::replay;
@@ -42,35 +43,6 @@ pub use spare::SpareCores;
 
 use attempt::Attempts;
 use recorder::Recorder;
-
-/// Where the nodes run. It changes how long a run takes, and nothing else.
-pub enum Placement {
-    /// In this process, on at most this many threads.
-    Threads(usize),
-    /// The same, but it takes on more threads as other runs leave their cores.
-    Growing {
-        /// How many it has to begin with.
-        threads: usize,
-        /// How many it could use.
-        most: usize,
-        /// Where it finds the cores, and leaves them when it has done.
-        spare: SpareCores,
-    },
-    /// In this process, on teams of these sizes in turn, one for each stop, however slow that is.
-    /// Tests need it, since a small fabric is soon left to one thread. There must be one at least.
-    Rota(Vec<usize>),
-    /// In other processes, joined by sockets.
-    Processes {
-        /// At most this many; `None` is one for each node.
-        count: Option<usize>,
-        /// The program and arguments that call [`serve_as_worker`] on the folder that follows.
-        command: Vec<std::ffi::OsString>,
-        /// Where each process gets a folder of its own.
-        dir: PathBuf,
-    },
-    /// Here and on the machines that this one leads, each of which calls [`serve_as_guest`].
-    Machines(Mesh),
-}
 
 /// How a caller follows a run and stops it.
 pub struct Watch<'a> {
