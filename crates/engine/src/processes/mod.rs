@@ -190,7 +190,11 @@ impl Crew for Launcher<'_> {
         while from < until {
             let order = self.pace.order(from, until);
             let next_event = self.ask(order)?.next_event;
-            from = if matches!(order, Order::Stride { .. }) { until } else { next_event };
+            from = match order {
+                // Mail that went by in a stride still counts towards the next event.
+                Order::Stride { until, .. } => next_event.max(until),
+                _ => next_event,
+            };
         }
         self.ask(Order::Survey { now: until })
             .inspect(|survey| self.pace.observe(survey.census, until))

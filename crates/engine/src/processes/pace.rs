@@ -11,6 +11,10 @@ use super::protocol::{Order, Plan, Route};
 /// A fabric is busy if each window has a transmission for about this many sockets off the tree.
 const SOCKETS_PER_TRANSMISSION: usize = 32;
 
+/// The launcher hears nothing during a stride, and takes a long silence for a lost process. Over
+/// short cables, the way to the next stop can be a hundred thousand windows.
+const MOST_WINDOWS_IN_A_STRIDE: u64 = 256;
+
 pub(super) struct Pace {
     window: Duration,
     /// Notices can go from any host to any other within one window, so they need the tree.
@@ -50,8 +54,38 @@ impl Pace {
         let enough = (until - from).ratio(self.window) * self.busy_transmissions_per_window;
         let is_busy = self.recent_transmissions as f64 >= enough;
         match *self.route.get_or_insert(if is_busy { Route::Links } else { Route::Tree }) {
-            Route::Links if until <= self.may_stride_until => Order::Stride { from, until },
+            Route::Links if until <= self.may_stride_until => {
+                let until = until.min(from + self.window * MOST_WINDOWS_IN_A_STRIDE);
+                Order::Stride { from, until }
+            }
             route => Order::Run { until: until.min(from + self.window), route },
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::stop::EPOCH;
+
+    fn first_stride(window: Duration) -> Duration {
+        let mut busy = Pace {
+            window,
+            may_stride_until: Time::NEVER,
+            busy_transmissions_per_window: 1.0,
+            transmissions: 0,
+            recent_transmissions: u64::MAX,
+            route: None,
+        };
+        match busy.order(Time::ZERO, Time::ZERO + EPOCH) {
+            Order::Stride { from, until } => until - from,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    #[test]
+    fn a_busy_fabric_strides_to_the_next_stop_unless_its_cables_make_that_take_too_long() {
+        assert_eq!(first_stride(Duration::from_micros(1)), EPOCH);
+        assert!(first_stride(Duration::from_nanos(1)) <= Duration::from_micros(1));
     }
 }
