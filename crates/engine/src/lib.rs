@@ -34,7 +34,7 @@ use fabric_records::{RunWriter, Summary};
 
 pub use checkpoint::{CheckpointFolder, CheckpointStore, Checkpoints};
 pub use machines::{Link, Mesh, serve_as_guest};
-pub use partition::useful_threads;
+pub use partition::{useful_threads, window_between_processes};
 pub use placement::Placement;
 pub use processes::serve_as_worker;
 pub use recorder::describe;

@@ -24,6 +24,12 @@ pub fn useful_threads(topology: &Topology) -> usize {
     (topology.cables().count() / PORTS_PER_THREAD).max(1)
 }
 
+/// How far `count` processes or machines can run without hearing from each other. `None` is one for
+/// each node.
+pub fn window_between_processes(fabric: &Fabric, count: Option<usize>) -> Duration {
+    Partition::exactly(&fabric.topology, count.unwrap_or(usize::MAX)).window_between_parts(fabric)
+}
+
 /// Which part each node is in. No part is empty.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Partition {

@@ -26,6 +26,9 @@ use crate::signals::stop_on_signals;
 use crate::{report, study};
 use args::Processes;
 
+/// A tenth of the usual window, and so about ten times the waiting.
+const SHORT_WINDOW_NS: u64 = 100;
+
 /// One scheme on one seed.
 struct Planned<'a> {
     scenario: &'a Scenario,
@@ -50,6 +53,7 @@ pub fn run(args: &Args) -> Outcome {
         None => fresh_folder(&name)?,
     };
     let plan = plan(&scenario, seeds.clone(), &out, args.recovery.resume)?;
+    plan.first().map_or(Ok(()), |first| warn_of_short_windows(args, first))?;
     if let Some(cluster) = &args.cluster {
         return on_cluster::run(args, cluster, &scenario, seeds, &out);
     }
@@ -59,6 +63,20 @@ pub fn run(args: &Args) -> Outcome {
         false => Setup::of(run),
     })?;
     Ok(conclude(&runs, plan.len()))
+}
+
+/// Processes wait for each other at every window, however little happens in it.
+fn warn_of_short_windows(args: &Args, first: &Planned<'_>) -> Result<(), Failure> {
+    let Some(Processes(count)) = args.processes else { return Ok(()) };
+    let fabric = first.scenario.build(first.label, first.seed)?.fabric;
+    let window = fabric_engine::window_between_processes(&fabric, count.map(NonZeroUsize::get));
+    if window.as_nanos() < SHORT_WINDOW_NS && count != Some(NonZeroUsize::MIN) {
+        eprintln!(
+            "warning: the shortest cable between processes makes them wait for each other every \
+             {window} of fabric time, which is very slow; without --processes the result is the same"
+        );
+    }
+    Ok(())
 }
 
 /// Goes on with the runs in `folder` that were cut short, each from its own resolved scenario.

@@ -253,3 +253,14 @@ fn the_path_of_the_results_may_be_longer_than_a_socket_address() {
     desk.call(&format!("run scenario.toml --processes per-node --out {out}")).exits(0);
     assert_eq!(desk.run_folder(&out, "hpcc", 1).summary()["placement"], "10 processes");
 }
+
+#[test]
+fn cables_of_no_length_give_the_same_result_and_a_warning() {
+    let desk = Desk::with_scenario(BUSY);
+    let run = "run scenario.toml --set topology.delay=0ns --set background.duration=20us";
+    desk.call(&format!("{run} --threads 1 --out one")).exits(0);
+
+    let apart = desk.call(&format!("{run} --processes per-node --out apart")).exits(0);
+    desk.run_folder("apart", "dcqcn", 1).assert_same_result_as(&desk.run_folder("one", "dcqcn", 1));
+    apart.complains("warning: the shortest cable between processes");
+}
