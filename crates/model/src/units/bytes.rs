@@ -1,11 +1,11 @@
 //! Amounts of data.
 
-use std::{fmt, ops, str::FromStr};
+use std::ops;
 
 use derive_more::{Add, AddAssign, Sub, SubAssign, Sum};
 use serde::{Deserialize, Serialize};
 
-use super::text::{ParseError, Units, written_as_text};
+use super::text::{Units, counted_in};
 
 /// A number of bytes. In text, `MB` is 10⁶ bytes and `MiB` is 2²⁰.
 #[derive(
@@ -82,18 +82,4 @@ const UNITS: Units = Units {
     largest: Bytes::LARGEST.0,
 };
 
-impl FromStr for Bytes {
-    type Err = ParseError;
-
-    fn from_str(text: &str) -> Result<Self, ParseError> {
-        if text == "0" { Ok(Self::ZERO) } else { UNITS.parse(text).map(Self) }
-    }
-}
-
-impl fmt::Display for Bytes {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        UNITS.write(self.0, f)
-    }
-}
-
-written_as_text!(Bytes, UNITS.schema());
+counted_in!(Bytes, UNITS);

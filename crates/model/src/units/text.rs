@@ -109,6 +109,28 @@ macro_rules! written_as_text {
 }
 pub(crate) use written_as_text;
 
+/// Writes a newtype of `u64` in these `$units`. Zero needs none.
+macro_rules! counted_in {
+    ($type:ty, $units:expr) => {
+        impl std::str::FromStr for $type {
+            type Err = $crate::units::ParseError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                if text == "0" { Ok(Self(0)) } else { $units.parse(text).map(Self) }
+            }
+        }
+
+        impl std::fmt::Display for $type {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                $units.write(self.0, f)
+            }
+        }
+
+        $crate::units::text::written_as_text!($type, $units.schema());
+    };
+}
+pub(super) use counted_in;
+
 /// Hands bare numbers to `FromStr` too, whose error says which unit is missing.
 pub(crate) struct Parser<T>(pub std::marker::PhantomData<T>);
 

@@ -1,11 +1,11 @@
 //! Fabric time, in whole picoseconds: a byte takes 80 ps at 100 Gb/s.
 
-use std::{fmt, ops, str::FromStr};
+use std::ops;
 
 use derive_more::{Add, AddAssign, Sub, Sum};
 use serde::{Deserialize, Serialize};
 
-use super::text::{ParseError, Units, written_as_text};
+use super::text::{Units, counted_in};
 
 /// An instant of fabric time, counted from the start of the run.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -152,18 +152,4 @@ const UNITS: Units = Units {
     largest: Duration::LONGEST.0,
 };
 
-impl FromStr for Duration {
-    type Err = ParseError;
-
-    fn from_str(text: &str) -> Result<Self, ParseError> {
-        if text == "0" { Ok(Self::ZERO) } else { UNITS.parse(text).map(Self) }
-    }
-}
-
-impl fmt::Display for Duration {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        UNITS.write(self.0, f)
-    }
-}
-
-written_as_text!(Duration, UNITS.schema());
+counted_in!(Duration, UNITS);
