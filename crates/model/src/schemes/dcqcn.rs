@@ -133,6 +133,11 @@ impl Dcqcn {
     }
 }
 
+/// Every period costs each connection a tick, so a shorter one would bring a run to a crawl.
+pub(super) fn require_increase_period(period: Duration) -> Result<(), Invalid> {
+    require(period >= Duration::from_micros(1), "increase_period", "1us or more")
+}
+
 /// The rate after an increase. Near the line rate it goes all the way, or the gap would never
 /// close and the timer would run for ever.
 pub(super) fn halfway(rate: Rate, target: Rate, path: &Path) -> Rate {
@@ -163,11 +168,7 @@ impl Scheme for Dcqcn {
         require_fraction(self.initial_alpha, "initial_alpha")?;
         require_positive(self.alpha_period, "alpha_period")?;
         require_positive(self.cut_period, "cut_period")?;
-        require(
-            self.increase_period >= Duration::from_micros(1),
-            "increase_period",
-            "1us or more",
-        )?;
+        require_increase_period(self.increase_period)?;
         require_positive(self.hyper_increase, "hyper_increase")?;
         require_positive(self.min_rate, "min_rate")
     }

@@ -6,9 +6,9 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::dcqcn::halfway;
+use super::dcqcn::{halfway, require_increase_period};
 use super::{Allowance, Marking, Needs, Path, Scheme, Tunable};
-use crate::invalid::{Invalid, require, require_fraction, require_positive};
+use crate::invalid::{Invalid, require_fraction, require_positive};
 use crate::units::{Bytes, Duration, Rate, Time};
 
 /// The parameters. The defaults are the paper's (Fig. 14), which were chosen for 40 Gb/s.
@@ -122,11 +122,7 @@ impl Scheme for DcqcnPaper {
         require_fraction(self.gain, "gain")?;
         require_fraction(self.initial_alpha, "initial_alpha")?;
         require_positive(self.alpha_period, "alpha_period")?;
-        require(
-            self.increase_period >= Duration::from_micros(1),
-            "increase_period",
-            "1us or more",
-        )?;
+        require_increase_period(self.increase_period)?;
         require_positive(self.increase_bytes, "increase_bytes")?;
         require_positive(self.additive_increase, "additive_increase")?;
         require_positive(self.min_rate, "min_rate")
