@@ -36,7 +36,7 @@ pub(crate) fn check(
             }
         }
     }
-    if summary.reason.as_deref() == Some("deadlock") {
+    if summary.reason.as_deref() == Some(Summary::DEADLOCK) {
         let diagnosis = || summary.diagnosis.first().cloned().unwrap_or_default();
         finding.breach("deadlocks that were never broken", diagnosis);
     }

@@ -78,6 +78,10 @@ impl Summary {
     pub const INTERRUPTED: &str = "interrupted";
     /// The `reason` of a run that lost a process too many times.
     pub const PROCESS_LOST: &str = "process_lost";
+    /// The `reason` of a run whose fabric froze for good.
+    pub const DEADLOCK: &str = "deadlock";
+    /// The `reason` of a run whose hosts wait for what will never come.
+    pub const STALLED: &str = "stalled";
 
     /// Whether it was cut short, rather than ending with a result, as even a deadlock does.
     pub fn can_resume(&self) -> bool {

@@ -91,8 +91,8 @@ impl<'a> Recorder<'a> {
             if end == End::Drained && is_unwatched && is_locked { End::Deadlock } else { end };
         let reason = match end {
             End::Drained => None,
-            End::Deadlock => Some("deadlock"),
-            End::Stalled => Some("stalled"),
+            End::Deadlock => Some(Summary::DEADLOCK),
+            End::Stalled => Some(Summary::STALLED),
             End::Interrupted => Some(Summary::INTERRUPTED),
         };
         let is_stuck = matches!(end, End::Deadlock | End::Stalled);
