@@ -220,6 +220,12 @@ impl ConnectionId {
 )]
 pub struct MessageId(pub u64);
 
+impl MessageId {
+    /// The ids of a load stay below this, so that they fit the signed integers of other tools.
+    /// Those of [parcels](crate::parcel) begin here.
+    pub const LIMIT: u64 = 1 << 63;
+}
+
 /// A message's label: a position in [`crate::workload::Traffic::tags`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TagId(pub u32);

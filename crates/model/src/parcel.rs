@@ -7,9 +7,6 @@ use serde::{Deserialize, Serialize};
 use crate::ids::{MessageId, NodeId, Priority};
 use crate::units::Time;
 
-/// No load numbers its messages this high.
-const FIRST_ID: u64 = 1 << 63;
-
 /// Bytes for another host.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Parcel {
@@ -54,11 +51,11 @@ pub(crate) struct Slice {
 
 impl Parcel {
     pub(crate) fn id(&self) -> MessageId {
-        MessageId(FIRST_ID + self.ticket)
+        MessageId(MessageId::LIMIT + self.ticket)
     }
 
     /// The ticket of the parcel that a record's message `id` stands for, if it is one.
     pub fn ticket_of(id: MessageId) -> Option<u64> {
-        id.0.checked_sub(FIRST_ID)
+        id.0.checked_sub(MessageId::LIMIT)
     }
 }

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::document::Node;
 use crate::error::Error;
 use crate::inputs::{Inputs, is_csv};
-use crate::loads::{ID_LIMIT, Tags};
+use crate::loads::Tags;
 use crate::source::{Place, Source, whole};
 use crate::topology::reach;
 use htsim::StartUnit;
@@ -128,7 +128,7 @@ impl Listing<'_> {
 
     /// Checks a message, and takes note of its id.
     fn admit(&mut self, message: Message) -> Result<(), Error> {
-        if message.id.0 >= ID_LIMIT {
+        if message.id.0 >= MessageId::LIMIT {
             return Err(Error::new(
                 format!("id {} is too large", message.id),
                 "use ids below 2^63",

@@ -33,9 +33,6 @@ use training::Training;
 /// The lists of tables that describe traffic.
 pub(crate) const LOAD_KEYS: [&str; 4] = ["training", "reads", "background", "flows"];
 
-/// Message ids stay below this, so that they fit the signed integers of other tools.
-pub(crate) const ID_LIMIT: u64 = 1 << 63;
-
 /// The loads that make their own messages.
 #[derive(Debug, Clone, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(default)]
@@ -115,7 +112,7 @@ impl Draft<'_> {
 
     /// The first id that is free after `count` more.
     fn id_after(&self, count: u64) -> Result<u64, Error> {
-        self.next_id.checked_add(count).filter(|&id| id <= ID_LIMIT).ok_or_else(|| {
+        self.next_id.checked_add(count).filter(|&id| id <= MessageId::LIMIT).ok_or_else(|| {
             let remedy = "send fewer messages, or use smaller ids in flow files";
             Error::new("the ids of this load's messages would pass 2^63", remedy)
         })
