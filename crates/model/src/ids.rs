@@ -120,7 +120,7 @@ pub struct PrioritySet(u16);
 
 impl PrioritySet {
     /// No priority.
-    pub const EMPTY: Self = Self(0);
+    pub(crate) const EMPTY: Self = Self(0);
     /// Every priority, and the escape class.
     pub const ALL: Self = Self((1 << Priority::CLASSES) - 1);
 
@@ -155,7 +155,7 @@ impl PrioritySet {
     }
 
     /// Whether it has two members or more.
-    pub fn has_several(self) -> bool {
+    pub(crate) fn has_several(self) -> bool {
         self.0 & self.0.wrapping_sub(1) != 0
     }
 

@@ -10,13 +10,13 @@ const RANGE: f64 = 512.0;
 /// A scale on which each code stands for a fixed multiple of the one before.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct LoadCode {
-    /// That multiple. At least [`Self::FINEST_BASE`].
+    /// That multiple. At least 1.0002.
     pub base: f64,
 }
 
 impl LoadCode {
     /// A finer scale than this would soon outgrow two bytes.
-    pub const FINEST_BASE: f64 = 1.0002;
+    pub(crate) const FINEST_BASE: f64 = 1.0002;
 
     /// What the code adds to every data packet and ACK.
     pub fn header(self) -> Bytes {

@@ -55,7 +55,7 @@ impl PacketSettings {
     }
 
     /// The frame that crosses a link soonest.
-    pub fn smallest_frame(&self) -> Bytes {
+    pub(crate) fn smallest_frame(&self) -> Bytes {
         self.header.min(self.ack).min(self.cnp).min(self.pause)
     }
 

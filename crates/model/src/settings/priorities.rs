@@ -55,7 +55,7 @@ impl Default for PfcSettings {
 
 impl PfcSettings {
     /// How long one pause frame holds a link, if pauses expire.
-    pub fn hold_time(&self, byte_time: ByteTime) -> Option<Duration> {
+    pub(crate) fn hold_time(&self, byte_time: ByteTime) -> Option<Duration> {
         self.expires.then(|| byte_time.times(self.hold_bytes()))
     }
 

@@ -78,7 +78,7 @@ pub struct EcnSettings {
 
 impl SwitchSettings {
     /// The memory that a frame takes.
-    pub fn in_cells(&self, frame: Bytes) -> Bytes {
+    pub(crate) fn in_cells(&self, frame: Bytes) -> Bytes {
         if self.cell == Bytes(1) { frame } else { Bytes(frame.0.next_multiple_of(self.cell.0)) }
     }
 

@@ -51,7 +51,7 @@ impl Bytes {
     }
 
     /// Rounded down to whole `unit`s.
-    pub fn rounded_down(self, unit: Self) -> Self {
+    pub(crate) fn rounded_down(self, unit: Self) -> Self {
         // Dividing is slow, and the unit is usually one.
         if unit.0 <= 1 { self } else { Self(self.0 - self.0 % unit.0) }
     }

@@ -74,7 +74,7 @@ impl ByteTime {
     }
 
     /// In picoseconds, if that is a whole number, as it is at the usual link rates.
-    pub fn whole_picos(self) -> Option<NonZeroU16> {
+    pub(crate) fn whole_picos(self) -> Option<NonZeroU16> {
         NonZeroU16::new(self.0 as u16).filter(|whole| f64::from(whole.get()) == self.0)
     }
 

@@ -80,7 +80,7 @@ impl Duration {
     }
 
     /// The nearest whole number of picoseconds.
-    pub fn from_picos_f64(picos: f64) -> Self {
+    pub(crate) fn from_picos_f64(picos: f64) -> Self {
         Self((picos + 0.5) as u64)
     }
 
