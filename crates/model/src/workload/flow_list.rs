@@ -7,7 +7,7 @@ use std::sync::OnceLock;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::convergence::{Intake, intakes};
+use super::convergence::{Inflow, inflows};
 use super::{Flow, Index, Message};
 use crate::ids::{MessageId, TagId};
 
@@ -32,7 +32,7 @@ pub struct Tally {
     pub(crate) payload: f64,
     pub(crate) has_dependencies: bool,
     /// By receiver.
-    pub(super) intakes: Vec<Intake>,
+    pub(super) inflows: Vec<Inflow>,
     is_tag_used: Vec<bool>,
 }
 
@@ -98,7 +98,7 @@ impl Tally {
             *grown_to(&mut tally.is_tag_used, tag.0 as usize) = true;
             grown_to(&mut sources, dst.index()).push(flow.src);
         }
-        Self { intakes: intakes(sources), ..tally }
+        Self { inflows: inflows(sources), ..tally }
     }
 
     /// Whether any flow has this `tag`.
