@@ -33,7 +33,7 @@ pub fn prefetch_start<T>(items: &[T]) {
 
 /// Asks for the line in order to write it. One that came from another core would otherwise be
 /// fetched twice: once to share it, and once to own it.
-#[cfg(target_arch = "x86_64")]
+#[cfg(all(target_arch = "x86_64", not(miri)))]
 #[expect(unsafe_code, reason = "stable Rust has no safe prefetch")]
 #[inline(always)]
 fn prefetch_line(address: *const u8) {
@@ -44,5 +44,5 @@ fn prefetch_line(address: *const u8) {
     }
 }
 
-#[cfg(not(target_arch = "x86_64"))]
+#[cfg(any(not(target_arch = "x86_64"), miri))]
 fn prefetch_line(_: *const u8) {}
