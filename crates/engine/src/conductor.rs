@@ -8,7 +8,7 @@ use fabric_records::Summary;
 
 use crate::clerk::Clerk;
 use crate::crew::Crew;
-use crate::stop::{End, Stop};
+use crate::stop::{End, Stop, Waits};
 use crate::{Error, Watch};
 
 pub(crate) struct Conductor<'a> {
@@ -22,13 +22,13 @@ impl Conductor<'_> {
     pub fn conduct(self, crew: &mut dyn Crew) -> Result<Summary, Error> {
         let Self { experiment, mut clerk, watch, mut stop } = self;
         let payload = experiment.expected_payload().max(1.0);
-        let time_to_settle = experiment.fabric.time_to_settle();
+        let waits = Waits::of(&experiment.fabric);
         let mut began = None;
         let (end, census, now) = loop {
             let now = stop.until;
             let survey = crew.advance(stop.from, now)?;
             began.get_or_insert_with(|| UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64());
-            let (end, census) = (stop.pass(&survey, time_to_settle), survey.census);
+            let (end, census) = (stop.pass(&survey, waits), survey.census);
             clerk.add(survey.records)?;
             (watch.on_progress)((census.payload_sent.as_f64() / payload).min(1.0));
             if let Some(end) = end {

@@ -1,7 +1,7 @@
 //! The fabric times at which all nodes stand still, and whether a run ends at one.
 
-use fabric_model::Census;
 use fabric_model::units::{Bytes, Duration, Time};
+use fabric_model::{Census, Fabric};
 use serde::{Deserialize, Serialize};
 
 use crate::crew::Survey;
@@ -16,7 +16,7 @@ pub(crate) enum End {
     Drained,
     /// Packets wait in buffers, and none will ever move.
     Deadlock,
-    /// Messages remain, and nothing will ever happen again.
+    /// Messages or steps remain, and none will ever start.
     Stalled,
     /// The user asked.
     Interrupted,
@@ -30,18 +30,39 @@ pub(crate) struct Stop {
     /// Where everyone stops next.
     pub until: Time,
     stillness: Stillness,
+    idleness: Idleness,
+}
+
+/// How long nothing must happen, for it to be certain that nothing will.
+#[derive(Clone, Copy)]
+pub(crate) struct Waits {
+    /// To packets in buffers.
+    deadlock: Duration,
+    /// To hosts that wait for each other: every notice has come, and every timeout has run out.
+    stall: Duration,
+}
+
+impl Waits {
+    pub fn of(fabric: &Fabric) -> Self {
+        let deadlock = fabric.time_to_settle();
+        let stall = deadlock + fabric.notice_delay + fabric.settings.nic.retransmit_timeout;
+        Self { deadlock, stall }
+    }
 }
 
 impl Stop {
     /// Given how things stand here, says why the run is over, or else moves on to the next stop.
-    pub fn pass(&mut self, survey: &Survey, time_to_settle: Duration) -> Option<End> {
+    pub fn pass(&mut self, survey: &Survey, waits: Waits) -> Option<End> {
         let Survey { next_event, census, .. } = *survey;
         let still_since = self.stillness.since(census, self.until);
+        let idle_since = self.idleness.since(census, self.until);
         if census.busy_hosts == 0 {
             Some(End::Drained)
-        } else if still_since.is_some_and(|since| next_event > since + time_to_settle) {
+        } else if still_since.is_some_and(|since| next_event > since + waits.deadlock) {
             Some(End::Deadlock)
-        } else if next_event == Time::NEVER {
+        } else if next_event == Time::NEVER
+            || idle_since.is_some_and(|since| next_event > since + waits.stall)
+        {
             Some(End::Stalled)
         } else {
             (self.from, self.until) = (next_event, next_event.next_multiple(EPOCH));
@@ -61,10 +82,30 @@ struct Stillness {
 impl Stillness {
     /// If packets wait and nobody expects a change, since when nothing has moved.
     fn since(&mut self, census: Census, now: Time) -> Option<Time> {
+        // What hosts tell each other moves no packet.
+        let census = Census { waiting_hosts: 0, notices: 0, ..census };
         let may_change = census.draining_hosts + census.expectant_nodes > 0;
         if census != self.last_census || may_change {
             (self.last_census, self.since) = (census, now);
         }
         (census.buffered > Bytes::ZERO && !may_change).then_some(self.since)
+    }
+}
+
+/// Notices hosts that all wait for each other. Events need not run out then, since a node that
+/// pauses its peers for ever keeps repeating itself.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Idleness {
+    notices: u64,
+    since: Option<Time>,
+}
+
+impl Idleness {
+    /// If every busy host waits and no fault is to come, since when none has had any news.
+    fn since(&mut self, census: Census, now: Time) -> Option<Time> {
+        let is_idle = census.waiting_hosts == census.busy_hosts && census.expectant_nodes == 0;
+        let had_news = std::mem::replace(&mut self.notices, census.notices) != census.notices;
+        self.since = is_idle.then(|| self.since.filter(|_| !had_news).unwrap_or(now));
+        self.since
     }
 }

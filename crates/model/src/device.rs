@@ -37,6 +37,10 @@ pub(crate) enum Timers {
 pub struct Census {
     /// Hosts with a message still to start or to finish.
     pub busy_hosts: u64,
+    /// Those of them that will do nothing until another host does something.
+    pub waiting_hosts: u64,
+    /// How many notices hosts have had from each other.
+    pub notices: u64,
     /// Hosts that are working through packets that they have received.
     pub draining_hosts: u64,
     /// Nodes that know of a fault, a repair or new routes still to come.

@@ -2,7 +2,7 @@
 
 use fabric_records::{MessageRow, Outcome, Status};
 
-use crate::harness::Setup;
+use crate::harness::{Setup, flow};
 
 const NOTICE_NS: u64 = 1000;
 
@@ -133,4 +133,37 @@ fn multishots_and_barriers_count_firings_in_the_order_that_they_happen() {
         let messages = matrix(&flows, trigger).deliver().messages();
         assert_eq!(starts(&messages[3..]), firings.map(|id| messages[id].acked_ns.unwrap()));
     }
+}
+
+/// The first receive takes rank 1's only message, so the second waits for ever.
+fn a_wildcard_takes_the_wrong_message() -> Setup {
+    let receiver = "a: recv 8b from -1; b: recv 8b from 1; b requires a";
+    goal(&[receiver, "send 8b to 0", "c: calc 100000; s: send 8b to 0; s requires c"])
+}
+
+#[test]
+fn a_schedule_that_can_never_end_stalls() {
+    let results = a_wildcard_takes_the_wrong_message().run();
+    assert_eq!(results.summary().reason.as_deref(), Some("stalled"));
+    assert_eq!(results.summary().messages.delivered, 2);
+}
+
+#[test]
+fn it_stalls_even_if_a_bystander_sends_pause_frames_for_ever() {
+    let storm = "kind = 'pause_storm', a = 5, at = '0us'";
+    let results = a_wildcard_takes_the_wrong_message().load("faults", storm).run();
+    assert_eq!(results.summary().reason.as_deref(), Some("stalled"));
+}
+
+#[test]
+fn hosts_that_only_wait_for_slow_news_of_failures_have_not_stalled() {
+    let link = |id: u64| flow(1 + id as u32 % 4, 0, 1000).after(id.checked_sub(1));
+    let results = (Setup::star(6).flows((0..8).map(link)))
+        .load("faults", "kind = 'crash', a = 0, at = '0us'")
+        .set("dependencies.notice_delay", "500ms")
+        .run();
+    assert_eq!(
+        (results.summary().status, results.summary().messages.failed),
+        (Status::Finished, 8)
+    );
 }

@@ -63,6 +63,7 @@ pub(crate) struct Nic {
     meter: Option<Box<Meter>>,
     /// Replies that wait out the reaction time or a CNP interval, soonest first.
     delayed: VecDeque<(Time, PortId, Box<Packet>)>,
+    notices_read: u64,
 }
 
 impl Nic {
@@ -84,6 +85,7 @@ impl Nic {
             unpacker: fabric.is_live.then(Box::default),
             meter: (fabric.metered_host == Some(id)).then(Box::default),
             delayed: VecDeque::new(),
+            notices_read: 0,
         }
     }
 
@@ -172,6 +174,7 @@ impl Nic {
     }
 
     fn read_notice(&mut self, notice: Notice, cx: &mut Context<'_>) {
+        self.notices_read += 1;
         match notice {
             Notice::Settled(cue, fate) => self.workload.learn_of_cue(cx.now, cue, fate),
             Notice::Abandoned(envelope, connection) => {
@@ -361,8 +364,12 @@ impl Device for Nic {
 
     fn census(&self, fabric: &Fabric) -> Census {
         let is_draining = self.intake.as_ref().is_some_and(|i| i.next_done() != Time::NEVER);
+        let (is_sending, has_more) = (self.sender.is_busy(), !self.workload.is_done(&fabric.loads));
+        let is_waiting = has_more && !is_sending && self.workload.next_start() == Time::NEVER;
         Census {
-            busy_hosts: u64::from(self.sender.is_busy() || !self.workload.is_done(&fabric.loads)),
+            busy_hosts: u64::from(is_sending || has_more),
+            waiting_hosts: u64::from(is_waiting),
+            notices: self.notices_read,
             draining_hosts: u64::from(is_draining),
             expectant_nodes: u64::from(self.changes.next_time() != Time::NEVER),
             buffered: Bytes::ZERO,
