@@ -1,7 +1,10 @@
 //! The four promises, judged from a run's records alone.
 //!
 //! This crate does not depend on the model or the engine, so a mistake there cannot excuse itself
-//! here. Each promise has a file. The summary is trusted for settings, never for totals.
+//! here. The summary is trusted for settings, never for totals.
+//!
+//! Promise 1 is `drops`, promise 2 `deliveries` and `order`, promise 3 `pauses`, and promise 4
+//! `folder`. They know the links from `wiring`, and what faults had disabled from `outages`.
 
 mod deliveries;
 mod drops;

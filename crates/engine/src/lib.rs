@@ -1,11 +1,18 @@
 //! Virtual time, and the placement of nodes on threads, processes and machines.
 //!
 //! Nothing that a node sends arrives sooner than one link delay later, so nodes can live through a
-//! *window* of that length without hearing from each other. A `shard` runs some of the nodes
-//! window by window, as far as `lookahead` allows. `threads`, `processes` and `machines` each keep
-//! several shards in step. The `conductor` stops everyone at fixed fabric times to take their
-//! records and to decide whether the run is over. Windows differ between placements; nothing that
-//! is recorded does. At some stops it takes a `checkpoint`, from which a later `attempt` can go on.
+//! *window* of that length without hearing from each other. Windows differ between placements;
+//! nothing that is recorded does.
+//!
+//! From the top down:
+//!
+//! 1. [`run`] makes an `attempt`, and another from the last `checkpoint` if a process is lost.
+//! 2. The `conductor` takes the run from one `stop` to the next. There it hands the nodes' records
+//!    to the `clerk`, who saves them up for the `recorder` to turn into tables and a digest.
+//! 3. It drives a `crew`, which is `threads`, `processes` or `machines`, as the [`Placement`] says.
+//!    Each deals the nodes by a `partition`, and keeps the parts in step in its own way.
+//! 4. A `shard` runs one part window by window, as far as `lookahead` allows. Its nodes start from
+//!    an `origin`: a load, a snapshot, or another thread.
 
 mod attempt;
 mod checkpoint;

@@ -3,6 +3,19 @@
 //! This crate opens no file or socket, reads no clock and shares nothing that changes. A node is
 //! given what arrived on its ports and how far to run, and answers with what it sent and what it
 //! wrote down. It calls no platform maths library, so every machine computes the same.
+//!
+//! From the bottom up:
+//!
+//! 1. [`units`], [`ids`], [`random`] and `agenda` (a node's timers) are the vocabulary.
+//! 2. [`topology`], [`settings`], [`schemes`], [`workload`] and [`fault`] describe a run. An
+//!    [`Experiment`] checks them and holds them, and its [`Fabric`] is the part that nodes read.
+//! 3. [`packet`] and `control` are what crosses a link, and [`record`] is what nodes write down.
+//! 4. `port` is one end of a link, with PFC and the watchdog's timers.
+//! 5. `switch` and `nic` are the two `device`s. Each acts on a `context`, and nothing else.
+//! 6. [`Node`] is either of them, and with [`Outbox`] is all that an engine needs.
+//!
+//! [`parcel`] and `screening` serve only a live fabric, and [`tap`] only packet captures.
+//! [`prefetch()`], `spares`, `reuse` and every method called `warm` change nothing but speed.
 
 mod agenda;
 mod compatibility;

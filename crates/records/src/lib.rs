@@ -3,6 +3,12 @@
 //! A [`RunWriter`] makes a folder and streams rows into its Parquet tables; a [`Run`] reads one
 //! back. Rows are plain integers and words. This crate knows nothing of the model, so whatever
 //! judges a run from its records shares no logic with what produced them.
+//!
+//! - `tables` declares every table, and `summary` is `summary.json`. Start there.
+//! - `writer`, `folder` and `lock` make a folder that is never wrongly marked as finished.
+//! - `table`, `cell` and `column` turn rows into Parquet and back.
+//! - [`Records`] has all of a run's tables at hand. A [`LongTable`] is read again for each pass if
+//!   it is too long to hold, and a [`Pile`] sorts in bounded memory.
 
 mod cell;
 mod column;

@@ -3,12 +3,12 @@
 //!
 //! [`Scenario::load`] works in steps:
 //!
-//! 1. `layers` lists the scenario file and the flags as `document` trees, which are merged. Every
-//!    value remembers the place where it was written.
+//! 1. `layers` lists the file and flags of a [`Request`] as `document` trees, which are merged.
+//!    Every value remembers the place where it was written.
 //! 2. `file` reads the merged tree into structs, and `column` does so for each scheme.
 //! 3. `topology` and `flows` build what no seed changes, from files that `inputs` reads. A
 //!    [`Loader`] shares both between scenarios that differ only in other keys.
-//! 4. `loads` draws the rest, again for each seed.
+//! 4. `loads` and `faults` draw the rest, again for each seed.
 
 mod advice;
 mod column;

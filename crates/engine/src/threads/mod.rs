@@ -1,8 +1,9 @@
 //! A shard on each of a team of threads.
 //!
 //! The caller's thread is the first of them, and gives the others their orders. Between two of the
-//! conductor's stops they keep in step by themselves (`stepper`). At a stop the `foreman` may ask for
-//! a larger or smaller team, and the nodes are then dealt again.
+//! conductor's stops they keep in step by themselves (`stepper`): mail and clocks pass through the
+//! `post`, and `hearing` says how far they let a band run. At a stop the `foreman` may ask for a
+//! larger or smaller team, and the nodes are then dealt again.
 
 mod foreman;
 mod hearing;

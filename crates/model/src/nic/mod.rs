@@ -1,4 +1,13 @@
 //! A host: its applications, and the NIC that carries their messages.
+//!
+//! The `sender` has a `connection` for each peer, which cuts packets from a `stream` as fast as its
+//! `throttle` allows. They leave by an `outlet`, and the peer's `receiver` answers them. The rest is
+//! there only when a run needs it:
+//!
+//! - selective repeat: `scoreboard`, `loss_detector` and `reorder_buffer`;
+//! - credit: `requests` and `grants`;
+//! - a slow or frozen receiver: `intake`;
+//! - a live fabric: `packer` and `unpacker`.
 
 mod connection;
 mod failures;
