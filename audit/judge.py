@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 
 from .check import checks_in
 from .cluster import checks as cluster_checks
-from .cluster import queue_checks, visitor_checks
+from .cluster import crash_checks, queue_checks, visitor_checks
 from .console import say
 from .folders import deliveries, drops, pauses, status
 from .folders.run import Run
@@ -27,7 +27,7 @@ MODULES = {
     "runs": [runs_checks],
     "live": [live_checks, limit_checks],
     "studies": [studies_checks],
-    "cluster": [cluster_checks, queue_checks, visitor_checks],
+    "cluster": [cluster_checks, crash_checks, queue_checks, visitor_checks],
 }
 FOLDER_CHECKS = checks_in(drops, deliveries, pauses, status)
 CHECKS = {check.name: check for modules in MODULES.values() for check in checks_in(*modules) + FOLDER_CHECKS}

@@ -11,6 +11,7 @@ from .lab import sandbox
 # The kind of history that each leaves, and its function. Longest first, so that they end together.
 PARTS = {
     "cluster": ("cluster", "cluster.faults:audit"),
+    "crashes": ("cluster", "cluster.crashes:audit"),
     "queue": ("cluster", "cluster.queue:audit"),
     "live": ("live", "live.faults:audit"),
     "scenarios": ("runs", "runs.campaign:audit"),

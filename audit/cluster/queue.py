@@ -1,18 +1,15 @@
-"""Stories about who gets a core, and for what: owners, cancelling, crashes and checkpoints. Each has a fault in it."""
+"""Stories about what the cluster runs, and for whom. Each has a fault in it."""
 
-import signal
 import time
 
 from ..binary import Command
 from ..files import hashes
-from ..lab.machine import partitioned, powered_off, send_signal
+from ..lab.machine import partitioned, powered_off
 from ..waiting import until
 from .drill import drill
 from .sweep import Sweep, teach
 from .team import Team
 from .users import SCENARIO
-
-OFTEN, NEVER = ["--checkpoint-every", "300ms"], ["--checkpoint-every", "never"]
 
 
 def restart_the_servers(stage):
@@ -86,65 +83,26 @@ def ask_again_for_a_deadlock(stage):
     stage.recorder.note("asked_again", **note, before=before, after=frozen.runs())
 
 
-def poison(stage, what, harm):
-    """A run that brings down whatever runs it, until it is given up. Then it is asked for again, and left alone."""
-    run = Sweep(stage, "ann")
-    command, harmed = run.start(*NEVER), set()
-    deadline = time.monotonic() + 240
-    while command.is_running() and time.monotonic() < deadline:
-        for attempt in run.runs()[0]["attempts"]:
-            if not attempt["ended"] and attempt["started"] not in harmed:
-                worker = stage.team.worker_called(attempt["worker"])
-                until(lambda worker=worker: stage.team.children_on(worker), 2, every=0.01)
-                harmed.add(attempt["started"])
-                stage.note(f"kill a {what}", worker)
-                harm(worker)
-        time.sleep(0.05)
-    failing, given_up = command.wait(0), run.runs()[0]
-    again = Sweep(stage, "ann", name=run.name).start(*NEVER).wait(300)
-    stage.recorder.note("poison", kills=what, exits=[failing.exit, again.exit], run=given_up)
-
-
-def a_run_always_crashes(stage):
-    poison(stage, "run", lambda worker: send_signal(stage.team.children_on(worker), signal.SIGABRT))
-
-
-def a_run_always_kills_its_worker(stage):
-    def kill(worker):
-        stage.team.stop(worker)
-        stage.team.start(worker)
-
-    poison(stage, "worker", kill)
-
-
-def a_machine_crashes_every_run(stage):
-    """The usual users' commands must not fail for it."""
-    worker, deadline = stage.rng.choice(stage.team.workers), time.monotonic() + 15
-    stage.note("crash every run", worker)
-    while time.monotonic() < deadline:
-        send_signal(stage.team.children_on(worker), signal.SIGABRT)
-
-
-def lose_a_worker_after_a_checkpoint(stage, *flags):
-    """One of the two servers that have the checkpoint loses power too."""
-    team, run = stage.team, Sweep(stage, "ann")
-    command, key = run.start(*OFTEN, *flags), run.key()
+def save_and_delete(stage):
+    """A result that was saved is no run of the cluster's. Both are then deleted while a server is away."""
+    team, users, server = stage.team, stage.clients.users, stage.servers()[0]
+    saved = Sweep(stage, "ann", name=f"saved-{time.time_ns()}")
+    words = ["run", users.scenario("small"), "--scheme", "hpcc", "--set", f"name={saved.name}", "--out"]
+    Command(*words, saved.out / "here", "--threads", 1).must_succeed()
+    exits = [users.start("save", saved.out / "here").wait().exit, users.start(*words, saved.out / "there").wait().exit]
+    runs = saved.records()
+    bundles = {run["result"]["bundle"] for run in runs}
 
     def keepers():
-        found = [server for server in team.servers if any(team.data_of(server).glob(f"pending/{key}/**/latest"))]
-        return found if len(found) > 1 else []
+        return [machine.name for machine in team.servers if bundles & set(team.stored_files(machine))]
 
-    kept_by = until(keepers, 120, every=0.02)
-    workers = [team.worker_called(attempt["worker"]) for attempt in run.runs()[0]["attempts"] if not attempt["ended"]]
-    off, since = workers + kept_by[:1], time.time()
-    stage.note("power loss", *off)
-    with powered_off(off):
-        command.wait(300)
-    stage.recorder.note("resuming", flags=flags, since=since, copies=len(kept_by), exit=command.exit, run=run.runs()[0])
-
-
-def lose_the_host_of_a_split_run(stage):
-    lose_a_worker_after_a_checkpoint(stage, "--processes", 2)
+    until(lambda: server.name in keepers(), 60)
+    stage.note("power loss", server)
+    with powered_off([server]):
+        exits.append(users.start("runs", "delete", *(run["key"] for run in runs)).wait().exit)
+    team.heal(after="a deletion")
+    until(lambda: not keepers(), 120, every=1)
+    stage.recorder.note("deleting", exits=exits, bundles=len(bundles), keepers=keepers())
 
 
 def tune_through_a_lost_disk(stage):
@@ -176,11 +134,7 @@ FAULTS = [
     owners_compete,
     cancel_behind_a_servers_back,
     ask_for_the_same_runs,
-    a_run_always_crashes,
-    a_run_always_kills_its_worker,
-    a_machine_crashes_every_run,
-    lose_a_worker_after_a_checkpoint,
-    lose_the_host_of_a_split_run,
+    save_and_delete,
 ]
 
 

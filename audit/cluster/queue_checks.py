@@ -6,15 +6,10 @@ from ..check import Check, first
 
 # Servers choose from counts in their memory, which may lag.
 LAG_SECONDS = 1
-LOSSES_TO_FAIL = {"run": 3, "worker": 6}
 
 
 def figures(history):
     return {"choices between owners": sum(1 for contest in history["contest"] for _ in choices(contest))}
-
-
-def finished_attempt(run):
-    return next((attempt for attempt in run["attempts"] if attempt["status"] == "finished"), None)
 
 
 def choices(contest):
@@ -114,38 +109,22 @@ def _(history):
 
 
 @Check
-def a_crashing_run_fails_alone(history):
-    """It fails with a reason after 3 crashes, tried on several machines, or 6 lost workers. Asked again, it finishes."""
-    for story in history["poison"]:
-        run, allowed = story.run, LOSSES_TO_FAIL[story.kills]
-        ends = sorted(attempt["ended"] or math.inf for attempt in run["attempts"])
-        is_on_time = len(ends) >= allowed and all(row["started"] < ends[allowed - 1] for row in run["attempts"])
-        has_moved = story.kills == "worker" or len({attempt["worker"] for attempt in run["attempts"]}) > 1
-        if not (story.exits == [3, 0] and run["state"] == "failed" and run["reason"] and is_on_time and has_moved):
-            yield str(story)
+def saved_is_no_run(history):
+    """A result from `save` is never used in place of a run."""
+    yield from (str(story) for story in history["deleting"] if any(story.exits) or story.bundles != 2)
 
 
-@a_crashing_run_fails_alone.forgery
+@saved_is_no_run.forgery
 def _(history):
-    del first(history["poison"]).run["attempts"][2:]
+    first(history["deleting"]).bundles = 1
 
 
 @Check
-def runs_resume_from_checkpoints(history):
-    """A run, whole or split, goes on from its checkpoint, though its worker and one of the two copies are gone."""
-    for story in history["resuming"]:
-        attempt = finished_attempt(story.run)
-        has_restarted = attempt and attempt["started"] > story.since and not story.run["resumed_from_ns"]
-        if story.exit != 0 or story.copies < 2 or not attempt or has_restarted:
-            yield str(story)
+def deleting_frees_every_disk(history):
+    """A deleted result leaves every disk, even that of a server that was away."""
+    yield from (str(story) for story in history["deleting"] if story.keepers)
 
 
-def forget_a_checkpoint(history, is_split):
-    def has_resumed(story):
-        return bool(story.flags) == is_split and story.run["resumed_from_ns"]
-
-    first(history["resuming"], has_resumed).run["resumed_from_ns"] = None
-
-
-runs_resume_from_checkpoints.forgery(lambda history: forget_a_checkpoint(history, is_split=False))
-runs_resume_from_checkpoints.forgery(lambda history: forget_a_checkpoint(history, is_split=True))
+@deleting_frees_every_disk.forgery
+def _(history):
+    first(history["deleting"]).keepers.append("another")

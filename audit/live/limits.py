@@ -5,10 +5,12 @@ Four hosts have the usual clients. Each story has others to itself, and leaves t
 
 import contextlib
 import random
+import re
 import socket
 import time
 
 from .. import plan
+from ..binary import Command
 from ..waiting import side_by_side, until
 from .bulk import Reader, Writer
 from .clients import Clients
@@ -98,6 +100,31 @@ def send_the_largest_payload(stage):
     drain(stage, "largest payload", writer, readers)
 
 
+def kill_the_commands(stage):
+    """`send` is killed and repeated with its key. `recv` is killed and goes on from its last line. Both outlast a NIC."""
+    key, count = time.time_ns(), 3000
+
+    def command(verb, host, *words):
+        return Command(verb, "--to-nic", address(stage, host), "--token", TOKEN, *words)
+
+    def send():
+        return command("send", 7, "--to", 15, "--key", key, "--count", count, "--bytes", "32KiB")
+
+    sender, receiver = send(), command("recv", 15)
+    time.sleep(stage.rng.uniform(0.5, 1.5))
+    stage.note("kill", "send", "recv")
+    said, heard = sender.wait(0).text, receiver.wait(0).text
+    positions = re.findall(r"^received position=(\d+) .*\n", heard, re.MULTILINE)
+    rest = ["--count", count - len(positions), *(["--after", positions[-1]] if positions else [])]
+    sender, receiver = send(), command("recv", 15, *rest)
+    black_out(stage, stage.rng.choice([7, 15]))
+    said, heard = said + sender.wait(300).text, heard + receiver.wait().text
+    more = command("recv", 15).wait(3).text  # A duplicate would still be there.
+    endings = {key: word for word, key in re.findall(r"^(delivered|failed) .* key=(\S+) ", said, re.MULTILINE)}
+    sent, received = [f"{key}-{number}" for number in range(count)], re.findall(r" key=(\S+) .*\n", heard + more)
+    stage.fabric.recorder.note("bulk", story="commands", sent=sent, endings=endings, received=received)
+
+
 def say_too_much_or_too_little(stage):
     hello, send = f"hello 1 {TOKEN}\n", "send stranger 1 3 1\nx"
     requests = {
@@ -145,6 +172,7 @@ FAULTS = [
     fill_an_inbox,
     outgrow_the_keys,
     send_the_largest_payload,
+    kill_the_commands,
     say_too_much_or_too_little,
     crowd_a_nic,
 ]

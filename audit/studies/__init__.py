@@ -1,1 +1,1 @@
-"""Sweeps, tuning, buffer sizing and reports on one machine, cut short and begun again."""
+"""Comparisons, sweeps, tuning, buffer sizing and reports on one machine, cut short and begun again."""

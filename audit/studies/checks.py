@@ -10,7 +10,9 @@ def studies(history, *roles):
 
 
 def describe(study):
-    return f"{study.kind} in {study.folder} after {study.after}: exit {study.exit}, {study.said!r}"
+    return (
+        f"{study.kind} in {study.folder} after {study.after}: exit {study.exit}, {study.said if study.exit else ''!r}"
+    )
 
 
 def figures(history):
@@ -47,7 +49,7 @@ def _(history):
 
 @same_answer.forgery
 def _(history):
-    first(studies(history, "attempt"), lambda study: not study.files["sweep.csv"]).exit = 0
+    first(studies(history, "attempt"), lambda study: not all(study.files.values())).exit = 0
 
 
 @Check
@@ -55,7 +57,7 @@ def no_run_is_done_twice(history):
     """A run that has a result in the folder keeps that very result, through every later fault and command."""
     for looks in grouped(history["study"], lambda study: study.folder).values():
         for earlier, later in zip(looks, looks[1:]):
-            if changed := [run[:12] for run, began in earlier.results.items() if later.results.get(run) != began]:
+            if changed := [run[:17] for run, began in earlier.results.items() if later.results.get(run) != began]:
                 yield f"{changed}, there after {earlier.after}, were lost or done again: {describe(later)}"
 
 
@@ -84,7 +86,7 @@ def pages_tell_the_truth(history):
     for listing in history["listing"]:
         for run, state in listing.states.items():
             if state != ("finished" if run in listing.results else "incomplete"):
-                yield f"at {listing.at:.1f} {run[:12]} is shown as {state}"
+                yield f"at {listing.at:.1f} {run[:17]} is shown as {state}"
         if listing.results and not listing.states:
             yield f"at {listing.at:.1f} none of {len(listing.results)} results is shown"
         if 200 in listing.strangers:

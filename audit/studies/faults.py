@@ -12,7 +12,7 @@ from .reports import report_a_long_run
 from .study import STUDIES, Study
 
 # Results between faults: few enough that a study meets every fault.
-RESULTS = {"sweep": 2, "tune": 8, "buffer": 2, "uneven": 3}
+RESULTS = {"sweep": 2, "tune": 8, "buffer": 2, "comparison": 2, "uneven": 3}
 
 
 def kill(study):

@@ -21,6 +21,7 @@ STUDIES = {
         ["sweep.csv", "tuned.toml", "tuning.json"],
     ),
     "buffer": ("4ms", "buffer --seeds 2 --set requirements.paused_share=5%", ["sweep.csv", "buffer.json"]),
+    "comparison": ("8ms", "run --seeds 12", ["verdict.json"]),
     # The short runs end first, and leave their cores to the long one.
     "uneven": (
         "4ms",
@@ -28,6 +29,11 @@ STUDIES = {
         ["sweep.csv"],
     ),
 }
+
+
+def run_name(path):
+    """Of a run's folder, or of the file that a study keeps beside it or in its place."""
+    return "/".join(path.removesuffix(".json").split("/")[-2:])
 
 
 class Study:
@@ -41,19 +47,21 @@ class Study:
     def start(self, threads, *flags):
         verb, *words = STUDIES[self.kind][1].split()
         words += ["--threads", threads, "--out", self.out, *flags]
+        if verb == "run" and self.command:
+            words.append("--resume")
         self.command = Command(verb, self._scenario, *words, on=self.machine)
 
     def results(self):
         """When each run that has a result began, which would change if it were done again."""
         found = {}
-        for file in [*self.out.glob("runs/*/summary.json"), *self.out.glob("runs/*.json")]:
+        for file in [*self.out.glob("*/*/summary.json"), *self.out.glob("runs/*.json")]:
             try:
                 summary = json.loads(file.read_text())
             except (OSError, ValueError):
                 continue
-            summary, run = summary.get("summary", summary), file.relative_to(self.out / "runs").parts[0]
+            summary, run = summary.get("summary", summary), file.parent if file.name == "summary.json" else file
             if summary["status"] == "finished":
-                found[run.removesuffix(".json")] = summary["began_unix_seconds"]
+                found[run_name(str(run))] = summary["began_unix_seconds"]
         return found
 
     def await_results(self, more):
@@ -78,7 +86,7 @@ class Study:
         token = until(lambda: re.search(r"://\w+:(\w+)@", log.read_text()), 60)[1]
         server = Server(f"https://{address}", token, authority=None)
         rows = pages.listed_runs(until(lambda: server.page("runs"), 60))
-        states = {run.rsplit("/", 1)[-1].removesuffix(".json"): state for run, _, state in rows}
+        states = {run_name(run): state for run, _, state in rows}
         strangers = [server.request(f"{server.url}/runs", None), server.request(f"http://{address}/runs", token)]
         self.note("listing", states=states, results=list(results), strangers=[status for status, _ in strangers])
         serve.wait(0)
