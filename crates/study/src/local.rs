@@ -8,7 +8,7 @@ use std::sync::Mutex;
 use fabric_engine::Watch;
 use fabric_records::{FolderLock, Run};
 
-use crate::error::{At, Error};
+use crate::error::Error;
 use crate::lanes::{Lane, side_by_side};
 use crate::{Batch, BatchWatch, Job, Key, Measured, Outcome, Progress, Runner, files};
 
@@ -139,23 +139,5 @@ impl Runner for Local {
     /// Nothing here outlives its process.
     fn cancel(&self, _: Key) -> Result<(), Error> {
         Ok(())
-    }
-
-    fn fetch(&self, job: Key, dir: &Path) -> Result<(), Error> {
-        let folder = self.folder(job);
-        let entries = fs::read_dir(&folder).at(&folder)?;
-        dir.parent()
-            .map_or(Ok(()), fs::create_dir_all)
-            .and_then(|()| fs::create_dir(dir))
-            .at(dir)?;
-        let mut names = entries
-            .map(|it| Ok(it?.file_name()))
-            .collect::<std::io::Result<Vec<_>>>()
-            .at(&folder)?;
-        // Until it has its summary, a folder is not a run.
-        names.sort_by_key(|name| name == "summary.json");
-        names
-            .iter()
-            .try_for_each(|name| fs::copy(folder.join(name), dir.join(name)).map(drop).at(dir))
     }
 }

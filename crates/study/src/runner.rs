@@ -1,6 +1,5 @@
 //! What sweeps and searches ask of a machine or a cluster.
 
-use std::path::Path;
 use std::sync::atomic::AtomicBool;
 
 use serde::{Deserialize, Serialize};
@@ -18,9 +17,6 @@ pub trait Runner {
 
     /// Ends whatever of a batch would go on without this process. Results so far are kept.
     fn cancel(&self, batch: Key) -> Result<(), Error>;
-
-    /// Puts the run folder of a job that has a result at `dir`, which must not exist yet.
-    fn fetch(&self, job: Key, dir: &Path) -> Result<(), Error>;
 }
 
 /// Jobs that are asked for together.

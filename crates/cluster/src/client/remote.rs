@@ -85,10 +85,6 @@ impl Runner for Remote {
             cancelled => Ok(cancelled?),
         }
     }
-
-    fn fetch(&self, job: Key, dir: &Path) -> Result<(), fabric_study::Error> {
-        Ok(self.wait(self.client.fetch(job.into(), dir)).map(drop)?)
-    }
 }
 
 impl From<crate::Error> for fabric_study::Error {

@@ -88,9 +88,8 @@ fn an_interrupted_run_is_not_remembered_as_done() {
 
     let (outcomes, progress) = run(&runner, &batch);
     assert_eq!((progress.done, progress.reused), (1, 0));
-    let copy = desk.0.path().join("copy/seed-1");
-    runner.fetch(batch.jobs[0].0.key(), &copy).unwrap();
-    assert_eq!(Run::open(&copy).unwrap().summary, outcomes[0].measured().unwrap().summary);
+    let kept = Run::open(&runner.folder(batch.jobs[0].0.key())).unwrap();
+    assert_eq!(kept.summary, outcomes[0].measured().unwrap().summary);
 }
 
 #[test]

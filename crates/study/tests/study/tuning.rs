@@ -1,7 +1,6 @@
 //! Search spaces, budgets, fresh seeds and the tuned scenario.
 
 use std::collections::BTreeSet;
-use std::path::Path;
 
 use fabric_model::schemes::AnyScheme;
 use fabric_report::Metric;
@@ -22,10 +21,6 @@ impl Runner for Counting {
 
     fn cancel(&self, batch: Key) -> Result<(), Error> {
         self.0.cancel(batch)
-    }
-
-    fn fetch(&self, job: Key, dir: &Path) -> Result<(), Error> {
-        self.0.fetch(job, dir)
     }
 }
 
