@@ -1,11 +1,12 @@
 //! Many runs towards one answer.
 //!
-//! A [`Job`] is one run's inputs, complete, with a key that says whether it has been done before.
-//! A [`Runner`] turns a [`Batch`] of them into results: [`Local`] on this machine, or a cluster's
-//! client. On top of those are a [`sweep`], and two searches that run in rounds on a [`Bench`]: [`tune`]
-//! and [`buffer`].
+//! - A [`Job`] is one run's inputs, complete, with a key that says whether it has been done before.
+//!   A [`Planner`] makes many from one scenario, and [`Ready`] runs one into a folder.
+//! - A [`Runner`] turns a [`Batch`] of jobs into results: [`Local`] on this machine, whose cores
+//!   [`lanes`] shares out, or a cluster's client.
+//! - A [`sweep`] is one batch, over the values of some [`Axis`].
+//! - [`tune`] and [`buffer`] are searches. They choose each of their [`Rounds`] from the last.
 
-mod bench;
 pub mod buffer;
 mod error;
 mod execute;
@@ -16,13 +17,13 @@ pub mod lanes;
 mod local;
 mod planner;
 mod recovery;
+mod rounds;
 mod runner;
 pub mod sweep;
 mod text;
 pub mod tune;
 mod values;
 
-pub use bench::Bench;
 pub use error::Error;
 pub use execute::{Measured, Ready};
 pub use gauge::Gauge;
@@ -30,6 +31,7 @@ pub use job::{Attachment, BUILD, Job, JobMaker, Key};
 pub use local::{Keep, Local};
 pub use planner::{Changes, Planner, Seeds};
 pub use recovery::Recovery;
+pub use rounds::Rounds;
 pub use runner::{Batch, BatchWatch, JobOutline, Outcome, Outline, Progress, Runner};
 pub use values::{Axis, Range, Values};
 

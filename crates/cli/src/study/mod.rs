@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use fabric_report::Metric;
 use fabric_scenario::{Request, Scenario};
-use fabric_study::{BatchWatch, Bench, Keep, Local, Planner, Runner, Seeds};
+use fabric_study::{BatchWatch, Keep, Local, Planner, Rounds, Runner, Seeds};
 use serde::{Deserialize, Serialize};
 
 use crate::cores::cores;
@@ -95,7 +95,7 @@ impl RunnerArgs {
         &self,
         scenario: &str,
         command: &str,
-        search: impl FnOnce(&mut Bench<'_>) -> Result<Found, fabric_study::Error>,
+        search: impl FnOnce(&mut Rounds<'_>) -> Result<Found, fabric_study::Error>,
     ) -> Result<(Found, PathBuf), Failure> {
         let dir = self.dir(scenario, command);
         let refuse = |error| Failure::bad_input(format!("cannot make {}: {error}", dir.display()));
@@ -103,9 +103,9 @@ impl RunnerArgs {
         let runner = self.open(&dir, Keep::Metrics)?;
         let (tally, should_stop) = (Tally::new(), stop_on_signals().map_err(Failure::incomplete)?);
         let watch = BatchWatch { on_progress: &|it| tally.show(it), should_stop: &should_stop };
-        let mut bench = Bench::new(format!("{scenario} ({command})"), &*runner, &watch);
-        let found = search(&mut bench);
-        let written = bench.write_table(&dir);
+        let mut rounds = Rounds::new(format!("{scenario} ({command})"), &*runner, &watch);
+        let found = search(&mut rounds);
+        let written = rounds.write_table(&dir);
         Ok((found.and_then(|found| written.map(|()| found))?, dir))
     }
 

@@ -13,9 +13,9 @@ use fabric_scenario::Scenario;
 
 pub use ladder::Ladder;
 
-use crate::bench::Choice;
+use crate::rounds::Choice;
 use crate::tune::for_label;
-use crate::{Bench, Changes, Error, Measured, Planner, Seeds};
+use crate::{Changes, Error, Measured, Planner, Rounds, Seeds};
 
 /// Where to look.
 #[derive(Debug, Clone, Copy)]
@@ -83,7 +83,7 @@ impl Sizing {
 
 impl Sizer<'_> {
     /// Tries sizes, a round at a time, until every scheme has its answer.
-    pub fn run(&mut self, bench: &mut Bench<'_>) -> Result<(), Error> {
+    pub fn run(&mut self, rounds: &mut Rounds<'_>) -> Result<(), Error> {
         loop {
             let next = self.schemes.iter().enumerate().flat_map(|(owner, it)| {
                 it.ladder
@@ -110,7 +110,7 @@ impl Sizer<'_> {
                     ),
                 }
             }
-            for ((owner, size), runs) in tried.into_iter().zip(bench.run(&choices)?) {
+            for ((owner, size), runs) in tried.into_iter().zip(rounds.run(&choices)?) {
                 let fault = self.fault(&runs);
                 self.schemes[owner].ladder.0.insert(size, fault);
             }

@@ -19,8 +19,8 @@ pub use confirm::{Confirmation, Gain};
 pub use objective::Objective;
 pub use space::{Space, for_label};
 
-use crate::bench::Choice;
-use crate::{Axis, Bench, Changes, Error, Measured, Planner, Seeds};
+use crate::rounds::Choice;
+use crate::{Axis, Changes, Error, Measured, Planner, Rounds, Seeds};
 use search::Search;
 
 /// A round for each: how far along an axis its candidates may lie from their parents. The rounds do
@@ -124,17 +124,17 @@ impl Tuning {
 
 impl Tuner<'_> {
     /// Searches, and confirms the winners. All schemes share each round, which fills more cores.
-    pub fn run(mut self, bench: &mut Bench<'_>) -> Result<Tuned, Error> {
+    pub fn run(mut self, rounds: &mut Rounds<'_>) -> Result<Tuned, Error> {
         for (round, reach) in (1..).zip(REACHES) {
-            self.search(bench, (self.candidates * round).div_ceil(REACHES.len()), reach)?;
+            self.search(rounds, (self.candidates * round).div_ceil(REACHES.len()), reach)?;
         }
-        self.confirm(bench)
+        self.confirm(rounds)
     }
 
     /// Brings every search up to this many `candidates`.
     fn search(
         &mut self,
-        bench: &mut Bench<'_>,
+        rounds: &mut Rounds<'_>,
         candidates: usize,
         reach: f64,
     ) -> Result<(), Error> {
@@ -148,7 +148,7 @@ impl Tuner<'_> {
                 choices.push(choice);
             }
         }
-        let results = bench.run(&choices)?;
+        let results = rounds.run(&choices)?;
         let is_measured = |&metric: &Metric| {
             results.iter().flatten().any(|run| run.metrics.get(metric).is_some())
         };
@@ -167,7 +167,7 @@ impl Tuner<'_> {
         Ok(())
     }
 
-    fn confirm(self, bench: &mut Bench<'_>) -> Result<Tuned, Error> {
+    fn confirm(self, rounds: &mut Rounds<'_>) -> Result<Tuned, Error> {
         let mut choices = Vec::new();
         for (label, search) in &self.searches {
             let winner = Some(search.winner()).filter(|changes| !changes.is_empty());
@@ -175,7 +175,7 @@ impl Tuner<'_> {
                 choices.push(choice(self.planner, label, changes, &self.fresh_seeds)?);
             }
         }
-        let mut results = bench.run(&choices)?.into_iter();
+        let mut results = rounds.run(&choices)?.into_iter();
         let mut next = || results.next().expect("each choice has results");
         let (mut schemes, mut scenarios, mut kept) = (Vec::new(), Vec::new(), Vec::new());
         for (label, search) in self.searches {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use fabric_model::schemes::AnyScheme;
 use fabric_report::Metric;
 use fabric_study::tune::{Gain, Space, Tuned, Tuning, for_label};
-use fabric_study::{Bench, Error, Key, Planner, Seeds};
+use fabric_study::{Error, Key, Planner, Rounds, Seeds};
 
 use super::*;
 
@@ -35,7 +35,7 @@ fn tune(planner: &Planner, runner: &dyn Runner) -> Tuned {
     };
     let watch = BatchWatch { on_progress: &|_| (), should_stop: &AtomicBool::new(false) };
     let tuner = tuning.plan(planner, &planner.load(None, &[]).unwrap()).unwrap();
-    tuner.run(&mut Bench::new("test".into(), runner, &watch)).unwrap()
+    tuner.run(&mut Rounds::new("test".into(), runner, &watch)).unwrap()
 }
 
 #[test]

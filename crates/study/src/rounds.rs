@@ -5,8 +5,8 @@ use std::path::Path;
 use crate::sweep::Table;
 use crate::{Batch, BatchWatch, Changes, Error, Job, Measured, Outcome, Progress, Runner};
 
-/// Where a search does its runs.
-pub struct Bench<'a> {
+/// All the runs of one search.
+pub struct Rounds<'a> {
     runner: &'a dyn Runner,
     watch: &'a BatchWatch<'a>,
     /// The jobs of all rounds so far, and what became of them.
@@ -21,7 +21,7 @@ pub(crate) struct Choice {
     pub jobs: Vec<Job>,
 }
 
-impl<'a> Bench<'a> {
+impl<'a> Rounds<'a> {
     /// `watch` is told of each round's progress in turn.
     pub fn new(name: String, runner: &'a dyn Runner, watch: &'a BatchWatch<'a>) -> Self {
         Self { runner, watch, all: Batch { name, ..Batch::default() }, outcomes: Vec::new() }
