@@ -153,3 +153,13 @@ fn a_run_that_broke_a_promise_is_marked_in_the_table_and_the_verdict() {
     desk.call(args).exits(0).prints("note that it broke promise 1");
     assert_eq!(column(&desk, "broken_promises"), ["promise 1 (no drops but by a fault)", ""]);
 }
+
+#[test]
+fn a_sweep_does_not_leave_an_earlier_ones_verdicts_beside_its_table() {
+    let desk = Desk::with_scenario(INCAST);
+    desk.call("sweep scenario.toml --verdicts --out o").exits(0);
+    assert!(desk.path("o/verdicts.json").exists());
+
+    desk.call("sweep scenario.toml --set reads.0.bytes=8KiB --out o").exits(0);
+    assert!(!desk.path("o/verdicts.json").exists());
+}

@@ -9,6 +9,8 @@ use serde::Serialize;
 use super::Plan;
 use crate::{Error, Measured, Outcome, files};
 
+const FILE: &str = "verdicts.json";
+
 /// A verdict for each point whose runs all have results.
 #[derive(Debug, Serialize)]
 pub struct Verdicts(Vec<PointVerdict>);
@@ -44,6 +46,11 @@ impl Verdicts {
 
     /// Writes `verdicts.json`.
     pub fn write(&self, dir: &Path) -> Result<(), Error> {
-        files::write_json(&dir.join("verdicts.json"), self)
+        files::write_json(&dir.join(FILE), self)
+    }
+
+    /// Removes an earlier sweep's, which would be taken for those of the table beside it.
+    pub fn remove(dir: &Path) -> Result<(), Error> {
+        files::remove(&dir.join(FILE))
     }
 }

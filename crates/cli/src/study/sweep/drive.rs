@@ -63,7 +63,10 @@ pub fn drive(args: &Args, folder: &SweepFolder, plan: &Plan) -> Outcome {
     let table = Table { outline: &batch.outline(), outcomes: &outcomes };
     table.write(&folder.0)?;
     let verdicts = args.verdicts.then(|| Verdicts::of(plan, &outcomes));
-    verdicts.iter().try_for_each(|verdicts| verdicts.write(&folder.0))?;
+    match &verdicts {
+        Some(verdicts) => verdicts.write(&folder.0)?,
+        None => Verdicts::remove(&folder.0)?,
+    }
     let verdicts = verdicts.map(|verdicts| verdicts.text()).unwrap_or_default();
     let progress = Progress { reused, ..Progress::of(&outcomes) };
     let advice = match outcomes.contains(&RunOutcome::Pending) {
