@@ -224,8 +224,5 @@ fn describe(run: &RunRecord) -> String {
 }
 
 fn attempt_row(attempt: &Attempt) -> [String; 3] {
-    let outcome = attempt.ending.as_ref().map_or("under way".into(), |ending| {
-        ending.reason.as_ref().map_or("finished".into(), |reason| format!("incomplete: {reason}"))
-    });
-    [attempt.worker.clone(), local_time(attempt.started), outcome]
+    [attempt.worker.clone(), local_time(attempt.started), attempt.outcome()]
 }

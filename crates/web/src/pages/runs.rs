@@ -126,10 +126,6 @@ fn attempt(attempt: &Attempt) -> Markup {
     html! {
         td { (attempt.worker) }
         td { (time(attempt.started)) }
-        td { @match attempt.ending.as_ref().map(|ending| &ending.reason) {
-            None => "under way",
-            Some(None) => "finished",
-            Some(Some(reason)) => { "incomplete: " (reason) }
-        } }
+        td { (attempt.outcome()) }
     }
 }

@@ -297,6 +297,15 @@ impl RunRecord {
 }
 
 impl Attempt {
+    /// "under way", "finished", or why it is incomplete.
+    pub fn outcome(&self) -> String {
+        match self.ending.as_ref().map(|ending| &ending.reason) {
+            None => "under way".into(),
+            Some(None) => "finished".into(),
+            Some(Some(reason)) => format!("incomplete: {reason}"),
+        }
+    }
+
     fn cause(&self) -> Option<Cause> {
         self.ending.as_ref().map(|ending| ending.cause)
     }
