@@ -17,6 +17,7 @@ mod plan;
 mod seal;
 mod status;
 mod tuning;
+mod wiring;
 
 pub use control::{Launcher, down};
 pub use folder::Folder;

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::folder::{self, Folder};
 use crate::plan::Plan;
 use crate::seal;
+use crate::wiring::neighbours;
 
 const PULSE: &str = "pulse";
 
@@ -100,7 +101,7 @@ impl NodeStatus {
             pid,
             link: plan.layout.link_address(id),
             client: plan.client_address(id),
-            neighbours: crate::node::neighbours(&plan.fabric, id).len(),
+            neighbours: neighbours(&plan.fabric, id).len(),
             neighbours_up: current.neighbours_up,
             is_serving: current.is_serving,
             fabric_time_ns: last.now.as_nanos(),

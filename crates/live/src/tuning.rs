@@ -1,6 +1,5 @@
 //! Suits a scenario to the wall clock: its pace, its timeouts and its scale.
 
-use std::collections::BTreeSet;
 use std::time::Duration as WallTime;
 
 use anyhow::{Result, anyhow};
@@ -8,6 +7,8 @@ use fabric_model::units::{Bytes, Duration};
 use fabric_model::workload::Traffic;
 use fabric_model::{Experiment, Fabric};
 use serde::{Deserialize, Serialize};
+
+use crate::wiring::neighbours;
 
 /// The time on one core that is allowed for each promise to a neighbour. One takes up to 40 µs
 /// (journal/012), so an idle fabric leaves most of its cores to its clients.
@@ -43,8 +44,7 @@ impl Timing {
         let topology = &fabric.topology;
         let lookaheads = topology.cables().map(|cable| fabric.lookahead(cable));
         let step = lookaheads.min().unwrap_or(Duration::from_micros(1));
-        let neighbours = |id| topology.ports(id).iter().map(|it| it.peer).collect::<BTreeSet<_>>();
-        let promises: usize = topology.nodes().map(|id| neighbours(id).len()).sum();
+        let promises: usize = topology.nodes().map(|id| neighbours(fabric, id).len()).sum();
         let tick = BUDGET_OF_A_PROMISE * promises as u32 / cores as u32;
         let affordable = step.scaled(1.0 / tick.max(SHORTEST_TICK).as_secs_f64());
         Self {

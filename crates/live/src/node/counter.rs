@@ -14,9 +14,9 @@ use super::device::Device;
 use super::links::{Links, News};
 use super::lobby::listen;
 use super::wire::Message as Word;
-use super::witness::witness_of;
 use crate::diary::{Diary, Entry};
 use crate::plan::Plan;
+use crate::wiring::witness_of;
 
 /// Keeps clients' messages apart from the scenario's in the record.
 const CLIENT_IDS: u64 = 1 << 63;

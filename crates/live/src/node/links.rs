@@ -10,9 +10,10 @@ use rustix::event::{Timespec, poll};
 
 use super::credentials::Key;
 use super::lobby::{Guest, Lobby};
-use super::neighbour::{Neighbour, Stage, neighbours};
+use super::neighbour::{Neighbour, Stage};
 use super::wire::{Message, Socket, violation};
 use crate::plan::Plan;
+use crate::wiring::neighbours;
 
 const REDIAL_AFTER: WallTime = WallTime::from_millis(200);
 /// How many heartbeats a neighbour must miss.

@@ -27,8 +27,6 @@ use fabric_model::parcel::Parcel;
 use fabric_model::record::{Event, Record};
 use fabric_model::units::Time;
 
-pub(crate) use neighbour::neighbours;
-
 use crate::diary::{Diary, Entry};
 use crate::folder::{Folder, sync_names};
 use crate::plan::Plan;

@@ -45,14 +45,6 @@ pub(super) struct Session {
     next_frames: Vec<Time>,
 }
 
-/// Every node that `id` has a cable to, once, in order.
-pub(crate) fn neighbours(fabric: &Fabric, id: NodeId) -> Vec<NodeId> {
-    let mut peers: Vec<_> = fabric.topology.ports(id).iter().map(|port| port.peer).collect();
-    peers.sort_unstable();
-    peers.dedup();
-    peers
-}
-
 impl Neighbour {
     pub fn new(fabric: &Fabric, node: NodeId, id: NodeId) -> Self {
         let all = (0..).map(PortId).zip(fabric.topology.ports(node));

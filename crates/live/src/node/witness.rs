@@ -11,8 +11,8 @@ use fabric_model::Fabric;
 use fabric_model::ids::NodeId;
 
 use super::links::Links;
-use super::neighbour::neighbours;
 use super::wire::Message;
+use crate::wiring::{neighbours, witness_of};
 use crate::{folder, seal};
 
 pub(super) struct Witness {
@@ -22,12 +22,6 @@ pub(super) struct Witness {
     /// The hosts that are to be told their marks.
     owed: BTreeSet<NodeId>,
     is_saved: bool,
-}
-
-/// The node that remembers for `host`: the one at its first port.
-pub(super) fn witness_of(fabric: &Fabric, host: NodeId) -> Option<NodeId> {
-    let uplink = fabric.topology.ports(host).first();
-    uplink.filter(|_| fabric.topology.is_host(host)).map(|uplink| uplink.peer)
 }
 
 impl Witness {
