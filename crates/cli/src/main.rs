@@ -30,10 +30,15 @@ use clap::Parser;
 
 use args::{Args, Command};
 use exit::{Exit, Failure};
+use memory::Pages;
 
 fn main() -> ExitCode {
-    memory::keep_children_small();
-    let outcome = match Args::parse().command {
+    let command = Args::parse().command;
+    memory::give_children(match command {
+        Command::Sweep(_) | Command::Cluster(cluster::Command::Worker(_)) => Pages::Huge,
+        _ => Pages::Small,
+    });
+    let outcome = match command {
         Command::Init(args) => init::init(&args),
         Command::Describe(args) => describe::describe(&args),
         Command::Run(args) => run::run(&args),

@@ -18,15 +18,24 @@ const ARENAS: usize = 8;
 #[unsafe(export_name = "_rjem_malloc_conf")]
 static SETTINGS: &u8 = &OURS.to_bytes_with_nul()[0];
 
-/// Has the processes that this one starts use small pages. There may be thousands, and most need
-/// less memory than one huge page holds.
-///
+/// What the processes that this one starts are to use.
+pub enum Pages {
+    /// As this one. They simulate whole runs, and there is at most one for each core.
+    Huge,
+    /// There may be thousands, and most need less memory than one huge page holds.
+    Small,
+}
+
 /// It must be called before there is a second thread.
-pub fn keep_children_small() {
+pub fn give_children(pages: Pages) {
+    const OVERRIDE: &str = "_RJEM_MALLOC_CONF";
     #[expect(unsafe_code, reason = "children are started in several crates, and inherit this")]
-    // SAFETY: `main` calls this first, so no other thread can be reading the environment.
+    // SAFETY: `main` calls this before any command, so no other thread can read the environment.
     unsafe {
-        std::env::set_var("_RJEM_MALLOC_CONF", "thp:default");
+        match pages {
+            Pages::Huge => std::env::remove_var(OVERRIDE),
+            Pages::Small => std::env::set_var(OVERRIDE, "thp:default"),
+        }
     }
 }
 

@@ -225,3 +225,16 @@ fn cancelling_a_sweep_ends_its_runs_and_frees_the_workers() {
     wait_for("the attempt to end", || child_of(worker).is_none().then_some(()));
     assert!(cluster.runs().iter().all(|run| run.state == State::Cancelled));
 }
+
+#[test]
+fn a_workers_runs_may_have_huge_pages_although_the_worker_may_not() {
+    let cluster = Cluster::with_workers(1);
+    let _run = cluster.start(&format!("run scenario.toml --scheme hpcc {ENDLESS}"));
+    let worker = cluster.status().workers[0].pid;
+    let read = |pid: u32, file: &str| std::fs::read_to_string(format!("/proc/{pid}/{file}"));
+    let has_begun = |&run: &u32| read(run, "cmdline").is_ok_and(|it| it.contains("attempt"));
+    let run = wait_for("the run", || child_of(worker).filter(has_begun));
+
+    let is_kept_small = |pid| read(pid, "environ").unwrap().contains("thp:default");
+    assert_eq!([worker, run].map(is_kept_small), [true, false]);
+}
