@@ -32,6 +32,12 @@ const QUORUM_DEADLINE: Duration = Duration::from_secs(1);
 const TIME_TO_ELECT: Duration = Duration::from_secs(5);
 /// One may be only a port that the last etcd has yet to let go of.
 const FAILURES_OF_A_BROKEN_DISK: u32 = 3;
+/// Such a disk is tried again after a second for each failure, up to this long. Whatever is wrong
+/// may pass, and work must then resume within 15 s.
+const LONGEST_REST: Duration = Duration::from_secs(10);
+const KEEPS_FAILING: &str = "etcd keeps ending, and this server's log says why. If its data is \
+    damaged, start the other servers: once they have a quorum, this one is made good. If they \
+    cannot have one, see --last-survivor in docs/cluster.md";
 const ETCD_FLAGS: [&str; 8] = [
     // A member that comes back from a partition must not depose a leader that is well.
     "--pre-vote=true",
@@ -94,7 +100,7 @@ impl Member {
 
     pub async fn log(&self) -> Result<Log> {
         let (dir, is_joining) = (self.log_dir(), self.joining_path().exists());
-        let is_usable = self.has_log() && self.failures.load(Relaxed) < FAILURES_OF_A_BROKEN_DISK;
+        let is_usable = self.has_log() && self.rest().is_none();
         let end = off_thread(move || if is_usable { log_end(&dir).at(&dir) } else { Ok(None) });
         Ok(Log { end: end.await?, is_joining })
     }
@@ -129,7 +135,8 @@ impl Member {
             // Only etcd has ended, and this process remembers what the disk should say.
             false => self.marks_on_disk() == self.standing().marks,
         };
-        let mut could_elect_since = None;
+        let (mut could_elect_since, rests_until) =
+            (None, Instant::now() + self.rest().unwrap_or_default());
         loop {
             let others = self.ask_others().await;
             let own = self.has_log().then(|| self.marks_on_disk().remove(&index).unwrap_or(0));
@@ -148,6 +155,7 @@ impl Member {
                 },
                 (None, Verdict::Wait(why)) => why,
                 (None, _) if is_electing => "the other servers are electing a leader".to_owned(),
+                (None, _) if Instant::now() < rests_until => KEEPS_FAILING.to_owned(),
                 (None, _) if is_trusted => return self.with_first_members(),
                 (None, _) => match self.must_wait().await {
                     Ok(None) => return self.with_first_members(),
@@ -160,6 +168,13 @@ impl Member {
             }
             sleep(RETRY_AFTER).await;
         }
+    }
+
+    /// How long etcd is left alone, if its disk seems broken. A rejoin does not wait for that.
+    fn rest(&self) -> Option<Duration> {
+        let failures = self.failures.load(Relaxed);
+        let rest = LONGEST_REST.min(Duration::from_secs(failures.into()));
+        (failures >= FAILURES_OF_A_BROKEN_DISK).then_some(rest)
     }
 
     async fn must_wait(&self) -> Result<Option<String>> {

@@ -262,6 +262,23 @@ fn a_longest_log_that_etcd_cannot_start_from_does_not_hold_up_the_others() {
 }
 
 #[test]
+fn a_server_whose_etcd_cannot_start_says_what_to_do_and_goes_on_once_it_can() {
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    cluster.kill_server("server-1");
+    let database = "c/server-1/etcd/data/member/snap/db";
+    let sound = fs::read(cluster.desk.path(database)).unwrap();
+    cluster.desk.write(database, "rot".repeat(20_000));
+
+    let _server = cluster.start_server("server-1");
+    let impatient = cluster.remote.client.with_patience(Duration::ZERO);
+    let status = || cluster.remote.wait(impatient.call(&GetStatus {}));
+    wait_for("advice", || status().err().filter(|it| it.message.contains("etcd keeps ending")));
+
+    cluster.desk.write(database, sound);
+    wait_for("it to go on", || status().ok());
+}
+
+#[test]
 fn two_of_three_servers_go_on_after_a_power_loss_if_told_to_and_then_outlive_their_etcd() {
     let cluster = Cluster::with_workers(1);
     cluster.call("run scenario.toml --scheme hpcc --out o").exits(0);
