@@ -215,6 +215,22 @@ mod tests {
     }
 
     #[test]
+    fn a_pile_whose_disk_fails_keeps_the_rest_in_memory() {
+        let (mut items, mut pile) = (scrambled(1_000), Pile::within(160));
+        pile.extend(items.by_ref().take(55));
+        // From now on its file can be read, but not written.
+        let copy = tempfile::NamedTempFile::new().unwrap();
+        let mut file = pile.batches[0].file.lock().unwrap();
+        file.rewind().and_then(|()| io::copy(&mut *file, &mut copy.as_file())).unwrap();
+        *file = File::open(copy.path()).unwrap();
+        drop(file);
+        pile.extend(items);
+
+        assert_eq!((pile.batches.len(), pile.held.len()), (5, 950));
+        assert!(pile.sort().iter().eq(scrambled(1_000).sorted()));
+    }
+
+    #[test]
     fn a_clone_does_not_see_what_its_original_is_given() {
         let mut original = Pile::within(160);
         original.extend(scrambled(55));
