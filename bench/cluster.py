@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Measures a local cluster, for docs/benchmarks.md. It needs Python 3.11.
 
-    bench/cluster.py throughput --workers 1000 --runs 10000
-    bench/cluster.py listing --runs 100000
-    bench/cluster.py faults
+bench/cluster.py throughput --workers 1000 --runs 10000
+bench/cluster.py listing --runs 100000
+bench/cluster.py faults
 """
 
 import argparse
@@ -82,8 +82,10 @@ def throughput():
     print("CPU ms for each run:", {k: round(1000 * v / options.runs, 1) for k, v in spent.items()})
     runs = all_runs()
     attempts = [attempt for run in runs for attempt in run["attempts"]]
-    print(f"{sum(run['result']['summary']['saved'] for run in runs)} saved, {len(attempts)} attempts,",
-          f"by {len({attempt['worker'] for attempt in attempts})} workers")
+    print(
+        f"{sum(run['result']['summary']['saved'] for run in runs)} saved, {len(attempts)} attempts,",
+        f"by {len({attempt['worker'] for attempt in attempts})} workers",
+    )
 
 
 def listing():
@@ -122,8 +124,13 @@ def listing():
         list(pool.map(work, range(90)))
     print(f"the sweep ended with {sweep.returncode}; the load average is {os.getloadavg()[0]:.0f}")
     some = json.loads(call(f"runs list --json {THERE}"))["runs"][0]["key"][:12]
-    for args in ["runs list", "runs list dcqcn --state finished", "runs list nothing-has-this",
-                 f"runs show {some}", "sweeps list"]:
+    for args in [
+        "runs list",
+        "runs list dcqcn --state finished",
+        "runs list nothing-has-this",
+        f"runs show {some}",
+        "sweeps list",
+    ]:
         median = statistics.median(timed(f"{args} {THERE}") for _ in range(5))
         print(f"{args}: {1000 * median:.0f} ms")
     call("cluster down --dir c")

@@ -58,13 +58,17 @@ def scaling(options):
     for folder in options.alone:
         times = [json.loads(it.read_text())["wall_seconds"] for it in folder.rglob("summary.json")]
         own.append(len(times) / sum(times))
-    print(f"{len(own)} workers, {1 / max(own):.0f} to {1 / min(own):.0f} s a run; "
-          f"{3600 * sum(own):.0f} runs an hour in all")
+    print(
+        f"{len(own)} workers, {1 / max(own):.0f} to {1 / min(own):.0f} s a run; "
+        f"{3600 * sum(own):.0f} runs an hour in all"
+    )
     submitted, ends = min(seconds(run["submitted"]) for run in runs), commit_times(runs)
     took = ends[-1] - submitted
     saved = sum(run["result"]["summary"]["saved"] for run in runs if run["result"])
-    print(f"{saved} of {len(runs)} saved in {took:.0f} s: {3600 * saved / took:.0f} an hour, "
-          f"{saved / took / sum(own):.1%}")
+    print(
+        f"{saved} of {len(runs)} saved in {took:.0f} s: {3600 * saved / took:.0f} an hour, "
+        f"{saved / took / sum(own):.1%}"
+    )
     # Until the last run is handed out no worker is idle. Runs then under way count by their share of time.
     drained = max(seconds(run["attempts"][0]["started"]) for run in runs)
     spans = [(seconds(it["started"]), seconds(it["ending"]["at"])) for run in runs for it in commits(run)]

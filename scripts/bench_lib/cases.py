@@ -63,27 +63,43 @@ def _kestrel(cores, shrink):
     shared = Goal("yardsticks", 6, 12), Goal("peak_mb", 500, 250), Goal("startup_percent", 2, 1)
     for scheme in "dcqcn", "hpcc":
         is_plotted = scheme == "hpcc"
-        yield _on_kestrel(shrink, f"kestrel-1-{scheme}", "Kestrel on one thread",
-                          _flags(scheme, 1), alone, threads=1 if is_plotted else None)
+        yield _on_kestrel(
+            shrink,
+            f"kestrel-1-{scheme}",
+            "Kestrel on one thread",
+            _flags(scheme, 1),
+            alone,
+            threads=1 if is_plotted else None,
+        )
         place = {"threads": cores, "hosts": inputs.HOSTS} if is_plotted else {}
-        yield _on_kestrel(shrink, f"kestrel-{scheme}", "Kestrel on every core",
-                          _flags(scheme), *shared, **place)
-    yield _on_kestrel(shrink, "kestrel-both", "Kestrel's two schemes on every core",
-                      _flags("dcqcn,hpcc"), Goal("yardsticks", 8, 15))
+        yield _on_kestrel(shrink, f"kestrel-{scheme}", "Kestrel on every core", _flags(scheme), *shared, **place)
+    yield _on_kestrel(
+        shrink, "kestrel-both", "Kestrel's two schemes on every core", _flags("dcqcn,hpcc"), Goal("yardsticks", 8, 15)
+    )
     for threads in (n for n in (2, 4, 8, 16, 24, 32, 64) if n < cores):
-        yield _on_kestrel(shrink, f"threads-{threads}", f"Kestrel on {threads} threads",
-                          _flags("hpcc", threads), threads=threads)
-    yield _on_kestrel(shrink, "per-node", "Kestrel with a process for each node",
-                      _flags("hpcc") + ["--processes", "per-node"],
-                      Goal("seconds", 1 / 2, 1 / 5, over_build="baseline"))
+        yield _on_kestrel(
+            shrink, f"threads-{threads}", f"Kestrel on {threads} threads", _flags("hpcc", threads), threads=threads
+        )
+    yield _on_kestrel(
+        shrink,
+        "per-node",
+        "Kestrel with a process for each node",
+        _flags("hpcc") + ["--processes", "per-node"],
+        Goal("seconds", 1 / 2, 1 / 5, over_build="baseline"),
+    )
 
 
 def _reference(folder):
     files = ["--topology", folder / "topology.txt", "--flows", folder / "flows.txt"]
     for scheme in ("dcqcn", "hpcc") if folder.is_dir() else ():
-        yield Case(f"clos2048-{scheme}", "clos2048-mixed as HPCC's ns-3 runs it, on one thread",
-                   "clos2048-mixed", lambda: [*files, "--profile", "hpcc-ns3"],
-                   _flags(scheme, 1), [Goal("yardsticks", 0.4, 0.7)])
+        yield Case(
+            f"clos2048-{scheme}",
+            "clos2048-mixed as HPCC's ns-3 runs it, on one thread",
+            "clos2048-mixed",
+            lambda: [*files, "--profile", "hpcc-ns3"],
+            _flags(scheme, 1),
+            [Goal("yardsticks", 0.4, 0.7)],
+        )
 
 
 def _uneven(shrink):
@@ -105,9 +121,15 @@ def _pods(shrink):
     largest = [Goal("peak_mb", 8000, 4000), Goal("startup_percent", 2, 1)]
     for pods, goals in (16, [cost]), (64, [cost, *largest]):
         name, hosts = f"pods-{pods}", pods * inputs.HOSTS_PER_POD
-        yield Case(name, f"Kestrel grown to {hosts:,} hosts", name,
-                   lambda pods=pods: inputs.kestrel(pods, shrink), _flags("hpcc"), goals,
-                   hosts=hosts)
+        yield Case(
+            name,
+            f"Kestrel grown to {hosts:,} hosts",
+            name,
+            lambda pods=pods: inputs.kestrel(pods, shrink),
+            _flags("hpcc"),
+            goals,
+            hosts=hosts,
+        )
 
 
 def _cables(shrink):
@@ -122,19 +144,29 @@ def _cables(shrink):
         def arguments(cables=cables):
             return [inputs.KESTREL, *inputs.settings(inputs.load(4, shrink)), *cables()]
 
-        yield Case(name, f"Kestrel with cables of {about}", name, arguments, _flags("hpcc"),
-                   [Goal("yardsticks", 4)])
+        yield Case(name, f"Kestrel with cables of {about}", name, arguments, _flags("hpcc"), [Goal("yardsticks", 4)])
 
 
 def _crowded(cores, shrink):
     def no_cliff(*others):
         return Goal("seconds", 1.3, over_cases=others)
 
-    yield _on_kestrel(shrink, "oversubscribed", "Kestrel on twice as many threads as cores",
-                      _flags("hpcc", 2 * cores), no_cliff("kestrel-hpcc", "threads-*"))
+    yield _on_kestrel(
+        shrink,
+        "oversubscribed",
+        "Kestrel on twice as many threads as cores",
+        _flags("hpcc", 2 * cores),
+        no_cliff("kestrel-hpcc", "threads-*"),
+    )
     for busy in sorted({1, max(1, cores // 4), max(1, cores // 2)} - {cores}):
         name, about = f"neighbour-{busy}", f"Kestrel beside {busy} spinning"
-        yield _on_kestrel(shrink, name, f"{about}, on every core", _flags("hpcc"),
-                          no_cliff(f"{name}-fitted"), neighbours=busy)
-        yield _on_kestrel(shrink, f"{name}-fitted", f"{about}, on the cores that are left",
-                          _flags("hpcc", cores - busy), neighbours=busy)
+        yield _on_kestrel(
+            shrink, name, f"{about}, on every core", _flags("hpcc"), no_cliff(f"{name}-fitted"), neighbours=busy
+        )
+        yield _on_kestrel(
+            shrink,
+            f"{name}-fitted",
+            f"{about}, on the cores that are left",
+            _flags("hpcc", cores - busy),
+            neighbours=busy,
+        )

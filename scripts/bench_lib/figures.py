@@ -18,9 +18,7 @@ def builds_of(runs):
 
 
 def values(runs, case, build, figure):
-    return [
-        run[figure] for run in runs if (run["case"], run["build"]) == (case, build) and figure in run
-    ]
+    return [run[figure] for run in runs if (run["case"], run["build"]) == (case, build) and figure in run]
 
 
 def number(value):

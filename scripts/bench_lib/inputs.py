@@ -35,11 +35,13 @@ def settings(values):
 
 
 def tiered_cables():
-    return settings({
-        "topology.host_leaf.delay": "5ns",
-        "topology.leaf_aggregation.delay": "50ns",
-        "topology.aggregation_core.delay": "500ns",
-    })
+    return settings(
+        {
+            "topology.host_leaf.delay": "5ns",
+            "topology.leaf_aggregation.delay": "50ns",
+            "topology.aggregation_core.delay": "500ns",
+        }
+    )
 
 
 def drawn_cables():

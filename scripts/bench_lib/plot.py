@@ -13,19 +13,20 @@ LEFT, RIGHT, TOP, BOTTOM = 55, 390, 45, 270
 
 def scaling(cases, runs):
     legend = [
-        _text(LEFT + 180 * n, 18, build, "start", COLOURS[n % len(COLOURS)])
-        for n, build in enumerate(builds_of(runs))
+        _text(LEFT + 180 * n, 18, build, "start", COLOURS[n % len(COLOURS)]) for n, build in enumerate(builds_of(runs))
     ]
-    return "\n".join([
-        f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {2 * WIDTH} {HEIGHT}"'
-        ' font-family="sans-serif" font-size="12">',
-        '<rect width="100%" height="100%" fill="white"/>',
-        *legend,
-        *_panel(cases, runs, "threads", "Threads, on 2,048 hosts"),
-        f'<g transform="translate({WIDTH})">',
-        *_panel(cases, runs, "hosts", "Hosts, on every core"),
-        "</g></svg>\n",
-    ])
+    return "\n".join(
+        [
+            f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {2 * WIDTH} {HEIGHT}"'
+            ' font-family="sans-serif" font-size="12">',
+            '<rect width="100%" height="100%" fill="white"/>',
+            *legend,
+            *_panel(cases, runs, "threads", "Threads, on 2,048 hosts"),
+            f'<g transform="translate({WIDTH})">',
+            *_panel(cases, runs, "hosts", "Hosts, on every core"),
+            "</g></svg>\n",
+        ]
+    )
 
 
 def _panel(cases, runs, axis, title):

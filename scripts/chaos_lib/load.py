@@ -32,8 +32,11 @@ def declare(parser):
     add = parser.add_argument
     add("--dir", type=pathlib.Path, required=True, help="the folder that holds fabric.json")
     add("--logs", type=pathlib.Path, required=True, help="where the clients' logs go")
-    add("--hosts", type=host_list, help="whose clients to run, as in 0-7,12 (default: this "
-        "machine's hosts, or all if it has none)")
+    add(
+        "--hosts",
+        type=host_list,
+        help="whose clients to run, as in 0-7,12 (default: this machine's hosts, or all if it has none)",
+    )
     declare_traffic(parser)
 
 

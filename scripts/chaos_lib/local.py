@@ -27,8 +27,13 @@ def declare(parser):
     add = parser.add_argument
     add("--dir", type=Path, required=True, help="a new folder, for the fabric and the logs")
     add("--program", type=Path, default=RELEASE_BUILD, help="fabric-bench (the release build)")
-    add("--faults", type=fault_list, default=EVERY_FAULT, metavar="ACTION:ROLE,...",
-        help=f"or none. Actions: {', '.join(ACTIONS)}. Roles: {', '.join(ROLES)} (some of each)")
+    add(
+        "--faults",
+        type=fault_list,
+        default=EVERY_FAULT,
+        metavar="ACTION:ROLE,...",
+        help=f"or none. Actions: {', '.join(ACTIONS)}. Roles: {', '.join(ROLES)} (some of each)",
+    )
     add("--outage", type=float, default=4, help="a fault lasts from half of this to all of it (4)")
     declare_traffic(parser)
     judge.declare_leniency(parser)
