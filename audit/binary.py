@@ -13,7 +13,7 @@ class Command:
 
     def __init__(self, *words, on=None, log=None, env=None):
         # A file rather than a pipe, which the daemons that some commands leave would hold open.
-        self._output = open(log, "a+b") if log else tempfile.TemporaryFile()  # noqa: SIM115
+        self._output = open(log, "a+b") if log else tempfile.TemporaryFile()
         line = [*(on.prefix if on else []), PATH, *map(str, words)]
         streams = {"stdin": subprocess.DEVNULL, "stdout": self._output, "stderr": self._output}
         self.process = subprocess.Popen(line, env={**os.environ, **(env or {})}, **streams)

@@ -9,7 +9,7 @@ import urllib.request
 
 
 class Server:
-    """A call gives None if the server refuses, breaks off or stays silent. With no authority it takes any certificate."""
+    """A call gives None if the server refuses, breaks off or is silent. With no authority, any certificate does."""
 
     def __init__(self, url, token, authority):
         self.url, self.token = url, token

@@ -18,7 +18,7 @@ def finished_attempt(run):
 
 @Check
 def a_crashing_run_fails_alone(history):
-    """It fails with a reason after 3 crashes, tried on several machines, or 6 lost workers. Asked again, it finishes."""
+    """It fails with a reason after 3 crashes, on several machines, or 6 lost workers. Asked again, it finishes."""
     for story in history["poison"]:
         run, allowed = story.run, LOSSES_TO_FAIL[story.kills]
         ends = sorted(attempt["ended"] or math.inf for attempt in run["attempts"])

@@ -1,5 +1,6 @@
 """Stories of one run whose process or worker is lost: when it is given up, and where it goes on from."""
 
+import math
 import signal
 import time
 
@@ -12,17 +13,17 @@ from .team import Team
 OFTEN, NEVER = ["--checkpoint-every", "300ms"], ["--checkpoint-every", "never"]
 
 
-def poison(stage, what, harm):
+def poison(stage, what, harm, again_after=math.inf):
     """A run that brings down whatever runs it, until it is given up. Then it is asked for again, and left alone."""
     run = Sweep(stage, "ann")
-    command, harmed = run.start(*NEVER), set()
+    command, next_harm = run.start(*NEVER), {}
     deadline = time.monotonic() + 240
     while command.is_running() and time.monotonic() < deadline:
         for attempt in run.runs()[0]["attempts"]:
-            if not attempt["ended"] and attempt["started"] not in harmed:
+            if not attempt["ended"] and time.monotonic() >= next_harm.get(attempt["started"], 0):
                 worker = stage.team.worker_called(attempt["worker"])
                 until(lambda worker=worker: stage.team.children_on(worker), 2, every=0.01)
-                harmed.add(attempt["started"])
+                next_harm[attempt["started"]] = time.monotonic() + again_after
                 stage.note(f"kill a {what}", worker)
                 harm(worker)
         time.sleep(0.05)
@@ -32,7 +33,10 @@ def poison(stage, what, harm):
 
 
 def a_run_always_crashes(stage):
-    poison(stage, "run", lambda worker: send_signal(stage.team.children_on(worker), signal.SIGABRT))
+    def abort(worker):
+        send_signal(stage.team.children_on(worker), signal.SIGABRT)
+
+    poison(stage, "run", abort, again_after=1)  # The first signal may meet a repeat that was making way.
 
 
 def a_run_always_kills_its_worker(stage):

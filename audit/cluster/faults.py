@@ -75,7 +75,7 @@ def part_all_servers(stage):
 
 
 def return_all_but_one(stage):
-    """After a loss of all power, a majority cannot tell a good disk from an old one. They must wait, and say for whom."""
+    """With all power lost, a majority cannot tell a good disk from an old one. They must wait, and say for whom."""
     team, (late, *majority) = stage.team, stage.servers()
     stage.note("power loss", "everything")
     with powered_off(team.servers + team.workers):

@@ -78,7 +78,7 @@ def _(history):
 
 @Check
 def no_run_is_done_twice(history):
-    """A sweep goes on without its command. Whoever asks for its runs, then or later, gets the same ones, a deadlock too."""
+    """A sweep goes on without its command. Whoever asks for its runs again gets the same ones, a deadlock too."""
     for story in history["asked_again"]:
         states = [run["state"] for run in story.before]
         if set(story.exits) != {story.should_exit} or states != story.states:

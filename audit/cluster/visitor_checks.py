@@ -11,7 +11,7 @@ def figures(history):
 
 @Check
 def strangers_get_nothing(history):
-    """Whatever state a server is in, it refuses a caller without the token or TLS, and etcd one without a certificate."""
+    """In any state, a server refuses a caller without the token or TLS, and etcd one without a certificate."""
     for call in history["intrusion"]:
         if call.status not in (None, UNAUTHORIZED if "token" in call.how else BAD_REQUEST):
             yield str(call)

@@ -52,7 +52,7 @@ def _fork(function):
     try:
         LIBC.prctl(SET_PARENT_DEATH_SIGNAL, signal.SIGKILL)
         function()
-    except Exception:  # noqa: BLE001 The history then lacks its end, which the judge reports.
+    except Exception:  # The history then lacks its end, which the judge reports.
         traceback.print_exc()
     finally:
         os._exit(0)

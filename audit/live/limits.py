@@ -101,7 +101,7 @@ def send_the_largest_payload(stage):
 
 
 def kill_the_commands(stage):
-    """`send` is killed and repeated with its key. `recv` is killed and goes on from its last line. Both outlast a NIC."""
+    """`send` and `recv` are killed, and go on by key and by position. Then one of their NICs loses power."""
     key, count = time.time_ns(), 3000
 
     def command(verb, host, *words):

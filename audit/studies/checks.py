@@ -82,7 +82,7 @@ def _(history):
 
 @Check
 def pages_tell_the_truth(history):
-    """`serve` calls finished the runs that have results, and dead ones incomplete. Off loopback it needs token and TLS."""
+    """`serve` calls results finished, and dead runs incomplete. Off loopback it needs token and TLS."""
     for listing in history["listing"]:
         for run, state in listing.states.items():
             if state != ("finished" if run in listing.results else "incomplete"):
@@ -106,7 +106,7 @@ def _(history):
 
 @Check
 def long_reports_are_exact(history):
-    """A long run's report is the same whatever becomes of `$TMPDIR`, leaves nothing there, and has exact percentiles."""
+    """A long run's report is the same with any `$TMPDIR`, leaves nothing there, and has exact percentiles."""
     for report in history["report"]:
         (run,) = history["long_run"]
         is_exact = all(math.isclose(report.said.get(name, 0), figure) for name, figure in run.exact.items())
