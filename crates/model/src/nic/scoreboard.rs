@@ -150,3 +150,32 @@ impl Scoreboard {
         self.packets.binary_search_by_key(&offset, |packet| packet.offset).ok()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::stories::stage::{SPAN, Stage, time};
+
+    #[test]
+    fn a_window_counts_only_what_may_be_on_its_way_and_a_scheme_hears_of_one_loss_a_round() {
+        let fabric = Stage::host(&[], |_| {}).fabric;
+        let mut board = Scoreboard::new(Priority::ROCE, &fabric);
+        (0..5).for_each(|number| board.on_sent(time(number), SPAN * number, SPAN));
+        let is_news = |board: &mut Scoreboard, number: u64, left: u64| {
+            let (rtt, early) = (Duration::from_micros(10), Some(SPAN * number));
+            assert_eq!(board.on_ack(time(left + 10), rtt, Bytes::ZERO, early), SPAN);
+            board.find_losses(time(left + 10), &fabric)
+        };
+        assert!(is_news(&mut board, 1, 1));
+        assert_eq!(board.in_flight(), SPAN * 3);
+        assert!(!is_news(&mut board, 3, 3));
+        assert_eq!(board.in_flight(), SPAN);
+
+        // The copies leave after the scheme has heard, and the first is lost too.
+        for at in [20, 21] {
+            let offset = board.take_lost().unwrap();
+            board.on_sent(time(at), offset, SPAN);
+        }
+        assert!(is_news(&mut board, 2, 21));
+    }
+}

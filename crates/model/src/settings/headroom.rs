@@ -132,4 +132,28 @@ mod tests {
         let headroom = Headroom::Auto.on(CABLE, &settings, Bytes(4158));
         assert_eq!(headroom, Bytes(in_flight as u64 + 4160));
     }
+
+    #[test]
+    fn no_size_of_frame_fills_cells_faster_than_it_allows_for() {
+        let (mut settings, exposed) = (Settings::default(), Duration::from_micros(10));
+        for cell in [2, 48, 64, 80, 208, 256, 1000, 3000] {
+            settings.switch.cell = Bytes(cell);
+            let room = arrivals_within(exposed, CABLE, &settings, Bytes(4158));
+            for frame in settings.packet.smallest_frame().0..=4158 {
+                let taken = 125_000 / (frame + 20) * frame.next_multiple_of(cell);
+                assert!(taken <= room.0, "frames of {frame} in cells of {cell}");
+            }
+        }
+    }
+
+    #[test]
+    fn each_form_means_what_it_says_and_is_written_as_it_was_read() {
+        for (text, bytes) in [("auto", 45_278), ("50%", 22_639), ("40kB", 40_000), ("3bdp", 37_500)]
+        {
+            let rule: Headroom = text.parse().unwrap();
+            assert_eq!(rule.on(CABLE, &Settings::default(), Bytes(4158)), Bytes(bytes));
+            assert_eq!(rule.to_string(), text);
+        }
+        assert!(["-1%", "inf%", "NaNbdp"].iter().all(|text| text.parse::<Headroom>().is_err()));
+    }
 }

@@ -1,10 +1,12 @@
 //! Who may use how much of a switch's buffer, to the packet.
 
-use super::stage::{FRAME, Stage, pause, pfc, resume};
+use super::stage::{FRAME, Stage, packet, pause, pfc, resume, time};
 use crate::ids::Priority;
-use crate::packet::Frame;
+use crate::packet::{Frame, Kind, Packet};
 use crate::record::DropCause::{Lossy, Overflow};
+use crate::record::Event;
 use crate::settings::{Headroom, SwitchSettings};
+use crate::units::Duration;
 
 const LOSSY: Priority = Priority::CNP;
 
@@ -113,7 +115,36 @@ fn the_escape_class_has_two_frames_and_a_headroom_of_its_own_whatever_the_queue_
 
     switch.at(10).hears(0, resume()).at(100);
     assert_eq!(switch.said(2), "14 resume/escape");
-    let is_as_sent =
-        |(_, it): &&(u64, Frame)| matches!(it, Frame::Packet(it) if it.priority == Priority::ROCE);
-    assert_eq!(switch.frames(0).iter().filter(is_as_sent).count(), 7);
+    let priorities = switch.packets(0).into_iter().map(|(_, packet)| packet.priority);
+    assert_eq!(Vec::from_iter(priorities), [Priority::ROCE; 7]);
+}
+
+#[test]
+fn a_run_ends_with_the_most_that_was_held_and_how_long_a_burst_took_to_fill_a_queue() {
+    let mut switch = blocked(|it| it.queue_limit = Some(FRAME * 4));
+    // The burst begins with the first bit of the packet that finds the port idle, at 19.
+    switch.at(10).takes(1, 0, 1).at(20).takes(1, 0, 1).at(21).takes(3, 0, 1).at(23).takes(4, 0, 1);
+    switch.at(50).node.clone().finish(&switch.fabric, time(50), &mut switch.out);
+    let filled = switch.recorded(|event| match event {
+        Event::PortTotals { totals, .. } => totals.filled,
+        _ => None,
+    });
+    assert_eq!(filled, [(50, (time(23), Duration::from_micros(4)))]);
+    let peak = switch.recorded(|event| match event {
+        Event::NodeTotals { peak_buffer, .. } => Some(*peak_buffer),
+        _ => None,
+    });
+    assert_eq!(peak, [(50, FRAME * 5)]);
+}
+
+#[test]
+fn an_ack_brings_back_its_telemetry_as_the_data_left_it() {
+    let mut switch = Stage::switch(|_| {}).under("hpcc");
+    let mut echo = |kind| {
+        let sent = Packet { telemetry: Some(Box::default()), ttl: 63, ..packet(kind, (0, 1), 0) };
+        let before = format!("{:?}", sent.telemetry);
+        let after = switch.hears(0, Frame::Packet(Box::new(sent))).at(10).packets(1).remove(0).1;
+        before == format!("{:?}", after.telemetry)
+    };
+    assert!(echo(Kind::Ack) && !echo(Kind::Data));
 }

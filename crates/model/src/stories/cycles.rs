@@ -1,7 +1,7 @@
 //! Probes that follow a chain of pauses, and what a switch does when one has gone round.
 
-use super::stage::{FRAME, Stage, control, pause, pfc, resume, time};
-use crate::control::{Advert, Control, Probe};
+use super::stage::{FRAME, Stage, control, lost, pause, pfc, resume, time};
+use crate::control::{Control, Probe};
 use crate::fault::Change;
 use crate::ids::{NodeId, PortId, Priority};
 use crate::packet::Frame;
@@ -107,6 +107,15 @@ fn packets_that_have_joined_a_stuck_queue_since_the_last_probe_are_counted() {
 }
 
 #[test]
+fn a_queue_is_looked_through_again_in_time_though_it_is_as_deep_as_before() {
+    let mut switch = holding(2, Lossless);
+    assert!(passes_on(&mut switch, 200, probe(198, &[NEIGHBOUR])));
+    switch.hears(3, resume()).at(210).hears(3, pause()).at(211).takes(2, 0, 3);
+    switch.reassured_until(400).frames(3);
+    assert_eq!(switch.hears(0, probe(398, &[NEIGHBOUR])).at(401).said(3), "400 probe[5, 4]");
+}
+
+#[test]
 fn a_probe_stops_when_it_is_older_than_the_next_or_began_at_a_port_that_is_no_higher() {
     let mut switch = holding(2, Lossless);
     assert!(!passes_on(&mut switch, 400, probe(129, &[NEIGHBOUR])));
@@ -159,7 +168,6 @@ fn what_has_escaped_when_routes_change_keeps_no_port_paused_and_leaves_room_for_
 fn escaped_packets_take_a_new_route_at_once() {
     let mut switch = holding(0, Lossless);
     switch.hears(3, pfc(&[Priority::ESCAPE], &[])).at(2).takes_as(Priority::ESCAPE, 1, 2, 3);
-    let advert = Advert { origin: NodeId(6), version: (time(5), 1), lost: vec![NodeId(4)] };
-    switch.at(10).hears(2, control(Control::Advert(advert))).at(20);
+    switch.at(10).hears(2, lost(6, &[4])).at(20);
     assert!(switch.said(2).ends_with("10 data#0/escape"));
 }

@@ -1,11 +1,17 @@
 //! A link that goes down and comes back.
 
-use super::stage::{FRAME, Stage, control, pause, pfc, resume};
+use super::stage::{FRAME, Stage, control, lost, packet, pause, pfc, resume};
 use crate::control::Control;
-use crate::fault::Change::{Cut, Freeze, Mend, StartStorm};
+use crate::fault::Change::{Crash, Cut, Freeze, Mend, StartStorm, Thaw};
 use crate::ids::{PortId, Priority};
-use crate::record::DropCause::CrashedOrCut;
+use crate::packet::{Frame, Kind, Packet};
+use crate::record::DropCause::{CrashedOrCut, Ttl};
+use crate::settings::WatchdogAction;
 use crate::units::Duration;
+
+fn hello(is_answer: bool) -> Frame {
+    control(Control::Hello { is_answer })
+}
 
 /// The link at `port` is down from 10 until 20.
 fn flap(switch: &mut Stage, port: u16) -> &mut Stage {
@@ -32,7 +38,6 @@ fn a_link_that_returns_carries_no_lossless_packet_until_the_peer_has_said_that_i
 
 #[test]
 fn a_hello_is_answered_once_and_told_where_pauses_stand_and_whether_the_switch_is_frozen() {
-    let hello = |is_answer| control(Control::Hello { is_answer });
     let mut switch = Stage::switch(|it| it.switch.queue_limit = Some(FRAME));
     switch.hears(3, pause()).at(1).takes(2, 0, 3).at(10).hears(0, hello(false));
     assert_eq!(switch.at(20).said(0), "1 pause, 10 pause, 10 hello-back");
@@ -45,7 +50,7 @@ fn a_hello_is_answered_once_and_told_where_pauses_stand_and_whether_the_switch_i
 #[test]
 fn only_switches_are_told_what_links_are_down() {
     let mut switch = Stage::switch(|_| {});
-    flap(&mut switch, 2).at(30).hears(0, control(Control::Hello { is_answer: true })).at(40);
+    flap(&mut switch, 2).at(30).hears(0, hello(true)).at(40);
     assert_eq!([switch.said(0), switch.said(3)], ["30 resume", "10 lost[5], 20 lost[]"]);
 }
 
@@ -71,4 +76,51 @@ fn a_packet_whose_way_is_down_goes_to_another_switch_and_never_to_a_host() {
     let mut switch = Stage::switch(|_| {});
     switch.undergoes(Cut(PortId(2))).at(10).takes(1, 0, 2).at(20);
     assert_eq!([switch.said(0), switch.said(1), switch.said(3)], ["", "", "0 lost[5], 10 data#0"]);
+}
+
+#[test]
+fn a_switch_that_has_crashed_has_only_the_routes_of_its_configuration() {
+    for (has_crashed, port) in [(false, 3), (true, 2)] {
+        let mut switch = Stage::switch(|it| it.routing.reconvergence = Duration::from_micros(50));
+        switch.hears(3, lost(5, &[4])).at(100);
+        if has_crashed {
+            switch.undergoes(Crash);
+        }
+        assert_eq!(switch.at(110).takes(1, 0, 2).packets(port).len(), 1);
+    }
+}
+
+#[test]
+fn a_switch_has_something_to_come_until_its_last_change_and_its_last_new_routes() {
+    let mut switch = Stage::switch(|it| it.routing.reconvergence = Duration::from_micros(50));
+    let is_expectant = |it: &mut Stage| it.node.census(&it.fabric).expectant_nodes == 1;
+    assert!(is_expectant(switch.undergoes(Cut(PortId(2)))));
+    assert!(is_expectant(switch.at(24)) && !is_expectant(switch.at(51)));
+}
+
+#[test]
+fn a_flood_of_adverts_holds_up_neither_a_probe_nor_its_answer() {
+    let flood = |switch: &mut Stage| (0..3).for_each(|_| _ = switch.hears(2, hello(false)));
+    let mut switch = Stage::switch(|_| {});
+    switch.hears(3, lost(5, &[6])).hears(3, lost(6, &[5])).hears(2, pause()).at(269).frames(2);
+    // The link is busy until 270.
+    flood(switch.takes_as(Priority::CNP, 1, 0, 2));
+    let said = switch.at(280).said(2);
+    assert!(said.starts_with("269 data#0/6, 270 resume+resume/escape, 270 probe[4], "), "{said}");
+
+    // A switch that has thawed takes back the news of its freeze.
+    switch.at(300).undergoes(Freeze).at(310).frames(2);
+    flood(&mut switch);
+    let said = switch.undergoes(Thaw).at(320).said(2);
+    assert!(said.contains("escape, 310 alive") && !said.contains("silence"), "{said}");
+}
+
+#[test]
+fn the_shipping_watchdog_lets_a_packet_detour_until_its_ttl_runs_out() {
+    let mut switch = Stage::switch(|it| it.watchdog.action = WatchdogAction::Drop);
+    switch.undergoes(Cut(PortId(2))).at(10);
+    for ttl in [2, 1] {
+        switch.hears(0, Frame::Packet(Box::new(Packet { ttl, ..packet(Kind::Data, (0, 2), 0) })));
+    }
+    assert_eq!((switch.at(20).packets(3).len(), switch.drops()), (1, vec![(10, Ttl)]));
 }

@@ -6,7 +6,8 @@
 mod buffer;
 mod cycles;
 mod links;
+mod parcels;
 mod pauses;
 mod receiving;
 mod resending;
-mod stage;
+pub(crate) mod stage;

@@ -110,6 +110,13 @@ fn a_switch_is_cut_off_once_its_keepalives_have_been_missing_for_half_the_bound(
 }
 
 #[test]
+fn a_switch_that_has_been_cut_off_for_its_pause_is_not_cut_off_again_for_its_silence() {
+    let mut switch = Stage::switch(|_| {});
+    switch.hears(2, pause()).hears(2, control(Control::Silence)).at(2000);
+    assert_eq!(switch.incidents(), [(370, Storm)]);
+}
+
+#[test]
 fn the_shipping_watchdog_flushes_a_queue_and_discards_until_the_pause_is_gone() {
     let mut switch = Stage::switch(|it| it.watchdog.action = WatchdogAction::Drop);
     switch.hears(0, pause()).at(1).takes(1, 1, 0).at(1000).takes(1, 1, 0).hears(0, resume());
@@ -185,11 +192,8 @@ fn with_nothing_to_lend_a_ports_packets_escape_ahead_of_all_others() {
     switch.hears(2, pfc(&[Priority::ESCAPE], &[])).hears(3, pause()).at(2).takes(1, 1, 3);
     switch.takes_as(Priority::ESCAPE, 2, 3, 2).reassured_until(710).frames(2);
 
-    let sent = switch.hears(2, pfc(&[], &[Priority::ESCAPE])).at(740).frames(2);
-    let senders = sent.into_iter().filter_map(|(_, frame)| match frame {
-        Frame::Packet(packet) => Some(packet.src.0),
-        _ => None,
-    });
+    let sent = switch.hears(2, pfc(&[], &[Priority::ESCAPE])).at(740).packets(2);
+    let senders = sent.iter().map(|(_, packet)| packet.src.0);
     assert_eq!(Vec::from_iter(senders), [vec![0; 17], vec![3; 2]].concat());
     assert!(!switch.said(3).contains("data"));
 }

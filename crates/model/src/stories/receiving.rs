@@ -2,17 +2,21 @@
 
 use super::stage::{FRAME, SPAN, Stage, packet};
 use crate::fault::Change;
-use crate::ids::{MessageId, Priority};
-use crate::packet::{Annex, Envelope, Frame, Kind, Packet};
+use crate::ids::{ConnectionId, MessageId, NodeId, PortId, Priority};
+use crate::packet::{Annex, Envelope, Frame, Kind, Notice, Packet};
 use crate::record::{DropCause, Event};
 use crate::settings::{HostList, Recovery, SlowReceivers};
 use crate::units::Rate;
+use crate::workload::Fate;
+
+/// Host 2 waits for every message.
+fn envelope(sequence: u64) -> Envelope {
+    Envelope { id: MessageId(sequence), sequence, watchers: [NodeId(2)].into_iter().collect() }
+}
 
 /// Every message has two packets. The sender has given up all before the packet `skip_to`.
 fn data_skipping(number: u64, skip_to: u64) -> Frame {
-    let sequence = number / 2;
-    let envelope = Envelope { id: MessageId(sequence), sequence, watchers: Default::default() };
-    let envelope = (number % 2 == 1).then_some(envelope);
+    let envelope = (number % 2 == 1).then(|| envelope(number / 2));
     let annex = (envelope.is_some() || skip_to > 0)
         .then(|| Box::new(Annex { envelope, skip_to: SPAN * skip_to, ..Annex::default() }));
     Frame::Packet(Box::new(Packet { annex, ..packet(Kind::Data, (1, 0), number) }))
@@ -59,10 +63,8 @@ fn a_copy_is_acknowledged_again_and_not_handed_over() {
 #[test]
 fn under_selective_repeat_early_packets_wait_for_their_turn_and_their_acks_name_them() {
     let mut host = selective();
-    let acks = arrive(&mut host, 0, &[3, 1, 0, 2]).frames(0).into_iter().map(|(_, frame)| {
-        let Frame::Packet(ack) = frame else { panic!("{frame:?}") };
-        (ack.offset, ack.annex.and_then(|annex| annex.early))
-    });
+    let acks = arrive(&mut host, 0, &[3, 1, 0, 2]).packets(0).into_iter();
+    let acks = acks.map(|(_, ack)| (ack.offset, ack.annex.and_then(|annex| annex.early)));
     let expected = [(0, Some(3)), (0, Some(1)), (2, None), (4, None)];
     assert!(acks.eq(expected.map(|(next, early)| (SPAN * next, early.map(|it| SPAN * it)))));
     assert_eq!(handed_over(&host), [(20, 0), (30, 1)]);
@@ -81,10 +83,42 @@ fn a_message_that_was_given_up_is_never_handed_over_after_a_later_one() {
 #[test]
 fn a_crash_forgets_half_a_message_and_none_that_was_handed_over() {
     let mut host = Stage::host(&[], |_| {});
-    arrive(&mut host, 0, &[0, 1, 2]).at(25).undergoes(Change::Crash).frames(0);
+    arrive(&mut host, 0, &[0, 1, 2]).at(25).frames(0);
+    host.undergoes(Change::Crash).at(26).undergoes(Change::Crash);
     let said = arrive(&mut host, 30, &[3, 1, 2, 3]).said(0);
     assert_eq!(said, "30 nak#2, 40 ack#2, 50 ack#3, 60 ack#4");
     assert_eq!(handed_over(&host), [(10, 0), (60, 1)]);
+}
+
+#[test]
+fn those_who_wait_for_a_message_hear_of_it_once_whether_it_or_its_failure_comes_first() {
+    let give_up = |host: &mut Stage| {
+        let news = Notice::Abandoned(envelope(0), Some((NodeId(1), ConnectionId(0))));
+        host.hears(PortId::OUTSIDE.0, Frame::Notice(Box::new(news)));
+    };
+    let told = |host: &mut Stage| {
+        Vec::from_iter(host.at(100).out.arrivals[0].iter().filter_map(|it| match &it.frame {
+            Frame::Notice(notice) if let Notice::Settled(_, fate) = **notice => Some(fate),
+            _ => None,
+        }))
+    };
+    let mut late = Stage::host(&[], |_| {});
+    give_up(&mut late);
+    assert_eq!(told(arrive(&mut late, 10, &[0, 1])), [Fate::Failed]);
+
+    let mut in_time = Stage::host(&[], |_| {});
+    give_up(arrive(&mut in_time, 0, &[0, 1]).undergoes(Change::Crash).at(20));
+    assert_eq!(told(&mut in_time), [Fate::Delivered]);
+}
+
+#[test]
+fn acks_and_cnps_start_afresh_at_priorities_of_their_own() {
+    let ack_priority = Priority::try_from(5).ok();
+    let mut host = Stage::host(&[], |it| it.nic.ack_priority = ack_priority).under("dcqcn");
+    let marked = Packet { is_marked: true, ttl: 1, ..packet(Kind::Data, (1, 0), 0) };
+    let replies = host.hears(0, Frame::Packet(Box::new(marked))).at(10).packets(0).into_iter();
+    let replies = Vec::from_iter(replies.map(|(_, it)| (it.kind, it.priority.index(), it.ttl)));
+    assert_eq!(replies, [(Kind::Cnp, 6, Packet::FULL_TTL), (Kind::Ack, 5, Packet::FULL_TTL)]);
 }
 
 /// It has room for ten packets and headroom for seven more, and takes one in every `micros`.
@@ -135,4 +169,19 @@ fn a_frozen_host_keeps_packets_until_it_thaws_and_a_crash_loses_them() {
         assert_eq!(answered.trim_start_matches("20 alive").trim_start_matches(", "), said);
         assert_eq!(host.drops().len(), drops);
     }
+}
+
+#[test]
+fn a_slow_receiver_is_slow_only_with_data() {
+    let mut host = slow(100.0);
+    let acks = (0..20).map(|_| Frame::Packet(Box::new(packet(Kind::Ack, (1, 0), 0))));
+    acks.for_each(|ack| _ = host.hears(0, ack));
+    assert_eq!((host.at(10).said(0), host.drops()), (String::new(), vec![]));
+}
+
+#[test]
+fn data_that_comes_as_a_host_thaws_goes_behind_what_has_waited() {
+    let mut host = Stage::host(&[], |_| {});
+    arrive(host.undergoes(Change::Freeze), 10, &[0]).at(20).undergoes(Change::Thaw);
+    assert_eq!(handed_over(arrive(&mut host, 20, &[1]).at(30)), [(20, 0)]);
 }

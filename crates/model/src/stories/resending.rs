@@ -1,6 +1,7 @@
 //! When a sender goes back, repeats one packet, or gives up.
 
-use super::stage::{SPAN, Stage, packet, pause};
+use super::stage::{SPAN, Stage, packet, pause, resume};
+use crate::fault::Change;
 use crate::ids::Priority;
 use crate::packet::{Frame, Kind, Packet};
 use crate::record::{Ending, Event};
@@ -102,10 +103,7 @@ fn a_message_that_is_held_by_a_pause_from_its_start_fails_too() {
 fn packets_tell_the_receiver_what_was_given_up_until_it_is_heard_to_have_got_further() {
     let mut host = sender(&[(0, 2), (4000, 1), (4100, 1)], |_| {});
     host.at(4010).hears(0, ack(3, 4000)).at(4200);
-    let skips = host.frames(0).into_iter().filter_map(|(at, frame)| match frame {
-        Frame::Packet(packet) => Some((at, packet.annex?.skip_to)),
-        _ => None,
-    });
+    let skips = host.packets(0).into_iter().filter_map(|(at, it)| Some((at, it.annex?.skip_to)));
     assert_eq!(Vec::from_iter(skips.filter(|(_, to)| to.0 > 0)), [(4000, SPAN * 2)]);
 }
 
@@ -121,12 +119,31 @@ fn a_receiver_that_says_less_about_a_later_packet_has_restarted_and_gets_the_mes
 
 #[test]
 fn a_sender_takes_another_path_when_it_has_timed_out_twice_on_one_packet() {
-    let sent = sender(&[(0, 1)], |_| {}).at(2900).frames(0);
-    let paths = Vec::from_iter(sent.iter().filter_map(|(_, frame)| match frame {
-        Frame::Packet(packet) => Some(packet.entropy),
-        _ => None,
-    }));
+    let sent = sender(&[(0, 1)], |_| {}).at(2900).packets(0);
+    let paths = Vec::from_iter(sent.iter().map(|(_, packet)| packet.entropy));
     assert!(paths.len() == 3 && paths[0] == paths[1] && paths[1] != paths[2], "{paths:?}");
+}
+
+#[test]
+fn after_a_crash_it_sends_its_messages_from_their_beginnings_and_gets_no_more_time_for_them() {
+    let mut host = sender(&[(0, 1), (0, 2)], |_| {});
+    host.at(10).hears(0, ack(2, 1)).at(20).frames(0);
+    assert_eq!(host.undergoes(Change::Crash).at(100).said(0), "20 data#1, 21 data#2");
+    assert_eq!(endings(host.at(5000)), [(10, Ending::Acked), (3510, Ending::Failed)]);
+}
+
+#[test]
+fn a_message_that_is_posted_after_a_long_rest_has_a_timeout_too() {
+    let mut host = sender(&[(0, 1), (5000, 1)], |_| {});
+    host.at(10).hears(0, ack(1, 0)).at(5500).frames(0);
+    assert_eq!(host.at(6500).said(0), "6000 data#1");
+}
+
+#[test]
+fn a_timeout_while_a_pause_holds_all_of_it_back_is_no_setback() {
+    let mut host = sender(&[(10, 1)], |_| {});
+    host.hears(0, pause()).reassured_until(3100).hears(0, resume()).at(3110).frames(0);
+    assert_eq!(host.hears(0, nak(0, 3100)).at(3200).said(0), "3110 data#0");
 }
 
 /// It has sent so many packets, at 0, 1 and so on, under selective repeat.

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use crate::control::{Control, Probe};
+use crate::control::{Advert, Control, Probe};
 use crate::fault::Change;
 use crate::ids::{ConnectionId, MessageId, NodeId, PortId, Priority, PrioritySet, TagId};
 use crate::packet::{Arrival, Frame, Kind, Packet, PfcFrame};
@@ -29,9 +29,9 @@ const CABLE: Cable =
 
 pub struct Stage {
     pub fabric: Fabric,
-    node: Node,
+    pub node: Node,
+    pub out: Outbox,
     now: Time,
-    out: Outbox,
 }
 
 impl Stage {
@@ -67,10 +67,23 @@ impl Stage {
         settings.watchdog.bound = Duration::from_millis(1);
         adjust(&mut settings);
         let scheme = AnyScheme::named("pfc-only").unwrap();
-        let experiment = Experiment::new(topology, settings, scheme, traffic, 1).unwrap();
+        Self::of(id, Experiment::new(topology, settings, scheme, traffic, 1).unwrap())
+    }
+
+    fn of(id: NodeId, experiment: Experiment) -> Self {
         let workload = Workload::deal(&experiment).swap_remove(id.index());
         let node = Node::new(&experiment.fabric, id, workload);
         Self { fabric: experiment.fabric, node, now: Time::ZERO, out: Outbox::default() }
+    }
+
+    /// Starts again with another scheme, and with no messages.
+    pub fn under(self, scheme: &str) -> Self {
+        let Fabric { topology, settings, .. } = self.fabric;
+        let scheme = AnyScheme::named(scheme).unwrap();
+        Self::of(
+            self.node.id(),
+            Experiment::new(topology, settings, scheme, <_>::default(), 1).unwrap(),
+        )
     }
 
     /// Lets the node live up to this time.
@@ -135,6 +148,15 @@ impl Stage {
         said.collect::<Vec<_>>().join(", ")
     }
 
+    /// The packets among those frames.
+    pub fn packets(&mut self, port: u16) -> Vec<(u64, Packet)> {
+        let packets = self.frames(port).into_iter().filter_map(|(at, frame)| match frame {
+            Frame::Packet(packet) => Some((at, *packet)),
+            _ => None,
+        });
+        packets.collect()
+    }
+
     /// All that it has written down and `pick` takes, and when.
     pub fn recorded<T>(&self, pick: impl Fn(&Event) -> Option<T>) -> Vec<(u64, T)> {
         self.out.records.iter().filter_map(|it| Some((micros(it.at), pick(&it.event)?))).collect()
@@ -196,6 +218,12 @@ pub fn pfc(pause: &[Priority], resume: &[Priority]) -> Frame {
 
 pub fn control(control: Control) -> Frame {
     Frame::Control(Box::new(control))
+}
+
+/// The switch `origin` says that it cannot reach these neighbours.
+pub fn lost(origin: u32, neighbours: &[u32]) -> Frame {
+    let lost = neighbours.iter().copied().map(NodeId).collect();
+    control(Control::Advert(Advert { origin: NodeId(origin), version: (Time::ZERO, 1), lost }))
 }
 
 /// Priorities are named only if they are not the usual one.
