@@ -8,6 +8,8 @@ mod peers;
 mod sessions;
 #[cfg(test)]
 mod simulation;
+#[cfg(test)]
+mod stories;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
