@@ -72,10 +72,8 @@ impl Local {
         let folder = self.folder(job.key());
         let result = folder.with_extension("json");
         files::remove(&result)?;
-        if !Run::open(&folder).is_ok_and(|run| run.summary.can_resume()) {
-            files::remove(&folder)?;
-        }
-        let measured = match job.run(&folder, |useful| lane.placement(useful), watch) {
+        let run = || job.run(&folder, |useful| lane.placement(useful), watch);
+        let measured = match salvage(&folder)?.map_or_else(run, Ok) {
             // A load can be sound on one seed and not on another. That is this job's trouble alone.
             Err(Error::Scenario(error)) => return Ok(Outcome::Failed(error.to_string())),
             measured => measured?,
@@ -89,6 +87,19 @@ impl Local {
         }
         Ok(Outcome::Done(measured.into()))
     }
+}
+
+/// The result in `folder`, if a command was lost between a run's end and its measuring. Whatever
+/// can be neither measured nor resumed is removed.
+fn salvage(folder: &Path) -> Result<Option<Measured>, Error> {
+    let measured = match Run::open(folder) {
+        Ok(run) if run.summary.can_resume() => return Ok(None),
+        run => run.ok().and_then(|run| Measured::of(&run).ok()).filter(Measured::is_result),
+    };
+    if measured.is_none() {
+        files::remove(folder)?;
+    }
+    Ok(measured)
 }
 
 impl Runner for Local {

@@ -93,6 +93,23 @@ fn an_interrupted_run_is_not_remembered_as_done() {
 }
 
 #[test]
+fn a_run_that_ended_as_its_command_was_lost_is_done_again_only_if_it_is_damaged() {
+    let desk = Desk::with(INCAST);
+    let (runner, batch) = (desk.runner(Keep::Records), batch([job(&desk, &[], 1)]));
+    let (first, _) = run(&runner, &batch);
+    let folder = runner.folder(batch.jobs[0].0.key());
+    let lose = |path| std::fs::remove_file(path).unwrap();
+
+    lose(folder.with_extension("json"));
+    assert_eq!(run(&runner, &batch).0, first, "even the time at which it began is the same");
+
+    lose(folder.with_extension("json"));
+    lose(folder.join("messages.parquet"));
+    let (again, _) = run(&runner, &batch);
+    assert_eq!(again[0].measured().unwrap().metrics, first[0].measured().unwrap().metrics);
+}
+
+#[test]
 fn two_commands_cannot_use_one_store() {
     let desk = Desk::with(INCAST);
     let _first = desk.runner(Keep::Metrics);
