@@ -16,6 +16,7 @@ mod imports;
 mod init;
 mod kestrel_study;
 mod labels;
+mod layers;
 #[cfg(target_os = "linux")]
 mod live;
 mod nccl_tests;
