@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -44,6 +45,11 @@ pub fn wait_for<T>(what: &str, mut ask: impl FnMut() -> Option<T>) -> T {
 pub fn say_skipped(why: &str) {
     let test = std::thread::current().name().unwrap_or("a test").to_owned();
     std::io::stderr().write_all(format!("SKIPPED in {test}: {why}\n").as_bytes()).unwrap();
+}
+
+#[track_caller]
+pub fn signal(pid: u32, signal: Signal) {
+    kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
 }
 
 /// The names in a folder.
@@ -187,6 +193,10 @@ impl Ended {
 
 /// A row of a table, by column.
 pub type Row = BTreeMap<String, String>;
+
+pub fn number(row: &Row, column: &str) -> u64 {
+    row[column].parse().unwrap()
+}
 
 pub struct RunFolder<'a> {
     desk: &'a Desk,

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use fabric_post::client::{Client, Nic, Receiver};
 use fabric_post::protocol::{Outcome, Outgoing, Reply, Request};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{Desk, wait_for};
+use crate::harness::{Desk, signal, wait_for};
 
 /// Hosts 0 and 1 on leaf 4, hosts 2 and 3 on leaf 5, and spines 6 and 7.
 const TWO_RACKS: &str = r#"schemes = ["pfc-only"]
@@ -62,9 +62,8 @@ impl Live {
         self.node(id)[which].as_str().unwrap().parse().unwrap()
     }
 
-    fn signal(&self, id: u32, signal: Signal) {
-        let pid = Pid::from_raw(self.node(id)["pid"].as_i64().unwrap() as i32).unwrap();
-        kill_process(pid, signal).unwrap();
+    fn signal(&self, id: u32, which: Signal) {
+        signal(self.node(id)["pid"].as_u64().unwrap() as u32, which);
     }
 
     fn kill(&self, id: u32) {

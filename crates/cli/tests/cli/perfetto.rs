@@ -2,7 +2,7 @@
 
 use serde::de::DeserializeOwned;
 
-use crate::harness::{Desk, Row, RunFolder};
+use crate::harness::{Desk, RunFolder, number};
 use crate::python;
 
 /// Reads overlap and cause pauses, while a job iterates and a host storms until it is cut off.
@@ -39,10 +39,6 @@ fn sorted<T: Ord>(items: impl IntoIterator<Item = T>) -> Vec<T> {
     let mut items = Vec::from_iter(items);
     items.sort();
     items
-}
-
-fn number(row: &Row, column: &str) -> u64 {
-    row[column].parse().unwrap()
 }
 
 /// Each pause's node, start and end.

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::fs;
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 
-use crate::harness::{Desk, INCAST, RunFolder, Running, names_in, wait_for};
+use crate::harness::{Desk, INCAST, RunFolder, Running, names_in, signal, wait_for};
 
 /// Eight hosts, two leaves and two spines, busy for thousands of windows.
 const BUSY: &str = r#"schemes = ["dcqcn"]
@@ -23,8 +23,8 @@ const ENDLESS: &str = "--set background.duration=1000s";
 struct Process(i32);
 
 impl Process {
-    fn signal(self, signal: Signal) {
-        kill_process(Pid::from_raw(self.0).unwrap(), signal).unwrap();
+    fn signal(self, which: Signal) {
+        signal(self.0 as u32, which);
     }
 
     fn status(self, field: &str) -> Option<String> {

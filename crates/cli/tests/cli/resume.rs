@@ -7,9 +7,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use fabric_engine::{Placement, Watch};
 use fabric_study::{Ready, Recovery};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 
-use crate::harness::{Desk, INCAST, RunFolder, Running, names_in, wait_for};
+use crate::harness::{Desk, INCAST, RunFolder, Running, names_in, signal, wait_for};
 use crate::random_scenario;
 
 /// Busy for 400 of the conductor's stops.
@@ -18,10 +18,6 @@ topology = { kind = "clos", hosts_per_leaf = 4, leaves = 2, aggregation = 2 }
 background = [{ hosts = "all", bytes = "40kB", load = 0.5, duration = "40ms" }]
 "#;
 const OFTEN: &str = "--checkpoint-every 5ms";
-
-fn signal(command: &Running, signal: Signal) {
-    kill_process(Pid::from_child(&command.child), signal).unwrap();
-}
 
 /// The manifests of the run's checkpoints, newest first.
 fn checkpoints(run: &RunFolder<'_>) -> Vec<PathBuf> {
@@ -123,7 +119,7 @@ fn ctrl_c_takes_a_checkpoint_and_the_folder_is_enough_to_go_on() {
     let command = desk.start("run scenario.toml --processes 2 --out o --checkpoint-every 1h");
     let run = desk.run_folder("o", "dcqcn", 1);
     wait_for("the processes", || run.path("processes/0/pid").exists().then_some(()));
-    signal(&command, Signal::INT);
+    signal(command.child.id(), Signal::INT);
     command.wait().exits(3).complains("--resume");
     let stopped_at = run.summary()["fabric_time_ns"].as_u64();
     fs::remove_file(desk.path("scenario.toml")).unwrap();
@@ -142,7 +138,7 @@ fn a_run_that_is_told_to_take_no_checkpoints_leaves_none_and_starts_again() {
     let command = desk.start("run scenario.toml --processes 2 --out o --checkpoint-every never");
     let run = desk.run_folder("o", "dcqcn", 1);
     wait_for("the processes", || run.path("processes/0/pid").exists().then_some(()));
-    signal(&command, Signal::INT);
+    signal(command.child.id(), Signal::INT);
     command.wait().exits(3);
     assert!(!run.path("checkpoints").exists());
 
@@ -242,7 +238,7 @@ fn a_lost_process_costs_only_the_time_since_the_last_checkpoint() {
     let run = desk.run_folder("o", "dcqcn", 1);
     assert!(wait_for_checkpoints(&mut command, &run, 3));
     let pid = fs::read_to_string(run.path("processes/1/pid")).unwrap().trim().parse().unwrap();
-    kill_process(Pid::from_raw(pid).unwrap(), Signal::KILL).unwrap();
+    signal(pid, Signal::KILL);
     command.wait().exits(0);
 
     run.assert_same_result_as(&calm_run(&desk));

@@ -1,9 +1,9 @@
 //! `sweep`: its points, its table, and going on after an interruption.
 
 use parquet::file::reader::SerializedFileReader;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 
-use crate::harness::{Desk, INCAST, Row, names_in, wait_for};
+use crate::harness::{Desk, INCAST, Row, names_in, signal, wait_for};
 
 const GRID: &str = "sweep scenario.toml --out out --threads 2 --seeds 2 \
                     --vary switch.buffer=2MB,4MB --vary scheme.dcqcn.increase_period=50us..200us:3:log";
@@ -30,9 +30,8 @@ fn halfway(desk: &Desk) -> serde_json::Value {
     })
 }
 
-fn signal(state: &serde_json::Value, signal: Signal) {
-    let driver = Pid::from_raw(state["process"].as_i64().unwrap() as i32).unwrap();
-    kill_process(driver, signal).unwrap();
+fn driver(state: &serde_json::Value) -> u32 {
+    state["process"].as_u64().unwrap() as u32
 }
 
 #[test]
@@ -111,14 +110,14 @@ fn a_bad_point_is_refused_before_anything_runs_or_else_left_out() {
 fn ctrl_c_keeps_what_is_done_and_does_not_count_what_is_not() {
     let desk = Desk::with_scenario(INCAST);
     let running = desk.start(ENDLESS);
-    signal(&halfway(&desk), Signal::INT);
+    signal(driver(&halfway(&desk)), Signal::INT);
     running.wait().exits(3).prints("1 of 2 runs done.");
     assert_eq!(column(&desk, "status"), ["finished", "not done"]);
 
     let again = desk.start(ENDLESS);
     let state = halfway(&desk);
     assert_eq!(state["progress"]["reused"], 1);
-    signal(&state, Signal::KILL);
+    signal(driver(&state), Signal::KILL);
     again.wait();
     desk.call("sweep --watch out").exits(3).prints("process is gone");
 }

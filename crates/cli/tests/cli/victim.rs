@@ -2,14 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::harness::{Desk, Row, RunFolder};
+use crate::harness::{Desk, Row, RunFolder, number};
 
 const HOSTS_PER_LEAF: u64 = 64;
 const HOSTS_PER_POD: u64 = 512;
-
-fn number(row: &Row, column: &str) -> u64 {
-    row[column].parse().unwrap()
-}
 
 /// In order of id.
 fn tagged(run: &RunFolder, tag: &str) -> Vec<Row> {

@@ -15,9 +15,9 @@ use std::path::PathBuf;
 
 use fabric_cluster::api::{ClusterStatus, Follow, ListRuns, ListSweeps, ServerStatus};
 use fabric_cluster::{Hash, Remote, RunRecord};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 
-use crate::harness::{Desk, Ended, INCAST, Running, wait_for};
+use crate::harness::{Desk, Ended, INCAST, Running, signal, wait_for};
 
 /// Goes after a command that uses the cluster.
 const THERE: &str = "--cluster c/cluster.toml";
@@ -122,10 +122,6 @@ impl Drop for Cluster {
 }
 
 const SERVERS: [&str; 3] = ["server-1", "server-2", "server-3"];
-
-fn signal(pid: u32, signal: Signal) {
-    kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
-}
 
 fn bundle(run: &RunRecord) -> Hash {
     run.result.as_ref().expect("the run has a result").bundle
