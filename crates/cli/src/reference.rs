@@ -21,6 +21,10 @@ pub fn settings() -> Outcome {
 pub fn completions(shell: Shell) -> Outcome {
     let mut script = Vec::new();
     clap_complete::generate(shell, &mut Args::command(), env!("CARGO_BIN_NAME"), &mut script);
+    let script = String::from_utf8_lossy(&script);
+    if shell != Shell::Bash {
+        return say(script);
+    }
     // For bash, clap_complete 4.6 spells a name with a hyphen in two ways, which then never match.
-    say(String::from_utf8_lossy(&script).replace("fabric__subcmd__bench", "fabric__bench"))
+    say(script.replace("fabric__subcmd__bench", "fabric__bench"))
 }

@@ -63,6 +63,14 @@ fn a_file_of_the_users_wins_over_a_shipped_scenario() {
 }
 
 #[test]
+fn other_shells_get_a_script_with_commands_and_their_flags() {
+    for shell in ["zsh", "fish", "elvish", "powershell"] {
+        let script = Desk::new().call(&format!("completions {shell}")).exits(0);
+        script.prints("fabric-bench").prints("sweeps").prints("checkpoint-every");
+    }
+}
+
+#[test]
 fn bash_completes_commands_and_their_flags() {
     let desk = Desk::new();
     desk.write("completions", desk.call("completions bash").exits(0).stdout);
