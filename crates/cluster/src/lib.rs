@@ -4,6 +4,15 @@
 //! that must be agreed on is in etcd, as the ledger; this crate has no consensus, membership or
 //! failure detector of its own. A [`worker`] pulls runs and keeps nothing. A [`Client`] asks
 //! whichever server answers, and [`Remote`] makes it a [`fabric_study::Runner`].
+//!
+//! | Part | Holds |
+//! |---|---|
+//! | [`setup`], [`local`], [`slurm`] | making a cluster's files, and starting its processes |
+//! | `record` | the rules of a run's life, without I/O |
+//! | `ledger`, over `etcd` | runs, sweeps and leases, changed in transactions |
+//! | `store`, `bundle` | a server's files, and a run folder packed as one |
+//! | [`door`], `link` | the two ends of a request: TLS, the token and deadlines |
+//! | `gang` | the workers that share one split run |
 
 pub mod api;
 mod bundle;

@@ -1,8 +1,19 @@
 //! Measures runs from their records, and compares schemes side by side.
 //!
-//! [`measure`] turns run folders into numbers with [`units`]. A [`Comparison`] holds those numbers
-//! for each scheme, with a [`Verdict`] and what [`explain`] found in each run. It renders them as a
-//! table, plain answers or a page. `docs/metrics.md` defines every figure.
+//! A [`Comparison`] reads each run once, and joins the parts below.
+//! `docs/metrics.md` defines every figure, and `docs/verdict.md` the rules.
+//!
+//! | Part | Gives |
+//! |---|---|
+//! | `page` | `report.html`, and the page of a [`Sweep`] |
+//! | `render` | tables and sentences, for the terminal and the page |
+//! | `judge` | the verdict with its causes, and what was `out_of_reach` of any scheme |
+//! | [`verdict`] | which scheme to choose, and how sure that is, from [`Metrics`] alone |
+//! | `timeline` | one run over time, cut down for plots |
+//! | [`explain`] | where pauses began, and what the slowest messages met |
+//! | [`measure`] | numbers with [`units`], and exact statistics of [`Samples`] |
+//!
+//! [`comparable_groups`] says which runs may share a comparison at all.
 
 mod comparable;
 mod comparison;

@@ -4,6 +4,9 @@
 //! connected `neighbour` has promised that no more frames will arrive within it. So the model runs
 //! exactly as in a measuring run, whatever the machines and their network do. A neighbour that
 //! hangs up or falls silent is no longer waited for, and its cables are cut (`links`, `device`).
+//!
+//! A caller waits in the `lobby` until it has shown its `credentials`. A host also has a post office
+//! for its clients, which meets its NIC at the `counter`. Its leaf is the `witness` of its disk.
 
 mod counter;
 mod credentials;
