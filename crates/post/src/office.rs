@@ -23,15 +23,10 @@ pub struct Office {
 }
 
 impl Office {
-    /// Opens or creates the journal. Serves clients on `listener` with threads of its own, which
-    /// call `wake` when [`Self::poll`] has work.
-    pub fn open(
-        config: Config,
-        listener: TcpListener,
-        wake: Box<dyn Fn() + Send + Sync>,
-    ) -> Result<Self, Error> {
+    /// Opens or creates the journal. Serves clients on `listener` with threads of its own.
+    pub fn open(config: Config, listener: TcpListener) -> Result<Self, Error> {
         let (journal, ledger, last_commit) = Journal::open(&config)?;
-        let server = Server::start(config.host, config.token.clone(), listener, wake)
+        let server = Server::start(config.host, config.token.clone(), listener)
             .map_err(|error| Error::Listener(error.to_string()))?;
         let (mark, clerk) = (ledger.mark, Clerk::new(config, ledger));
         Ok(Self {
@@ -82,7 +77,7 @@ impl Office {
     }
 
     /// Takes in clients' requests, commits with one fsync, and returns what to send and to write
-    /// down. Call it after any other method, when woken, and now and then.
+    /// down. Call it after any other method, and as often as clients should be served.
     pub fn poll(&mut self, now_ns: u64) -> Result<(Vec<Parcel>, Vec<Note>), Error> {
         let effects = self.unless_failed(|office| office.do_round(now_ns))?;
         let (mut parcels, mut notes) = (Vec::new(), Vec::new());

@@ -50,8 +50,7 @@ impl Counter {
             token: plan.token.clone(),
         };
         let listener = listen(plan.layout.listening_address(plan.layout.client_address(host)))?;
-        // It is polled at every turn, and nothing that it sends could leave any sooner.
-        let office = Office::open(config, listener, Box::new(|| ()))?;
+        let office = Office::open(config, listener)?;
         let witness = witness_of(&plan.fabric, host);
         Ok(Self { host, tag: plan.client_tag, office, witness, reported: None, retraction: None })
     }

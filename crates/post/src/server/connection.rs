@@ -91,7 +91,7 @@ impl Connection {
     fn serve(self: &Arc<Self>, id: ClientId, lobby: &Lobby) {
         thread::scope(|scope| {
             let writer = thread::Builder::new().spawn_scoped(scope, || {
-                _ = self.write_replies(lobby);
+                _ = self.write_replies();
                 self.cut();
             });
             if let Err(error) = writer.and_then(|_| self.read_requests(id, lobby))
@@ -101,7 +101,6 @@ impl Connection {
             }
             self.close();
         });
-        (lobby.wake)();
     }
 
     fn read_requests(self: &Arc<Self>, id: ClientId, lobby: &Lobby) -> io::Result<()> {
@@ -122,13 +121,8 @@ impl Connection {
         while self.wait_for_room() {
             let request = Request::read(&mut reader)?;
             let mut queues = self.queues.lock();
-            let is_first = queues.requests.is_empty();
             queues.requests_weight += limits::weight(request.payload());
             queues.requests.push_back(request);
-            drop(queues);
-            if is_first {
-                (lobby.wake)();
-            }
         }
         Ok(())
     }
@@ -142,7 +136,7 @@ impl Connection {
         !queues.is_closing
     }
 
-    fn write_replies(&self, lobby: &Lobby) -> io::Result<()> {
+    fn write_replies(&self) -> io::Result<()> {
         let mut writer = BufWriter::new(&self.socket);
         loop {
             let mut queues = self.queues.lock();
@@ -157,8 +151,6 @@ impl Connection {
             let mut queues = self.queues.lock();
             queues.written += replies.len();
             queues.written_bytes += replies.iter().map(|it| it.payload().len()).sum::<usize>();
-            drop(queues);
-            (lobby.wake)();
         }
     }
 }

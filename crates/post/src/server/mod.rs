@@ -23,7 +23,6 @@ use crate::protocol::Reply;
 pub struct Lobby {
     host: u32,
     token: Option<String>,
-    wake: Box<dyn Fn() + Send + Sync>,
     /// Those that have been welcomed, until the clerk hears that they have hung up.
     clients: Mutex<BTreeMap<ClientId, Arc<Connection>>>,
     is_closed: AtomicBool,
@@ -36,14 +35,9 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn start(
-        host: u32,
-        token: Option<String>,
-        listener: TcpListener,
-        wake: Box<dyn Fn() + Send + Sync>,
-    ) -> io::Result<Self> {
+    pub fn start(host: u32, token: Option<String>, listener: TcpListener) -> io::Result<Self> {
         let (clients, is_closed) = Default::default();
-        let lobby = Arc::new(Lobby { host, token, wake, clients, is_closed });
+        let lobby = Arc::new(Lobby { host, token, clients, is_closed });
         listener.set_nonblocking(false)?;
         let (door, shared) = (listener.try_clone()?, lobby.clone());
         let doorman = Some(thread::Builder::new().spawn(move || admit(&door, &shared))?);

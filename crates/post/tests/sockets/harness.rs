@@ -2,7 +2,7 @@
 
 use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, MutexGuard, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use fabric_post::{Config, Error, Note, Office};
@@ -23,14 +23,13 @@ pub struct Host {
 
 pub struct Town {
     hosts: Arc<Mutex<Vec<Host>>>,
-    wake: mpsc::SyncSender<()>,
     give_up_after: Duration,
     _dir: TempDir,
 }
 
 impl Town {
     pub fn new(count: u32, give_up_after: Duration) -> Self {
-        let (dir, (wake, woken)) = (TempDir::new().unwrap(), mpsc::sync_channel(1));
+        let dir = TempDir::new().unwrap();
         let host = |id: u32| Host {
             office: None,
             error: None,
@@ -45,10 +44,10 @@ impl Town {
             while let Some(hosts) = shared.upgrade() {
                 let now_ns = started.elapsed().as_nanos() as u64;
                 let is_busy = hosts.lock().is_ok_and(|mut hosts| step(&mut hosts, now_ns));
-                _ = woken.recv_timeout(Duration::from_micros(if is_busy { 50 } else { 2000 }));
+                std::thread::sleep(Duration::from_micros(if is_busy { 50 } else { 2000 }));
             }
         });
-        let town = Self { hosts, wake, give_up_after, _dir: dir };
+        let town = Self { hosts, give_up_after, _dir: dir };
         (0..count).for_each(|id| town.restart(id));
         town
     }
@@ -78,10 +77,10 @@ impl Town {
             give_up_after_ns: self.give_up_after.as_nanos() as u64,
             token: Some(TOKEN.to_owned()),
         };
-        let (host, wake) = (&mut hosts[id as usize], self.wake.clone());
+        let host = &mut hosts[id as usize];
         let listener = TcpListener::bind(host.address).unwrap();
         host.address = listener.local_addr().unwrap();
-        let office = Office::open(config, listener, Box::new(move || _ = wake.try_send(())));
+        let office = Office::open(config, listener);
         (host.office, host.error) = (Some(office.unwrap()), None);
     }
 }
