@@ -90,7 +90,8 @@ impl Gap {
         let signed = |it: Figure| match it.0 {
             f64::INFINITY => "any amount".to_owned(),
             ..0.0 => show(it),
-            _ => format!("+{}", show(it)),
+            // A zero may be negative.
+            figure => format!("+{}", show(Figure(figure.abs()))),
         };
         match self.interval.map(|ends| ends.map(signed)) {
             Some([low, high]) if low == high => format!(" (by {low})"),

@@ -130,6 +130,16 @@ fn a_scheme_that_meets_the_most_but_misses_by_far_is_not_called_the_closest() {
 }
 
 #[test]
+fn an_interval_that_stops_at_a_leaders_zero_has_one_sign() {
+    let paused = |scheme, shares: [f64; 3]| {
+        let trials = reads(scheme, &[5.0; 3]).into_iter().zip(shares);
+        trials.flat_map(|(it, share)| with(vec![it], Metric::PausedShare, share)).collect()
+    };
+    let text = judge([paused("a", [0.0; 3]), paused("b", [0.0, 0.001, 0.1])], &[]).text();
+    assert!(text.contains("by +0% to"), "{text}");
+}
+
+#[test]
 fn a_read_that_never_finished_loses_and_is_shown() {
     let lossy = with(reads("lossy", &[f64::INFINITY; 2]), Metric::Undelivered, 3.0);
     let sound = with(reads("sound", &[7.0, 7.0]), Metric::Undelivered, 0.0);
