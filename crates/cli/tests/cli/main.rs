@@ -9,6 +9,7 @@ mod check;
 mod cluster;
 mod command;
 mod describe;
+mod documents;
 mod explain;
 mod hardware;
 mod harness;
