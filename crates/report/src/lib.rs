@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `page` | `report.html`, and the page of a [`Sweep`] |
 //! | `render` | tables and sentences, for the terminal and the page |
-//! | `judge` | the verdict with its causes, and what was `out_of_reach` of any scheme |
+//! | `judge` | the verdict with its causes, its assumptions, and what no scheme could have met |
 //! | [`verdict`] | which scheme to choose, and how sure that is, from [`Metrics`] alone |
 //! | `timeline` | one run over time, cut down for plots |
 //! | [`explain`] | where pauses began, and what the slowest messages met |
@@ -21,7 +21,6 @@ pub mod explain;
 mod judge;
 pub mod measure;
 mod metrics;
-mod out_of_reach;
 mod page;
 mod phrases;
 mod render;

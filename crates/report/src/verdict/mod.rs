@@ -3,7 +3,6 @@
 //! It needs only each run's [`Metrics`], so it also judges runs whose records are elsewhere.
 
 mod assessment;
-mod assumptions;
 mod contest;
 mod gap;
 mod words;
@@ -18,7 +17,6 @@ use crate::Metrics;
 use contest::Criteria;
 
 pub use assessment::{Assessment, Mark};
-pub(crate) use assumptions::assumptions;
 pub(crate) use gap::typical;
 pub use gap::{CONFIDENCE, Gap, Lead};
 

@@ -1,17 +1,21 @@
 //! The verdict on runs whose records are at hand, which can also say why each scheme fell short.
 
+mod assumptions;
+mod out_of_reach;
+
 use fabric_scenario::Metric;
 
 use crate::explain::{Cause, Explanation, Work};
-use crate::verdict::{Lead, Standing, assumptions};
+use crate::verdict::{Lead, Standing};
 use crate::{Column, Seed, Trial, Verdict};
+use assumptions::assumptions;
 
 pub(crate) fn judge(columns: &[Column]) -> Verdict {
     let seeds = || columns.iter().flat_map(|column| &column.seeds);
     let mut asked = seeds().filter_map(|seed| Some(&seed.setup.as_ref().ok()?.requirements[..]));
     let requirements = asked.next().unwrap_or_default();
     let mut verdict = Verdict::of(&Vec::from_iter(seeds().map(trial)), requirements);
-    verdict.notes.extend(crate::out_of_reach::notes(&verdict, columns));
+    verdict.notes.extend(out_of_reach::notes(&verdict, columns));
     if asked.any(|others| others != requirements) {
         verdict.notes.push("The runs state different requirements; the first run's count.".into());
     }

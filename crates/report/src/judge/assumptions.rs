@@ -11,7 +11,7 @@ const NOT_MODELLED: &str = "Hosts are ideal, and switches add no latency of thei
                             PCIe, CPUs and switch pipelines are not modelled.";
 
 /// For these labels and what each was given.
-pub(crate) fn assumptions(columns: &[(&str, &Fabric)]) -> Vec<String> {
+pub(super) fn assumptions(columns: &[(&str, &Fabric)]) -> Vec<String> {
     let mut lines: Vec<_> =
         columns.iter().map(|(label, fabric)| of_scheme(label, fabric)).collect();
     let settings: Vec<_> = columns.iter().map(|(_, fabric)| of_settings(fabric)).collect();

@@ -12,7 +12,7 @@ use crate::{Column, Verdict, show};
 const READS_FOR_A_PERCENTILE: u64 = 100;
 
 /// A note for each requirement that every scheme fails, and that nothing in its place would meet.
-pub(crate) fn notes(verdict: &Verdict, columns: &[Column]) -> Vec<String> {
+pub(super) fn notes(verdict: &Verdict, columns: &[Column]) -> Vec<String> {
     let asked = verdict.standings.iter().take(1).flat_map(|it| it.requirements.iter().enumerate());
     let all_fail = |&(index, _): &(usize, _)| {
         verdict.standings.iter().all(|standing| standing.requirements[index].mark == Mark::Fail)
