@@ -12,7 +12,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::sync::OwnedSemaphorePermit as Cores;
 
 use super::Worker;
-use super::child::{BUNDLE, Report, TASK, Task};
+use super::task::{BUNDLE, Report, TASK, Task};
 use crate::api::{Assignment, Commit, Interrupt, JobSpec, Role};
 use crate::client::upload_again;
 use crate::error::{At, Error, Kind, Result};

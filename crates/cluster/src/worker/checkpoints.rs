@@ -10,7 +10,7 @@ use futures_util::future::join_all;
 use tokio::runtime::Runtime;
 use tokio::time::timeout;
 
-use super::child::Task;
+use super::task::Task;
 use crate::Hash;
 use crate::api::{GetPiece, ListCheckpoints, Piece, PublishCheckpoints, PutPiece, Role};
 use crate::error::{Error, Kind, Result};

@@ -1,52 +1,21 @@
 //! The process that does one run. It reads a [`Task`] from its folder, and prints [`Report`]s.
 
 use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::{fs, io};
 
 use fabric_engine::{Mesh, Placement, Watch, serve_as_guest};
 use fabric_records::Run;
 use fabric_study::{Attachment, Job, Measured, Ready, Recovery};
-use serde::{Deserialize, Serialize};
 
 use super::checkpoints::ServerCheckpoints;
+use super::task::{BUNDLE, Report, TASK, Task};
 use crate::api::{JobSpec, Role};
 use crate::error::{At, Result};
 use crate::gang::Gang;
 use crate::process::local;
-use crate::{AttemptId, Cause, ClusterFile, RunResult, bundle};
-
-pub(super) const TASK: &str = "task.json";
-pub(super) const BUNDLE: &str = "bundle.tar";
-
-/// It holds the token, so it is a secret.
-#[derive(Serialize, Deserialize)]
-pub(super) struct Task {
-    pub cluster: ClusterFile,
-    pub attempt: AttemptId,
-    pub role: Role,
-    /// What people call the worker.
-    pub worker: String,
-    pub job: JobSpec,
-    /// Holds the job's files, named by their hashes.
-    pub inputs: PathBuf,
-    /// The most that it may use.
-    pub threads: usize,
-}
-
-/// One line of JSON.
-#[derive(Serialize, Deserialize)]
-pub(super) enum Report {
-    /// It has use for only so many.
-    Threads(usize),
-    /// It holds a share of a split run, which mostly waits for the other workers. If that counted
-    /// as a busy core, one split run could stop all other work for as long as it took.
-    MostlyWaiting,
-    Tenths(u8),
-    Done(Box<RunResult>),
-    Failed(Cause, String),
-}
+use crate::{Cause, RunResult, bundle};
 
 /// Does the run that a worker has prepared in `dir`.
 pub fn run_attempt(dir: &Path) -> Result<()> {

@@ -5,6 +5,7 @@
 mod attempt;
 mod checkpoints;
 mod child;
+mod task;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;

@@ -1,0 +1,39 @@
+//! What a worker and the process that does one of its runs tell each other.
+
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+use crate::api::{JobSpec, Role};
+use crate::{AttemptId, Cause, ClusterFile, RunResult};
+
+pub(super) const TASK: &str = "task.json";
+pub(super) const BUNDLE: &str = "bundle.tar";
+
+/// It holds the token, so it is a secret.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Task {
+    pub cluster: ClusterFile,
+    pub attempt: AttemptId,
+    pub role: Role,
+    /// What people call the worker.
+    pub worker: String,
+    pub job: JobSpec,
+    /// Holds the job's files, named by their hashes.
+    pub inputs: PathBuf,
+    /// The most that it may use.
+    pub threads: usize,
+}
+
+/// One line of JSON.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Report {
+    /// It has use for only so many.
+    Threads(usize),
+    /// It holds a share of a split run, which mostly waits for the other workers. If that counted
+    /// as a busy core, one split run could stop all other work for as long as it took.
+    MostlyWaiting,
+    Tenths(u8),
+    Done(Box<RunResult>),
+    Failed(Cause, String),
+}
