@@ -10,6 +10,7 @@ use super::throttle::Throttle;
 use crate::context::Context;
 use crate::ids::{ConnectionId, NodeId, PortId, Priority};
 use crate::packet::{Annex, Kind, Notice, Packet};
+use crate::parcel::Parcel;
 use crate::random::Random;
 use crate::record::{Ending, Event, Posting};
 use crate::schemes::{Ack, Signal};
@@ -326,8 +327,9 @@ impl Connection {
         // second loss of the same packet therefore waits a random time, doubling as Ethernet did.
         if self.setbacks > 0 {
             let mut longest = cx.fabric.base_rtt * (1 << self.setbacks.min(MOST_DOUBLINGS));
-            if cx.fabric.is_live {
-                // Hundreds of round trips would be a minute of its clients' time.
+            let oldest = self.stream.oldest();
+            if oldest.is_some_and(|it| Parcel::ticket_of(it.message.id).is_some()) {
+                // Hundreds of round trips would be a minute of a live client's time.
                 longest = longest.min(cx.fabric.settings.nic.retransmit_timeout);
             }
             let mut random = Random::new(cx.now.as_nanos(), "setback", self.heading.entropy.into());

@@ -5,6 +5,7 @@ use crate::Node;
 use crate::ids::{NodeId, Priority};
 use crate::packet::{Frame, Packet};
 use crate::parcel::{Parcel, Restart};
+use crate::units::Duration;
 use crate::workload::Workload;
 
 fn live(id: u32) -> Stage {
@@ -56,4 +57,16 @@ fn a_receiver_that_has_restarted_does_not_wait_for_the_parcels_that_it_had_befor
     post(&mut sender, 30, 1);
     carry(sender.at(40).packets(0), receiver.at(40));
     assert_eq!(receiver.out.parcels, [0, 1].map(|ticket| (NodeId(0), contents(ticket))));
+}
+
+#[test]
+fn a_parcel_that_is_lost_again_and_again_never_waits_much_longer_than_a_timeout() {
+    let mut sender = live(0);
+    sender.fabric.settings.nic.retransmit_timeout = Duration::from_micros(30);
+    post(&mut sender, 0, 0);
+
+    let tries = sender.at(3000).packets(0);
+
+    assert!(tries.last().unwrap().0 > 2900);
+    assert!(tries.windows(2).all(|pair| pair[1].0 - pair[0].0 <= 3 * 30));
 }

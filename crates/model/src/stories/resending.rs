@@ -146,6 +146,18 @@ fn a_timeout_while_a_pause_holds_all_of_it_back_is_no_setback() {
     assert_eq!(host.hears(0, nak(0, 3100)).at(3200).said(0), "3110 data#0");
 }
 
+#[test]
+fn a_live_nic_waits_between_tries_of_its_load_as_in_a_measuring_run() {
+    let tries = |is_live| {
+        let mut host =
+            sender(&[(0, 1)], |it| it.nic.retransmit_timeout = Duration::from_micros(30));
+        host.fabric.is_live = is_live;
+        host.at(3000).said(0)
+    };
+    assert!(tries(false).matches("data#0").count() > 5);
+    assert_eq!(tries(true), tries(false));
+}
+
 /// It has sent so many packets, at 0, 1 and so on, under selective repeat.
 fn selective(packets: u64, adjust: impl FnOnce(&mut Settings)) -> Stage {
     let mut host = sender(&[(0, packets)], |it| {
