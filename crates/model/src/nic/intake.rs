@@ -57,7 +57,7 @@ impl Intake {
 
     /// Whether a packet must wait here. A slow NIC is slow only with data.
     pub fn delays(&self, is_data: bool) -> bool {
-        self.is_frozen || (is_data && (self.byte_time.is_some() || !self.waiting.is_empty()))
+        self.is_frozen || (is_data && self.byte_time.is_some())
     }
 
     pub fn set_frozen(&mut self, is_frozen: bool, cx: &Context<'_>) {
