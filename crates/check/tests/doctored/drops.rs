@@ -153,3 +153,14 @@ fn the_links_of_a_node_that_left_no_rows_are_known_from_their_other_ends() {
     records.ports.retain(|port| port.node != FAR);
     assert!(records.keeps(1));
 }
+
+#[test]
+fn a_flapping_path_excuses_the_drops_of_each_outage_and_none_between() {
+    let mut records = Records::clean();
+    records.faults = vec![FaultRow { port: Some(3), until_ns: None, ..switches_parted() }];
+    for from_ns in (1..=9).map(|flap| flap * 100_000) {
+        records.faults.push(FaultRow { from_ns, until_ns: Some(from_ns + 1), ..switches_parted() });
+        records.drops.extend([from_ns - 1, from_ns].map(drop_at_the_source));
+    }
+    assert!(records.printed().contains("9 lossless packets dropped without excuse, 9 with one"));
+}

@@ -7,6 +7,7 @@ use crate::ids::{NodeId, PortId, Priority};
 use crate::packet::Frame;
 use crate::record::Incident::Deadlock;
 use crate::record::{DropCause, PausedPort};
+use crate::settings::Headroom;
 use crate::settings::WatchdogAction::{self, Drop, Lossless};
 use crate::units::Bytes;
 
@@ -64,6 +65,15 @@ fn only_a_probes_first_receiver_answers_it() {
 }
 
 #[test]
+fn probes_that_are_passed_on_do_not_hold_up_an_answer() {
+    let mut switch = holding(2, Lossless);
+    // The link is busy until 201.
+    switch.at(200).takes_as(Priority::CNP, 1, 0, 3);
+    switch.hears(3, probe(198, &[(6, 0, 0)])).hears(2, probe(198, &[NEIGHBOUR]));
+    assert_eq!(switch.at(210).said(3), "200 data#0/6, 201 alive, 201 probe[5, 4]");
+}
+
+#[test]
 fn a_probe_stops_at_a_queue_that_has_been_paused_for_under_an_eighth_of_the_bound() {
     let mut switch = holding(2, Lossless);
     assert!(!passes_on(&mut switch, 124, probe(120, &[NEIGHBOUR])));
@@ -97,6 +107,13 @@ fn a_probe_stops_at_a_port_that_is_not_pausing_or_may_yet_drain_or_is_frozen() {
 
     let mut frozen = holding(2, Lossless);
     assert!(!passes_on(frozen.undergoes(Change::Freeze), 200, probe(198, &[NEIGHBOUR])));
+}
+
+#[test]
+fn packets_beyond_a_queues_limit_may_yet_drain_too() {
+    let mut switch = Stage::switch(|it| it.switch.queue_limit = Some(FRAME));
+    switch.hears(3, pause()).at(190).hears(0, pause()).at(191).takes(1, 2, 3).takes(2, 2, 0);
+    assert!(!passes_on(&mut switch, 200, probe(198, &[NEIGHBOUR])));
 }
 
 #[test]
@@ -155,13 +172,18 @@ fn the_shipping_watchdog_reports_a_cycle_once_and_not_as_a_storm_too() {
 
 #[test]
 fn what_has_escaped_when_routes_change_keeps_no_port_paused_and_leaves_room_for_more() {
-    let mut switch = holding(0, Lossless);
-    // Two frames and the headroom, which is seven.
+    let mut switch = Stage::switch(|it| {
+        (it.switch.reserve, it.switch.headroom) = (Bytes::ZERO, Headroom::Fixed(FRAME * 7));
+        it.switch.buffer = FRAME * (4 * 7 + 5);
+    });
+    // Two frames and the headroom.
     switch.hears(0, pause()).at(2).takes_as(Priority::ESCAPE, 9, 2, 0);
     switch.at(10).undergoes(Change::Cut(PortId(3))).at(20).takes_as(Priority::ESCAPE, 2, 2, 0);
     assert_eq!(switch.said(2), "2 pause/escape, 10 lost[6], 10 resume/escape");
     switch.at(30).takes_as(Priority::ESCAPE, 7, 2, 0);
     assert_eq!((switch.said(2), switch.drops()), ("30 pause/escape".to_owned(), vec![]));
+    // Nor does it count against the loan for a pass, which is all that this pool can afford.
+    assert_eq!(switch.reassured_until(800).said(2), "730 resume/escape, 732 pause/escape");
 }
 
 #[test]
@@ -170,4 +192,7 @@ fn escaped_packets_take_a_new_route_at_once() {
     switch.hears(3, pfc(&[Priority::ESCAPE], &[])).at(2).takes_as(Priority::ESCAPE, 1, 2, 3);
     switch.at(10).hears(2, lost(6, &[4])).at(20);
     assert!(switch.said(2).ends_with("10 data#0/escape"));
+    // So do those that come later, while all others still take the old one.
+    switch.takes_as(Priority::ESCAPE, 1, 2, 3).takes(1, 0, 3).at(30);
+    assert_eq!(switch.said(2), "20 data#0/escape");
 }

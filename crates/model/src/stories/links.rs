@@ -116,11 +116,11 @@ fn a_flood_of_adverts_holds_up_neither_a_probe_nor_its_answer() {
 }
 
 #[test]
-fn the_shipping_watchdog_lets_a_packet_detour_until_its_ttl_runs_out() {
+fn under_the_shipping_watchdog_a_packet_goes_on_until_its_ttl_runs_out_by_a_detour_or_not() {
     let mut switch = Stage::switch(|it| it.watchdog.action = WatchdogAction::Drop);
     switch.undergoes(Cut(PortId(2))).at(10);
-    for ttl in [2, 1] {
-        switch.hears(0, Frame::Packet(Box::new(Packet { ttl, ..packet(Kind::Data, (0, 2), 0) })));
+    for (ttl, dst) in [(2, 2), (1, 2), (2, 3), (1, 3)] {
+        switch.hears(0, Frame::Packet(Box::new(Packet { ttl, ..packet(Kind::Data, (0, dst), 0) })));
     }
-    assert_eq!((switch.at(20).packets(3).len(), switch.drops()), (1, vec![(10, Ttl)]));
+    assert_eq!((switch.at(20).packets(3).len(), switch.drops()), (2, vec![(10, Ttl); 2]));
 }

@@ -127,6 +127,13 @@ fn the_shipping_watchdog_flushes_a_queue_and_discards_until_the_pause_is_gone() 
 }
 
 #[test]
+fn the_shipping_watchdog_cuts_no_neighbour_off_though_its_probes_go_unanswered() {
+    let mut switch = Stage::switch(|it| it.watchdog.action = WatchdogAction::Drop);
+    switch.hears(2, pause()).at(150).hears(2, pfc(&[Priority::CNP], &[])).at(2000);
+    assert_eq!(switch.takes(1, 2, 0).said(0), "2000 data#0");
+}
+
+#[test]
 fn a_pause_that_is_answered_by_discarding_keeps_nothing_waiting_however_often_it_is_repeated() {
     let mut switch = Stage::switch(|it| it.watchdog.action = WatchdogAction::Drop);
     switch.hears(0, pause()).at(600).hears(0, pause()).at(700).hears(0, resume()).at(2000);

@@ -125,6 +125,24 @@ fn a_sender_takes_another_path_when_it_has_timed_out_twice_on_one_packet() {
 }
 
 #[test]
+fn so_does_one_whose_requests_for_credit_go_unanswered() {
+    let mut host = sender(&[(0, 100)], |_| {}).under("credit");
+    let unasked = host.at(20).packets(0).into_iter().filter(|(_, it)| it.kind == Kind::Data);
+    let sent = host.hears(0, ack(unasked.count() as u64, 0)).at(3400).packets(0);
+    assert!(sent.iter().all(|(_, packet)| packet.kind == Kind::Request));
+    assert_ne!(sent[0].1.entropy, sent[sent.len() - 1].1.entropy);
+}
+
+#[test]
+fn a_message_is_noted_once_when_its_scheme_first_holds_it_back() {
+    let mut host = sender(&[(0, 1000)], |_| {}).under("dcqcn");
+    host.at(10).hears(0, Frame::Packet(Box::new(reply(Kind::Cnp, 0, 0))));
+    (1..4).for_each(|next| _ = host.at(20 + next).hears(0, ack(next, 0)));
+    let noted = host.recorded(|event| matches!(event, Event::BackedOff { .. }).then_some(()));
+    assert_eq!(noted.len(), 1);
+}
+
+#[test]
 fn after_a_crash_it_sends_its_messages_from_their_beginnings_and_gets_no_more_time_for_them() {
     let mut host = sender(&[(0, 1), (0, 2)], |_| {});
     host.at(10).hears(0, ack(2, 1)).at(20).frames(0);
@@ -223,6 +241,9 @@ fn that_silence_is_counted_from_the_last_ack_in_round_trips_as_long_as_its_own()
 
 #[test]
 fn the_timeout_forgets_what_was_acknowledged_out_of_order() {
-    let mut host = selective(2, |it| it.routing.balance = Balance::Spray);
-    assert_eq!(host.at(11).hears(0, sack(0, 1, 1)).at(1100).said(0), "1000 data#0, 1001 data#1");
+    let mut host = selective(3, |_| {});
+    host.at(11).hears(0, sack(0, 1, 1)).at(20).frames(0);
+    assert_eq!(host.at(1012).said(0), "1000 data#0, 1001 data#1, 1002 data#2");
+    // The receiver has forgotten it too, and the copy is lost.
+    assert_eq!(host.hears(0, sack(1, 2, 1002)).at(1100).said(0), "1012 data#1");
 }

@@ -31,6 +31,7 @@ pub struct Stage {
     pub fabric: Fabric,
     pub node: Node,
     pub out: Outbox,
+    traffic: Traffic,
     now: Time,
 }
 
@@ -66,24 +67,24 @@ impl Stage {
         (settings.pfc.expires, settings.pfc.reaction) = (false, Duration::ZERO);
         settings.watchdog.bound = Duration::from_millis(1);
         adjust(&mut settings);
-        let scheme = AnyScheme::named("pfc-only").unwrap();
-        Self::of(id, Experiment::new(topology, settings, scheme, traffic, 1).unwrap())
+        Self::of(id, (topology, settings, traffic), "pfc-only")
     }
 
-    fn of(id: NodeId, experiment: Experiment) -> Self {
+    /// Starts again with another scheme.
+    pub fn under(self, scheme: &str) -> Self {
+        Self::of(self.node.id(), (self.fabric.topology, self.fabric.settings, self.traffic), scheme)
+    }
+
+    fn of(
+        id: NodeId,
+        (topology, settings, traffic): (Topology, Settings, Traffic),
+        scheme: &str,
+    ) -> Self {
+        let scheme = AnyScheme::named(scheme).unwrap();
+        let experiment = Experiment::new(topology, settings, scheme, traffic.clone(), 1).unwrap();
         let workload = Workload::deal(&experiment).swap_remove(id.index());
         let node = Node::new(&experiment.fabric, id, workload);
-        Self { fabric: experiment.fabric, node, now: Time::ZERO, out: Outbox::default() }
-    }
-
-    /// Starts again with another scheme, and with no messages.
-    pub fn under(self, scheme: &str) -> Self {
-        let Fabric { topology, settings, .. } = self.fabric;
-        let scheme = AnyScheme::named(scheme).unwrap();
-        Self::of(
-            self.node.id(),
-            Experiment::new(topology, settings, scheme, <_>::default(), 1).unwrap(),
-        )
+        Self { fabric: experiment.fabric, node, out: Outbox::default(), traffic, now: Time::ZERO }
     }
 
     /// Lets the node live up to this time.
