@@ -3,7 +3,7 @@
 //! A library's ring has its end in a cache line of its own, and the reader of 32 must then fetch 32
 //! lines to learn what has come. Here they share two. See `journal/040-threads-again.md`.
 //!
-//! After any change, run `cargo +nightly miri test -p fabric-engine --lib ring::`.
+//! After any change, run `cargo +nightly miri test -p fabric-engine --lib threads::ring`.
 
 #![expect(unsafe_code, reason = "a slot passes between two threads without a lock")]
 
