@@ -96,14 +96,19 @@ impl<'a> Recorder<'a> {
             End::Interrupted => Some(Summary::INTERRUPTED),
         };
         let is_stuck = matches!(end, End::Deadlock | End::Stalled);
+        let cycle = if is_stuck { diagnosis.cycle() } else { Vec::new() };
+        let mut lines = if is_stuck { diagnosis.into_lines() } else { Vec::new() };
+        if end == End::Stalled && lines.is_empty() {
+            lines.push("no message waits, but a step of a schedule does, such as a receive".into());
+        }
         Summary {
             status: if reason.is_none() { Status::Finished } else { Status::Incomplete },
             reason: reason.map(str::to_owned),
             digest: (end != End::Interrupted).then(|| self.digest.finish()),
             link_transmissions: census.transmissions,
             fabric_time_ns: now.as_nanos(),
-            cycle: if is_stuck { diagnosis.cycle() } else { Vec::new() },
-            diagnosis: if is_stuck { diagnosis.into_lines() } else { Vec::new() },
+            cycle,
+            diagnosis: lines,
             ..summary
         }
     }

@@ -146,6 +146,7 @@ fn a_schedule_that_can_never_end_stalls() {
     let results = a_wildcard_takes_the_wrong_message().run();
     assert_eq!(results.summary().reason.as_deref(), Some("stalled"));
     assert_eq!(results.summary().messages.delivered, 2);
+    assert!(results.summary().diagnosis[0].contains("such as a receive"));
 }
 
 #[test]
