@@ -1,5 +1,6 @@
 """Stories about what the cluster runs, and for whom. Each has a fault in it."""
 
+import os
 import time
 
 from ..binary import Command
@@ -10,6 +11,9 @@ from .drill import drill
 from .sweep import Sweep, teach
 from .team import Team
 from .users import SCENARIO
+
+# A server that missed a deletion keeps the file until it is this old. The audit ages it, rather than wait.
+GRACE_SECONDS = 600
 
 
 def restart_the_servers(stage):
@@ -100,6 +104,9 @@ def save_and_delete(stage):
     stage.note("power loss", server)
     with powered_off([server]):
         exits.append(users.start("runs", "delete", *(run["key"] for run in runs)).wait().exit)
+        for file in filter(None, map(team.stored_files(server).get, bundles)):
+            os.utime(file, (file.stat().st_mtime - GRACE_SECONDS,) * 2)
+        server.disk.sync()
     team.heal(after="a deletion")
     until(lambda: not keepers(), 120, every=1)
     stage.recorder.note("deleting", exits=exits, bundles=len(bundles), keepers=keepers())
