@@ -34,7 +34,8 @@ def poison(stage, what, harm, again_after=math.inf):
 
 def a_run_always_crashes(stage):
     def abort(worker):
-        send_signal(stage.team.children_on(worker), signal.SIGABRT)
+        """Its youngest process, since another may be a share of someone's split run."""
+        send_signal(sorted(stage.team.children_on(worker))[-1:], signal.SIGABRT)
 
     poison(stage, "run", abort, again_after=1)  # The first signal may meet a repeat that was making way.
 
