@@ -182,7 +182,7 @@ impl Connection {
             return self.on_grant(reply, cx);
         }
         let rtt = Duration::from_nanos((cx.now.as_nanos() as u32).wrapping_sub(reply.stamp).into());
-        let mut newly_acked = self.stream.acknowledge(reply.offset);
+        let mut newly_acked = self.stream.acknowledge(reply.offset, cx.fabric);
         if newly_acked > Bytes::ZERO {
             (self.waiting_since, self.progress_at, self.setbacks) = (cx.now, cx.now, 0);
             self.acked_at = cx.now;
@@ -251,7 +251,7 @@ impl Connection {
             if deadline > cx.now {
                 return deadline.min(self.waiting_since + settings.retransmit_timeout);
             }
-            let posted = self.stream.abandon_oldest().expect("there is an oldest");
+            let posted = self.stream.abandon_oldest(cx.fabric).expect("there is an oldest");
             self.scoreboard.iter_mut().for_each(|board| board.forget());
             self.acked_at = cx.now;
             record_ending(self.heading, &posted, Ending::Failed, cx);
@@ -269,7 +269,7 @@ impl Connection {
     /// Loses its rate state, and its place within the messages that are not yet acknowledged.
     pub fn crash(&mut self, cx: &Context<'_>) {
         self.stream.forget_acks_beyond(Bytes::ZERO);
-        self.stream.go_back();
+        self.stream.go_back(cx.fabric);
         let (stream, progress_at) = (std::mem::take(&mut self.stream), self.progress_at);
         *self = Self { stream, progress_at, ..Self::new(self.heading, cx) };
     }
@@ -320,7 +320,7 @@ impl Connection {
     }
 
     fn go_back(&mut self, cx: &Context<'_>) {
-        self.stream.go_back();
+        self.stream.go_back(cx.fabric);
         self.scoreboard.iter_mut().for_each(|board| board.forget());
         self.throttle.signal(cx.now, Signal::Loss, cx.fabric);
         // Resending at once can meet a full queue at the same point of its cycle for ever. A

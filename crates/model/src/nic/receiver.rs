@@ -21,7 +21,8 @@ pub(super) struct Receiver {
     /// Messages announced as failed, of which a packet could still turn up.
     written_off: BTreeSet<MessageId>,
     /// The places of messages that a later one has passed. News of their failure may be slower.
-    skipped: BTreeSet<((NodeId, ConnectionId), u64)>,
+    /// By the first place of each gap: where it ends.
+    skipped: BTreeMap<((NodeId, ConnectionId), u64), u64>,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -117,9 +118,8 @@ impl Receiver {
         let mut news = Vec::new();
         let (src, connection) = (packet.src, packet.connection);
         for (envelope @ Envelope { id, sequence, .. }, end) in delivered {
-            if !cx.fabric.is_live {
-                let passed = inbound.next_sequence..sequence;
-                self.skipped.extend(passed.map(|place| ((src, connection), place)));
+            if sequence > inbound.next_sequence && !cx.fabric.is_live {
+                self.skipped.insert(((src, connection), inbound.next_sequence), sequence);
             }
             (inbound.next_sequence, inbound.settled) = (sequence + 1, end);
             cx.record(Event::Delivered { id, src, connection, sequence });
@@ -168,7 +168,8 @@ impl Receiver {
     /// Accepts that a message has failed, unless it was in fact handed over.
     pub fn write_off(&mut self, envelope: &Envelope, connection: (NodeId, ConnectionId)) -> bool {
         let next = self.inbound.get(&connection).map_or(0, |inbound| inbound.next_sequence);
-        self.skipped.remove(&(connection, envelope.sequence))
+        let gap = self.skipped.range((connection, 0)..=(connection, envelope.sequence)).next_back();
+        gap.is_some_and(|(_, &end)| envelope.sequence < end)
             || (envelope.sequence >= next && self.written_off.insert(envelope.id))
     }
 }

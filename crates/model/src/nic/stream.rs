@@ -157,11 +157,11 @@ impl Stream {
     }
 
     /// Notes that the receiver has everything before `offset`, and returns how much of it is news.
-    pub fn acknowledge(&mut self, offset: Bytes) -> Bytes {
+    pub fn acknowledge(&mut self, offset: Bytes, fabric: &Fabric) -> Bytes {
         let news = offset.saturating_sub(self.acked);
         self.acked += news;
         if self.next < self.acked {
-            self.go_back();
+            self.go_back(fabric);
         }
         news
     }
@@ -175,9 +175,17 @@ impl Stream {
     }
 
     /// Sends again from the first byte that is not acknowledged.
-    pub fn go_back(&mut self) {
+    #[cold]
+    pub fn go_back(&mut self, fabric: &Fabric) {
+        // Only a forged ACK is beyond what was sent, or in the middle of a packet.
+        self.acked = self.acked.min(self.furthest);
+        self.cursor = self.posted.partition_point(|posted| posted.ends_at <= self.acked);
+        if self.cursor < self.posted.len() {
+            let into = self.locate(self.acked).1;
+            self.acked -=
+                into - into.rounded_down(fabric.settings.packet.payload + fabric.stream_overhead());
+        }
         self.next = self.acked;
-        self.cursor = self.posted.partition_point(|posted| posted.ends_at <= self.next);
     }
 
     /// Takes back the ACKs beyond `offset`, because one end has crashed and forgotten that data.
@@ -187,11 +195,11 @@ impl Stream {
     }
 
     /// Gives up the oldest message. Those behind it stay, so none is ever sent under two numbers.
-    pub fn abandon_oldest(&mut self) -> Option<Posted> {
+    pub fn abandon_oldest(&mut self, fabric: &Fabric) -> Option<Posted> {
         self.abandoned = self.posted.front()?.ends_at;
         self.furthest = self.furthest.max(self.abandoned);
-        self.acknowledge(self.abandoned);
-        self.go_back();
+        self.acknowledge(self.abandoned, fabric);
+        self.go_back(fabric);
         self.take_acked()
     }
 
