@@ -10,7 +10,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use crate::checkpoint::{Checkpoint, Checkpoints, Keeper};
 use crate::clerk::Clerk;
 use crate::conductor::Conductor;
-use crate::machines::Member;
+use crate::machines::Leader;
 use crate::origin::Origin;
 use crate::partition::Partition;
 use crate::processes::Launcher;
@@ -54,7 +54,7 @@ impl Attempts<'_> {
             attempts += 1;
         };
         summary.attempts = earlier_attempts + attempts;
-        summary.wall_seconds = (earlier_wall_time + started.elapsed()).as_secs_f64();
+        summary.wall_seconds = earlier_wall_time.saturating_add(started.elapsed()).as_secs_f64();
         helpers.install(|| writer.finish(&summary))?;
         Ok(summary)
     }
@@ -84,7 +84,8 @@ impl Attempts<'_> {
                 let resumed_from_ns = Some(checkpoint.manifest.stop.from.as_nanos());
                 let outline = Summary { resumed_from_ns, ..outline.clone() };
                 let mut recorder = Recorder::new(self.experiment, writer, outline)?;
-                let restore = || checkpoints.restore(&checkpoint.manifest, &mut recorder);
+                let restore =
+                    || checkpoints.restore(&checkpoint.manifest, self.experiment, &mut recorder);
                 if let Some(origins) = helpers.install(restore)? {
                     return self.go_on(Some(checkpoint), origins, recorder, helpers);
                 }
@@ -133,7 +134,7 @@ impl Attempts<'_> {
             }
             Placement::Machines(mesh) => {
                 let partition = Partition::exactly(&fabric.topology, mesh.size());
-                return conductor.conduct(&mut Member::lead(mesh, fabric, &partition, origins)?);
+                return conductor.conduct(&mut Leader::new(mesh, experiment, &partition, origins)?);
             }
         };
         threads::with_crew(fabric, staffing, origins, |crew| conductor.conduct(crew))

@@ -1,13 +1,16 @@
 //! What the conductor asks of a run's nodes, whether they are on threads, in processes or on
 //! machines, and what they answer.
 
-use fabric_model::Census;
+use std::io;
+
 use fabric_model::record::Record;
 use fabric_model::units::Time;
+use fabric_model::{Census, Experiment};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
 use crate::origin::Snapshot;
+use crate::screen::expect;
 
 /// All the nodes of a run, wherever they are.
 pub(crate) trait Crew {
@@ -47,6 +50,18 @@ impl Survey {
             records: Vec::new(),
             snapshots: Vec::new(),
         }
+    }
+
+    /// One from another program, if its counts can be added up.
+    pub fn screened(self) -> io::Result<Self> {
+        expect(self.census.is_plausible(), "a census is impossible").map(|()| self)
+    }
+
+    /// The same, if its records can also be written.
+    pub fn screened_for(self, experiment: &Experiment) -> io::Result<Self> {
+        let mut records = self.records.iter().flatten();
+        expect(records.all(|it| it.is_well_formed(experiment)), "a record is malformed")?;
+        self.screened()
     }
 
     pub fn merge(&mut self, mut other: Self) {

@@ -40,13 +40,21 @@ impl Origin {
             Self::Load(workload) => (Node::new(fabric, id, *workload), Vec::new()),
             Self::Moved(node, arrivals) => (node, arrivals),
             Self::Snapshot(Snapshot { bytes, .. }) => {
-                postcard::from_bytes(&bytes).expect("this build wrote it, and its checksum held")
+                postcard::from_bytes(&bytes).expect("it was just taken, or has been found sound")
             }
         }
     }
 }
 
 impl Snapshot {
+    /// Whether it holds its node, and frames for that. What is inside the node is taken on trust.
+    pub fn is_sound(&self, fabric: &Fabric) -> bool {
+        postcard::from_bytes(&self.bytes).is_ok_and(|(node, arrivals): (Node, Vec<Arrival>)| {
+            node.id() == self.node
+                && arrivals.iter().all(|it| it.node == self.node && it.is_well_formed(fabric))
+        })
+    }
+
     pub fn of<'a>(node: &Node, arrivals: impl Iterator<Item = &'a Arrival>) -> Self {
         let bytes = postcard::to_stdvec(&(node, arrivals.collect::<Vec<_>>()));
         Self { node: node.id(), bytes: bytes.expect("a node is plain data") }

@@ -120,6 +120,21 @@ impl Partition {
         self.part_of[node.index()] as usize
     }
 
+    /// Whether it deals all of `topology` to at most `most` parts, and just these `nodes` to `part`.
+    pub fn deals(
+        &self,
+        topology: &Topology,
+        most: usize,
+        (part, nodes): (usize, impl Iterator<Item = NodeId>),
+    ) -> bool {
+        let own = || topology.nodes().filter(|&node| self.part_of(node) == part);
+        self.parts <= most
+            && self.part_of.len() == topology.node_count()
+            && self.part_of.iter().all(|&it| (it as usize) < self.parts)
+            && own().next().is_some()
+            && own().eq(nodes)
+    }
+
     /// Sorts one value for each node, by id, into a list for each part.
     pub fn split<T>(&self, by_node: Vec<T>) -> Vec<Vec<(NodeId, T)>> {
         let mut parts: Vec<_> = (0..self.parts).map(|_| Vec::new()).collect();

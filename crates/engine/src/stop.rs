@@ -51,6 +51,11 @@ impl Waits {
 }
 
 impl Stop {
+    /// Whether the conductor could have come to it.
+    pub fn is_sound(&self) -> bool {
+        self.from < Time::NEVER && self.until == self.from.next_multiple(EPOCH)
+    }
+
     /// Given how things stand here, says why the run is over, or else moves on to the next stop.
     pub fn pass(&mut self, survey: &Survey, waits: Waits) -> Option<End> {
         let Survey { next_event, census, .. } = *survey;

@@ -1,12 +1,17 @@
-//! Checks on frames that come from another program. Nodes trust the ids in a frame, and use them
-//! as indexes.
+//! Checks on frames and records that come from another program. Nodes and recorders trust the ids
+//! in them, and use them as indexes.
 
 use crate::control::{Control, Probe};
 use crate::fabric::Fabric;
-use crate::ids::{NodeId, Priority};
-use crate::packet::{Annex, Arrival, Frame, Kind, Packet};
+use crate::ids::{NodeId, PortId, Priority};
+use crate::packet::{Annex, Arrival, Envelope, Frame, Kind, Notice, Packet};
 use crate::parcel::Cargo;
-use crate::units::Bytes;
+use crate::record::{Ending, Event, Record, Waiting};
+use crate::units::{Bytes, Time};
+use crate::{Census, Experiment};
+
+/// No run counts so far, and hundreds of such counts can be added up.
+const MOST_COUNTED: u64 = u64::MAX >> 8;
 
 impl Arrival {
     /// Whether it is for a port that exists, and names only what exists in `fabric`.
@@ -18,19 +23,31 @@ impl Arrival {
             !probe.trail.is_empty()
                 && probe.trail.iter().all(|paused| has_port(paused.node, paused.port.index()))
         };
-        has_port(self.node, self.port.index())
-            && match &self.frame {
-                Frame::Packet(packet) => is_sound(packet, self.node, fabric),
-                Frame::Pfc(_) => true,
-                Frame::Control(control) => match &**control {
-                    Control::Hello { .. } | Control::Alive | Control::Silence => true,
-                    Control::Probe(probe) => is_trail(probe),
-                    Control::Cycle(cycle) => is_trail(cycle) && cycle.trail[0].node == self.node,
-                    Control::Advert(advert) => (advert.lost.iter().chain([&advert.origin]))
-                        .all(|&node| exists(node) && topology.is_anchor(node)),
-                },
-                Frame::Notice(_) => false,
+        let is_notice = matches!(self.frame, Frame::Notice(_));
+        (if is_notice {
+            self.port == PortId::OUTSIDE
+        } else {
+            has_port(self.node, self.port.index())
+        }) && match &self.frame {
+            Frame::Packet(packet) => {
+                is_sound(packet, self.node, fabric) && is_stamped(packet, self.at)
             }
+            Frame::Pfc(_) => true,
+            Frame::Control(control) => match &**control {
+                Control::Hello { .. } | Control::Alive | Control::Silence => true,
+                Control::Probe(probe) => is_trail(probe),
+                Control::Cycle(cycle) => is_trail(cycle) && cycle.trail[0].node == self.node,
+                Control::Advert(advert) => (advert.lost.iter().chain([&advert.origin]))
+                    .all(|&node| exists(node) && topology.is_anchor(node)),
+            },
+            Frame::Notice(notice) => {
+                topology.is_host(self.node)
+                    && match &**notice {
+                        Notice::Settled(..) => true,
+                        Notice::Abandoned(envelope, _) => is_addressed(envelope, fabric),
+                    }
+            }
+        }
     }
 }
 
@@ -45,19 +62,82 @@ fn is_sound(packet: &Packet, at: NodeId, fabric: &Fabric) -> bool {
         false => topology.leads_to(at, packet.dst),
     };
     let is_annex_sound = |annex: &Annex| {
-        let mut watchers = annex.envelope.iter().flat_map(|envelope| &envelope.watchers);
         let slice_fits = match annex.cargo.as_deref() {
             Some(Cargo::Slice(slice)) => {
                 slice.number < slice.count && slice.bytes.len() as u64 <= packet.frame().0
             }
             Some(Cargo::Load(_)) | None => true,
         };
-        slice_fits && annex.skip_to <= Bytes::LARGEST && watchers.all(|&it| topology.is_host(it))
+        slice_fits
+            && annex.skip_to <= Bytes::LARGEST
+            && annex.envelope.iter().all(|it| is_addressed(it, fabric))
     };
     can_be_here
         && (least..=fabric.largest_frame()).contains(&packet.frame())
         && packet.ttl <= Packet::FULL_TTL
         && packet.own_priority() != Priority::ESCAPE
-        && (packet.kind == Kind::Grant || packet.offset <= Bytes::LARGEST)
+        && match packet.kind {
+            Kind::Data | Kind::Ack | Kind::Nak => packet.offset <= Bytes::LARGEST,
+            Kind::Cnp | Kind::Request => packet.offset == Bytes::ZERO,
+            Kind::Grant => true,
+        }
         && packet.annex.as_deref().is_none_or(is_annex_sound)
+}
+
+/// Whether it left before it arrives `at`, and switches wrote in it what a port could count.
+fn is_stamped(packet: &Packet, at: Time) -> bool {
+    let age = u64::from((at.as_nanos() as u32).wrapping_sub(packet.stamp));
+    let mut hops = packet.telemetry.iter().flat_map(|telemetry| telemetry.hops());
+    (packet.kind == Kind::Grant || age <= at.as_nanos())
+        && hops.all(|hop| hop.sent.max(hop.queued).0 <= MOST_COUNTED)
+}
+
+/// Each message takes at least a byte of its stream, which bounds their numbers too.
+fn is_addressed(envelope: &Envelope, fabric: &Fabric) -> bool {
+    envelope.sequence <= Bytes::LARGEST.0
+        && envelope.watchers.iter().all(|&host| fabric.topology.is_host(host))
+}
+
+impl Record {
+    /// Whether it names only what exists in `experiment`, and so can be made into rows.
+    pub fn is_well_formed(&self, experiment: &Experiment) -> bool {
+        let topology = &experiment.fabric.topology;
+        let exists = |node: NodeId| node.index() < topology.node_count();
+        let has_port =
+            |node, port: PortId| exists(node) && port.index() < topology.ports(node).len();
+        let is_own = |port| has_port(self.node, port);
+        let is_host = |node| topology.is_host(node);
+        exists(self.node)
+            && match self.event {
+                Event::Ended { message, ending, .. } => {
+                    is_host(self.node)
+                        && is_host(message.dst)
+                        && message.bytes <= Bytes::LARGEST
+                        && (message.tag.0 as usize) < experiment.tags.len()
+                        && !matches!(ending, Ending::Unfinished(Waiting::ForResume(port)) if !is_own(port))
+                }
+                Event::Delivered { src, .. } | Event::Metered { src, .. } => is_host(src),
+                Event::Dropped { port, .. }
+                | Event::QueueSampled { port, .. }
+                | Event::PortTotals { port, .. } => is_own(port),
+                Event::PauseEnded { port, since, .. } => is_own(port) && since <= self.at,
+                Event::Watchdog { ref ports, .. } => {
+                    ports.iter().all(|it| has_port(it.node, it.port))
+                }
+                Event::Blocked { ingress, egress, .. } => is_own(ingress) && is_own(egress),
+                Event::BackedOff { .. } | Event::NodeTotals { .. } => true,
+                // Only a replay has a tap, and it runs in one process.
+                Event::Sighted(_) => false,
+            }
+    }
+}
+
+impl Census {
+    /// Whether it can be added to others.
+    pub fn is_plausible(&self) -> bool {
+        let nodes =
+            [self.busy_hosts, self.waiting_hosts, self.draining_hosts, self.expectant_nodes];
+        let traffic = [self.notices, self.transmissions, self.buffered.0, self.payload_sent.0];
+        nodes.into_iter().chain(traffic).all(|count| count <= MOST_COUNTED)
+    }
 }

@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
 use blake3::Hash;
 
-use super::CheckpointStore;
+use super::{BLOB_BYTES, CheckpointStore};
 
 const LIST: &str = "latest";
 
@@ -32,6 +32,13 @@ impl CheckpointFolder {
         self.0.join(hash.to_string()).exists()
     }
 
+    /// No more of a file than a blob can hold.
+    fn read(&self, name: &str) -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        File::open(self.0.join(name))?.take(BLOB_BYTES as u64).read_to_end(&mut bytes)?;
+        Ok(bytes)
+    }
+
     fn write(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         fs::create_dir_all(&self.0)?;
         let unfinished = self.0.join(name).with_extension("unfinished");
@@ -52,7 +59,7 @@ impl CheckpointStore for CheckpointFolder {
     }
 
     fn get(&self, hash: Hash) -> io::Result<Vec<u8>> {
-        fs::read(self.0.join(hash.to_string()))
+        self.read(&hash.to_hex())
     }
 
     fn publish(&self, checkpoints: &[Hash], needed: &[Hash]) -> io::Result<()> {
@@ -70,7 +77,7 @@ impl CheckpointStore for CheckpointFolder {
     }
 
     fn published(&self) -> Vec<Hash> {
-        let list = fs::read(self.0.join(LIST)).unwrap_or_default();
+        let list = self.read(LIST).unwrap_or_default();
         list.split(|&byte| byte == b'\n').filter_map(|line| Hash::from_hex(line).ok()).collect()
     }
 }

@@ -78,7 +78,7 @@ impl Keeper {
     pub fn take(&mut self, crew: &mut dyn Crew, stop: Stop) -> Result<(), Error> {
         let started = Instant::now();
         let snapshots = crew.save()?;
-        let wall_time = self.earlier_wall_time + self.began.elapsed();
+        let wall_time = self.earlier_wall_time.saturating_add(self.began.elapsed());
         self.hand_over(Task::Checkpoint { stop, snapshots, wall_time, stood: started.elapsed() });
         self.due = self.interval.and_then(|interval| Instant::now().checked_add(interval));
         Ok(())

@@ -8,11 +8,14 @@ mod folder;
 mod keeper;
 
 use std::cmp::Reverse;
+use std::collections::HashSet;
 use std::io;
 use std::time::Duration;
 
 use blake3::Hash;
+use fabric_model::Experiment;
 use fabric_model::record::Record;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 pub use folder::CheckpointFolder;
@@ -71,15 +74,15 @@ pub(crate) struct Checkpoint {
 impl Checkpoints<'_> {
     /// Those that belong to this run, newest first.
     pub(crate) fn list(&self) -> impl Iterator<Item = Checkpoint> {
-        let published = self.store.published().into_iter().filter_map(|hash| {
-            let bytes = self.read(hash)?;
-            let (key, manifest) = postcard::take_from_bytes::<&str>(&bytes).ok()?;
-            let manifest = postcard::from_bytes(manifest).ok().filter(|_| key == self.key)?;
-            Some(Checkpoint { hash, manifest })
-        });
+        let published =
+            HashSet::<Hash>::from_iter(self.store.published()).into_iter().filter_map(|hash| {
+                let bytes = self.read(hash)?;
+                let (key, manifest) = postcard::take_from_bytes::<&str>(&bytes).ok()?;
+                let manifest = postcard::from_bytes(manifest).ok().filter(Manifest::is_sound)?;
+                (key == self.key).then_some(Checkpoint { hash, manifest })
+            });
         let mut checkpoints: Vec<_> = published.collect();
         checkpoints.sort_by_key(|it| (Reverse(it.manifest.stop.from), *it.hash.as_bytes()));
-        checkpoints.dedup_by_key(|it| it.hash);
         checkpoints.into_iter()
     }
 
@@ -88,9 +91,10 @@ impl Checkpoints<'_> {
     pub(crate) fn restore(
         &self,
         manifest: &Manifest,
+        experiment: &Experiment,
         recorder: &mut Recorder<'_>,
     ) -> Result<Option<Vec<Origin>>, fabric_records::Error> {
-        let Some(origins) = self.read_nodes(manifest) else { return Ok(None) };
+        let Some(origins) = self.read_nodes(manifest, experiment) else { return Ok(None) };
         let mut log = Vec::new();
         for &hash in &manifest.log {
             let Some(blob) = self.read(hash) else { return Ok(None) };
@@ -98,6 +102,9 @@ impl Checkpoints<'_> {
             // What is left over runs on into the next blob.
             let mut unread = log.as_slice();
             while let Ok((records, rest)) = postcard::take_from_bytes::<Vec<Record>>(unread) {
+                if !records.iter().all(|record| record.is_well_formed(experiment)) {
+                    return Ok(None);
+                }
                 recorder.write(&Vec::from_iter(&records))?;
                 unread = rest;
             }
@@ -106,14 +113,16 @@ impl Checkpoints<'_> {
         Ok(log.is_empty().then_some(origins))
     }
 
-    fn read_nodes(&self, manifest: &Manifest) -> Option<Vec<Origin>> {
+    fn read_nodes(&self, manifest: &Manifest, experiment: &Experiment) -> Option<Vec<Origin>> {
         let mut bytes = Vec::new();
         for &hash in &manifest.nodes {
             bytes.extend(self.read(hash)?);
         }
         let mut snapshots: Vec<Snapshot> = postcard::from_bytes(&bytes).ok()?;
         snapshots.sort_by_key(|snapshot| snapshot.node);
-        Some(snapshots.into_iter().map(Origin::Snapshot).collect())
+        let is_whole = snapshots.iter().map(|it| it.node).eq(experiment.fabric.topology.nodes())
+            && snapshots.par_iter().all(|it| it.is_sound(&experiment.fabric));
+        is_whole.then(|| snapshots.into_iter().map(Origin::Snapshot).collect())
     }
 
     fn read(&self, hash: Hash) -> Option<Vec<u8>> {
@@ -127,6 +136,14 @@ impl Checkpoints<'_> {
     fn write(&self, bytes: &[u8]) -> io::Result<Hash> {
         let hash = blake3::hash(bytes);
         self.store.put(hash, bytes).map(|()| hash)
+    }
+}
+
+impl Manifest {
+    /// One that named a blob over and over could ask for any amount of memory.
+    fn is_sound(&self) -> bool {
+        let mut seen = HashSet::new();
+        self.stop.is_sound() && self.log.iter().chain(&self.nodes).all(|hash| seen.insert(hash))
     }
 }
 

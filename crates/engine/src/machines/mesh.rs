@@ -4,7 +4,7 @@
 //! sends empty messages, so a peer that is busy can be told from one that is stopped or cut off.
 
 use std::io::{self, BufReader, Read, Write};
-use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::thread;
 use std::time::Duration;
@@ -15,6 +15,8 @@ use serde::de::DeserializeOwned;
 use crate::wire;
 
 const PULSE_EVERY: Duration = Duration::from_millis(500);
+/// A peer waits for an answer after three messages at most: a share, an order and a window.
+const MOST_UNREAD: usize = 4;
 
 /// The way to one other machine. Reads and writes must fail after [`Link::LONGEST_SILENCE`].
 pub struct Link {
@@ -50,7 +52,7 @@ impl Mesh {
     /// For machine number `part`, given its links in order of the others' numbers. Number 0 leads.
     pub fn new(part: usize, links: Vec<Link>) -> io::Result<Self> {
         let peers = links.into_iter().map(|Link { name, incoming, outgoing }| {
-            let (messages, received) = channel();
+            let (messages, received) = sync_channel(MOST_UNREAD);
             thread::Builder::new().spawn(move || listen(incoming, &messages))?;
             Ok(Peer { name, incoming: received, outgoing: Arc::new(Mutex::new(outgoing)) })
         });
@@ -58,6 +60,10 @@ impl Mesh {
         let outgoing: Vec<_> = peers.iter().map(|peer| Arc::downgrade(&peer.outgoing)).collect();
         thread::Builder::new().spawn(move || pulse(&outgoing))?;
         Ok(Self { part, peers })
+    }
+
+    pub(super) fn part(&self) -> usize {
+        self.part
     }
 
     /// How many machines it joins, this one included.
@@ -102,7 +108,7 @@ fn write(stream: &mut impl Write, message: &impl Serialize) -> io::Result<()> {
     stream.write_all(&frame).and_then(|()| stream.flush())
 }
 
-fn listen(stream: impl Read, messages: &Sender<io::Result<Vec<u8>>>) {
+fn listen(stream: impl Read, messages: &SyncSender<io::Result<Vec<u8>>>) {
     let mut stream = BufReader::new(stream);
     loop {
         let mut body = Vec::new();

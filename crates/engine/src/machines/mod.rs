@@ -10,10 +10,10 @@ mod mesh;
 use std::borrow::Cow;
 use std::io;
 
-use fabric_model::Fabric;
 use fabric_model::ids::NodeId;
 use fabric_model::packet::Arrival;
 use fabric_model::units::{Duration, Time};
+use fabric_model::{Experiment, Fabric};
 use serde::{Deserialize, Serialize};
 
 pub use mesh::{Link, Mesh};
@@ -22,6 +22,7 @@ use crate::Error;
 use crate::crew::{Crew, Survey, counted};
 use crate::origin::{Origin, Snapshot};
 use crate::partition::Partition;
+use crate::screen::{Screen, expect};
 use crate::shard::Shard;
 
 /// What a machine is told first, unless the fabric is too small to need it.
@@ -40,9 +41,16 @@ enum Order {
     Finish { now: Time },
 }
 
-/// One machine's part. The first machine's is also the whole [`Crew`].
-pub(crate) struct Member<'a> {
+/// The first machine, which stands for the whole [`Crew`].
+pub(crate) struct Leader<'a> {
+    experiment: &'a Experiment,
+    member: Member<'a>,
+}
+
+/// One machine's part.
+struct Member<'a> {
     mesh: &'a Mesh,
+    screen: Screen<'a>,
     shard: Shard<'a>,
     window: Duration,
     /// For each part.
@@ -51,9 +59,15 @@ pub(crate) struct Member<'a> {
 
 /// Runs the nodes that the leader of `mesh` sends, until the run ends or a machine is lost.
 pub fn serve_as_guest(mesh: &Mesh) -> io::Result<()> {
+    expect((1..mesh.size()).contains(&mesh.part()), "a guest has no such number")?;
     let Some(Share { fabric, partition, origins }) = mesh.leader().receive()? else {
         return Ok(());
     };
+    let nodes = origins.iter().map(|&(id, _)| id);
+    expect(
+        partition.deals(&fabric.topology, mesh.size(), (mesh.part(), nodes)),
+        "a share is malformed",
+    )?;
     let mut member = Member::new(mesh, &fabric, &partition, origins);
     loop {
         let order = mesh.leader().receive()?;
@@ -64,14 +78,15 @@ pub fn serve_as_guest(mesh: &Mesh) -> io::Result<()> {
     }
 }
 
-impl<'a> Member<'a> {
+impl<'a> Leader<'a> {
     /// Sends the other machines their shares.
-    pub fn lead(
+    pub fn new(
         mesh: &'a Mesh,
-        fabric: &'a Fabric,
+        experiment: &'a Experiment,
         partition: &'a Partition,
         origins: Vec<Origin>,
     ) -> Result<Self, Error> {
+        let fabric = &experiment.fabric;
         let mut shares = partition.split(origins).into_iter();
         let own = shares.next().expect("there is a part");
         for (_, peer) in mesh.peers(mesh.size()) {
@@ -79,9 +94,21 @@ impl<'a> Member<'a> {
             let share = shares.next().map(|origins| Share { fabric, partition, origins });
             peer.send(&share).map_err(lost)?;
         }
-        Ok(Self::new(mesh, fabric, partition, own))
+        Ok(Self { experiment, member: Member::new(mesh, fabric, partition, own) })
     }
 
+    fn command(&mut self, order: Order) -> io::Result<Survey> {
+        let (mesh, parts) = (self.member.mesh, self.member.mail.len());
+        mesh.peers(parts).try_for_each(|(_, peer)| peer.send(&order))?;
+        let mut survey = self.member.obey(order)?;
+        for (_, peer) in mesh.peers(parts) {
+            survey.merge(peer.receive::<Survey>()?.screened_for(self.experiment)?);
+        }
+        Ok(survey)
+    }
+}
+
+impl<'a> Member<'a> {
     fn new(
         mesh: &'a Mesh,
         fabric: &'a Fabric,
@@ -90,6 +117,7 @@ impl<'a> Member<'a> {
     ) -> Self {
         Self {
             mesh,
+            screen: Screen::new(fabric, partition, mesh.part()),
             shard: Shard::new(fabric, partition, origins),
             window: partition.window_between_parts(fabric),
             mail: vec![Vec::new(); partition.parts()],
@@ -99,13 +127,17 @@ impl<'a> Member<'a> {
     fn obey(&mut self, order: Order) -> io::Result<Survey> {
         Ok(match order {
             Order::Advance { mut from, until } => {
+                self.screen.check_order(from, until, &mut self.shard)?;
                 while from < until {
                     from = self.run_window(until.min(from + self.window))?;
                 }
                 self.shard.survey(until)
             }
             Order::Save => self.shard.save(),
-            Order::Finish { now } => self.shard.finish(now),
+            Order::Finish { now } => {
+                self.screen.check_order(now, now, &mut self.shard)?;
+                self.shard.finish(now)
+            }
         })
     }
 
@@ -116,6 +148,7 @@ impl<'a> Member<'a> {
             next_event = next_event.min(arrival.at);
             self.mail[part].push(arrival);
         });
+        self.screen.clock = until;
         next_event = next_event.min(self.shard.next_event());
         for (part, peer) in self.mesh.peers(self.mail.len()) {
             peer.send(&(next_event, &self.mail[part]))?;
@@ -123,24 +156,15 @@ impl<'a> Member<'a> {
         }
         for (_, peer) in self.mesh.peers(self.mail.len()) {
             let (theirs, mail): (Time, Vec<Arrival>) = peer.receive()?;
+            expect(theirs >= until, "an event is in the past")?;
             next_event = next_event.min(theirs);
-            mail.into_iter().for_each(|arrival| self.shard.accept(arrival));
+            self.screen.deliver(mail, &mut self.shard)?;
         }
         Ok(next_event)
     }
-
-    fn command(&mut self, order: Order) -> io::Result<Survey> {
-        let (mesh, parts) = (self.mesh, self.mail.len());
-        mesh.peers(parts).try_for_each(|(_, peer)| peer.send(&order))?;
-        let mut survey = self.obey(order)?;
-        for (_, peer) in mesh.peers(parts) {
-            survey.merge(peer.receive()?);
-        }
-        Ok(survey)
-    }
 }
 
-impl Crew for Member<'_> {
+impl Crew for Leader<'_> {
     fn advance(&mut self, from: Time, until: Time) -> Result<Survey, Error> {
         self.command(Order::Advance { from, until }).map_err(lost)
     }
@@ -154,7 +178,7 @@ impl Crew for Member<'_> {
     }
 
     fn placement(&self) -> String {
-        counted(self.mail.len(), "worker", "workers")
+        counted(self.member.mail.len(), "worker", "workers")
     }
 }
 

@@ -11,10 +11,10 @@ mod layout;
 mod pace;
 mod post;
 mod protocol;
+mod rehearsal;
 mod tree;
 mod worker;
 
-use std::borrow::Cow;
 use std::ffi::OsString;
 use std::fs;
 use std::io;
@@ -30,17 +30,18 @@ use fabric_model::Experiment;
 use fabric_model::packet::Arrival;
 use fabric_model::units::Time;
 
+pub use rehearsal::rehearse;
 pub use worker::serve_as_worker;
 
 use crate::Error;
 use crate::crew::{Crew, Survey, counted};
 use crate::origin::{Origin, Snapshot};
 use crate::partition::Partition;
+use crate::screen::expect;
 use channel::Channel;
 use homes::Homes;
 use pace::Pace;
 use protocol::{Order, PLAN_FILE, Plan, Report, SHARE_FILE, Share, write_file};
-use tree::Tree;
 
 /// A window takes milliseconds. After this long without an answer, some process is stopped.
 const PATIENCE_SECONDS: u32 = 30;
@@ -50,6 +51,7 @@ const DYING_MILLIS: u32 = 2_000;
 
 /// Starts the processes of one run, and gives them their orders. Dropping it ends them all.
 pub(crate) struct Launcher<'a> {
+    experiment: &'a Experiment,
     root: Channel,
     pace: Pace,
     workers: Vec<(usize, Child)>,
@@ -60,7 +62,7 @@ pub(crate) struct Launcher<'a> {
 impl<'a> Launcher<'a> {
     /// Starts `command` once for each part, in the folders `dir/0`, `dir/1` and so on.
     pub fn launch(
-        experiment: &Experiment,
+        experiment: &'a Experiment,
         partition: &Partition,
         origins: Vec<Origin>,
         command: &[OsString],
@@ -71,15 +73,9 @@ impl<'a> Launcher<'a> {
             let (near_end, far_end) = UnixStream::pair()?;
             near_end
                 .set_read_timeout(Some(std::time::Duration::from_secs(PATIENCE_SECONDS.into())))?;
-            let fabric = &experiment.fabric;
-            let plan = Plan {
-                fabric: Cow::Borrowed(fabric),
-                partition: Cow::Borrowed(partition),
-                tree: Tree::new(fabric, partition),
-                window: partition.window_between_parts(fabric),
-                launcher: std::process::id(),
-            };
+            let plan = Plan::new(&experiment.fabric, partition);
             let mut crew = Self {
+                experiment,
                 root: Channel::new(near_end.try_clone()?, near_end),
                 pace: Pace::new(&plan),
                 workers: Vec::new(),
@@ -169,7 +165,11 @@ impl<'a> Launcher<'a> {
         self.root.send(&(order, Vec::<Arrival>::new()))?;
         for waited in 0..PATIENCE_SECONDS {
             if self.root.is_readable() {
-                return self.root.receive().map(|report: Report| report.survey);
+                let survey = self.root.receive::<Report>()?.survey;
+                let is_done =
+                    !matches!(order, Order::Run { until, .. } if survey.next_event < until);
+                expect(is_done, "an event is in the past")?;
+                return survey.screened_for(self.experiment);
             }
             if waited > 0 && self.should_stop.load(Ordering::Relaxed) {
                 return Err(io::ErrorKind::Interrupted.into());

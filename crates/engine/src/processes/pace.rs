@@ -44,7 +44,7 @@ impl Pace {
     /// Takes note of the stop at `now`.
     pub fn observe(&mut self, census: Census, now: Time) {
         if now > Time::ZERO {
-            self.recent_transmissions = census.transmissions - self.transmissions;
+            self.recent_transmissions = census.transmissions.saturating_sub(self.transmissions);
         }
         (self.transmissions, self.route) = (census.transmissions, None);
     }

@@ -15,9 +15,10 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use super::channel::Channel;
 use super::protocol::{Order, Route, SOCKET_FILE};
 use super::tree::Tree;
+use crate::screen::expect;
 
 /// Stands for the launcher, which is the root's parent.
-const LAUNCHER: usize = usize::MAX;
+pub(super) const LAUNCHER: usize = usize::MAX;
 
 pub(super) struct Post<'a> {
     tree: &'a Tree,
@@ -58,34 +59,41 @@ impl<'a> Post<'a> {
         let maximum = getrlimit(Resource::Nofile).maximum;
         _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
         let listener = UnixListener::bind(SOCKET_FILE)?;
-        let child = |child| (child, if tree.is_twig(child) { Kin::Twig } else { Kin::Branch });
-        let mut peers: Vec<_> = tree.children(part).map(child).collect();
-        peers.extend(tree.siblings[part].iter().map(|&sibling| (sibling, Kin::Sibling)));
-        peers.extend(tree.parents[part].map(|parent| (parent, Kin::Parent)));
-        peers.sort_by_key(|&(peer, _)| peer);
-
+        let peers = tree.neighbours(part);
         let mut channels = BTreeMap::new();
-        for &(peer, _) in peers.iter().filter(|&&(peer, _)| peer > part) {
+        for &peer in peers.range(part..) {
             channels.insert(peer, Channel::new(call(peer, part)?, call(peer, part)?));
         }
         let mut first_calls = BTreeMap::new();
         while channels.len() < peers.len() {
             let (caller, socket) = answer(&listener)?;
+            expect(caller < part && peers.contains(&caller), "a caller is no neighbour")?;
             match first_calls.remove(&caller) {
                 None => _ = first_calls.insert(caller, socket),
                 Some(first) => _ = channels.insert(caller, Channel::new(socket, first)),
             }
         }
         std::fs::remove_file(SOCKET_FILE)?;
-        let neighbours = peers.into_iter().zip(channels.into_values());
-        let mut neighbours: Vec<_> = neighbours.map(Neighbour::new).collect();
         if tree.parents[part].is_none() {
             let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
-            let channel = Channel::new(socket.try_clone()?, socket);
-            neighbours.push(Neighbour::new(((LAUNCHER, Kin::Launcher), channel)));
+            channels.insert(LAUNCHER, Channel::new(socket.try_clone()?, socket));
         }
+        Ok(Self::over(tree, part, channels))
+    }
+
+    /// Given a channel to each neighbour, by its part.
+    pub fn over(tree: &'a Tree, part: usize, channels: BTreeMap<usize, Channel>) -> Self {
+        let kin = |peer| match peer {
+            LAUNCHER => Kin::Launcher,
+            _ if tree.parents[part] == Some(peer) => Kin::Parent,
+            _ if tree.parents[peer] != Some(part) => Kin::Sibling,
+            _ if tree.is_twig(peer) => Kin::Twig,
+            _ => Kin::Branch,
+        };
+        let neighbour = |(peer, channel)| Neighbour::new(peer, kin(peer), channel);
+        let neighbours: Vec<_> = channels.into_iter().map(neighbour).collect();
         let parent = neighbours.iter().position(|it| matches!(it.kin, Kin::Parent | Kin::Launcher));
-        Ok(Self { tree, part, parent: parent.expect("it has one or the other"), neighbours })
+        Self { tree, part, parent: parent.expect("it has one or the other"), neighbours }
     }
 
     pub fn parent(&mut self) -> &mut Neighbour {
@@ -139,7 +147,7 @@ impl Neighbour {
         self.mail.drain(..).for_each(Arrival::recycle);
     }
 
-    fn new(((part, kin), channel): ((usize, Kin), Channel)) -> Self {
+    fn new(part: usize, kin: Kin, channel: Channel) -> Self {
         Self {
             part,
             kin,

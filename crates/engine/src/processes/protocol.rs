@@ -34,6 +34,18 @@ pub(super) struct Plan<'a> {
     pub launcher: u32,
 }
 
+impl<'a> Plan<'a> {
+    pub fn new(fabric: &'a Fabric, partition: &'a Partition) -> Self {
+        Self {
+            fabric: Cow::Borrowed(fabric),
+            partition: Cow::Borrowed(partition),
+            tree: Tree::new(fabric, partition),
+            window: partition.window_between_parts(fabric),
+            launcher: std::process::id(),
+        }
+    }
+}
+
 /// What only one process is told.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Share {
@@ -61,6 +73,19 @@ pub(super) enum Order {
     Finish {
         now: Time,
     },
+}
+
+impl Order {
+    /// The first and the last time that it names.
+    pub fn times(self) -> Option<(Time, Time)> {
+        match self {
+            Self::Stride { from, until } => Some((from, until)),
+            Self::Run { until: now, .. } | Self::Survey { now } | Self::Finish { now } => {
+                Some((now, now))
+            }
+            Self::Save => None,
+        }
+    }
 }
 
 /// Which way packets go.

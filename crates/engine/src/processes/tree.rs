@@ -79,6 +79,12 @@ impl Tree {
         (0..self.parents.len()).filter(move |&child| self.parents[child] == Some(part))
     }
 
+    /// Its parent, children and siblings.
+    pub fn neighbours(&self, part: usize) -> BTreeSet<usize> {
+        let siblings = self.siblings[part].iter().copied();
+        self.children(part).chain(siblings).chain(self.parents[part]).collect()
+    }
+
     /// Whether its parent is its only neighbour.
     pub fn is_twig(&self, part: usize) -> bool {
         self.siblings[part].is_empty() && self.children(part).next().is_none()

@@ -9,6 +9,7 @@ use fabric_model::units::Time;
 use super::post::{Kin, Post};
 use super::protocol::{Order, PLAN_FILE, Plan, Report, Route, SHARE_FILE, Share, read_file};
 use crate::crew::Survey;
+use crate::screen::Screen;
 use crate::shard::Shard;
 
 const CHILDREN: &[Kin] = &[Kin::Branch, Kin::Twig];
@@ -19,6 +20,7 @@ struct Worker<'a> {
     plan: &'a Plan<'a>,
     part: usize,
     shard: Shard<'a>,
+    screen: Screen<'a>,
     post: Post<'a>,
     have_siblings_written: bool,
 }
@@ -29,11 +31,20 @@ pub fn serve_as_worker(dir: &Path) -> io::Result<()> {
     std::env::set_current_dir(dir)?;
     let plan: Plan<'_> = read_file(&Path::new("..").join(PLAN_FILE))?;
     die_with(plan.launcher)?;
-    let Share { part, origins } = read_file(Path::new(SHARE_FILE))?;
+    let share: Share = read_file(Path::new(SHARE_FILE))?;
     std::fs::remove_file(SHARE_FILE)?;
-    let post = Post::connect(&plan.tree, part)?;
+    let post = Post::connect(&plan.tree, share.part)?;
+    work(&plan, share, post)
+}
+
+pub(super) fn work(
+    plan: &Plan<'_>,
+    Share { part, origins }: Share,
+    post: Post<'_>,
+) -> io::Result<()> {
     let shard = Shard::new(&plan.fabric, &plan.partition, origins);
-    let mut worker = Worker { plan: &plan, part, shard, post, have_siblings_written: false };
+    let screen = Screen::new(&plan.fabric, &plan.partition, part);
+    let mut worker = Worker { plan, part, shard, screen, post, have_siblings_written: false };
     loop {
         let (order, mail) = worker.post.parent().channel.receive()?;
         let report = worker.obey(order, mail)?;
@@ -59,7 +70,10 @@ fn die_with(launcher: u32) -> io::Result<()> {
 
 impl Worker<'_> {
     fn obey(&mut self, order: Order, mail: Vec<Arrival>) -> io::Result<Report> {
-        self.sort(mail);
+        self.sort(mail)?;
+        if let Some((from, until)) = order.times() {
+            self.screen.check_order(from, until, &mut self.shard)?;
+        }
         let is_stride = matches!(order, Order::Stride { .. });
         self.post.pass_down(order, if is_stride { &[Kin::Branch] } else { CHILDREN })?;
         // What they wrote in the last window is all there by now, so nobody sleeps.
@@ -114,6 +128,7 @@ impl Worker<'_> {
 
     fn run(&mut self, until: Time, route: Route) {
         self.shard.run(until, |part, arrival| self.post.forward(part, arrival, route));
+        self.screen.clock = until;
     }
 
     /// Sends this window's mail to the siblings, and returns when the first of it is due.
@@ -132,8 +147,7 @@ impl Worker<'_> {
 
     fn read_mail(&mut self, kin: &[Kin]) -> io::Result<()> {
         for neighbour in self.post.all(kin) {
-            let mail: Vec<Arrival> = neighbour.channel.receive()?;
-            mail.into_iter().for_each(|arrival| self.shard.accept(arrival));
+            self.screen.deliver(neighbour.channel.receive()?, &mut self.shard)?;
         }
         Ok(())
     }
@@ -143,24 +157,25 @@ impl Worker<'_> {
         for place in (0..self.post.neighbours.len()).rev() {
             let child = &mut self.post.neighbours[place];
             if kin.contains(&child.kin) && std::mem::take(&mut child.is_asked) {
-                let report: Report = child.channel.receive()?;
-                child.next_event = child.next_event.min(report.survey.next_event);
-                child.census =
-                    matches!(order, Order::Survey { .. }).then_some(report.survey.census);
-                survey.merge(report.survey);
-                self.sort(report.mail);
+                let Report { survey: below, mail } = child.channel.receive()?;
+                let below = below.screened()?;
+                child.next_event = child.next_event.min(below.next_event);
+                child.census = matches!(order, Order::Survey { .. }).then_some(below.census);
+                survey.merge(below);
+                self.sort(mail)?;
             }
         }
         Ok(())
     }
 
     /// Keeps the mail that is for this process, and sends the rest on.
-    fn sort(&mut self, mail: Vec<Arrival>) {
+    fn sort(&mut self, mail: Vec<Arrival>) -> io::Result<()> {
         for arrival in mail {
-            match self.plan.partition.part_of(arrival.node) {
+            match self.screen.address(&arrival)? {
                 part if part == self.part => self.shard.accept(arrival),
                 part => self.post.forward(part, arrival, Route::Tree),
             }
         }
+        Ok(())
     }
 }

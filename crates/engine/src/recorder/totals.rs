@@ -62,7 +62,7 @@ impl Totals<'_> {
         match ending {
             Ending::Acked => {
                 counts.delivered += 1;
-                counts.delivered_bytes += message.bytes.0;
+                counts.delivered_bytes = counts.delivered_bytes.saturating_add(message.bytes.0);
             }
             Ending::Failed => counts.failed += 1,
             Ending::Unfinished(waiting) => self.diagnosis.add_message(src, message, waiting),
@@ -96,14 +96,15 @@ impl Totals<'_> {
     ) -> Result<(), Error> {
         let (from_ns, until_ns) = (from.as_nanos(), until.as_nanos());
         let totals = &mut self.summary.pause;
-        totals.total_ns += until_ns - from_ns;
+        totals.total_ns = totals.total_ns.saturating_add(until_ns - from_ns);
         totals.longest_ns = totals.longest_ns.max(until_ns - from_ns);
         let (node, port, priority) = (node.0, port.number(), priority.into());
         self.writer.push(rows::PauseRow { node, port, priority, from_ns, until_ns })
     }
 
     fn write_port(&mut self, node: NodeId, port: PortId, totals: &PortTotals) -> Result<(), Error> {
-        self.summary.pause.frames += totals.pause_frames_sent;
+        let frames = &mut self.summary.pause.frames;
+        *frames = frames.saturating_add(totals.pause_frames_sent);
         self.writer.push(port_row(&self.fabric.topology, node, port, totals))
     }
 

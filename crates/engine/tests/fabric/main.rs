@@ -9,6 +9,7 @@ mod deadlock;
 mod dependencies;
 mod failures;
 mod faults;
+mod forgery;
 mod harness;
 mod headroom;
 mod incast_meter;

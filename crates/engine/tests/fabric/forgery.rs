@@ -1,0 +1,184 @@
+//! What a forger can do with a link or a checkpoint: end an attempt, and no more. Postcard writes a
+//! struct as it does a tuple, so that is how these are forged.
+
+use std::io::{self, Cursor};
+use std::sync::atomic::AtomicBool;
+
+use fabric_engine::{
+    CheckpointFolder, CheckpointStore, Checkpoints, Error, Link, Mesh, Placement, Watch,
+};
+use fabric_model::ids::{NodeId, PortId};
+use fabric_model::packet::{Arrival, Hop, Telemetry};
+use fabric_model::record::{Event, Record};
+use fabric_model::units::{Bytes, Duration, Time};
+use fabric_model::workload::Workload;
+use fabric_model::{Census, Node, Outbox};
+use fabric_records::{RunWriter, Summary};
+use serde::Serialize;
+
+use crate::harness::{Setup, flow};
+
+fn bytes(value: impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(&value).unwrap()
+}
+
+fn at(micros: u64) -> Time {
+    Time::ZERO + Duration::from_micros(micros)
+}
+
+/// Host 0 sends host 1 a message at once, and another after 50 µs.
+fn two_messages() -> Setup {
+    Setup::star(2).flows([flow(0, 1, 9000), flow(0, 1, 9000).start_ns(50_000)])
+}
+
+fn run(placement: &Placement, store: &dyn CheckpointStore) -> Result<Summary, Error> {
+    let (experiment, dir) = (two_messages().experiment(), tempfile::tempdir().unwrap());
+    let outline = fabric_engine::describe(&experiment, "test", "test");
+    let writer = RunWriter::create(&dir.path().join("run"), &outline, "").unwrap();
+    let watch = Watch { on_progress: &|_| {}, should_stop: &AtomicBool::new(false) };
+    let checkpoints = Checkpoints { store, key: "key", interval: None };
+    fabric_engine::run_with_checkpoints(
+        &experiment,
+        placement,
+        (writer, outline),
+        &watch,
+        checkpoints,
+    )
+}
+
+fn link_to_one_who_says(said: &[Vec<u8>]) -> Link {
+    let framed = said.iter().map(|it| [&(it.len() as u32).to_le_bytes()[..], it].concat());
+    let incoming = Box::new(Cursor::new(Vec::from_iter(framed.flatten())));
+    Link { name: "peer".into(), incoming, outgoing: Box::new(io::sink()) }
+}
+
+fn wild_record() -> Record {
+    let event = Event::NodeTotals { buffer: Bytes(0), peak_buffer: Bytes(0), resent_packets: 0 };
+    Record { at: Time::ZERO, node: NodeId(99), event }
+}
+
+#[test]
+fn a_guest_that_talks_nonsense_is_lost_and_the_reason_is_given() {
+    let survey = |busy_hosts, records: &[Record]| {
+        bytes((Time::ZERO, Census { busy_hosts, ..Census::default() }, vec![records], vec![(); 0]))
+    };
+    let window =
+        |at, node, port| bytes((Time::NEVER, vec![Arrival::blank(at, NodeId(node), PortId(port))]));
+    for (said, reason) in [
+        (vec![survey(u64::MAX, &[])], "a census is impossible"),
+        (vec![survey(1, &[wild_record()])], "a record is malformed"),
+        (vec![survey(1, &[]), window(at(9), 99, 0)], "a frame is malformed"),
+        (vec![survey(1, &[]), window(at(9), 2, 99)], "a frame is malformed"),
+        (vec![survey(1, &[]), window(at(0), 2, 0)], "a frame came too late"),
+        (vec![survey(1, &[]), window(at(9), 1, 0)], "a frame is for another part"),
+        (vec![survey(1, &[]), bytes((Time::ZERO, vec![(); 0]))], "an event is in the past"),
+    ] {
+        let link = link_to_one_who_says(&said);
+        let (dir, placement) =
+            (tempfile::tempdir().unwrap(), Placement::Machines(Mesh::new(0, vec![link]).unwrap()));
+
+        let outcome = run(&placement, &CheckpointFolder::of(dir.path()));
+
+        assert!(matches!(&outcome, Err(Error::MachineLost(why)) if why == reason), "{outcome:?}");
+    }
+}
+
+#[test]
+fn a_checkpoint_that_cannot_be_true_is_passed_over_though_its_hashes_are_right() {
+    let experiment = two_messages().experiment();
+    let nodes = experiment.fabric.topology.nodes().zip(Workload::deal(&experiment));
+    let snapshot = |(id, load)| (id, bytes((Node::new(&experiment.fabric, id, load), vec![(); 0])));
+    let sound = Vec::from_iter(nodes.map(snapshot));
+    let swapped = [(0, 1), (1, 0), (2, 2)].map(|(id, other)| (NodeId(id), sound[other].1.clone()));
+    let (no_records, wild) = (bytes(vec![(); 0]), bytes(vec![wild_record()]));
+    for (until, log, nodes, is_believed) in [
+        (at(100), vec![&no_records], &sound[..], true),
+        (Time::NEVER, vec![&no_records], &sound[..], false),
+        (at(100), vec![&no_records; 1000], &sound[..], false),
+        (at(100), vec![&wild], &sound[..], false),
+        (at(100), vec![&no_records], &sound[1..], false),
+        (at(100), vec![&no_records], &swapped[..], false),
+    ] {
+        let dir = tempfile::tempdir().unwrap();
+        let (store, mut blobs) = (CheckpointFolder::of(dir.path()), Vec::new());
+        let mut put = |blob: &Vec<u8>| {
+            let hash = blake3::hash(blob);
+            if !blobs.contains(&hash) {
+                store.put(hash, blob).unwrap();
+                blobs.push(hash);
+            }
+            hash
+        };
+        let (log, nodes) =
+            (Vec::from_iter(log.into_iter().map(&mut put)), vec![put(&bytes(nodes))]);
+        let stop = (Time::ZERO, until, Census::default(), Time::ZERO, 0_u64, None::<()>);
+        let manifest = put(&bytes(("key", stop, std::time::Duration::MAX, log, nodes)));
+        store.publish(&[manifest], &blobs).unwrap();
+
+        let summary = run(&Placement::Threads(1), &store).unwrap();
+
+        assert_eq!(
+            (summary.resumed_from_ns.is_some(), summary.messages.delivered),
+            (is_believed, 2)
+        );
+    }
+}
+
+/// At host 0, after 5 µs.
+fn arrival(packet: impl Serialize) -> Arrival {
+    postcard::from_bytes(&bytes((at(5), 0_u32, 0_u16, 0_u8, packet))).unwrap()
+}
+
+/// What host 0 does in its first 100 µs, if after 5 µs it gets this packet from host 1.
+fn host_given(kind: u8, offset: u64, annex: Option<impl Serialize>) -> Outbox {
+    let experiment = two_messages().experiment();
+    let (fabric, load) = (&experiment.fabric, Workload::deal(&experiment).swap_remove(0));
+    let packet = (
+        kind, 1_u32, 0_u32, 0_u32, 0_u16, offset, 0_u32, 66_u16, 3_u8, 60_u8, false, None::<()>,
+        annex,
+    );
+    let forged = arrival(packet);
+    assert!(forged.is_well_formed(fabric));
+    let mut out = Outbox::default();
+    Node::new(fabric, NodeId(0), load).advance(fabric, [forged].into_iter(), at(100), &mut out);
+    out
+}
+
+#[test]
+fn an_ack_for_more_than_was_sent_does_not_swallow_the_next_message() {
+    let out = host_given(1, 1 << 40, None::<()>);
+    assert_eq!(out.arrivals[0].iter().filter(|packet| packet.at > at(50)).count(), 3);
+}
+
+#[test]
+fn a_message_far_ahead_of_its_turn_takes_no_memory_for_those_that_it_passes() {
+    let envelope = (7_u64, 1_u64 << 50, vec![(); 0]);
+    let annex = (Some(envelope), 0_u64, None::<()>, None::<()>, (0_u64, 0_u64), None::<()>);
+    let out = host_given(0, 0, Some(annex));
+    assert!(out.records.iter().any(|record| matches!(record.event, Event::Delivered { .. })));
+}
+
+#[test]
+fn an_ack_from_the_future_or_with_absurd_telemetry_is_malformed() {
+    let fabric = two_messages().experiment().fabric;
+    for (stamp, sent, is_well_formed) in
+        [(4000_u32, 1_u64, true), (6000, 1, false), (4000, u64::MAX, false)]
+    {
+        let hop = Hop { sent: Bytes(sent), ..Hop::default() };
+        let telemetry = Some(Telemetry::new(0, 0, &[hop]));
+        let heading = (1_u8, 1_u32, 0_u32, 0_u32, 0_u16, 0_u64, stamp);
+        let packet = (heading, 66_u16, 3_u8, 60_u8, false, telemetry, None::<()>);
+        assert_eq!(arrival(packet).is_well_formed(&fabric), is_well_formed);
+    }
+}
+
+#[test]
+fn a_guest_refuses_a_number_or_a_share_that_it_cannot_have() {
+    let fabric = two_messages().experiment().fabric;
+    let share = bytes(Some((&fabric, (vec![0_u32, 1, 0], usize::MAX), vec![(); 0])));
+    for (part, reason) in [(2, "a guest has no such number"), (1, "a share is malformed")] {
+        let mesh =
+            Mesh::new(part, vec![link_to_one_who_says(std::slice::from_ref(&share))]).unwrap();
+        assert_eq!(fabric_engine::serve_as_guest(&mesh).unwrap_err().to_string(), reason);
+    }
+}
