@@ -12,11 +12,15 @@
 //! | `server`, [`client`] | the two ends of the [`protocol`] | sockets |
 //! | `office` | the loop that joins them | all of these |
 
+#[allow(missing_docs, reason = "only the fuzzer sees it")]
 mod clerk;
 pub mod client;
 mod error;
 mod frame;
+#[doc(hidden)]
+pub mod fuzzing;
 mod journal;
+#[allow(missing_docs, reason = "only the fuzzer sees it")]
 mod ledger;
 pub mod limits;
 mod office;

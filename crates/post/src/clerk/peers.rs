@@ -71,6 +71,9 @@ impl Clerk {
     }
 
     fn handle_letter(&mut self, stream: StreamId, letter: Letter, floor: u64, confirmed: u64) {
+        if !letter.is_sound() {
+            return;
+        }
         let StreamId { peer: src, priority } = stream;
         let Receipt { next, chain, .. } = self.ledger.inbox.receipt(stream);
         if confirmed > next {
@@ -151,5 +154,34 @@ impl Clerk {
         let (ticket, bytes) = (self.last_ticket, frame::encode(&(priority, contents)));
         self.hold(self.ledger.mark, Effect::Parcel(Parcel { ticket, dst, priority, bytes }));
         ticket
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Config;
+    use crate::ledger::Ledger;
+
+    #[test]
+    fn a_letter_whose_key_would_put_words_in_the_nics_mouth_is_dropped() {
+        let config = Config {
+            dir: "unused".into(),
+            host: 0,
+            hosts: vec![1],
+            fabric_id: 0,
+            resend_after_ns: 1,
+            give_up_after_ns: 1,
+            token: None,
+        };
+        let mut clerk = Clerk::new(config, Ledger::default());
+        clerk.handle_witness(0).unwrap();
+        for (key, received) in [("a 0 0\nacked 9", 0), ("a", 1)] {
+            let stream = StreamId { peer: 0, priority: 3 };
+            let letter = Ledger::default().outbox.next_letter(1, stream, key, &vec![].into());
+            let contents = Contents::Letter { letter, floor: 0, confirmed: 0 };
+            clerk.handle_parcel(1, &frame::encode(&(3_u8, contents)));
+            assert_eq!(clerk.ledger().inbox.last_position(), received);
+        }
     }
 }

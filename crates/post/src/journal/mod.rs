@@ -158,10 +158,16 @@ fn write_next(dir: &Path, owner: Owner, ledger: &Ledger) -> io::Result<File> {
 fn replay(bytes: &[u8]) -> Result<(Owner, Ledger, LastCommit, usize), usize> {
     let ((owner, mut ledger), mut offset): ((Owner, Ledger), _) =
         frame::decode(bytes).ok_or(0_usize)?;
+    if !ledger.is_sound() {
+        return Err(0);
+    }
     let mut last = LastCommit::default();
     while let Some(((at_ns, entries), length)) = frame::decode::<Commit>(&bytes[offset..]) {
         last = LastCommit { at_ns, notes: Vec::new() };
         for entry in entries {
+            if !ledger.admits(&entry) {
+                return Err(offset);
+            }
             last.notes.extend(ledger.note_for(&entry));
             ledger.apply(entry);
         }

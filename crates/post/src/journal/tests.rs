@@ -108,3 +108,22 @@ fn a_full_disk_fails_the_commit() {
     let error = post(&mut journal, &mut ledger, 1).unwrap_err();
     assert!(error.to_string().contains("No space left"), "{error}");
 }
+
+#[test]
+fn what_no_office_could_have_written_is_refused_though_its_checksum_is_right() {
+    let dir = TempDir::new().unwrap();
+    let (sound, ..) = three_commits(&dir);
+    let repeated = Ledger::default().outbox.next_letter(0, STREAM, "new", &vec![].into());
+    let owner = Owner { format: FORMAT, fabric_id: 7, host: 0 };
+    let after = |entry| [&sound[..], &frame::encode(&(0_u64, vec![entry]))].concat();
+    for (forged, place) in [
+        (after(Entry::Ended { stream: STREAM, outcome: Outcome::Failed }), sound.len()),
+        (after(Entry::Acknowledged { position: 1 }), sound.len()),
+        (after(Entry::Posted { stream: STREAM, letter: repeated, at_ns: 0 }), sound.len()),
+        (frame::encode(&(owner, Ledger { mark: u64::MAX, ..Ledger::default() })), 0),
+    ] {
+        fs::write(dir.path().join(NAME), forged).unwrap();
+        let refusal = Journal::open(&config(&dir)).err();
+        assert!(matches!(refusal, Some(Error::Corrupt { offset, .. }) if offset == place));
+    }
+}

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Chain, Letter, StreamId};
+use super::{Chain, Letter, MOST_COUNTED, StreamId};
 use crate::limits::{self, INBOX_BYTES};
 
 /// How far a receiver has got in a stream.
@@ -52,6 +52,13 @@ impl Inbox {
     /// Size does not matter, or small letters would starve large ones.
     pub fn has_room(&self) -> bool {
         self.weight < INBOX_BYTES
+    }
+
+    pub(super) fn is_sound(&self) -> bool {
+        let letters = || self.letters.iter().map(|(_, letter)| letter);
+        self.acknowledged < MOST_COUNTED
+            && letters().all(Letter::is_sound)
+            && self.weight == letters().map(|it| limits::weight(&it.payload)).sum()
     }
 
     pub(super) fn push(&mut self, stream: StreamId, letter: Letter) {

@@ -12,11 +12,15 @@ pub use inbox::{Inbox, Receipt};
 pub use outbox::{Outbox, Posted, Stream};
 
 use crate::Note;
-use crate::protocol::Outcome;
+use crate::limits::MESSAGE_BYTES;
+use crate::protocol::{Outcome, check_key};
 
 /// Each life of an office starts its marks at a multiple of this. A copy of the disk that holds
 /// the unwitnessed end of one life is then behind all that a later life did without that end.
 const MARKS_PER_LIFE: u64 = 1_000_000_000;
+
+/// No office counts so far, and one that goes on from here does not overflow.
+const MOST_COUNTED: u64 = u64::MAX / 2;
 
 /// The host at a stream's other end, and its priority.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -43,6 +47,13 @@ pub struct Letter {
 }
 
 impl Letter {
+    /// Whether a client could have sent it. Its key goes into a line of its receiver's protocol.
+    pub fn is_sound(&self) -> bool {
+        check_key(&self.key).is_ok()
+            && self.sequence < MOST_COUNTED
+            && self.payload.len() <= MESSAGE_BYTES
+    }
+
     pub fn chain(&self) -> Chain {
         let mut hasher = crc32fast::Hasher::new_with_initial(self.previous.0);
         hasher.update(&self.checksum.to_le_bytes());
@@ -77,6 +88,29 @@ pub struct Ledger {
 }
 
 impl Ledger {
+    /// Whether entries could have made it. One that is read from a disk must be, before it is used.
+    pub fn is_sound(&self) -> bool {
+        self.mark < MOST_COUNTED && self.outbox.is_sound() && self.inbox.is_sound()
+    }
+
+    /// Whether an office could have made `entry` next. Only then may it be applied.
+    pub fn admits(&self, entry: &Entry) -> bool {
+        let (outbox, inbox) = (&self.outbox, &self.inbox);
+        match entry {
+            Entry::NewLife | Entry::FoundBehind { .. } => true,
+            Entry::Posted { stream, letter, .. } => {
+                letter.is_sound() && outbox.admits(*stream, letter)
+            }
+            Entry::Ended { stream, .. } => !outbox.stream(*stream).pending.is_empty(),
+            Entry::Received { stream, letter } => {
+                letter.is_sound() && letter.sequence >= inbox.receipt(*stream).next
+            }
+            Entry::Acknowledged { position } => {
+                (inbox.acknowledged()..=inbox.last_position()).contains(position)
+            }
+        }
+    }
+
     pub fn apply(&mut self, entry: Entry) {
         self.mark += 1;
         match entry {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Chain, Letter, Receipt, StreamId};
+use super::{Chain, Letter, MOST_COUNTED, Receipt, StreamId};
 use crate::limits::{self, ENDED_KEYS, KEY_BYTES, OUTBOX_BYTES, STREAM_BYTES};
 use crate::protocol::Outcome;
 
@@ -40,6 +40,14 @@ impl Stream {
 
     pub fn letter(&self, sequence: u64) -> Option<&Letter> {
         Some(&self.pending.get(sequence.checked_sub(self.floor())? as usize)?.letter)
+    }
+
+    fn is_sound(&self) -> bool {
+        let letters = || self.pending.iter().map(|posted| &posted.letter);
+        (self.pending.len() as u64..MOST_COUNTED).contains(&self.next)
+            && letters().map(|it| it.sequence).eq(self.floor()..self.next)
+            && letters().all(Letter::is_sound)
+            && self.weight == letters().map(|it| limits::weight(&it.payload)).sum()
     }
 
     /// Whether the receiver's story could be of this stream. An old receipt always could.
@@ -106,6 +114,21 @@ impl Outbox {
             checksum: crc32fast::hash(payload),
             payload: payload.clone(),
         }
+    }
+
+    pub(super) fn is_sound(&self) -> bool {
+        let streams = || self.streams.values();
+        let pending = streams().flat_map(|it| &it.pending).map(|posted| &posted.letter.key);
+        let mut keys = Vec::from_iter(pending.chain(&self.ended_keys));
+        keys.sort_unstable();
+        self.posted < MOST_COUNTED
+            && streams().all(Stream::is_sound)
+            && self.pending_weight == streams().map(|it| it.weight).sum()
+            && keys.into_iter().eq(self.stubs.keys())
+    }
+
+    pub(super) fn admits(&self, id: StreamId, letter: &Letter) -> bool {
+        letter.sequence == self.stream(id).next && !self.stubs.contains_key(&letter.key)
     }
 
     pub(super) fn push(&mut self, id: StreamId, posted: Posted) {
