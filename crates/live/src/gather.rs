@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use fabric_model::fault::{Fault, FaultKind};
 use fabric_model::ids::{NodeId, Priority, TagId};
 use fabric_model::record::{Ending, Event, Posting, Record, Waiting};
@@ -38,6 +38,9 @@ pub fn gather(folder: &Folder, plan: &Plan) -> Result<PathBuf> {
 
     let nodes = fabric.topology.node_count();
     let experiment = Experiment { fabric, flows: Default::default(), steps: Vec::new(), tags };
+    if let Some(record) = records.iter().find(|record| !record.is_well_formed(&experiment)) {
+        bail!("the record cannot be written: a diary is of another fabric, as it says {record:?}");
+    }
     let summary = Summary {
         reason: Some("live".to_owned()),
         fabric_time_ns: end.as_nanos(),

@@ -23,7 +23,7 @@ pub use control::{Launcher, down};
 pub use folder::Folder;
 pub use gather::gather;
 pub use layout::Spread;
-pub use node::serve;
+pub use node::{Process, serve};
 pub use plan::{Options, Plan};
 pub use status::{Health, NodeStatus, status};
 

@@ -15,6 +15,7 @@ use serde_json::json;
 
 use crate::folder::Folder;
 use crate::layout::{Layout, Spread};
+use crate::seal;
 use crate::tuning::{Timing, scaled_down};
 
 const PLAN: &str = "plan";
@@ -106,7 +107,7 @@ impl Plan {
         let dir = folder.root().display();
         let bytes = fs::read(folder.path(PLAN))
             .with_context(|| format!("there is no fabric in {dir}; start one with `live up`"))?;
-        postcard::from_bytes(&bytes)
+        seal::decode(&bytes)
             .with_context(|| format!("the fabric in {dir} is damaged, or of another version"))
     }
 
@@ -200,8 +201,8 @@ impl Plan {
             "in a live fabric, the ids of messages must be below 2^63"
         );
         let each = workloads.iter().map(postcard::to_stdvec).collect::<Result<Vec<_>, _>>()?;
-        folder.write("workloads", &postcard::to_stdvec(&each)?)?;
-        folder.write("origin", &postcard::to_stdvec(origin)?)?;
+        folder.write("workloads", &seal::encode(&each))?;
+        folder.write("origin", &seal::encode(origin))?;
 
         let node = |id: NodeId| {
             let (link, client) = (self.layout.link_address(id), self.client_address(id));
@@ -211,19 +212,42 @@ impl Plan {
         let nodes: Vec<_> = self.fabric.topology.nodes().map(node).collect();
         let directory = json!({ "token": self.token, "nodes": nodes });
         folder.write("fabric.json", format!("{directory:#}\n").as_bytes())?;
-        folder.write(PLAN, &postcard::to_stdvec(self)?)
+        folder.write(PLAN, &seal::encode(self))
     }
 }
 
 impl Origin {
     pub fn read(folder: &Folder) -> Result<Self> {
-        Ok(postcard::from_bytes(&fs::read(folder.path("origin"))?)?)
+        seal::decode(&fs::read(folder.path("origin"))?).context("the file `origin` is damaged")
     }
 }
 
 /// A node's share of the scenario's load.
 pub(crate) fn workload(folder: &Folder, id: NodeId) -> Result<Workload> {
     let bytes = fs::read(folder.path("workloads"))?;
-    let each: Vec<&[u8]> = postcard::from_bytes(&bytes)?;
+    let each: Vec<&[u8]> = seal::decode(&bytes).context("the file `workloads` is damaged")?;
     Ok(postcard::from_bytes(each[id.index()])?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flipped_bit_in_any_file_of_the_plan_is_refused() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::at(dir.path()).unwrap();
+        Plan::make(&folder, &Options::default()).unwrap();
+        let read =
+            || Plan::read(&folder).and(Origin::read(&folder)).and(workload(&folder, NodeId(0)));
+        for name in [PLAN, "origin", "workloads"] {
+            let sound = fs::read(folder.path(name)).unwrap();
+            let mut damaged = sound.clone();
+            damaged[sound.len() / 2] ^= 1;
+            folder.write(name, &damaged).unwrap();
+            assert!(read().unwrap_err().to_string().contains("damaged"), "{name}");
+            folder.write(name, &sound).unwrap();
+        }
+        read().unwrap();
+    }
 }

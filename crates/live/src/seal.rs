@@ -4,6 +4,8 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
+use serde::{Deserialize, Serialize};
+
 const CHECKSUM_BYTES: usize = 8;
 /// It divides a sector, so a number at a multiple of it is never torn.
 pub(crate) const NUMBER_BYTES: usize = size_of::<u64>() + CHECKSUM_BYTES;
@@ -21,6 +23,16 @@ pub(crate) fn close(body: &[u8]) -> Vec<u8> {
 pub(crate) fn open(sealed: &[u8]) -> Option<&[u8]> {
     let (body, sum) = sealed.split_last_chunk()?;
     (checksum(body) == *sum).then_some(body)
+}
+
+/// A value as a whole file.
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    close(&postcard::to_stdvec(value).expect("it is plain data"))
+}
+
+/// The value, if its file is as it was written.
+pub(crate) fn decode<'a, T: Deserialize<'a>>(sealed: &'a [u8]) -> Option<T> {
+    postcard::from_bytes(open(sealed)?).ok()
 }
 
 /// Overwrites the start of a file.

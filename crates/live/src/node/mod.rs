@@ -47,7 +47,8 @@ const LONGEST_NAP: WallTime = WallTime::from_millis(50);
 const PULSE_PERIOD: WallTime = WallTime::from_millis(250);
 const BYTES_IN_A_READ: usize = 1 << 20;
 
-struct Process<'a> {
+#[doc(hidden)]
+pub struct Process<'a> {
     folder: &'a Folder,
     plan: &'a Plan,
     id: NodeId,
@@ -88,7 +89,7 @@ pub fn serve(folder: &Folder, id: NodeId, should_stop: &AtomicBool) -> Result<()
 }
 
 impl<'a> Process<'a> {
-    fn open(folder: &'a Folder, plan: &'a Plan, id: NodeId) -> Result<Self> {
+    pub fn open(folder: &'a Folder, plan: &'a Plan, id: NodeId) -> Result<Self> {
         let dir = folder.node(id);
         std::fs::create_dir_all(&dir)?;
         let (mut diary, mut entries) = Diary::open(&dir)?;
@@ -127,6 +128,12 @@ impl<'a> Process<'a> {
         let is_blocked = nap.is_zero() && (self.device.is_none() || self.horizon() < next);
         std::thread::sleep(nap);
         self.links.listen(if is_blocked { longest } else { WallTime::ZERO }, scratch, self.now)
+    }
+
+    /// Takes a turn at once, as if so much time had `passed`. The fuzzer is its wall clock.
+    pub fn hurry(&mut self, passed: WallTime, scratch: &mut [u8]) -> Result<()> {
+        self.links.listen(WallTime::ZERO, scratch, self.now)?;
+        self.take_turn(passed)
     }
 
     fn take_turn(&mut self, passed: WallTime) -> Result<()> {
@@ -201,7 +208,7 @@ impl<'a> Process<'a> {
         Ok(())
     }
 
-    fn finish(mut self) -> Result<()> {
+    pub fn finish(mut self) -> Result<()> {
         self.beat(true)?;
         let Some(device) = self.device else { return Ok(()) };
         write_down(&mut device.finish(self.now), &mut self.diary)?;
