@@ -112,7 +112,7 @@ impl Table<'_> {
         let varied = self.outline.varied.iter().enumerate().map(|(position, key)| {
             (
                 key.as_str(),
-                text(&|row| Some(row.job.values[position].clone()).filter(|it| !it.is_empty())),
+                text(&|row| row.job.values.get(position).filter(|it| !it.is_empty()).cloned()),
             )
         });
         let run = [
