@@ -21,6 +21,8 @@ mod config;
 pub mod door;
 mod error;
 mod etcd;
+#[doc(hidden)]
+pub mod fuzzing;
 mod gang;
 mod hash;
 mod ledger;

@@ -147,7 +147,7 @@ impl Range {
         request["limit"] = json!(self.limit);
         request["revision"] = json!(self.at_revision);
         if self.changed_after > 0 {
-            request["min_mod_revision"] = json!(self.changed_after + 1);
+            request["min_mod_revision"] = json!(self.changed_after.saturating_add(1));
         }
         request
     }

@@ -183,6 +183,11 @@ impl Ledger {
     }
 }
 
+/// How much room `value` takes in etcd, which refuses a request of more than 1.5 MB.
+pub(crate) fn json_bytes(value: &impl Serialize) -> usize {
+    serde_json::to_vec(value).expect("it is plain data").len()
+}
+
 fn write(before: Option<&RunRecord>, after: &RunRecord, ops: &mut Vec<Op>) {
     let run = after.key;
     ops.push(Op::put(keys::run(run), after));

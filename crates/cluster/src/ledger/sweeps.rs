@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use futures_util::future::try_join_all;
 
-use super::{Collection, Fence, Ledger, MOST_RUNS_IN_A_CHANGE, keys};
+use super::{Collection, Fence, Ledger, MOST_RUNS_IN_A_CHANGE, json_bytes, keys};
 use crate::api::{JobSpec, MOST_TEXT_BYTES, Sweep};
 use crate::error::{Kind, Result};
 use crate::etcd::{Guard, Op, Range};
@@ -55,7 +55,7 @@ impl Ledger {
 
         let mut runs: Vec<_> = jobs.keys().copied().collect();
         runs.sort_by_key(|run| jobs[run].0);
-        let longest = jobs.values().map(|(_, job)| job.scenario.len()).max().unwrap_or(0);
+        let longest = jobs.values().map(|(_, job)| json_bytes(job)).max().unwrap_or(0);
         let at_once = (MOST_TEXT_BYTES / longest.max(1)).clamp(1, MOST_RUNS_IN_A_CHANGE);
         let mut reused = 0;
         for runs in runs.chunks(at_once) {

@@ -7,7 +7,7 @@ use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::mirror::Mirror;
-use super::runs::check_result;
+use super::runs::{check_limit, check_name, check_result};
 use super::{Server, check_build};
 use crate::api::{
     Assignment, Claim, Commit, Heartbeat, Interrupt, Join, Leave, Role, WorkerStatus,
@@ -25,10 +25,17 @@ const TOO_FAR_TO_OVERTAKE: u8 = 7;
 /// Repeats give way once new runs have waited this long for a worker.
 const GIVE_WAY_AFTER: Duration = Duration::from_secs(1);
 const MOST_REASON_CHARS: usize = 2_000;
+const MOST_THREADS: usize = 4096;
+/// It may hold a path.
+const LONGEST_TROUBLE: usize = 8 << 10;
 
 impl Server {
     pub(super) async fn join(self: Arc<Self>, join: Join) -> Result<WorkerId> {
         check_build(&join.build)?;
+        let WorkerStatus { name, machine, threads, progress, trouble, .. } = &join.status;
+        check_name(name).and(check_name(machine))?;
+        check_limit("threads", *threads, MOST_THREADS)?;
+        check_report(progress, trouble.as_deref())?;
         self.ledger.enrol(&join.status).await
     }
 
@@ -83,6 +90,7 @@ impl Server {
 
     pub(super) async fn heartbeat(self: Arc<Self>, beat: Heartbeat) -> Result<Vec<AttemptId>> {
         let Heartbeat { worker, attempts, next_claim, trouble } = beat;
+        check_report(&attempts, trouble.as_deref())?;
         self.ledger.renew(worker).await?;
         let held: Vec<_> = attempts.iter().map(|&(id, _)| id).collect();
         let (to_release, in_doubt) = self.mirror().compare(worker, &held, next_claim);
@@ -150,6 +158,13 @@ impl Server {
             stream::iter(lost).for_each_concurrent(16, record).await;
         }
     }
+}
+
+/// What a worker says goes into etcd, and from there into every server's memory. It holds at most
+/// two attempts for each thread.
+fn check_report(attempts: &[(AttemptId, u8)], trouble: Option<&str>) -> Result<()> {
+    check_limit("attempts", attempts.len(), 2 * MOST_THREADS)?;
+    check_limit("bytes in a complaint", trouble.map_or(0, str::len), LONGEST_TROUBLE)
 }
 
 impl Mirror {

@@ -41,7 +41,7 @@ use mirror::Mirror;
 /// Requests mostly wait, and a machine may have several servers and their etcd on it.
 const THREADS: usize = 4;
 
-struct Server {
+pub(crate) struct Server {
     file: ServerFile,
     machine: String,
     /// To every server, this one included.
@@ -111,7 +111,7 @@ async fn listen(server: &Arc<Server>, pages: Router) -> Result<()> {
 }
 
 impl Server {
-    fn new(file: ServerFile, dir: &Path) -> Result<Self> {
+    pub(crate) fn new(file: ServerFile, dir: &Path) -> Result<Self> {
         let (settings, links) = (&file.etcd, Link::to_each(&file.cluster)?);
         let endpoints = match file.runs_etcd() {
             true => vec![settings.endpoints[file.index()].clone()],
@@ -121,7 +121,10 @@ impl Server {
             machine: file.machine.clone().unwrap_or_else(crate::machine::identity),
             ledger: Ledger::new(Etcd::new(file.http_for_etcd()?, endpoints, &settings.prefix)),
             member: Member::new(&file, dir, links.clone())?,
-            store: Store::open(dir.join("store"), file.keep_free_mb.map(|it| it << 20))?,
+            store: Store::open(
+                dir.join("store"),
+                file.keep_free_mb.map(|it| it.saturating_mul(1 << 20)),
+            )?,
             pending_dir: dir.join("pending"),
             mirror: Mutex::default(),
             mirror_changed: Notify::new(),

@@ -8,13 +8,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::Server;
+use super::runs::check_limit;
 use crate::api::{CloseMuster, Invitation, Invite, Muster};
 use crate::error::Result;
+use crate::ledger::json_bytes;
 use crate::{AttemptId, WorkerId};
 
 const LOOK_AGAIN: Duration = Duration::from_millis(20);
 /// A worker that is sent may never arrive, and the host turns away any that it does not need.
 const OVERBOOKING: usize = 2;
+/// It holds a certificate and a key.
+const LONGEST_INVITATION: usize = 16 << 10;
 
 /// The open muster, and the workers that this server has sent to it.
 #[derive(Default)]
@@ -58,6 +62,7 @@ impl Server {
     }
 
     pub(super) async fn invite(self: Arc<Self>, Invite(muster): Invite) -> Result<usize> {
+        check_limit("bytes in an invitation", json_bytes(&muster), LONGEST_INVITATION)?;
         self.ledger.renew_muster(&muster).await?;
         Ok(self.mirror().workers.len())
     }

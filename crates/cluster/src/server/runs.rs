@@ -9,17 +9,21 @@ use crate::api::{
 };
 use crate::bundle::is_plain_name;
 use crate::error::{Kind, Result};
-use crate::ledger::keys;
+use crate::ledger::{json_bytes, keys};
 use crate::{RunRecord, RunResult};
 
 const LONGEST_NAME: usize = 200;
+const LONGEST_SEARCH: usize = 1000;
 
 impl Server {
     pub(super) async fn list_runs(self: Arc<Self>, query: ListRuns) -> Result<RunPage> {
+        check_name(query.after.as_deref().unwrap_or_default())?;
+        check_limit("bytes in a search", query.search.len(), LONGEST_SEARCH)?;
         self.ledger.list(&query).await
     }
 
     pub(super) async fn find_run(self: Arc<Self>, find: FindRun) -> Result<RunRecord> {
+        check_name(&find.key)?;
         self.ledger.find(keys::RUNS, &find.key).await
     }
 
@@ -67,8 +71,7 @@ pub(super) fn check_result(result: &RunResult) -> Result<()> {
     }
     check_plain(&result.measured.summary.scheme)?;
     check_name(&result.measured.summary.scenario)?;
-    let json = serde_json::to_vec(result).expect("a result is plain data");
-    check_limit("bytes in a summary", json.len(), MOST_TEXT_BYTES)
+    check_limit("bytes in a summary", json_bytes(result), MOST_TEXT_BYTES)
 }
 
 /// Schemes and inputs give their names to folders and files on other people's machines.

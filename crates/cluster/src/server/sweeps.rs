@@ -11,7 +11,7 @@ use crate::api::{
     MOST_TEXT_BYTES, OpenSweep, Submit, Submitted, Sweep, SweepNews, SweepStatus,
 };
 use crate::error::Result;
-use crate::ledger::keys;
+use crate::ledger::{json_bytes, keys};
 
 impl Server {
     pub(super) async fn open_sweep(self: Arc<Self>, open: OpenSweep) -> Result<()> {
@@ -53,6 +53,7 @@ impl Server {
     }
 
     pub(super) async fn find_sweep(self: Arc<Self>, find: FindSweep) -> Result<Sweep> {
+        check_name(&find.id)?;
         self.ledger.find(keys::SWEEPS, &find.id).await
     }
 
@@ -75,6 +76,7 @@ impl Server {
 /// A server never reads a scenario. The worker's loader can reach only the job's inputs.
 fn check_job(job: &JobSpec) -> Result<()> {
     check_limit("bytes in a scenario, files aside", job.scenario.len(), MOST_TEXT_BYTES)?;
+    check_limit("bytes in a job", json_bytes(job), 2 * MOST_TEXT_BYTES)?;
     check_limit("more workers for one run", job.manner.guests, crate::api::MOST_GUESTS)?;
     check_limit("input files", job.inputs.len(), MOST_INPUTS)?;
     job.inputs.keys().chain([&job.label]).try_for_each(|name| check_plain(name))

@@ -6,7 +6,10 @@ use std::net::TcpStream;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use fabric_cluster::api::{GetStatus, JobSpec, MOST_REQUEST_BYTES, MOST_TEXT_BYTES, Submit};
+use fabric_cluster::api::{
+    FindRun, FindSweep, GetStatus, Heartbeat, JobSpec, Join, ListRuns, MOST_REQUEST_BYTES,
+    MOST_TEXT_BYTES, Submit, WorkerStatus,
+};
 use fabric_cluster::{Client, ClusterFile, Hash, Kind, Remote, State};
 use fabric_study::BUILD;
 
@@ -109,6 +112,8 @@ fn hostile_requests_reach_no_file_and_other_builds_are_refused() {
         refusal(JobSpec { scenario: "#".repeat(MOST_TEXT_BYTES + 1), ..job.clone() }),
         Kind::TooLarge
     );
+    let varied = "x".repeat(3 << 20);
+    assert_eq!(refusal(JobSpec { varied, ..job.clone() }), Kind::TooLarge);
     assert_eq!(submit("another", job).err().unwrap().kind, Kind::OtherBuild);
     assert_eq!(cluster.join("another").unwrap_err().kind, Kind::OtherBuild);
 
@@ -123,6 +128,26 @@ fn hostile_requests_reach_no_file_and_other_builds_are_refused() {
     assert_eq!(status_of("GET /api/files/..%2F..%2F..%2Fserver-1.toml", ""), "400");
     assert_eq!(status_of(&format!("PUT /api/files/{}", Hash::of(b"promised")), "sent"), "424");
     assert_eq!(status_of("POST /api/runs/list", &" ".repeat(MOST_REQUEST_BYTES + 1)), "413");
+}
+
+#[test]
+fn what_etcd_could_not_hold_is_refused_for_good_and_not_put_off() {
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    let (remote, long) = (&cluster.remote, "x".repeat(3 << 20));
+    let join = |status| remote.call(&Join { build: BUILD.into(), status });
+    let (worker, trouble) = (join(WorkerStatus::default()).unwrap(), Some(long.clone()));
+    let list = |query| remote.call(&query).err();
+    for refusal in [
+        join(WorkerStatus { name: long.clone(), ..WorkerStatus::default() }).err(),
+        join(WorkerStatus { threads: usize::MAX, ..WorkerStatus::default() }).err(),
+        remote.call(&Heartbeat { worker, attempts: Vec::new(), next_claim: 0, trouble }).err(),
+        remote.call(&FindRun { key: long.clone() }).err(),
+        remote.call(&FindSweep { id: long.clone() }).err(),
+        list(ListRuns { after: Some(long.clone()), ..ListRuns::default() }),
+        list(ListRuns { search: long.clone(), ..ListRuns::default() }),
+    ] {
+        assert_eq!(refusal.map(|it| it.kind), Some(Kind::TooLarge));
+    }
 }
 
 #[test]
