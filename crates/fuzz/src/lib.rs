@@ -4,6 +4,7 @@
 //! their seeds. Only the few lines in `fuzz/` need libFuzzer and a nightly compiler.
 
 mod axis;
+mod wires;
 
 use std::path::Path;
 use std::{env, fs, io, process};
@@ -11,6 +12,21 @@ use std::{env, fs, io, process};
 /// Every target. A new one is a file and a line here.
 pub const TARGETS: &[Target] = &[
     axis::TARGET, //
+    wires::frames::TARGET,
+    wires::runs::PROCESSES,
+    wires::runs::SPLIT,
+    wires::checkpoints::CHECKPOINT,
+    wires::checkpoints::STATE,
+    wires::live::LINKS,
+    wires::live::FILES,
+    wires::clients::NIC,
+    wires::clients::CLIENT,
+    wires::offices::PARCELS,
+    wires::offices::JOURNAL,
+    wires::api::TARGET,
+    wires::cluster_files::BUNDLE,
+    wires::cluster_files::SETTINGS,
+    wires::cluster_files::ETCD_LOG,
 ];
 
 /// One way in for bad input.

@@ -1,0 +1,131 @@
+//! Two hosts' post offices: the parcels between them, and the journal of one. Checksums are made right.
+
+use std::fs;
+use std::path::Path;
+
+use fabric_post::fuzzing::{Clerk, Effect, Ledger, open_journal};
+use fabric_post::protocol::{Outgoing, Reply, Request};
+use fabric_post::{Config, Error};
+
+use super::forger::{Forger, forgers, seeds};
+use crate::Target;
+
+pub const PARCELS: Target =
+    Target { name: "parcels", run: parcels, seeds: || seeds(4), words: Vec::new };
+pub const JOURNAL: Target =
+    Target { name: "journal", run: journal, seeds: || seeds(12), words: Vec::new };
+
+const ROUND_NS: u64 = 10;
+const ROUNDS: u64 = 24;
+const HEADER_BYTES: usize = 12;
+
+pub fn config(host: u32, dir: &Path) -> Config {
+    Config {
+        dir: dir.to_owned(),
+        host,
+        hosts: vec![0, 1, 2],
+        fabric_id: 7,
+        resend_after_ns: 3 * ROUND_NS,
+        give_up_after_ns: 8 * ROUND_NS,
+        token: None,
+    }
+}
+
+/// Hosts 0 and 1, each with one client. Host 2 is dead.
+pub struct Pair {
+    pub clerks: [Clerk; 2],
+    pub now_ns: u64,
+    pub forgers: Vec<Forger>,
+    /// Host 0's, as its journal holds them.
+    commits: Vec<Vec<u8>>,
+}
+
+impl Pair {
+    pub fn new(forgers: Vec<Forger>) -> Self {
+        let clerks = [0, 1].map(|host| Clerk::new(config(host, "".as_ref()), Ledger::default()));
+        Self { clerks, now_ns: 0, forgers, commits: Vec::new() }
+    }
+
+    /// Gives what the clients are told, or why an office refuses to go on.
+    pub fn take_turns(&mut self) -> Result<Vec<Reply>, Error> {
+        self.now_ns += ROUND_NS;
+        let (now_ns, mut replies) = (self.now_ns, Vec::new());
+        for host in 0..2 {
+            let clerk = &mut self.clerks[host];
+            let entries = clerk.decide(now_ns);
+            if host == 0 {
+                self.commits.push(postcard::to_stdvec(&(now_ns, entries)).unwrap());
+            }
+            clerk.handle_witness(clerk.ledger().mark)?;
+            for effect in clerk.release()? {
+                match effect {
+                    Effect::Parcel(parcel) => {
+                        let forged =
+                            frame(&self.forgers[host].forge(&parcel.bytes[HEADER_BYTES..]));
+                        if let Some(receiver) = self.clerks.get_mut(parcel.dst as usize) {
+                            receiver.handle_parcel(host as u32, &forged);
+                        }
+                        self.clerks[host].handle_sent(parcel.ticket, now_ns, parcel.dst < 2);
+                    }
+                    Effect::Reply(client, reply) => {
+                        self.clerks[host].handle_written(client, 1, reply.payload().len());
+                        replies.push(reply);
+                    }
+                    Effect::Note(_) => {}
+                }
+            }
+        }
+        Ok(replies)
+    }
+
+    /// A round in which each client sends something, and now and then reads or acknowledges.
+    fn chatter(&mut self) -> Result<Vec<Reply>, Error> {
+        let round = self.now_ns / ROUND_NS;
+        for (host, clerk) in (0..).zip(&mut self.clerks) {
+            let (key, payload) = (format!("k{round}"), vec![0x81; round as usize % 3].into());
+            let dst = if round % 5 == 4 { 2 } else { 1 - host };
+            let mut requests = vec![Request::Send(Outgoing { key, dst, priority: 3, payload })];
+            requests.extend((round == 2).then_some(Request::Receive { after: None }));
+            requests
+                .extend((round % 4 == 3).then_some(Request::Acknowledge { position: round / 3 }));
+            requests.iter().for_each(|it| _ = clerk.handle_request(0, it, self.now_ns));
+        }
+        self.take_turns()
+    }
+}
+
+fn frame(body: &[u8]) -> Vec<u8> {
+    let length = (body.len() as u32).to_le_bytes();
+    let [of_length, of_body] = [&length, body].map(|part| crc32fast::hash(part).to_le_bytes());
+    [&length, &of_length, &of_body, body].concat()
+}
+
+fn parcels(input: &[u8]) {
+    let mut pair = Pair::new(forgers(input, 2).1);
+    for reply in (0..ROUNDS).map_while(|_| pair.chatter().ok()).flatten() {
+        super::clients::assert_readable(&reply);
+    }
+}
+
+/// A lane each: the snapshot, the commits, and damage to the whole file.
+fn journal(input: &[u8]) {
+    let (rounds, mut forgers) = forgers(input, 3);
+    let mut pair = Pair::new(vec![Forger::default(); 2]);
+    (0..rounds % ROUNDS as usize).for_each(|_| drop(pair.chatter()));
+    // What the other host sent last must be committed first.
+    drop(pair.clerks[0].decide(pair.now_ns));
+    let snapshot = postcard::to_stdvec(&((2_u32, 7_u128, 0_u32), pair.clerks[0].ledger())).unwrap();
+    pair.commits.clear();
+    (0..ROUNDS / 2).for_each(|_| drop(pair.chatter()));
+    let mut file = frame(&forgers[0].forge(&snapshot));
+    file.extend(pair.commits.iter().flat_map(|commit| frame(&forgers[1].forge(commit))));
+    let dir = super::scratch();
+    fs::write(dir.path().join("journal"), forgers[2].forge(&file)).unwrap();
+
+    let opened = open_journal(&config(0, dir.path()));
+    assert!(opened.is_ok() || !forgers.iter().all(Forger::is_honest), "a sound journal is refused");
+    let Ok(ledger) = opened else { return };
+    // The office goes on as host 0 of the pair, whose client is still there.
+    pair.clerks[0] = Clerk::new(config(0, dir.path()), ledger);
+    (0..ROUNDS / 2).for_each(|_| drop(pair.chatter()));
+}
