@@ -20,3 +20,4 @@ def drill(team, faults, options, with_visitors=True, prepare=lambda stage: None)
             break
     clients.finish()
     stage.take_census("in the end", needs=len(team.servers), patience=60)
+    team.note_secrets()

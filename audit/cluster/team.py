@@ -76,6 +76,15 @@ class Team:
         self.recorder.note("healed", after=after, is_well=has_healed, status=None if has_healed else self.status())
         return has_healed
 
+    def note_secrets(self):
+        """Every log, fetched result and setting that has the token or a key, and who may read it."""
+        secrets = [self.api[self.servers[0]].token.encode(), b"PRIVATE KEY"]
+        files = [
+            file for pattern in ("*.log", "settings/*", "fetched/**/*") for file in self.recorder.folder.glob(pattern)
+        ]
+        found = [file for file in files if file.is_file() and any(secret in file.read_bytes() for secret in secrets)]
+        self.recorder.note("secrets", modes={str(file): file.stat().st_mode for file in found})
+
     def stored_files(self, server):
         return {file.name: file for file in self.data_of(server).glob("store/*/*")}
 

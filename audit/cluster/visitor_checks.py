@@ -23,6 +23,19 @@ def _(history):
 
 
 @Check
+def secrets_stay_secret(history):
+    """No log or result has the token or a key, and only their owner can read the settings that do."""
+    for found in history["secrets"]:
+        yield from (f"{file} {mode:o}" for file, mode in found.modes.items() if "/settings/" not in file or mode & 0o77)
+
+
+@secrets_stay_secret.forgery
+def _(history):
+    modes = first(history["secrets"]).modes
+    modes[first(modes)] |= 0o4
+
+
+@Check
 def pages_tell_the_truth(history):
     """A page gives a confirmed result's digest, calls finished only what the ledger does, and needs a quorum."""
     digests = {row.key: row.digest for row in history["confirmed"]}

@@ -1,6 +1,7 @@
 """What docs/sweeps.md, docs/tuning.md, docs/records.md and docs/web.md promise of work on one machine."""
 
 import math
+import re
 
 from ..check import Check, first, grouped
 
@@ -65,6 +66,20 @@ def no_run_is_done_twice(history):
 def _(history):
     results = first(studies(history, "attempt"), lambda study: study.results).results
     results[first(results)] -= 1
+
+
+@Check
+def full_disks_are_explained(history):
+    """A command that meets a full disk names a file that it could not write, and exits with 3."""
+    for study in studies(history, "attempt"):
+        is_named = study.folder in re.sub(r"[\s│]", "", study.said)  # A long message is wrapped.
+        if study.after == "a full disk" and study.exit != 0 and not (study.exit == 3 and is_named):
+            yield describe(study)
+
+
+@full_disks_are_explained.forgery
+def _(history):
+    first(history["study"], lambda study: study.after == "a full disk" and study.exit == 3).exit = 101
 
 
 @Check
