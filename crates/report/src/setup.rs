@@ -2,7 +2,7 @@
 
 use fabric_model::Fabric;
 use fabric_records::Run;
-use fabric_scenario::{Error, Request, Requirement, Scenario};
+use fabric_scenario::{Error, Loader, Request, Requirement, Scenario};
 
 /// What a run was given.
 #[derive(Clone, Debug)]
@@ -18,7 +18,7 @@ impl Setup {
     pub fn of(run: &Run) -> Result<Self, Error> {
         let request =
             Request { scenario: Some(run.scenario()), allows_no_load: true, ..Request::default() };
-        Self::given(&Scenario::load(&request)?, run)
+        Self::given(&Loader::within(&run.dir).load(&request)?, run)
     }
 
     /// For a run of a `scenario` that is still at hand, and need not be read again.

@@ -26,8 +26,17 @@ const GZIP_MAGIC: &[u8] = &[0x1f, 0x8b];
 #[derive(Debug, Default)]
 pub(crate) struct FileCache {
     files: Mutex<BTreeMap<PathBuf, Cached>>,
-    /// Whether the disk is out of bounds.
-    is_sealed: bool,
+    reach: Reach,
+}
+
+/// Which files on the disk may be read.
+#[derive(Debug, Default)]
+enum Reach {
+    #[default]
+    Any,
+    /// The plain files in this folder itself.
+    Within(PathBuf),
+    Nothing,
 }
 
 #[derive(Debug, Clone)]
@@ -52,12 +61,17 @@ impl FileCache {
     /// A cache that holds these files and will never hold another.
     pub fn sealed(files: impl IntoIterator<Item = (PathBuf, Bytes)>) -> Self {
         let files = files.into_iter().map(|(path, contents)| (path, contents.into()));
-        Self { files: Mutex::new(files.collect()), is_sealed: true }
+        Self { files: Mutex::new(files.collect()), reach: Reach::Nothing }
+    }
+
+    /// A cache that reads only the plain files in `folder`, and follows no link out of it.
+    pub fn within(folder: &Path) -> Self {
+        Self { files: Mutex::default(), reach: Reach::Within(folder.to_owned()) }
     }
 
     /// The path of the scenario that a user calls `name`.
     pub fn locate_scenario(&self, name: &Path) -> PathBuf {
-        if self.is_sealed { name.to_owned() } else { shipped::locate(name) }
+        if matches!(self.reach, Reach::Any) { shipped::locate(name) } else { name.to_owned() }
     }
 
     /// A file's contents, and its text, which is unpacked if it is gzipped.
@@ -66,12 +80,9 @@ impl FileCache {
         let known = files().get(path).cloned();
         let cached = match known {
             Some(known) => known,
-            None if self.is_sealed => {
-                let problem = format!("{} is not one of the attached files", path.display());
-                return Err(Error::new(problem, "a submitted scenario can name no other"));
-            }
             // It is not locked meanwhile: a thread that waits for its pieces takes on other work.
             None => {
+                self.reach.allow(path)?;
                 let shipped = shipped::contents(path).map(|it| Bytes::from(it).into());
                 let read = shipped.map_or_else(|| Cached::read(path), Ok)?;
                 files().entry(path.into()).or_insert(read).clone()
@@ -80,6 +91,23 @@ impl FileCache {
         let Cached { contents, text } = cached;
         let source = text.map_or_else(|| decode(path, &contents, MOST_BYTES), Ok)?;
         Ok((contents, source))
+    }
+}
+
+impl Reach {
+    fn allow(&self, path: &Path) -> Result<(), Error> {
+        let is_special = || path.symlink_metadata().is_ok_and(|it| !it.is_file());
+        match self {
+            Self::Within(folder) if path.parent() != Some(folder) || is_special() => {
+                let problem = format!("{} is not a plain file in the run's folder", path.display());
+                Err(Error::new(problem, "a run's scenario can name no other"))
+            }
+            Self::Any | Self::Within(_) => Ok(()),
+            Self::Nothing => {
+                let problem = format!("{} is not one of the attached files", path.display());
+                Err(Error::new(problem, "a submitted scenario can name no other"))
+            }
+        }
     }
 }
 

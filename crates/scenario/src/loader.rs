@@ -1,6 +1,6 @@
-//! Loading many scenarios that are much alike, or one that must not touch the disk.
+//! Loading many scenarios that are much alike, or one that is not trusted with the disk.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
@@ -44,6 +44,12 @@ impl Loader {
     /// opens one on the disk.
     pub fn sealed(files: impl IntoIterator<Item = (PathBuf, Bytes)>) -> Self {
         Self { cache: Arc::new(FileCache::sealed(files)), latest: Mutex::default() }
+    }
+
+    /// A loader for the scenario in a run's `folder`, which may have come from anyone. Errors quote
+    /// what they find, so it opens no file outside.
+    pub fn within(folder: &Path) -> Self {
+        Self { cache: Arc::new(FileCache::within(folder)), latest: Mutex::default() }
     }
 
     /// Reads every input, and checks it under every chosen scheme.

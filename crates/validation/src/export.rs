@@ -9,7 +9,7 @@ use fabric_model::settings::PacketSettings;
 use fabric_model::topology::{Cable, Paths};
 use fabric_model::units::Bytes;
 use fabric_records::{MessageRow, NodeRow, PauseRow, Run, Tier};
-use fabric_scenario::{Request, Scenario};
+use fabric_scenario::{Loader, Request};
 
 use crate::Error;
 
@@ -49,8 +49,8 @@ fn refused(error: io::Error) -> Error {
 
 fn write_completions(run: &Run, out: &mut impl Write) -> Result<(), Error> {
     let mut messages = run.rows::<MessageRow>()?.collect::<Result<Vec<_>, _>>()?;
-    let scenario =
-        Scenario::load(&Request { scenario: Some(run.scenario()), ..Request::default() })?;
+    let scenario = Loader::within(&run.dir)
+        .load(&Request { scenario: Some(run.scenario()), ..Request::default() })?;
     let fabric = scenario.build(&run.summary.scheme, run.summary.seed)?.fabric;
     let paths = Paths::new(&fabric.topology);
     let ports = source_ports(&messages);

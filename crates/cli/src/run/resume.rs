@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use fabric_records::{Run, RunWriter};
-use fabric_scenario::{Request, Scenario};
+use fabric_scenario::{Loader, Request, Scenario};
 
 use super::args::Args;
 use crate::exit::Failure;
@@ -41,5 +41,6 @@ pub fn idle_runs(folder: &Path) -> Result<Vec<Run>, Failure> {
 /// The scenario that a run was begun with.
 pub fn scenario_of(run: &Run) -> Result<Scenario, Failure> {
     let schemes = vec![run.summary.scheme.clone()];
-    Ok(Scenario::load(&Request { scenario: Some(run.scenario()), schemes, ..Request::default() })?)
+    let request = Request { scenario: Some(run.scenario()), schemes, ..Request::default() };
+    Ok(Loader::within(&run.dir).load(&request)?)
 }

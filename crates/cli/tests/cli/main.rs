@@ -15,6 +15,8 @@ mod hardware;
 mod harness;
 mod imports;
 mod init;
+#[cfg(target_os = "linux")]
+mod intruder;
 mod kestrel_study;
 mod labels;
 mod layers;

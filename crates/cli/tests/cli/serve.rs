@@ -155,6 +155,10 @@ fn nothing_is_served_without_the_token_or_from_outside_the_folder() {
         assert_status(&site.get(&format!("/report?run={outside}/hpcc/seed-1")), 404);
         assert_status(&site.get(&format!("/{outside}/report.html")), 404);
     }
+    let [table, secret] = ["results/in", "secret"]
+        .map(|out| desk.run_folder(out, "hpcc", 1).path("messages.parquet"));
+    fs::remove_file(&table).and_then(|()| std::os::unix::fs::symlink(secret, table)).unwrap();
+    assert_status(&site.get("/report?run=in/hpcc/seed-1"), 503);
 }
 
 #[test]

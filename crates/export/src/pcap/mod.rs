@@ -11,7 +11,7 @@ use fabric_model::tap::Sighting;
 use fabric_model::units::{Duration, Time};
 use fabric_model::{Experiment, Fabric};
 use fabric_records::{PortRow, Run};
-use fabric_scenario::{Request, Scenario};
+use fabric_scenario::{Loader, Request};
 use pcap_file::pcap::{PcapHeader, PcapWriter, RawPcapPacket};
 use pcap_file::{Endianness, PcapError, TsResolution};
 
@@ -75,7 +75,7 @@ impl Capture {
 
 fn experiment_of(run: &Run) -> Result<Experiment, Error> {
     let request = Request { scenario: Some(run.scenario()), ..Request::default() };
-    Ok(Scenario::load(&request)?.build(&run.summary.scheme, run.summary.seed)?)
+    Ok(Loader::within(&run.dir).load(&request)?.build(&run.summary.scheme, run.summary.seed)?)
 }
 
 /// Every counter of every port must be as the run recorded it.

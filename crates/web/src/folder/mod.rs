@@ -2,6 +2,7 @@
 
 mod index;
 
+use std::fs::DirEntry;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -146,6 +147,11 @@ impl Source for Folder {
     }
 }
 
+/// A link could lead out of the served folder, and reading a pipe might never end.
 fn open(dir: &Path) -> Result<Run> {
+    let is_plain = |it: DirEntry| it.file_type().is_ok_and(|kind| kind.is_file() || kind.is_dir());
+    if !std::fs::read_dir(dir).map_err(Error::unavailable)?.flatten().all(is_plain) {
+        return Err(Error::unavailable("its folder holds something that is not a plain file"));
+    }
     Run::open(dir).map_err(Error::unavailable)
 }

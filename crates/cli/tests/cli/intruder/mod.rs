@@ -1,0 +1,3 @@
+//! What `docs/security.md` promises, tried by someone who means harm.
+
+mod run_folders;
