@@ -6,6 +6,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use reqwest::Url;
+use rustls::ServerConfig;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -64,6 +67,19 @@ pub(crate) struct EtcdSettings {
     /// For the team's own etcd. Ours uses the cluster's authority and the server's certificate.
     pub authority: Option<String>,
     pub client: Option<KeyPair>,
+}
+
+impl KeyPair {
+    /// For a listener that shows this certificate, and asks its callers for none.
+    pub(crate) fn for_server(
+        &self,
+    ) -> Result<ServerConfig, Box<dyn std::error::Error + Send + Sync>> {
+        let chain = CertificateDer::pem_slice_iter(self.certificate.as_bytes());
+        let key = PrivateKeyDer::from_pem_slice(self.key.as_bytes())?;
+        let config = ServerConfig::builder_with_provider(cryptography().into());
+        let config = config.with_safe_default_protocol_versions()?.with_no_client_auth();
+        Ok(config.with_single_cert(chain.collect::<Result<_, _>>()?, key)?)
+    }
 }
 
 impl ClusterFile {

@@ -35,6 +35,7 @@ pub mod server;
 pub mod setup;
 pub mod slurm;
 mod store;
+mod strangers;
 pub mod worker;
 
 pub use client::{Client, Remote};

@@ -170,8 +170,12 @@ fn with_tls_it_answers_only_those_who_speak_it_and_have_the_token() {
     let (token, host) = site.token_and_host();
     let program = format!(
         "import http.client, ssl
+as_browsers_do = ssl._create_unverified_context()
+as_browsers_do.set_alpn_protocols(['h2', 'http/1.1'])
 for token in ['{token}', 'guess']:
-    link = http.client.HTTPSConnection('{host}', context=ssl._create_unverified_context())
+    link = http.client.HTTPSConnection('{host}', context=as_browsers_do)
+    link.connect()
+    assert link.sock.selected_alpn_protocol() != 'h2', 'it agrees to what it does not speak'
     link.request('GET', '/', headers={{'Authorization': 'Bearer ' + token}})
     print(link.getresponse().status)"
     );

@@ -27,7 +27,11 @@ impl Site {
     }
 
     pub fn serve(desk: &Desk, flags: &str) -> Self {
-        let server = desk.start(&format!("serve results --listen 127.0.0.1:0 {flags}"));
+        Self::of(desk.start(&format!("serve results --listen 127.0.0.1:0 {flags}")))
+    }
+
+    /// A `serve` that has just been started.
+    pub fn of(server: Running) -> Self {
         let address = |line: &str| Some(line.strip_prefix("Open ")?.strip_suffix('\n')?.to_owned());
         Self {
             address: wait_for("an address", || address(&server.printed())),

@@ -1,0 +1,69 @@
+//! The way in to a server, and to `serve`: TLS, and the token on every request.
+
+mod token;
+mod visit;
+
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use hyper_util::service::TowerToHyperService;
+
+use crate::config::KeyPair;
+use crate::error::{Kind, Result};
+use crate::process::{allow_many_files, light_runtime, local, told_to_stop};
+use crate::strangers::Strangers;
+use token::Token;
+use visit::Host;
+
+/// Enough for a thousand workers that all come back at once.
+const MOST_STRANGERS: usize = 1024;
+/// A listener that fails is most likely out of descriptors, and some will be freed.
+const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(50);
+
+/// Where requests come in, and who may make them.
+pub struct Door {
+    /// A socket that is listening.
+    pub listener: TcpListener,
+    /// What every request must give.
+    pub token: String,
+    /// Only loopback may do without.
+    pub tls: Option<KeyPair>,
+}
+
+impl Door {
+    /// Answers with `routes` until SIGTERM or SIGINT.
+    pub fn serve_until_stopped(self, routes: Router) -> Result<()> {
+        allow_many_files();
+        let runtime = light_runtime()?;
+        let served = runtime.block_on(async {
+            tokio::select! {
+                failed = self.serve(routes) => failed,
+                stopped = told_to_stop() => stopped,
+            }
+        });
+        runtime.shutdown_background();
+        served
+    }
+
+    pub(crate) async fn serve(self, routes: Router) -> Result<()> {
+        let tls = self.tls.as_ref().map(KeyPair::for_server).transpose();
+        let tls =
+            tls.map_err(|why| Kind::Invalid.because(format!("the certificate is wrong: {why}")))?;
+        let host = Arc::new(Host {
+            tls: tls.map(|config| Arc::new(config).into()),
+            token: Token::new(&self.token),
+            routes: TowerToHyperService::new(routes.with_state(())),
+            strangers: Strangers::up_to(MOST_STRANGERS),
+        });
+        self.listener.set_nonblocking(true).map_err(local)?;
+        let listener = tokio::net::TcpListener::from_std(self.listener).map_err(local)?;
+        loop {
+            match listener.accept().await {
+                Ok((socket, from)) => host.clone().receive(socket, from.ip()),
+                Err(_) => tokio::time::sleep(ACCEPT_AGAIN_AFTER).await,
+            }
+        }
+    }
+}

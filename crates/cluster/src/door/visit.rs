@@ -1,0 +1,121 @@
+//! One connection, from its first byte to its last.
+
+use std::net::IpAddr;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::{Body, HttpBody, to_bytes};
+use axum::http::{HeaderValue, Request, header};
+use axum::response::Response;
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use super::token::{Token, refusal};
+use crate::api::{MOST_FILE_BYTES, MOST_REQUEST_BYTES};
+use crate::strangers::{Place, Strangers};
+
+/// Longer than our own clients keep a spare connection that they have never used.
+const TIME_TO_SHOW_TOKEN: Duration = Duration::from_secs(30);
+/// A request's headers must fit in this.
+const BUFFER_BYTES: usize = 64 << 10;
+/// How long a caller that has been refused gets to read why.
+const LINGER: Duration = Duration::from_secs(5);
+
+/// What all connections share.
+pub(super) struct Host {
+    pub tls: Option<TlsAcceptor>,
+    pub token: Token,
+    pub routes: TowerToHyperService<Router>,
+    pub strangers: Strangers,
+}
+
+struct Visit {
+    host: Arc<Host>,
+    /// Until it has shown the token.
+    place: Mutex<Option<Place>>,
+}
+
+impl Host {
+    /// Starts a task that serves a new connection.
+    pub fn receive(self: Arc<Self>, socket: TcpStream, from: IpAddr) {
+        let (hang_up, hung_up) = oneshot::channel();
+        let place = self.strangers.admit(from, || _ = hang_up.send(()));
+        let visit = Visit { host: self, place: Mutex::new(Some(place)) };
+        let outstayed = async {
+            let has_shown_token = matches!(timeout(TIME_TO_SHOW_TOKEN, hung_up).await, Ok(Err(_)));
+            if has_shown_token {
+                std::future::pending().await
+            }
+        };
+        tokio::spawn(async move {
+            tokio::select! {
+                () = visit.serve(socket) => {}
+                () = outstayed => {}
+            }
+        });
+    }
+}
+
+impl Visit {
+    async fn serve(&self, mut socket: TcpStream) {
+        _ = socket.set_nodelay(true);
+        match &self.host.tls {
+            None => self.converse(&mut socket).await,
+            Some(tls) => match tls.accept(&mut socket).await {
+                Ok(stream) => self.converse(stream).await,
+                Err(_) => return,
+            },
+        }
+        self.hear_out(socket).await;
+    }
+
+    async fn converse(&self, stream: impl AsyncRead + AsyncWrite + Unpin) {
+        let (mut http, service) = (http1::Builder::new(), service_fn(|it| self.answer(it)));
+        _ = http.max_buf_size(BUFFER_BYTES).serve_connection(TokioIo::new(stream), service).await;
+    }
+
+    async fn answer(&self, request: Request<Incoming>) -> Result<Response, axum::Error> {
+        if !self.host.token.is_in(request.headers()) {
+            return Ok(as_last(refusal()));
+        }
+        *self.place() = None;
+        // A short body is read first, so that the connection outlives a refusal.
+        let (head, mut body) = request.map(Body::new).into_parts();
+        let is_short = body.size_hint().upper().is_some_and(|bytes| bytes <= BUFFER_BYTES as u64);
+        if is_short {
+            body = to_bytes(body, BUFFER_BYTES).await?.into();
+        }
+        let Ok(response) = self.host.routes.call(Request::from_parts(head, body)).await;
+        Ok(if is_short || response.status().is_success() { response } else { as_last(response) })
+    }
+
+    /// Closing a socket that has something unread resets it, and a caller that is still sending then
+    /// sees a broken pipe and not the answer. Some read nothing until they have sent all.
+    async fn hear_out(&self, socket: TcpStream) {
+        let is_stranger = self.place().is_some();
+        let most_bytes = if is_stranger { MOST_REQUEST_BYTES as u64 } else { MOST_FILE_BYTES };
+        let (mut rest, mut unwanted) = (socket.take(most_bytes), vec![0; BUFFER_BYTES]);
+        while let Ok(Ok(1..)) = timeout(LINGER, rest.read(&mut unwanted)).await {}
+        if rest.limit() == 0 {
+            sleep(LINGER).await;
+        }
+    }
+
+    fn place(&self) -> std::sync::MutexGuard<'_, Option<Place>> {
+        self.place.lock().expect("nothing panics while it is locked")
+    }
+}
+
+fn as_last(mut response: Response) -> Response {
+    response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+    response
+}
