@@ -2,7 +2,7 @@
 //! that shows the cluster's token.
 
 use std::io::{self, Read, Write};
-use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream, UdpSocket};
+use std::net::{IpAddr, Shutdown, SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread;
@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use fabric_engine::Link;
 use reqwest::Url;
+use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{
     ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection, StreamOwned,
 };
@@ -19,13 +19,14 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::config::KeyPair;
+use crate::strangers::Strangers;
 use crate::{AttemptId, ClusterFile};
 
 /// The name in every attempt's certificate. The key is what counts.
 const NAME: &str = "fabric-bench-worker";
 const LOOK_AGAIN: Duration = Duration::from_millis(5);
-/// Strangers who connect and say nothing can tie up no more threads than this.
-const MOST_UNANSWERED: usize = 256;
+/// Each ties up a thread.
+const MOST_STRANGERS: usize = 256;
 
 pub(super) type Called = StreamOwned<ClientConnection, TcpStream>;
 pub(super) type Answered = StreamOwned<ServerConnection, TcpStream>;
@@ -36,6 +37,7 @@ pub(super) struct Door<Greeting> {
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
     password: blake3::Hash,
+    strangers: Strangers,
     let_in: Sender<(Greeting, Answered)>,
     arrivals: Receiver<(Greeting, Answered)>,
 }
@@ -52,7 +54,8 @@ impl<Greeting: Serialize + DeserializeOwned + Send + 'static> Door<Greeting> {
         let (client, server) = configure(keys).map_err(io::Error::other)?;
         let password = blake3::hash(&serde_json::to_vec(&(&cluster.token, attempt))?);
         let (client, server, (let_in, arrivals)) = (client.into(), server.into(), channel());
-        Ok(Self { listener, client, server, password, let_in, arrivals })
+        let strangers = Strangers::up_to(MOST_STRANGERS);
+        Ok(Self { listener, client, server, password, strangers, let_in, arrivals })
     }
 
     pub fn address(&self) -> io::Result<SocketAddr> {
@@ -77,18 +80,25 @@ impl<Greeting: Serialize + DeserializeOwned + Send + 'static> Door<Greeting> {
     /// The next caller who has shown the token, unless none has by `deadline`.
     pub fn answer(&self, deadline: Instant) -> Option<(Greeting, Answered)> {
         while Instant::now() < deadline {
-            let is_calm = || Arc::strong_count(&self.server) < MOST_UNANSWERED;
-            if let Some((socket, _)) = self.listener.accept().ok().filter(|_| is_calm()) {
-                let (server, password) = (self.server.clone(), self.password);
-                let let_in = self.let_in.clone();
-                let greet = move || greet(socket, server, password).map(|it| _ = let_in.send(it));
-                _ = thread::Builder::new().spawn(greet);
-            }
+            let calls = std::iter::from_fn(|| self.listener.accept().ok()).take(MOST_STRANGERS);
+            calls.for_each(|(socket, from)| _ = self.start_greeting(socket, from.ip()));
             if let Ok(arrival) = self.arrivals.recv_timeout(LOOK_AGAIN) {
                 return Some(arrival);
             }
         }
         None
+    }
+
+    fn start_greeting(&self, socket: TcpStream, from: IpAddr) -> io::Result<()> {
+        let handle = socket.try_clone()?;
+        let place = self.strangers.admit(from, move || _ = handle.shutdown(Shutdown::Both));
+        let (server, password, let_in) = (self.server.clone(), self.password, self.let_in.clone());
+        let greet = move || {
+            let greeted = greet(socket, server, password);
+            drop(place);
+            greeted.map(|arrival| _ = let_in.send(arrival))
+        };
+        thread::Builder::new().spawn(greet).map(drop)
     }
 }
 
@@ -136,16 +146,13 @@ fn configure(
     let provider = Arc::new(crate::config::cryptography());
     let certificate = CertificateDer::from_pem_slice(keys.certificate.as_bytes())?;
     let mut trusted = RootCertStore::empty();
-    trusted.add(certificate.clone())?;
-    let client = ClientConfig::builder_with_provider(provider.clone());
+    trusted.add(certificate)?;
+    let client = ClientConfig::builder_with_provider(provider);
     let client = client
         .with_safe_default_protocol_versions()?
         .with_root_certificates(trusted)
         .with_no_client_auth();
-    let key = PrivateKeyDer::from_pem_slice(keys.key.as_bytes())?;
-    let server = ServerConfig::builder_with_provider(provider);
-    let server = server.with_safe_default_protocol_versions()?.with_no_client_auth();
-    let mut server = server.with_single_cert(vec![certificate], key)?;
+    let mut server = keys.for_server()?;
     // A caller that only writes would never read them. Closing a socket with something unread resets
     // it, and that could lose the caller's last words.
     server.send_tls13_tickets = 0;
@@ -184,7 +191,7 @@ mod tests {
         let address = host.address().unwrap();
         assert!(address.ip().is_loopback());
         let callers = thread::spawn(move || {
-            let _silent = TcpStream::connect(address).unwrap();
+            let _silent = [(); MOST_STRANGERS + 1].map(|()| TcpStream::connect(address).unwrap());
             TcpStream::connect(address).unwrap().write_all(&[0xff; 1000]).unwrap();
             assert!(door("token", &other_keys).dialler()(address, &"misled".into()).is_err());
             let stranger = door("guess", &keys).dialler()(address, &"stranger".into());
