@@ -9,7 +9,7 @@ use futures_util::{Stream, TryStreamExt};
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use tokio::io::AsyncWriteExt;
 
-use crate::api::{Call, FILES, HEALTH, LENGTHY, OWN_FILES};
+use crate::api::{Call, FILES, HEALTH, LENGTHY, MOST_FILE_BYTES, OWN_FILES};
 use crate::config::http;
 use crate::error::{At, Error, Kind, Result};
 use crate::store::Store;
@@ -54,7 +54,10 @@ impl Link {
 
     /// Writes a file to `path`, and checks it.
     pub async fn download(&self, hash: Hash, path: &Path) -> Result<()> {
-        let download = async { receive(self.open(FILES, hash).await?, hash, path, u64::MAX).await };
+        // It is this machine's disk, so asking again or elsewhere would not help.
+        let own = |it: Error| if it.kind == Kind::DiskFull { Kind::Local.because(it) } else { it };
+        let download =
+            async { receive(self.open(FILES, hash).await?, hash, path).await.map_err(own) };
         self.watched(download).await
     }
 
@@ -129,21 +132,25 @@ pub(crate) async fn receive(
     chunks: impl Stream<Item = Result<Bytes>>,
     expected: Hash,
     path: &Path,
-    most_bytes: u64,
 ) -> Result<()> {
     let file = tokio::fs::File::create(path).await.at(path)?;
     let mut file = tokio::io::BufWriter::with_capacity(CHUNK_BYTES, file);
     let (mut hasher, mut chunks) = (blake3::Hasher::new(), std::pin::pin!(chunks));
     while let Some(chunk) = chunks.try_next().await? {
-        if hasher.update(&chunk).count() > most_bytes {
-            return Err(Kind::TooLarge.because(format!("a file is over {most_bytes} bytes")));
-        }
+        check_size(hasher.update(&chunk).count())?;
         file.write_all(&chunk).await.at(path)?;
     }
     file.flush().await.at(path)?;
     if Hash::from(hasher.finalize()) != expected {
         let problem = format!("file {} arrived with another checksum", expected.short());
         return Err(Kind::MissingFile.because(problem));
+    }
+    Ok(())
+}
+
+pub(crate) fn check_size(file_bytes: u64) -> Result<()> {
+    if file_bytes > MOST_FILE_BYTES {
+        return Err(Kind::TooLarge.because(format!("a file is over {MOST_FILE_BYTES} bytes")));
     }
     Ok(())
 }

@@ -1,17 +1,17 @@
 //! A server's files, each named by its checksum: `store/<two hex digits>/<hash>`.
 
 use std::fs::{self, File};
+use std::future::ready;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
-use futures_util::Stream;
+use futures_util::{Stream, TryStreamExt};
 
 use crate::Hash;
-use crate::api::MOST_FILE_BYTES;
 use crate::error::{At, Error, Kind, Result};
-use crate::link::receive;
+use crate::link::{check_size, receive};
 use crate::process::off_thread;
 
 /// What is left for etcd, unless the disk is small or the operator says otherwise.
@@ -62,18 +62,25 @@ impl Store {
 
     /// Checks and fsyncs a file, and only then gives it its name, in place of any damaged copy.
     pub async fn admit(&self, hash: Hash, chunks: impl Stream<Item = Result<Bytes>>) -> Result<()> {
-        let (room, path) = (self.room_bytes()?, self.path(hash));
+        // Other files arrive meanwhile, so the room that there was at the start says little.
+        let fits = |chunk: Bytes| ready(self.check_room(chunk.len() as u64).map(|()| chunk));
+        let path = self.path(hash);
         let admit = async {
             let staged = tempfile::NamedTempFile::new_in(self.incoming()).at(&self.dir)?;
-            receive(chunks, hash, staged.path(), room.min(MOST_FILE_BYTES)).await?;
+            receive(chunks.and_then(fits), hash, staged.path()).await?;
             off_thread(move || sync(staged.path()).and_then(|()| staged.persist(&path).at(&path)))
                 .await
         };
         match admit.await {
-            Err(Error { kind: Kind::TooLarge, .. }) if room < MOST_FILE_BYTES => Err(self.refuse()),
             Err(Error { kind: Kind::DiskFull, .. }) => Err(self.refuse()),
             admitted => admitted.map(drop),
         }
+    }
+
+    /// Fails unless so many more bytes of a file can be taken.
+    pub fn check_room(&self, bytes: u64) -> Result<()> {
+        check_size(bytes)?;
+        if bytes > self.room_bytes()? { Err(self.refuse()) } else { Ok(()) }
     }
 
     fn refuse(&self) -> Error {

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::{DefaultBodyLimit, Path, Request, State};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use futures_util::{TryStream, TryStreamExt};
+use futures_util::TryStreamExt;
 
 use super::Server;
 use crate::Hash;
@@ -86,25 +86,14 @@ impl IntoResponse for Error {
 }
 
 async fn require_quorum(State(server): Shared, request: Request, next: Next) -> Result<Response> {
-    if let Err(refusal) = server.check_health() {
-        hear_out(request.into_body().into_data_stream()).await;
-        return Err(refusal);
-    }
+    server.check_health()?;
     Ok(next.run(request).await)
 }
 
-/// A sender that is hung up on sees a broken pipe, and not the reason.
-async fn hear_out(mut chunks: impl TryStream + Unpin) {
-    while let Ok(Some(_)) = chunks.try_next().await {}
-}
-
 async fn upload(State(server): Shared, Path(hash): Path<Hash>, body: Body) -> Result<()> {
-    let mut chunks = body.into_data_stream().map_err(|error| Kind::Unavailable.because(error));
-    let stored = server.store.admit(hash, &mut chunks).await;
-    if stored.as_ref().is_err_and(|error| error.kind == Kind::DiskFull) {
-        hear_out(chunks).await;
-    }
-    stored
+    server.store.check_room(body.size_hint().lower())?;
+    let chunks = body.into_data_stream().map_err(|error| Kind::Unavailable.because(error));
+    server.store.admit(hash, chunks).await
 }
 
 async fn download(State(server): Shared, Path(hash): Path<Hash>) -> Result<Body> {
