@@ -64,7 +64,8 @@ pub(crate) struct EtcdSettings {
     /// Peer URLs, one for each server, if the servers run etcd themselves.
     #[serde(default)]
     pub peers: Vec<String>,
-    /// For the team's own etcd. Ours uses the cluster's authority and the server's certificate.
+    /// For the team's own etcd, and for ours where the API has no TLS. Otherwise ours uses the
+    /// cluster's authority and the server's certificate.
     pub authority: Option<String>,
     pub client: Option<KeyPair>,
 }
@@ -120,8 +121,8 @@ impl ServerFile {
         if etcd.endpoints.is_empty() || self.runs_etcd() && !is_paired {
             return Err("etcd needs `endpoints`, and with `peers` one of each for a server".into());
         }
-        let has_tls = self.tls.is_some();
-        let etcd_has_tls = if self.runs_etcd() { has_tls } else { etcd.authority.is_some() };
+        let (has_tls, (authority, pair)) = (self.tls.is_some(), self.keys_for_etcd());
+        let etcd_has_tls = authority.is_some() && (pair.is_some() || !self.runs_etcd());
         servers.iter().try_for_each(|url| check_url(url, has_tls))?;
         etcd.endpoints.iter().chain(&etcd.peers).try_for_each(|url| check_url(url, etcd_has_tls))
     }
@@ -135,10 +136,16 @@ impl ServerFile {
     }
 
     pub(crate) fn http_for_etcd(&self) -> Result<reqwest::Client> {
-        if self.runs_etcd() {
-            http(self.cluster.authority.as_deref(), self.tls.as_ref())
+        let (authority, pair) = self.keys_for_etcd();
+        http(authority, pair)
+    }
+
+    /// Who signs etcd's certificates, and what this server shows it.
+    pub(crate) fn keys_for_etcd(&self) -> (Option<&str>, Option<&KeyPair>) {
+        if self.runs_etcd() && self.tls.is_some() {
+            (self.cluster.authority.as_deref(), self.tls.as_ref())
         } else {
-            http(self.etcd.authority.as_deref(), self.etcd.client.as_ref())
+            (self.etcd.authority.as_deref(), self.etcd.client.as_ref())
         }
     }
 }

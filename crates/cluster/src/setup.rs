@@ -22,7 +22,7 @@ pub struct Setup {
     pub hosts: Vec<String>,
     /// The API's port.
     pub port: u16,
-    /// Only loopback may do without.
+    /// For the API. Only loopback may do without. etcd knows no token, so it always has TLS.
     pub has_tls: bool,
     /// Count each server as a machine, whatever the kernel says.
     pub as_separate_machines: bool,
@@ -69,20 +69,28 @@ impl Setup {
         if (1..count).any(|index| self.hosts[..index].contains(&self.hosts[index])) {
             return Err(Kind::Invalid.because("each server needs an address of its own"));
         }
-        let certified = self.has_tls.then(|| certify(&self.hosts)).transpose();
-        let certified = certified.map_err(|error| Kind::Invalid.because(error))?;
+        let (authority, pairs) = certify(&self.hosts).map_err(|why| Kind::Invalid.because(why))?;
         let cluster = ClusterFile {
-            servers: self.urls(0),
+            servers: self.urls(if self.has_tls { "https" } else { "http" }, 0),
             token: new_token(),
-            authority: certified.as_ref().map(|(authority, _)| authority.clone()),
+            authority: self.has_tls.then(|| authority.clone()),
         };
-        let team = self.team_etcd.as_ref();
-        let etcd = EtcdSettings {
-            prefix: format!("fabric-{:08x}/", fastrand::u32(..)),
-            endpoints: team.map_or_else(|| self.urls(1), |etcd| etcd.endpoints.clone()),
-            peers: if team.is_some() { Vec::new() } else { self.urls(2) },
-            authority: team.and_then(|etcd| etcd.authority.clone()),
-            client: team.and_then(|etcd| etcd.client.clone()),
+        let prefix = format!("fabric-{:08x}/", fastrand::u32(..));
+        let etcd = |index: usize| match &self.team_etcd {
+            Some(team) => EtcdSettings {
+                prefix: prefix.clone(),
+                endpoints: team.endpoints.clone(),
+                peers: Vec::new(),
+                authority: team.authority.clone(),
+                client: team.client.clone(),
+            },
+            None => EtcdSettings {
+                prefix: prefix.clone(),
+                endpoints: self.urls("https", 1),
+                peers: self.urls("https", 2),
+                authority: (!self.has_tls).then(|| authority.clone()),
+                client: (!self.has_tls).then(|| pairs[index].clone()),
+            },
         };
         let files = (0..count).map(|index| {
             let file = ServerFile {
@@ -90,16 +98,15 @@ impl Setup {
                 machine: self.as_separate_machines.then(|| server_name(index)),
                 keep_free_mb: None,
                 cluster: cluster.clone(),
-                tls: certified.as_ref().map(|(_, pairs)| pairs[index].clone()),
-                etcd: etcd.clone(),
+                tls: self.has_tls.then(|| pairs[index].clone()),
+                etcd: etcd(index),
             };
             file.check().map(|()| file).map_err(|problem| Kind::Invalid.because(problem))
         });
         files.collect()
     }
 
-    fn urls(&self, port_offset: u32) -> Vec<String> {
-        let scheme = if self.has_tls { "https" } else { "http" };
+    fn urls(&self, scheme: &str, port_offset: u32) -> Vec<String> {
         let port = u32::from(self.port) + port_offset;
         let url = |host: &String| match host.parse::<std::net::Ipv6Addr>() {
             Ok(_) => format!("{scheme}://[{host}]:{port}"),

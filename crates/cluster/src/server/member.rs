@@ -305,7 +305,8 @@ impl Member {
     fn own_flags(&self) -> Result<Vec<String>> {
         let (index, settings) = (self.file.index(), &self.file.etcd);
         let (client, peer) = (&settings.endpoints[index], &settings.peers[index]);
-        let scheme = if self.file.tls.is_some() { "https" } else { "http" };
+        let keys = self.file.keys_for_etcd();
+        let scheme = if let (Some(_), Some(_)) = keys { "https" } else { "http" };
         let mut flags = vec![
             format!("--name={}", server_name(index)),
             format!("--data-dir={}", self.data_dir().display()),
@@ -315,10 +316,10 @@ impl Member {
             format!("--listen-client-urls={scheme}://{}", listening_address(client)),
             format!("--listen-peer-urls={scheme}://{}", listening_address(peer)),
         ];
-        let (Some(pair), Some(authority)) = (&self.file.tls, &self.file.cluster.authority) else {
+        let (Some(authority), Some(pair)) = keys else {
             return Ok(flags);
         };
-        let files = [("cert", &pair.certificate), ("key", &pair.key), ("trusted-ca", authority)];
+        let files = [("cert", &*pair.certificate), ("key", &pair.key), ("trusted-ca", authority)];
         for (what, pem) in files {
             let path = self.dir.join(format!("{what}.pem"));
             write_private(&path, pem.as_bytes())?;
