@@ -8,6 +8,8 @@ mod child;
 mod task;
 
 use std::collections::BTreeMap;
+use std::fs::{DirBuilder, Permissions};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -32,6 +34,8 @@ const MOST_DOUBLINGS: u32 = 8;
 /// Enough to begin a run. What one will need in all is not known.
 const LEAST_ROOM_BYTES: u64 = 16 << 20;
 const CHECK_DISK_EVERY: Duration = Duration::from_millis(500);
+/// It holds the whole team's inputs, usually in a folder that all users share.
+const SCRATCH_MODE: u32 = 0o700;
 
 /// How to run a worker.
 pub struct Options {
@@ -70,7 +74,9 @@ pub fn work(options: Options) -> Result<()> {
     take_own_name();
     let Options { cluster, name, machine, threads, scratch } = options;
     std::fs::create_dir_all(&scratch).at(&scratch)?;
-    let scratch = tempfile::TempDir::with_prefix_in("fabric-worker-", &scratch).at(&scratch)?;
+    let mut private = tempfile::Builder::new();
+    private.prefix("fabric-worker-").permissions(Permissions::from_mode(SCRATCH_MODE));
+    let scratch = private.tempdir_in(&scratch).at(&scratch)?;
     let pid = std::process::id();
     let worker = Arc::new(Worker {
         client: Client::new(&cluster)?.with_patience(Duration::MAX),
@@ -186,7 +192,7 @@ impl Worker {
     /// Also mends a folder that a cleaner of temporary files has removed.
     fn check_disk(&self) -> Result<()> {
         let dir = &self.scratch;
-        std::fs::create_dir_all(dir).at(dir)?;
+        DirBuilder::new().recursive(true).mode(SCRATCH_MODE).create(dir).at(dir)?;
         let disk = rustix::fs::statvfs(dir).at(dir)?;
         // Some file systems do not say how large they are.
         if disk.f_blocks > 0 && disk.f_bavail * disk.f_frsize < LEAST_ROOM_BYTES {
