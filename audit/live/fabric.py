@@ -9,7 +9,7 @@ from ..waiting import side_by_side, until
 
 HOSTS, LEAVES, SPINES = range(16), range(16, 20), range(20, 22)
 PACE_NS = 200_000
-TOKEN = "the-audit"
+TOKEN = "the-audit-of-a-live-fabric"
 SCENARIO = """\
 topology = { kind = "clos", hosts_per_leaf = 4, leaves = 4, aggregation = 2 }
 switch = { buffer = "2MB", queue_limit = "100kB" }

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 
 /// Ports above these are handed out to outgoing connections, which could take a dead node's.
 const QUIET_PORTS: std::ops::Range<u16> = 10_000..32_768;
+/// Nothing slows down a stranger who guesses.
+const SHORTEST_TOKEN: usize = 16;
 
 /// Where the user wants the nodes.
 #[derive(Debug, Clone, Default)]
@@ -34,12 +36,14 @@ pub(crate) struct Layout {
 }
 
 impl Layout {
-    pub fn new(topology: &Topology, spread: &Spread, has_token: bool) -> Result<Self> {
+    pub fn new(topology: &Topology, spread: &Spread, token: Option<&str>) -> Result<Self> {
         let named = spread.machines.iter().map(|name| resolve(name));
         let mut machines = named.collect::<Result<Vec<_>>>()?;
         ensure!(
-            has_token || machines.iter().all(IpAddr::is_loopback),
-            "without a token the fabric listens only on loopback; give --token"
+            token.is_some_and(|token| token.len() >= SHORTEST_TOKEN)
+                || machines.iter().all(IpAddr::is_loopback),
+            "beyond loopback the fabric needs a token of {SHORTEST_TOKEN} characters or more, such \
+             as `openssl rand -hex 16` makes; set FABRIC_BENCH_TOKEN, or give --token"
         );
         if machines.is_empty() {
             let chosen = spread.base_port.is_none().then(loopback_of_its_own).flatten();
@@ -160,13 +164,13 @@ mod tests {
             places: places.iter().map(|&place| place.into()).collect(),
             ..Spread::default()
         };
-        Ok(Layout::new(&two_racks(), &spread, false)?.homes)
+        Ok(Layout::new(&two_racks(), &spread, None)?.homes)
     }
 
     #[test]
     #[cfg(target_os = "linux")]
     fn fabrics_that_are_laid_out_before_any_of_them_listens_share_no_address() {
-        let lay_out = |_| Layout::new(&two_racks(), &Spread::default(), false).unwrap();
+        let lay_out = |_| Layout::new(&two_racks(), &Spread::default(), None).unwrap();
         let addresses = |layout: Layout| (0..6).map(move |id| layout.link_address(NodeId(id)));
         let all: std::collections::HashSet<_> = (0..500).map(lay_out).flat_map(addresses).collect();
         assert_eq!(all.len(), 500 * 6);

@@ -73,9 +73,11 @@ impl Plan {
         let (request, spread) = (&options.request, &options.spread);
         let is_bare = request.scenario.is_none()
             && [&request.schemes, &request.sets, &spread.machines].iter().all(|it| it.is_empty())
-            && (options.scale, options.pace, &options.token) == (None, None, &None);
+            && (options.scale, options.pace) == (None, None);
         let saved = match saved {
-            Some(saved) if is_bare => return Ok(saved),
+            Some(saved) if is_bare && [&None, &saved.token].contains(&&options.token) => {
+                return Ok(saved);
+            }
             saved => saved,
         };
         if options.request.scenario.is_none() {
@@ -159,7 +161,7 @@ impl Plan {
         let (mut experiment, scenario) = build(timing.timeouts(draft.base_rtt))?;
         experiment.fabric.is_live = true;
         let Experiment { fabric, flows, steps, tags } = &experiment;
-        let layout = Layout::new(&fabric.topology, spread, token.is_some())?;
+        let layout = Layout::new(&fabric.topology, spread, token.as_deref())?;
 
         let asked = (fabric, flows, steps, timing, &layout.homes, layout.base_port);
         let hash = blake3::hash(&postcard::to_stdvec(&asked)?);

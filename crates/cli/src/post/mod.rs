@@ -27,7 +27,7 @@ pub struct NicArgs {
     #[arg(long, value_name = "ADDRESS", conflicts_with_all = ["dir", "host"])]
     to_nic: Option<String>,
     /// The fabric's token, if it has one
-    #[arg(long)]
+    #[arg(long, env = "FABRIC_BENCH_TOKEN", hide_env_values = true)]
     token: Option<String>,
     /// How long to keep trying whenever the NIC cannot be reached
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]

@@ -471,5 +471,8 @@ fn machines_join_only_if_they_know_the_same_token() {
 #[test]
 fn it_listens_beyond_loopback_only_with_a_token() {
     let live = Live::new(TWO_RACKS, 1);
-    live.call("up --machines 192.0.2.1,192.0.2.2 --machine 0").exits(2).complains("--token");
+    for token in ["", "--token guessable"] {
+        let up = live.call(&format!("up --machines 192.0.2.1,192.0.2.2 --machine 0 {token}"));
+        up.exits(2).complains("a token of 16 characters");
+    }
 }
