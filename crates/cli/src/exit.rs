@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::path::Path;
 use std::process::ExitCode;
 
 use miette::{MietteHandlerOpts, Report};
@@ -38,6 +39,23 @@ impl Failure {
         Self::plain(Exit::Incomplete, problem.to_string())
     }
 
+    /// A wrong place to write is bad input. A full disk is not: the same command will do later.
+    pub fn bad_input_or_full_disk(problem: impl Display, cause: Option<&io::Error>) -> Self {
+        match cause.map(io::Error::kind) {
+            Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => {
+                Self::incomplete(problem)
+            }
+            _ => Self::bad_input(problem),
+        }
+    }
+
+    pub fn cannot_write(path: &Path, error: &io::Error) -> Self {
+        Self::bad_input_or_full_disk(
+            format!("cannot write {}: {error}", path.display()),
+            Some(error),
+        )
+    }
+
     fn plain(exit: Exit, problem: String) -> Self {
         Self { exit, report: Box::new(|| Report::msg(problem)) }
     }
@@ -48,7 +66,7 @@ impl Failure {
         _ = miette::set_hook(Box::new(|_| {
             Box::new(MietteHandlerOpts::new().wrap_lines(false).build())
         }));
-        eprintln!("{:?}", (self.report)());
+        mention(format_args!("{:?}", (self.report)()));
         self.exit
     }
 }
@@ -68,7 +86,8 @@ impl From<fabric_study::Error> for Failure {
                 exit: Exit::BadInput,
                 report: Box::new(move || Report::new(error).wrap_err(format!("with {changes}"))),
             },
-            Refused(_) | Folder(_) => Self::bad_input(error),
+            Refused(_) => Self::bad_input(error),
+            Folder(error) => Self::bad_input_or_full_disk(&error, error.failed_write()),
             _ => Self::incomplete(error),
         }
     }
@@ -77,7 +96,14 @@ impl From<fabric_study::Error> for Failure {
 /// Prints a line. A reader that has seen enough, as `head` does, is no error.
 pub fn say(text: impl Display) -> Outcome {
     match writeln!(io::stdout(), "{text}") {
-        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(Failure::incomplete(error)),
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => {
+            Err(Failure::incomplete(format!("cannot write to standard output: {error}")))
+        }
         _ => Ok(Exit::Done),
     }
+}
+
+/// Prints a line on standard error. If that is full or closed, there is nobody left to tell.
+pub fn mention(text: impl Display) {
+    _ = writeln!(io::stderr(), "{text}");
 }

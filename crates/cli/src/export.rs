@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{self, BufWriter};
 use std::num::NonZeroUsize;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use fabric_export::{Capture, Span, Timeline};
 use fabric_model::units::Duration;
@@ -13,6 +13,7 @@ use fabric_validation::{Error::Records, Export};
 
 use crate::cores::cores;
 use crate::exit::{Exit, Failure, Outcome, say};
+use crate::whole;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -99,22 +100,12 @@ impl FileArgs {
         }
     }
 
-    /// The file gets its name only if `write` succeeds.
     fn write_whole(
         &self,
         write: impl FnOnce(BufWriter<&File>) -> Result<(), fabric_export::Error>,
     ) -> Outcome {
         let path = self.out.as_ref().ok_or_else(|| Failure::bad_input("name a file with --out"))?;
-        let refuse = |why| Failure::bad_input(format!("cannot write {}: {why}", path.display()));
-        // Renaming would put a plain file in the place of a device such as /dev/stdout.
-        if path.symlink_metadata().is_ok_and(|present| !present.is_file()) {
-            return Err(refuse(io::Error::other("it is not a plain file")));
-        }
-        let folder = path.parent().unwrap_or(Path::new("."));
-        let staged = tempfile::Builder::new().make_in(folder, |path| File::create_new(path));
-        let staged = staged.map_err(refuse)?;
-        write(BufWriter::new(staged.as_file()))?;
-        staged.persist(path).map_err(|failure| refuse(failure.error))?;
+        whole::write_with(path, |file| Ok(write(BufWriter::new(file))?))?;
         Ok(Exit::Done)
     }
 }

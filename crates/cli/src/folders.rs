@@ -31,8 +31,10 @@ pub fn one_run(dir: &Path) -> Result<Run, Failure> {
 
 /// Makes `results/<name>-<n>`, for the first n that is free.
 pub fn fresh_folder(name: &str) -> Result<PathBuf, Failure> {
-    let refuse =
-        |error| Failure::bad_input(format!("cannot write to results/: {error}; use --out"));
+    let refuse = |error| {
+        let problem = format!("cannot write to results/: {error}; use --out");
+        Failure::bad_input_or_full_disk(problem, Some(&error))
+    };
     std::fs::create_dir_all("results").map_err(refuse)?;
     let mut number = 1;
     loop {

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use fabric_scenario::Shipped;
 
 use crate::exit::{Failure, Outcome, say};
+use crate::whole;
 
 const SCHEMA_FILE: &str = "scenario.schema.json";
 
@@ -33,9 +34,8 @@ pub fn init(Args { file, from }: &Args) -> Outcome {
     files.push((file.with_file_name(SCHEMA_FILE), schema.as_bytes()));
     for (path, contents) in &files {
         let folder = path.parent().map_or(Ok(()), fs::create_dir_all);
-        folder.and_then(|()| fs::write(path, contents)).map_err(|error| {
-            Failure::bad_input(format!("cannot write {}: {error}", path.display()))
-        })?;
+        folder.map_err(|error| Failure::cannot_write(path, &error))?;
+        whole::write(path, contents)?;
     }
     let names: Vec<_> = files.iter().map(|(path, _)| path.to_string_lossy()).collect();
     say(format_args!("Wrote {}. Next:\n\n  fabric-bench run {}", names.join(", "), names[0]))

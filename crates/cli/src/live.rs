@@ -14,7 +14,7 @@ use fabric_model::units::Duration;
 use fabric_scenario::Request;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
-use crate::exit::{Exit, Failure, Outcome, say};
+use crate::exit::{Exit, Failure, Outcome, mention, say};
 
 /// How long `restart` waits for a node whose neighbours do not answer.
 const TIME_TO_REJOIN: WallTime = WallTime::from_secs(15);
@@ -78,8 +78,9 @@ struct UpArgs {
     /// The first of two ports for each node (default: 10000 on several machines, else any)
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
-    /// A secret that neighbours and clients must know. It is needed to listen beyond loopback
-    #[arg(long)]
+    /// A secret that neighbours and clients must know. It is needed to listen beyond loopback.
+    /// Prefer the variable, since other users can see a command's flags
+    #[arg(long, env = "FABRIC_BENCH_TOKEN", hide_env_values = true)]
     token: Option<String>,
     /// How long to wait for links
     #[arg(long, value_name = "TIME", default_value = "180s", value_parser = wall_time)]
@@ -116,7 +117,7 @@ pub fn live(Args { command, dir }: Args) -> Outcome {
         Command::Node { folder, id } => Ok(be_node(&folder, NodeId(id)).map_or_else(
             // Plainly, because `status` repeats it.
             |error| {
-                eprintln!("{error:#}");
+                mention(format_args!("{error:#}"));
                 Exit::Incomplete
             },
             |()| Exit::Done,
@@ -192,7 +193,7 @@ fn be_node(folder: &std::path::Path, id: NodeId) -> anyhow::Result<()> {
 fn refused(error: anyhow::Error) -> Failure {
     match error.downcast::<fabric_scenario::Error>() {
         Ok(error) => error.into(),
-        Err(error) => Failure::bad_input(format!("{error:#}")),
+        Err(error) => Failure::bad_input_or_full_disk(format!("{error:#}"), error.downcast_ref()),
     }
 }
 

@@ -23,6 +23,7 @@ mod signals;
 mod study;
 mod table;
 mod validate;
+mod whole;
 
 use std::process::ExitCode;
 

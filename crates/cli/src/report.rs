@@ -8,6 +8,7 @@ use fabric_report::{Comparison, Setup, SetupOf, comparable_groups};
 
 use crate::exit::{Failure, Outcome, say};
 use crate::folders::runs_in;
+use crate::whole;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -81,13 +82,8 @@ fn publish(runs: &[Run], left_out: usize, out: &Path, setup_of: &SetupOf<'_>) ->
         ));
     }
     let page = out.join("report.html");
-    for (path, contents) in
-        [(&out.join("verdict.json"), comparison.verdict.json()), (&page, comparison.html())]
-    {
-        fs::write(path, contents).map_err(|error| {
-            Failure::incomplete(format!("cannot write {}: {error}", path.display()))
-        })?;
-    }
+    whole::write(&page, comparison.html().as_bytes())?;
+    whole::write(&out.join("verdict.json"), comparison.verdict.json().as_bytes())?;
     let (table, answers) = (comparison.table(), comparison.answers());
     let collectives = comparison.collectives().map(|rows| rows + "\n\n").unwrap_or_default();
     let (page, verdict) = (page.display(), comparison.verdict.text());

@@ -7,7 +7,7 @@ use fabric_cluster::ClusterFile;
 use fabric_cluster::door::Door;
 use fabric_cluster::setup::{KeyPair, new_token};
 
-use crate::exit::{Exit, Failure, Outcome, say};
+use crate::exit::{Exit, Failure, Outcome, mention, say};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -64,7 +64,9 @@ impl Args {
             return Ok(None);
         }
         let (pair, fingerprint) = KeyPair::self_signed(&self.listen.ip().to_string())?;
-        eprintln!("Your browser will not know the certificate. Its SHA-256 is {fingerprint}.");
+        mention(format_args!(
+            "Your browser will not know the certificate. Its SHA-256 is {fingerprint}."
+        ));
         Ok(Some(pair))
     }
 }

@@ -45,7 +45,9 @@ impl From<Error> for Failure {
         match error {
             Error::Scenario(error) => error.into(),
             Error::Engine(_) => Self::incomplete(error),
-            Error::Reference(_) | Error::Records(_) | Error::Write(..) => Self::bad_input(error),
+            Error::Reference(_) => Self::bad_input(error),
+            Error::Records(error) => Self::bad_input_or_full_disk(&error, error.failed_write()),
+            Error::Write(path, error) => Self::cannot_write(&path, &error),
         }
     }
 }

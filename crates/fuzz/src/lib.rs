@@ -3,6 +3,8 @@
 //! The targets are ordinary functions in the ordinary workspace, so the tests build them and run
 //! their seeds. Only the few lines in `fuzz/` need libFuzzer and a nightly compiler.
 
+#![allow(clippy::print_stderr, reason = "it is no part of the program")]
+
 mod axis;
 mod wires;
 

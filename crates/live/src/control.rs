@@ -2,12 +2,15 @@
 
 use std::ffi::OsString;
 use std::fs::{self, File};
+use std::io;
+use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::thread::sleep;
 use std::time::{Duration as WallTime, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use fabric_model::ids::NodeId;
+use rustix::io::Errno;
 use rustix::process::{Signal, kill_process};
 
 use crate::folder::Folder;
@@ -88,7 +91,7 @@ impl Launcher<'_> {
                 .arg(id.to_string())
                 .stdin(Stdio::null())
                 .stdout(Stdio::null())
-                .stderr(File::create(self.folder.log(id))?)
+                .stderr(new_log(&self.folder.log(id))?)
                 .spawn()
         };
         start().with_context(|| format!("cannot start node {id}"))
@@ -98,6 +101,18 @@ impl Launcher<'_> {
         let Some(exit) = child.try_wait()? else { return Ok(()) };
         bail!("node {id} has ended: {}", self.status(id).error.unwrap_or(exit.to_string()))
     }
+}
+
+/// It has a block set aside, so that a node can still say that its disk is full.
+fn new_log(path: &Path) -> io::Result<File> {
+    let log = File::create(path)?;
+    #[cfg(target_os = "linux")]
+    if let Err(full @ (Errno::NOSPC | Errno::DQUOT)) =
+        rustix::fs::fallocate(&log, rustix::fs::FallocateFlags::KEEP_SIZE, 0, 4096)
+    {
+        return Err(full.into());
+    }
+    Ok(log)
 }
 
 impl Plan {

@@ -33,3 +33,8 @@ fn random<const N: usize>() -> [u8; N] {
     getrandom::fill(&mut bytes).expect("the system has a source of randomness");
     bytes
 }
+
+/// Adds a line to a node's log. A node does not stop for want of room there.
+fn log(line: std::fmt::Arguments<'_>) {
+    _ = std::io::Write::write_fmt(&mut std::io::stderr(), format_args!("{line}\n"));
+}

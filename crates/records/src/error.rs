@@ -36,6 +36,17 @@ pub enum Error {
     Export(io::Error),
 }
 
+impl Error {
+    /// What the system said, if it refused a write.
+    pub fn failed_write(&self) -> Option<&io::Error> {
+        match self {
+            Self::Write(_, cause) => cause.downcast_ref(),
+            Self::Export(error) => Some(error),
+            _ => None,
+        }
+    }
+}
+
 /// Names the path that a failed operation was working on.
 pub(crate) trait At<T> {
     fn writing(self, path: &Path) -> Result<T, Error>;

@@ -18,7 +18,7 @@ use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
 use crate::cores::cores;
-use crate::exit::{Exit, Failure, Outcome, say};
+use crate::exit::{Exit, Failure, Outcome, mention, say};
 use crate::table::table;
 
 const USUAL_DIR: &str = "cluster";
@@ -195,7 +195,7 @@ fn up(args: &UpArgs) -> Outcome {
         }
     }
     if servers == 0 {
-        status.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+        status.warnings.iter().for_each(|warning| mention(format_args!("warning: {warning}")));
     } else if status.servers.iter().all(|server| server.machine == status.servers[0].machine) {
         say("They are one machine, so results will have one copy and will not count as saved.")?;
     }
@@ -210,7 +210,7 @@ pub fn open(file: &Path) -> Result<Remote, Failure> {
         tracing_subscriber::fmt::layer().without_time().with_level(false).with_target(false);
     let ours = Targets::new().with_target("fabric_cluster", LevelFilter::WARN);
     _ = tracing_subscriber::registry()
-        .with(plain.with_writer(std::io::stderr))
+        .with(plain.log_internal_errors(false).with_writer(std::io::stderr))
         .with(ours)
         .try_init();
     Ok(Remote::open(file)?)

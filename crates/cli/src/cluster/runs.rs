@@ -13,7 +13,7 @@ use fabric_report::show;
 use serde::Deserialize;
 
 use super::{ClusterArg, local_time, say_json, table};
-use crate::exit::{Exit, Failure, Outcome, say};
+use crate::exit::{Exit, Failure, Outcome, mention, say};
 use crate::folders::runs_in;
 
 #[derive(clap::Args)]
@@ -107,7 +107,10 @@ pub fn save(args: &SaveArgs) -> Outcome {
     let (remote, mut exit) = (args.cluster.open()?, Exit::Done);
     for run in runs_in(&args.dir)? {
         if run.summary.can_resume() {
-            eprintln!("{} was interrupted, so there is nothing to save", run.dir.display());
+            mention(format_args!(
+                "{} was interrupted, so there is nothing to save",
+                run.dir.display()
+            ));
             exit = Exit::Incomplete;
             continue;
         }
@@ -165,9 +168,9 @@ fn list(remote: &Remote, args: &ListArgs) -> Outcome {
 /// Runs that differ only in their settings would share a folder, so then each gets one of its own.
 fn fetch(remote: &Remote, records: &[RunRecord], out: &Path) -> Outcome {
     let (done, missing): (Vec<_>, Vec<_>) = records.iter().partition(|it| it.result.is_some());
-    missing
-        .iter()
-        .for_each(|run| eprintln!("run {} has no result: it is {}", run.key.short(), run.state));
+    missing.iter().for_each(|run| {
+        mention(format_args!("run {} has no result: it is {}", run.key.short(), run.state))
+    });
     let mut places = HashSet::new();
     let is_crowded = !done.iter().all(|run| places.insert((&run.scheme, run.seed)));
     let place = |run: &&RunRecord| {

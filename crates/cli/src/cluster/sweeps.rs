@@ -72,7 +72,7 @@ fn attach(remote: &Remote, id: &str, out: Option<&Path>) -> Outcome {
     drop(tally);
     let table = Table { outline: &outline, outcomes: &outcomes };
     if let Some(out) = out {
-        std::fs::create_dir_all(out).map_err(Failure::bad_input)?;
+        std::fs::create_dir_all(out).map_err(|error| Failure::cannot_write(out, &error))?;
         table.write(out)?;
     }
     let progress = Progress::of(&outcomes);

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use fabric_post::client::Receiver;
 use fabric_post::protocol::Incoming;
 
-use super::{NicArgs, bad_file, nic_failure};
+use super::{NicArgs, nic_failure};
 use crate::exit::{Exit, Failure, Outcome};
 
 #[derive(clap::Args)]
@@ -31,7 +31,7 @@ pub struct Args {
 pub fn recv(args: &Args) -> Outcome {
     let nic = args.nic.find()?;
     if let Some(dir) = &args.out {
-        fs::create_dir_all(dir).map_err(|error| bad_file(dir, &error))?;
+        fs::create_dir_all(dir).map_err(|error| Failure::cannot_write(dir, &error))?;
     }
     let if_lost = "Carry on later with --after and the last position that was printed";
     let failure = |error| nic_failure(&nic, &error, if_lost);

@@ -19,7 +19,7 @@ use fabric_study::{Planner, Ready};
 pub use args::Args;
 
 use crate::cores::cores;
-use crate::exit::{Exit, Failure, Outcome};
+use crate::exit::{Exit, Failure, Outcome, mention};
 use crate::folders::{folder_name, fresh_folder, latest_folder};
 use crate::progress::Bars;
 use crate::signals::stop_on_signals;
@@ -71,10 +71,10 @@ fn warn_of_short_windows(args: &Args, first: &Planned<'_>) -> Result<(), Failure
     let fabric = first.scenario.build(first.label, first.seed)?.fabric;
     let window = fabric_engine::window_between_processes(&fabric, count.map(NonZeroUsize::get));
     if window.as_nanos() < SHORT_WINDOW_NS && count != Some(NonZeroUsize::MIN) {
-        eprintln!(
+        mention(format_args!(
             "warning: the shortest cable between processes makes them wait for each other every \
              {window} of fabric time, which is very slow; without --processes the result is the same"
-        );
+        ));
     }
     Ok(())
 }
@@ -129,7 +129,7 @@ fn placement(args: &Args, dir: &Path, on_threads: Placement) -> std::io::Result<
 
 fn conclude(runs: &[Run], expected: usize) -> Exit {
     if runs.len() < expected || runs.iter().any(|run| run.summary.can_resume()) {
-        eprintln!("To go on from where this stopped, repeat the command with --resume.");
+        mention("To go on from where this stopped, repeat the command with --resume.");
     }
     let finished = runs.iter().filter(|run| run.summary.status == Status::Finished).count();
     if finished == expected { Exit::Done } else { Exit::Incomplete }

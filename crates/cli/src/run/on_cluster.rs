@@ -10,7 +10,7 @@ use fabric_scenario::Scenario;
 use fabric_study::{Batch, BatchWatch, JobMaker, Outcome, Runner};
 
 use super::args::{Args, Processes};
-use crate::exit::{self, Exit, Failure};
+use crate::exit::{self, Exit, Failure, mention};
 use crate::progress::Tally;
 use crate::report::after_run;
 use crate::signals::stop_on_signals;
@@ -46,8 +46,12 @@ pub fn run(
     for ((job, _), outcome) in batch.jobs.iter().zip(&outcomes) {
         match outcome {
             Outcome::Done(_) => done.push((job.key().into(), run_dir(out, &job.label, job.seed))),
-            Outcome::Failed(why) => eprintln!("{}, seed {} failed: {why}", job.label, job.seed),
-            Outcome::Pending => eprintln!("{}, seed {} was cancelled", job.label, job.seed),
+            Outcome::Failed(why) => {
+                mention(format_args!("{}, seed {} failed: {why}", job.label, job.seed))
+            }
+            Outcome::Pending => {
+                mention(format_args!("{}, seed {} was cancelled", job.label, job.seed))
+            }
         }
     }
     let runs = remote.wait(remote.client.fetch_all(&done))?;

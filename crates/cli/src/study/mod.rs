@@ -13,7 +13,7 @@ use fabric_study::{BatchWatch, Keep, Local, Planner, Rounds, Runner, Seeds};
 use serde::{Deserialize, Serialize};
 
 use crate::cores::cores;
-use crate::exit::Failure;
+use crate::exit::{Failure, mention};
 use crate::folders::folder_name;
 use crate::progress::Tally;
 use crate::signals::stop_on_signals;
@@ -98,7 +98,7 @@ impl RunnerArgs {
         search: impl FnOnce(&mut Rounds<'_>) -> Result<Found, fabric_study::Error>,
     ) -> Result<(Found, PathBuf), Failure> {
         let dir = self.dir(scenario, command);
-        let refuse = |error| Failure::bad_input(format!("cannot make {}: {error}", dir.display()));
+        let refuse = |error| Failure::cannot_write(&dir, &error);
         std::fs::create_dir_all(&dir).map_err(refuse)?;
         let runner = self.open(&dir, Keep::Metrics)?;
         let (tally, should_stop) = (Tally::new(), stop_on_signals().map_err(Failure::incomplete)?);
@@ -121,7 +121,7 @@ impl RunnerArgs {
 /// The scenario as the user gave it, whose warnings are printed.
 pub fn load(planner: &Planner) -> Result<Scenario, Failure> {
     let scenario = planner.load(None, &[])?;
-    scenario.warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
+    scenario.warnings().iter().for_each(|warning| mention(format_args!("warning: {warning}")));
     Ok(scenario)
 }
 

@@ -148,7 +148,7 @@ impl<'a> Links<'a> {
     fn hang_up(&mut self, place: usize, error: &io::Error) {
         let neighbour = &mut self.neighbours[place];
         if error.kind() == io::ErrorKind::InvalidData && neighbour.joined_at().is_some() {
-            eprintln!("hung up on node {}: {error}", neighbour.id);
+            crate::log(format_args!("hung up on node {}: {error}", neighbour.id));
         }
         neighbour.hang_up();
     }

@@ -35,7 +35,9 @@ impl Witness {
         for host in hosts {
             // A switch may lose its disk, so it may lose a part of it too.
             let mark = saved.next().unwrap_or(Some(0)).unwrap_or_else(|| {
-                eprintln!("The mark of host {host} was corrupt, so its disk is taken on trust.");
+                crate::log(format_args!(
+                    "The mark of host {host} was corrupt, so its disk is taken on trust."
+                ));
                 0
             });
             marks.insert(host, mark);

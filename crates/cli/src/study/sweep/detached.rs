@@ -38,6 +38,7 @@ pub fn start(folder: &SweepFolder) -> Outcome {
         }
         if has_ended {
             let why = std::fs::read_to_string(&log).unwrap_or_default();
+            let why = if why.is_empty() { "its log is empty; is the disk full?" } else { &why };
             return Err(Failure::incomplete(format!("the sweep did not start:\n{why}")));
         }
         sleep(GLANCE);

@@ -11,7 +11,7 @@ use fabric_study::sweep::{Plan, Sweep, SweepFile, SweepFolder};
 use fabric_study::{Axis, Planner, Seeds};
 
 use super::{RunnerArgs, ScenarioArgs, parse_metric};
-use crate::exit::{Failure, Outcome};
+use crate::exit::{Failure, Outcome, mention};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -69,7 +69,7 @@ pub fn sweep(args: &Args) -> Outcome {
         detached::leave_terminal()?;
     }
     let plan = plan(args)?;
-    plan.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+    plan.warnings.iter().for_each(|warning| mention(format_args!("warning: {warning}")));
     let folder = SweepFolder(args.runner.dir(&plan.batch.name, "sweep"));
     match args.detach && !args.in_background {
         true => detached::start(&folder),

@@ -78,7 +78,7 @@ impl Drop for Slurm {
             _ = daemon.wait();
         }
         if std::thread::panicking() {
-            eprintln!("{}", fs::read_to_string(self.dir.path().join("log")).unwrap_or_default());
+            println!("{}", fs::read_to_string(self.dir.path().join("log")).unwrap_or_default());
         }
     }
 }
