@@ -22,6 +22,8 @@ mod labels;
 mod layers;
 #[cfg(target_os = "linux")]
 mod live;
+#[cfg(target_os = "linux")]
+mod namespace;
 mod nccl_tests;
 mod notebooks;
 mod page;

@@ -4,7 +4,7 @@ use std::process::Command;
 
 use crate::harness::Desk;
 
-const PYTHON: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/venv/bin/python");
+pub const PYTHON: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/venv/bin/python");
 
 /// Runs `program` in the desk's folder, and returns what it printed.
 pub fn run(desk: &Desk, program: &str) -> String {

@@ -1,69 +1,16 @@
 //! Real network cuts. Each process has a network namespace of its own, and all speak TLS.
 
-use std::process::{Child, Command, Stdio};
-
 use fabric_cluster::api::ClusterStatus;
 
 use super::THERE;
 use super::load::under_load;
 use super::splits::BUSY;
-use crate::harness::{Desk, INCAST, names_in, say_skipped, wait_for};
-
-/// Lasts as long as the process in it, which ends when this one does.
-struct Namespace(Child);
-
-impl Namespace {
-    fn new(unshare: &str) -> Option<Self> {
-        let mut child = command(&format!("{unshare} cat")).stdin(Stdio::piped()).spawn().ok()?;
-        let name = format!("/proc/{}/comm", child.id());
-        let is_inside = wait_for("a namespace", || match child.try_wait().unwrap() {
-            Some(_) => Some(false),
-            None => (std::fs::read_to_string(&name).ok()? == "cat\n").then_some(true),
-        });
-        is_inside.then_some(Self(child))
-    }
-
-    fn wrapper(&self) -> String {
-        format!("nsenter --target {} --user --net --preserve-credentials", self.0.id())
-    }
-
-    fn ip(&self, args: &str) {
-        let status = command(&format!("{} ip {args}", self.wrapper())).status().unwrap();
-        assert!(status.success(), "ip {args} failed; the test needs iproute2");
-    }
-
-    /// A machine at 192.0.2.`host`, on the cable `to<host>` from this one's bridge.
-    fn add_machine(&self, host: usize) -> Self {
-        let machine = Self::new(&format!("{} unshare --net", self.wrapper())).unwrap();
-        self.ip(&format!("link add to{host} type veth peer name eth netns {}", machine.0.id()));
-        self.ip(&format!("link set to{host} master hub up"));
-        machine.ip(&format!("address add 192.0.2.{host}/24 dev eth"));
-        machine.ip("link set eth up");
-        machine.ip("link set lo up");
-        machine
-    }
-}
-
-impl Drop for Namespace {
-    fn drop(&mut self) {
-        _ = self.0.wait();
-    }
-}
-
-fn command(line: &str) -> Command {
-    let mut words = line.split_whitespace();
-    let mut command = Command::new(words.next().unwrap());
-    command.args(words);
-    command
-}
+use crate::harness::{Desk, INCAST, names_in, wait_for};
+use crate::namespace::Namespace;
 
 #[test]
 fn sweeps_outlive_a_worker_and_each_server_being_cut_off() {
-    let Some(hub) = Namespace::new("unshare --map-root-user --net") else {
-        return say_skipped("this user may not make network namespaces");
-    };
-    hub.ip("link add hub up type bridge");
-    hub.ip("address add 192.0.2.100/24 dev hub");
+    let Some(hub) = Namespace::hub() else { return };
     let machines = [1, 2, 3, 4, 5].map(|host| hub.add_machine(host));
     let (desk, user) = (Desk::with_scenario(INCAST), hub.wrapper());
     desk.call(
@@ -107,11 +54,7 @@ fn sweeps_outlive_a_worker_and_each_server_being_cut_off() {
 
 #[test]
 fn a_split_run_outlives_one_of_its_machines_being_cut_off() {
-    let Some(hub) = Namespace::new("unshare --map-root-user --net") else {
-        return say_skipped("this user may not make network namespaces");
-    };
-    hub.ip("link add hub up type bridge");
-    hub.ip("address add 192.0.2.100/24 dev hub");
+    let Some(hub) = Namespace::hub() else { return };
     let machines = [1, 2, 3, 4].map(|host| hub.add_machine(host));
     let (desk, user) = (Desk::with_scenario(BUSY), hub.wrapper());
     desk.call("cluster setup --servers 192.0.2.1 --dir c").exits(0);
