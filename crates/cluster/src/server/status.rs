@@ -8,9 +8,10 @@ use futures_util::future::join_all;
 use tokio::time::timeout;
 
 use super::Server;
-use crate::api::{ClusterStatus, GetStatus, ServerStatus};
+use crate::api::{ClusterStatus, GetStanding, GetStatus, ServerStatus};
 use crate::config::server_name;
 use crate::error::Result;
+use crate::link::Link;
 
 const TIME_TO_ANSWER: Duration = Duration::from_secs(1);
 
@@ -18,10 +19,15 @@ impl Server {
     /// A lease outlasts its server by seconds, and a new leader starts it afresh. Operators wait for
     /// a server to show here before they restart the next, so each one is asked.
     pub(super) async fn status(self: Arc<Self>, _: GetStatus) -> Result<ClusterStatus> {
-        let probes = self.links.iter().map(|link| timeout(TIME_TO_ANSWER, link.probe()));
-        let answers = join_all(probes.collect::<Vec<_>>()).await;
+        let ask =
+            |link: Link| async move { tokio::try_join!(link.probe(), link.call(&GetStanding {})) };
+        let questions = self.links.iter().map(|link| timeout(TIME_TO_ANSWER, ask(link.clone())));
+        let answers = join_all(questions.collect::<Vec<_>>()).await;
         let mut servers = self.mirror().servers.clone();
-        servers.retain(|&index, _| matches!(answers.get(index), Some(Ok(Ok(())))));
+        // The mirror may still have what a server said before it was restarted.
+        servers.retain(|&index, said| {
+            matches!(answers.get(index), Some(Ok(Ok(((), now)))) if now.etcd_pid == said.etcd_pid)
+        });
 
         let (mut warnings, mirror) = (self.warnings(&servers), self.mirror());
         // It concerns an operator, and not those who wait for a sweep.
