@@ -184,11 +184,6 @@ impl Verdict {
         self.standings.first().filter(|standing| standing.rank.is_some())
     }
 
-    /// One scheme's standing.
-    pub fn standing(&self, scheme: &str) -> Option<&Standing> {
-        self.standings.iter().find(|standing| standing.scheme == scheme)
-    }
-
     /// The verdict as `verdict.json` holds it.
     pub fn json(&self) -> String {
         serde_json::to_string_pretty(self).expect("a verdict is plain data") + "\n"

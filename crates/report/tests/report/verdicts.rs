@@ -1,6 +1,6 @@
 //! Verdicts on figures that are made up to tell one story each.
 
-use fabric_report::verdict::{Call, Ending, Grade, Mark};
+use fabric_report::verdict::{Call, Ending, Grade, Mark, Standing};
 use fabric_report::{Figure, Metric, Requirement, Trial, Verdict};
 
 /// Runs of a scheme on seeds 1, 2, ..., with these read times in milliseconds.
@@ -28,6 +28,10 @@ fn judge<const N: usize>(schemes: [Vec<Trial>; N], asked: &[(Metric, &str)]) -> 
 }
 
 const UNDER_8_MS: (Metric, &str) = (Metric::ReadP99, "under 8ms");
+
+fn standing<'a>(verdict: &'a Verdict, scheme: &str) -> &'a Standing {
+    verdict.standings.iter().find(|standing| standing.scheme == scheme).unwrap()
+}
 
 #[test]
 fn pairing_sees_a_small_steady_lead_through_large_hash_luck() {
@@ -146,7 +150,7 @@ fn a_read_that_never_finished_loses_and_is_shown() {
     let verdict = judge([lossy, sound], &[UNDER_8_MS]);
     assert_eq!(verdict.call, Call::Clear);
     let why = ["It fails read p99 under 8 ms (never).", "It left 6 messages undelivered."];
-    assert_eq!(verdict.standing("lossy").unwrap().why[..2], why);
+    assert_eq!(standing(&verdict, "lossy").why[..2], why);
     assert!(verdict.json().contains(r#""worst": "inf""#));
 }
 
@@ -171,7 +175,7 @@ fn an_interrupted_run_is_never_ranked_and_takes_its_seed_out_of_the_pairs() {
     let verdict = judge([stopped, cut, reads("whole", &[5.0, 5.0, 7.9])], &[UNDER_8_MS]);
     assert_eq!(verdict.seeds, [1, 2]);
     assert_eq!(verdict.leader().unwrap().scheme, "whole");
-    let stopped = verdict.standing("stopped").unwrap();
+    let stopped = standing(&verdict, "stopped");
     assert_eq!((stopped.rank, stopped.requirements[0].mark), (None, Mark::Unmeasured));
     assert_eq!(verdict.notes.len(), 3, "{:?}", verdict.notes);
 }
