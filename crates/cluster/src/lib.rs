@@ -36,6 +36,7 @@ pub mod setup;
 pub mod slurm;
 mod store;
 mod strangers;
+mod transfer;
 pub mod worker;
 
 pub use client::{Client, Remote};

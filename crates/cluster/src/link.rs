@@ -7,17 +7,16 @@ use std::time::Duration;
 use axum::body::Bytes;
 use futures_util::{Stream, TryStreamExt};
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
-use tokio::io::AsyncWriteExt;
 
-use crate::api::{Call, FILES, HEALTH, LENGTHY, MOST_FILE_BYTES, OWN_FILES};
+use crate::api::{Call, FILES, HEALTH, LENGTHY, OWN_FILES};
 use crate::config::http;
-use crate::error::{At, Error, Kind, Result};
+use crate::error::{Error, Kind, Result};
 use crate::store::Store;
+use crate::transfer::{chunks_of, receive};
 use crate::{ClusterFile, Hash};
 
 const PROBE_EVERY: Duration = Duration::from_secs(2);
 const PROBE_DEADLINE: Duration = Duration::from_secs(3);
-const CHUNK_BYTES: usize = 256 << 10;
 
 #[derive(Clone)]
 pub(crate) struct Link {
@@ -118,39 +117,4 @@ async fn send(request: RequestBuilder) -> Result<Response> {
         error.kind = Kind::Unavailable;
     }
     Err(error)
-}
-
-pub(crate) async fn chunks_of(
-    path: &Path,
-) -> Result<tokio_util::io::ReaderStream<tokio::fs::File>> {
-    let file = tokio::fs::File::open(path).await.at(path)?;
-    Ok(tokio_util::io::ReaderStream::with_capacity(file, CHUNK_BYTES))
-}
-
-/// Streams into a file, and fails unless what came has the `expected` hash.
-pub(crate) async fn receive(
-    chunks: impl Stream<Item = Result<Bytes>>,
-    expected: Hash,
-    path: &Path,
-) -> Result<()> {
-    let file = tokio::fs::File::create(path).await.at(path)?;
-    let mut file = tokio::io::BufWriter::with_capacity(CHUNK_BYTES, file);
-    let (mut hasher, mut chunks) = (blake3::Hasher::new(), std::pin::pin!(chunks));
-    while let Some(chunk) = chunks.try_next().await? {
-        check_size(hasher.update(&chunk).count())?;
-        file.write_all(&chunk).await.at(path)?;
-    }
-    file.flush().await.at(path)?;
-    if Hash::from(hasher.finalize()) != expected {
-        let problem = format!("file {} arrived with another checksum", expected.short());
-        return Err(Kind::MissingFile.because(problem));
-    }
-    Ok(())
-}
-
-pub(crate) fn check_size(file_bytes: u64) -> Result<()> {
-    if file_bytes > MOST_FILE_BYTES {
-        return Err(Kind::TooLarge.because(format!("a file is over {MOST_FILE_BYTES} bytes")));
-    }
-    Ok(())
 }

@@ -11,8 +11,8 @@ use futures_util::{Stream, TryStreamExt};
 
 use crate::Hash;
 use crate::error::{At, Error, Kind, Result};
-use crate::link::{check_size, receive};
 use crate::process::off_thread;
+use crate::transfer::{check_size, receive};
 
 /// What is left for etcd, unless the disk is small or the operator says otherwise.
 const KEEP_FREE_BYTES: u64 = 1 << 30;

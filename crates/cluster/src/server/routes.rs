@@ -14,7 +14,7 @@ use super::Server;
 use crate::Hash;
 use crate::api::{Call, FILES, GetLog, GetStanding, HEALTH, MOST_REQUEST_BYTES, OWN_FILES};
 use crate::error::{Error, Kind, Result};
-use crate::link::chunks_of;
+use crate::transfer::chunks_of;
 
 type Shared = State<Arc<Server>>;
 
