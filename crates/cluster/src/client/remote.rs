@@ -208,6 +208,13 @@ impl Client {
                 let asked = Instant::now();
                 let news = patient.call(&Follow { sweep, since }).await?;
                 let rest = SHORTEST_POLL.max(asked.elapsed().min(SHORTEST_POLL * 2) * 4);
+                // A ledger that is rebuilt from an older disk uses its revisions again. If it has
+                // passed ours since, the only sign is that nothing is left of what we wait for.
+                let is_idle = news.status.queued + news.status.running == 0;
+                if news.revision < since || (is_idle && news.changed.is_empty() && since > 0) {
+                    (since, pending, ended) = Default::default();
+                    continue;
+                }
                 let (waiting, settled): (Vec<_>, Vec<_>) =
                     news.changed.into_iter().partition(|(_, state)| state.is_pending());
                 pending.extend(waiting.into_iter().map(|(run, _)| run));

@@ -388,6 +388,30 @@ fn an_operator_can_rebuild_a_cluster_from_its_last_server() {
 }
 
 #[test]
+fn a_command_hears_of_runs_that_end_at_revisions_which_a_rebuilt_ledger_uses_again() {
+    for has_caught_up in [false, true] {
+        let cluster = Cluster::new("--servers 1 --workers 0");
+        let add_revisions = |count| (0..count).for_each(|_| _ = cluster.join(BUILD).unwrap());
+        let run = cluster.start("run scenario.toml --scheme hpcc --out o");
+        cluster.sweep_of(1);
+        cluster.snapshot("server-1");
+        add_revisions(200);
+        // Time for the command to learn of them.
+        std::thread::sleep(Duration::from_secs(1));
+        signal(run.child.id(), Signal::STOP);
+
+        cluster.kill_server("server-1");
+        cluster.roll_back("server-1");
+        cluster.up(1);
+        cluster.run_where("the run to end", |run| run.state == State::Finished);
+        add_revisions(if has_caught_up { 500 } else { 0 });
+
+        signal(run.child.id(), Signal::CONT);
+        run.wait().exits(0);
+    }
+}
+
+#[test]
 fn a_fetch_waits_a_moment_for_a_second_copy_before_it_says_not_saved() {
     let cluster = Cluster::with_workers(1);
     cluster.call("run scenario.toml --scheme hpcc --out o").exits(0);
