@@ -72,8 +72,9 @@ fn warn_of_short_windows(args: &Args, first: &Planned<'_>) -> Result<(), Failure
     let window = fabric_engine::window_between_processes(&fabric, count.map(NonZeroUsize::get));
     if window.as_nanos() < SHORT_WINDOW_NS && count != Some(NonZeroUsize::MIN) {
         mention(format_args!(
-            "warning: the shortest cable between processes makes them wait for each other every \
-             {window} of fabric time, which is very slow; without --processes the result is the same"
+            "warning: a short cable or `dependencies.notice_delay` makes the processes wait for \
+             each other every {window} of fabric time, which is very slow; without --processes \
+             the result is the same"
         ));
     }
     Ok(())

@@ -262,5 +262,5 @@ fn cables_of_no_length_give_the_same_result_and_a_warning() {
 
     let apart = desk.call(&format!("{run} --processes per-node --out apart")).exits(0);
     desk.run_folder("apart", "dcqcn", 1).assert_same_result_as(&desk.run_folder("one", "dcqcn", 1));
-    apart.complains("warning: the shortest cable between processes");
+    apart.complains("warning: a short cable");
 }
