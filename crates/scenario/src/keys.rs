@@ -1,5 +1,8 @@
 //! The keys of a table, as the struct that it is read into declares them.
 
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+
 use schemars::JsonSchema;
 use serde::Deserialize;
 use serde_json::Value as Json;
@@ -14,9 +17,15 @@ pub(crate) fn one<T: From<u8>>() -> T {
 
 /// The keys of the table that `T` is read from.
 pub(crate) fn keys_of<T: JsonSchema>() -> Vec<String> {
-    let schema = schemars::schema_for!(T);
-    let properties = schema.get("properties").and_then(Json::as_object);
-    properties.into_iter().flat_map(|properties| properties.keys().cloned()).collect()
+    // Making schemas would otherwise be most of the work of loading a small scenario.
+    static KNOWN: Mutex<BTreeMap<&str, Vec<String>>> = Mutex::new(BTreeMap::new());
+    let find = || {
+        let schema = schemars::schema_for!(T);
+        let properties = schema.get("properties").and_then(Json::as_object);
+        properties.into_iter().flat_map(|properties| properties.keys().cloned()).collect()
+    };
+    let mut known = KNOWN.lock().expect("making a schema does not panic");
+    known.entry(std::any::type_name::<T>()).or_insert_with(find).clone()
 }
 
 /// Reads a `T` from those keys of `table` that are its own.
