@@ -1,11 +1,11 @@
 //! What the fuzzer does with each input. See `docs/bad-input.md`.
 //!
 //! The targets are ordinary functions in the ordinary workspace, so the tests build them and run
-//! their seeds. Only the few lines in `fuzz/` need libFuzzer and a nightly compiler.
+//! their seeds. Only the few lines in `fuzz/` need libFuzzer.
 
 #![allow(clippy::print_stderr, reason = "it is no part of the program")]
 
-mod axis;
+mod files;
 mod wires;
 
 use std::path::Path;
@@ -13,7 +13,19 @@ use std::{env, fs, io, process};
 
 /// Every target. A new one is a file and a line here.
 pub const TARGETS: &[Target] = &[
-    axis::TARGET, //
+    files::scenario::TARGET,
+    files::settings::TARGET,
+    files::sweep::TARGET,
+    files::imports::TOPOLOGY,
+    files::imports::HPCC,
+    files::imports::CSV,
+    files::imports::HTSIM,
+    files::imports::GOAL,
+    files::imports::SIZES,
+    files::imports::FAULTS,
+    files::reference::TARGET,
+    files::folder::TARGET,
+    files::cells::TARGET,
     wires::frames::TARGET,
     wires::runs::PROCESSES,
     wires::runs::SPLIT,

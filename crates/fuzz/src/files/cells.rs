@@ -1,0 +1,120 @@
+//! A run folder whose files are well formed, and say impossible things. Damage to the bytes of a
+//! compressed table seldom gets that far. Each five bytes of an input are one [`Edit`].
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::sync::Arc;
+
+use fabric_records::{Run, TABLES};
+use parquet::data_type::{ByteArray, ByteArrayType, Int64Type};
+use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::parser::parse_message_type;
+use serde_json::Value as Json;
+
+use super::{EDGES, folder};
+use crate::{Target, words};
+
+pub const TARGET: Target = Target {
+    name: "cells",
+    run,
+    seeds: || (0..=TABLES.len() as u8).map(|file| vec![file, 0, 0, 0, 0]).collect(),
+    words: Vec::new,
+};
+
+const MOST_EDITS: usize = 8;
+const WORDS: &str = "delivered failed unfinished overflow watchdog ttl host leaf core link_down \
+    crash freeze deadlock storm bystander finished incomplete interrupted é";
+
+/// Which file, row and column; what to do there; and with what.
+type Edit = [u8; 5];
+
+fn run(input: &[u8]) {
+    let dir = folder::good_folder();
+    let run = Run::open(dir.path()).unwrap();
+    for &edit in input.as_chunks().0.iter().take(MOST_EDITS) {
+        match TABLES.get(usize::from(edit[0]) % (TABLES.len() + 1)) {
+            Some(table) => edit_table(&run, table, edit),
+            None => edit_summary(&run.dir.join("summary.json"), edit),
+        }
+    }
+    folder::read_every_way(dir.path());
+}
+
+fn pick<T: Clone>(choices: &[T], byte: u8) -> T {
+    choices[usize::from(byte) % choices.len()].clone()
+}
+
+fn edit_table(run: &Run, table: &str, [_, row, column, action, value]: Edit) {
+    let mut csv = Vec::new();
+    _ = run.export_csv(table, &mut csv);
+    let cells = |line: &str| Vec::from_iter(line.split(',').map(str::to_owned));
+    let mut rows = Vec::from_iter(str::from_utf8(&csv).unwrap().lines().map(cells));
+    if rows.len() < 2 {
+        return;
+    }
+    let names = rows.remove(0);
+    let (row, column) = (usize::from(row) % rows.len(), usize::from(column) % names.len());
+    let edge = pick(&words(if is_text(&names[column]) { WORDS } else { EDGES }), value);
+    match action % 8 {
+        0 => rows[row][column] = edge,
+        1 => rows.iter_mut().for_each(|row| row[column].clone_from(&edge)),
+        2 => rows[row][column] = pick(&rows, value)[column].clone(),
+        3 => rows[row][column] = value.to_string(),
+        4 => rows[row][column].clear(),
+        5 => rows.insert(row, pick(&rows, value)),
+        6 => drop(rows.remove(row)),
+        _ => rows.truncate(row),
+    }
+    super::narrate((table, row, &names[column], action % 8, rows.get(row)));
+    write_table(&run.dir.join(format!("{table}.parquet")), &names, &rows).unwrap();
+}
+
+fn is_text(column: &str) -> bool {
+    ["tag", "outcome", "cause", "tier", "kind", "incident"].contains(&column)
+}
+
+/// Every column is as wide as can be, and takes nulls, as when pandas has rewritten it.
+fn write_table(path: &Path, names: &[String], rows: &[Vec<String>]) -> parquet::errors::Result<()> {
+    let declare = |name: &String| match is_text(name) {
+        true => format!("OPTIONAL BYTE_ARRAY {name} (STRING);"),
+        false => format!("OPTIONAL INT64 {name} (INTEGER(64,false));"),
+    };
+    let columns = String::from_iter(names.iter().map(declare));
+    let schema = Arc::new(parse_message_type(&format!("message table {{ {columns} }}"))?);
+    let mut file = SerializedFileWriter::new(File::create(path)?, schema, Default::default())?;
+    let mut group = file.next_row_group()?;
+    for (position, name) in names.iter().enumerate() {
+        let cells = rows.iter().map(|row| row[position].as_str());
+        let present = Vec::from_iter(cells.clone().map(|cell| i16::from(!cell.is_empty())));
+        let cells = cells.filter(|cell| !cell.is_empty());
+        let mut column = group.next_column()?.unwrap();
+        if is_text(name) {
+            let texts = Vec::from_iter(cells.map(ByteArray::from));
+            column.typed::<ByteArrayType>().write_batch(&texts, Some(&present), None)?;
+        } else {
+            let numbers = Vec::from_iter(cells.map(|it| it.parse::<u64>().unwrap().cast_signed()));
+            column.typed::<Int64Type>().write_batch(&numbers, Some(&present), None)?;
+        }
+        column.close()?;
+    }
+    group.close()?;
+    file.close().map(drop)
+}
+
+fn edit_summary(path: &Path, [_, field, _, action, value]: Edit) {
+    fn leaves(json: &mut Json) -> Vec<&mut Json> {
+        match json {
+            Json::Object(fields) => fields.values_mut().flat_map(leaves).collect(),
+            leaf => vec![leaf],
+        }
+    }
+    let mut summary: Json = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
+    let mut leaves = leaves(&mut summary);
+    *leaves.swap_remove(usize::from(field) % leaves.len()) = match action % 4 {
+        0 | 1 => pick(&words(EDGES), value).parse().unwrap(),
+        2 => pick(&words(WORDS), value).into(),
+        _ => pick(&words("null true false -1.0 1e308"), value).parse().unwrap(),
+    };
+    super::narrate(summary.to_string());
+    fs::write(path, summary.to_string()).unwrap();
+}

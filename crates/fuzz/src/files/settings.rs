@@ -1,0 +1,84 @@
+//! `--set`, with extreme values of the right type. Text seldom mutates into those, least of all
+//! several at once. The first byte chooses a scheme, and each three after it a key and its value.
+
+use std::sync::LazyLock;
+
+use fabric_model::schemes::AnyScheme;
+use fabric_scenario::Request;
+
+use super::trial;
+use crate::{Target, words};
+
+pub const TARGET: Target = Target {
+    name: "settings",
+    run,
+    seeds: || (0..AnyScheme::all().len() as u8).map(|scheme| vec![scheme]).collect(),
+    words: Vec::new,
+};
+
+const MOST_SETTINGS: usize = 12;
+
+pub struct Key {
+    pub path: String,
+    pub values: Vec<String>,
+}
+
+/// Every key in `docs/settings.md`, so that a new one is fuzzed at once.
+pub static KEYS: LazyLock<Vec<Key>> = LazyLock::new(|| {
+    let (mut table, mut keys) = (String::new(), Vec::new());
+    for line in fabric_scenario::settings_reference().lines() {
+        if let Some(heading) = line.strip_prefix("## `") {
+            table = heading.trim_start_matches('[').split(']').next().unwrap().to_owned() + ".";
+        } else if let Some(row) = line.strip_prefix("| `") {
+            let (name, rest) = row.split_once("` | ").unwrap();
+            let values = extremes(rest.split(" | ").next().unwrap());
+            keys.push(Key { path: format!("{table}{name}"), values });
+        }
+    }
+    keys
+});
+
+fn extremes(kind: &str) -> Vec<String> {
+    if let Some(item) = kind.strip_prefix("list of ") {
+        let lists = extremes(item).into_iter().map(|value| format!("[{value}]"));
+        return lists.chain(words("[] [0,1,2,3,4,5,6,7] [1,65535,1,65535,1,1,1,1]")).collect();
+    }
+    words(match kind.trim_start_matches('[').split(']').next().unwrap() {
+        "integer" => "0 1 2 3 4 8 255 65535 4294967295 9223372036854775807 none",
+        "number" => "0 1e-308 1e-9 0.01 0.5 0.999999999 1 1.000000001 2 1e9 1e308 -1 nan inf none",
+        "boolean" => "true false",
+        "Bytes" | "Sweep" => "0 1B 2B 64B 1KiB 4097B 32KiB 1MB 4GiB 1TB 1000TB none",
+        "Duration" => "0 1ps 999ps 1ns 100ns 1us 30us 100us 1ms 1s 999999s 1000000s none",
+        "Rate" => "0bps 1bps 1kbps 1Mbps 7Gbps 400Gbps 100Tbps none",
+        "Hosts" | "HostList" => "0 1 2 4 12 all 0-1 0-11 0-4294967295 [] [0] [11] 4294967295",
+        "Priority" | "NodeId" => "0 1 3 6 7 12 16 21 none",
+        "Connections" => "1 2 255 65535 per-message",
+        "Headroom" => "0 0% 1e308% 1B 1000TB 0bdp 1e308bdp",
+        "Distribution" => r#"sizes.txt [["0B",0],["0B",100]] [["0B",0],["1000TB",100]] none"#,
+        "string or number" => "0 1e308 nan <0 <0ps >1000000s >1e308 <1e-308% >0GB/s none",
+        "string" => "none \"\" é bystander storage hpcc-ns3 spectrum-3 faults.csv",
+        choices => return words(&choices.replace(['`', ','], "")),
+    })
+}
+
+fn run(input: &[u8]) {
+    let (schemes, Some((&scheme, rest))) = (AnyScheme::all(), input.split_first()) else { return };
+    let scheme = schemes[usize::from(scheme) % schemes.len()].name();
+    let own = format!("scheme.{scheme}.");
+    let applies = |key: &&Key| !key.path.starts_with("scheme.") || key.path.starts_with(&own);
+    let keys: Vec<_> = KEYS.iter().filter(applies).collect();
+    let assign = |&[low, high, value]: &[u8; 3]| {
+        let Key { path, values } = keys[usize::from(u16::from_le_bytes([low, high])) % keys.len()];
+        format!("{path}={}", values[usize::from(value) % values.len()])
+    };
+    let sets: Vec<_> = rest.as_chunks().0.iter().take(MOST_SETTINGS).map(assign).collect();
+    super::narrate((scheme, &sets));
+
+    let is_large = |set: &String| set.starts_with("topology.") && set.ends_with("=65535");
+    let request = Request { schemes: vec![scheme.into()], sets, ..trial::request("busy.toml") };
+    if !request.sets.iter().any(is_large)
+        && let Some(scenario) = trial::load(&request, None)
+    {
+        trial::exercise(&scenario);
+    }
+}
