@@ -17,6 +17,10 @@ use crate::source::{Place, Source};
 
 /// The most that a file may hold, before or after it is unpacked.
 const MOST_BYTES: u64 = 1 << 30;
+/// A packed file may grow by this factor, or to this size. Flow files grow tenfold, and a bomb a
+/// thousandfold.
+const MOST_GROWTH: u64 = 100;
+const HARMLESS_BYTES: u64 = 16 << 20;
 /// A large file is read side by side, in pieces of this size.
 const PIECE_BYTES: usize = 2 << 20;
 const BYTE_ORDER_MARK: char = '\u{feff}';
@@ -89,7 +93,8 @@ impl FileCache {
             }
         };
         let Cached { contents, text } = cached;
-        let source = text.map_or_else(|| decode(path, &contents, MOST_BYTES), Ok)?;
+        let most_bytes = (contents.len() as u64 * MOST_GROWTH).clamp(HARMLESS_BYTES, MOST_BYTES);
+        let source = text.map_or_else(|| decode(path, &contents, most_bytes), Ok)?;
         Ok((contents, source))
     }
 }
@@ -197,7 +202,8 @@ fn decode(path: &Path, contents: &[u8], most_bytes: u64) -> Result<Arc<Source>, 
         Ok(()) => Ok(source(unpacked)),
         Err(error) if error.kind() == io::ErrorKind::FileTooLarge => {
             let problem = format!("once unpacked, {error}");
-            Err(Error::new(problem, "use a smaller file").at(&source(Vec::new()).last_line()))
+            let remedy = "if that is no mistake, unpack it yourself; a plain file may hold 1 GiB";
+            Err(Error::new(problem, remedy).at(&source(Vec::new()).last_line()))
         }
         Err(error) => {
             let problem = format!("the gzip data is truncated or damaged ({error})");

@@ -12,7 +12,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::document::Node;
 use crate::error::Error;
 use crate::inputs::Inputs;
-use crate::source::{Place, Word};
+use crate::source::{MOST_WORDS, Place, Word};
 
 const FORMS: &str = "the path of a file, or points such as [[\"1kB\", 0], [\"1MB\", 100]]";
 
@@ -35,9 +35,9 @@ impl Distribution {
             return check(&self.points, |at| table.items("sizes")[at].place.clone(), place);
         };
         let source = inputs.import(file, place)?;
-        let lines: Vec<_> = source.lines().collect();
-        self.points = lines.iter().copied().map(point).collect::<Result<_, _>>()?;
-        check(&self.points, |at| lines[at].place(), &source.last_line())
+        self.points = source.lines().map(point).collect::<Result<_, _>>()?;
+        let line = |at| source.lines().nth(at).expect("each point has a line").place();
+        check(&self.points, line, &source.last_line())
     }
 
     pub fn sizes(&self) -> Sizes {
@@ -46,7 +46,7 @@ impl Distribution {
 }
 
 fn point(line: Word) -> Result<Point, Error> {
-    let [size, percent] = line.words().collect::<Vec<_>>()[..] else {
+    let [size, percent] = line.words().take(MOST_WORDS).collect::<Vec<_>>()[..] else {
         let remedy = "write <bytes> <cumulative percent>";
         return Err(Error::not_a(line.text, "a point of a distribution", remedy).at(&line.place()));
     };

@@ -1,5 +1,6 @@
 //! Scenarios as users write them, from files on disk to experiments or errors.
 
+mod absurd;
 mod collectives;
 mod flows;
 mod hostile;

@@ -14,7 +14,7 @@ use super::fields::{self, truncated};
 use super::ranks::Ranks;
 use super::{FlowFile, Listing, start};
 use crate::error::Error;
-use crate::source::{Source, Word};
+use crate::source::{MOST_WORDS, Source, Word};
 use triggers::Triggers;
 
 const HEADER: [&str; 4] = ["Nodes", "Connections", "Triggers", "Failures"];
@@ -92,7 +92,7 @@ pub(super) fn read(
 
 impl<'a> Matrix<'a> {
     fn add(&mut self, line: Word<'a>) -> Result<(), Error> {
-        let words: Vec<_> = line.words().collect();
+        let words: Vec<_> = line.words().take(MOST_WORDS).collect();
         let Some((first, rest)) = words.split_first() else { return Ok(()) };
         if let Some(ends) = first.split_once("->") {
             let values = fields::read(rest, ATTRIBUTES)?;
@@ -106,6 +106,7 @@ impl<'a> Matrix<'a> {
         } else if HEADER.contains(&first.text) {
             fields::read(&words, HEADER)?;
             self.header.extend(words);
+            fields::read(&self.header, HEADER)?;
         } else {
             let remedy = "write a flow, as in `0->1 start 0 size 1000`; or, if the file was \
                           truncated, copy it again";
