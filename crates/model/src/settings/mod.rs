@@ -23,7 +23,7 @@ pub use routing::{Balance, RoutingSettings};
 pub use switch::{EcnSettings, SwitchSettings};
 pub use watchdog::{WatchdogAction, WatchdogSettings};
 
-use crate::invalid::{Invalid, require_positive};
+use crate::invalid::{Invalid, require, require_positive};
 use crate::units::{Bytes, Duration};
 
 /// Everything about a fabric but its shape, its load and its scheme.
@@ -90,6 +90,8 @@ impl Settings {
         if let Some(delay) = self.dependencies.notice_delay {
             require_positive(delay, "dependencies.notice_delay")?;
         }
-        require_positive(self.records.queue_interval, "records.queue_interval")
+        // A run can neither write its samples out nor be stopped more often than every 100 µs.
+        let is_sparse = self.records.queue_interval >= Duration::from_nanos(100);
+        require(is_sparse, "records.queue_interval", "at least 100ns")
     }
 }

@@ -26,6 +26,7 @@ pub(super) fn read(source: &Arc<Source>, topology: &Topology) -> Result<Vec<Faul
     let mut faults = Vec::new();
     for line in lines {
         faults.extend(line.read(|text| Ok(listed(text)?.expand(topology)?))?);
+        line.read(|_| super::require_few(faults.len()))?;
     }
     Ok(faults)
 }

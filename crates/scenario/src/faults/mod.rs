@@ -22,6 +22,8 @@ pub(crate) const FAULT_KEYS: [&str; 3] = ["faults", "fault_file", "random_faults
 
 /// The most faults that one table may make.
 const MOST: u32 = 100_000;
+/// The most in a scenario, since every node looks through all of them.
+const MOST_IN_ALL: usize = 1_000_000;
 
 /// What goes wrong in a scenario.
 #[derive(Debug, Clone, Default, Serialize, Deserialize, JsonSchema)]
@@ -89,9 +91,13 @@ impl Faults {
         let mut faults = Vec::new();
         for (listed, table) in self.faults.iter().zip(root.items("faults")) {
             faults.extend(listed.expand(topology).map_err(|invalid| table.blame(invalid))?);
+            require_few(faults.len()).map_err(|error| error.at(&table.place))?;
         }
+        let mut drawn = 0;
         for (random, table) in self.random_faults.iter().zip(root.items("random_faults")) {
             random.validate(topology).map_err(|invalid| table.blame(invalid))?;
+            drawn += random.count as usize;
+            require_few(faults.len() + drawn).map_err(|error| error.at(&table.place))?;
         }
         if let Some(name) = &mut self.fault_file {
             faults.extend(csv::read(&inputs.import(name, root.place_of("fault_file"))?, topology)?);
@@ -104,6 +110,13 @@ impl Faults {
         let tables = (0..).zip(&self.random_faults);
         tables.flat_map(move |(number, table)| table.draw(topology, seed, number))
     }
+}
+
+fn require_few(faults: usize) -> Result<(), Error> {
+    if faults <= MOST_IN_ALL {
+        return Ok(());
+    }
+    Err(Error::new(format!("by here there are over {MOST_IN_ALL} faults"), "use fewer"))
 }
 
 impl Kind {

@@ -16,7 +16,7 @@ use super::{Kind, MOST};
 #[serde(deny_unknown_fields)]
 pub(super) struct RandomFaults {
     /// How many.
-    count: u32,
+    pub count: u32,
     /// Each is one of these, with equal chances. By default, any.
     #[serde(default = "all_kinds")]
     kinds: Vec<Kind>,

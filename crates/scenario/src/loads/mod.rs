@@ -33,6 +33,10 @@ use training::Training;
 /// The lists of tables that describe traffic.
 pub(crate) const LOAD_KEYS: [&str; 4] = ["training", "reads", "background", "flows"];
 
+/// Of jobs and reads, each of which gets a row even if it is never sent. It is twice those of a ring
+/// all-reduce over 32,768 hosts.
+const MOST_MESSAGES: u64 = 1 << 32;
+
 /// The loads that make their own messages.
 #[derive(Debug, Clone, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(default)]
@@ -55,6 +59,7 @@ struct Draft<'a> {
     tags: Tags,
     loads: Vec<Load>,
     next_id: u64,
+    messages: u64,
 }
 
 impl Generators {
@@ -82,6 +87,7 @@ impl Generators {
             tags: Tags::starting_with(&listed.tags),
             loads: Vec::new(),
             next_id: listed.flows.tally().next_id,
+            messages: 0,
         };
         for (jobs, table) in self.training.iter().zip(root.items("training")) {
             jobs.add_to(&mut draft, table, nic.connections.per_pair(), seed)?;
@@ -105,7 +111,16 @@ impl Draft<'_> {
         let first_id = MessageId(self.next_id);
         let load = Load { tag: self.tags.id(tag), priority, first_id, hosts, kind };
         let (operations, ids_each) = load.operations().unwrap_or((1, load.hosts.len() as u64));
-        self.next_id = self.id_after(operations.saturating_mul(ids_each))?;
+        let messages = operations.saturating_mul(ids_each);
+        self.messages = self.messages.saturating_add(messages);
+        if self.messages > MOST_MESSAGES {
+            let problem = format!("by here the run has up to {} messages", self.messages);
+            return Err(Error::new(
+                problem,
+                "use fewer iterations, reads or hosts, for under 2^32",
+            ));
+        }
+        self.next_id = self.id_after(messages)?;
         self.loads.push(load);
         Ok(())
     }

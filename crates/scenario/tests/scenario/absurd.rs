@@ -33,3 +33,33 @@ fn an_endless_record_is_refused_in_every_format() {
         assert_refused(with_file(file, "flows = [{ file = 'file' }]"), "file:2", words);
     }
 }
+
+#[test]
+fn faults_are_counted_over_all_tables() {
+    let flapping = "[[faults]]\nkind = 'crash'\na = 0\nat = '1s'\ntimes = 100000\nevery = '1s'\n";
+    let random = "[[random_faults]]\ncount = 100000\nwithin = '1s'\nlongest = '1s'\n\n\n";
+    for table in [flapping, random] {
+        assert!(load(&format!("{SMALL}{}", table.repeat(10)), &[]).is_ok());
+        let refused = load(&format!("{SMALL}{}", table.repeat(5000)), &[]);
+        assert_refused(refused, "s.toml:68", "over 1000000 faults");
+    }
+}
+
+#[test]
+fn thousands_of_labels_are_sent_to_a_sweep() {
+    let labels = String::from_iter((0..2000).map(|it| format!("scheme.l{it}.base = 'hpcc'\n")));
+    assert_refused(load(&(labels + SMALL), &[]), "s.toml:1", "use `sweep`");
+}
+
+#[test]
+fn a_job_that_could_never_be_written_down_is_refused() {
+    let job = |iterations| format!("training=[{{ranks='5-7',bytes='1B',iterations={iterations}}}]");
+    assert!(load(SMALL, &[&job(1_000_000), "reads=[]"]).is_ok());
+    assert_refused(load(SMALL, &[&job(u32::MAX), "reads=[]"]), &job(u32::MAX), "messages");
+}
+
+#[test]
+fn queues_are_not_sampled_every_picosecond() {
+    let set = "records.queue_interval=1ps";
+    assert_refused(load(SMALL, &[set]), set, "at least 100ns");
+}
