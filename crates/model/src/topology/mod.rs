@@ -172,7 +172,7 @@ impl Topology {
     }
 
     /// Whether routes lead to `node` itself, and not to the one switch that it is on.
-    pub(crate) fn is_anchor(&self, node: NodeId) -> bool {
+    pub fn is_anchor(&self, node: NodeId) -> bool {
         self.address(node).last_hop.is_none()
     }
 

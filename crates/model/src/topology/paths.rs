@@ -86,7 +86,7 @@ impl<'a> Paths<'a> {
         let topology = self.topology;
         let first_hop = |&host: &NodeId| topology.ports(host).first().map(|port| cost(port.cable));
         // Only the two furthest hosts on each anchor can be the ends of the longest path.
-        let mut hosts: Vec<_> = topology.hosts().collect();
+        let mut hosts: Vec<_> = topology.hosts().filter(|host| first_hop(host).is_some()).collect();
         let anchor = |host: &NodeId| topology.address(*host).anchor;
         hosts.sort_by_cached_key(|host| (anchor(host), std::cmp::Reverse(first_hop(host))));
         let groups: Vec<_> = hosts.chunk_by(|a, b| anchor(a) == anchor(b)).collect();

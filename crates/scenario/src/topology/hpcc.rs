@@ -54,7 +54,21 @@ pub(super) fn read(source: &Arc<Source>, change: CableChange) -> Result<Topology
         }
         links.push(link);
     }
-    Ok(Topology::new(&is_switch, &links))
+    let topology = Topology::new(&is_switch, &links);
+    first.read(|_| check_routes(&topology)).map(|()| topology)
+}
+
+/// Routing tables have an entry for each switch, and for each host that is not on just one switch.
+fn check_routes(topology: &Topology) -> Result<(), Error> {
+    const MOST: usize = 1 << 16;
+    match topology.nodes().filter(|&node| topology.is_anchor(node)).count() {
+        _ if topology.node_count() == 0 => Err(Error::new("there are no nodes", "add some")),
+        ..=MOST => Ok(()),
+        count => Err(Error::new(
+            format!("{count} nodes are switches, or hosts with no link or with several"),
+            format!("check the number of nodes; at most {MOST} may need routes of their own"),
+        )),
+    }
 }
 
 fn node(word: Word, nodes: u64) -> Result<NodeId, Error> {

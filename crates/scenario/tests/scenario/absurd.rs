@@ -63,3 +63,17 @@ fn queues_are_not_sampled_every_picosecond() {
     let set = "records.queue_interval=1ps";
     assert_refused(load(SMALL, &[set]), set, "at least 100ns");
 }
+
+#[test]
+fn a_topology_file_cannot_have_a_million_loose_hosts_or_none_at_all() {
+    let with_topology = |topology: &str| {
+        let folder = Folder::new();
+        folder.write("t.txt", topology);
+        let reads = "reads = [{ servers = '0', clients = '1', bytes = '1B' }]";
+        folder.load(&format!("topology = {{ kind = 'file', file = 't.txt' }}\n{reads}"), &[])
+    };
+    let pair_among = |nodes| format!("{nodes} 1 2\n2\n0 2 1Gbps 1us 0\n1 2 1Gbps 1us 0\n");
+    assert!(with_topology(&pair_among(60_000)).is_ok());
+    assert_refused(with_topology(&pair_among(1_000_000)), "t.txt:1", "check the number of nodes");
+    assert_refused(with_topology("0 0 0\n"), "t.txt:1", "no nodes");
+}
