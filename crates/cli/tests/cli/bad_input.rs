@@ -135,3 +135,9 @@ fn the_wrong_file_or_folder_is_answered_with_the_right_one() {
     refused(&desk, "run scenario.toml --out o").complains("--resume");
     refused(&desk, "runs list --cluster o").complains("there is no o/cluster.toml; `cluster up");
 }
+
+#[test]
+fn a_million_threads_is_only_a_ceiling() {
+    let desk = Desk::with_scenario(INCAST);
+    desk.call("run scenario.toml --scheme hpcc --threads 1000000").exits(0);
+}
