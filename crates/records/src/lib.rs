@@ -26,7 +26,7 @@ mod tables;
 mod writer;
 
 pub use error::Error;
-pub use folder::{run_dir, treat_folders_as_scratch};
+pub use folder::{read_plain, run_dir, treat_folders_as_scratch};
 pub use loaded::Table;
 pub use lock::FolderLock;
 pub use long::{Bookmark, LongTable};

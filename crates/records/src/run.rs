@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use crate::error::{At, Error};
-use crate::folder::{SCENARIO, STAGING_PREFIX, SUMMARY, table_path};
+use crate::folder::{SCENARIO, STAGING_PREFIX, SUMMARY, read_plain, table_path};
 use crate::tables::open::export_by_name;
 use crate::{Row, Rows, Summary};
 
@@ -22,7 +22,7 @@ impl Run {
     /// Opens the run in `dir`.
     pub fn open(dir: &Path) -> Result<Self, Error> {
         let path = dir.join(SUMMARY);
-        let json = match fs::read(&path) {
+        let json = match read_plain(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 return Err(Error::NotARun(dir.to_owned()));
             }

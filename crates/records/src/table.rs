@@ -19,7 +19,7 @@ use serde::Serialize;
 
 use crate::column::position;
 use crate::error::{At, Error};
-use crate::folder::table_path;
+use crate::folder::{open_plain, table_path};
 use crate::tables::open::Tables;
 
 /// The most rows of a table that a writer or a streaming reader holds in memory.
@@ -285,7 +285,7 @@ pub struct Rows<R> {
 
 impl<R: Row> Rows<R> {
     pub(crate) fn open(path: &Path) -> Result<Self, Error> {
-        let file = SerializedFileReader::new(File::open(path).reading(path)?).reading(path)?;
+        let file = SerializedFileReader::new(open_plain(path).reading(path)?).reading(path)?;
         let schema = file.metadata().file_metadata().schema_descr();
         if let Some(name) = R::COLUMNS.iter().find(|name| position(schema, name).is_none()) {
             let cause = format!("its columns are not those of a `{}` table: no `{name}`", R::TABLE);

@@ -182,3 +182,17 @@ fn a_truncated_or_swapped_table_is_an_error_that_names_it() {
     assert!(csv(&run, "nodes").unwrap_err().contains("nodes.parquet"));
     assert!(csv(&run, "drops").unwrap_err().contains("drops.parquet: its columns are not"));
 }
+
+#[test]
+fn a_device_in_the_place_of_a_file_is_refused_and_not_read_for_ever() {
+    let out = tempdir().unwrap();
+    let dir = out.path().join("run");
+    let run = finish(start(&dir), &dir);
+    for name in ["summary.json", "nodes.parquet"] {
+        fs::remove_file(dir.join(name)).unwrap();
+        std::os::unix::fs::symlink("/dev/zero", dir.join(name)).unwrap();
+    }
+
+    assert!(Run::open(&dir).unwrap_err().to_string().contains("not a plain file"));
+    assert!(csv(&run, "nodes").unwrap_err().contains("not a plain file"));
+}

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::{fs, io};
 
-use fabric_records::{Run, Summary};
+use fabric_records::{Run, Summary, read_plain};
 use toml::{Table, Value};
 
 /// What every run in a comparison must have in common.
@@ -56,7 +56,7 @@ pub fn comparable_groups(runs: impl IntoIterator<Item = Run>) -> Vec<Vec<Run>> {
 
 /// A run's resolved scenario in two parts. The second may differ between schemes.
 fn inputs(run: &Run) -> Option<(Shared, Table)> {
-    let mut whole: Table = fs::read_to_string(run.scenario()).ok()?.parse().ok()?;
+    let mut whole: Table = toml::from_slice(&read_plain(&run.scenario()).ok()?).ok()?;
     whole.retain(|key, _| !["seed", "schemes", "requirements"].contains(&key));
     let is_shared = |(key, value): &(String, Value)| key == "topology" || !value.is_table();
     let (scenario, own) = whole.into_iter().partition(is_shared);
@@ -70,7 +70,7 @@ fn input_files(run: &Run) -> io::Result<BTreeMap<OsString, Vec<u8>>> {
     for entry in fs::read_dir(&run.dir)? {
         let name = entry?.file_name();
         if name.as_encoded_bytes().starts_with(b"input-") {
-            files.insert(name.clone(), fs::read(run.dir.join(name))?);
+            files.insert(name.clone(), read_plain(&run.dir.join(name))?);
         }
     }
     Ok(files)
