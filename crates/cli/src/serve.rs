@@ -56,7 +56,8 @@ pub fn serve(args: &Args) -> Outcome {
 
 impl Args {
     fn certificate(&self) -> Result<Option<KeyPair>, Failure> {
-        let read = |path| std::fs::read_to_string(path).map_err(|error| unreadable(path, error));
+        let read =
+            |path| fabric_study::read_small_text(path).map_err(|error| unreadable(path, error));
         if let Some((cert, key)) = self.cert.as_deref().zip(self.key.as_deref()) {
             return Ok(Some(KeyPair { certificate: read(cert)?, key: read(key)? }));
         }

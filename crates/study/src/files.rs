@@ -1,6 +1,6 @@
 //! Small files that a crash leaves whole or not at all.
 
-use std::io::{ErrorKind, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::path::Path;
 
 use fabric_records::FolderLock;
@@ -28,6 +28,14 @@ pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, E
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         read => serde_json::from_slice(&read.at(path)?).at(path),
     }
+}
+
+/// Reads a file that a user wrote by hand. It may be a pipe, but not an endless one.
+pub fn read_small_text(path: &Path) -> io::Result<String> {
+    const MOST_BYTES: u64 = 1 << 20;
+    let mut file = std::fs::File::open(path)?.take(MOST_BYTES + 1);
+    let text = io::read_to_string(&mut file);
+    if file.limit() == 0 { Err(io::Error::other("it holds more than 1 MiB")) } else { text }
 }
 
 /// Removes a file or a whole folder, if it is there.

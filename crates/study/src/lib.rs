@@ -26,6 +26,7 @@ mod values;
 
 pub use error::Error;
 pub use execute::{Measured, Ready};
+pub use files::read_small_text;
 pub use gauge::Gauge;
 pub use job::{Attachment, BUILD, Job, JobMaker, Key};
 pub use local::{Keep, Local};

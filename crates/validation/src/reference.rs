@@ -102,7 +102,9 @@ fn completions(path: &Path, flows: &[Flow]) -> Result<Vec<Completion>, Error> {
 }
 
 fn contents(path: &Path) -> Result<Vec<u8>, Error> {
-    let bytes = std::fs::read(path).map_err(|error| Error::about(path, error))?;
+    let mut bytes = Vec::new();
+    let read = std::fs::File::open(path).and_then(|it| it.take(MOST_BYTES).read_to_end(&mut bytes));
+    read.map_err(|error| Error::about(path, error))?;
     if path.extension().is_none_or(|extension| extension != "gz") {
         return Ok(bytes);
     }

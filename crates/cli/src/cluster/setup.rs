@@ -62,6 +62,6 @@ pub fn setup(args: Args) -> Outcome {
 }
 
 fn read(path: &Path) -> Result<String, Failure> {
-    std::fs::read_to_string(path)
+    fabric_study::read_small_text(path)
         .map_err(|error| Failure::bad_input(format!("cannot read {}: {error}", path.display())))
 }

@@ -141,3 +141,11 @@ fn a_million_threads_is_only_a_ceiling() {
     let desk = Desk::with_scenario(INCAST);
     desk.call("run scenario.toml --scheme hpcc --threads 1000000").exits(0);
 }
+
+#[test]
+fn an_endless_file_of_settings_is_refused() {
+    let desk = Desk::with_scenario(INCAST);
+    for args in ["sweep --plan /dev/zero", "cluster status --cluster /dev/zero"] {
+        refused(&desk, args).complains("more than 1 MiB");
+    }
+}
