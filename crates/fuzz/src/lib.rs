@@ -24,6 +24,7 @@ pub const TARGETS: &[Target] = &[
     files::imports::SIZES,
     files::imports::FAULTS,
     files::reference::TARGET,
+    files::parquet::TARGET,
     files::folder::TARGET,
     files::cells::TARGET,
     wires::frames::TARGET,

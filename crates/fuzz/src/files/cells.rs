@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::path::Path;
 use std::sync::Arc;
 
-use fabric_records::{Run, TABLES};
+use fabric_records::{Run, Summary, TABLES};
 use parquet::data_type::{ByteArray, ByteArrayType, Int64Type};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
@@ -21,7 +21,7 @@ pub const TARGET: Target = Target {
     words: Vec::new,
 };
 
-const MOST_EDITS: usize = 8;
+const MOST_EDITS: usize = 12;
 const WORDS: &str = "delivered failed unfinished overflow watchdog ttl host leaf core link_down \
     crash freeze deadlock storm bystander finished incomplete interrupted é";
 
@@ -32,9 +32,10 @@ fn run(input: &[u8]) {
     let dir = folder::good_folder();
     let run = Run::open(dir.path()).unwrap();
     for &edit in input.as_chunks().0.iter().take(MOST_EDITS) {
-        match TABLES.get(usize::from(edit[0]) % (TABLES.len() + 1)) {
+        match TABLES.get(usize::from(edit[0]) % (TABLES.len() + 3)) {
             Some(table) => edit_table(&run, table, edit),
-            None => edit_summary(&run.dir.join("summary.json"), edit),
+            None if edit[1] < 240 => edit_summary(&run.dir.join("summary.json"), edit),
+            None => change_fabric(&run, edit[4]),
         }
     }
     folder::read_every_way(dir.path());
@@ -44,7 +45,7 @@ fn pick<T: Clone>(choices: &[T], byte: u8) -> T {
     choices[usize::from(byte) % choices.len()].clone()
 }
 
-fn edit_table(run: &Run, table: &str, [_, row, column, action, value]: Edit) {
+pub fn edit_table(run: &Run, table: &str, [_, row, column, action, value]: Edit) {
     let mut csv = Vec::new();
     _ = run.export_csv(table, &mut csv);
     let cells = |line: &str| Vec::from_iter(line.split(',').map(str::to_owned));
@@ -66,7 +67,20 @@ fn edit_table(run: &Run, table: &str, [_, row, column, action, value]: Edit) {
         _ => rows.truncate(row),
     }
     super::narrate((table, row, &names[column], action % 8, rows.get(row)));
-    write_table(&run.dir.join(format!("{table}.parquet")), &names, &rows).unwrap();
+    let path = run.dir.join(format!("{table}.parquet"));
+    let before = fs::read(&path).unwrap();
+    write_table(&path, &names, &rows).unwrap();
+    // A table that is refused would hide every other edit.
+    if run.export_csv(table, std::io::sink()).is_err() {
+        fs::write(path, before).unwrap();
+    }
+}
+
+fn change_fabric(run: &Run, hosts: u8) {
+    super::narrate(("hosts", hosts % 32));
+    let star = format!("topology = {{ kind = 'star', hosts = {} }}", hosts % 32);
+    let load = "reads = [{ servers = 1, clients = 1, bytes = '1B' }]";
+    fs::write(run.scenario(), format!("{star}\n{load}")).unwrap();
 }
 
 fn is_text(column: &str) -> bool {
@@ -115,6 +129,8 @@ fn edit_summary(path: &Path, [_, field, _, action, value]: Edit) {
         2 => pick(&words(WORDS), value).into(),
         _ => pick(&words("null true false -1.0 1e308"), value).parse().unwrap(),
     };
-    super::narrate(summary.to_string());
-    fs::write(path, summary.to_string()).unwrap();
+    if serde_json::from_value::<Summary>(summary.clone()).is_ok() {
+        super::narrate(summary.to_string());
+        fs::write(path, summary.to_string()).unwrap();
+    }
 }

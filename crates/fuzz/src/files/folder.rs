@@ -1,12 +1,13 @@
-//! A run folder with one damaged file. The first byte says which, and the rest is its contents.
+//! A run folder whose `summary.json` or `scenario.toml` is damaged.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 use std::time::Duration;
 use std::{fs, io};
 
 use fabric_export::Timeline;
-use fabric_records::{Run, TABLES};
+use fabric_records::{Run, Summary};
 use fabric_report::Comparison;
 use fabric_report::explain::Journey;
 use fabric_validation::Export;
@@ -15,22 +16,21 @@ use super::{EDGES, trial};
 use crate::{Target, words};
 
 pub const TARGET: Target = Target {
-    name: "folder",
+    name: "summary",
     run,
-    seeds: || (0..).zip(&*GOOD).map(|(which, (_, it))| [&[which], &it[..]].concat()).collect(),
+    seeds: || TEXTS.map(|name| GOOD[Path::new(name)].clone()).into(),
     words: || words(EDGES),
 };
 
-/// The files of a good run, in order of name.
-static GOOD: LazyLock<Vec<(PathBuf, Vec<u8>)>> = LazyLock::new(|| {
+const TEXTS: [&str; 2] = ["summary.json", "scenario.toml"];
+
+/// The files of a good run.
+static GOOD: LazyLock<BTreeMap<PathBuf, Vec<u8>>> = LazyLock::new(|| {
     let out = tempfile::tempdir().unwrap();
     let scenario = trial::load(&trial::request("busy.toml"), None).unwrap();
     let run = trial::run_for(&scenario, &out.path().join("run"), Duration::MAX);
     let files = fs::read_dir(run.dir).unwrap().map(Result::unwrap);
-    let mut files: Vec<(PathBuf, _)> =
-        Vec::from_iter(files.map(|it| (it.file_name().into(), fs::read(it.path()).unwrap())));
-    files.sort();
-    files
+    files.map(|it| (it.file_name().into(), fs::read(it.path()).unwrap())).collect()
 });
 
 pub fn good_folder() -> tempfile::TempDir {
@@ -40,12 +40,14 @@ pub fn good_folder() -> tempfile::TempDir {
 }
 
 fn run(input: &[u8]) {
-    let Some((&which, contents)) = input.split_first() else { return };
-    let (name, _) = &GOOD[usize::from(which) % GOOD.len()];
-    if !super::scenario::has_large_topology(contents) {
-        super::narrate(name);
+    let is_summary = serde_json::from_slice::<Summary>(input).is_ok();
+    let is_scenario = || {
+        !super::scenario::has_large_topology(input)
+            && trial::load(&trial::request("s.toml"), Some(("s.toml", input))).is_some()
+    };
+    if is_summary || is_scenario() {
         let dir = good_folder();
-        fs::write(dir.path().join(name), contents).unwrap();
+        fs::write(dir.path().join(TEXTS[usize::from(!is_summary)]), input).unwrap();
         read_every_way(dir.path());
     }
 }
@@ -54,7 +56,6 @@ fn run(input: &[u8]) {
 pub fn read_every_way(dir: &Path) {
     let Ok(run) = Run::open(dir) else { return };
     let runs = std::slice::from_ref(&run);
-    TABLES.iter().for_each(|table| _ = run.export_csv(table, io::sink()));
     _ = fabric_check::check(&run).map(|judgement| judgement.to_string());
     _ = Comparison::of(runs).inspect(trial::report);
     // Long tables are streamed, by other code.

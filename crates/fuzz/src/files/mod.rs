@@ -3,6 +3,7 @@
 pub mod cells;
 pub mod folder;
 pub mod imports;
+pub mod parquet;
 pub mod reference;
 pub mod scenario;
 pub mod settings;

@@ -71,14 +71,20 @@ fn run(input: &[u8]) {
         let Key { path, values } = keys[usize::from(u16::from_le_bytes([low, high])) % keys.len()];
         format!("{path}={}", values[usize::from(value) % values.len()])
     };
-    let sets: Vec<_> = rest.as_chunks().0.iter().take(MOST_SETTINGS).map(assign).collect();
-    super::narrate((scheme, &sets));
-
     let is_large = |set: &String| set.starts_with("topology.") && set.ends_with("=65535");
-    let request = Request { schemes: vec![scheme.into()], sets, ..trial::request("busy.toml") };
-    if !request.sets.iter().any(is_large)
-        && let Some(scenario) = trial::load(&request, None)
-    {
-        trial::exercise(&scenario);
+    let sets = rest.as_chunks().0.iter().take(MOST_SETTINGS).map(assign);
+
+    // Keeping those that are accepted lets the extremes pile up.
+    let mut request = Request { schemes: vec![scheme.into()], ..trial::request("busy.toml") };
+    let mut accepted = trial::load(&request, None).expect("the sample suits every scheme");
+    for set in sets.filter(|set| !is_large(set)) {
+        super::narrate(("try", &set));
+        request.sets.push(set);
+        match trial::load(&request, None) {
+            Some(scenario) => accepted = scenario,
+            None => drop(request.sets.pop()),
+        }
     }
+    super::narrate((scheme, &request.sets));
+    trial::exercise(&accepted);
 }

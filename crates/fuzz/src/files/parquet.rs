@@ -1,0 +1,27 @@
+//! The bytes of one table.
+
+use std::{fs, io};
+
+use fabric_records::{Run, Summary, TABLES};
+
+use super::{cells, folder};
+use crate::Target;
+
+pub const TARGET: Target = Target { name: "parquet", run, seeds, words: Vec::new };
+
+/// As we write it, and without compression, so that damage reaches the decoders.
+fn seeds() -> Vec<Vec<u8>> {
+    let dir = folder::good_folder();
+    let (run, path) = (Run::open(dir.path()).unwrap(), dir.path().join("messages.parquet"));
+    let ours = fs::read(&path).unwrap();
+    let keep_three_rows = [0, 3, 0, 7, 0];
+    cells::edit_table(&run, TABLES[0], keep_three_rows);
+    vec![ours, fs::read(path).unwrap()]
+}
+
+fn run(input: &[u8]) {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("messages.parquet"), input).unwrap();
+    let run = Run { dir: dir.path().into(), summary: Summary::default() };
+    _ = run.export_csv("messages", io::sink());
+}
