@@ -57,10 +57,16 @@ fn write_completions(run: &Run, out: &mut impl Write) -> Result<(), Error> {
     let to_port = destination_port(fabric.seed);
 
     messages.sort_by_key(|message| (message.acked_ns, message.id));
-    for MessageRow { src, dst, bytes, connection, start_ns, acked_ns, .. } in messages {
+    for MessageRow { id, src, dst, bytes, connection, start_ns, acked_ns, .. } in messages {
         let (Some(start), Some(acked)) = (start_ns, acked_ns) else { continue };
-        let (from_port, took) = (ports[&(src, dst, connection)], acked - start);
+        let from_port = ports.get(&(src, dst, connection));
         let (src, dst) = (NodeId(src), NodeId(dst));
+        let fits = fabric.topology.is_host(src) && fabric.topology.is_host(dst);
+        let (Some(from_port), Some(took), true) =
+            (from_port, acked.checked_sub(start), fits && Bytes(bytes) <= Bytes::LARGEST)
+        else {
+            return Err(Error::about(&run.dir, format!("message {id} cannot be of this run")));
+        };
         let ideal = ideal_ns(&paths.between(src, dst), Bytes(bytes), &fabric.settings.packet);
         let (src, dst) = (address(src), address(dst));
         writeln!(out, "{src:08x} {dst:08x} {from_port} {to_port} {bytes} {start} {took} {ideal}")
