@@ -41,7 +41,7 @@ impl Attempts<'_> {
         let (earlier_attempts, mut attempts) = (outline.attempts, 1);
         let mut summary = loop {
             let lost = match self.attempt(&mut writer, &outline, helpers) {
-                Err(Error::ProcessLost(lost)) => lost,
+                Err(error @ (Error::ProcessLost(_) | Error::Unlisted)) => error.to_string(),
                 outcome => break outcome?,
             };
             writer.restart()?;

@@ -11,6 +11,10 @@ use crate::crew::Crew;
 use crate::stop::{End, Stop, Waits};
 use crate::{Error, Watch};
 
+/// At its end a run lists every message that it has yet to send. For a long one that is stopped
+/// early, that would take minutes and all the memory there is.
+const MOST_LISTED_WHEN_STOPPED: u64 = 1 << 24;
+
 pub(crate) struct Conductor<'a> {
     pub experiment: &'a Experiment,
     pub clerk: Clerk<'a>,
@@ -43,6 +47,9 @@ impl Conductor<'_> {
                 break (End::Interrupted, census, now);
             }
         };
+        if end == End::Interrupted && experiment.planned_messages() > MOST_LISTED_WHEN_STOPPED {
+            return Err(Error::Unlisted);
+        }
         // No checkpoint follows, so the log can end here.
         clerk.keeper = None;
         clerk.add(crew.finish(now)?.records)?;

@@ -69,6 +69,9 @@ pub enum Error {
     /// A process could not be started, died or fell silent.
     #[error("{0}")]
     ProcessLost(String),
+    /// It was stopped with too much still to do. Callers see only its summary.
+    #[error("it has too many messages to list the unsent ones, so its tables are empty")]
+    Unlisted,
     /// Another machine hung up or fell silent. The run can go on from a checkpoint, on a new mesh.
     #[error("{0}")]
     MachineLost(String),

@@ -88,6 +88,12 @@ impl Experiment {
         Ok(Self { fabric, flows, steps, tags })
     }
 
+    /// The most messages that its jobs and reads will make.
+    pub fn planned_messages(&self) -> u64 {
+        let plans = self.fabric.loads.iter().filter_map(Load::operations);
+        plans.map(|(operations, ids_each)| operations * ids_each).sum()
+    }
+
     /// The payload of all messages; for background traffic, its expected value.
     pub fn expected_payload(&self) -> f64 {
         let topology = &self.fabric.topology;

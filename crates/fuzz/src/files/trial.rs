@@ -93,6 +93,7 @@ fn is_small(experiment: &Experiment) -> bool {
     let offered = experiment.expected_payload() / sizes.payload.as_f64();
     fabric.topology.cables().count() <= 400
         && fabric.topology.node_count() <= 100
+        && experiment.planned_messages() <= 20_000
         && fabric.faults.len() <= 1000
         && packets.min(offered * 10.0) <= MOST_PACKETS
 }
