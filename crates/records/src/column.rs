@@ -27,6 +27,14 @@ impl Value<'_> {
         if is_unsigned || stored >= 0 { Self::Number(bits) } else { Self::Impossible }
     }
 
+    fn up_to(self, largest: u64) -> Self {
+        if matches!(self, Self::Number(number) if number > largest) {
+            Self::Impossible
+        } else {
+            self
+        }
+    }
+
     fn of_float(stored: f64) -> Self {
         match stored as u64 {
             _ if stored.is_nan() => Self::Null,
@@ -59,16 +67,16 @@ impl Cursor {
 
     /// The cells of the next `rows` rows.
     pub fn take<C: Cell>(&mut self, rows: usize) -> Result<Vec<C>> {
-        let is_unsigned = self.is_unsigned;
+        let (is_unsigned, largest) = (self.is_unsigned, crate::plausible::largest(self.name));
         let cells = match &mut self.reader {
             ColumnReader::Int32ColumnReader(reader) => read(reader, rows, |&stored| {
                 Value::of_integer(stored.into(), stored.cast_unsigned().into(), is_unsigned)
             }),
             ColumnReader::Int64ColumnReader(reader) => read(reader, rows, |&stored| {
-                Value::of_integer(stored, stored.cast_unsigned(), is_unsigned)
+                Value::of_integer(stored, stored.cast_unsigned(), is_unsigned).up_to(largest)
             }),
             ColumnReader::DoubleColumnReader(reader) => {
-                read(reader, rows, |&stored| Value::of_float(stored))
+                read(reader, rows, |&stored| Value::of_float(stored).up_to(largest))
             }
             ColumnReader::ByteArrayColumnReader(reader) => {
                 read(reader, rows, |stored| Value::Text(stored.data()))

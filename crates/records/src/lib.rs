@@ -19,6 +19,7 @@ mod lock;
 mod long;
 mod pause_order;
 mod pile;
+mod plausible;
 mod run;
 mod summary;
 mod table;

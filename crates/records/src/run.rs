@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use crate::error::{At, Error};
 use crate::folder::{SCENARIO, STAGING_PREFIX, SUMMARY, read_plain, table_path};
 use crate::tables::open::export_by_name;
-use crate::{Row, Rows, Summary};
+use crate::{Row, Rows, Summary, plausible};
 
 /// A run folder. Its tables are read only when asked for.
 #[derive(Clone, Debug)]
@@ -28,7 +28,9 @@ impl Run {
             }
             read => read.reading(&path)?,
         };
-        Ok(Self { dir: dir.to_owned(), summary: serde_json::from_slice(&json).reading(&path)? })
+        let summary = serde_json::from_slice(&json).reading(&path)?;
+        plausible::check("", &serde_json::from_slice(&json).reading(&path)?).reading(&path)?;
+        Ok(Self { dir: dir.to_owned(), summary })
     }
 
     /// Opens `dir` if it is a run, and otherwise every run below it, in order of parent folder and

@@ -36,7 +36,7 @@ fn message(id: u64) -> MessageRow {
         id,
         src: u32::MAX,
         dst: 7,
-        bytes: u64::MAX - id,
+        bytes: (1 << 55) - id,
         priority: 3,
         tag: "a,\"é\"".into(),
         connection: started(5),
@@ -82,8 +82,8 @@ fn csv_has_the_fixed_headers_and_empty_cells_for_nulls() {
     assert_eq!(
         csv(&run, "messages").unwrap(),
         r#"id,src,dst,bytes,priority,tag,connection,sequence,start_ns,delivered_ns,acked_ns,ideal_ns,outcome
-0,4294967295,7,18446744073709551615,3,"a,""é""",,,,,,15,unfinished
-1,4294967295,7,18446744073709551614,3,"a,""é""",5,1,10,20,30,15,delivered
+0,4294967295,7,36028797018963968,3,"a,""é""",,,,,,15,unfinished
+1,4294967295,7,36028797018963967,3,"a,""é""",5,1,10,20,30,15,delivered
 "#
     );
     assert_eq!(
@@ -195,4 +195,22 @@ fn a_device_in_the_place_of_a_file_is_refused_and_not_read_for_ever() {
 
     assert!(Run::open(&dir).unwrap_err().to_string().contains("not a plain file"));
     assert!(csv(&run, "nodes").unwrap_err().contains("not a plain file"));
+}
+
+#[test]
+fn a_figure_that_no_run_can_have_is_refused_but_any_id_or_seed_is_taken() {
+    let out = tempdir().unwrap();
+    let folder = |name: &str, row: MessageRow, summary: Summary| {
+        let writer = start(&out.path().join(name));
+        writer.push(row).unwrap();
+        writer.finish(&summary).unwrap();
+        Run::open(&out.path().join(name)).map_err(|error| error.to_string())
+    };
+
+    let large_id = folder("a", MessageRow { id: u64::MAX, ..message(1) }, finished(u64::MAX));
+    assert_eq!(all::<MessageRow>(&large_id.unwrap())[0].id, u64::MAX);
+    let late = folder("b", MessageRow { acked_ns: Some(u64::MAX), ..message(1) }, finished(1));
+    assert!(csv(&late.unwrap(), "messages").unwrap_err().contains("acked_ns"));
+    let long = folder("c", message(1), Summary { fabric_time_ns: u64::MAX, ..finished(1) });
+    assert!(long.unwrap_err().contains("`fabric_time_ns` cannot be"));
 }

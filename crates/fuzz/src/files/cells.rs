@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::path::Path;
 use std::sync::Arc;
 
-use fabric_records::{Run, Summary, TABLES};
+use fabric_records::{Run, TABLES};
 use parquet::data_type::{ByteArray, ByteArrayType, Int64Type};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
@@ -119,18 +119,21 @@ fn edit_summary(path: &Path, [_, field, _, action, value]: Edit) {
     fn leaves(json: &mut Json) -> Vec<&mut Json> {
         match json {
             Json::Object(fields) => fields.values_mut().flat_map(leaves).collect(),
+            Json::Array(items) => items.iter_mut().flat_map(leaves).collect(),
             leaf => vec![leaf],
         }
     }
-    let mut summary: Json = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
+    let before = fs::read(path).unwrap();
+    let mut summary: Json = serde_json::from_slice(&before).unwrap();
     let mut leaves = leaves(&mut summary);
     *leaves.swap_remove(usize::from(field) % leaves.len()) = match action % 4 {
         0 | 1 => pick(&words(EDGES), value).parse().unwrap(),
         2 => pick(&words(WORDS), value).into(),
         _ => pick(&words("null true false -1.0 1e308"), value).parse().unwrap(),
     };
-    if serde_json::from_value::<Summary>(summary.clone()).is_ok() {
-        super::narrate(summary.to_string());
-        fs::write(path, summary.to_string()).unwrap();
+    super::narrate(("summary", field, action % 4, value));
+    fs::write(path, summary.to_string()).unwrap();
+    if Run::open(path.parent().unwrap()).is_err() {
+        fs::write(path, before).unwrap();
     }
 }
