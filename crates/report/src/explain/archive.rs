@@ -93,7 +93,9 @@ impl Archive<'_> {
 
     /// The parts of `span` that are in each chapter. No two share an instant.
     pub fn by_chapter(&self, span: Span) -> impl Iterator<Item = Span> {
-        let cuts = &self.cuts_ns[self.chapter_at(span.from_ns)..self.chapter_at(span.until_ns)];
+        // Damaged records may end a span before it starts.
+        let chapters = self.chapter_at(span.from_ns)..self.chapter_at(span.until_ns);
+        let cuts = self.cuts_ns.get(chapters).unwrap_or_default();
         let starts = [span.from_ns].into_iter().chain(cuts.iter().copied());
         let ends = cuts.iter().map(|cut| cut - 1).chain([span.until_ns]);
         starts.zip(ends).map(|(from_ns, until_ns)| Span { from_ns, until_ns })
