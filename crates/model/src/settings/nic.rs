@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::HostList;
 use crate::ids::{NodeId, Priority};
-use crate::invalid::{Invalid, require, require_positive};
+use crate::invalid::{Invalid, require};
 use crate::units::text::written_as_text;
 use crate::units::{Bytes, Duration, ParseError, Rate};
 
@@ -173,7 +173,7 @@ impl NicSettings {
         require(self.retransmit_timeout >= shortest, "nic.retransmit_timeout", "at least 1us")?;
         let is_short = self.reorder_window.is_none_or(|window| window < self.retransmit_timeout);
         require(is_short, "nic.reorder_window", "shorter than `nic.retransmit_timeout`")?;
-        require_positive(self.give_up_after, "nic.give_up_after")?;
+        require(self.give_up_after >= shortest, "nic.give_up_after", "at least 1us")?;
         require(self.base_rtt != Some(Duration::ZERO), "nic.base_rtt", "above 0")?;
         let are_moving = self.slow_receivers.iter().all(|slow| slow.rate >= Rate::from_mbps(0.001));
         require(are_moving, "nic.slow_receivers", "a list whose rates are at least 1kbps")

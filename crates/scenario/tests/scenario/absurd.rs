@@ -59,9 +59,10 @@ fn a_job_that_could_never_be_written_down_is_refused() {
 }
 
 #[test]
-fn queues_are_not_sampled_every_picosecond() {
-    let set = "records.queue_interval=1ps";
-    assert_refused(load(SMALL, &[set]), set, "at least 100ns");
+fn no_timer_fires_every_picosecond() {
+    for set in ["records.queue_interval=1ps", "nic.give_up_after=1ps"] {
+        assert_refused(load(SMALL, &[set]), set, "at least 1");
+    }
 }
 
 #[test]
