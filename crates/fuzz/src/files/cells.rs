@@ -137,3 +137,36 @@ fn edit_summary(path: &Path, [_, field, _, action, value]: Edit) {
         fs::write(path, before).unwrap();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use fabric_records::{MessageRow, PauseRow, Row};
+    use fabric_validation::Export;
+
+    use super::*;
+
+    /// Gives every row of a good run this `value` in one column.
+    fn with_all<R: Row>(column: &str, value: &str, then: impl FnOnce(&Run)) {
+        let dir = folder::good_folder();
+        let run = Run::open(dir.path()).unwrap();
+        let column = R::COLUMNS.iter().position(|name| *name == column).unwrap();
+        let value = words(EDGES).iter().position(|edge| edge == value).unwrap();
+        edit_table(&run, R::TABLE, [0, 0, column as u8, 1, value as u8]);
+        then(&run);
+    }
+
+    #[test]
+    fn pauses_that_end_before_they_start_can_be_explained() {
+        with_all::<PauseRow>("until_ns", "2", |run| folder::read_every_way(&run.dir));
+    }
+
+    #[test]
+    fn messages_that_cannot_be_of_their_run_are_not_exported() {
+        for (column, value) in [("acked_ns", "0"), ("dst", "255")] {
+            with_all::<MessageRow>(column, value, |run| {
+                let error = Export::Completions.write(run, std::io::sink()).unwrap_err();
+                assert!(error.to_string().contains("cannot be of this run"));
+            });
+        }
+    }
+}
