@@ -33,6 +33,11 @@ impl<R: Row> Load for LongTable<R> {
 }
 
 impl<R: Row> LongTable<R> {
+    /// The error for a table that does not agree with the rest of its run.
+    pub fn at_odds(&self, problem: String) -> Error {
+        Error::Read(crate::folder::table_path(&self.run.dir, R::TABLE), problem.into())
+    }
+
     /// All of it, if it is in memory.
     pub fn held(&self) -> Option<&Table<R>> {
         self.held.as_ref()

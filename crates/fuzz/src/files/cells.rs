@@ -161,6 +161,15 @@ mod tests {
     }
 
     #[test]
+    fn no_room_is_made_for_the_operations_that_a_summary_only_claims() {
+        let dir = folder::good_folder();
+        let mut run = Run::open(dir.path()).unwrap();
+        run.summary.loads[0].operations = 1 << 50;
+        let error = fabric_report::Comparison::of(&[run]).unwrap_err();
+        assert!(error.to_string().contains("too few rows"));
+    }
+
+    #[test]
     fn messages_that_cannot_be_of_their_run_are_not_exported() {
         for (column, value) in [("acked_ns", "0"), ("dst", "255")] {
             with_all::<MessageRow>(column, value, |run| {

@@ -1,6 +1,6 @@
 //! Gathers messages into the reads and collective iterations that they belong to.
 
-use fabric_records::{Load, MessageRow, Status, Summary};
+use fabric_records::{Error, Load, LongTable, MessageRow, Status, Summary};
 
 use super::elapsed_ns;
 use super::incast::{Shares, throughput};
@@ -72,10 +72,17 @@ pub struct Operations<'a> {
 }
 
 impl<'a> Operations<'a> {
-    pub fn of(summary: &'a Summary) -> Self {
+    /// Refuses a summary that would have it make room for far more than there are `messages`.
+    pub fn of(summary: &'a Summary, messages: &LongTable<MessageRow>) -> Result<Self, Error> {
+        const MOST_WITHOUT_MESSAGES: u64 = 1 << 20;
         let loads = Loads::of(summary);
+        let count = loads.0.iter().map(|it| it.operations).fold(0, u64::saturating_add);
+        if count.saturating_sub(messages.len() as u64) > MOST_WITHOUT_MESSAGES {
+            let problem = format!("it has too few rows for {count} reads and iterations");
+            return Err(messages.at_odds(problem));
+        }
         let by_load = loads.0.iter().map(|it| vec![Operation::default(); it.operations as usize]);
-        Self { by_load: by_load.collect(), loads }
+        Ok(Self { by_load: by_load.collect(), loads })
     }
 
     /// Adds a message to its operation, if it has one.

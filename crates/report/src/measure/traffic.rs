@@ -119,7 +119,7 @@ impl Traffic {
 
     /// The figures of reads and collectives, and the last delivery.
     fn of_operations(summary: &Summary, messages: &LongTable<MessageRow>) -> Result<Self, Error> {
-        let (mut operations, mut last_delivery_ns) = (Operations::of(summary), None);
+        let (mut operations, mut last_delivery_ns) = (Operations::of(summary, messages)?, None);
         messages.for_each(|message| {
             last_delivery_ns = last_delivery_ns.max(message.delivered_ns);
             operations.add(message);
