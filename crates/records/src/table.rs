@@ -2,13 +2,14 @@
 
 use std::fs::File;
 use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use parquet::basic::{Compression, Encoding, Type as Physical};
 use parquet::column::writer::{ColumnCloseResult, ColumnWriter, get_column_writer};
-use parquet::errors::Result as ParquetResult;
+use parquet::errors::{ParquetError, Result as ParquetResult};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::reader::{FileReader, RowGroupReader, SerializedFileReader};
 use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite};
@@ -285,7 +286,8 @@ pub struct Rows<R> {
 
 impl<R: Row> Rows<R> {
     pub(crate) fn open(path: &Path) -> Result<Self, Error> {
-        let file = SerializedFileReader::new(open_plain(path).reading(path)?).reading(path)?;
+        let file = open_plain(path).reading(path)?;
+        let file = decoding(|| SerializedFileReader::new(file)).reading(path)?;
         let schema = file.metadata().file_metadata().schema_descr();
         if let Some(name) = R::COLUMNS.iter().find(|name| position(schema, name).is_none()) {
             let cause = format!("its columns are not those of a `{}` table: no `{name}`", R::TABLE);
@@ -304,9 +306,14 @@ impl<R: Row> Rows<R> {
     }
 
     pub(crate) fn group(&self, index: usize) -> Result<Vec<R>, Error> {
-        let group = self.file.get_row_group(index);
-        group.and_then(|group| R::read_group(&*group)).reading(&self.path)
+        decoding(|| R::read_group(&*self.file.get_row_group(index)?)).reading(&self.path)
     }
+}
+
+/// The library's decoders panic at some damage.
+fn decoding<T>(decode: impl FnOnce() -> ParquetResult<T>) -> ParquetResult<T> {
+    let damaged = |_| Err(ParquetError::General("the file is damaged".into()));
+    catch_unwind(AssertUnwindSafe(decode)).unwrap_or_else(damaged)
 }
 
 impl<R: Row> Iterator for Rows<R> {

@@ -214,3 +214,19 @@ fn a_figure_that_no_run_can_have_is_refused_but_any_id_or_seed_is_taken() {
     let long = folder("c", message(1), Summary { fabric_time_ns: u64::MAX, ..finished(1) });
     assert!(long.unwrap_err().contains("`fabric_time_ns` cannot be"));
 }
+
+#[test]
+fn a_page_that_claims_no_values_is_an_error_and_not_a_panic() {
+    let out = tempdir().unwrap();
+    let dir = out.path().join("run");
+    let writer = start(&dir);
+    writer.extend((0..3).map(message)).unwrap();
+    let (run, path) = (finish(writer, &dir), dir.join("messages.parquet"));
+    let mut bytes = fs::read(&path).unwrap();
+    // The header of a column of differences: the size of a block, its parts, and the values.
+    let header = bytes.windows(4).position(|it| it == [0x80, 0x02, 4, 3]).unwrap();
+    bytes[header + 3] = 0;
+    fs::write(&path, bytes).unwrap();
+
+    assert!(csv(&run, "messages").unwrap_err().contains("messages.parquet"));
+}

@@ -23,5 +23,9 @@ fn run(input: &[u8]) {
     let dir = tempfile::tempdir().unwrap();
     fs::write(dir.path().join("messages.parquet"), input).unwrap();
     let run = Run { dir: dir.path().into(), summary: Summary::default() };
+    // libFuzzer's hook would abort at a panic that the reader catches. One that escapes still does.
+    let hook = std::panic::take_hook();
+    std::panic::set_hook(Box::new(|_| {}));
     _ = run.export_csv("messages", io::sink());
+    std::panic::set_hook(hook);
 }
