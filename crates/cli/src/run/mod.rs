@@ -39,7 +39,8 @@ struct Planned<'a> {
 
 pub fn run(args: &Args) -> Outcome {
     // This fails only if the threads are there already.
-    _ = rayon::ThreadPoolBuilder::new().num_threads(cores(args.threads)).build_global();
+    let helpers = cores(args.threads).min(cores(None));
+    _ = rayon::ThreadPoolBuilder::new().num_threads(helpers).build_global();
     if let Some(folder) = resume::lone_folder(args)? {
         return resume_folder(args, folder);
     }
