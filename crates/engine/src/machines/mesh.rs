@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use crate::wire;
 
 const PULSE_EVERY: Duration = Duration::from_millis(500);
-/// A peer waits for an answer after three messages at most: a share, an order and a window.
+/// A peer waits for an answer after three messages at most.
 const MOST_UNREAD: usize = 4;
 
 /// The way to one other machine. Reads and writes must fail after [`Link::LONGEST_SILENCE`].

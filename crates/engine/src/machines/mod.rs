@@ -41,6 +41,13 @@ enum Order {
     Finish { now: Time },
 }
 
+/// What every machine tells every other after a window: its next event, and its mail. `None` says
+/// that it has carried out the order. So machines that have fallen out of step find out, and do not
+/// wait for each other for ever.
+type News<Mail> = Option<(Time, Mail)>;
+
+const OUT_OF_STEP: &str = "the machines are out of step";
+
 /// The first machine, which stands for the whole [`Crew`].
 pub(crate) struct Leader<'a> {
     experiment: &'a Experiment,
@@ -75,6 +82,7 @@ pub fn serve_as_guest(mesh: &Mesh) -> io::Result<()> {
         if let Order::Finish { .. } = order {
             return Ok(());
         }
+        member.hear_all_done()?;
     }
 }
 
@@ -101,6 +109,9 @@ impl<'a> Leader<'a> {
         let (mesh, parts) = (self.member.mesh, self.member.mail.len());
         mesh.peers(parts).try_for_each(|(_, peer)| peer.send(&order))?;
         let mut survey = self.member.obey(order)?;
+        if !matches!(order, Order::Finish { .. }) {
+            self.member.hear_all_done()?;
+        }
         for (_, peer) in mesh.peers(parts) {
             survey.merge(peer.receive::<Survey>()?.screened_for(self.experiment)?);
         }
@@ -125,7 +136,7 @@ impl<'a> Member<'a> {
     }
 
     fn obey(&mut self, order: Order) -> io::Result<Survey> {
-        Ok(match order {
+        let survey = match order {
             Order::Advance { mut from, until } => {
                 self.screen.check_order(from, until, &mut self.shard)?;
                 while from < until {
@@ -136,9 +147,18 @@ impl<'a> Member<'a> {
             Order::Save => self.shard.save(),
             Order::Finish { now } => {
                 self.screen.check_order(now, now, &mut self.shard)?;
-                self.shard.finish(now)
+                // Hanging up says that it is done.
+                return Ok(self.shard.finish(now));
             }
-        })
+        };
+        self.mesh.peers(self.mail.len()).try_for_each(|(_, peer)| peer.send(&News::<()>::None))?;
+        Ok(survey)
+    }
+
+    /// A guest has sent its survey by now, so this adds no trip across the network.
+    fn hear_all_done(&self) -> io::Result<()> {
+        let mut peers = self.mesh.peers(self.mail.len());
+        peers.try_for_each(|(_, peer)| expect(peer.receive::<News<()>>()?.is_none(), OUT_OF_STEP))
     }
 
     /// Returns the time of the next event on any machine.
@@ -151,11 +171,12 @@ impl<'a> Member<'a> {
         self.screen.clock = until;
         next_event = next_event.min(self.shard.next_event());
         for (part, peer) in self.mesh.peers(self.mail.len()) {
-            peer.send(&(next_event, &self.mail[part]))?;
+            peer.send(&Some((next_event, &self.mail[part])))?;
             self.mail[part].clear();
         }
         for (_, peer) in self.mesh.peers(self.mail.len()) {
-            let (theirs, mail): (Time, Vec<Arrival>) = peer.receive()?;
+            let news: News<Vec<Arrival>> = peer.receive()?;
+            let (theirs, mail) = news.ok_or_else(|| io::Error::other(OUT_OF_STEP))?;
             expect(theirs >= until, "an event is in the past")?;
             next_event = next_event.min(theirs);
             self.screen.deliver(mail, &mut self.shard)?;

@@ -62,8 +62,10 @@ fn a_guest_that_talks_nonsense_is_lost_and_the_reason_is_given() {
     let survey = |busy_hosts, records: &[Record]| {
         bytes((Time::ZERO, Census { busy_hosts, ..Census::default() }, vec![records], vec![(); 0]))
     };
-    let window =
-        |at, node, port| bytes((Time::NEVER, vec![Arrival::blank(at, NodeId(node), PortId(port))]));
+    let window = |at, node, port| {
+        bytes(Some((Time::NEVER, vec![Arrival::blank(at, NodeId(node), PortId(port))])))
+    };
+    let done = || bytes(None::<()>);
     for (said, reason) in [
         (vec![survey(u64::MAX, &[])], "a census is impossible"),
         (vec![survey(1, &[wild_record()])], "a record is malformed"),
@@ -71,9 +73,10 @@ fn a_guest_that_talks_nonsense_is_lost_and_the_reason_is_given() {
         (vec![survey(1, &[]), window(at(9), 2, 99)], "a frame is malformed"),
         (vec![survey(1, &[]), window(at(0), 2, 0)], "a frame came too late"),
         (vec![survey(1, &[]), window(at(9), 1, 0)], "a frame is for another part"),
-        (vec![survey(1, &[]), bytes((Time::ZERO, vec![(); 0]))], "an event is in the past"),
+        (vec![survey(1, &[]), bytes(Some((Time::ZERO, vec![(); 0])))], "an event is in the past"),
+        (vec![survey(1, &[]), done()], "the machines are out of step"),
     ] {
-        let link = link_to_one_who_says(&said);
+        let link = link_to_one_who_says(&[vec![done()], said].concat());
         let (dir, placement) =
             (tempfile::tempdir().unwrap(), Placement::Machines(Mesh::new(0, vec![link]).unwrap()));
 
