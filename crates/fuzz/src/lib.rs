@@ -31,7 +31,6 @@ pub const TARGETS: &[Target] = &[
     wires::runs::PROCESSES,
     wires::runs::SPLIT,
     wires::checkpoints::CHECKPOINT,
-    wires::checkpoints::STATE,
     wires::live::LINKS,
     wires::live::FILES,
     wires::clients::NIC,

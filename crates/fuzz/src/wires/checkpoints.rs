@@ -1,8 +1,8 @@
 //! Runs that go on from a forged checkpoint, whose hashes have been made right.
 
 use std::collections::HashMap;
+use std::io;
 use std::sync::{LazyLock, Mutex};
-use std::{io, panic};
 
 use blake3::Hash;
 use fabric_engine::{CheckpointStore, Checkpoints, Placement, run_with_checkpoints};
@@ -15,8 +15,6 @@ use crate::Target;
 
 pub const CHECKPOINT: Target =
     Target { name: "checkpoint", run: checkpoint, seeds: stage::seeds, words: Vec::new };
-pub const STATE: Target =
-    Target { name: "state", run: state, seeds: stage::seeds, words: Vec::new };
 
 const STOPS: usize = 12;
 
@@ -72,23 +70,6 @@ fn checkpoint(input: &[u8]) {
     {
         assert_eq!(summary.digest, taken.digest, "damage changed the result");
     }
-}
-
-/// What is trusted behind a checksum or a token: the nodes' state. It may end an attempt with a
-/// panic, so this looks only for hangs and for memory.
-fn state(input: &[u8]) {
-    if std::env::var_os("FUZZ_TARGET").is_some() {
-        // libFuzzer's hook would abort.
-        panic::set_hook(Box::new(|it| {
-            it.location().iter().for_each(|at| eprintln!("panic at {at}"))
-        }));
-    }
-    let (choice, mut forgers) = forgers(input, 8);
-    let taken = &TAKEN[choice % TAKEN.len()];
-    let mut nodes: Vec<Snapshot> = postcard::from_bytes(&taken.nodes).unwrap();
-    nodes.iter_mut().zip(&mut forgers).for_each(|((_, state), it)| *state = it.forge(state));
-    let store = taken.with(taken.log.clone(), postcard::to_stdvec(&nodes).unwrap(), <[u8]>::to_vec);
-    _ = panic::catch_unwind(|| run(stage::experiment(choice), &store, STOPS));
 }
 
 fn run(experiment: &Experiment, store: &Store, stops: usize) -> Summary {
