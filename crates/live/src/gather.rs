@@ -127,3 +127,23 @@ fn unconfirmed(records: &[Record], tag: TagId, end: Time) -> Vec<Record> {
     };
     records.iter().filter_map(row).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use fabric_model::ids::PortId;
+
+    use super::*;
+
+    #[test]
+    fn a_diary_that_names_a_port_which_does_not_exist_is_refused() {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, node) = (Folder::at(dir.path()).unwrap(), NodeId(0));
+        let plan = Plan::make(&folder, &crate::Options::default()).unwrap();
+        std::fs::create_dir_all(folder.node(node)).unwrap();
+        let (mut diary, _) = Diary::open(&folder.node(node)).unwrap();
+        let event = Event::PortTotals { port: PortId(99), totals: Box::default() };
+        diary.add(Entry::Record(Record { at: Time::ZERO, node, event }));
+        diary.flush().unwrap();
+        assert!(gather(&folder, &plan).unwrap_err().to_string().contains("another fabric"));
+    }
+}

@@ -185,3 +185,18 @@ fn a_guest_refuses_a_number_or_a_share_that_it_cannot_have() {
         assert_eq!(fabric_engine::serve_as_guest(&mesh).unwrap_err().to_string(), reason);
     }
 }
+
+#[test]
+fn a_nak_for_the_middle_of_a_packet_has_all_of_that_packet_sent_again() {
+    let fabric = two_messages().experiment().fabric;
+    let out = host_given(2, fabric.stream_span(Bytes(9000)).0 - 1, None::<()>);
+    assert_eq!(out.arrivals[0].iter().filter(|it| it.is_well_formed(&fabric)).count(), 3 + 1 + 3);
+}
+
+#[test]
+fn no_more_of_a_huge_file_is_read_than_a_blob_can_hold() {
+    let (dir, hash) = (tempfile::tempdir().unwrap(), blake3::hash(b""));
+    let store = CheckpointFolder::of(dir.path());
+    store.put(hash, &vec![0; 5 << 20]).unwrap();
+    assert_eq!(store.get(hash).unwrap().len(), 4 << 20);
+}

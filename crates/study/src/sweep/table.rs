@@ -157,3 +157,18 @@ fn csv(columns: &[(&str, Cells)], rows: usize) -> std::io::Result<Vec<u8>> {
     }
     csv.into_inner().map_err(|error| error.into_error())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_outline_with_too_few_values_gives_empty_cells() {
+        let (key, label) = (blake3::hash(b""), "hpcc".to_owned());
+        let jobs = vec![JobOutline { key, label, seed: 1, values: Vec::new() }];
+        let outline = Outline { name: "forged".into(), varied: vec!["a.b".into()], jobs };
+        let table = Table { outline: &outline, outcomes: &[Outcome::Pending] };
+        assert!(matches!(&table.columns()[0], ("a.b", Cells::Text(cells)) if *cells == [None]));
+        assert!(table.page().html().contains("hpcc"));
+    }
+}

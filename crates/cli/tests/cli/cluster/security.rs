@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use fabric_cluster::api::{
-    FindRun, FindSweep, GetStatus, Heartbeat, JobSpec, Join, ListRuns, MOST_REQUEST_BYTES,
+    FindRun, FindSweep, Follow, GetStatus, Heartbeat, JobSpec, Join, ListRuns, MOST_REQUEST_BYTES,
     MOST_TEXT_BYTES, Submit, WorkerStatus,
 };
 use fabric_cluster::{Client, ClusterFile, Hash, Kind, Remote, State};
@@ -114,6 +114,7 @@ fn hostile_requests_reach_no_file_and_other_builds_are_refused() {
     );
     let varied = "x".repeat(3 << 20);
     assert_eq!(refusal(JobSpec { varied, ..job.clone() }), Kind::TooLarge);
+    assert_eq!(cluster.remote.call(&Follow { sweep, since: i64::MAX }).unwrap().changed, []);
     assert_eq!(submit("another", job).err().unwrap().kind, Kind::OtherBuild);
     assert_eq!(cluster.join("another").unwrap_err().kind, Kind::OtherBuild);
 
