@@ -11,7 +11,7 @@ use std::time::Duration;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::{Value, json};
 
-pub(crate) use wal::log_end;
+pub(crate) use wal::{commit_whole_log, log_end};
 pub(crate) use wire::{Entry, Event, Guard, Op, Page, Range};
 
 use crate::error::{Error, Kind, Result};

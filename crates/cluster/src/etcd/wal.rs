@@ -1,20 +1,25 @@
-//! Where a member's log ends. etcd answers nothing until it has a quorum, so this reads its files.
+//! The end of a member's log. etcd answers nothing until it has a quorum, so this uses its files.
 //!
 //! They are *segments*, named in order. Each is a row of frames: 8 bytes that give a length and
 //! some padding, and then a record. Each record's checksum goes on from the one before.
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
-use std::path::Path;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 
 use prost::Message;
 
 use crate::api::LogEnd;
 
 const ENTRY: i64 = 2;
+const STATE: i64 = 3;
 /// It opens a segment, with the checksum that the last one reached.
 const CHECKSUM: i64 = 4;
 const SNAPSHOT: i64 = 5;
+const HEAD_BYTES: usize = 8;
+/// What a disk writes whole or not at all.
+const SECTOR_BYTES: usize = 512;
 
 #[derive(Message)]
 struct Record {
@@ -42,15 +47,19 @@ struct Snapshot {
     term: u64,
 }
 
+#[derive(Message)]
+struct State {
+    #[prost(uint64, tag = "1")]
+    term: u64,
+    #[prost(uint64, tag = "3")]
+    committed: u64,
+}
+
 /// The end of the log in `dir`, if it has one.
 pub(crate) fn log_end(dir: &Path) -> io::Result<Option<LogEnd>> {
-    let mut segments =
-        fs::read_dir(dir)?.map(|file| Ok(file?.path())).collect::<io::Result<Vec<_>>>()?;
-    segments.retain(|path| path.extension().is_some_and(|it| it == "wal"));
-    segments.sort();
-    let (mut last_entry, mut furthest_snapshot) = (None, None);
+    let (mut segments, mut last_entry, mut furthest_snapshot) = (segments(dir)?, None, None);
     while let Some(segment) = segments.pop().filter(|_| last_entry.is_none()) {
-        for Record { kind, data, .. } in sound_records(BufReader::new(File::open(segment)?)) {
+        for Record { kind, data, .. } in SoundRecords::of(&segment)? {
             if kind == ENTRY {
                 // It replaces any that were written with its index or a later one.
                 let Entry { term, index } = Entry::decode(&*data)?;
@@ -64,22 +73,89 @@ pub(crate) fn log_end(dir: &Path) -> io::Result<Option<LogEnd>> {
     Ok(last_entry.max(furthest_snapshot))
 }
 
-/// Stops at the zeros that fill a segment, or at a torn write, which etcd will drop too.
-fn sound_records(mut segment: impl Read) -> impl Iterator<Item = Record> {
-    let mut checksum = 0;
-    std::iter::from_fn(move || {
-        let mut head = [0; 8];
-        segment.read_exact(&mut head).ok()?;
+/// Writes down that the whole log is committed, as its member would once it led.
+///
+/// `--force-new-cluster` drops the entries that the log does not call committed. But a log learns
+/// that late, and the member's database may have them already. Members that join would then build
+/// another database from the same log, and nothing would tell them apart.
+pub(crate) fn commit_whole_log(dir: &Path) -> io::Result<()> {
+    let (Some(end), Some(last)) = (log_end(dir)?, segments(dir)?.pop()) else { return Ok(()) };
+    let mut records = SoundRecords::of(&last)?;
+    records.by_ref().for_each(drop);
+    if records.is_damaged {
+        return Err(io::Error::other("the log is damaged, so it cannot be the last survivor's"));
+    }
+    let state = State { term: end.term, committed: end.index }.encode_to_vec();
+    let segment = File::options().write(true).open(last)?;
+    segment.set_len(records.sound_bytes)?;
+    segment.write_all_at(&frame(STATE, state, &mut records.checksum), records.sound_bytes)?;
+    segment.sync_all()
+}
+
+fn segments(dir: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut segments =
+        fs::read_dir(dir)?.map(|file| Ok(file?.path())).collect::<io::Result<Vec<_>>>()?;
+    segments.retain(|path| path.extension().is_some_and(|it| it == "wal"));
+    segments.sort();
+    Ok(segments)
+}
+
+fn frame(kind: i64, data: Vec<u8>, checksum: &mut u32) -> Vec<u8> {
+    *checksum = crc32c::crc32c_append(*checksum, &data);
+    let record = Record { kind, checksum: *checksum, data }.encode_to_vec();
+    let padding = record.len().next_multiple_of(HEAD_BYTES) - record.len();
+    let mut head = (record.len() as u64).to_le_bytes();
+    head[7] = if padding > 0 { 0x80 | padding as u8 } else { 0 };
+    [&head[..], &record, &vec![0; padding]].concat()
+}
+
+/// They end at the zeros that fill a segment, at a torn write, which etcd will drop too, or at damage.
+struct SoundRecords {
+    segment: BufReader<File>,
+    checksum: u32,
+    sound_bytes: u64,
+    is_damaged: bool,
+}
+
+impl SoundRecords {
+    fn of(segment: &Path) -> io::Result<Self> {
+        let segment = BufReader::new(File::open(segment)?);
+        Ok(Self { segment, checksum: 0, sound_bytes: 0, is_damaged: false })
+    }
+
+    fn check(&self, record: Record) -> Option<Record> {
+        let expected = crc32c::crc32c_append(self.checksum, &record.data);
+        (record.kind == CHECKSUM || record.checksum == expected).then_some(record)
+    }
+
+    /// etcd's own test: one of the sectors that the frame lies in was never written.
+    fn is_torn(&self, frame: &[u8]) -> bool {
+        let start = self.sound_bytes as usize + HEAD_BYTES;
+        let in_first_sector = SECTOR_BYTES - start % SECTOR_BYTES;
+        let (first, rest) = frame.split_at(in_first_sector.min(frame.len()));
+        let mut sectors = [first].into_iter().chain(rest.chunks(SECTOR_BYTES));
+        sectors.any(|sector| sector.iter().all(|&byte| byte == 0))
+    }
+}
+
+impl Iterator for SoundRecords {
+    type Item = Record;
+
+    fn next(&mut self) -> Option<Record> {
+        let mut head = [0; HEAD_BYTES];
+        self.segment.read_exact(&mut head).ok()?;
         let padding = u64::from(std::mem::take(&mut head[7]) & 7);
         let (length, mut frame) = (u64::from_le_bytes(head), Vec::new());
-        segment.by_ref().take(length + padding).read_to_end(&mut frame).ok()?;
-        let record = Record::decode(frame.get(..length as usize)?).ok()?;
-        checksum = match record.kind {
-            CHECKSUM => record.checksum,
-            _ => crc32c::crc32c_append(checksum, &record.data),
+        self.segment.by_ref().take(length + padding).read_to_end(&mut frame).ok()?;
+        let bytes = frame.get(..length as usize).filter(|bytes| !bytes.is_empty())?;
+        let Some(record) = Record::decode(bytes).ok().and_then(|it| self.check(it)) else {
+            self.is_damaged = !self.is_torn(&frame);
+            return None;
         };
-        (length > 0 && record.checksum == checksum).then_some(record)
-    })
+        self.checksum = record.checksum;
+        self.sound_bytes += HEAD_BYTES as u64 + length + padding;
+        Some(record)
+    }
 }
 
 #[cfg(test)]
@@ -95,15 +171,21 @@ mod tests {
     }
 
     fn segment(records: &[(i64, Vec<u8>)]) -> Vec<u8> {
-        let (mut bytes, mut checksum) = (Vec::new(), 77);
-        for (kind, data) in [(CHECKSUM, Vec::new())].iter().chain(records).cloned() {
-            checksum = crc32c::crc32c_append(checksum, &data);
-            let record = Record { kind, checksum, data }.encode_to_vec();
-            let padding = record.len().next_multiple_of(8) - record.len();
-            bytes.extend((record.len() as u64 | (0x80 | padding as u64) << 56).to_le_bytes());
-            bytes.extend(record.into_iter().chain(vec![0; padding]));
-        }
-        bytes.into_iter().chain([0; 64]).collect()
+        let (opening, mut checksum) = ([(CHECKSUM, Vec::new())], 77);
+        let all = opening.iter().chain(records).cloned();
+        all.flat_map(|(kind, data)| frame(kind, data, &mut checksum)).chain([0; 2048]).collect()
+    }
+
+    fn committed(term: u64, index: u64) -> (i64, Vec<u8>) {
+        (STATE, State { term, committed: index }.encode_to_vec())
+    }
+
+    fn after_committing(segment: &[u8]) -> io::Result<Vec<(i64, Vec<u8>)>> {
+        let dir = tempfile::tempdir()?;
+        let path = dir.path().join("0.wal");
+        fs::write(&path, segment)?;
+        commit_whole_log(dir.path())?;
+        Ok(SoundRecords::of(&path)?.skip(1).map(|it| (it.kind, it.data)).collect())
     }
 
     fn end_of(segments: &[Vec<u8>]) -> (u64, u64) {
@@ -131,5 +213,23 @@ mod tests {
         let mut torn = segment(&[entry(2, 8), entry(2, 9)]);
         *torn.iter_mut().rfind(|byte| **byte == 9).unwrap() = 0;
         assert_eq!(end_of(&[torn]), (2, 8));
+    }
+
+    #[test]
+    fn committing_a_log_keeps_every_whole_entry_and_drops_a_torn_one() {
+        let whole = [entry(2, 8), committed(2, 7), entry(3, 9)];
+        let mut torn = segment(&[&whole[..], &[(ENTRY, vec![1; 1500])]].concat());
+        torn[SECTOR_BYTES..][..SECTOR_BYTES].fill(0);
+
+        for log in [segment(&whole), torn] {
+            assert_eq!(after_committing(&log).unwrap(), [&whole[..], &[committed(3, 9)]].concat());
+        }
+    }
+
+    #[test]
+    fn a_damaged_log_is_not_cut_short_to_commit_it() {
+        let mut damaged = segment(&[entry(2, 8), entry(2, 9), entry(2, 10)]);
+        *damaged.iter_mut().rfind(|byte| **byte == 9).unwrap() = 1;
+        assert!(after_committing(&damaged).is_err());
     }
 }

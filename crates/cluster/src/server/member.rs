@@ -21,7 +21,7 @@ use crate::ServerFile;
 use crate::api::{GetLog, GetStanding, Log, Standing};
 use crate::config::{listening_address, server_name, write_private};
 use crate::error::{At, Kind, Result};
-use crate::etcd::{Etcd, log_end};
+use crate::etcd::{Etcd, commit_whole_log, log_end};
 use crate::link::Link;
 use crate::process::{off_thread, tied_to_this_thread};
 
@@ -196,6 +196,7 @@ impl Member {
         if !self.has_log() {
             return Err(Kind::Invalid.because("this server has no log to go on from"));
         }
+        commit_whole_log(&self.log_dir()).at(&self.log_dir())?;
         let mut start = self.with_first_members();
         start.flags.push("--force-new-cluster".into());
         Ok(start)

@@ -4,11 +4,12 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
-use fabric_cluster::api::{FindSweep, GetStatus, OpenSweep, Sweep};
-use fabric_cluster::{ClusterFile, Hash, Kind, State};
+use fabric_cluster::api::{FindSweep, GetStatus, ListRuns, OpenSweep, Sweep};
+use fabric_cluster::{Client, ClusterFile, Hash, Kind, State};
 use fabric_study::BUILD;
 use rustix::process::Signal;
 
@@ -385,6 +386,50 @@ fn an_operator_can_rebuild_a_cluster_from_its_last_server() {
     });
     assert_eq!(cluster.runs().len(), 2);
     cluster.wait_until_all_hold_everything();
+}
+
+/// etcd writes down that an entry is committed only along with the next one, so a crash loses that.
+fn cut_after_last_entry(log: &Path) {
+    const ENTRY: [u8; 2] = [8, 2];
+    let bytes = fs::read(log).unwrap();
+    let (mut at, mut end) = (0, 0);
+    while let length @ 1.. = u32::from_le_bytes(bytes[at..][..4].try_into().unwrap()) as usize {
+        let is_entry = bytes[at + 8..].starts_with(&ENTRY);
+        at += 8 + length.next_multiple_of(8);
+        end = if is_entry { at } else { end };
+    }
+    fs::write(log, &bytes[..end]).unwrap();
+}
+
+#[test]
+fn servers_agree_after_a_rebuild_from_a_log_that_lags_its_database() {
+    let cluster = Cluster::with_workers(0);
+    cluster.wait_until_all_hold_everything();
+    cluster.status().servers.iter().for_each(|server| signal(server.pid, Signal::STOP));
+    // Time for etcd to put the last entry in its database.
+    std::thread::sleep(Duration::from_secs(1));
+    SERVERS.iter().for_each(|server| cluster.kill_server(server));
+    SERVERS[..2].iter().for_each(|server| cluster.wipe(server));
+    let logs = cluster.desk.path("c/server-3/etcd/data/member/wal");
+    cut_after_last_entry(&logs.join("0000000000000000-0000000000000000.wal"));
+
+    let _last =
+        cluster.desk.start("cluster server c/server-3.toml --dir c/server-3 --last-survivor");
+    let _others = ["server-1", "server-2"].map(|name| cluster.start_server(name));
+    wait_for("all three", || {
+        (cluster.remote.call(&GetStatus {}).ok()?.servers.len() == 3).then_some(())
+    });
+    let _run = cluster.start("run scenario.toml --out o");
+    let sweep = cluster.sweep_of(2);
+    cluster.call(&format!("sweeps cancel {sweep}")).exits(0);
+
+    let all = ClusterFile::read(&cluster.desk.path("c/cluster.toml")).unwrap();
+    for url in &all.servers {
+        let one = Client::new(&ClusterFile { servers: vec![url.clone()], ..all.clone() }).unwrap();
+        let page = cluster.remote.wait(one.list(ListRuns { limit: 9, ..ListRuns::default() }));
+        let states = Vec::from_iter(page.unwrap().runs.iter().map(|run| run.state));
+        assert_eq!(states, [State::Cancelled; 2], "at {url}");
+    }
 }
 
 #[test]
