@@ -50,6 +50,9 @@ def copy(root, tree, texts):
     """Files that are the same keep their times, so that cargo builds no more than it must."""
     listing = ["git", "ls-files", "--cached", "--others", "--exclude-standard"]
     files = subprocess.check_output(listing, cwd=root, text=True).splitlines()
+    for old in tree.glob("crates/**/*.rs"):
+        if not (root / old.relative_to(tree)).exists():
+            old.unlink()
     for file in filter(lambda file: (root / file).is_file(), files):
         contents = texts[file].encode() if file in texts else (root / file).read_bytes()
         if not (tree / file).exists() or (tree / file).read_bytes() != contents:
