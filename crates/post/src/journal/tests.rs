@@ -100,6 +100,22 @@ fn a_journal_shrinks_and_keeps_what_was_committed_meanwhile() {
 }
 
 #[test]
+fn a_journal_that_has_been_closed_is_no_longer_being_rewritten() {
+    let dir = TempDir::new().unwrap();
+    let (mut journal, mut ledger, _) = Journal::open(&config(&dir)).unwrap();
+    // So many keys take a while to write down.
+    for key in 0..20_000 {
+        let letter = ledger.outbox.next_letter(0, STREAM, &key.to_string(), &Default::default());
+        ledger.apply(Entry::Posted { stream: STREAM, letter, at_ns: 0 });
+        ledger.apply(Entry::Ended { stream: STREAM, outcome: Outcome::Delivered });
+    }
+    post(&mut journal, &mut ledger, 2 * SLACK_BYTES).unwrap();
+    drop(journal);
+    let snapshot = fs::read(dir.path().join(NEXT_NAME)).unwrap();
+    assert!(replay(&snapshot).is_ok_and(|(_, written, ..)| written == ledger));
+}
+
+#[test]
 #[cfg(target_os = "linux")]
 fn a_full_disk_fails_the_commit() {
     let dir = TempDir::new().unwrap();
