@@ -43,6 +43,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A report whose memory stays flat](039-a-flat-report.md)
 - [Threads again: where the waiting goes, and a foreman that did harm](040-threads-again.md)
 - [An intruder: the token held, and what stood around it did not](043-an-intruder.md)
+- [Mutants: what the tests let through, and one build for all of them](044-mutants.md)
 - [The first ten minutes: what a newcomer tripped on](045-the-first-ten-minutes.md)
 - [Reviewing the core: a run that never ended, and one that was given up for lost](046-reviewing-the-core.md)
 - [Reading the upper crates as a new maintainer](047-reviewing-the-upper-crates.md)
