@@ -7,12 +7,15 @@ from .. import pages
 from .users import ID_LENGTH
 
 ETCD_PORTS_AFTER_THE_API = (1, 2)
+OK, NOT_FOUND = 200, 404
 
 
 def browse(note, server, key, tag):
     asked_at = time.time()
-    if facts := pages.facts(server.page(f"run?run={key}")):
-        shown = {"state": facts.get("State"), "digest": facts.get("Digest")}
+    status, page = server.request(f"{server.url}/run?run={key}", server.token)
+    if status in (OK, NOT_FOUND):  # The run is a confirmed one, so "there is no such run" is an answer, and wrong.
+        facts = pages.facts((page or b"").decode())
+        shown = {"status": status, "state": facts.get("State"), "digest": facts.get("Digest")}
         note("page", server=server.url, asked_at=asked_at, key=key[:ID_LENGTH], **shown)
     rows = pages.listed_runs(server.page("runs"))
     finished = [run for run, name, state in rows if state == "finished" and tag in name and "doomed" not in name]
