@@ -104,12 +104,13 @@ def save_and_delete(stage):
     stage.note("power loss", server)
     with powered_off([server]):
         exits.append(users.start("runs", "delete", *(run["key"] for run in runs)).wait().exit)
-        for file in filter(None, map(team.stored_files(server).get, bundles)):
+        missed = list(filter(None, map(team.stored_files(server).get, bundles)))
+        for file in missed:
             os.utime(file, (file.stat().st_mtime - GRACE_SECONDS,) * 2)
         server.disk.sync()
     team.heal(after="a deletion")
     until(lambda: not keepers(), 120, every=1)
-    stage.recorder.note("deleting", exits=exits, bundles=len(bundles), keepers=keepers())
+    stage.recorder.note("deleting", exits=exits, bundles=len(bundles), missed=len(missed), keepers=keepers())
 
 
 def tune_through_a_lost_disk(stage):

@@ -121,10 +121,15 @@ def _(history):
 
 @Check
 def deleting_frees_every_disk(history):
-    """A deleted result leaves every disk, even that of a server that was away."""
-    yield from (str(story) for story in history["deleting"] if story.keepers)
+    """A deleted result leaves every disk, even that of a server that had it and was away."""
+    yield from (str(story) for story in history["deleting"] if story.keepers or not story.missed)
 
 
 @deleting_frees_every_disk.forgery
 def _(history):
     first(history["deleting"]).keepers.append("another")
+
+
+@deleting_frees_every_disk.forgery
+def _(history):
+    first(history["deleting"]).missed = 0
