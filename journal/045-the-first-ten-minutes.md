@@ -8,13 +8,16 @@ load average at 60 to 160 on 32 cores, so trust the CPU times and not the wall t
 | Step | Wall | CPU |
 |---|---|---|
 | The README's first command: a release build, and Kestrel | 20 min | 31 min |
+| The second, until its tests began (31 min of that to build them) | 41 min | |
 | The first run of a 256-host fabric | 1.8 s | 3.2 s |
 | `cluster up`, and a sweep of 16 runs there | 3 s | |
 | A new scheme: `cargo check -p fabric-model`, from nothing | 29 s | |
 | ...a development build, on four cores | 11 min | 32 min |
 | ...and then `cargo test conformance`, as the page said | given up after 16 min | over 21 min |
+| ...or the two commands that it gives now, for one crate each | 8 min | 11 min |
 
 So nearly all of the first ten minutes, and more, went in building. This entry leaves the build itself alone.
+After the cures, all 239 tests of the command passed for that user on two cores, in 11 minutes (8 of CPU). Four for Slurm, and the chaos test's cuts, said that they were skipped.
 
 ## Stumbles and cures
 
