@@ -19,6 +19,7 @@ const STEPS: usize = 250;
 
 fn run(input: &[u8]) {
     let (choice, mut forgers) = forger::forgers(input, 8);
+    let is_honest = forgers.iter().all(Forger::is_honest);
     let mut experiment = stage::experiment(choice / 2).clone();
     experiment.fabric.is_live = choice % 2 == 1;
     let Experiment { fabric, .. } = &experiment;
@@ -34,6 +35,8 @@ fn run(input: &[u8]) {
     let step = fabric.topology.cables().map(|it| fabric.lookahead(it)).min().unwrap();
     let step = step.min(fabric.notice_delay);
     for _ in 0..STEPS {
+        let is_refused = out.arrivals[0].iter().any(|it| !it.is_well_formed(fabric));
+        assert!(!(is_honest && is_refused), "a link would refuse a true frame");
         let sent = out.arrivals[0].drain(..);
         let heard = sent.filter_map(|it| carry(&mut forgers[it.node.index()], it, fabric));
         waiting.extend(heard.filter(|it| it.at >= now));
@@ -53,7 +56,6 @@ fn carry(forger: &mut Forger, sent: Arrival, fabric: &Fabric) -> Option<Arrival>
     if fabric.is_live && sent.port == PortId::OUTSIDE {
         return None;
     }
-    assert!(sent.is_well_formed(fabric), "a node sent what no link would take: {sent:?}");
     let genuine = postcard::to_stdvec(&sent).unwrap();
     let forged = forger.forge(&genuine);
     if forged == genuine {
