@@ -43,6 +43,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A report whose memory stays flat](039-a-flat-report.md)
 - [Threads again: where the waiting goes, and a foreman that did harm](040-threads-again.md)
 - [Fuzzing files: the parsers held, and what they let through did not](041-fuzzing-files.md)
+- [Fuzzing the wires: forge one number, and make the checksum right](042-fuzzing-the-wires.md)
 - [An intruder: the token held, and what stood around it did not](043-an-intruder.md)
 - [Mutants: what the tests let through, and one build for all of them](044-mutants.md)
 - [The first ten minutes: what a newcomer tripped on](045-the-first-ten-minutes.md)
