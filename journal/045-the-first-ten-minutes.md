@@ -8,7 +8,7 @@ load average at 60 to 160 on 32 cores, so trust the CPU times and not the wall t
 | Step | Wall | CPU |
 |---|---|---|
 | The README's first command: a release build, and Kestrel | 20 min | 31 min |
-| The second, until its tests began (31 min of that to build them) | 41 min | |
+| The second, which passed: 31 min to build the tests, and 14 to run them | 54 min | 63 min |
 | The first run of a 256-host fabric | 1.8 s | 3.2 s |
 | `cluster up`, and a sweep of 16 runs there | 3 s | |
 | A new scheme: `cargo check -p fabric-model`, from nothing | 29 s | |
@@ -69,5 +69,5 @@ gets no commit, and still has the build's hash.
 - The others, and those of our scripts, are held against `--help`. That finds an unknown flag or a bad value, but not a missing argument.
 - TOML is given to `describe`. Links, anchors and three indexes are checked.
 
-It took 67 s of CPU, of which 25 were the three runs in `faults.md`. Those are now `no_run`. A wrong flag, script flag, key and anchor, and a journal entry
+It took 67 s of CPU, of which 25 were the three runs in `faults.md`. Those are now `no_run`, and it takes 17 s on two cores. A wrong flag, script flag, key and anchor, and a journal entry
 left out of the index, were each put in on purpose, and each was caught.
