@@ -59,3 +59,11 @@ as with no control at all.
 512 KiB to under one round trip, where no scheme acts. It runs k times the jobs with 1/k of the ranks and
 bytes instead: the same messages, as many at once, and about 1/k of the steps. A shorter ring has fewer
 chances of a slow link, so its bandwidth is not the full load's; the final runs are at full size.
+
+## Later: a broken promise counts before the score
+
+The score knew only of deadlocks. Asked for the shortest queue in an 8-to-1 incast, with `--vary switch.headroom=5kB`, it
+chose that headroom for both schemes and said "the gain holds": 233 kB against 466 kB, and 231 kB against 416 kB. The
+queues were short because packets were dropped. Only the closing verdict mentioned that, and only of its leader.
+Choices now go by deadlocked runs, then by broken promises, and then by the score. Scoring such a run as minus infinity
+would be simpler, but a scenario that breaks a promise under every choice could then not be tuned at all.

@@ -31,6 +31,20 @@ fn tuning_leaves_a_scenario_that_runs_and_gives_nvidias_names() {
 }
 
 #[test]
+fn tuning_does_not_buy_a_short_queue_with_dropped_packets() {
+    let desk = Desk::with_scenario(INCAST);
+    let tune = "tune scenario.toml --scheme pfc-only --objective peak_queue --budget 4 --seeds 1 \
+                --fresh-seeds 2 --threads 2";
+    desk.call(&format!("{tune} --vary switch.headroom=5kB --out out"))
+        .exits(0)
+        .prints("pfc-only (2 tried): nothing beat the defaults");
+
+    desk.call(&format!("{tune} --set switch.headroom=5kB --out forced"))
+        .exits(0)
+        .prints("It breaks promise 1");
+}
+
+#[test]
 fn a_tuning_that_could_find_nothing_is_refused() {
     let desk = Desk::with_scenario(INCAST);
     let tune = "tune scenario.toml --budget 4 --threads 2 --out out";

@@ -1,5 +1,7 @@
 //! Whether a winner's gain is still there on seeds that were not searched.
 
+use std::collections::BTreeSet;
+
 use fabric_report::verdict::{Assessment, Gap, Lead, Mark};
 use fabric_report::{Metric, Trial, Verdict};
 use serde::Serialize;
@@ -16,6 +18,10 @@ pub struct Confirmation {
     pub gaps: Vec<Gap>,
     /// How whatever is kept fares against each requirement.
     pub requirements: Vec<Assessment>,
+    /// Whether any run of whatever is kept deadlocked, even if a watchdog ended that.
+    pub has_deadlocked: bool,
+    /// The promises that those runs broke.
+    pub broken_promises: BTreeSet<String>,
 }
 
 /// What became of a search's gain.
@@ -39,9 +45,15 @@ impl Confirmation {
         defaults: &[Measured],
         winner: Option<&[Measured]>,
     ) -> Self {
-        let before = assess(objective, defaults);
+        let keeping = |runs: &[Measured], gain, gaps| Self {
+            gain,
+            gaps,
+            requirements: assess(objective, runs),
+            has_deadlocked: runs.iter().any(|run| run.trial().has_deadlocked()),
+            broken_promises: runs.iter().flat_map(|run| &run.broken_promises).cloned().collect(),
+        };
         let Some(winner) = winner else {
-            return Self { gain: Gain::None, gaps: Vec::new(), requirements: before };
+            return keeping(defaults, Gain::None, Vec::new());
         };
         let metrics = objective.metrics();
         let gap = |&metric: &Metric| {
@@ -52,16 +64,16 @@ impl Confirmation {
         };
         let gaps: Vec<_> = metrics.iter().filter_map(gap).collect();
         if objective.score(winner) <= objective.score(defaults) {
-            return Self { gain: Gain::Lost, gaps, requirements: before };
+            return keeping(defaults, Gain::Lost, gaps);
         }
+        let before = assess(objective, defaults);
         // More room where there was enough is no answer to a requirement that was missed.
         let missed =
             || before.iter().filter(|it| it.mark != Mark::Pass).map(|it| it.requirement.metric);
         let is_sought =
             |gap: &Gap| missed().next().is_none() || missed().any(|it| it == gap.metric);
         let holds = gaps.iter().any(|gap| gap.is_sure && gap.lead == Lead::Ahead && is_sought(gap));
-        let gain = if holds { Gain::Holds } else { Gain::Unsure };
-        Self { gain, gaps, requirements: assess(objective, winner) }
+        keeping(winner, if holds { Gain::Holds } else { Gain::Unsure }, gaps)
     }
 }
 

@@ -1,4 +1,6 @@
-//! One number for how good a run is.
+//! How good a choice of settings is.
+
+use std::cmp::Reverse;
 
 use fabric_report::{Better, Metric, Metrics, Requirement};
 
@@ -13,18 +15,32 @@ pub enum Objective {
     Metric(Metric),
 }
 
+/// More is better. Each field counts only if those above it are equal, since dropping packets
+/// improves many a figure.
+#[derive(Debug, Clone, Copy, PartialEq, PartialOrd)]
+pub(super) struct Score {
+    deadlocked_runs: Reverse<usize>,
+    broken_promises: Reverse<usize>,
+    /// The objective's, over the runs.
+    mean: f64,
+}
+
 impl Objective {
-    /// The mean over runs. More is better, and a deadlock is worse than anything else.
-    pub fn score(&self, runs: &[Measured]) -> f64 {
+    pub(super) fn score(&self, runs: &[Measured]) -> Score {
+        let deadlocked_runs = runs.iter().filter(|run| run.trial().has_deadlocked()).count();
         let score = |run: &Measured| match self {
-            _ if run.trial().has_deadlocked() => f64::NEG_INFINITY,
             Self::Requirements(requirements) => room(requirements, &run.metrics),
             Self::Metric(metric) => run
                 .metrics
                 .get(*metric)
                 .map_or(f64::NEG_INFINITY, |figure| metric.better().lead(figure, 0.0)),
         };
-        runs.iter().map(score).sum::<f64>() / runs.len() as f64
+        let mean = runs.iter().map(score).sum::<f64>() / runs.len() as f64;
+        Score {
+            deadlocked_runs: Reverse(deadlocked_runs),
+            broken_promises: Reverse(runs.iter().map(|run| run.broken_promises.len()).sum()),
+            mean: if mean.is_nan() { f64::NEG_INFINITY } else { mean },
+        }
     }
 
     pub(super) fn requirements(&self) -> &[Requirement] {

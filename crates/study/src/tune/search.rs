@@ -1,6 +1,7 @@
 //! Which settings to try next: at first anywhere, then near the best so far.
 //! `journal/022-tuning.md` has the strategies that were measured.
 
+use super::objective::Score;
 use super::space::{Position, Space};
 use crate::Changes;
 
@@ -20,7 +21,7 @@ pub(super) struct Search {
     /// The first is the defaults.
     candidates: Vec<Position>,
     /// Of those that have been run.
-    scores: Vec<f64>,
+    scores: Vec<Score>,
 }
 
 impl Search {
@@ -47,7 +48,7 @@ impl Search {
     }
 
     /// Scores are given in the order of proposal.
-    pub fn record(&mut self, score: f64) {
+    pub fn record(&mut self, score: Score) {
         self.scores.push(score);
     }
 
@@ -58,7 +59,7 @@ impl Search {
 
     fn best_first(&self) -> Vec<usize> {
         let mut order: Vec<_> = (0..self.scores.len()).collect();
-        order.sort_by(|&a, &b| self.scores[b].total_cmp(&self.scores[a]));
+        order.sort_by(|&a, &b| self.scores[b].partial_cmp(&self.scores[a]).expect("none is NaN"));
         order
     }
 

@@ -66,6 +66,8 @@ impl TunedScheme {
         }));
         let missed = confirmation.requirements.iter().filter(|it| it.mark != Mark::Pass);
         lines.extend(missed.map(|it| format!("  It fails \"{}\": {}.", it.title(), it.finding())));
+        lines.extend(confirmation.has_deadlocked.then(|| "  It deadlocks.".to_owned()));
+        lines.extend(confirmation.broken_promises.iter().map(|it| format!("  It breaks {it}.")));
         lines.join("\n")
     }
 }
