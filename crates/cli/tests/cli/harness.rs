@@ -152,7 +152,7 @@ impl Running {
             file.rewind().and_then(|()| file.read_to_string(&mut text)).unwrap();
             text
         });
-        Ended { args: self.args.clone(), code: status.code(), stdout, stderr }
+        Ended { args: format!("{} ({status})", self.args), code: status.code(), stdout, stderr }
     }
 }
 
