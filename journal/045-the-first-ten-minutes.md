@@ -16,7 +16,7 @@ load average at 60 to 160 on 32 cores, so trust the CPU times and not the wall t
 | ...and then `cargo test conformance`, as the page said | given up after 16 min | over 21 min |
 | ...or the two commands that it gives now, for one crate each | 8 min | 11 min |
 
-So nearly all of the first ten minutes, and more, went in building. This entry leaves the build itself alone.
+So nearly all of the first ten minutes, and more, went in building. [The build has an entry of its own](049-the-first-build.md).
 After the cures, all 239 tests of the command passed for that user on two cores, in 11 minutes (8 of CPU). Four for Slurm, and the chaos test's cuts, said that they were skipped.
 
 ## Stumbles and cures

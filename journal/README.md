@@ -49,3 +49,6 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The first ten minutes: what a newcomer tripped on](045-the-first-ten-minutes.md)
 - [Reviewing the core: a run that never ended, and one that was given up for lost](046-reviewing-the-core.md)
 - [Reading the upper crates as a new maintainer](047-reviewing-the-upper-crates.md)
+- [A share of a split run is not a busy core](048-a-share-is-not-a-core.md)
+- [The first build: thin LTO, and little effort for cold crates](049-the-first-build.md)
+- [The last survivor must commit its whole log](050-the-last-survivor.md)
