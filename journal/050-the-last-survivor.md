@@ -25,7 +25,8 @@ Only the first was built.
 ## What it costs
 
 We now write one record of a format that is etcd's own, where [before we only read it](037-the-longest-log.md). It was tried with etcd 3.4.23 alone.
-A torn last write is cut off, by etcd's own rule. A log that is damaged in another way is refused, since cutting it short would make the same split.
+A torn last write is cut off, by etcd's own rule. Other damage is refused, since cutting the log short would make the same split.
+But a zeroed sector or a wrong length in the middle looks like a tear, to us as to etcd, so the documents say to copy the folder first.
 
 An entry that no quorum ever had may become committed. That is safe: its caller was never answered, and any such call may or may not have happened.
 
