@@ -24,7 +24,7 @@ Only the first was built.
 
 ## What it costs
 
-We now write one record of a format that is etcd's own, where [before we only read it](037-the-longest-log.md). It was tried with etcd 3.4.23 alone.
+We now write one record of a format that is etcd's own, where [before we only read it](037-the-longest-log.md). Its test passes with etcd 3.4.23 and 3.5.1.
 A torn last write is cut off, by etcd's own rule. Other damage is refused, since cutting the log short would make the same split.
 But a zeroed sector or a wrong length in the middle looks like a tear, to us as to etcd, so the documents say to copy the folder first.
 
