@@ -25,7 +25,7 @@ impl Arrival {
         };
         let is_notice = matches!(self.frame, Frame::Notice(_));
         (if is_notice {
-            self.port == PortId::OUTSIDE
+            self.port == PortId::OUTSIDE && self.at >= fabric.earliest_notice()
         } else {
             has_port(self.node, self.port.index())
         }) && match &self.frame {
@@ -56,7 +56,9 @@ fn is_sound(packet: &Packet, at: NodeId, fabric: &Fabric) -> bool {
     if !topology.is_host(packet.src) || !topology.is_host(packet.dst) {
         return false;
     }
-    let least = if packet.kind == Kind::Data { fabric.data_header } else { Bytes(1) };
+    // A smaller one would cross its next link sooner than the far end allows for.
+    let smallest = fabric.settings.packet.smallest_frame();
+    let least = if packet.kind == Kind::Data { fabric.data_header } else { smallest };
     let can_be_here = match topology.is_host(at) {
         true => packet.dst == at && packet.priority != Priority::ESCAPE,
         false => topology.leads_to(at, packet.dst),
@@ -95,6 +97,7 @@ fn is_stamped(packet: &Packet, at: Time) -> bool {
 /// Each message takes at least a byte of its stream, which bounds their numbers too.
 fn is_addressed(envelope: &Envelope, fabric: &Fabric) -> bool {
     envelope.sequence <= Bytes::LARGEST.0
+        && (fabric.has_dependencies || envelope.watchers.is_empty())
         && envelope.watchers.iter().all(|&host| fabric.topology.is_host(host))
 }
 

@@ -10,4 +10,5 @@ mod parcels;
 mod pauses;
 mod receiving;
 mod resending;
+mod screening;
 pub(crate) mod stage;
