@@ -4,7 +4,7 @@ import math
 import signal
 import time
 
-from ..lab.machine import powered_off, send_signal
+from ..lab.machine import oldest_first, powered_off, send_signal
 from ..waiting import until
 from .drill import drill
 from .sweep import Sweep, teach
@@ -35,7 +35,7 @@ def poison(stage, what, harm, again_after=math.inf):
 def a_run_always_crashes(stage):
     def abort(worker):
         """Its youngest process, since another may be a share of someone's split run."""
-        send_signal(sorted(stage.team.children_on(worker))[-1:], signal.SIGABRT)
+        send_signal(oldest_first(stage.team.children_on(worker))[-1:], signal.SIGABRT)
 
     poison(stage, "run", abort, again_after=1)  # The first signal may meet a repeat that was making way.
 

@@ -4,17 +4,29 @@ import contextlib
 import os
 import signal
 import time
+from pathlib import Path
 
 from .disk import Disk
 from .sandbox import BRIDGE, shell
 
 NOBODY = "02:00:00:00:00:ff"
+START_TIME = 19  # Among the fields after the name in /proc/PID/stat.
 
 
 def send_signal(pids, number):
     for pid in pids:
         with contextlib.suppress(ProcessLookupError):
             os.kill(pid, number)
+
+
+def oldest_first(pids):
+    """By start time, since pids wrap around. Those that have gone are left out."""
+    starts = []
+    for pid in pids:
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
+            starts.append((int(fields[START_TIME]), pid))
+    return [pid for _, pid in sorted(starts)]
 
 
 @contextlib.contextmanager
