@@ -60,6 +60,14 @@ For machines out of step, a time limit would not do, since a window of a large f
 an order. A guest reads those words after it has sent its survey, so a stop takes no more trips across the network, only one more small message to each peer.
 I did not measure that on real machines.
 
+## Ten minutes are not proof
+
+All 28 targets were then run once more, side by side, with about a core each. `processes`, which had come out clean, panicked after 22,462 inputs with "an arrival came too late for its window".
+
+We guessed at a notice that came before any could be due. It was in fact an ACK of one byte: a switch passed it on faster than the smallest frame can go, and so beat its neighbour's window.
+The guess was a hole too, so both are now screened (`f89c7e2`). The five targets that use that screen then ran for ten more minutes, and found nothing.
+The slow targets get only tens of thousands of inputs in that time, so they may well have more to find.
+
 ## What stays trusted
 
 The target `state` (commit 4436e5f) forged the inside of nodes in a checkpoint. Of 5,325 forgeries, 2,023 did not decode, and panicked. Such a checkpoint is now passed

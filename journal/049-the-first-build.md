@@ -29,6 +29,9 @@ I first chose no LTO, because Kestrel's times could not tell the six apart: each
 
 **Thin LTO.** It is within 1% of fat, and saves three minutes. No LTO would save one more, once, and cost 2% of every run after that. The time to a verdict is our number.
 
+At `f89c7e2` an ordinary user's first command, on two cores of an otherwise idle machine, took 8 min 19 s: 7 min 21 s to fetch and build, and 57 s for Kestrel.
+On all 32 cores that binary took 9.2 to 11.2 s in six runs, with 236 to 252 s of CPU. Fat LTO had taken 231 to 254 s of CPU an hour before. The host was noisy both times, and the [benchmarks](../docs/benchmarks.md) were not repeated.
+
 ## What it costs
 
 - Servers, live nodes and the command's own code are built for size, and a few libraries are not optimised at all. The cluster's and the live fabric's published rates are from before.
