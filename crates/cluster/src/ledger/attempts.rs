@@ -35,7 +35,7 @@ impl Ledger {
         self.etcd.get(keys::job(run)).await?.map(|job| job.parse()).transpose()
     }
 
-    /// Opens an attempt, if the run is pending and has exactly `beside` others open. A split run
+    /// Opens an attempt, if the run may have one `beside` exactly so many others. A split run
     /// opens a muster with it, and is never repeated.
     pub async fn begin(
         &self,
@@ -54,9 +54,7 @@ impl Ledger {
         let (runs, fences) =
             ([id.run], Vec::from_iter([leased(id.worker)].into_iter().chain(fence)));
         let begun = self.change(&runs, &fences, |records, ops| {
-            let record = records[0].as_mut();
-            let free =
-                record.filter(|it| it.state.is_pending() && it.open_attempts().len() == beside);
+            let free = records[0].as_mut().filter(|it| it.may_begin(beside));
             Ok(free.map(|record| {
                 record.begin(id, name);
                 ops.extend(opening.clone());

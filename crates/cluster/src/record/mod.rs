@@ -224,6 +224,14 @@ impl RunRecord {
         }
     }
 
+    /// Whether an attempt may begin `beside` so many others. A hopeless run is given up only when its
+    /// last attempt ends, so repeats of it could otherwise take down one worker after another for ever.
+    pub(crate) fn may_begin(&self, beside: usize) -> bool {
+        self.state.is_pending()
+            && self.open_attempts().len() == beside
+            && self.strikes_if_hopeless().is_none()
+    }
+
     pub(crate) fn begin(&mut self, id: AttemptId, worker: &str) {
         let (worker, started) = (worker.to_owned(), Timestamp::now());
         self.attempts.push(Attempt { id, worker, started, ending: None });
@@ -235,6 +243,20 @@ impl RunRecord {
         if !self.end(id, Status::Incomplete, cause, Some(reason)) {
             return;
         }
+        if cause == Cause::Unsound {
+            self.settle(State::Failed, Some(reason.to_owned()), "the scenario is wrong");
+        } else if !self.open_attempts().is_empty() {
+            // Another worker may yet manage it.
+        } else if let Some(strikes) = self.strikes_if_hopeless() {
+            let reason = format!("given up on after {strikes} attempts; the last: {reason}");
+            self.settle(State::Failed, Some(reason), "");
+        } else {
+            self.state = State::Queued;
+        }
+    }
+
+    /// How many attempts count against it, if that is too many.
+    fn strikes_if_hopeless(&self) -> Option<usize> {
         let counted = &self.attempts[self.attempts_forgiven..];
         let count = |cause| counted.iter().filter(|it| it.cause() == Some(cause)).count();
         let [crashes, losses, unfit] = [Cause::Crashed, Cause::Lost, Cause::Unfit].map(count);
@@ -243,17 +265,7 @@ impl RunRecord {
         let is_hopeless = crashes >= MOST_CRASHES
             || crashes + losses + unfit_workers >= MOST_CRASHES_AND_LOSSES
             || unfit >= MOST_ATTEMPTS_BY_THE_UNFIT;
-        if cause == Cause::Unsound {
-            self.settle(State::Failed, Some(reason.to_owned()), "the scenario is wrong");
-        } else if !self.open_attempts().is_empty() {
-            // Another worker may yet manage it.
-        } else if is_hopeless {
-            let strikes = crashes + losses + unfit;
-            let reason = format!("given up on after {strikes} attempts; the last: {reason}");
-            self.settle(State::Failed, Some(reason), "");
-        } else {
-            self.state = State::Queued;
-        }
+        is_hopeless.then_some(crashes + losses + unfit)
     }
 
     /// Takes the result of an attempt that is still open. Saying so twice changes nothing.
