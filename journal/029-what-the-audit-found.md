@@ -61,3 +61,11 @@ would have been simpler, but each copy has a clock of its own, so a dead host co
 Fetches sometimes said `saved: false, copies: 1` of a confirmed result. At first that was the truth, a moment after the audit had taken a disk, and we nearly narrowed the check.
 Then it happened with two good disks, after a stall in etcd. A server asks only those whose leases hold, which would explain it. Now a fetch that finds one copy tries for 10 s
 to find or make another, and the check stands as it was. The cost: while only one server can hold a result, each fetch of it takes 10 s.
+
+## Repeats kept a hopeless run alive
+
+A run that kills its worker is given up after six. A later audit saw one take down ten. We gave a run up only once no attempt was open, since another worker might yet manage it.
+But idle workers repeat slow runs, and a dead worker's attempt looks slow for the 8 s of its lease. So one was nearly always open, and that could have gone on for ever.
+
+Failing the run at its sixth loss was the simplest cure, but six lost repeats would then end a healthy first attempt. Now no attempt may *begin* at such a run, and those under way go on (`79cfe46`).
+So up to two more workers than six can be lost. Our test had made its attempts one after another, and the audit before had passed by luck.
