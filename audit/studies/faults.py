@@ -40,6 +40,7 @@ def lose_power(study):
 
 
 def fill_the_disk(study):
+    study.machine.disk.fill()  # Even if a short study has ended, so that there is something to free.
     while study.command.is_running():
         study.machine.disk.fill()
         time.sleep(0.02)
