@@ -50,8 +50,8 @@ pub fn after_run(runs: &[Run], out: &Path, setup_of: &SetupOf<'_>) -> Outcome {
     // `out` may be any folder, such as a home folder, so only the places of runs are searched.
     let below =
         |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.path());
-    let mut there: Vec<_> =
-        below(out.to_owned()).flat_map(below).filter_map(|dir| Run::open(&dir).ok()).collect();
+    let places = below(out.to_owned()).flat_map(below).filter(|dir| !Run::is_staged(dir));
+    let mut there: Vec<_> = places.filter_map(|dir| Run::open(&dir).ok()).collect();
     there.sort_by_key(place);
     let (runs, left_out) = with_comparable(runs, there);
     publish(&runs, left_out, out, setup_of)

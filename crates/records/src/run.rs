@@ -45,14 +45,19 @@ impl Run {
             }
             for entry in fs::read_dir(&dir).reading(&dir)? {
                 let entry = entry.reading(&dir)?;
-                let is_staged = entry.file_name().to_string_lossy().starts_with(STAGING_PREFIX);
-                if !is_staged && entry.file_type().reading(&entry.path())?.is_dir() {
-                    unvisited.push(entry.path());
+                let path = entry.path();
+                if !Self::is_staged(&path) && entry.file_type().reading(&path)?.is_dir() {
+                    unvisited.push(path);
                 }
             }
         }
         runs.sort_by(|a, b| a.place().cmp(&b.place()));
         Ok(runs)
+    }
+
+    /// Whether `dir` is one that a command had not yet put in place. If it was killed, that stays.
+    pub fn is_staged(dir: &Path) -> bool {
+        dir.file_name().is_some_and(|name| name.to_string_lossy().starts_with(STAGING_PREFIX))
     }
 
     fn place(&self) -> (Option<&Path>, u64, &Path) {

@@ -244,3 +244,17 @@ fn a_lost_process_costs_only_the_time_since_the_last_checkpoint() {
     run.assert_same_result_as(&calm_run(&desk));
     assert!(resumed_from(&run) > Some(0));
 }
+
+#[test]
+fn a_folder_that_a_killed_command_had_not_put_in_place_is_no_part_of_the_verdict() {
+    let desk = Desk::with_scenario(crate::harness::INCAST);
+    let verdict = || std::fs::read_to_string(desk.path("o/verdict.json")).unwrap();
+    desk.call("run scenario.toml --out o").exits(0);
+    let undisturbed = verdict();
+    desk.call("run scenario.toml --scheme hpcc --out killed").exits(0);
+    std::fs::rename(desk.path("killed/hpcc/seed-1"), desk.path("o/hpcc/.staging-a")).unwrap();
+
+    desk.call("run scenario.toml --out o --resume").exits(0);
+
+    assert_eq!(verdict(), undisturbed);
+}
