@@ -2,29 +2,13 @@
 
 use std::ops;
 
-use derive_more::{Add, AddAssign, Sub, SubAssign, Sum};
 use serde::{Deserialize, Serialize};
 
+use super::checked::checked_arithmetic;
 use super::text::{Units, counted_in};
 
 /// A number of bytes. In text, `MB` is 10⁶ bytes and `MiB` is 2²⁰.
-#[derive(
-    Debug,
-    Clone,
-    Copy,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Serialize,
-    Deserialize,
-    Add,
-    AddAssign,
-    Sub,
-    SubAssign,
-    Sum,
-)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Bytes(pub u64);
 
@@ -57,6 +41,9 @@ impl Bytes {
     }
 }
 
+checked_arithmetic!(Bytes, "bytes");
+
+/// It saturates, so that an absurd input stays absurd until it is refused.
 impl ops::Mul<u64> for Bytes {
     type Output = Self;
 

@@ -1,6 +1,7 @@
 //! Quantities that carry their units, in code and in scenario files.
 
 mod bytes;
+mod checked;
 mod rate;
 pub(crate) mod text;
 mod time;

@@ -2,9 +2,9 @@
 
 use std::ops;
 
-use derive_more::{Add, AddAssign, Sub, Sum};
 use serde::{Deserialize, Serialize};
 
+use super::checked::checked_arithmetic;
 use super::text::{Units, counted_in};
 
 /// An instant of fabric time, counted from the start of the run.
@@ -12,22 +12,7 @@ use super::text::{Units, counted_in};
 pub struct Time(u64);
 
 /// A span of fabric time.
-#[derive(
-    Debug,
-    Clone,
-    Copy,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Serialize,
-    Deserialize,
-    Add,
-    AddAssign,
-    Sub,
-    Sum,
-)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Duration(u64);
 
@@ -105,6 +90,9 @@ impl Duration {
     }
 }
 
+checked_arithmetic!(Duration, "picoseconds");
+
+/// It saturates at [`Time::NEVER`].
 impl ops::Add<Duration> for Time {
     type Output = Self;
 
