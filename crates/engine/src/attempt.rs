@@ -42,6 +42,11 @@ impl Attempts<'_> {
         let mut summary = loop {
             let lost = match self.attempt(&mut writer, &outline, helpers) {
                 Err(error @ (Error::ProcessLost(_) | Error::Unlisted)) => error.to_string(),
+                Err(Error::InvariantViolated(problem)) => {
+                    writer.restart()?;
+                    let reason = Some(Summary::INVARIANT_VIOLATED.to_owned());
+                    break Summary { reason, diagnosis: vec![problem], ..outline };
+                }
                 outcome => break outcome?,
             };
             writer.restart()?;

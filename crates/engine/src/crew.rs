@@ -5,12 +5,13 @@ use std::io;
 
 use fabric_model::record::Record;
 use fabric_model::units::Time;
-use fabric_model::{Census, Experiment};
+use fabric_model::{Census, Experiment, Fabric};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
 use crate::origin::Snapshot;
 use crate::screen::expect;
+use crate::violation::Violation;
 
 /// All the nodes of a run, wherever they are.
 pub(crate) trait Crew {
@@ -39,6 +40,8 @@ pub(crate) struct Survey {
     pub records: Vec<Vec<Record>>,
     /// Empty unless they were told to save.
     pub snapshots: Vec<Snapshot>,
+    /// Set if one of them has broken an invariant.
+    pub violation: Option<Violation>,
 }
 
 impl Survey {
@@ -49,6 +52,7 @@ impl Survey {
             census: Census::default(),
             records: Vec::new(),
             snapshots: Vec::new(),
+            violation: None,
         }
     }
 
@@ -64,10 +68,19 @@ impl Survey {
         self.screened()
     }
 
+    /// Returns the survey of the stop at `now`, or the error that ends the run there.
+    pub fn unless_violated(mut self, fabric: &Fabric, now: Time) -> Result<Self, Error> {
+        match self.violation.take() {
+            Some(violation) => Err(violation.into_error(fabric, now)),
+            None => Ok(self),
+        }
+    }
+
     pub fn merge(&mut self, mut other: Self) {
         self.next_event = self.next_event.min(other.next_event);
         self.census = self.census + other.census;
         self.records.append(&mut other.records);
         self.snapshots.append(&mut other.snapshots);
+        Violation::keep_least(&mut self.violation, other.violation);
     }
 }

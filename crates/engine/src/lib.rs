@@ -12,7 +12,8 @@
 //! 3. It drives a `crew`, which is `threads`, `processes` or `machines`, as the [`Placement`] says.
 //!    Each deals the nodes by a `partition`, and keeps the parts in step in its own way.
 //! 4. A `shard` runs one part window by window, as far as `lookahead` allows. Its nodes start from
-//!    an `origin`: a load, a snapshot, or another thread.
+//!    an `origin`: a load, a snapshot, or another thread. At every stop it checks the invariants of
+//!    the nodes that have run, and a `violation` ends the run.
 
 mod attempt;
 mod checkpoint;
@@ -32,6 +33,7 @@ mod shard;
 mod spare;
 mod stop;
 mod threads;
+mod violation;
 mod wire;
 
 use std::sync::atomic::AtomicBool;
@@ -75,6 +77,9 @@ pub enum Error {
     /// Another machine hung up or fell silent. The run can go on from a checkpoint, on a new mesh.
     #[error("{0}")]
     MachineLost(String),
+    /// A node's state became impossible. Callers of [`run`] see only its summary.
+    #[error("{0}")]
+    InvariantViolated(String),
 }
 
 /// Runs `experiment` into a run folder that was begun with `outline`, and returns its summary.

@@ -2,10 +2,13 @@
 
 use fabric_model::ids::NodeId;
 use fabric_model::packet::Arrival;
+use fabric_model::units::Time;
 use fabric_model::workload::{Dealer, Workload};
-use fabric_model::{Experiment, Fabric, Node};
+use fabric_model::{CheckDepth, Experiment, Fabric, Node};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+
+use crate::violation::catching_panics;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Origin {
@@ -47,11 +50,15 @@ impl Origin {
 }
 
 impl Snapshot {
-    /// Whether it holds its node, and frames for that. What is inside the node is taken on trust.
-    pub fn is_sound(&self, fabric: &Fabric) -> bool {
-        postcard::from_bytes(&self.bytes).is_ok_and(|(node, arrivals): (Node, Vec<Arrival>)| {
+    /// Whether it holds its node and frames for that, the node keeps all the invariants of the model,
+    /// and nothing is due before `from`.
+    pub fn is_sound(&self, fabric: &Fabric, from: Time) -> bool {
+        let is_due_here = |it: &Arrival| it.node == self.node && it.at >= from;
+        postcard::from_bytes(&self.bytes).is_ok_and(|(mut node, arrivals): (Node, Vec<Arrival>)| {
             node.id() == self.node
-                && arrivals.iter().all(|it| it.node == self.node && it.is_well_formed(fabric))
+                && arrivals.iter().all(|it| is_due_here(it) && it.is_well_formed(fabric))
+                && catching_panics(|| node.check_invariants(fabric, CheckDepth::Full)).is_ok()
+                && node.next_timer() >= from
         })
     }
 

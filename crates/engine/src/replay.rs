@@ -27,7 +27,8 @@ pub fn replay<E: From<Error>>(
     with_crew(&experiment.fabric, staffing, Origin::deal(experiment), |crew| {
         let mut from = Time::ZERO;
         while from < end {
-            let survey = crew.advance(from, from.next_multiple(EPOCH).min(end))?;
+            let until = from.next_multiple(EPOCH).min(end);
+            let survey = crew.advance(from, until)?.unless_violated(&experiment.fabric, until)?;
             for record in Recorder::sort(&[survey.records]) {
                 if let Event::Sighted(sighting) = &record.event {
                     on_sighting(record.at, record.node, **sighting)?;
@@ -35,7 +36,8 @@ pub fn replay<E: From<Error>>(
             }
             from = survey.next_event;
         }
-        let ports = crew.finish(end)?.records.into_iter().flatten().filter_map(|record| {
+        let last = crew.finish(end)?.unless_violated(&experiment.fabric, end)?;
+        let ports = last.records.into_iter().flatten().filter_map(|record| {
             let Event::PortTotals { port, totals } = record.event else { return None };
             Some(port_row(topology, record.node, port, &totals))
         });

@@ -37,6 +37,12 @@ impl<T: Ord> Agenda<T> {
         self.items.iter().map(|Reverse((_, item))| item)
     }
 
+    /// Whether the cached `next_time` is that of the first item. If it were earlier, the node would
+    /// wake for ever and find nothing to do.
+    pub fn is_consistent(&self) -> bool {
+        self.next_time == self.items.peek().map_or(Time::NEVER, |Reverse((at, _))| *at)
+    }
+
     pub fn warm(&self) {
         crate::prefetch::prefetch_start(self.items.as_slice());
     }

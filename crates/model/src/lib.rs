@@ -12,7 +12,8 @@
 //! 3. [`packet`] and `control` are what crosses a link, and [`record`] is what nodes write down.
 //! 4. `port` is one end of a link, with PFC and the watchdog's timers.
 //! 5. `switch` and `nic` are the two `device`s. Each acts on a `context`, and nothing else.
-//! 6. [`Node`] is either of them, and with [`Outbox`] is all that an engine needs.
+//! 6. [`Node`] is either of them, and with [`Outbox`] is all that an engine needs. The engine also
+//!    has it check its `invariants`.
 //!
 //! [`parcel`] and `screening` serve only a live fabric, and [`tap`] only packet captures.
 //! [`prefetch()`], `spares`, `reuse` and every method called `warm` change nothing but speed.
@@ -29,6 +30,7 @@ pub mod fault;
 pub mod ids;
 mod inspection;
 pub mod invalid;
+mod invariants;
 mod link_errors;
 pub mod load_code;
 mod nic;
@@ -58,6 +60,7 @@ pub use context::Outbox;
 pub use device::Census;
 pub use experiment::Experiment;
 pub use fabric::Fabric;
+pub use invariants::CheckDepth;
 pub use node::Node;
 pub use prefetch::prefetch;
 pub use trays::Trays;

@@ -8,6 +8,7 @@ use crate::fabric::Fabric;
 use crate::fault::Change;
 use crate::ids::{NodeId, PortId};
 use crate::inspection::Inspection;
+use crate::invariants::CheckDepth;
 use crate::nic::Nic;
 use crate::packet::{Arrival, Frame};
 use crate::parcel::{Parcel, Restart};
@@ -134,6 +135,15 @@ impl Node {
         }
     }
 
+    /// Checks that its accounts add up, and otherwise says what is wrong. It needs `&mut` only to
+    /// forget which of them have changed since the last check.
+    pub fn check_invariants(&mut self, fabric: &Fabric, depth: CheckDepth) -> Result<(), String> {
+        match &mut self.device {
+            AnyDevice::Nic(nic) => nic.check_invariants(fabric, self.id, depth),
+            AnyDevice::Switch(switch) => switch.check_invariants(fabric, self.id, depth),
+        }
+    }
+
     /// Ends the run: writes down its totals, and whatever is left undone.
     pub fn finish(self, fabric: &Fabric, now: Time, out: &mut Outbox) {
         let cx = &mut Context { fabric, node: self.id, now, out };
@@ -141,6 +151,20 @@ impl Node {
             AnyDevice::Nic(nic) => nic.finish(cx),
             AnyDevice::Switch(switch) => switch.finish(cx),
         }
+    }
+}
+
+/// Tests reach inside a node to corrupt it.
+#[cfg(test)]
+impl Node {
+    pub(crate) fn as_switch(&mut self) -> &mut Switch {
+        let AnyDevice::Switch(switch) = &mut self.device else { panic!("it is a host") };
+        switch
+    }
+
+    pub(crate) fn as_nic(&mut self) -> &mut Nic {
+        let AnyDevice::Nic(nic) = &mut self.device else { panic!("it is a switch") };
+        nic
     }
 }
 

@@ -82,6 +82,9 @@ impl Summary {
     pub const DEADLOCK: &str = "deadlock";
     /// The `reason` of a run whose hosts wait for what will never come.
     pub const STALLED: &str = "stalled";
+    /// The `reason` of a run in which a node's state became impossible, which is a bug. It has no
+    /// tables and no digest, and another attempt would end in the same way.
+    pub const INVARIANT_VIOLATED: &str = "invariant_violated";
 
     /// Whether it was cut short, rather than ending with a result, as even a deadlock does.
     pub fn can_resume(&self) -> bool {

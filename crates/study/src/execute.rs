@@ -113,8 +113,10 @@ impl Measured {
         Trial::new(&self.summary, self.metrics.clone(), self.broken_promises.clone())
     }
 
-    /// Whether running it again would give the same. A deadlock is a result; an interruption is not.
+    /// Whether running it again would give the same. A deadlock is a result, and so is a broken
+    /// invariant; an interruption is not.
     pub fn is_result(&self) -> bool {
         self.summary.digest.is_some()
+            || self.summary.reason.as_deref() == Some(Summary::INVARIANT_VIOLATED)
     }
 }

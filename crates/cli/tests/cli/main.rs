@@ -17,6 +17,7 @@ mod imports;
 mod init;
 #[cfg(target_os = "linux")]
 mod intruder;
+mod invariants;
 mod kestrel_study;
 mod labels;
 mod layers;

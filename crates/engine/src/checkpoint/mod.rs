@@ -121,7 +121,7 @@ impl Checkpoints<'_> {
         let mut snapshots: Vec<Snapshot> = postcard::from_bytes(&bytes).ok()?;
         snapshots.sort_by_key(|snapshot| snapshot.node);
         let is_whole = snapshots.iter().map(|it| it.node).eq(experiment.fabric.topology.nodes())
-            && snapshots.par_iter().all(|it| it.is_sound(&experiment.fabric));
+            && snapshots.par_iter().all(|it| it.is_sound(&experiment.fabric, manifest.stop.from));
         is_whole.then(|| snapshots.into_iter().map(Origin::Snapshot).collect())
     }
 

@@ -11,12 +11,13 @@ use std::ops::Range;
 use fabric_model::ids::NodeId;
 use fabric_model::packet::Arrival;
 use fabric_model::units::Time;
-use fabric_model::{Census, Fabric, Node, Outbox, Trays};
+use fabric_model::{Census, CheckDepth, Fabric, Node, Outbox, Trays};
 
 use crate::crew::Survey;
 use crate::lookahead::{BANDS, HOSTS, Source, band_of, sources};
 use crate::origin::{Origin, Snapshot};
 use crate::partition::Partition;
+use crate::violation::{Violation, catching_panics};
 use calendar::Calendar;
 use shelf::Shelf;
 use sorter::Sorter;
@@ -41,6 +42,7 @@ pub(crate) struct Shard<'a> {
     has_mail: bool,
     /// Kept for its memory.
     due_places: Vec<usize>,
+    violation: Option<Violation>,
 }
 
 #[repr(align(64))]
@@ -50,6 +52,8 @@ struct Station {
     /// Its windows and arrivals, counted.
     events: u64,
     is_counted: bool,
+    /// Whether the node has panicked or broken an invariant. It is never run again.
+    has_failed: bool,
 }
 
 struct Band {
@@ -93,6 +97,7 @@ impl<'a> Shard<'a> {
             outbox: Outbox::with(Trays::new(nodes.len() + partition.parts(), tray_of)),
             has_mail: false,
             due_places: Vec::new(),
+            violation: None,
         };
         for (place, (id, origin)) in nodes.into_iter().enumerate() {
             let (node, arrivals) = origin.into_node(fabric, id);
@@ -102,6 +107,7 @@ impl<'a> Shard<'a> {
                 shelf: Shelf::default(),
                 events: 0,
                 is_counted: false,
+                has_failed: false,
             });
             arrivals.into_iter().for_each(|arrival| shard.accept(arrival));
         }
@@ -220,7 +226,10 @@ impl<'a> Shard<'a> {
 
     #[inline(always)]
     fn run_node<const IS_HOST: bool>(&mut self, place: usize, window @ (start, end): (Time, Time)) {
-        let Station { node, shelf, events, is_counted } = &mut self.stations[place];
+        let Station { node, shelf, events, is_counted, has_failed } = &mut self.stations[place];
+        if *has_failed {
+            return self.outbox.arrivals[place].clear();
+        }
         if std::mem::take(is_counted) {
             self.uncounted.push(place);
         }
@@ -243,8 +252,31 @@ impl<'a> Shard<'a> {
             }
             due.split_off_first_mut()?.take()
         });
-        node.advance(self.fabric, arrivals, end, &mut self.outbox);
-        self.calendar.note(place, node.next_timer().min(next_arrival));
+        let outcome = catching_panics(|| {
+            node.advance(self.fabric, arrivals, end, &mut self.outbox);
+            Ok(())
+        });
+        match outcome {
+            Ok(()) => self.calendar.note(place, node.next_timer().min(next_arrival)),
+            Err(problem) => self.fail(place, problem),
+        }
+    }
+
+    #[cold]
+    fn fail(&mut self, place: usize, problem: String) {
+        let station = &mut self.stations[place];
+        station.has_failed = true;
+        let violation = Violation { node: station.node.id(), problem };
+        Violation::keep_least(&mut self.violation, Some(violation));
+    }
+
+    #[inline]
+    fn check_invariants(&mut self, place: usize) {
+        let Station { node, has_failed, .. } = &mut self.stations[place];
+        let check = || node.check_invariants(self.fabric, CheckDepth::Counters);
+        if !*has_failed && let Err(problem) = catching_panics(check) {
+            self.fail(place, problem);
+        }
     }
 
     /// The state of its nodes at the stop at `now`.
@@ -262,12 +294,15 @@ impl<'a> Shard<'a> {
             next_event: self.next_event(),
             records: Vec::from_iter((!records.is_empty()).then_some(records)),
             snapshots: Vec::new(),
+            violation: self.violation.clone(),
         }
     }
 
-    /// Brings its census up to date. In a quiet stretch that takes few nodes.
+    /// Checks the invariants of the nodes that have run since the last stop, and brings their census
+    /// up to date. In a quiet stretch that takes few nodes.
     fn count(&mut self) {
-        for place in self.uncounted.drain(..) {
+        while let Some(place) = self.uncounted.pop() {
+            self.check_invariants(place);
             let (station, last) = (&mut self.stations[place], &mut self.censuses[place]);
             let census = station.node.census(self.fabric);
             self.census = self.census + census - std::mem::replace(last, census);
@@ -297,8 +332,15 @@ impl<'a> Shard<'a> {
     /// Ends the run. The shard has no nodes afterwards.
     pub fn finish(&mut self, now: Time) -> Survey {
         self.count();
-        for station in self.stations.drain(..) {
-            station.node.finish(self.fabric, now, &mut self.outbox);
+        for Station { mut node, .. } in self.stations.drain(..) {
+            let id = node.id();
+            let outcome = catching_panics(|| {
+                node.check_invariants(self.fabric, CheckDepth::Full)?;
+                node.finish(self.fabric, now, &mut self.outbox);
+                Ok(())
+            });
+            let violation = outcome.err().map(|problem| Violation { node: id, problem });
+            Violation::keep_least(&mut self.violation, violation);
         }
         self.survey(now)
     }

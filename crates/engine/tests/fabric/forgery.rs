@@ -60,7 +60,13 @@ fn wild_record() -> Record {
 #[test]
 fn a_guest_that_talks_nonsense_is_lost_and_the_reason_is_given() {
     let survey = |busy_hosts, records: &[Record]| {
-        bytes((Time::ZERO, Census { busy_hosts, ..Census::default() }, vec![records], vec![(); 0]))
+        bytes((
+            Time::ZERO,
+            Census { busy_hosts, ..Census::default() },
+            vec![records],
+            vec![(); 0],
+            None::<()>,
+        ))
     };
     let window = |at, node, port| {
         bytes(Some((Time::NEVER, vec![Arrival::blank(at, NodeId(node), PortId(port))])))
@@ -93,6 +99,10 @@ fn a_checkpoint_that_cannot_be_true_is_passed_over_though_its_hashes_are_right()
     let snapshot = |(id, load)| (id, bytes((Node::new(&experiment.fabric, id, load), vec![(); 0])));
     let sound = Vec::from_iter(nodes.map(snapshot));
     let swapped = [(0, 1), (1, 0), (2, 2)].map(|(id, other)| (NodeId(id), sound[other].1.clone()));
+    // The switch is from a fabric with a larger buffer, so its pool has bytes that do not exist.
+    let larger = two_messages().set("switch.buffer", "1GB").experiment().fabric;
+    let mut inflated = sound.clone();
+    inflated[2].1 = bytes((Node::new(&larger, NodeId(2), Workload::default()), vec![(); 0]));
     let (no_records, wild) = (bytes(vec![(); 0]), bytes(vec![wild_record()]));
     for (until, log, nodes, is_believed) in [
         (at(100), vec![&no_records], &sound[..], true),
@@ -101,6 +111,9 @@ fn a_checkpoint_that_cannot_be_true_is_passed_over_though_its_hashes_are_right()
         (at(100), vec![&wild], &sound[..], false),
         (at(100), vec![&no_records], &sound[1..], false),
         (at(100), vec![&no_records], &swapped[..], false),
+        (at(100), vec![&no_records], &inflated[..], false),
+        // The first message is due long before this checkpoint's time.
+        (at(300), vec![&no_records], &sound[..], false),
     ] {
         let dir = tempfile::tempdir().unwrap();
         let (store, mut blobs) = (CheckpointFolder::of(dir.path()), Vec::new());
@@ -114,7 +127,8 @@ fn a_checkpoint_that_cannot_be_true_is_passed_over_though_its_hashes_are_right()
         };
         let (log, nodes) =
             (Vec::from_iter(log.into_iter().map(&mut put)), vec![put(&bytes(nodes))]);
-        let stop = (Time::ZERO, until, Census::default(), Time::ZERO, 0_u64, None::<()>);
+        let from = if until == at(300) { at(200) } else { Time::ZERO };
+        let stop = (from, until, Census::default(), Time::ZERO, 0_u64, None::<()>);
         let manifest = put(&bytes(("key", stop, std::time::Duration::MAX, log, nodes)));
         store.publish(&[manifest], &blobs).unwrap();
 

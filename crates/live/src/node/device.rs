@@ -1,11 +1,11 @@
 //! The model's switch or NIC, kept in step with the real state of its links.
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use fabric_model::fault::Change;
 use fabric_model::ids::{NodeId, PortId};
 use fabric_model::parcel::{Parcel, Restart};
 use fabric_model::units::Time;
-use fabric_model::{Fabric, Node, Outbox};
+use fabric_model::{CheckDepth, Fabric, Node, Outbox};
 
 use super::links::Links;
 use super::neighbour::Neighbour;
@@ -52,13 +52,14 @@ impl<'a> Device<'a> {
         Ok(device)
     }
 
-    /// Lives from `now` to `until`, within which no cable comes up.
+    /// Lives from `now` to `until`, within which no cable comes up. It is an error if the node
+    /// has broken an invariant of the model by then.
     pub fn advance(
         &mut self,
         (now, until): (Time, Time),
         links: &mut Links<'_>,
         diary: &mut Diary,
-    ) {
+    ) -> Result<()> {
         let mut arrivals = Vec::new();
         for (place, neighbour) in links.neighbours.iter_mut().enumerate() {
             let is_up = neighbour.joined_at().is_some_and(|since| since <= now);
@@ -73,6 +74,8 @@ impl<'a> Device<'a> {
         }
         arrivals.sort_unstable_by_key(|arrival| (arrival.at, arrival.port));
         self.node.advance(self.fabric, arrivals.into_iter(), until, &mut self.out);
+        let checked = self.node.check_invariants(self.fabric, CheckDepth::Counters);
+        checked.map_err(|problem| anyhow!("this node broke an invariant of the model: {problem}"))
     }
 
     pub fn post(&mut self, now: Time, parcel: Parcel) {

@@ -157,7 +157,7 @@ impl<'a> Process<'a> {
         let until = self.next_stop();
         if let Some(device) = &mut self.device {
             if until > self.now {
-                device.advance((self.now, until), &mut self.links, &mut self.diary);
+                device.advance((self.now, until), &mut self.links, &mut self.diary)?;
                 self.now = until;
             }
             if let Some(counter) = &mut self.counter {

@@ -9,6 +9,7 @@ use super::stream::{Posted, Segment, Stream};
 use super::throttle::Throttle;
 use crate::context::Context;
 use crate::ids::{ConnectionId, NodeId, PortId, Priority};
+use crate::invariants::{CheckDepth, Checked};
 use crate::packet::{Annex, Kind, Notice, Packet};
 use crate::parcel::Parcel;
 use crate::random::Random;
@@ -272,6 +273,21 @@ impl Connection {
         self.stream.go_back(cx.fabric);
         let (stream, progress_at) = (std::mem::take(&mut self.stream), self.progress_at);
         *self = Self { stream, progress_at, ..Self::new(self.heading, cx) };
+    }
+
+    /// Checks its counts of bytes in flight. An `Err` goes on from "connection 0 to host 1".
+    #[inline]
+    pub fn check_invariants(&self, depth: CheckDepth) -> Checked {
+        self.stream.check_invariants(depth)?;
+        match &self.scoreboard {
+            Some(board) => board.check_invariants(self.stream.in_flight(), depth),
+            None => Ok(()),
+        }
+    }
+
+    #[cfg(test)]
+    pub fn corrupt_bytes_in_flight(&mut self) {
+        self.stream.corrupt_bytes_in_flight();
     }
 
     /// Ends the run: writes down the messages that are still on it.

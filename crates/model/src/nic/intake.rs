@@ -1,6 +1,8 @@
 //! The buffer of a NIC that is slow or frozen: packets wait here, and it pauses its link when too
 //! many do.
 
+mod invariants;
+
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};

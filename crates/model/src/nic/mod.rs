@@ -13,6 +13,7 @@ mod connection;
 mod failures;
 mod grants;
 mod intake;
+mod invariants;
 mod loss_detector;
 mod meter;
 mod outlet;

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::loss_detector::LossDetector;
 use crate::fabric::Fabric;
 use crate::ids::Priority;
+use crate::invariants::{CheckDepth, Checked, invariant};
 use crate::units::{Bytes, Duration, Time};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -126,6 +127,27 @@ impl Scoreboard {
         (self.in_flight, self.is_probing) = (Bytes::ZERO, false);
     }
 
+    /// Checks its count of bytes in flight, given how many are beyond the cumulative ACK.
+    pub fn check_invariants(&self, unacknowledged: Bytes, depth: CheckDepth) -> Checked {
+        invariant!(
+            self.in_flight <= unacknowledged,
+            "counts {} B in flight, but only {} B are unacknowledged",
+            self.in_flight.0,
+            unacknowledged.0
+        );
+        if depth == CheckDepth::Full {
+            let is_in_flight = |it: &&Sent| !it.has_arrived && !self.lost.contains(&it.offset);
+            let spans: Bytes = self.packets.iter().filter(is_in_flight).map(|it| it.span).sum();
+            invariant!(
+                self.in_flight == spans,
+                "counts {} B in flight, but its packets in flight take {} B",
+                self.in_flight.0,
+                spans.0
+            );
+        }
+        Ok(())
+    }
+
     fn count_arrival(&mut self, packet: Sent) -> Bytes {
         if packet.has_arrived {
             return Bytes::ZERO;
@@ -170,6 +192,10 @@ mod tests {
         assert_eq!(board.in_flight(), SPAN * 3);
         assert!(!is_news(&mut board, 3, 3));
         assert_eq!(board.in_flight(), SPAN);
+        assert_eq!(board.check_invariants(SPAN * 5, CheckDepth::Full), Ok(()));
+        let corrupt = Scoreboard { in_flight: SPAN * 2, ..board.clone() };
+        assert!(corrupt.check_invariants(SPAN * 5, CheckDepth::Full).is_err());
+        assert!(corrupt.check_invariants(SPAN, CheckDepth::Counters).is_err());
 
         // The copies leave after the scheme has heard, and the first is lost too.
         for at in [20, 21] {

@@ -3,6 +3,8 @@
 //! A connection that may send stands in line at its port, and goes to the back after each packet.
 //! One that waits for its pacer has an alarm. One that waits for an ACK costs nothing.
 
+mod invariants;
+
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -42,6 +44,8 @@ pub(super) struct Sender {
     /// How many connections have messages.
     busy: usize,
     pub tally: Tally,
+    /// The connections that have changed since the invariants were last checked.
+    unchecked: SmallVec<[ConnectionId; 4]>,
     pools: FxHashMap<(NodeId, Priority, u8), Pool>,
     opener: Opener,
     /// Only a host with several links has a choice.
@@ -53,6 +57,8 @@ pub(super) struct Sender {
 struct Entry {
     is_in_line: bool,
     has_check: bool,
+    /// Whether it is in [`Sender::unchecked`].
+    is_unchecked: bool,
     /// Its earliest alarm. Later ones may be left over, and are ignored.
     alarm: Time,
     connection: Connection,
@@ -78,6 +84,7 @@ impl Sender {
             checks: Agenda::default(),
             busy: 0,
             tally: Tally::default(),
+            unchecked: SmallVec::new(),
             pools: FxHashMap::default(),
             opener: Opener::new(fabric, id),
             routes: has_choice.then(|| Box::new(Routes::of(id, &fabric.topology))),
@@ -115,6 +122,7 @@ impl Sender {
         let id = self.connection_for(&due.message, due.channel, cx);
         let entry = self.entries[id.place(self.first_id)].as_mut().expect("it is open");
         self.busy += usize::from(entry.connection.is_idle());
+        entry.note_change(&mut self.unchecked);
         entry.connection.post(due, cx);
         entry.leave_dead_port(outlets, cx);
         if !std::mem::replace(&mut entry.has_check, true) {
@@ -169,6 +177,7 @@ impl Sender {
     /// Sends a packet of connection `id`, whose turn has come at its idle port, if it still may.
     pub fn take_turn(&mut self, id: ConnectionId, outlets: &mut [Outlet], cx: &mut Context<'_>) {
         let Some(entry) = &mut self.entries[id.place(self.first_id)] else { return };
+        entry.note_change(&mut self.unchecked);
         entry.is_in_line = false;
         self.recent_place = id.place(self.first_id) as u32;
         self.recent_priority = entry.connection.heading.priority;
@@ -196,6 +205,7 @@ impl Sender {
 
     pub fn crash(&mut self, outlets: &mut [Outlet], cx: &Context<'_>) {
         for entry in self.entries.iter_mut().flatten() {
+            entry.note_change(&mut self.unchecked);
             entry.connection.crash(cx);
             entry.line_up(outlets, &mut self.alarms, cx);
         }
@@ -222,6 +232,7 @@ impl Sender {
         // A reply may be for a connection from before a restart.
         let Some(Some(entry)) = self.entries.get_mut(id.place(self.first_id)) else { return };
         let was_busy = !entry.connection.is_idle();
+        entry.note_change(&mut self.unchecked);
         change(entry, outlets, cx);
         if !entry.connection.is_idle() {
             return entry.line_up(outlets, &mut self.alarms, cx);
@@ -250,7 +261,13 @@ impl Sender {
         let ports = self.routes.as_ref().map(|routes| routes.ports_to(dst, &cx.fabric.topology));
         let port = ports.map_or(PortId(0), |ports| ports[draw as usize % ports.len()]);
         let connection = Connection::new(Heading { id, dst, priority, port, entropy }, cx);
-        let entry = Entry { is_in_line: false, has_check: false, alarm: Time::NEVER, connection };
+        let entry = Entry {
+            is_in_line: false,
+            has_check: false,
+            is_unchecked: false,
+            alarm: Time::NEVER,
+            connection,
+        };
         self.entries.push(Some(Box::new(entry)));
         id
     }

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 
 use crate::fabric::Fabric;
+use crate::invariants::{CheckDepth, Checked, invariant};
 use crate::packet::Envelope;
 use crate::units::{Bytes, Time};
 use crate::workload::{Message, Watchers};
@@ -201,6 +202,39 @@ impl Stream {
         self.acknowledge(self.abandoned, fabric);
         self.go_back(fabric);
         self.take_acked()
+    }
+
+    /// Checks that its offsets are in order, and that they agree with its messages.
+    #[inline]
+    pub fn check_invariants(&self, depth: CheckDepth) -> Checked {
+        let Self { begin, acked, next, furthest, end, .. } = *self;
+        invariant!(
+            [begin, acked, next, furthest, end].is_sorted()
+                && self.posted.is_empty() == (begin == end),
+            "has offsets out of order: its {} messages take {}..{}, of which it has sent up to {}, \
+             will send {} next, and has ACKs up to {}",
+            self.posted.len(),
+            begin.0,
+            end.0,
+            furthest.0,
+            next.0,
+            acked.0
+        );
+        if depth == CheckDepth::Full {
+            let ends = || self.posted.iter().map(|posted| posted.ends_at);
+            invariant!(
+                [begin].into_iter().chain(ends()).is_sorted_by(|before, after| before < after)
+                    && ends().next_back().unwrap_or(begin) == end
+                    && ends().filter(|&ends_at| ends_at <= next).count() == self.cursor,
+                "has offsets that are not those of its messages"
+            );
+        }
+        Ok(())
+    }
+
+    #[cfg(test)]
+    pub fn corrupt_bytes_in_flight(&mut self) {
+        self.acked = self.next + Bytes(1);
     }
 
     pub fn into_posted(self) -> impl Iterator<Item = Posted> {

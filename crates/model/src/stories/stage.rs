@@ -16,7 +16,7 @@ use crate::settings::Settings;
 use crate::topology::{Cable, Link, Topology};
 use crate::units::{Bytes, Duration, Rate, Time};
 use crate::workload::{Flow, Message, Traffic, Workload};
-use crate::{Experiment, Fabric, Node, Outbox};
+use crate::{CheckDepth, Experiment, Fabric, Node, Outbox};
 
 pub const SWITCH: NodeId = NodeId(4);
 pub const PAYLOAD: Bytes = Bytes(918);
@@ -91,6 +91,7 @@ impl Stage {
     pub fn at(&mut self, micros: u64) -> &mut Self {
         self.now = time(micros);
         self.node.advance(&self.fabric, std::iter::empty(), self.now, &mut self.out);
+        self.assert_invariants();
         self
     }
 
@@ -106,7 +107,22 @@ impl Stage {
     pub fn hears(&mut self, port: u16, frame: Frame) -> &mut Self {
         let arrival = Arrival { at: self.now, node: self.node.id(), port: PortId(port), frame };
         self.node.advance(&self.fabric, std::iter::once(arrival), self.now, &mut self.out);
+        self.assert_invariants();
         self
+    }
+
+    /// The cheap check goes first, because the full one would make up for a change that it missed.
+    fn assert_invariants(&mut self) {
+        for depth in [CheckDepth::Counters, CheckDepth::Full] {
+            assert_eq!(self.node.check_invariants(&self.fabric, depth), Ok(()));
+        }
+    }
+
+    /// Asserts that a check to this `depth` finds a violation whose message has these `words`.
+    #[track_caller]
+    pub fn violates(&mut self, depth: CheckDepth, words: &str) {
+        let problem = self.node.check_invariants(&self.fabric, depth).expect_err(words);
+        assert!(problem.contains(words), "{problem}");
     }
 
     /// So many packets come in at `port`, all at once, for the host `dst`.

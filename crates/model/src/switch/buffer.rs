@@ -4,6 +4,8 @@
 //! queued. An account fills its reserve, then the shared pool up to its threshold, then its
 //! headroom. When the headroom is full, packets are dropped.
 
+mod invariants;
+
 use serde::{Deserialize, Serialize};
 
 use super::grid::{Grid, Lane};
@@ -14,6 +16,8 @@ use crate::units::{Bytes, Rate};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Buffer {
+    /// The size of the shared pool.
+    pool: Bytes,
     /// What is unused of the shared pool.
     free: Bytes,
     /// Everything in the switch, wherever it is charged.
@@ -57,12 +61,8 @@ impl Buffer {
             accounts[(port, Priority::ESCAPE)] =
                 Account { headroom, allowance, ..Account::default() };
         }
-        Self {
-            free: settings.buffer - fabric.set_aside(id),
-            held: Bytes::ZERO,
-            peak: Bytes::ZERO,
-            accounts,
-        }
+        let pool = settings.buffer - fabric.set_aside(id);
+        Self { pool, free: pool, held: Bytes::ZERO, peak: Bytes::ZERO, accounts }
     }
 
     pub fn warm(&self, priority: Priority) {

@@ -8,6 +8,7 @@ mod buffer;
 mod failures;
 mod gauges;
 mod grid;
+mod invariants;
 mod load_meter;
 mod queues;
 mod router;

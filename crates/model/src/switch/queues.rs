@@ -2,6 +2,8 @@
 //!
 //! One store, reused newest first, stays in the cache where a thousand ring buffers would not.
 
+mod invariants;
+
 use serde::{Deserialize, Serialize};
 
 use super::grid::{Grid, Lane};

@@ -1,0 +1,87 @@
+//! The invariants of a NIC's receive buffer.
+
+use super::Intake;
+use crate::fabric::Fabric;
+use crate::ids::{Priority, PrioritySet};
+use crate::invariants::{CheckDepth, Checked, invariant};
+use crate::nic::outlet::Outlet;
+use crate::units::Bytes;
+
+impl Intake {
+    /// Checks that no count is over its limit, and that each agrees with its port's pauses.
+    pub fn check_invariants(
+        &self,
+        outlets: &[Outlet],
+        fabric: &Fabric,
+        depth: CheckDepth,
+    ) -> Checked {
+        let room = fabric.settings.nic.receive_buffer;
+        let mut total = Bytes::ZERO;
+        for (inlet, Outlet { link, .. }) in self.inlets.iter().zip(outlets) {
+            for (priority, &held) in PrioritySet::ALL.iter().zip(&inlet.held) {
+                let is_pausing = link.is_pausing(priority);
+                let problem = if held > room + inlet.headroom {
+                    "which is more than it has room for"
+                } else if held > room && !is_pausing {
+                    "but has not paused its peer"
+                } else if held == Bytes::ZERO && is_pausing {
+                    "but keeps its peer paused"
+                } else {
+                    total += held;
+                    continue;
+                };
+                return Err(format!(
+                    "its receive buffer holds {} B for port {}, priority {priority}, {problem}",
+                    held.0,
+                    link.id().number()
+                ));
+            }
+        }
+        invariant!(
+            self.waiting.is_empty() == (total == Bytes::ZERO),
+            "its receive buffer counts {} B, but holds {} packets",
+            total.0,
+            self.waiting.len()
+        );
+        if depth == CheckDepth::Full { self.check_packets(outlets.len()) } else { Ok(()) }
+    }
+
+    fn check_packets(&self, ports: usize) -> Checked {
+        let mut by_port = vec![[Bytes::ZERO; Priority::COUNT]; ports];
+        for (port, packet) in &self.waiting {
+            let counts = by_port.get_mut(port.index());
+            let held = counts.and_then(|counts| counts.get_mut(packet.priority.index()));
+            *held.ok_or("its receive buffer holds a packet that is wrongly labelled")? +=
+                packet.frame();
+        }
+        invariant!(
+            self.inlets.iter().map(|inlet| inlet.held).eq(by_port),
+            "the counts of its receive buffer are not those of the packets in it"
+        );
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fault::Change;
+    use crate::stories::stage::{FRAME, Stage};
+
+    /// A frozen NIC counts this much for the two packets that wait in it.
+    fn counting(held: Bytes) -> Stage {
+        let mut stage = Stage::host(&[], |it| it.nic.receive_buffer = FRAME * 10);
+        stage.undergoes(Change::Freeze).at(1).takes(2, 0, 0);
+        let intake = stage.node.as_nic().intake.as_mut().unwrap();
+        intake.inlets[0].held[Priority::ROCE.index()] = held;
+        stage
+    }
+
+    #[test]
+    fn a_wrong_count_of_the_receive_buffer_is_caught() {
+        counting(Bytes::ZERO).violates(CheckDepth::Counters, "counts 0 B, but holds 2 packets");
+        counting(FRAME * 11).violates(CheckDepth::Counters, "has not paused its peer");
+        counting(FRAME * 1000).violates(CheckDepth::Counters, "more than it has room for");
+        counting(FRAME).violates(CheckDepth::Full, "not those of the packets in it");
+    }
+}

@@ -1,0 +1,39 @@
+//! The invariants of a NIC: its bytes in flight, and its receive buffer.
+
+use super::Nic;
+use crate::fabric::Fabric;
+use crate::ids::NodeId;
+use crate::invariants::{CheckDepth, Checked, invariant};
+
+impl Nic {
+    #[inline]
+    pub fn check_invariants(&mut self, fabric: &Fabric, id: NodeId, depth: CheckDepth) -> Checked {
+        if depth == CheckDepth::Full {
+            self.check_structure(fabric, id)?;
+        }
+        if let Some(intake) = &self.intake {
+            intake.check_invariants(&self.outlets, fabric, depth)?;
+        }
+        self.sender.check_invariants(self.outlets.len(), depth)
+    }
+
+    /// Checks the number of its ports, and its timers.
+    fn check_structure(&self, fabric: &Fabric, id: NodeId) -> Checked {
+        let ports = fabric.topology.ports(id).len();
+        invariant!(
+            fabric.topology.is_host(id) && self.outlets.len() == ports,
+            "its ports are not those of the topology"
+        );
+        invariant!(
+            self.changes.is_consistent()
+                && self.pfc_timers.is_consistent()
+                && self.notices.is_consistent(),
+            "its timers are out of order"
+        );
+        invariant!(
+            self.pfc_timers.iter().all(|timer| timer.port.index() < ports),
+            "it has a timer for a port that does not exist"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,92 @@
+//! The invariants of a NIC's connections.
+
+use smallvec::SmallVec;
+
+use super::{Entry, Sender};
+use crate::ids::ConnectionId;
+use crate::invariants::{CheckDepth, Checked, invariant};
+
+impl Sender {
+    /// Checks the connections that have changed, or all of them if the `depth` is full.
+    #[inline]
+    pub fn check_invariants(&mut self, ports: usize, depth: CheckDepth) -> Checked {
+        while let Some(id) = self.unchecked.pop() {
+            if let Some(Some(entry)) = self.entries.get_mut(id.place(self.first_id)) {
+                entry.is_unchecked = false;
+                entry.check_invariants(CheckDepth::Counters)?;
+            }
+        }
+        if depth == CheckDepth::Full { self.check_all(ports) } else { Ok(()) }
+    }
+
+    fn check_all(&self, ports: usize) -> Checked {
+        let mut busy = 0;
+        for (place, entry) in self.entries.iter().enumerate() {
+            let Some(entry) = entry else { continue };
+            let heading = entry.connection.heading;
+            invariant!(
+                heading.id.place(self.first_id) == place && heading.port.index() < ports,
+                "connection {} is wrongly labelled",
+                heading.id.0
+            );
+            entry.check_invariants(CheckDepth::Full)?;
+            busy += usize::from(!entry.connection.is_idle());
+        }
+        invariant!(
+            busy == self.busy,
+            "it counts {} connections with messages, but has {busy}",
+            self.busy
+        );
+        let mut timed = self.alarms.iter().chain(self.checks.iter());
+        invariant!(
+            self.alarms.is_consistent()
+                && self.checks.is_consistent()
+                && timed.all(|id| id.place(self.first_id) < self.entries.len()),
+            "the timers of its connections are out of order"
+        );
+        Ok(())
+    }
+}
+
+impl Entry {
+    /// Makes sure that the next check of the invariants looks at this connection.
+    #[inline(always)]
+    pub(super) fn note_change(&mut self, unchecked: &mut SmallVec<[ConnectionId; 4]>) {
+        if !self.is_unchecked {
+            self.is_unchecked = true;
+            unchecked.push(self.connection.heading.id);
+        }
+    }
+
+    #[inline]
+    fn check_invariants(&self, depth: CheckDepth) -> Checked {
+        let checked = self.connection.check_invariants(depth);
+        checked.map_err(|problem| {
+            let heading = self.connection.heading;
+            format!("connection {} to host {} {problem}", heading.id.0, heading.dst)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::stories::stage::{Stage, time};
+
+    #[test]
+    fn a_connection_that_has_sent_since_the_last_barrier_is_checked_at_the_next() {
+        let mut stage = Stage::host(&[(0, 10)], |_| {});
+        stage.at(2);
+        stage.node.advance(&stage.fabric, std::iter::empty(), time(4), &mut stage.out);
+        let entry = stage.node.as_nic().sender.entries[0].as_mut().unwrap();
+        entry.connection.corrupt_bytes_in_flight();
+        stage.violates(CheckDepth::Counters, "connection 0 to host 1 has offsets out of order");
+    }
+
+    #[test]
+    fn a_wrong_count_of_busy_connections_is_caught_by_the_full_check() {
+        let mut stage = Stage::host(&[(0, 10)], |_| {});
+        stage.at(2).node.as_nic().sender.busy = 0;
+        stage.violates(CheckDepth::Full, "counts 0 connections with messages, but has 1");
+    }
+}

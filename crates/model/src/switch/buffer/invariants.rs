@@ -1,0 +1,196 @@
+//! The invariants of the shared buffer: its accounts add up, none is over its limit, and a port
+//! pauses its peer when its account says that it must.
+
+use super::{Account, Buffer};
+use crate::fabric::Fabric;
+use crate::ids::{NodeId, Priority};
+use crate::invariants::{CheckDepth, Checked, invariant};
+use crate::switch::grid::Lane;
+use crate::switch::invariants::{QueueTotals, lossless_classes, named};
+use crate::units::Bytes;
+
+/// Where the bytes of all ingress accounts are.
+#[derive(Default)]
+struct AccountTotals {
+    in_reserves: Bytes,
+    in_pool: Bytes,
+    in_headroom: Bytes,
+    parked: Bytes,
+    borrowed: Bytes,
+}
+
+impl Buffer {
+    /// Checks each account, and their sums against the pool and against what is `queued`.
+    pub fn check_accounts(
+        &mut self,
+        fabric: &Fabric,
+        depth: CheckDepth,
+        queued: &QueueTotals,
+        is_pausing: impl Fn(Lane) -> bool,
+    ) -> Checked {
+        let mut totals = AccountTotals::default();
+        self.accounts.check_in_use(depth, |lane, account| {
+            let checked = account.check(lane.1, is_pausing(lane), fabric);
+            checked.map_err(|problem| format!("the account of {} {problem}", named(lane)))?;
+            let in_pool = account.in_pool(&fabric.settings.switch);
+            totals.in_pool += in_pool;
+            totals.in_reserves += account.ordinary - in_pool;
+            totals.in_headroom += account.spilled + account.parked;
+            totals.parked += account.parked;
+            totals.borrowed += account.borrowed;
+            Ok(account.ordinary + account.spilled + account.parked + account.borrowed > Bytes::ZERO)
+        })?;
+
+        let AccountTotals { in_reserves, in_pool, in_headroom, parked, borrowed } = totals;
+        let in_queues = queued.lossless + queued.lossy;
+        invariant!(
+            self.held == in_queues,
+            "its buffer holds {} B, but its queues hold {} B",
+            self.held.0,
+            in_queues.0
+        );
+        invariant!(
+            in_reserves + in_pool + in_headroom + queued.lossy == self.held,
+            "its buffer holds {} B, but its accounts have {} B in reserves, {} B in the pool and \
+             {} B in headroom, beside {} B of lossy packets",
+            self.held.0,
+            in_reserves.0,
+            in_pool.0,
+            in_headroom.0,
+            queued.lossy.0
+        );
+        invariant!(
+            parked == queued.parked,
+            "its accounts have {} B beyond the limits of queues, but its queues have {} B",
+            parked.0,
+            queued.parked.0
+        );
+        let used = in_pool + queued.lossy;
+        invariant!(
+            self.free + used + borrowed == self.pool,
+            "its shared pool has {} B, but {} B are free, {} B used and {} B lent",
+            self.pool.0,
+            self.free.0,
+            used.0,
+            borrowed.0
+        );
+        Ok(())
+    }
+
+    /// Checks what never changes against the configuration.
+    pub fn check_structure(&self, fabric: &Fabric, id: NodeId) -> Checked {
+        invariant!(
+            self.accounts.is_for(fabric.topology.ports(id).len())
+                && self.pool + fabric.set_aside(id) == fabric.settings.switch.buffer,
+            "its buffer is not the one that is configured"
+        );
+        Ok(())
+    }
+}
+
+impl Account {
+    /// An `Err` goes on from "the account of port 1, priority 3".
+    #[inline]
+    fn check(&self, priority: Priority, is_pausing: bool, fabric: &Fabric) -> Checked {
+        let settings = &fabric.settings.switch;
+        let in_headroom = self.spilled + self.parked;
+        let charged = self.ordinary + in_headroom;
+        invariant!(
+            charged == Bytes::ZERO || lossless_classes(fabric).contains(priority),
+            "is charged for {} B, though that priority is lossy",
+            charged.0
+        );
+        invariant!(
+            self.has_headroom_for(Bytes::ZERO) && self.excused <= self.spilled,
+            "has {} B in a headroom of {} B, with {} B borrowed and {} B exempt",
+            in_headroom.0,
+            self.headroom.0,
+            self.borrowed.0,
+            self.excused.0
+        );
+        // A dynamic threshold falls as other ports fill the pool, so an account may be above it.
+        invariant!(
+            settings.pause_threshold.is_none_or(|xoff| self.in_pool(settings) <= xoff),
+            "has {} B in the pool, which is over the XOFF threshold",
+            self.in_pool(settings).0
+        );
+        invariant!(
+            is_pausing || !self.uses_headroom(),
+            "has {} B in its headroom, but has not paused its peer",
+            in_headroom.0
+        );
+        invariant!(
+            is_pausing || self.borrowed == Bytes::ZERO,
+            "keeps {} B that it borrowed, though it has resumed its peer",
+            self.borrowed.0
+        );
+        invariant!(
+            !is_pausing || charged > Bytes::ZERO,
+            "is empty, so no departure will resume the peer that it has paused"
+        );
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::PortId;
+    use crate::switch::Switch;
+    use crate::switch::invariants::fixture::{PAUSING, UNUSED, congested};
+
+    #[track_caller]
+    fn is_caught(depth: CheckDepth, words: &str, corrupt: impl FnOnce(&mut Switch)) {
+        let mut stage = congested();
+        corrupt(stage.node.as_switch());
+        stage.violates(depth, words);
+    }
+
+    #[test]
+    fn one_byte_too_many_in_any_counter_of_the_buffer_is_caught_at_the_next_barrier() {
+        let (depth, byte) = (CheckDepth::Counters, Bytes(1));
+        is_caught(depth, "its shared pool has", |it| it.buffer.free += byte);
+        is_caught(depth, "but its queues hold", |it| it.buffer.held += byte);
+        for lane in [PAUSING, UNUSED] {
+            is_caught(depth, "but its accounts have", |it| {
+                it.buffer.accounts[lane].ordinary += byte
+            });
+        }
+        is_caught(depth, "but its accounts have", |it| it.buffer.accounts[PAUSING].spilled += byte);
+        is_caught(depth, "but its accounts have", |it| it.buffer.accounts[PAUSING].parked += byte);
+        is_caught(depth, "1 B lent", |it| it.buffer.accounts[PAUSING].borrowed += byte);
+        is_caught(depth, "1 B exempt", |it| it.buffer.accounts[UNUSED].excused += byte);
+    }
+
+    #[test]
+    fn an_account_over_its_limit_is_caught() {
+        is_caught(CheckDepth::Counters, "in a headroom of 1 B", |it| {
+            it.buffer.accounts[PAUSING].headroom = Bytes(1);
+        });
+        let mut stage = congested();
+        stage.fabric.settings.switch.pause_threshold = Some(Bytes(1));
+        stage.violates(CheckDepth::Counters, "over the XOFF threshold");
+    }
+
+    #[test]
+    fn a_port_whose_pauses_do_not_agree_with_its_account_is_caught() {
+        is_caught(
+            CheckDepth::Counters,
+            "port 1, priority 3 has 1960 B in its headroom, but",
+            |it| {
+                it.ports[0].link.set_pausing(Priority::ROCE, false);
+            },
+        );
+        is_caught(CheckDepth::Full, "no departure will resume the peer", |it| {
+            it.ports[3].link.set_pausing(Priority::ROCE, true);
+        });
+    }
+
+    #[test]
+    fn a_byte_that_is_charged_to_the_wrong_port_is_caught_by_the_full_check() {
+        is_caught(CheckDepth::Full, "but its packets in the queues take", |it| {
+            it.buffer.accounts[PAUSING].ordinary -= Bytes(1);
+            it.buffer.accounts[(PortId(2), Priority::ROCE)].ordinary += Bytes(1);
+        });
+    }
+}

@@ -1,0 +1,119 @@
+//! The invariants of a switch. Its queues and its buffer's accounts count the same bytes in two
+//! ways, by egress port and by ingress port, so each is a check on the other.
+
+use std::collections::BTreeMap;
+
+use super::Switch;
+use super::grid::Lane;
+use crate::fabric::Fabric;
+use crate::ids::{NodeId, Priority, PrioritySet};
+use crate::invariants::{CheckDepth, Checked, invariant};
+use crate::units::Bytes;
+
+/// What all the egress queues of a switch hold.
+#[derive(Default)]
+pub(super) struct QueueTotals {
+    pub lossless: Bytes,
+    pub lossy: Bytes,
+    /// The part of `lossless` that is beyond its queue's limit.
+    pub parked: Bytes,
+}
+
+/// The priorities whose packets are charged to an ingress account.
+pub(super) fn lossless_classes(fabric: &Fabric) -> PrioritySet {
+    fabric.settings.priorities.lossless.or(PrioritySet::only(Priority::ESCAPE))
+}
+
+/// Names a queue or an account in a message.
+pub(super) fn named((port, priority): Lane) -> String {
+    format!("port {}, priority {priority}", port.number())
+}
+
+impl Switch {
+    pub fn check_invariants(&mut self, fabric: &Fabric, id: NodeId, depth: CheckDepth) -> Checked {
+        if depth == CheckDepth::Full {
+            self.check_structure(fabric, id)?;
+            self.check_packets(fabric)?;
+        }
+        let link = |(port, _): Lane| &self.ports[port.index()].link;
+        let has_backlog = |queue: Lane| link(queue).backlog.contains(queue.1);
+        let is_pausing = |account: Lane| link(account).is_pausing(account.1);
+        let queued = self.queues.check_counters(fabric, depth, has_backlog)?;
+        self.buffer.check_accounts(fabric, depth, &queued, is_pausing)
+    }
+
+    /// Checks the sizes of its tables, and its timers.
+    fn check_structure(&self, fabric: &Fabric, id: NodeId) -> Checked {
+        let ports = fabric.topology.ports(id).len();
+        invariant!(
+            !fabric.topology.is_host(id) && self.ports.len() == ports,
+            "its ports are not those of the topology"
+        );
+        self.buffer.check_structure(fabric, id)?;
+        self.queues.check_lists(ports)?;
+        invariant!(
+            self.wakes.is_consistent()
+                && self.pfc_timers.is_consistent()
+                && self.changes.is_consistent(),
+            "its timers are out of order"
+        );
+        let timed_ports = self.wakes.iter().chain(self.pfc_timers.iter().map(|timer| &timer.port));
+        for port in timed_ports {
+            invariant!(port.index() < ports, "it has a timer for a port that does not exist");
+        }
+        Ok(())
+    }
+
+    /// Checks that each ingress account is charged for exactly the packets that came in by it.
+    fn check_packets(&self, fabric: &Fabric) -> Checked {
+        let lanes =
+            || self.port_ids().flat_map(|port| PrioritySet::ALL.iter().map(move |it| (port, it)));
+        let mut by_ingress = BTreeMap::<Lane, Bytes>::new();
+        for queue in lanes() {
+            for queued in self.queues.iter(queue) {
+                invariant!(
+                    queued.size == fabric.settings.switch.in_cells(queued.packet.frame())
+                        && queued.packet.priority == queue.1
+                        && queued.ingress.index() < self.ports.len(),
+                    "the queue of {} holds a packet that is wrongly labelled",
+                    named(queue)
+                );
+                if lossless_classes(fabric).contains(queued.charged_to) {
+                    *by_ingress.entry((queued.ingress, queued.charged_to)).or_default() +=
+                        queued.size;
+                }
+            }
+        }
+        for account in lanes() {
+            let charged = self.buffer.charged_to(account).0;
+            let queued = by_ingress.get(&account).map_or(0, |bytes| bytes.0);
+            invariant!(
+                charged == queued,
+                "{} is charged for {charged} B, but its packets in the queues take {queued} B",
+                named(account)
+            );
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+pub(super) mod fixture {
+    use crate::ids::{PortId, Priority};
+    use crate::stories::stage::{FRAME, Stage};
+    use crate::switch::grid::Lane;
+
+    /// The account of [`congested`] that has paused its peer.
+    pub const PAUSING: Lane = (PortId(0), Priority::ROCE);
+    /// Its queue that is over the limit.
+    pub const FULL: Lane = (PortId(1), Priority::ROCE);
+    /// An account and a queue that it has never used.
+    pub const UNUSED: Lane = (PortId(3), Priority::ROCE);
+
+    /// A switch with packets in its pool, in its headroom and in a lossy queue.
+    pub fn congested() -> Stage {
+        let mut stage = Stage::switch(|it| it.switch.queue_limit = Some(FRAME * 8));
+        stage.takes(2, 2, 1).takes(9, 0, 1).takes_as(Priority::CNP, 2, 0, 1);
+        stage
+    }
+}

@@ -1,0 +1,132 @@
+//! The invariants of a switch's egress queues.
+
+use super::{NONE, Queues};
+use crate::fabric::Fabric;
+use crate::ids::{PortId, PrioritySet};
+use crate::invariants::{CheckDepth, Checked, invariant};
+use crate::switch::grid::Lane;
+use crate::switch::invariants::{QueueTotals, lossless_classes, named};
+use crate::units::Bytes;
+
+impl Queues {
+    /// Checks each queue's counters against each other and against its port, and adds them up.
+    pub fn check_counters(
+        &mut self,
+        fabric: &Fabric,
+        depth: CheckDepth,
+        has_backlog: impl Fn(Lane) -> bool,
+    ) -> Result<QueueTotals, String> {
+        let lossless = lossless_classes(fabric);
+        let mut totals = QueueTotals::default();
+        self.queues.check_in_use(depth, |lane, queue| {
+            let (bytes, parked) = (queue.bytes.0, queue.parked.0);
+            let has_packets = queue.head != NONE;
+            invariant!(
+                has_packets == (bytes > 0),
+                "the queue of {} counts {bytes} B, which its packets do not take",
+                named(lane)
+            );
+            invariant!(
+                has_packets == has_backlog(lane),
+                "the scheduler of {} is wrong about whether its queue of {bytes} B is empty",
+                named(lane)
+            );
+            // The packet at the head is always within the limit.
+            invariant!(
+                if queue.first_parked == NONE { parked == 0 } else { (1..bytes).contains(&parked) },
+                "the queue of {} counts {parked} of its {bytes} B as beyond its limit",
+                named(lane)
+            );
+            if lossless.contains(lane.1) {
+                totals.lossless += queue.bytes;
+            } else {
+                totals.lossy += queue.bytes;
+            }
+            totals.parked += queue.parked;
+            Ok(has_packets)
+        })?;
+        Ok(totals)
+    }
+
+    /// Checks that every slot is in exactly one list, and that a queue's counters are the sums over
+    /// its list. Until this has passed, a list may have a cycle, and [`Self::iter`] may never end.
+    pub fn check_lists(&self, ports: usize) -> Checked {
+        invariant!(self.queues.is_for(ports), "its queues are not those of its ports");
+        let mut is_listed = vec![false; self.slots.len()];
+        let mut visit = |at: u32| match is_listed.get_mut(at as usize) {
+            Some(seen @ false) => {
+                *seen = true;
+                Ok(&self.slots[at as usize])
+            }
+            _ => Err("the lists of its queues are cross-linked".to_owned()),
+        };
+        for port in (0..ports as u16).map(PortId) {
+            for lane in PrioritySet::ALL.iter().map(|priority| (port, priority)) {
+                let queue = &self.queues[lane];
+                let (mut bytes, mut parked) = (Bytes::ZERO, Bytes::ZERO);
+                let mut at = queue.head;
+                while at != NONE {
+                    let slot = visit(at)?;
+                    let queued = slot.queued.as_ref().ok_or("a queue's list has an empty slot")?;
+                    bytes += queued.size;
+                    if at == queue.first_parked || parked > Bytes::ZERO {
+                        parked += queued.size;
+                    }
+                    invariant!(
+                        (slot.next == NONE) == (at == queue.tail),
+                        "the queue of {} does not end at its tail",
+                        named(lane)
+                    );
+                    at = slot.next;
+                }
+                invariant!(
+                    (bytes, parked) == (queue.bytes, queue.parked),
+                    "the queue of {} counts {} B with {} B beyond its limit, but its packets take \
+                     {} B and {} B",
+                    named(lane),
+                    queue.bytes.0,
+                    queue.parked.0,
+                    bytes.0,
+                    parked.0
+                );
+            }
+        }
+        let mut at = self.first_free;
+        while at != NONE {
+            let slot = visit(at)?;
+            invariant!(slot.queued.is_none(), "a packet is in the list of free slots");
+            at = slot.next;
+        }
+        invariant!(is_listed.iter().all(|&seen| seen), "a slot is in none of its lists");
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::switch::invariants::fixture::{FULL, UNUSED, congested};
+
+    #[track_caller]
+    fn is_caught(depth: CheckDepth, words: &str, corrupt: impl FnOnce(&mut Queues)) {
+        let mut stage = congested();
+        corrupt(&mut stage.node.as_switch().queues);
+        stage.violates(depth, words);
+    }
+
+    #[test]
+    fn one_byte_too_many_in_any_counter_of_a_queue_is_caught_at_the_next_barrier() {
+        let (depth, byte) = (CheckDepth::Counters, Bytes(1));
+        is_caught(depth, "but its queues hold", |it| it.queues[FULL].bytes += byte);
+        is_caught(depth, "beyond the limits of queues", |it| it.queues[FULL].parked += byte);
+        is_caught(depth, "port 4, priority 3 counts 1 B", |it| it.queues[UNUSED].bytes += byte);
+    }
+
+    #[test]
+    fn a_list_that_never_ends_is_caught_by_the_full_check() {
+        is_caught(CheckDepth::Full, "cross-linked", |it| {
+            let head = it.queues[FULL].head;
+            it.slots[head as usize].next = head;
+        });
+    }
+}
