@@ -26,7 +26,8 @@ pub enum Event {
     Ended { message: Message, posting: Option<Posting>, ending: Ending },
     /// A receiver handed a message over.
     Delivered { id: MessageId, src: NodeId, connection: ConnectionId, sequence: u64 },
-    /// A scheme first held a message's connection to about half the line rate or less.
+    /// For the first time since a message was posted, its connection is held to about half the line
+    /// rate or less. If the connection was already that slow, this is recorded as it is posted.
     BackedOff { id: MessageId, connection: ConnectionId },
     /// A packet was thrown away. For a full buffer, the port is the one whose allowance ran out.
     Dropped { port: PortId, priority: Priority, src: NodeId, dst: NodeId, cause: DropCause },

@@ -189,7 +189,7 @@ tables! {
     }
 
     /// For the first time during a message, the scheme held its connection at or under about half
-    /// the line rate.
+    /// the line rate. If the connection was already that slow, the time is the message's start.
     backoffs: LongTable<BackoffRow> {
         /// When.
         at_ns: u64,

@@ -50,6 +50,11 @@ pub(super) struct Connection {
     setbacks: u32,
     /// After repeated setbacks it sends nothing until this.
     quiet_until: Time,
+    /// The round trip of the latest reply, or zero before the first.
+    last_rtt: Duration,
+    /// Whether the latest grant held it to about half its line rate or less. It is cleared when a
+    /// message finds the connection idle, because the receiver has forgotten it by then.
+    is_rationed: bool,
 }
 
 /// What a NIC's connections have sent.
@@ -75,15 +80,23 @@ impl Connection {
             acked_at: cx.now,
             setbacks: 0,
             quiet_until: Time::ZERO,
+            last_rtt: Duration::ZERO,
+            is_rationed: false,
         }
     }
 
-    pub fn post(&mut self, due: Due, cx: &Context<'_>) {
+    pub fn post(&mut self, due: Due, cx: &mut Context<'_>) {
         if let Some(requests) = self.requests.as_ref().filter(|_| self.is_idle()) {
             let up_to = self.stream.sent() + requests.speculative;
             self.throttle.signal(cx.now, Signal::Grant(up_to), cx.fabric);
         }
+        self.is_rationed &= !self.is_idle();
         self.stream.post(due.message, due.watchers, cx.now, cx.fabric);
+        // A connection keeps its rate between messages, so this one may start out slow.
+        self.throttle.catch_up(cx.now, cx.fabric);
+        if self.is_rationed || self.throttle.is_backed_off(self.last_rtt) {
+            self.note_backoff(cx);
+        }
     }
 
     pub fn stream(&self) -> &Stream {
@@ -217,6 +230,7 @@ impl Connection {
             Kind::Cnp => self.throttle.signal(cx.now, Signal::Cnp, cx.fabric),
             Kind::Nak | Kind::Data | Kind::Request | Kind::Grant => {}
         }
+        self.last_rtt = rtt;
         if self.throttle.is_backed_off(rtt) {
             self.note_backoff(cx);
         }
@@ -320,18 +334,19 @@ impl Connection {
         if let Some(requests) = &mut self.requests {
             let next_within = Duration::from_nanos(grant.stamp.into());
             requests.hear(next_within, cx);
-            if requests.is_rationed(next_within) {
+            self.is_rationed = requests.is_rationed(next_within);
+            if self.is_rationed {
                 self.note_backoff(cx);
             }
         }
         self.throttle.signal(cx.now, Signal::Grant(grant.offset), cx.fabric);
     }
 
+    /// Records a back-off for each message on the connection that does not have one yet, because
+    /// those that wait their turn are held back as much as the one being sent.
     fn note_backoff(&mut self, cx: &mut Context<'_>) {
-        if let Some(oldest) = self.stream.oldest()
-            && !std::mem::replace(&mut oldest.has_backed_off, true)
-        {
-            cx.record(Event::BackedOff { id: oldest.message.id, connection: self.heading.id });
+        for id in self.stream.mark_backed_off() {
+            cx.record(Event::BackedOff { id, connection: self.heading.id });
         }
     }
 

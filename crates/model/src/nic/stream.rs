@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 
 use crate::fabric::Fabric;
+use crate::ids::MessageId;
 use crate::invariants::{CheckDepth, Checked, invariant};
 use crate::packet::Envelope;
 use crate::units::{Bytes, Time};
@@ -38,7 +39,7 @@ pub(super) struct Posted {
     pub watchers: Watchers,
     pub start: Time,
     pub sequence: u64,
-    pub has_backed_off: bool,
+    has_backed_off: bool,
     ends_at: Bytes,
 }
 
@@ -83,6 +84,16 @@ impl Stream {
     /// Starts loading the oldest message into the cache. It is usually the only one.
     pub fn warm(&self) {
         self.posted.front().map(|oldest| &oldest.ends_at).map(crate::prefetch);
+    }
+
+    /// Marks the messages that have not yet seen a back-off, and returns their ids. They are always
+    /// the newest ones.
+    pub fn mark_backed_off(&mut self) -> impl Iterator<Item = MessageId> {
+        let unmarked = self.posted.iter().rev().take_while(|it| !it.has_backed_off).count();
+        self.posted.range_mut(self.posted.len() - unmarked..).map(|posted| {
+            posted.has_backed_off = true;
+            posted.message.id
+        })
     }
 
     pub fn oldest(&mut self) -> Option<&mut Posted> {
