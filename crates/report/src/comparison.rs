@@ -4,7 +4,7 @@ use fabric_check::Judgement;
 use fabric_records::{Error, Records, Run, Summary};
 use rayon::prelude::*;
 
-use crate::explain::Explanation;
+use crate::explain::{Explanation, Incast};
 use crate::judge::judge;
 use crate::measure::{Congestion, Traffic, has_records};
 use crate::timeline::{self, Timeline};
@@ -137,6 +137,11 @@ impl Comparison {
 }
 
 impl Seed {
+    /// Its incasts, in order of their start.
+    pub fn incasts(&self) -> &[Incast] {
+        self.explanation.as_ref().map_or(&[], |explanation| &explanation.incasts)
+    }
+
     /// The only place where a run's tables are read. All that needs them happens here.
     /// It gets a timeline if it is to be one of so many `timelines`.
     fn of(
@@ -189,6 +194,11 @@ impl Column {
     /// The runs that the pooled figures come from.
     pub fn measured(&self) -> impl Iterator<Item = (&Summary, &Congestion)> {
         self.seeds.iter().filter_map(|seed| Some((&seed.summary, seed.congestion.as_ref()?)))
+    }
+
+    /// The incasts of all its seeds.
+    pub fn incasts(&self) -> impl Iterator<Item = &Incast> {
+        self.seeds.iter().flat_map(Seed::incasts)
     }
 
     /// The run that the page shows over time.

@@ -1,5 +1,6 @@
 //! What the command and the engine promise, tested from outside through the real binary.
 
+mod backoffs;
 mod bad_input;
 mod campaign;
 #[cfg(target_os = "linux")]

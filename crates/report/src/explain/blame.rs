@@ -129,6 +129,21 @@ impl Blame {
         })
     }
 
+    /// For each outbreak, when pauses that came straight from its source were in force. The spans
+    /// are in order, and do not overlap.
+    pub fn first_hop_spans(&self, scene: &Scene) -> Vec<Vec<Span>> {
+        let mut spans = vec![Vec::<Span>::new(); self.outbreaks.len()];
+        for (pause, descent) in scene.pauses.iter().zip(&self.descents) {
+            let Some(descent) = descent.filter(|it| it.hops == NonZeroU16::MIN) else { continue };
+            let spans = &mut spans[descent.outbreak as usize];
+            match spans.last_mut().filter(|last| last.touches(pause.span)) {
+                Some(last) => *last = last.hull(pause.span),
+                None => spans.push(pause.span),
+            }
+        }
+        spans
+    }
+
     /// Groups the pauses that come straight from a source.
     fn open_outbreaks(&mut self, reasons: &[Reason], pauses: &[Pause]) {
         let mut latest = FxHashMap::default();

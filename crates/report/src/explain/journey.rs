@@ -89,6 +89,7 @@ impl Journey {
             }
         })?;
         journey.backoffs_ns.sort_unstable();
+        journey.backoffs_ns.dedup();
         let hosts = [(message.src, message.dst), (message.dst, message.src)];
         scene.records.drops.for_each(|drop| {
             journey.drops +=

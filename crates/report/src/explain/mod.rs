@@ -11,6 +11,8 @@ mod ceiling;
 mod depths;
 mod episode;
 mod flows;
+mod incast;
+mod incast_pauses;
 mod journey;
 mod scene;
 
@@ -28,6 +30,7 @@ use scene::Scene;
 
 pub use ceiling::{Backlog, Crowding};
 pub use episode::{Cause, Culprit, Episode, PausedPort, Victim};
+pub use incast::{Incast, Timeliness};
 pub use journey::{Hop, Journey};
 pub use scene::Port;
 
@@ -47,6 +50,10 @@ pub struct Explanation {
     pub paused_ns: u64,
     /// How much of that is in no episode, because no queue could be found behind it.
     pub untraced_ns: u64,
+    /// Every incast, in order of its start.
+    pub incasts: Vec<Incast>,
+    /// How much of the time paused is in episodes that began at an incast's queues.
+    pub incast_paused_ns: u64,
     /// Why the scheme did little or nothing, if it did.
     pub inaction: Option<Inaction>,
     /// The slowest message of each kind of traffic.
@@ -138,14 +145,18 @@ impl Explanation {
             };
             let ceilings =
                 || rayon::join(|| Backlog::of(scene, loads), || Crowding::of(inquiry, loads));
-            let ((episodes, slowest), (backlog, crowding)) =
-                rayon::join(|| archive.both(episodes, slowest), ceilings);
+            let incasts = || incast::incasts(inquiry, loads);
+            let (((episodes, slowest), incasts), (backlog, crowding)) =
+                rayon::join(|| archive.both(|| archive.both(episodes, slowest), incasts), ceilings);
+            let (incasts, incast_paused_ns) = incasts?;
             let (overview, slowest) = slowest?;
             Ok(Self {
                 episodes: episodes?,
                 episode_count: worst.len() as u64,
                 paused_ns: summary.pause.total_ns,
                 untraced_ns: summary.pause.total_ns.saturating_sub(traced_ns),
+                incasts,
+                incast_paused_ns,
                 inaction: Inaction::of(&overview, records, fabric),
                 slowest: slowest.into_iter().collect(),
                 backlog: backlog?,

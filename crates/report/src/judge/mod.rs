@@ -6,7 +6,7 @@ mod out_of_reach;
 use fabric_scenario::Metric;
 
 use crate::explain::{Cause, Explanation, Work};
-use crate::verdict::{Lead, Standing};
+use crate::verdict::{Lead, RunIncast, Standing};
 use crate::{Column, Seed, Trial, Verdict};
 use assumptions::assumptions;
 
@@ -27,11 +27,21 @@ pub(crate) fn judge(columns: &[Column]) -> Verdict {
         Some((column.scheme.as_str(), &setup.fabric))
     });
     verdict.assumptions = assumptions(&Vec::from_iter(given));
+    verdict.incasts = seeds().flat_map(incasts).collect();
     for standing in &mut verdict.standings {
         let column = columns.iter().find(|column| column.scheme == standing.scheme);
         standing.why.extend(column.map(|column| causes(standing, column)).unwrap_or_default());
     }
     verdict
+}
+
+fn incasts(seed: &Seed) -> impl Iterator<Item = RunIncast> {
+    seed.incasts().iter().map(|incast| RunIncast {
+        scheme: seed.summary.scheme.clone(),
+        seed: seed.summary.seed,
+        answer: incast.timeliness(),
+        incast: incast.clone(),
+    })
 }
 
 fn trial(seed: &Seed) -> Trial {

@@ -15,7 +15,8 @@ pub struct Congestion {
     pub longest_pause: Nanos,
     /// When a port was first paused.
     pub first_pause: Option<Nanos>,
-    /// When a sender first backed off.
+    /// When any sender first backed off. It may belong to other traffic than the first pause, so the
+    /// two must not be compared; [`crate::explain::Incast`] has times that can be.
     pub first_backoff: Option<Nanos>,
     /// The deepest queue of any switch.
     pub peak_queue: Bytes,

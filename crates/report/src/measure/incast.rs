@@ -1,4 +1,4 @@
-//! Fairness among messages that converge on one host.
+//! Finds the messages that converge on one host, and measures the fairness among them.
 
 use std::hash::BuildHasher;
 
@@ -41,15 +41,34 @@ pub fn throughput(message: &MessageRow) -> f64 {
         .map_or(0.0, |elapsed_ns| message.bytes as f64 / elapsed_ns.max(1) as f64)
 }
 
-/// The most counters that [`fairnesses`] takes. With fewer than messages it only sifts less well.
+/// The most counters that [`for_each_listed_incast`] takes. With fewer than messages it only sifts
+/// less well.
 const COUNTERS_MAX: usize = 1 << 22;
 
-/// The fairness of each incast in a load that declares none: messages that start together, for
-/// one host. Only those count that are `is_loose`.
+/// An incast that the load does not declare: messages that start together, for one host.
+pub struct ListedIncast {
+    pub receiver: u32,
+    pub start_ns: u64,
+    pub senders: u64,
+    shares: Shares,
+}
+
+/// The fairness of each incast among the messages that are `is_loose`.
 pub fn fairnesses(
     messages: &LongTable<MessageRow>,
     is_loose: impl Fn(&MessageRow) -> bool,
 ) -> Result<Samples<Fairness>, Error> {
+    let mut fairnesses = Vec::new();
+    for_each_listed_incast(messages, is_loose, |it| fairnesses.extend(it.shares.fairness()))?;
+    Ok(fairnesses.into_iter().collect())
+}
+
+/// Finds the incasts among the messages that are `is_loose`.
+pub fn for_each_listed_incast(
+    messages: &LongTable<MessageRow>,
+    is_loose: impl Fn(&MessageRow) -> bool,
+    mut visit: impl FnMut(ListedIncast),
+) -> Result<(), Error> {
     // Most messages start alone. Counting them by a hash rules those out, for a byte each.
     let counters = messages.len().min(COUNTERS_MAX).next_power_of_two();
     let counter_of = |message: &MessageRow| {
@@ -74,13 +93,15 @@ pub fn fairnesses(
     })?;
     let candidates = candidates.sort();
     let groups = candidates.iter().chunk_by(|&[dst, start_ns, ..]| (dst, start_ns));
-    let fairnesses = groups.into_iter().filter_map(|(_, group)| {
+    for ((dst, start_ns), group) in &groups {
         let (mut shares, mut sources, mut last_src) = (Shares::default(), 0, None);
         for [_, _, src, _, bits] in group {
             sources += usize::from(last_src.replace(src) != Some(src));
             shares.add(f64::from_bits(bits));
         }
-        shares.fairness().filter(|_| sources >= INCAST_SOURCES_MIN)
-    });
-    Ok(fairnesses.collect())
+        if sources >= INCAST_SOURCES_MIN {
+            visit(ListedIncast { receiver: dst as u32, start_ns, senders: sources as u64, shares });
+        }
+    }
+    Ok(())
 }

@@ -10,7 +10,7 @@ mod traffic;
 use fabric_records::{Error, MessageRow, NodeRow, Outcome, Run, Status, Summary};
 
 pub use congestion::{Congestion, LimitReached, PeakBuffer};
-pub(crate) use incast::{Shares, throughput};
+pub(crate) use incast::{Shares, for_each_listed_incast, throughput};
 pub(crate) use operations::Loads;
 pub use paused_share::PausedShare;
 pub use throughput::Throughput;

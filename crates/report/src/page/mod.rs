@@ -1,6 +1,7 @@
 //! The pages. Text is laid out here, and plots are drawn by the scripts in `web/`.
 
 mod appendix;
+mod backoffs;
 mod colours;
 mod distributions;
 mod document;

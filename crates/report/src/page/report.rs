@@ -5,7 +5,7 @@ use serde::Serialize;
 
 use super::distributions::Distributions;
 use super::document::{document, navigation};
-use super::{appendix, first_screen, plots, why};
+use super::{appendix, backoffs, first_screen, plots, why};
 use crate::measure::SizeClass;
 use crate::timeline::Timeline;
 use crate::{Comparison, Metric};
@@ -58,6 +58,7 @@ pub fn html(comparison: &Comparison) -> String {
         plots::speed,
         plots::fabric,
         plots::queues,
+        backoffs::section,
         plots::incast,
         plots::bystanders,
         why::section,

@@ -3,10 +3,11 @@
 
 use fabric_records::{DropCause, Summary};
 
-use super::why_incomplete;
+use super::{backoffs, why_incomplete};
+use crate::explain::Explanation;
 use crate::measure::Congestion;
 use crate::phrases::counted;
-use crate::units::{Bytes, Moment, Nanos};
+use crate::units::{Bytes, Nanos};
 use crate::{Column, Comparison};
 
 pub const QUESTION: &str =
@@ -54,11 +55,14 @@ pub fn answer(column: &Column) -> String {
             congestion.ports_at_limit,
         )
     };
-    let worst = column.measured().max_by_key(|(run, congestion)| severity(run, congestion));
-    let Some((run, congestion)) = worst else {
+    let measured = column.seeds.iter().filter_map(|seed| {
+        Some((&seed.summary, seed.congestion.as_ref()?, seed.explanation.as_ref()?))
+    });
+    let worst = measured.max_by_key(|(run, congestion, _)| severity(run, congestion));
+    let Some((run, congestion, explanation)) = worst else {
         return "No answer: it was stopped before its records were written.".to_owned();
     };
-    let story = story(run, congestion);
+    let story = story(run, congestion, explanation);
     if column.seeds.len() == 1 {
         return story;
     }
@@ -72,12 +76,12 @@ pub fn answer(column: &Column) -> String {
     )
 }
 
-fn story(run: &Summary, congestion: &Congestion) -> String {
+fn story(run: &Summary, congestion: &Congestion, explanation: &Explanation) -> String {
     let sentences = [
         incomplete(run),
         Some(overflow(run)),
         limit(run, congestion),
-        Some(backoff(run, congestion)),
+        Some(backoffs::sentences(run, congestion, explanation).join(" ")),
         storms(run),
         other_drops(run),
     ];
@@ -105,46 +109,16 @@ fn overflow(run: &Summary) -> String {
 }
 
 fn limit(run: &Summary, congestion: &Congestion) -> Option<String> {
-    let first = congestion.first_at_limit?;
+    congestion.first_at_limit?;
     let queues = counted(congestion.ports_at_limit, "queue");
-    let (its, which) =
-        if congestion.ports_at_limit == 1 { ("its", "") } else { ("their", "the first ") };
+    let its = if congestion.ports_at_limit == 1 { "its" } else { "their" };
     let size = run.queue_limit_bytes.map(|bytes| format!("{} ", Bytes::from(bytes)));
-    let how_soon = first.fill.map(|fill| format!(", {which}{fill} after the first bit arrived"));
     let was_held = congestion.first_pause.is_some() && !overflowed(run) && run.drops.watchdog == 0;
     Some(format!(
-        "{queues} reached {its} {}limit{}{}.",
+        "{queues} reached {its} {}limit{}.",
         size.unwrap_or_default(),
-        how_soon.unwrap_or_default(),
         if was_held { ", and pauses held the rest" } else { "" },
     ))
-}
-
-fn backoff(run: &Summary, congestion: &Congestion) -> String {
-    let paused = format!("ports were paused for {} in all", Nanos::from(run.pause.total_ns));
-    let [pause, backoff] =
-        [congestion.first_pause, congestion.first_backoff].map(|at| at.map(Moment));
-    match (pause, backoff) {
-        (None, None) => "No port was paused, and no sender backed off.".to_owned(),
-        (None, Some(backoff)) if overflowed(run) => format!(
-            "No port was paused. Senders backed off, first at {backoff}, \
-             but that did not prevent the drops."
-        ),
-        (None, Some(backoff)) => {
-            format!("Senders backed off, first at {backoff}, and no pauses were needed.")
-        }
-        (Some(pause), None) => {
-            format!("No sender backed off: the first pause came at {pause}, and {paused}.")
-        }
-        (Some(pause), Some(backoff)) if backoff.0 < pause.0 => format!(
-            "Some senders backed off early, but that did not prevent pauses: \
-             the first back-off came at {backoff}, the first pause at {pause}, and {paused}."
-        ),
-        (Some(pause), Some(backoff)) => format!(
-            "Senders did not back off in time: \
-             the first pause came at {pause}, the first back-off at {backoff}, and {paused}."
-        ),
-    }
 }
 
 /// A storm's pauses owe nothing to the scheme.

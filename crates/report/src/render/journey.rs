@@ -86,7 +86,11 @@ impl Journey {
             format!("it was behind earlier messages on its connection for {time}")
         });
         let backoff = self.backoffs_ns.first().map(|&at_ns| {
-            format!("its sender was held to half its line rate or less at {}", Moment::from(at_ns))
+            let when = match self.message.start_ns {
+                Some(start_ns) if start_ns == at_ns => "from the start".to_owned(),
+                _ => format!("at {}", Moment::from(at_ns)),
+            };
+            format!("its sender was held to half its line rate or less {when}")
         });
         let drops = (self.drops > 0).then(|| {
             format!("the fabric dropped {} between its hosts", counted(self.drops, "packet"))

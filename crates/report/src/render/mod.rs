@@ -2,6 +2,7 @@
 //! the terminal and the page only lay it out.
 
 pub mod answers;
+pub mod backoffs;
 mod explanation;
 mod journey;
 mod nccl_tests;

@@ -31,11 +31,12 @@ pub struct Row {
 impl Scorecard {
     pub fn of(comparison: &Comparison) -> Self {
         let columns = &comparison.columns[..];
-        let sections = [outcomes, operations, messages, pauses, queues, losses, cost].map(|fill| {
-            let mut section = Section { columns, rows: Vec::new() };
-            fill(&mut section);
-            section.rows
-        });
+        let sections = [outcomes, operations, messages, pauses, backoffs, queues, losses, cost]
+            .map(|fill| {
+                let mut section = Section { columns, rows: Vec::new() };
+                fill(&mut section);
+                section.rows
+            });
         Self {
             headings: columns.iter().map(heading).collect(),
             sections: sections.into_iter().filter(|rows| !rows.is_empty()).collect(),
@@ -196,9 +197,25 @@ fn pauses(section: &mut Section) {
     section
         .row("Longest pause", |c| c.congestion.first_pause.and(Some(c.congestion.longest_pause)));
     section.row("First pause at", |column| column.congestion.first_pause.map(Moment));
-    section.row("First back-off at", |column| column.congestion.first_backoff.map(Moment));
     section.total_if_any("Deadlocks reported", |run| run.watchdog.deadlocks);
     section.total_if_any("Pause storms reported", |run| run.watchdog.storms);
+}
+
+/// Each incast is timed from its own start, and against its own senders.
+fn backoffs(section: &mut Section) {
+    let share = |some: u64, all: u64| {
+        (all > 0)
+            .then(|| format!("{} of {}", some.separate_with_commas(), all.separate_with_commas()))
+    };
+    section.row("Incasts with a full queue or a pause", |column| {
+        let congested = column.incasts().filter(|it| it.deadline_after_ns().is_some());
+        share(congested.count() as u64, column.incasts().count() as u64)
+    });
+    section.row("Their senders that had backed off by then", |column| {
+        let counts =
+            || column.incasts().filter_map(|it| Some((it.backed_off_in_time?, it.senders)));
+        share(counts().map(|it| it.0).sum(), counts().map(|it| it.1).sum())
+    });
 }
 
 fn queues(section: &mut Section) {

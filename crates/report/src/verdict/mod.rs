@@ -14,6 +14,7 @@ use fabric_scenario::{Metric, Requirement};
 use serde::Serialize;
 
 use crate::Metrics;
+use crate::explain::{Incast, Timeliness};
 use contest::Criteria;
 
 pub use assessment::{Assessment, Mark};
@@ -79,6 +80,23 @@ pub struct Verdict {
     pub notes: Vec<String>,
     /// What it takes for granted about the hardware.
     pub assumptions: Vec<String>,
+    /// Whether senders backed off in time, for each incast of each run. It is empty in a verdict
+    /// that was made from metrics alone.
+    pub incasts: Vec<RunIncast>,
+}
+
+/// An incast, and the run that it was in.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct RunIncast {
+    /// The scheme's label.
+    pub scheme: String,
+    /// The seed.
+    pub seed: u64,
+    /// Whether its senders backed off in time.
+    pub answer: Timeliness,
+    /// Its figures.
+    #[serde(flatten)]
+    pub incast: Incast,
 }
 
 /// How sure the first place is, from least to most.
@@ -174,6 +192,7 @@ impl Verdict {
             standings,
             notes: Vec::new(),
             assumptions: Vec::new(),
+            incasts: Vec::new(),
         };
         words::fill_in(&mut verdict, trials);
         verdict

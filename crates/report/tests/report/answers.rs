@@ -25,23 +25,26 @@ fn senders_back_off_and_no_pause_follows() {
     );
 }
 
+/// Eight messages that start together for the host, of which the first is the one that backs off.
+fn incast_at(start_ns: u64) -> Folder {
+    run().messages((0..8).map(|id| delivered(id, start_ns, 90_000)))
+}
+
 #[test]
-fn pauses_come_before_senders_back_off() {
-    let folder = run().filled(1_670, 670).paused(HOST, 9_000, 200_000_000).backed_off(50_000);
+fn an_incasts_times_are_counted_from_its_own_start() {
     assert_eq!(
-        answer([folder.paused(HOST, 3_300, 1_000_000_000).backed_off(36_000)]),
-        "No queue overflowed. 1 queue reached its 2 MB limit, 0.67 µs after the first bit arrived, \
-         and pauses held the rest. Senders did not back off in time: the first pause came at 3.3 µs, \
-         the first back-off at 36 µs, and ports were paused for 1.2 s in all."
+        answer([incast_at(10_000).filled(11_670, 670).backed_off(46_000)]),
+        "No queue overflowed. 1 queue reached its 2 MB limit. Senders did not back off in time in \
+         the incast: 0 of its 8 senders had backed off before the queue filled. Counted from its \
+         start (to host 0, 10 µs into the run): queue full at 1.67 µs and first back-off at 36 µs."
     );
 }
 
 #[test]
-fn an_early_back_off_is_not_called_enough_when_pauses_follow() {
+fn a_back_off_is_not_set_against_a_pause_that_may_be_of_other_traffic() {
     assert_eq!(
         answer([run().backed_off(2_000).paused(LEAF, 7_000, 5_000)]),
-        "No queue overflowed. Some senders backed off early, but that did not prevent pauses: the \
-         first back-off came at 2 µs, the first pause at 7 µs, and ports were paused for 5 µs in all."
+        "No queue overflowed. Ports were paused for 5 µs in all."
     );
 }
 
@@ -50,9 +53,8 @@ fn pauses_are_not_said_to_have_held_a_queue_that_overflowed() {
     let folder = run().filled(1_000, 800).filled(2_000, 600).paused(HOST, 3_000, 5_000);
     assert_eq!(
         answer([folder.with(|run| run.drops.overflow = 1_500)]),
-        "Overflow dropped 1,500 lossless packets. 2 queues reached their 2 MB limit, the first \
-         0.8 µs after the first bit arrived. No sender backed off: the first pause came at 3 µs, \
-         and ports were paused for 5 µs in all."
+        "Overflow dropped 1,500 lossless packets. 2 queues reached their 2 MB limit. \
+         No sender backed off. Ports were paused for 5 µs in all."
     );
 }
 
@@ -61,7 +63,6 @@ fn a_lossy_queue_that_drops_is_no_success_for_want_of_pauses() {
     assert_eq!(
         answer([run().backed_off(4_000).with(|run| (run.drops.lossy, run.drops.ttl) = (1, 2))]),
         "No lossless queue overflowed, but full lossy queues dropped 1 packet. No port was paused. \
-         Senders backed off, first at 4 µs, but that did not prevent the drops. \
          Causes other than overflow dropped 2 packets."
     );
 }
@@ -99,8 +100,7 @@ fn one_seeds_back_off_is_not_set_against_another_seeds_pause() {
     assert_eq!(
         answer([run().backed_off(1_000), late]),
         "Of 2 seeds with records, a queue overflowed in 0 and ports were paused in 1. The worst \
-         was seed 2. No queue overflowed. Senders did not back off in time: the first pause came \
-         at 5 µs, the first back-off at 9 µs, and ports were paused for 1 µs in all."
+         was seed 2. No queue overflowed. Ports were paused for 1 µs in all."
     );
 }
 

@@ -1,0 +1,279 @@
+//! For each incast, whether its own senders backed off before it filled its queue or caused a pause.
+//!
+//! `measure/incast.rs` says which messages form an incast. Back-offs are matched to it by message
+//! id, so those of other traffic cannot count, and `incast_pauses` finds the pauses that are its own.
+
+use std::sync::Arc;
+
+use fabric_records::{DropCause, Error, LoadKind, MessageRow, Records};
+use itertools::Itertools;
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+
+use super::Inquiry;
+use super::incast_pauses::IncastPauses;
+use super::scene::{Scene, Span};
+use crate::measure::{Loads, delivered_ns, for_each_listed_incast};
+
+/// Many senders that start to send to one host at the same time: a read, or such messages in a
+/// flow file. Times that end in `after_ns` are counted from `start_ns`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct Incast {
+    /// The tag of its messages, or of the first if they differ.
+    pub tag: Arc<str>,
+    /// The host that it is for.
+    pub receiver: u32,
+    /// Its priority.
+    pub priority: u8,
+    /// How many hosts send in it.
+    pub senders: u64,
+    /// When they start.
+    pub start_ns: u64,
+    /// Until its last delivery, or until the run ended if a message was never delivered.
+    pub duration_ns: u64,
+    /// Whether an earlier incast to the same host was still under way when it started.
+    pub overlaps_earlier: bool,
+    /// When the queue in front of the receiver reached `switch.queue_limit`. Only the first time
+    /// for each port is recorded, so a later incast to the same host has none.
+    pub queue_full_after_ns: Option<u64>,
+    /// When a pause that began at one of its queues first took effect. Zero if one was already in
+    /// force.
+    pub first_pause_after_ns: Option<u64>,
+    /// When a packet for its receiver was first dropped for lack of buffer.
+    pub first_drop_after_ns: Option<u64>,
+    /// How many senders were already held to about half their line rate or less when it started,
+    /// because their connections had been slowed during earlier messages.
+    pub already_slow: u64,
+    /// How many had backed off before [`Self::deadline_after_ns`], including those that were
+    /// already slow. `None` if there was no such deadline.
+    pub backed_off_in_time: Option<u64>,
+    /// How many backed off at any time, including those that were already slow.
+    pub backed_off: u64,
+    /// When the first sender backed off that was not already slow.
+    pub first_backoff_after_ns: Option<u64>,
+    /// When half of all its senders had backed off.
+    pub half_backed_off_after_ns: Option<u64>,
+    /// When all of them had.
+    pub all_backed_off_after_ns: Option<u64>,
+}
+
+/// Whether an incast's senders backed off in time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Timeliness {
+    /// It did not fill its queue, and caused no pause or drop.
+    NoPauseNeeded,
+    /// Its queue was already causing pauses when it started, so no sender could have prevented them.
+    AlreadyPaused,
+    /// It filled its queue or caused a pause or a drop, although at least half of its senders had backed off by then.
+    NotEnough,
+    /// That happened before half of its senders had backed off.
+    TooLate,
+}
+
+impl Incast {
+    /// The earliest of its queue filling, its first pause and its first drop.
+    pub fn deadline_after_ns(&self) -> Option<u64> {
+        let events =
+            [self.queue_full_after_ns, self.first_pause_after_ns, self.first_drop_after_ns];
+        events.into_iter().flatten().min()
+    }
+
+    /// The answer for this incast.
+    pub fn timeliness(&self) -> Timeliness {
+        match self.backed_off_in_time {
+            None => Timeliness::NoPauseNeeded,
+            Some(_) if self.first_pause_after_ns == Some(0) => Timeliness::AlreadyPaused,
+            Some(in_time) if 2 * in_time >= self.senders => Timeliness::NotEnough,
+            Some(_) => Timeliness::TooLate,
+        }
+    }
+
+    pub(super) fn span(&self) -> Span {
+        Span { from_ns: self.start_ns, until_ns: self.start_ns + self.duration_ns }
+    }
+
+    /// The time from its start to `at_ns`, if it was under way then.
+    fn offset_of(&self, at_ns: u64) -> Option<u64> {
+        at_ns.checked_sub(self.start_ns).filter(|&offset| offset <= self.duration_ns)
+    }
+
+    /// Takes the time at which each sender that backed off first did so, counted from the start.
+    fn count_backoffs(&mut self, mut after_ns: Vec<u64>) {
+        after_ns.sort_unstable();
+        let already_slow = after_ns.partition_point(|&it| it == 0);
+        let in_time = |deadline| after_ns.partition_point(|&it| it < deadline).max(already_slow);
+        let when_so_many = |count: u64| after_ns.get(count.checked_sub(1)? as usize).copied();
+        self.already_slow = already_slow as u64;
+        self.backed_off_in_time = self.deadline_after_ns().map(|it| in_time(it) as u64);
+        self.backed_off = after_ns.len() as u64;
+        self.first_backoff_after_ns = after_ns.get(already_slow).copied();
+        self.half_backed_off_after_ns = when_so_many(self.senders.div_ceil(2));
+        self.all_backed_off_after_ns = when_so_many(self.senders);
+    }
+}
+
+/// A run's incasts in order of their start, and the time paused in the episodes that they share in.
+pub(super) fn incasts(inquiry: &Inquiry, loads: &Loads) -> Result<(Vec<Incast>, u64), Error> {
+    let scene = inquiry.scene;
+    let (mut incasts, backoffs) = find(scene, loads)?;
+    if incasts.is_empty() {
+        return Ok((incasts, 0));
+    }
+    let by_receiver = by_receiver(&incasts);
+    note_overlaps(&mut incasts, &by_receiver);
+    note_full_queues(&mut incasts, &by_receiver, scene.records);
+    note_drops(&mut incasts, &by_receiver, scene.records)?;
+    let pauses = IncastPauses::of(&incasts, &by_receiver, inquiry)?;
+    for (incast, first_ns) in incasts.iter_mut().zip(pauses.first_ns) {
+        incast.first_pause_after_ns = first_ns.map(|at_ns| at_ns - incast.start_ns);
+    }
+
+    let mut backoffs = backoffs.iter().peekable();
+    for (place, incast) in (0..).zip(&mut incasts) {
+        let own = backoffs.peeking_take_while(|&[of, ..]| of == place);
+        let first_of_each_sender = own.dedup_by(|[_, one, _], [_, other, _]| one == other);
+        let start_ns = incast.start_ns;
+        let after_ns = first_of_each_sender.map(|[.., at_ns]| at_ns.saturating_sub(start_ns));
+        incast.count_backoffs(after_ns.collect());
+    }
+    incasts.retain(|incast| incast.senders > 1);
+    incasts.sort_by_key(|incast| (incast.start_ns, incast.receiver));
+    Ok((incasts, pauses.paused_ns))
+}
+
+/// The places of the incasts to each host, in order of their start.
+pub(super) type ByReceiver = FxHashMap<u32, Vec<usize>>;
+
+/// Back-offs, each as the place of its incast, its sender and its time.
+type Backoffs = fabric_records::Sorted<3>;
+
+/// Finds the incasts and their back-offs. A long run's messages do not fit in memory, so they are
+/// joined with the back-offs by sorting both by message id.
+fn find(scene: &Scene, loads: &Loads) -> Result<(Vec<Incast>, Backoffs), Error> {
+    const MESSAGE: u64 = 0;
+    const BACKOFF: u64 = 1;
+    let Records { messages, backoffs, .. } = scene.records;
+    let end_of = |delivered_ns: Option<u64>| delivered_ns.unwrap_or(scene.summary.fabric_time_ns);
+    let (mut incasts, mut by_id) = (Vec::<Incast>::new(), messages.pile());
+
+    // Every listed message with an incast's receiver and start belongs to it.
+    let is_listed = |message: &MessageRow| loads.owner(message.id).is_none();
+    let mut listed = FxHashMap::default();
+    for_each_listed_incast(messages, is_listed, |found| {
+        listed.insert((found.receiver, found.start_ns), (found.senders, None));
+    })?;
+    let has_reads = scene.summary.loads.iter().any(|load| load.kind == LoadKind::Reads);
+    if listed.is_empty() && !has_reads {
+        return Ok((incasts, backoffs.pile().sort()));
+    }
+
+    let mut reads = FxHashMap::default();
+    let (mut first_id, mut last_id) = (u64::MAX, 0);
+    messages.for_each(|message| {
+        let Some(start_ns) = message.start_ns else { return };
+        // Each message of a read is from another server, so its senders are counted as they come.
+        let (place, listed_senders) = match loads.owner(message.id) {
+            Some((load, read)) if load.kind == LoadKind::Reads => {
+                (reads.entry((load.first_id, read)).or_insert(None), None)
+            }
+            Some(_) => return,
+            None => match listed.get_mut(&(message.dst, start_ns)) {
+                Some((senders, place)) => (place, Some(*senders)),
+                None => return,
+            },
+        };
+        let place = *place.get_or_insert_with(|| {
+            let MessageRow { dst: receiver, priority, ref tag, .. } = *message;
+            let tag = tag.clone();
+            incasts.push(Incast { tag, receiver, priority, start_ns, ..Incast::default() });
+            incasts.len() - 1
+        });
+        let incast = &mut incasts[place];
+        let until_ns = incast.span().until_ns.max(end_of(delivered_ns(message)));
+        incast.start_ns = incast.start_ns.min(start_ns);
+        incast.duration_ns = until_ns - incast.start_ns;
+        incast.senders = listed_senders.unwrap_or(incast.senders + 1);
+        (first_id, last_id) = (first_id.min(message.id), last_id.max(message.id));
+        by_id.push([message.id, MESSAGE, place as u64, message.src.into()]);
+    })?;
+    backoffs.for_each(|backoff| {
+        if (first_id..=last_id).contains(&backoff.id) {
+            by_id.push([backoff.id, BACKOFF, backoff.at_ns, backoff.host.into()]);
+        }
+    })?;
+
+    let mut joined = backoffs.pile();
+    for (message, backoff) in by_id.sort().iter().tuple_windows() {
+        if let ([id, MESSAGE, place, sender], [same_id, BACKOFF, at_ns, _]) = (message, backoff)
+            && id == same_id
+        {
+            joined.push([place, sender, at_ns]);
+        }
+    }
+    Ok((incasts, joined.sort()))
+}
+
+/// Leaves out reads from a single server, which are no incasts.
+fn by_receiver(incasts: &[Incast]) -> ByReceiver {
+    let mut by_receiver = ByReceiver::default();
+    let places = (0..incasts.len()).filter(|&place| incasts[place].senders > 1);
+    for place in places.sorted_by_key(|&place| incasts[place].start_ns) {
+        by_receiver.entry(incasts[place].receiver).or_default().push(place);
+    }
+    by_receiver
+}
+
+fn note_overlaps(incasts: &mut [Incast], by_receiver: &ByReceiver) {
+    for places in by_receiver.values() {
+        let mut busy_until_ns = 0;
+        for &place in places {
+            let incast = &mut incasts[place];
+            incast.overlaps_earlier = incast.start_ns < busy_until_ns;
+            busy_until_ns = busy_until_ns.max(incast.span().until_ns);
+        }
+    }
+}
+
+fn note_full_queues(incasts: &mut [Incast], by_receiver: &ByReceiver, records: &Records) {
+    for port in &records.ports {
+        let Some((at_ns, places)) = port.limit_reached_ns.zip(by_receiver.get(&port.peer)) else {
+            continue;
+        };
+        for &place in places {
+            let incast = &mut incasts[place];
+            let times = incast.queue_full_after_ns.into_iter().chain(incast.offset_of(at_ns));
+            incast.queue_full_after_ns = times.min();
+        }
+    }
+}
+
+fn note_drops(
+    incasts: &mut [Incast],
+    by_receiver: &ByReceiver,
+    records: &Records,
+) -> Result<(), Error> {
+    // For each incast and priority, the first drop before the next incast to its receiver starts.
+    let mut first_drops = FxHashMap::<_, u64>::default();
+    records.drops.for_each(|drop| {
+        if matches!(drop.cause, DropCause::Overflow | DropCause::Lossy)
+            && let Some(places) = by_receiver.get(&drop.dst)
+            && let started = places.partition_point(|&it| incasts[it].start_ns <= drop.at_ns)
+            && let Some(&latest) = places[..started].last()
+        {
+            let first_ns = first_drops.entry((latest, drop.priority)).or_insert(drop.at_ns);
+            *first_ns = drop.at_ns.min(*first_ns);
+        }
+    })?;
+    for places in by_receiver.values() {
+        for (index, &place) in places.iter().enumerate() {
+            let incast = &incasts[place];
+            let later = places[index..].iter();
+            let mut overlapping =
+                later.take_while(|&&it| incast.offset_of(incasts[it].start_ns).is_some());
+            let first_ns = overlapping.find_map(|&it| first_drops.get(&(it, incast.priority)));
+            incasts[place].first_drop_after_ns = first_ns.and_then(|&it| incast.offset_of(it));
+        }
+    }
+    Ok(())
+}

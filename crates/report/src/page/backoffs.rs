@@ -1,0 +1,58 @@
+//! Whether senders backed off in time, with a row for each incast.
+
+use maud::{Markup, html};
+
+use super::document::scheme;
+use super::report::Section;
+use crate::explain::Incast;
+use crate::phrases::counted;
+use crate::render::backoffs::{HEADINGS, cells};
+use crate::{Column, Comparison};
+
+/// A longer table would make the page slow to open. `verdict.json` has every incast.
+const MAX_ROWS: usize = 1_000;
+/// The tables start folded away if they have more rows than this between them.
+const MAX_UNFOLDED_ROWS: usize = 40;
+
+pub fn section(comparison: &Comparison) -> Option<Section> {
+    let rows = comparison.columns.iter().flat_map(Column::incasts).count();
+    let content = html! {
+        @for (place, column) in comparison.columns.iter().enumerate() {
+            @for seed in column.seeds.iter().filter(|seed| !seed.incasts().is_empty()) {
+                details.episode.incasts open[rows <= MAX_UNFOLDED_ROWS] {
+                    summary {
+                        (scheme(place, &column.scheme)) ", seed " (seed.summary.seed) ": "
+                        (counted(seed.incasts().len() as u64, "incast"))
+                    }
+                    (table(seed.incasts()))
+                }
+            }
+        }
+        p.caption {
+            "A row is one read, or messages from 8 or more hosts that start together for one host. \
+            Its times are counted from its own start. A sender has backed off once its rate, its \
+            window or its grants hold it to about half its line rate or less, and it was in time if \
+            that came before the incast's queue filled, its first pause and its first drop. \
+            Senders that were already slow from earlier messages count as in time. An incast is \
+            too late if fewer than half were in time. Only the first time that a port's queue \
+            fills is recorded. A star marks an incast that began while an earlier one to the same \
+            host was under way, so that the two share their pauses."
+        }
+    };
+    let heading = "Did each incast's senders back off in time?";
+    (rows > 0).then_some(Section { link: "Back-offs", heading, content })
+}
+
+fn table(incasts: &[Incast]) -> Markup {
+    html! {
+        div.scrolls { table {
+            thead { tr { @for heading in HEADINGS { th scope="col" { (heading) } } } }
+            tbody { @for incast in incasts.iter().take(MAX_ROWS) {
+                tr { @for cell in cells(incast) { td { (cell) } } }
+            } }
+        } }
+        @if incasts.len() > MAX_ROWS {
+            p.caption { "These are the first " (MAX_ROWS) ". " code { "verdict.json" } " has them all." }
+        }
+    }
+}

@@ -1,0 +1,207 @@
+//! Whether senders backed off in time, in words. A back-off is only ever set against a pause of
+//! the same traffic.
+
+use std::cmp::Reverse;
+
+use fabric_records::Summary;
+use thousands::Separable;
+
+use crate::explain::{Explanation, Incast, Timeliness};
+use crate::measure::Congestion;
+use crate::phrases::{counted, listed};
+use crate::units::{Moment, Nanos};
+use crate::{Unit, show};
+
+/// The part of a run's answer that is about back-offs and pauses.
+pub fn sentences(run: &Summary, congestion: &Congestion, explanation: &Explanation) -> Vec<String> {
+    let incasts = &explanation.incasts[..];
+    if incasts.is_empty() {
+        return without_incasts(run, congestion, explanation);
+    }
+    let mut sentences = overview(incasts);
+    sentences.extend(worst(incasts).and_then(|incast| story(incast, incasts.len() > 1)));
+    if congestion.first_pause.is_some() {
+        let others_ns = run.pause.total_ns.saturating_sub(explanation.incast_paused_ns);
+        let others = (others_ns > 0).then(|| {
+            let share = show(Unit::Share, others_ns as f64 / run.pause.total_ns as f64);
+            format!("; {share} of that was not traced to an incast")
+        });
+        sentences.push(format!("{}{}.", time_paused(run), others.unwrap_or_default()));
+    }
+    sentences
+}
+
+/// How many incasts had each outcome.
+fn overview(incasts: &[Incast]) -> Vec<String> {
+    let sentence = |timeliness| {
+        let alike = Vec::from_iter(incasts.iter().filter(|it| it.timeliness() == timeliness));
+        let (which, their) = match (alike.len(), incasts.len()) {
+            (0, _) => return None,
+            (1, 1) => ("the incast".to_owned(), "its"),
+            (some, all) => (
+                format!("{} of {}", some.separate_with_commas(), counted(all as u64, "incast")),
+                if some == 1 { "its" } else { "their" },
+            ),
+        };
+        let total = |count: fn(&Incast) -> u64| alike.iter().copied().map(count).sum::<u64>();
+        let counted_senders = total(|it| it.backed_off_in_time.unwrap_or(it.backed_off));
+        let senders = format!(
+            "{} of {their} {}",
+            counted_senders.separate_with_commas(),
+            counted(total(|it| it.senders), "sender")
+        );
+        let already_slow = match total(|it| it.already_slow) {
+            0 => String::new(),
+            slow => format!(" ({} still slow from earlier messages)", slow.separate_with_commas()),
+        };
+        let deadline = deadline(&alike);
+        Some(match timeliness {
+            Timeliness::TooLate => format!(
+                "Senders did not back off in time in {which}: {senders} had backed off before \
+                 {deadline}{already_slow}."
+            ),
+            Timeliness::NotEnough => format!(
+                "Backing off was not enough in {which}, although {senders} had done so before \
+                 {deadline}{already_slow}."
+            ),
+            Timeliness::AlreadyPaused => {
+                format!("Earlier traffic was already causing pauses at the start of {which}.")
+            }
+            Timeliness::NoPauseNeeded => {
+                format!("No pause was needed in {which}: {senders} backed off{already_slow}.")
+            }
+        })
+    };
+    let outcomes = [
+        Timeliness::TooLate,
+        Timeliness::NotEnough,
+        Timeliness::AlreadyPaused,
+        Timeliness::NoPauseNeeded,
+    ];
+    outcomes.into_iter().filter_map(sentence).collect()
+}
+
+/// Names the events that came first in any of these incasts.
+fn deadline(incasts: &[&Incast]) -> String {
+    let comes_first = |event: fn(&Incast) -> Option<u64>| {
+        incasts.iter().any(|it| event(it).is_some() && event(it) == it.deadline_after_ns())
+    };
+    let events = [
+        comes_first(|it| it.queue_full_after_ns).then_some("the queue filled"),
+        comes_first(|it| it.first_pause_after_ns).then_some("the first pause"),
+        comes_first(|it| it.first_drop_after_ns).then_some("the first drop"),
+    ];
+    Vec::from_iter(events.into_iter().flatten()).join(" or ")
+}
+
+/// The incast with the smallest share of senders in time. Among equals, one that had its receiver
+/// to itself is preferred, because its times owe nothing to another incast.
+fn worst(incasts: &[Incast]) -> Option<&Incast> {
+    incasts.iter().min_by_key(|it| {
+        let in_time_ppm = it.backed_off_in_time.map(|count| count * 1_000_000 / it.senders);
+        (Reverse(it.timeliness()), in_time_ppm, it.overlaps_earlier, Reverse(it.senders))
+    })
+}
+
+/// One incast's events in order, on its own clock. `None` if nothing happened.
+fn story(incast: &Incast, is_one_of_several: bool) -> Option<String> {
+    let first_backoff =
+        if incast.already_slow > 0 { "first new back-off" } else { "first back-off" };
+    let events = [
+        (incast.queue_full_after_ns, "queue full"),
+        (incast.first_pause_after_ns, "first pause"),
+        (incast.first_drop_after_ns, "first drop"),
+        (incast.first_backoff_after_ns, first_backoff),
+        (incast.half_backed_off_after_ns, "half of the senders backed off"),
+    ];
+    let mut events = Vec::from_iter(events.into_iter().filter_map(|(ns, what)| Some((ns?, what))));
+    events.sort_by_key(|&(after_ns, _)| after_ns);
+    let events = events.iter().map(|&(ns, what)| format!("{what} at {}", Nanos::from(ns)));
+    let which = match (is_one_of_several, incast.timeliness()) {
+        (false, _) => "its start",
+        (true, Timeliness::NoPauseNeeded) => "the start of the largest",
+        (true, _) => "the start of the worst",
+    };
+    Some(format!(
+        "Counted from {which} (to host {}, {} into the run): {}.",
+        incast.receiver,
+        Moment::from(incast.start_ns),
+        listed(events)?,
+    ))
+}
+
+/// Without incasts, the senders behind the worst episode of pauses answer the question.
+fn without_incasts(
+    run: &Summary,
+    congestion: &Congestion,
+    explanation: &Explanation,
+) -> Vec<String> {
+    let has_overflowed = run.drops.overflow > 0 || run.drops.lossy > 0;
+    if congestion.first_pause.is_none() {
+        return vec![match congestion.first_backoff.map(Moment) {
+            None => "No port was paused, and no sender backed off.".to_owned(),
+            Some(_) if has_overflowed => "No port was paused.".to_owned(),
+            Some(at) => format!("Senders backed off, first at {at}, and no pauses were needed."),
+        }];
+    }
+    let worst = explanation.episodes.first().filter(|it| it.connections_at_start > 0);
+    let backoffs = match worst {
+        _ if congestion.first_backoff.is_none() => Some("No sender backed off.".to_owned()),
+        Some(episode) => Some(format!(
+            "When the worst episode of pauses began, at {}, {} of the {} through {} had backed off.",
+            Moment::from(episode.from_ns),
+            episode.backed_off_at_start.separate_with_commas(),
+            counted(episode.connections_at_start, "connection"),
+            episode.origin,
+        )),
+        None => None,
+    };
+    backoffs.into_iter().chain([format!("{}.", time_paused(run))]).collect()
+}
+
+fn time_paused(run: &Summary) -> String {
+    format!("Ports were paused for {} in all", Nanos::from(run.pause.total_ns))
+}
+
+/// The headings of a table with a row for each incast.
+pub const HEADINGS: [&str; 12] = [
+    "Start",
+    "To host",
+    "In time?",
+    "Senders",
+    "Already slow",
+    "Backed off in time",
+    "Backed off at all",
+    "Queue full",
+    "First pause",
+    "First drop",
+    "First back-off",
+    "Half backed off",
+];
+
+/// An incast's cells under [`HEADINGS`].
+pub fn cells(incast: &Incast) -> [String; 12] {
+    let count = |count: u64| count.separate_with_commas();
+    let time = |ns: Option<u64>| ns.map_or("-".to_owned(), |ns| Nanos::from(ns).to_string());
+    let answer = match incast.timeliness() {
+        Timeliness::NoPauseNeeded => "no pause",
+        Timeliness::AlreadyPaused => "already paused",
+        Timeliness::NotEnough => "not enough",
+        Timeliness::TooLate => "too late",
+    };
+    let overlap = if incast.overlaps_earlier { "*" } else { "" };
+    [
+        format!("{}{overlap}", Moment::from(incast.start_ns)),
+        incast.receiver.to_string(),
+        answer.to_owned(),
+        count(incast.senders),
+        count(incast.already_slow),
+        incast.backed_off_in_time.map_or("-".to_owned(), count),
+        count(incast.backed_off),
+        time(incast.queue_full_after_ns),
+        time(incast.first_pause_after_ns),
+        time(incast.first_drop_after_ns),
+        time(incast.first_backoff_after_ns),
+        time(incast.half_backed_off_after_ns),
+    ]
+}
