@@ -32,6 +32,7 @@ mod page;
 mod pcap;
 mod perfetto;
 mod placement;
+mod powertcp;
 #[cfg(target_os = "linux")] // These watch processes through /proc.
 mod processes;
 mod python;

@@ -17,6 +17,23 @@ impl PathLoad {
         Self { smoothed: 1.0, previous: Telemetry::default() }
     }
 
+    /// Whether any telemetry has been seen yet.
+    pub fn has_previous(&self) -> bool {
+        !self.previous.hops().is_empty()
+    }
+
+    /// Starts the average from the busiest hop of one ACK, for a scheme that can `measure` a hop
+    /// without an earlier sample. `None` if the path has no hops.
+    pub fn start_from(
+        &mut self,
+        telemetry: &Telemetry,
+        measure: impl Fn(&Hop) -> f64,
+    ) -> Option<f64> {
+        self.smoothed = telemetry.hops().iter().map(measure).reduce(f64::max)?;
+        self.previous.copy_from(telemetry);
+        Some(self.smoothed)
+    }
+
     /// The load, averaged over `base_rtt`, given how to `measure` a hop against its earlier self.
     ///
     /// The first ACK, and the first from a new path, have nothing to be compared with.

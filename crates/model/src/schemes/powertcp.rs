@@ -1,4 +1,4 @@
-//! PowerTCP (Addanki et al., NSDI 2022), as its authors' simulator runs it.
+//! PowerTCP (Addanki et al., NSDI 2022), with the control law of its authors' simulator.
 //!
 //! It reads HPCC's telemetry, but multiplies a hop's arrival rate by its queue plus its BDP, where
 //! HPCC adds the sending rate to the queue. So it sees a queue start to grow, or to drain.
@@ -53,20 +53,24 @@ pub struct State {
 }
 
 impl PowerTcp {
-    /// Current times voltage, λ × (q + BT), over B × BT.
-    fn power(&self, hop: &Hop, earlier: &Hop, base_rtt: Duration) -> f64 {
-        let arrived = (hop.sent + hop.queued).saturating_sub(earlier.sent + earlier.queued);
-        let current = arrived.as_f64() / hop.rate.bytes_in(hop.at - earlier.at);
+    /// Current times voltage, λ × (q + BT), over B × BT. `arrival_share` is λ / B.
+    fn power(&self, hop: &Hop, arrival_share: f64, base_rtt: Duration) -> f64 {
         let voltage = 1.0 + hop.queued.as_f64() / hop.rate.bytes_in(base_rtt);
-        current.max(self.min_arrival_share) * voltage
+        arrival_share.max(self.min_arrival_share) * voltage
     }
+}
+
+/// The rate at which bytes reached a hop's queue since `earlier`, as a share of its link's rate.
+fn arrival_share(hop: &Hop, earlier: &Hop) -> f64 {
+    let arrived = (hop.sent + hop.queued).saturating_sub(earlier.sent + earlier.queued);
+    arrived.as_f64() / hop.rate.bytes_in(hop.at - earlier.at)
 }
 
 impl Scheme for PowerTcp {
     const NAME: &'static str = "powertcp";
     const SUMMARY: &'static str = "PowerTCP: a window set from each hop's queue and arrival rate";
     const CAVEAT: Option<&'static str> =
-        Some("It follows the authors' simulator, and was not checked against the paper.");
+        Some("It follows the control law of the authors' simulator, and was not checked against the paper.");
     const TUNABLE: Tunable = &[
         ("gain", "0.2..1.0"),
         ("additive_increase", "10Mbps..2Gbps:log"),
@@ -92,8 +96,16 @@ impl Scheme for PowerTcp {
 
     fn on_ack(&self, state: &mut State, path: &Path, _: Time, ack: &Ack<'_>) {
         let Some(telemetry) = ack.telemetry else { return };
-        let measure = |hop: &Hop, earlier: &Hop| self.power(hop, earlier, path.base_rtt);
-        let Some(power) = state.power.update(telemetry, path.base_rtt, measure) else {
+        let power = if state.power.has_previous() {
+            state.power.update(telemetry, path.base_rtt, |hop, earlier| {
+                self.power(hop, arrival_share(hop, earlier), path.base_rtt)
+            })
+        } else {
+            // One ACK shows a queue but no arrival rate, so that counts as its floor. Ignoring this
+            // ACK, as HPCC does, would keep the reference at line rate for another round trip.
+            state.power.start_from(telemetry, |hop| self.power(hop, 0.0, path.base_rtt))
+        };
+        let Some(power) = power else {
             state.round_ends_at = ack.sent;
             return;
         };
@@ -116,10 +128,22 @@ mod tests {
     use super::super::{AnyScheme, driver::Driver};
     use super::*;
 
+    /// A connection at line rate that has last seen this queue.
     fn after_first_ack(queued: u64) -> Driver {
         let mut flow = Driver::new(AnyScheme::PowerTcp(PowerTcp::default()));
+        ack(&mut flow, 1, &[hop(0, 0, 0)]).expect_gbps(100.0);
+        // An ACK from the same instant has no rate either, and is only remembered.
         ack(&mut flow, 1, &[hop(0, 0, queued)]).expect_gbps(100.0);
         flow
+    }
+
+    #[test]
+    fn the_first_ack_cuts_the_rate_by_the_queue_alone_and_moves_the_reference() {
+        let mut flow = Driver::new(AnyScheme::PowerTcp(PowerTcp::default()));
+        // Γ = 1/2 × 4, so the rate is 0.9 × (95 / 2 + 0.15) + 10.
+        ack(&mut flow, 1, &[hop(0, 0, 0), hop(0, 0, 375_000)]).expect_gbps(52.885);
+        // Γ is 2 again, and 0.9 × (52.885 × 0.475 + 0.15) + 5.2885 follows.
+        ack(&mut flow, 2, &[hop(10, 0, 0), hop(10, 62_500, 375_000)]).expect_gbps(28.031_837_5);
     }
 
     #[test]
