@@ -17,7 +17,13 @@ pub fn list(as_json: bool) -> Outcome {
         let parameters = scheme.write_parameters(serde_json::value::Serializer);
         let parameters = parameters.expect("parameters are plain values");
         let tunable = BTreeMap::from_iter(scheme.tunable().iter().copied());
-        json!({ "name": scheme.name(), "summary": scheme.summary(), "parameters": parameters, "tunable": tunable })
+        json!({
+            "name": scheme.name(),
+            "summary": scheme.summary(),
+            "caveat": scheme.caveat(),
+            "parameters": parameters,
+            "tunable": tunable,
+        })
     };
     say(format_args!("{:#}", schemes.iter().map(object).collect::<serde_json::Value>()))
 }

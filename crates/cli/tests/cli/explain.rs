@@ -272,7 +272,9 @@ fn the_verdict_comes_last_and_is_written_as_json_and_given_again_by_explain() {
     assert_eq!(verdict["standings"][0]["requirements"][0]["mark"], "pass");
 
     let assumed = verdict["assumptions"].to_string();
-    for fact in ["NVIDIA's NICs", "telemetry in every switch and NIC", "not in shipping switches"] {
+    for fact in
+        ["as NVIDIA describes", "telemetry in every switch and NIC", "not in shipping switches"]
+    {
         assert!(assumed.contains(fact), "{assumed}");
     }
     desk.call("explain out").exits(0).prints(first).prints("It began at leaf 9 port");

@@ -39,6 +39,7 @@ mod python;
 mod random_scenario;
 mod report;
 mod resume;
+mod schemes;
 mod searches;
 mod send_and_recv;
 mod serve;

@@ -1,4 +1,4 @@
-//! Receiver-driven credit keeps going whatever is lost, and stops when the receiver is gone.
+//! Our own credit scheme keeps going whatever is lost, and stops when the receiver is gone.
 
 use fabric_records::{NodeRow, Outcome, Status};
 

@@ -1,4 +1,8 @@
-//! Receiver-driven credit, after Ultra Ethernet's RCCC as in the consortium's uet-htsim.
+//! Receiver-driven credit, in a variant of our own that no NIC implements.
+//!
+//! It takes turn-by-turn grants from Ultra Ethernet's RCCC, but is not RCCC: by default it sends
+//! nothing before its first grant, and it caps the bytes in flight. `docs/schemes/credit.md` lists
+//! every difference that we know of.
 //!
 //! A sender goes at line rate as far as it has been granted. The NIC does the asking and the
 //! granting (`nic/requests.rs` and `nic/grants.rs`).
@@ -10,7 +14,7 @@ use super::{Allowance, Granting, Needs, Path, Scheme, Tunable};
 use crate::invalid::{Invalid, require};
 use crate::units::{Bytes, Duration, Time};
 
-/// The parameters of receiver-driven credit. A BDP is what the sender's link carries in the base
+/// The parameters of our own receiver-driven credit. A BDP is what the sender's link carries in the base
 /// round trip.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
@@ -19,10 +23,11 @@ pub struct Credit {
     pub link_share: f64,
     /// The most that one grant adds, in packets (uet-htsim).
     pub grant_packets: u16,
-    /// The most credit that a sender asks to hold, and the most it has in flight (uet-htsim).
+    /// The most credit that a sender asks to hold, as in uet-htsim. It also caps the bytes in flight,
+    /// which is our own rule: RCCC has no such cap.
     pub max_credit_bdps: f64,
-    /// What an idle connection may send without asking. uet-htsim has 1.5, and relies on switches
-    /// that trim packets; on a lossless fabric that causes pauses.
+    /// What an idle connection may send without asking. Zero is our own choice. RCCC in uet-htsim has
+    /// 1.5, and relies on switches that trim packets; on a lossless fabric that causes pauses.
     pub speculative_bdps: f64,
     /// A sender asks again once a grant is this many base round trips overdue (our choice).
     pub retry_round_trips: u16,
@@ -42,9 +47,11 @@ impl Default for Credit {
 
 impl Scheme for Credit {
     const NAME: &'static str = "credit";
-    const SUMMARY: &'static str = "Receivers grant their link to senders in turn, as in UEC's RCCC";
-    const CAVEAT: Option<&'static str> =
-        Some("It follows uet-htsim, and was not checked against the specification.");
+    const SUMMARY: &'static str = "Our own receiver-driven credit, not Ultra Ethernet's RCCC";
+    const CAVEAT: Option<&'static str> = Some(
+        "No NIC implements it. Unlike RCCC, it caps the bytes in flight and by default sends nothing \
+         before its first grant, so its results do not predict RCCC's.",
+    );
     const TUNABLE: Tunable = &[
         ("link_share", "0.9..1.0"),
         ("grant_packets", "1..16:log"),

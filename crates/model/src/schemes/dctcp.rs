@@ -99,6 +99,10 @@ impl Dctcp {
 impl Scheme for Dctcp {
     const NAME: &'static str = "dctcp";
     const SUMMARY: &'static str = "DCTCP: a window cut by the share of packets that are marked";
+    const CAVEAT: Option<&'static str> = Some(
+        "It is DCTCP's window law on a RoCE connection, and not TCP: it starts at line rate without \
+         slow start, and is paced.",
+    );
     const TUNABLE: Tunable = &[
         ("gain", "0.004..0.5:log"),
         ("initial_alpha", "0.125..1.0:log"),

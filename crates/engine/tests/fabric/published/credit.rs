@@ -1,4 +1,5 @@
-//! Credit finishes uet-htsim's large incast when its RCCC does, evenly and with next to no queue.
+//! Our own credit scheme keeps the last link of uet-htsim's large incast full, evenly and with next
+//! to no queue. Any such scheme ends at the same time, so this does not show that it acts like RCCC.
 
 use fabric_records::{DeliveryRow, PortRow};
 
@@ -6,7 +7,7 @@ use super::uec::large_incast;
 use crate::harness::assert_within;
 
 #[test]
-fn the_large_incast_ends_when_it_was_recorded_to_and_pauses_nobody() {
+fn our_own_credit_variant_keeps_the_link_of_a_large_incast_full_and_pauses_nobody() {
     let results = large_incast("credit");
     let first_ns = results.rows::<DeliveryRow>()[0].at_ns;
     assert_within(first_ns as f64 / 20_354_600.0, 0.98..1.02);
