@@ -193,6 +193,9 @@ pub struct Load {
     pub operations: u64,
     /// How many message ids each of them owns.
     pub ids_per_operation: u64,
+    /// For a collective, the number of its training job, which all the sizes of that job share.
+    #[serde(default)]
+    pub job: Option<u32>,
 }
 
 impl Load {

@@ -7,8 +7,9 @@ use rayon::prelude::*;
 use crate::explain::{Explanation, Incast};
 use crate::judge::judge;
 use crate::measure::{Congestion, Traffic, has_records};
+use crate::metrics::Measures;
 use crate::timeline::{self, Timeline};
-use crate::{Metrics, Setup, Verdict, page, render};
+use crate::{Metrics, Setup, Sources, Verdict, page, render};
 
 /// Runs are read side by side while they have no more messages than this between them, which keeps
 /// their tables to about a gigabyte.
@@ -53,6 +54,8 @@ pub struct Seed {
     pub congestion: Option<Congestion>,
     /// Its figures by name.
     pub metrics: Metrics,
+    /// What those figures were taken from.
+    pub sources: Sources,
     /// How the four promises fared.
     pub promises: Judgement,
     /// Why it went as it did, if it left records.
@@ -160,6 +163,7 @@ impl Seed {
                 setup,
                 congestion: None,
                 metrics,
+                sources: Sources::new(),
                 promises,
                 explanation: None,
                 timeline: None,
@@ -167,7 +171,7 @@ impl Seed {
             return Ok((seed, Traffic::default()));
         };
         let records = &owned;
-        let measure = || Metrics::with_measures(&summary, records);
+        let measure = || Measures::of(&summary, records, setup.as_ref().ok());
         let check = || fabric_check::check_records(run, records);
         let fabric = setup.as_ref().ok().map(|setup| &setup.fabric);
         let explain = || Explanation::of(&summary, records, fabric).map(Some);
@@ -175,10 +179,12 @@ impl Seed {
         let ((explanation, timeline), (measured, promises)) =
             rayon::join(|| rayon::join(explain, timeline), || rayon::join(measure, check));
         rayon::spawn(|| drop(owned));
-        let (metrics, traffic, congestion) = measured?;
+        let Measures { metrics, sources, traffic, congestion } = measured?;
         let (explanation, timeline, promises) = (explanation?, timeline?, promises?);
         let congestion = Some(congestion);
-        Ok((Self { summary, setup, congestion, metrics, promises, explanation, timeline }, traffic))
+        let seed =
+            Self { summary, setup, congestion, metrics, sources, promises, explanation, timeline };
+        Ok((seed, traffic))
     }
 }
 

@@ -1,100 +1,136 @@
 //! One run's figures, by name.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use fabric_records::{DropCause, Error, Records, Summary};
-use fabric_scenario::{Metric, Unit};
+use fabric_scenario::{Metric, MetricKey, Unit};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use thousands::Separable;
 
-use crate::Samples;
-use crate::measure::{Congestion, PausedShare, Throughput, Traffic, deadlocks};
+use crate::measure::{Congestion, Traffic, by_load, deadlocks, paused_shares};
 use crate::units::{Bytes, GigabitsPerSecond, GigabytesPerSecond, Nanos, Plain, Slowdown};
+use crate::{Setup, Source, Sources};
+
+/// A flow file may have a tag for every message. In a run with more tags than this, only the loads
+/// that requirements name get figures of their own.
+const MAX_REPORTED_TAGS: usize = 32;
 
 /// One run's figures, each in its metric's [`Unit`].
 ///
 /// A metric is absent if the run has nothing to measure it by, and all are absent from an
 /// interrupted run. A time is infinite if what it times never finished.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Metrics(BTreeMap<Metric, Figure>);
+pub struct Metrics(BTreeMap<MetricKey, Figure>);
+
+/// A run's figures, with what they were taken from.
+pub(crate) struct Measures {
+    pub metrics: Metrics,
+    pub sources: Sources,
+    pub traffic: Traffic,
+    pub congestion: Congestion,
+}
 
 impl Metrics {
-    /// Measures a run whose tables have been read.
-    pub fn of(run: &Summary, records: &Records) -> Result<Self, Error> {
-        Ok(Self::with_measures(run, records)?.0)
-    }
-
-    /// The same, with what the figures were taken from.
-    pub(crate) fn with_measures(
+    /// Measures a run whose tables have been read. Without its `setup`, the paths that ECMP chose
+    /// are not known, and a connection is taken to use all the shortest ones.
+    pub fn of(
         run: &Summary,
         records: &Records,
-    ) -> Result<(Self, Traffic, Congestion), Error> {
-        let (traffic, (congestion, paused)) = rayon::join(
-            || Traffic::of(run, &records.messages),
-            || rayon::join(|| Congestion::of(run, records), || PausedShare::of(records)),
+        setup: Option<&Setup>,
+    ) -> Result<(Self, Sources), Error> {
+        let Measures { metrics, sources, .. } = Measures::of(run, records, setup)?;
+        Ok((metrics, sources))
+    }
+
+    /// One figure, of the whole run if `key` is a [`Metric`].
+    pub fn get(&self, key: impl Into<MetricKey>) -> Option<f64> {
+        self.0.get(&key.into()).map(|figure| figure.0)
+    }
+
+    /// Every figure: those of the whole run in the catalogue's order, and then those of each load.
+    pub fn iter(&self) -> impl Iterator<Item = (&MetricKey, f64)> {
+        self.0.iter().map(|(key, figure)| (key, figure.0))
+    }
+}
+
+impl<Key: Into<MetricKey>> FromIterator<(Key, f64)> for Metrics {
+    fn from_iter<I: IntoIterator<Item = (Key, f64)>>(figures: I) -> Self {
+        Self(figures.into_iter().map(|(key, value)| (key.into(), Figure(value))).collect())
+    }
+}
+
+impl Measures {
+    pub fn of(run: &Summary, records: &Records, setup: Option<&Setup>) -> Result<Self, Error> {
+        let tags = &reported_tags(run, setup);
+        let fabric = setup.map(|setup| &setup.fabric);
+        let ((traffic, of_loads), (congestion, paused)) = rayon::join(
+            || {
+                rayon::join(
+                    || Traffic::of(run, &records.messages),
+                    || by_load::of_messages(run, &records.messages, tags),
+                )
+            },
+            || {
+                rayon::join(
+                    || Congestion::of(run, records),
+                    || paused_shares(records, fabric, tags),
+                )
+            },
         );
-        let (traffic, congestion, paused) = (traffic?, congestion?, paused?);
-        let measured = |&it| Some((it, measure(it, run, &traffic, &congestion, paused)?));
-        Ok((Metric::ALL.iter().filter_map(measured).collect(), traffic, congestion))
-    }
+        let (traffic, congestion, mut of_loads) = (traffic?, congestion?, of_loads?);
+        by_load::offer_flows(&mut of_loads, run, &records.messages, &traffic, tags)?;
 
-    /// One figure.
-    pub fn get(&self, metric: Metric) -> Option<f64> {
-        self.0.get(&metric).map(|figure| figure.0)
-    }
-
-    /// Every figure, in the catalogue's order.
-    pub fn iter(&self) -> impl Iterator<Item = (Metric, f64)> {
-        self.0.iter().map(|(&metric, figure)| (metric, figure.0))
+        let (mut metrics, mut sources) = (Metrics::default(), Sources::new());
+        for (key, figure, source) in of_loads.into_figures().chain(paused?.into_figures()) {
+            metrics.0.insert(key.clone(), Figure(figure));
+            // The key of one load's figure already says which load it comes from.
+            if source != (Source { load: key.load.clone(), ..Source::default() }) {
+                sources.insert(key, source);
+            }
+        }
+        for &metric in Metric::ALL {
+            if let Some(figure) = of_whole_run(metric, run, &traffic, &congestion) {
+                metrics.0.insert(metric.into(), Figure(figure));
+                sources.remove(&metric.into());
+            }
+        }
+        Ok(Self { metrics, sources, traffic, congestion })
     }
 }
 
-impl FromIterator<(Metric, f64)> for Metrics {
-    fn from_iter<I: IntoIterator<Item = (Metric, f64)>>(figures: I) -> Self {
-        Self(figures.into_iter().map(|(metric, value)| (metric, Figure(value))).collect())
+/// The tags of the loads that get figures of their own.
+fn reported_tags<'a>(run: &'a Summary, setup: Option<&'a Setup>) -> BTreeSet<&'a str> {
+    let mut tags = BTreeSet::from_iter(run.loads.iter().map(|load| load.tag.as_str()));
+    if tags.len() > MAX_REPORTED_TAGS {
+        let requirements = setup.iter().flat_map(|setup| &setup.requirements);
+        tags = requirements.filter_map(|requirement| requirement.load.as_deref()).collect();
     }
+    tags
 }
 
-fn measure(
+/// The figure of a metric that is a total or a peak, unless it is the worst of several loads or ports.
+fn of_whole_run(
     metric: Metric,
     run: &Summary,
     traffic: &Traffic,
     fabric: &Congestion,
-    paused: PausedShare,
 ) -> Option<f64> {
-    let largest = || traffic.collectives.values().filter_map(|sizes| sizes.values().last());
-    let bandwidths = || Samples::from_iter(largest().flat_map(|size| size.bus_bandwidth.iter()));
-    let slowdown = |at| Samples::percentile_of_all(&Vec::from_iter(traffic.slowdown.values()), at);
+    use Metric::*;
     let undelivered = run.messages.failed + run.messages.unfinished();
     Some(match metric {
-        Metric::ReadP50 => traffic.read_time.percentile(50.0)?.0,
-        Metric::ReadP99 => traffic.read_time.percentile(99.0)?.0,
-        Metric::ReadMax => traffic.read_time.max()?.0,
-        Metric::CollectiveTime => {
-            Samples::from_iter(largest().flat_map(|size| size.time.iter())).mean()?.0
-        }
-        Metric::BusBandwidth => bandwidths().mean()?.0,
-        Metric::BusBandwidthMin => bandwidths().min()?.0,
-        Metric::SlowdownP50 => slowdown(50.0)?.0,
-        Metric::SlowdownP99 => slowdown(99.0)?.0,
-        Metric::LastDelivery if undelivered > 0 => Nanos::NEVER.0,
-        Metric::LastDelivery => traffic.last_delivery?.0,
-        Metric::Throughput => {
-            traffic.throughput.values().copied().reduce(Throughput::plus)?.rate().0
-        }
-        Metric::Fairness => traffic.fairness.mean()?.0,
-        Metric::FairnessMin => traffic.fairness.min()?.0,
-        Metric::VictimShare => traffic.victim_share()?,
-        Metric::PausedShare => paused.overall,
-        Metric::PausedShareMax => paused.most,
-        Metric::PauseFrames => run.pause.frames as f64,
-        Metric::LongestPause => fabric.longest_pause.0,
-        Metric::PeakQueue => fabric.peak_queue.0,
-        Metric::PeakBuffer => fabric.peak_buffer?.used.0,
-        Metric::Overflow => (run.drops.overflow + run.drops.lossy) as f64,
-        Metric::Drops => DropCause::ALL.iter().map(|&cause| run.drops.of(cause) as f64).sum(),
-        Metric::Undelivered => undelivered as f64,
-        Metric::Deadlocks => deadlocks(run) as f64,
+        LastDelivery if undelivered > 0 => Nanos::NEVER.0,
+        VictimShare => traffic.victim_share()?,
+        PauseFrames => run.pause.frames as f64,
+        LongestPause => fabric.longest_pause.0,
+        PeakQueue => fabric.peak_queue.0,
+        PeakBuffer => fabric.peak_buffer?.used.0,
+        Overflow => (run.drops.overflow + run.drops.lossy) as f64,
+        Drops => DropCause::ALL.iter().map(|&cause| run.drops.of(cause) as f64).sum(),
+        Undelivered => undelivered as f64,
+        Deadlocks => deadlocks(run) as f64,
+        ReadP50 | ReadP99 | ReadMax | CollectiveTime | BusBandwidth | BusBandwidthMin
+        | SlowdownP50 | SlowdownP99 | LastDelivery | Throughput | Fairness | FairnessMin
+        | PausedShare | PausedShareMax => return None,
     })
 }
 

@@ -52,7 +52,14 @@ impl<Q: From<f64> + Into<f64>> Samples<Q> {
 
     /// The smallest observation that is at least as large as `percent` of them (nearest rank).
     pub fn percentile(&self, percent: f64) -> Option<Q> {
-        Self::percentile_of_all(&[self], percent)
+        let rank = nearest_rank(percent, self.keys.len());
+        // The least key with that many at or under it is that of an observation.
+        let (mut low, mut high) = (0, u64::MAX);
+        while low < high {
+            let middle = low.midpoint(high);
+            if self.keys.count_up_to([middle]) < rank { low = middle + 1 } else { high = middle }
+        }
+        (rank <= self.keys.len()).then(|| value_of(low).into())
     }
 
     /// The smallest.
@@ -82,26 +89,22 @@ impl<Q: From<f64> + Into<f64>> Samples<Q> {
         if self.keys.is_empty() { *self = other } else { self.add(other.iter()) }
     }
 
-    /// The same as [`Self::percentile`] of all the `parts` together, without a copy of them.
-    pub(crate) fn percentile_of_all(parts: &[&Self], percent: f64) -> Option<Q> {
-        let count: usize = parts.iter().map(|part| part.keys.len()).sum();
-        let rank = ((percent * count as f64 / 100.0).ceil() as usize).max(1);
-        let up_to = |key| parts.iter().map(|part| part.keys.count_up_to([key])).sum::<usize>();
-        // The least key with that many at or under it is that of an observation.
-        let (mut low, mut high) = (0, u64::MAX);
-        while low < high {
-            let middle = low.midpoint(high);
-            if up_to(middle) < rank { low = middle + 1 } else { high = middle }
-        }
-        (rank <= count).then(|| value_of(low).into())
-    }
-
     /// Adds observations. It sorts, so give it many at a time.
     pub(crate) fn add(&mut self, observations: impl IntoIterator<Item = Q>) {
         let mut sampler = Sampler::on(std::mem::take(&mut self.keys).reopen());
         observations.into_iter().for_each(|observation| sampler.push(observation));
         *self = sampler.finish();
     }
+}
+
+/// Which of `count` observations, counting from 1 for the smallest, is this percentile.
+pub(crate) fn nearest_rank(percent: f64, count: usize) -> usize {
+    ((percent * count as f64 / 100.0).ceil() as usize).max(1)
+}
+
+/// Whether `count` observations are so few that this percentile is their maximum.
+pub(crate) fn is_maximum(percent: f64, count: usize) -> bool {
+    nearest_rank(percent, count) == count
 }
 
 /// An integer that sorts as [`f64::total_cmp`] would sort the `value`.

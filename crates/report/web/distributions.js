@@ -55,7 +55,7 @@ function boxes({ name, place }, spreads, positions, { unit, noun, width, ceiling
   const [lowerfence, q1, median, q3, upperfence, worst] = [0, 1, 2, 3, 4, 5].map(at);
   const hovertext = spreads.map(({ count, never, percentiles }) => [
     `${name}: ${counted(count, noun)}${never > 0 ? `, of which ${never} never finished` : ""}`,
-    ...["least", "p25", "p50", "p75", "p99", "most"].map((label, i) => `${label} ${show(unit, number(percentiles[i]))}`),
+    ...["least", "p25", "p50", "p75", count < 100 ? "p99 (the maximum)" : "p99", "most"].map((label, i) => `${label} ${show(unit, number(percentiles[i]))}`),
   ].join("<br>"));
   const common = { x: positions, name, legendgroup: name, line: { color: colour(place), width: 1.5 } };
   const marks = (y, marker) => ({ ...common, y, hovertext, hoverinfo: "text", mode: "markers", showlegend: false, marker });

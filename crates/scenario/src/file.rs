@@ -42,7 +42,8 @@ pub(crate) struct ScenarioFile {
     pub flows: Vec<FlowFile>,
     #[serde(flatten)]
     pub faults: Faults,
-    /// What a scheme must achieve to pass. They judge a run, and do not change it.
+    /// What a scheme must achieve to pass. They judge a run, and do not change it. To limit one load
+    /// alone, put its tag before the metric, as in `storage.read_p99`.
     #[serde(default, skip_serializing_if = "Requirements::is_empty")]
     pub requirements: Requirements,
 }

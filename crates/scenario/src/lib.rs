@@ -35,7 +35,7 @@ mod topology;
 pub use error::Error;
 pub use loader::Loader;
 pub use request::Request;
-pub use requirements::{Better, Metric, Requirement, Unit};
+pub use requirements::{Better, Metric, MetricKey, Requirement, Unit};
 pub use scenario::{Resolved, Scenario};
 pub use schema::{schema, settings_reference};
 pub use shipped::Shipped;

@@ -14,7 +14,7 @@ use crate::file::ScenarioFile;
 use crate::layers::Layers;
 use crate::loader::{Ground, Loader};
 use crate::request::Request;
-use crate::requirements::Requirement;
+use crate::requirements::{Requirement, check_named_loads};
 
 /// A scenario that has been read and checked. It needs no file after that.
 #[derive(Debug)]
@@ -60,6 +60,7 @@ impl Scenario {
         for column in &columns {
             let nic = &column.settings.nic;
             let generated = file.generators.generate(&root, topology, listed, nic, file.seed)?;
+            check_named_loads(&file.requirements.0, &root, &generated, listed)?;
             column.experiment(topology, generated, file.seed)?;
             warnings.extend(column.capacity_warning(topology).filter(|it| !warnings.contains(it)));
         }

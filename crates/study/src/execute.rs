@@ -7,7 +7,7 @@ use fabric_engine::{CheckpointFolder, Checkpoints, Placement, Watch, run_with_ch
 use fabric_model::Experiment;
 use fabric_records::{Records, Run, Summary};
 use fabric_report::measure::has_records;
-use fabric_report::{Metrics, Trial};
+use fabric_report::{Metrics, Setup, Sources, Trial};
 use fabric_scenario::Scenario;
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,9 @@ pub struct Measured {
     pub summary: Summary,
     /// Its figures.
     pub metrics: Metrics,
+    /// What those figures were taken from.
+    #[serde(default)]
+    pub sources: Sources,
     /// The promises that it broke, by name.
     #[serde(default)]
     pub broken_promises: Vec<String>,
@@ -102,15 +105,19 @@ impl Measured {
     /// Measures and checks a run folder.
     pub fn of(run: &Run) -> Result<Self, Error> {
         let records = has_records(run)?.then(|| Records::read(run)).transpose()?;
-        let (metrics, broken_promises) = match &records {
-            Some(it) => (Metrics::of(&run.summary, it)?, check_records(run, it)?.broken()),
+        let ((metrics, sources), broken_promises) = match &records {
+            Some(records) => (
+                Metrics::of(&run.summary, records, Setup::of(run).ok().as_ref())?,
+                check_records(run, records)?.broken(),
+            ),
             None => Default::default(),
         };
-        Ok(Self { summary: run.summary.clone(), metrics, broken_promises })
+        Ok(Self { summary: run.summary.clone(), metrics, sources, broken_promises })
     }
 
     pub(crate) fn trial(&self) -> Trial {
-        Trial::new(&self.summary, self.metrics.clone(), self.broken_promises.clone())
+        let Self { summary, metrics, sources, broken_promises } = self.clone();
+        Trial::new(&summary, metrics, sources, broken_promises)
     }
 
     /// Whether running it again would give the same. A deadlock is a result, and so is a broken

@@ -107,7 +107,7 @@ impl Source for Cluster {
         Ok(RunDetails {
             entry: self.entries(std::slice::from_ref(&record))?.remove(0),
             has_report: record.result.is_some(),
-            result: record.result.map(|it| (it.measured.summary, it.measured.metrics)),
+            result: record.result.map(|it| it.measured),
             attempts: record.attempts,
             warning,
         })

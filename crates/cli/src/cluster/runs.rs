@@ -217,8 +217,10 @@ fn describe(run: &RunRecord) -> String {
     }
     if let Some(result) = &run.result {
         let figures = result.measured.metrics.iter();
-        let rows =
-            figures.map(|(metric, figure)| [metric.name().into(), show(metric.unit(), figure)]);
+        let rows = figures.map(|(key, figure)| {
+            let remark = result.measured.sources.get(key).map(|source| source.remark(key.metric));
+            [key.to_string(), show(key.metric.unit(), figure) + &remark.unwrap_or_default()]
+        });
         parts.push(table(["metric", "figure"], rows));
         parts
             .extend(result.measured.summary.digest.iter().map(|digest| format!("digest {digest}")));

@@ -7,7 +7,6 @@ pub mod tune;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
-use fabric_report::Metric;
 use fabric_scenario::{Request, Scenario};
 use fabric_study::{BatchWatch, Keep, Local, Planner, Rounds, Runner, Seeds};
 use serde::{Deserialize, Serialize};
@@ -123,9 +122,4 @@ pub fn load(planner: &Planner) -> Result<Scenario, Failure> {
     let scenario = planner.load(None, &[])?;
     scenario.warnings().iter().for_each(|warning| mention(format_args!("warning: {warning}")));
     Ok(scenario)
-}
-
-fn parse_metric(name: &str) -> Result<Metric, String> {
-    let names = || Metric::ALL.iter().map(|metric| metric.name()).collect::<Vec<_>>().join(", ");
-    Metric::named(name).ok_or_else(|| format!("use one of: {}", names()))
 }

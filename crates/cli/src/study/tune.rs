@@ -1,10 +1,10 @@
 //! `fabric-bench tune`.
 
-use fabric_report::Metric;
+use fabric_report::MetricKey;
 use fabric_study::tune::Tuning;
 use fabric_study::{Axis, Planner};
 
-use super::{RunnerArgs, ScenarioArgs, load, parse_metric};
+use super::{RunnerArgs, ScenarioArgs, load};
 use crate::exit::{Outcome, say};
 
 #[derive(clap::Args)]
@@ -20,9 +20,10 @@ pub struct Args {
     /// How many further seeds confirm each winner against the defaults
     #[arg(long, value_name = "N", default_value_t = 8, value_parser = clap::value_parser!(u64).range(2..=1000))]
     fresh_seeds: u64,
-    /// Seek the best figure for one metric, instead of meeting the scenario's requirements
-    #[arg(long, value_name = "METRIC", value_parser = parse_metric)]
-    objective: Option<Metric>,
+    /// Seek the best figure for one metric, such as read_p99 or storage.read_p99, instead
+    /// of meeting the scenario's requirements
+    #[arg(long, value_name = "METRIC")]
+    objective: Option<MetricKey>,
     /// Search a further key, or other values of one, as in scheme.hpcc.max_stage=0..10
     #[arg(long, value_name = "KEY=VALUES")]
     vary: Vec<Axis>,
@@ -37,7 +38,7 @@ pub fn tune(args: &Args) -> Outcome {
         budget: args.budget,
         seeds: args.what.seeds(args.seeds),
         fresh_seeds: args.fresh_seeds,
-        objective: args.objective,
+        objective: args.objective.clone(),
         axes: args.vary.clone(),
     };
     let tuner = tuning.plan(&planner, &scenario)?;

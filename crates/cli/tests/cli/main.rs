@@ -10,6 +10,7 @@ mod check;
 mod cluster;
 mod command;
 mod describe;
+mod dilution;
 mod documents;
 mod explain;
 mod hardware;
@@ -25,6 +26,7 @@ mod layers;
 #[cfg(target_os = "linux")]
 mod live;
 #[cfg(target_os = "linux")]
+mod named_loads;
 mod namespace;
 mod nccl_tests;
 mod notebooks;

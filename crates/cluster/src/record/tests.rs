@@ -27,7 +27,12 @@ fn end_an_attempt(record: &mut RunRecord, cause: Cause) -> State {
 
 fn result(bundle: &str) -> RunResult {
     let summary = Summary { status: Status::Finished, ..Summary::default() };
-    let measured = Measured { summary, metrics: Default::default(), broken_promises: Vec::new() };
+    let measured = Measured {
+        summary,
+        metrics: Default::default(),
+        sources: Default::default(),
+        broken_promises: Vec::new(),
+    };
     RunResult { bundle: Hash::of(bundle.as_bytes()), measured }
 }
 

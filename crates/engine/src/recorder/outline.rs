@@ -9,8 +9,9 @@ use fabric_records::{LoadKind, PauseTotals, Summary};
 /// The summary of a run that has not begun, under the scenario's name and the scheme's label.
 pub fn describe(experiment: &Experiment, scenario: &str, label: &str) -> Summary {
     let fabric = &experiment.fabric;
+    let numbered = (0..).zip(&fabric.loads);
     let mut loads: Vec<_> =
-        fabric.loads.iter().flat_map(|load| generated(load, experiment)).collect();
+        numbered.flat_map(|(index, load)| generated(load, index, experiment)).collect();
     let tags = (0..).map(TagId).zip(&experiment.tags);
     let listed = tags.filter(|&(id, _)| experiment.flows.tally().has_tag(id));
     loads.extend(listed.map(|(_, tag)| fabric_records::Load {
@@ -19,6 +20,7 @@ pub fn describe(experiment: &Experiment, scenario: &str, label: &str) -> Summary
         first_id: 0,
         operations: 0,
         ids_per_operation: 0,
+        job: None,
     }));
     Summary {
         scenario: scenario.to_owned(),
@@ -43,7 +45,7 @@ pub fn describe(experiment: &Experiment, scenario: &str, label: &str) -> Summary
 }
 
 /// A job that sweeps through sizes is described as one load for each.
-fn generated(load: &Load, experiment: &Experiment) -> Vec<fabric_records::Load> {
+fn generated(load: &Load, index: u32, experiment: &Experiment) -> Vec<fabric_records::Load> {
     let kinds = match &load.kind {
         workload::LoadKind::Collective(job) => {
             let at_size = |bytes: &Bytes| LoadKind::Collective {
@@ -66,6 +68,7 @@ fn generated(load: &Load, experiment: &Experiment) -> Vec<fabric_records::Load> 
         first_id: load.first_id.0 + number * operations * ids_per_operation,
         operations,
         ids_per_operation,
+        job: matches!(load.kind, workload::LoadKind::Collective(_)).then_some(index),
     };
     (0..).zip(kinds).map(describe).collect()
 }

@@ -3,7 +3,7 @@
 mod assumptions;
 mod out_of_reach;
 
-use fabric_scenario::Metric;
+use fabric_scenario::{Metric, MetricKey};
 
 use crate::explain::{Cause, Explanation, Work};
 use crate::verdict::{Lead, RunIncast, Standing};
@@ -45,7 +45,7 @@ fn incasts(seed: &Seed) -> impl Iterator<Item = RunIncast> {
 }
 
 fn trial(seed: &Seed) -> Trial {
-    Trial::new(&seed.summary, seed.metrics.clone(), seed.promises.broken())
+    Trial::new(&seed.summary, seed.metrics.clone(), seed.sources.clone(), seed.promises.broken())
 }
 
 /// What in the records speaks to a metric.
@@ -58,22 +58,29 @@ enum Witness {
 
 /// For each kind of metric that a scheme fails or is behind on, what its worst seed shows.
 fn causes(standing: &Standing, column: &Column) -> Vec<String> {
-    let failed = standing.shortfalls().map(|assessment| assessment.requirement.metric);
-    let lost = standing.gaps.iter().filter(|gap| gap.lead == Lead::Behind).map(|gap| gap.metric);
+    let failed = standing.shortfalls().map(|assessment| assessment.requirement.key());
+    let lost = standing.gaps.iter().filter(|gap| gap.lead == Lead::Behind).map(|gap| gap.key());
     let has_deadlocked =
         column.seeds.iter().any(|it| it.metrics.get(Metric::Deadlocks) > Some(0.0));
     let (mut causes, mut heard) = (Vec::new(), Vec::new());
-    for metric in has_deadlocked.then_some(Metric::Deadlocks).into_iter().chain(failed).chain(lost)
-    {
-        let figures =
-            column.seeds.iter().filter_map(|seed| Some((seed.metrics.get(metric)?, seed)));
+    let deadlocks = has_deadlocked.then(|| MetricKey::from(Metric::Deadlocks));
+    for key in deadlocks.into_iter().chain(failed).chain(lost) {
+        let metric = key.metric;
+        let figures = column.seeds.iter().filter_map(|seed| Some((seed.metrics.get(&key)?, seed)));
         let worst = figures.min_by(|a, b| metric.better().lead(a.0, b.0).total_cmp(&0.0));
-        let Some((_, Seed { summary, explanation: Some(explanation), .. })) = worst else {
+        let Some((_, Seed { summary, sources, explanation: Some(explanation), .. })) = worst else {
             continue;
         };
         let Some(witness) = witness(metric, explanation).filter(|it| !heard.contains(it)) else {
             continue;
         };
+        // The slowest message of another load says nothing about this figure.
+        let load = key.load.as_ref().or_else(|| sources.get(&key)?.load.as_ref());
+        if let (Witness::Slowest(work), Some(tag)) = (witness, load)
+            && explanation.slowest.get(&work).is_some_and(|it| *it.message.tag != **tag)
+        {
+            continue;
+        }
         heard.push(witness);
         let seed = (column.seeds.len() > 1).then(|| format!("Seed {}: ", summary.seed));
         causes.extend(testimony(witness, explanation).map(|it| seed.unwrap_or_default() + &it));

@@ -23,6 +23,10 @@ pub(super) fn notes(verdict: &Verdict, columns: &[Column]) -> Vec<String> {
 /// From the worst seed of the column that is allowed the most, since their settings may differ.
 fn note(assessment: &Assessment, columns: &[Column]) -> Option<String> {
     let requirement = &assessment.requirement;
+    // The ceilings are those of the whole load, and need not hold for one part of it.
+    if requirement.load.is_some() {
+        return None;
+    }
     let by_margin = |a: &(f64, String), b: &(f64, String)| {
         requirement.margin(a.0).total_cmp(&requirement.margin(b.0))
     };

@@ -1,18 +1,21 @@
 //! Numbers with units, from a run's records. Nothing here decides how they are shown.
 
+pub(crate) mod by_load;
 mod congestion;
 mod incast;
 mod operations;
+mod paused_paths;
 mod paused_share;
 mod throughput;
 mod traffic;
+mod worst;
 
 use fabric_records::{Error, MessageRow, NodeRow, Outcome, Run, Status, Summary};
 
 pub use congestion::{Congestion, LimitReached, PeakBuffer};
 pub(crate) use incast::{Shares, for_each_listed_incast, throughput};
 pub(crate) use operations::Loads;
-pub use paused_share::PausedShare;
+pub(crate) use paused_share::paused_shares;
 pub use throughput::Throughput;
 pub(crate) use traffic::slowdown;
 pub use traffic::{Collective, Series, SizeClass, Traffic};

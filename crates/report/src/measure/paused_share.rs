@@ -1,47 +1,127 @@
-//! The share of their time in use for which ports were paused.
+//! The share of its time in use for which each port was paused.
 //!
-//! That time is not the length of the run, or a late start or one straggler would hide any amount
-//! of pausing. `journal/028-reviewing-the-verdict.md` has the alternatives.
+//! A port's share depends only on its own pauses and on the messages that cross it, and a run is
+//! judged by its worst port. Traffic elsewhere therefore cannot lower the figure, whether it adds
+//! ports or lengthens the run. `journal/056-metrics-that-cannot-be-diluted.md` has the alternatives.
 
-use fabric_records::{Error, PortRow, Records};
+use std::collections::BTreeSet;
+
+use fabric_model::Fabric;
+use fabric_records::{Error, MessageRow, PortRow, Records, Tier};
 use rustc_hash::FxHashMap;
 
-/// Of one run, out of 1.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct PausedShare {
-    /// Over all ports that sent anything or were paused.
-    pub overall: f64,
-    /// At the worst of them.
-    pub most: f64,
+use super::paused_paths::PausedPaths;
+use super::worst::WorstLoads;
+use crate::Metric;
+
+/// Stands for the end of a message that was never acknowledged.
+const UNKNOWN_END: u64 = u64::MAX;
+
+/// A port that was paused, and how long its traffic lasted.
+struct Usage<'a> {
+    port: &'a PortRow,
+    last_pause_end_ns: u64,
+    /// The length of the union of its messages' intervals.
+    busy_ns: u64,
+    /// The end of the latest of those intervals.
+    counted_until_ns: u64,
 }
 
-impl PausedShare {
-    /// A port is in use for as long as the average sender is active, or for as long as it was itself
-    /// sending or paused, if that is longer.
-    pub fn of(records: &Records) -> Result<Self, Error> {
-        let active_ns = mean_active_ns(records)?;
-        let (mut paused_ns, mut in_use_ns, mut most) = (0.0, 0.0, 0.0_f64);
-        let is_used = |port: &&PortRow| port.sent_packets > 0 || port.paused_ns > 0;
-        for port in records.ports.iter().filter(is_used) {
-            let sending_ns = port.sent_bytes as f64 * 8e9 / port.rate_bps.max(1) as f64;
-            let own_ns = active_ns.max(port.paused_ns as f64 + sending_ns).max(1.0);
-            paused_ns += port.paused_ns as f64;
-            in_use_ns += own_ns;
-            most = most.max(port.paused_ns as f64 / own_ns);
-        }
-        Ok(Self { overall: paused_ns / in_use_ns.max(1.0), most })
+impl Usage<'_> {
+    /// Intervals must be added in order of their starts. The records do not say when a message
+    /// failed, so one without an end counts until the port's last pause is over.
+    fn add(&mut self, from_ns: u64, until_ns: u64) {
+        let until_ns = if until_ns == UNKNOWN_END { self.last_pause_end_ns } else { until_ns };
+        self.busy_ns += until_ns.saturating_sub(from_ns.max(self.counted_until_ns));
+        self.counted_until_ns = self.counted_until_ns.max(until_ns);
+    }
+
+    /// A fault can move traffic to a port that no traced path crosses, so the port counts as in use
+    /// for at least the time that it was paused or sending.
+    fn paused_share(&self) -> f64 {
+        let paused_ns = self.port.paused_ns as f64;
+        let sending_ns = self.port.sent_bytes as f64 * 8e9 / self.port.rate_bps.max(1) as f64;
+        paused_ns / (self.busy_ns as f64).max(paused_ns + sending_ns)
     }
 }
 
-/// From a sender's first start to its last acknowledgement, on average.
-fn mean_active_ns(records: &Records) -> Result<f64, Error> {
-    let mut spans = FxHashMap::default();
+/// Measures the worst port of the run, and the worst port on the paths of each reported load.
+pub fn paused_shares<'a>(
+    records: &Records,
+    fabric: Option<&Fabric>,
+    reported_tags: &'a BTreeSet<&'a str>,
+) -> Result<WorstLoads<'a>, Error> {
+    const METRICS: [Metric; 2] = [Metric::PausedShare, Metric::PausedShareMax];
+    let mut worst = WorstLoads::new(reported_tags);
+    for metric in METRICS {
+        for tag in reported_tags.iter().copied().map(Some).chain([None]) {
+            worst.offer(metric, tag, 0.0, None, || None);
+        }
+    }
+    let paused = Vec::from_iter(records.ports.iter().filter(|port| port.paused_ns > 0));
+    if paused.is_empty() {
+        return Ok(worst);
+    }
+    let paths = PausedPaths::of(records, fabric, &paused)?;
+    let mut usages = unused(records, &paused)?;
+    let mut paths_of_tags = BTreeSet::new();
+    let mut intervals = records.messages.pile();
+    let host_rates = FxHashMap::from_iter(records.ports.iter().map(|it| (it.node, it.rate_bps)));
     records.messages.for_each(|message| {
-        if let Some((start_ns, acked_ns)) = message.start_ns.zip(message.acked_ns) {
-            let (first_ns, last_ns) = spans.entry(message.src).or_insert((start_ns, acked_ns));
-            (*first_ns, *last_ns) = (start_ns.min(*first_ns), acked_ns.max(*last_ns));
+        for path in paths.of_message(message) {
+            if let Some((from_ns, until_ns)) = interval(message, host_rates.get(&message.src)) {
+                intervals.push([from_ns, until_ns, path as u64]);
+            }
+            if let Some(&tag) = reported_tags.get(&*message.tag) {
+                paths_of_tags.insert((tag, path));
+            }
         }
     })?;
-    let lengths = spans.values().map(|&(first_ns, last_ns)| last_ns.saturating_sub(first_ns));
-    Ok(lengths.map(u128::from).sum::<u128>() as f64 / spans.len().max(1) as f64)
+    for [from_ns, until_ns, path] in intervals.sort().iter() {
+        for &port in paths.ports(path as usize) {
+            usages[port].add(from_ns, until_ns);
+        }
+    }
+
+    let tiers = FxHashMap::from_iter(records.nodes.iter().map(|it| (it.node, it.tier)));
+    let of_tags = paths_of_tags
+        .into_iter()
+        .flat_map(|(tag, path)| paths.ports(path).iter().map(move |&port| (Some(tag), port)));
+    for (tag, port) in (0..usages.len()).map(|port| (None, port)).chain(of_tags) {
+        let PortRow { node, port: number, .. } = usages[port].port;
+        let tier = tiers.get(node).unwrap_or(&Tier::Host);
+        for metric in METRICS {
+            let name = || Some(format!("{tier} {node} port {number}"));
+            worst.offer(metric, tag, usages[port].paused_share(), None, name);
+        }
+    }
+    Ok(worst)
+}
+
+/// A [`Usage`] for each of the `paused` ports, before any message is added to it.
+fn unused<'a>(records: &Records, paused: &[&'a PortRow]) -> Result<Vec<Usage<'a>>, Error> {
+    let mut last_ends = FxHashMap::<_, u64>::default();
+    records.pauses.for_each(|pause| {
+        let last_ns = last_ends.entry((pause.node, pause.port)).or_default();
+        *last_ns = pause.until_ns.max(*last_ns);
+    })?;
+    let usage = |&port: &&'a PortRow| Usage {
+        port,
+        last_pause_end_ns: last_ends.get(&(port.node, port.port)).copied().unwrap_or(0),
+        busy_ns: 0,
+        counted_until_ns: 0,
+    };
+    Ok(paused.iter().map(usage).collect())
+}
+
+/// The time for which a message was being sent or held up. The round trip that it needs even on an
+/// empty fabric is left out, because otherwise a trickle of tiny messages would keep a port in use.
+fn interval(message: &MessageRow, sender_rate_bps: Option<&u64>) -> Option<(u64, u64)> {
+    let from_ns = message.start_ns?;
+    let Some(acked_ns) = message.acked_ns else { return Some((from_ns, UNKNOWN_END)) };
+    let round_trip_ns = sender_rate_bps.map_or(0, |&rate_bps| {
+        let sending_ns = message.bytes as f64 * 8e9 / rate_bps.max(1) as f64;
+        message.ideal_ns.saturating_sub(sending_ns as u64)
+    });
+    Some((from_ns, acked_ns.saturating_sub(round_trip_ns)))
 }

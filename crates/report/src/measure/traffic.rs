@@ -25,10 +25,10 @@ pub struct Traffic {
     pub slowdown: BTreeMap<SizeClass, Samples<Slowdown>>,
     /// The fairness within each incast.
     pub fairness: Samples<Fairness>,
+    /// The same for only those incasts that are not reads, which come from flow files.
+    pub flow_fairness: Samples<Fairness>,
     /// The messages outside reads and collectives, by tag.
     pub throughput: BTreeMap<Arc<str>, Throughput>,
-    /// When the last message was delivered.
-    pub last_delivery: Option<Nanos>,
 }
 
 /// What one run of nccl-tests would measure, at one size or several.
@@ -40,6 +40,14 @@ pub struct Series {
     pub algorithm: String,
     /// How many hosts each job has.
     pub ranks: u32,
+}
+
+impl Series {
+    /// The series that a load belongs to, if it is a collective.
+    pub(crate) fn of(kind: &LoadKind) -> Option<Self> {
+        let LoadKind::Collective { name, algorithm, ranks, .. } = kind else { return None };
+        Some(Self { name: name.clone(), algorithm: algorithm.clone(), ranks: *ranks })
+    }
 }
 
 impl fmt::Display for Series {
@@ -60,7 +68,7 @@ pub struct Collective {
 }
 
 /// Messages of like size. Each is in the first class that fits it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum SizeClass {
     /// Up to 10 kB.
     UpTo10kB,
@@ -103,29 +111,24 @@ impl Traffic {
     pub fn of(summary: &Summary, messages: &LongTable<MessageRow>) -> Result<Self, Error> {
         let loads = Loads::of(summary);
         let is_loose = |message: &MessageRow| loads.owner(message.id).is_none();
-        let has_reads = summary.loads.iter().any(|load| load.kind == LoadKind::Reads);
         let throughput = || throughput::by_tag(messages, is_loose, summary.fabric_time_ns);
-        let incasts =
-            || if has_reads { Ok(Samples::default()) } else { fairnesses(messages, is_loose) };
+        let incasts = || fairnesses(messages, is_loose);
         let operations = || Self::of_operations(summary, messages);
         let ((throughput, incasts), (traffic, slowdown)) = rayon::join(
             || rayon::join(throughput, incasts),
             || rayon::join(operations, || slowdowns(messages)),
         );
         let mut traffic = Self { throughput: throughput?, slowdown: slowdown?, ..traffic? };
-        traffic.fairness.pool(incasts?);
+        traffic.flow_fairness = incasts?;
+        traffic.fairness.add(traffic.flow_fairness.iter());
         Ok(traffic)
     }
 
-    /// The figures of reads and collectives, and the last delivery.
+    /// The figures of reads and collectives.
     fn of_operations(summary: &Summary, messages: &LongTable<MessageRow>) -> Result<Self, Error> {
-        let (mut operations, mut last_delivery_ns) = (Operations::of(summary, messages)?, None);
-        messages.for_each(|message| {
-            last_delivery_ns = last_delivery_ns.max(message.delivered_ns);
-            operations.add(message);
-        })?;
-        let mut traffic =
-            Self { last_delivery: last_delivery_ns.map(Nanos::from), ..Self::default() };
+        let mut operations = Operations::of(summary, messages)?;
+        messages.for_each(|message| operations.add(message))?;
+        let mut traffic = Self::default();
         for (load, operations) in operations.by_load() {
             traffic.add_operations(&load.kind, &operations, summary.status);
         }
@@ -136,6 +139,7 @@ impl Traffic {
     pub fn pool(&mut self, other: Self) {
         self.read_time.add(other.read_time.iter());
         self.fairness.add(other.fairness.iter());
+        self.flow_fairness.pool(other.flow_fairness);
         for (class, slowdowns) in other.slowdown {
             self.slowdown.entry(class).or_default().pool(slowdowns);
         }
@@ -151,9 +155,6 @@ impl Traffic {
                 pooled.time.add(collective.time.iter());
                 pooled.bus_bandwidth.add(collective.bus_bandwidth.iter());
             }
-        }
-        if other.last_delivery > self.last_delivery {
-            self.last_delivery = other.last_delivery;
         }
     }
 

@@ -11,7 +11,7 @@ use super::why::prose;
 use crate::phrases::counted;
 use crate::render::{gap_word, why_incomplete};
 use crate::verdict::{CONFIDENCE, Grade, Lead, Mark, Standing, typical};
-use crate::{Column, Comparison, Metric, Unit, Verdict, show};
+use crate::{Column, Comparison, Metric, MetricKey, Unit, Verdict, maximum_note, show, with_note};
 
 /// What the scorecard shows when there is no contest whose metrics it could show.
 const HEADLINES: [Metric; 5] = [
@@ -89,9 +89,11 @@ fn groups(verdict: &Verdict, entries: &[Entry]) -> Vec<Group> {
             .map(|(index, it)| row(&it.title(), &|(.., standing)| requirement(standing, index)))
             .collect(),
     };
-    let metrics = headlines(entries)
-        .into_iter()
-        .map(|it| row(it.title(), &|entry| figure(entry, it, verdict)));
+    let sources = || entries.iter().flat_map(|(_, column, _)| &column.seeds).map(|it| &it.sources);
+    let metrics = headlines(entries).into_iter().map(|key| {
+        let label = with_note(key.title(), maximum_note(&key, sources()).as_deref());
+        row(&label, &|entry| figure(entry, &key, verdict))
+    });
     let lost = row("failed or unfinished messages", &|(_, column, _)| undelivered(column));
     let figures = Group {
         class: "figures",
@@ -189,22 +191,23 @@ fn requirement(standing: &Standing, index: usize) -> Markup {
     }
 }
 
-fn headlines(entries: &[Entry]) -> Vec<Metric> {
-    let contested = entries.iter().flat_map(|(.., standing)| &standing.gaps).map(|gap| gap.metric);
+fn headlines(entries: &[Entry]) -> Vec<MetricKey> {
+    let contested = entries.iter().flat_map(|(.., standing)| &standing.gaps).map(|gap| gap.key());
     let seeds = || entries.iter().flat_map(|(_, column, _)| &column.seeds);
     let mut metrics = BTreeSet::from_iter(contested);
     if metrics.is_empty() {
-        metrics.extend(HEADLINES);
+        metrics.extend(HEADLINES.map(MetricKey::from));
     }
-    metrics.insert(Metric::VictimShare);
-    metrics.into_iter().filter(|&it| seeds().any(|seed| seed.metrics.get(it).is_some())).collect()
+    metrics.insert(Metric::VictimShare.into());
+    metrics.into_iter().filter(|it| seeds().any(|seed| seed.metrics.get(it).is_some())).collect()
 }
 
-fn figure((_, column, standing): &Entry, metric: Metric, verdict: &Verdict) -> Markup {
-    let own: Vec<_> = column.seeds.iter().filter_map(|seed| seed.metrics.get(metric)).collect();
+fn figure((_, column, standing): &Entry, key: &MetricKey, verdict: &Verdict) -> Markup {
+    let metric = key.metric;
+    let own: Vec<_> = column.seeds.iter().filter_map(|seed| seed.metrics.get(key)).collect();
     let figure =
-        standing.typical.get(metric).or_else(|| (!own.is_empty()).then(|| typical(metric, &own)));
-    let gap = standing.gaps.iter().find(|gap| gap.metric == metric);
+        standing.typical.get(key).or_else(|| (!own.is_empty()).then(|| typical(metric, &own)));
+    let gap = standing.gaps.iter().find(|gap| gap.key() == *key);
     let figure = figure.map_or("–".to_owned(), |figure| show(metric.unit(), figure));
     let Some(gap) = gap else { return html! { b { (figure) } } };
     let is_surely = |lead| gap.is_sure && gap.lead == lead;

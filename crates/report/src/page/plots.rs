@@ -48,7 +48,8 @@ pub fn speed(comparison: &Comparison) -> Option<Section> {
             }
             (plot("Slowdown by size", "slowdown",
                 "Each message's time over its time alone on an empty fabric, on all seeds. A box spans \
-                p25 to p75, its whiskers reach the least and p99, and the ring is the most. Failed \
+                p25 to p75, its whiskers reach the least and p99, and the ring is the most. With \
+                fewer than 100 messages, p99 is the maximum. Failed \
                 and unfinished messages count as infinitely slow."))
         }
         @if let Some(rows) = comparison.collectives() {

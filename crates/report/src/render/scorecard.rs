@@ -8,8 +8,9 @@ use thousands::Separable;
 
 use super::why_incomplete;
 use crate::phrases::counted;
+use crate::samples::is_maximum;
 use crate::units::{Bytes, Moment, Nanos};
-use crate::{Column, Comparison};
+use crate::{Column, Comparison, Metric, show};
 
 /// A flow file may have a tag for every message, so only the tags with the most bytes get a row.
 const TAGS_SHOWN_MAX: usize = 6;
@@ -100,6 +101,17 @@ fn pair<T: Display>(first: Option<T>, second: Option<T>) -> Option<String> {
     Some(format!("{} / {}", first?, second?))
 }
 
+/// What a row's label must add if its percentile is the maximum of the samples, given their number
+/// in each column that has any.
+fn maximum_note(percent: f64, counts: impl Iterator<Item = usize>) -> String {
+    let counts = BTreeSet::from_iter(counts.filter(|&count| count > 0));
+    match counts.iter().rfind(|&&count| is_maximum(percent, count)) {
+        None => String::new(),
+        Some(count) if counts.len() == 1 => format!(" (maximum of {count})"),
+        Some(count) => format!(" (maximum, if of {count} or fewer)"),
+    }
+}
+
 fn outcomes(section: &mut Section) {
     let cells = section.columns.iter().map(status).collect();
     section.rows.push(Row { label: "Status".to_owned(), cells });
@@ -122,9 +134,12 @@ fn status(column: &Column) -> String {
 }
 
 fn operations(section: &mut Section) {
-    for (name, percent) in [("p50", 50.0), ("p99", 99.0), ("max", 100.0)] {
-        section.row(format!("Read time, {name}"), |c| c.traffic.read_time.percentile(percent));
+    for (name, percent) in [("p50", 50.0), ("p99", 99.0)] {
+        let counts = section.columns.iter().map(|column| column.traffic.read_time.iter().len());
+        let label = format!("Read time, {name}{}", maximum_note(percent, counts));
+        section.row(label, |column| column.traffic.read_time.percentile(percent));
     }
+    section.row("Read time, max", |column| column.traffic.read_time.max());
     section.row("Incast fairness, mean / worst", |column| {
         pair(column.traffic.fairness.mean(), column.traffic.fairness.min())
     });
@@ -159,7 +174,9 @@ fn collectives(section: &mut Section) {
 
 fn messages(section: &mut Section) {
     for class in section.keys(|column| &column.traffic.slowdown) {
-        section.row(format!("Slowdown {class}, p50 / p99"), |column| {
+        let samples = section.columns.iter().filter_map(|it| it.traffic.slowdown.get(class));
+        let note = maximum_note(99.0, samples.map(|samples| samples.iter().len()));
+        section.row(format!("Slowdown {class}, p50 / p99{note}"), |column| {
             let slowdown = column.traffic.slowdown.get(class)?;
             pair(slowdown.percentile(50.0), slowdown.percentile(99.0))
         });
@@ -192,6 +209,10 @@ fn pauses(section: &mut Section) {
             let label = format!("Time paused, {tier} ports");
             section.row(label, |column| column.congestion.paused_by_tier.get(tier).copied());
         }
+        section.row("Time paused, worst port", |column| {
+            let shares = column.seeds.iter().filter_map(|it| it.metrics.get(Metric::PausedShare));
+            Some(show(Metric::PausedShare.unit(), shares.reduce(f64::max)?))
+        });
     }
     section.total("Pause frames", |run| run.pause.frames);
     section

@@ -1,8 +1,8 @@
 //! The verdict as plain text. Its two sentences come last, where the eye rests.
 
 use super::terminal::{bullets, paragraph, printable, table_of};
+use crate::show;
 use crate::verdict::{CONFIDENCE, Gap, Grade, Lead, Mark, Standing, Verdict};
-use crate::{Metric, show};
 
 impl Verdict {
     /// For a terminal, ending in the two sentences and with no final newline.
@@ -51,17 +51,17 @@ fn ranking(verdict: &Verdict) -> Option<String> {
         _ => format!("Against the first ({:.0}% interval)", 100.0 * CONFIDENCE),
     };
     let mut table = table_of(["Compared on", "Scheme", "", &interval]);
-    let metrics: Vec<Metric> = verdict.standings.get(1)?.gaps.iter().map(|it| it.metric).collect();
-    for &metric in &metrics {
-        let figure = show(metric.unit(), leader.typical.get(metric)?);
-        table.add_row([metric.title(), &heading(leader), "", &figure].map(printable));
+    let compared = &verdict.standings.get(1)?.gaps;
+    for first in compared {
+        let figure = show(first.metric.unit(), first.leader.0);
+        table.add_row([&first.title(), &heading(leader), "", &figure].map(printable));
         for rival in &verdict.standings {
-            let Some(gap) = rival.gaps.iter().find(|gap| gap.metric == metric) else { continue };
+            let Some(gap) = rival.gaps.iter().find(|it| it.key() == first.key()) else { continue };
             let word = gap_word(gap, verdict);
             table.add_row(["", &heading(rival), word, &gap.finding()].map(printable));
         }
     }
-    (!metrics.is_empty()).then(|| table.to_string())
+    (!compared.is_empty()).then(|| table.to_string())
 }
 
 /// Where a rival stands against the leader.

@@ -4,7 +4,7 @@ use fabric_scenario::{Better, Requirement};
 use serde::Serialize;
 
 use super::Trial;
-use crate::{Figure, show};
+use crate::{Figure, Source, show};
 
 /// One scheme against one requirement. Its worst seed decides, since nobody gets to choose the
 /// hash that their fabric draws.
@@ -16,6 +16,8 @@ pub struct Assessment {
     pub mark: Mark,
     /// The worst figure of any seed.
     pub worst: Option<Figure>,
+    /// What that figure was taken from, such as the job that has it.
+    pub source: Source,
     /// The room that this leaves. See [`Requirement::margin`].
     pub margin: Option<Figure>,
     /// On how many seeds it was met.
@@ -38,12 +40,15 @@ pub enum Mark {
 
 impl Assessment {
     pub(super) fn of(requirement: &Requirement, trials: &[&Trial]) -> Self {
+        let key = requirement.key();
         let figures: Vec<_> =
-            trials.iter().filter_map(|trial| trial.metrics.get(requirement.metric)).collect();
-        let seeds_met = figures.iter().filter(|&&figure| requirement.is_met_by(figure)).count();
-        let by_margin =
-            |a: &f64, b: &f64| requirement.margin(*a).total_cmp(&requirement.margin(*b));
-        let worst = figures.iter().copied().min_by(by_margin);
+            trials.iter().filter_map(|trial| Some((trial.metrics.get(&key)?, trial))).collect();
+        let seeds_met = figures.iter().filter(|(it, _)| requirement.is_met_by(*it)).count();
+        let worst = figures
+            .iter()
+            .min_by(|a, b| requirement.margin(a.0).total_cmp(&requirement.margin(b.0)));
+        let source = worst.and_then(|(_, trial)| trial.sources.get(&key)).cloned();
+        let worst = worst.map(|&(figure, _)| figure);
         let mark = if seeds_met < figures.len() {
             Mark::Fail
         } else if figures.is_empty() || figures.len() < trials.len() {
@@ -55,6 +60,8 @@ impl Assessment {
             requirement: requirement.clone(),
             mark,
             worst: worst.map(Figure),
+            source: source
+                .unwrap_or_else(|| Source { load: requirement.load.clone(), ..Source::default() }),
             margin: worst.map(|figure| Figure(requirement.margin(figure))),
             seeds_met,
             seeds: trials.len(),
@@ -64,14 +71,15 @@ impl Assessment {
     /// What was asked: "read p99 under 8 ms", "no overflow".
     pub fn title(&self) -> String {
         let Requirement { metric, limit, is_strict, .. } = self.requirement;
+        let subject = self.requirement.key().title();
         let comparison = match (metric.better(), is_strict) {
-            (Better::Lower, _) if limit == 0.0 => return format!("no {}", metric.title()),
+            (Better::Lower, _) if limit == 0.0 => return format!("no {subject}"),
             (Better::Lower, true) => "under",
             (Better::Lower, false) => "at most",
             (Better::Higher, true) => "over",
             (Better::Higher, false) => "at least",
         };
-        format!("{} {comparison} {}", metric.title(), show(metric.unit(), limit))
+        format!("{subject} {comparison} {}", show(metric.unit(), limit))
     }
 
     /// What was measured: "6 ms, 2 ms to spare", "9 ms, 1 ms over; met on 3 of 5 seeds".
@@ -88,6 +96,9 @@ impl Assessment {
                 (_, Better::Higher) => "short",
             };
             text += &format!(", {} {side}", show(metric.unit(), (worst - limit).abs()));
+        }
+        if let Some(remark) = self.source.remark(metric).strip_prefix(", ") {
+            text += &format!(" ({remark})");
         }
         if self.mark == Mark::Fail && self.seeds > 1 {
             text += &format!("; met on {} of {} seeds", self.seeds_met, self.seeds);

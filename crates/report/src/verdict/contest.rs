@@ -2,11 +2,11 @@
 
 use std::cmp::Reverse;
 
-use fabric_scenario::Metric;
+use fabric_scenario::{Metric, MetricKey};
 
 use super::gap::{log, typical};
 use super::{Call, Entrant, Gap, Lead, Mark, Standing};
-use crate::{Better, Figure};
+use crate::{Better, Figure, maximum_note};
 
 /// The metrics that stand for fast, fair and free of pauses, with their weights.
 pub(super) struct Criteria(Vec<(Metric, f64)>);
@@ -44,12 +44,12 @@ impl Criteria {
         if leader.broken_promises.is_empty() && !rival.broken_promises.is_empty() {
             return Call::Clear;
         }
-        let gap = |metric| rival.gaps.iter().find(|gap| gap.metric == metric);
+        let gap = |key: MetricKey| rival.gaps.iter().find(|gap| gap.key() == key);
         let is_surely = |lead| move |gap: &Gap| gap.is_sure && gap.lead == lead;
         let wins_on_requirement = rival.requirements.iter().zip(&leader.requirements).any(
             |(rivals, leaders)| match rivals.mark {
                 Mark::Pass => false,
-                Mark::Fail => gap(rivals.requirement.metric).is_some_and(is_surely(Lead::Behind)),
+                Mark::Fail => gap(rivals.requirement.key()).is_some_and(is_surely(Lead::Behind)),
                 Mark::Unmeasured => leaders.mark == Mark::Pass,
             },
         );
@@ -58,7 +58,7 @@ impl Criteria {
         }
         // A lead that may be luck counts against the leader, but not for it.
         let sure_points = self.0.iter().filter_map(|&(metric, weight)| {
-            let gap = gap(metric).filter(|it| it.is_sure || it.lead == Lead::Ahead)?;
+            let gap = gap(metric.into()).filter(|it| it.is_sure || it.lead == Lead::Ahead)?;
             Some(weight * (worth(metric, gap.leader.0) - worth(metric, gap.figure.0)))
         });
         let any = |lead| rival.gaps.iter().any(is_surely(lead));
@@ -70,11 +70,12 @@ impl Criteria {
     }
 }
 
-/// The logarithm of how good a figure is, so that being twice as fast, twice as fair and unpaused
-/// for twice as much of the time are worth the same.
-fn worth(metric: Metric, figure: f64) -> f64 {
+/// The logarithm of how good a figure is, so that being twice as fast and twice as fair are worth
+/// the same. The paused share is that of the worst port, which often comes near 100%, so a port that
+/// is always paused is set to cost a factor of two, and not everything.
+pub(super) fn worth(metric: Metric, figure: f64) -> f64 {
     match (metric, metric.better()) {
-        (Metric::PausedShare, _) => (1.0 - figure).max(0.0).ln(),
+        (Metric::PausedShare | Metric::PausedShareMax, _) => (1.0 - figure / 2.0).max(0.0).ln(),
         (_, Better::Higher) => log(metric, figure),
         (_, Better::Lower) => -log(metric, figure),
     }
@@ -84,8 +85,13 @@ fn worth(metric: Metric, figure: f64) -> f64 {
 /// rival, if the leader has one.
 pub(super) fn hold(contenders: &mut Vec<Entrant>, seeds: &[u64]) -> Option<Call> {
     for entrant in contenders.iter_mut() {
-        let of = |&metric| Some((metric, typical(metric, &entrant.figures(metric, seeds)?)));
-        entrant.standing.typical = Metric::ALL.iter().filter_map(of).collect();
+        let required = entrant.standing.requirements.iter().map(|it| it.requirement.key());
+        let keys = Metric::ALL.iter().copied().map(MetricKey::from).chain(required);
+        let of = |key: MetricKey| {
+            let figure = typical(key.metric, &entrant.figures(&key, seeds)?);
+            Some((key, figure))
+        };
+        entrant.standing.typical = keys.filter_map(of).collect();
     }
     let standings: Vec<_> = contenders.iter().map(|entrant| &entrant.standing).collect();
     let criteria = Criteria::of(&standings);
@@ -97,17 +103,19 @@ pub(super) fn hold(contenders: &mut Vec<Entrant>, seeds: &[u64]) -> Option<Call>
         contenders.push(entrant);
     }
 
+    let trials = Vec::from_iter(contenders.iter().flat_map(|entrant| entrant.trials.clone()));
     let (leader, rivals) = contenders.split_first_mut()?;
-    let required = leader.standing.requirements.iter().map(|it| it.requirement.metric);
+    let required = leader.standing.requirements.iter().map(|it| it.requirement.key());
     let mut metrics: Vec<_> =
-        criteria.0.iter().map(|&(metric, _)| metric).chain(required).collect();
+        criteria.0.iter().map(|&(metric, _)| metric.into()).chain(required).collect();
     metrics.sort();
     metrics.dedup();
     let family = rivals.len() * metrics.len();
     for rival in rivals.iter_mut() {
-        let gap = |&metric| {
-            let figures = rival.figures(metric, seeds)?;
-            Some(Gap::paired(metric, &figures, &leader.figures(metric, seeds)?, family))
+        let gap = |key| {
+            let figures = rival.figures(key, seeds)?;
+            let gap = Gap::paired(key, &figures, &leader.figures(key, seeds)?, family);
+            Some(Gap { note: maximum_note(key, trials.iter().map(|trial| &trial.sources)), ..gap })
         };
         rival.standing.gaps = metrics.iter().filter_map(gap).collect();
     }

@@ -1,12 +1,12 @@
 //! Two schemes on one metric, seed by seed. `journal/023-paired-intervals.md` has the methods that
 //! were tried.
 
-use fabric_scenario::{Better, Metric, Unit};
+use fabric_scenario::{Better, Metric, MetricKey, Unit};
 use serde::Serialize;
 use statrs::distribution::{ContinuousCDF, StudentsT};
 use statrs::statistics::Statistics;
 
-use crate::{Figure, show};
+use crate::{Figure, show, with_note};
 
 /// The chance that all of a verdict's intervals hold at once, if the leader were fixed beforehand.
 pub const CONFIDENCE: f64 = 0.95;
@@ -19,6 +19,11 @@ const LEVEL_WITHIN: f64 = 0.01;
 pub struct Gap {
     /// What is compared.
     pub metric: Metric,
+    /// The tag of the load on which it is compared, or `None` for the whole run.
+    pub load: Option<String>,
+    /// If the metric is a percentile of too few samples, words that say so, such as "the maximum of
+    /// 16 reads".
+    pub note: Option<String>,
     /// The scheme's typical figure.
     pub figure: Figure,
     /// The leader's.
@@ -57,7 +62,8 @@ impl Lead {
 impl Gap {
     /// Compares figures that are paired by seed, with Student's t on their log ratios. The interval
     /// is widened for being one of `family` that are read together (Bonferroni).
-    pub fn paired(metric: Metric, figures: &[f64], leaders: &[f64], family: usize) -> Self {
+    pub fn paired(key: &MetricKey, figures: &[f64], leaders: &[f64], family: usize) -> Self {
+        let MetricKey { metric, load } = key.clone();
         let (figure, leader) = (typical(metric, figures), typical(metric, leaders));
         let lead = Lead::of(metric, figure, leader);
         let pairs = figures.iter().zip(leaders);
@@ -75,7 +81,18 @@ impl Gap {
             }
         };
         let is_sure = is_one_sided && lead != Lead::Level;
-        Self { metric, figure: Figure(figure), leader: Figure(leader), interval, lead, is_sure }
+        let (figure, leader) = (Figure(figure), Figure(leader));
+        Self { metric, load, note: None, figure, leader, interval, lead, is_sure }
+    }
+
+    /// The figure that is compared.
+    pub fn key(&self) -> MetricKey {
+        MetricKey { load: self.load.clone(), metric: self.metric }
+    }
+
+    /// What to call it beside its figures: "read p99 (the maximum of 16 reads)".
+    pub fn title(&self) -> String {
+        with_note(self.key().title(), self.note.as_deref())
     }
 
     /// "9 ms against 6 ms (by +2.1 ms to +3.8 ms)".

@@ -10,11 +10,11 @@ mod words;
 use std::collections::BTreeSet;
 
 use fabric_records::{Status, Summary};
-use fabric_scenario::{Metric, Requirement};
+use fabric_scenario::{Metric, MetricKey, Requirement};
 use serde::Serialize;
 
-use crate::Metrics;
 use crate::explain::{Incast, Timeliness};
+use crate::{Metrics, Sources};
 use contest::Criteria;
 
 pub use assessment::{Assessment, Mark};
@@ -32,6 +32,8 @@ pub struct Trial {
     pub ending: Ending,
     /// Its figures.
     pub metrics: Metrics,
+    /// What those figures were taken from.
+    pub sources: Sources,
     /// The promises that it broke, by name.
     pub broken_promises: Vec<String>,
 }
@@ -49,14 +51,19 @@ pub enum Ending {
 
 impl Trial {
     /// A run that has been measured and checked.
-    pub fn new(summary: &Summary, metrics: Metrics, broken_promises: Vec<String>) -> Self {
+    pub fn new(
+        summary: &Summary,
+        metrics: Metrics,
+        sources: Sources,
+        broken_promises: Vec<String>,
+    ) -> Self {
         let ending = match (summary.status, summary.reason.as_deref()) {
             (Status::Finished, _) => Ending::Finished,
             (Status::Incomplete, Some("deadlock" | "stalled")) => Ending::Stuck,
             (Status::Incomplete, _) => Ending::Interrupted,
         };
         let (scheme, seed) = (summary.scheme.clone(), summary.seed);
-        Self { scheme, seed, ending, metrics, broken_promises }
+        Self { scheme, seed, ending, metrics, sources, broken_promises }
     }
 
     /// Also if a watchdog broke the deadlock: switches that can be bought do that by dropping.
@@ -255,8 +262,8 @@ impl<'a> Entrant<'a> {
     }
 
     /// A metric on each of these seeds, unless one lacks it.
-    fn figures(&self, metric: Metric, seeds: &[u64]) -> Option<Vec<f64>> {
-        let on = |&seed| self.trials.iter().find(|trial| trial.seed == seed)?.metrics.get(metric);
+    fn figures(&self, key: &MetricKey, seeds: &[u64]) -> Option<Vec<f64>> {
+        let on = |&seed| self.trials.iter().find(|trial| trial.seed == seed)?.metrics.get(key);
         seeds.iter().map(on).collect()
     }
 }

@@ -3,7 +3,7 @@
 use super::contest::misses_more_by_less;
 use super::{Assessment, CONFIDENCE, Call, Ending, Grade, Lead, Mark, Standing, Trial, Verdict};
 use crate::phrases::{counted, listed};
-use crate::{Figure, Metric, show};
+use crate::{Figure, MetricKey, show};
 
 pub(super) fn fill_in(verdict: &mut Verdict, trials: &[Trial]) {
     verdict.sentences = match verdict.leader() {
@@ -89,8 +89,11 @@ fn nearer_rivals(verdict: &Verdict, leader: &Standing) -> Option<String> {
 }
 
 fn missed(assessment: &Assessment) -> String {
+    let metric = assessment.requirement.metric;
     let figure = match (assessment.mark, assessment.worst) {
-        (Mark::Fail, Some(Figure(worst))) => show(assessment.requirement.metric.unit(), worst),
+        (Mark::Fail, Some(Figure(worst))) => {
+            show(metric.unit(), worst) + &assessment.source.remark(metric)
+        }
         _ => "not measured".to_owned(),
     };
     format!("{} ({figure})", assessment.title())
@@ -133,7 +136,7 @@ fn how_sure(verdict: &Verdict, leader: &Standing) -> String {
 fn against(leader: &Standing, rival: &Standing, is_quick: bool) -> String {
     let metrics = |lead| {
         let gaps = rival.gaps.iter().filter(|gap| gap.lead == lead && (gap.is_sure || is_quick));
-        listed(gaps.map(|gap| gap.metric.title()))
+        listed(gaps.map(|gap| gap.key().title()))
     };
     let (one, other) = (&leader.scheme, &rival.scheme);
     let figures = match (metrics(Lead::Behind), metrics(Lead::Ahead)) {
@@ -174,7 +177,7 @@ fn why(standing: &Standing, leader: &str, trials: &[Trial]) -> Vec<String> {
         let gaps = standing.gaps.iter().filter(|gap| gap.lead == lead);
         let (sure, unsure): (Vec<_>, Vec<_>) = gaps.partition(|gap| gap.is_sure);
         for (gaps, verb) in [(sure, "is"), (unsure, "may be")] {
-            let metrics = listed(gaps.iter().map(|gap| gap.metric.title()));
+            let metrics = listed(gaps.iter().map(|gap| gap.key().title()));
             why.extend(metrics.map(|metrics| format!("It {verb} {side} {leader} on {metrics}.")));
         }
     }
@@ -207,13 +210,13 @@ fn notes(verdict: &Verdict, trials: &[Trial]) -> Vec<String> {
 /// A scenario keeps its requirements when `--flows` replaces the loads that they were about.
 fn unmeasurable(verdict: &Verdict) -> Option<String> {
     let assessments = || verdict.standings.iter().flat_map(|standing| &standing.requirements);
-    let metrics = verdict.leader()?.requirements.iter().map(|it| it.requirement.metric);
-    let is_absent = |&metric: &Metric| {
-        assessments().all(|it| it.requirement.metric != metric || it.worst.is_none())
+    let metrics = verdict.leader()?.requirements.iter().map(|it| it.requirement.key());
+    let is_absent = |key: &MetricKey| {
+        assessments().all(|it| it.requirement.key() != *key || it.worst.is_none())
     };
     let absent: Vec<_> = metrics.filter(is_absent).collect();
-    let titles = listed(absent.iter().map(|metric| metric.title()))?;
-    let flags = absent.iter().map(|metric| format!("--set requirements.{}=any", metric.name()));
+    let titles = listed(absent.iter().map(MetricKey::title))?;
+    let flags = absent.iter().map(|key| format!("--set requirements.{key}=any"));
     let flags = Vec::from_iter(flags).join(" ");
     Some(format!("No run of this load has a figure for {titles}. To judge without, add `{flags}`."))
 }
@@ -235,7 +238,7 @@ fn sameness(verdict: &Verdict, trials: &[Trial]) -> Option<String> {
     let is_alike = |standing: &Standing| {
         let own = trials.iter().filter(|trial| trial.scheme == standing.scheme);
         let compared = Vec::from_iter(own.filter(|trial| verdict.seeds.contains(&trial.seed)));
-        let metrics = verdict.standings.iter().flat_map(|it| &it.gaps).map(|gap| gap.metric);
+        let metrics = verdict.standings.iter().flat_map(|it| &it.gaps).map(|gap| gap.key());
         let figures =
             |trial: &Trial| Vec::from_iter(metrics.clone().map(|it| trial.metrics.get(it)));
         compared.array_windows().all(|[a, b]| figures(a) == figures(b))

@@ -61,7 +61,8 @@ impl Folder {
         operations: u64,
         ids_per_operation: u64,
     ) -> Self {
-        let load = Load { tag: "load".into(), kind, first_id, operations, ids_per_operation };
+        let load =
+            Load { tag: "load".into(), kind, first_id, operations, ids_per_operation, job: None };
         self.with(|run| run.loads.push(load))
     }
 

@@ -144,16 +144,38 @@ fn seeds_pool_into_their_schemes_column() {
 }
 
 #[test]
-fn neither_a_late_start_nor_a_straggler_hides_pauses() {
-    let share = |start_ns: u64, last_ns: u64| {
-        let takes_ns = |id| if id == 0 { last_ns } else { 900 };
-        let messages = (0..1_000).map(|id| delivered(id, start_ns, start_ns + takes_ns(id)));
-        let folder = Folder::new("a").messages(messages).paused(HOST, start_ns, 500);
-        let column = folder.with(|run| run.fabric_time_ns = start_ns + last_ns + 100).column();
-        column.seeds[0].metrics.get(Metric::PausedShare).unwrap()
+fn a_port_is_in_use_only_while_its_own_messages_are_sent_or_held_up() {
+    // Alone, a message takes 80 ns to send and 20 ns more to be acknowledged.
+    let share = |start_ns: u64, others: Vec<MessageRow>| {
+        let own = (0..10).map(|id| delivered(id, start_ns, start_ns + 920));
+        let own = own.map(|message| MessageRow { src: HOST, dst: 50, ..message });
+        let folder = Folder::new("a").messages(own).messages(others).paused(HOST, start_ns, 500);
+        folder.column().seeds[0].metrics.get(Metric::PausedShare).unwrap()
     };
+    let straggler_elsewhere = MessageRow { dst: 60, ..delivered(20, 0, 100_000) };
+    let never_acknowledged = MessageRow { src: HOST, ..undelivered(20, 0, Outcome::Failed) };
 
-    assert_eq!(share(0, 900), 0.5);
-    assert_eq!(share(2_000_000_000, 900), 0.5);
-    assert!(share(0, 100_000) > 0.45);
+    assert_eq!(share(0, vec![]), 0.5);
+    assert_eq!(share(2_000_000_000, vec![]), 0.5);
+    assert_eq!(share(0, vec![straggler_elsewhere]), 0.5);
+    assert_eq!(share(0, vec![never_acknowledged]), 0.5);
+}
+
+#[test]
+fn in_a_folder_that_does_not_number_its_jobs_a_job_goes_on_while_its_sizes_grow() {
+    let of_size = |bytes| LoadKind::Collective {
+        name: "all-reduce".into(),
+        algorithm: "ring".into(),
+        ranks: 4,
+        bytes,
+        bus_factor: 1.0,
+    };
+    let sizes = (0..).zip([100, 8_000, 100, 8_000]);
+    let folder = sizes.fold(Folder::new("a"), |it, (id, bytes)| it.load(of_size(bytes), id, 1, 1));
+    let times = (0..).zip([1_000, 1_000, 1_000, 4_000]).map(|(id, ns)| delivered(id, 0, ns));
+    let seed = folder.messages(times).column().seeds.remove(0);
+
+    assert_eq!(seed.metrics.get(Metric::BusBandwidth), Some(2.0));
+    let part = seed.sources[&Metric::BusBandwidth.into()].part.as_deref();
+    assert_eq!(part, Some("job 2 of load, the ring all-reduce on 4 ranks"));
 }

@@ -1,7 +1,7 @@
 //! Verdicts on figures that are made up to tell one story each.
 
 use fabric_report::verdict::{Call, Ending, Grade, Mark, Standing};
-use fabric_report::{Figure, Metric, Requirement, Trial, Verdict};
+use fabric_report::{Figure, Metric, Requirement, Sources, Trial, Verdict};
 
 /// Runs of a scheme on seeds 1, 2, ..., with these read times in milliseconds.
 fn reads(scheme: &str, milliseconds: &[f64]) -> Vec<Trial> {
@@ -10,6 +10,7 @@ fn reads(scheme: &str, milliseconds: &[f64]) -> Vec<Trial> {
         seed,
         ending: Ending::Finished,
         metrics: [(Metric::ReadP99, time * 1e6)].into_iter().collect(),
+        sources: Sources::new(),
         broken_promises: Vec::new(),
     };
     (1..).zip(milliseconds).map(trial).collect()
@@ -17,7 +18,7 @@ fn reads(scheme: &str, milliseconds: &[f64]) -> Vec<Trial> {
 
 fn with(mut trials: Vec<Trial>, metric: Metric, figure: f64) -> Vec<Trial> {
     for trial in &mut trials {
-        trial.metrics = trial.metrics.iter().chain([(metric, figure)]).collect();
+        trial.metrics = trial.metrics.iter().chain([(&metric.into(), figure)]).collect();
     }
     trials
 }

@@ -114,6 +114,19 @@ impl Metric {
     pub fn named(name: &str) -> Option<Self> {
         Self::ALL.iter().copied().find(|metric| metric.name() == name)
     }
+
+    /// Whether one load has a figure of its own. Buffers, queues and pause frames are shared by all
+    /// traffic, and the record of a drop does not say which message it belonged to.
+    pub fn applies_to_one_load(self) -> bool {
+        use Metric::*;
+        match self {
+            ReadP50 | ReadP99 | ReadMax | CollectiveTime | BusBandwidth | BusBandwidthMin
+            | SlowdownP50 | SlowdownP99 | LastDelivery | Throughput | Fairness | FairnessMin
+            | PausedShare | PausedShareMax | Undelivered => true,
+            VictimShare | PauseFrames | LongestPause | PeakQueue | PeakBuffer | Overflow
+            | Drops | Deadlocks => false,
+        }
+    }
 }
 
 impl fmt::Display for Metric {

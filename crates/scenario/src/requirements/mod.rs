@@ -1,17 +1,21 @@
 //! What a scenario asks of a scheme: its `[requirements]` table.
 
+mod key;
 mod limit;
 mod metric;
+mod named_loads;
 
 use std::borrow::Cow;
 
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
-use serde::{Serialize, Serializer};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::document::{Node, UNSET, Value};
 use crate::error::Error;
 
+pub use key::MetricKey;
 pub use metric::{Better, Metric, Unit};
+pub(crate) use named_loads::check_named_loads;
 
 /// The value that lifts a requirement. [`UNSET`] cannot, since `overflow = "none"` asks for none.
 const LIFTED: &str = "any";
@@ -29,10 +33,12 @@ const COMPARISONS: [(&str, Better, bool); 8] = [
 ];
 
 /// A limit on one metric: a ceiling if less of it is better, and otherwise a floor.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Requirement {
     /// What is limited.
     pub metric: Metric,
+    /// The tag of the load that it applies to. Without one, it applies to every load.
+    pub load: Option<String>,
     /// In the metric's [`Unit`].
     pub limit: f64,
     /// Whether a figure exactly at the limit fails, as with "under" and "over".
@@ -63,7 +69,12 @@ impl Requirement {
         if is_strict && way == Better::Lower && limit == 0.0 {
             return Err(Error::new("nothing is under zero", "write \"none\""));
         }
-        Ok(Self { metric, limit, is_strict, written: written.to_owned() })
+        Ok(Self { metric, load: None, limit, is_strict, written: written.to_owned() })
+    }
+
+    /// The figure that it limits.
+    pub fn key(&self) -> MetricKey {
+        MetricKey { load: self.load.clone(), metric: self.metric }
     }
 
     /// Whether a figure is within the limit.
@@ -80,7 +91,7 @@ impl Requirement {
     }
 }
 
-/// A scenario's requirements, in the order of [`Metric::ALL`].
+/// A scenario's requirements, in the order of their keys.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Requirements(pub Vec<Requirement>);
 
@@ -88,15 +99,37 @@ impl Requirements {
     pub fn read(table: &Node) -> Result<Self, Error> {
         let mut requirements = Vec::new();
         for (name, node) in table.entries()? {
-            let read = read_one(name, node).map_err(|error| error.at(&node.place));
-            requirements.extend(read?);
+            match &node.value {
+                Value::Table(limits) => {
+                    for (metric, node) in limits {
+                        let read = read_for_load(name, metric, node);
+                        requirements.extend(read.map_err(|error| error.at(&node.place))?);
+                    }
+                }
+                _ => requirements.extend(read_one(name, node).map_err(|it| it.at(&node.place))?),
+            }
         }
-        requirements.sort_by_key(|requirement| requirement.metric);
+        requirements.sort_by_key(Requirement::key);
         Ok(Self(requirements))
     }
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+}
+
+/// Reads one line of the table of requirements for the load with this `tag`.
+fn read_for_load(tag: &str, name: &str, node: &Node) -> Result<Option<Requirement>, Error> {
+    match (Metric::named(tag), Metric::named(name)) {
+        (Some(metric), None) => {
+            let remedy = format!("the load's tag comes first, as in {name}.{metric}");
+            Err(Error::new(format!("`{name}` is not a metric"), remedy))
+        }
+        (_, Some(metric)) if !metric.applies_to_one_load() => {
+            let problem = format!("`{metric}` belongs to the whole fabric, and not to one load");
+            Err(Error::new(problem, "put it directly under [requirements]"))
+        }
+        _ => Ok(read_one(name, node)?.map(|it| Requirement { load: Some(tag.to_owned()), ..it })),
     }
 }
 
@@ -124,7 +157,15 @@ fn example(metric: Metric) -> String {
 
 impl Serialize for Requirements {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_map(self.0.iter().map(|it| (it.metric, &it.written)))
+        let mut table = serde_json::json!({});
+        for Requirement { metric, load, written, .. } in &self.0 {
+            let limits = match load {
+                Some(tag) => &mut table[tag],
+                None => &mut table,
+            };
+            limits[metric.name()] = written.as_str().into();
+        }
+        table.serialize(serializer)
     }
 }
 
@@ -141,6 +182,17 @@ impl JsonSchema for Requirements {
             (metric.name().to_owned(), schema.to_value())
         };
         let properties: serde_json::Map<_, _> = Metric::ALL.iter().map(property).collect();
-        json_schema!({ "type": "object", "properties": properties, "additionalProperties": false })
+        let of_load = Metric::ALL.iter().filter(|metric| metric.applies_to_one_load());
+        let of_load: serde_json::Map<_, _> = of_load.map(property).collect();
+        json_schema!({
+            "type": "object",
+            "properties": properties,
+            "additionalProperties": {
+                "description": "Limits on the load whose tag is the name of this table.",
+                "type": "object",
+                "properties": of_load,
+                "additionalProperties": false,
+            },
+        })
     }
 }

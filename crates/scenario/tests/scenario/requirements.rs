@@ -67,3 +67,33 @@ fn requirements_travel_with_the_resolved_scenario_and_change_no_run() {
     let plain = load(INCAST, &[]).unwrap();
     assert_eq!(asking.build("hpcc", 1).unwrap(), plain.build("hpcc", 1).unwrap());
 }
+
+#[test]
+fn a_requirement_can_name_one_load_in_a_file_or_a_flag_and_keeps_it_when_resolved() {
+    let text = format!("{INCAST}read_p99 = \"9ms\"\n[requirements.storage]\nread_p99 = \"8ms\"\n");
+    let asking = load(&text, &["requirements.storage.undelivered=none"]).unwrap();
+    let keys = Vec::from_iter(asking.requirements().iter().map(|it| it.key().to_string()));
+    assert_eq!(keys, ["read_p99", "storage.read_p99", "storage.undelivered"]);
+
+    let repeated = load(&asking.resolved("hpcc", 1).toml, &[]).unwrap();
+    assert_eq!(repeated.requirements(), asking.requirements());
+    assert_eq!(
+        load(&text, &["requirements.storage.read_p99=any"]).unwrap().requirements().len(),
+        1
+    );
+}
+
+#[test]
+fn a_requirement_on_a_load_that_cannot_have_it_is_refused_with_a_remedy() {
+    for (line, problem, remedy) in [
+        ("storag.read_p99 = \"8ms\"", "no load has the tag `storag`", "did you mean `storage`?"),
+        ("storage.bus_bandwidth = \"1GB/s\"", "only [[training]] have", "name another load"),
+        ("storage.peak_queue = \"1MB\"", "belongs to the whole fabric", "[requirements]"),
+        ("read_p99.storage = \"8ms\"", "`storage` is not a metric", "storage.read_p99"),
+    ] {
+        let error = load(&format!("{INCAST}{line}\n"), &[]).unwrap_err();
+        assert!(error.to_string().contains("asks.toml:11: "), "{error}");
+        assert!(error.to_string().contains(problem), "{error}");
+        assert!(error.remedy().contains(remedy), "{}", error.remedy());
+    }
+}

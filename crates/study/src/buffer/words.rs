@@ -12,7 +12,7 @@ use crate::{Error, files, name_seeds};
 impl Sizer<'_> {
     /// A paragraph for each scheme, with no final newline.
     pub fn text(&self) -> String {
-        let asked = self.requirements.iter().map(|it| format!("{} = {}", it.metric, it.written));
+        let asked = self.requirements.iter().map(|it| format!("{} = {}", it.key(), it.written));
         let (asked, seeds) = (asked.collect::<Vec<_>>().join(", "), name_seeds(&self.seeds));
         let heading =
             format!("The smallest buffer for each switch that gives {asked}, on {seeds}:");

@@ -10,7 +10,7 @@ use parquet::schema::types::Type;
 
 use super::table::Cells;
 
-pub(super) fn encode(columns: &[(&str, Cells)]) -> Result<Vec<u8>> {
+pub(super) fn encode(columns: &[(String, Cells)]) -> Result<Vec<u8>> {
     let fields = columns.iter().map(|(name, cells)| field(name, cells).map(Arc::new));
     let schema = Type::group_type_builder("sweep").with_fields(fields.collect::<Result<_>>()?);
     let mut file = SerializedFileWriter::new(Vec::new(), schema.build()?.into(), Arc::default())?;

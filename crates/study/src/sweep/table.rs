@@ -1,8 +1,9 @@
 //! All of a batch's runs in one table: for the terminal, as CSV and Parquet, and as a page.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
-use fabric_report::{Metric, SweepRun, show};
+use fabric_report::{Metric, MetricKey, SweepRun, maximum_note, show};
 
 use super::parquet;
 use crate::error::{At, Error};
@@ -40,8 +41,8 @@ struct Row<'a> {
 }
 
 impl Row<'_> {
-    fn figure(&self, metric: Metric) -> Option<f64> {
-        self.outcome.measured()?.metrics.get(metric)
+    fn figure(&self, key: impl Into<MetricKey>) -> Option<f64> {
+        self.outcome.measured()?.metrics.get(key)
     }
 
     /// Why it did not finish, if it did not.
@@ -72,19 +73,23 @@ impl Row<'_> {
 
 impl Table<'_> {
     /// For a terminal, with these `metrics` or else the usual ones. It has no final newline.
-    pub fn text(&self, metrics: &[Metric]) -> String {
-        let metrics = if metrics.is_empty() { self.measured(&HEADLINE) } else { metrics.to_vec() };
-        let titles = metrics.iter().map(|metric| metric.name());
-        let varied = self.outline.varied.iter().map(String::as_str);
-        let header = varied.chain(["scheme", "seed", "status"]).chain(titles).map(str::to_owned);
+    pub fn text(&self, metrics: &[MetricKey]) -> String {
+        let metrics = if metrics.is_empty() { self.usual_metrics() } else { metrics.to_vec() };
+        let titles = metrics.iter().map(MetricKey::to_string);
+        let run = ["scheme", "seed", "status"].map(str::to_owned);
+        let header = self.outline.varied.iter().cloned().chain(run).chain(titles);
         let rows = self.rows().map(|row| {
-            let shown = |&metric: &Metric| row.figure(metric).map(|it| show(metric.unit(), it));
+            let shown = |key: &MetricKey| row.figure(key).map(|it| show(key.metric.unit(), it));
             let status = row.warning().unwrap_or_else(|| row.status());
             let run = [row.job.label.clone(), row.job.seed.to_string(), status];
             let figures = metrics.iter().map(shown).map(Option::unwrap_or_default);
             row.job.values.iter().cloned().chain(run).chain(figures).collect()
         });
-        text_table(header.collect(), rows)
+        let sources = || self.outcomes.iter().filter_map(|it| Some(&it.measured()?.sources));
+        let notes = metrics
+            .iter()
+            .filter_map(|key| Some(format!("\n{key} is {}.", maximum_note(key, sources())?)));
+        text_table(header.collect(), rows) + &notes.collect::<String>()
     }
 
     /// Writes `sweep.csv`, `sweep.parquet` and `report.html` into `dir`, over any earlier ones.
@@ -101,12 +106,23 @@ impl Table<'_> {
         pairs.map(|(job, outcome)| Row { job, outcome })
     }
 
-    fn measured(&self, among: &[Metric]) -> Vec<Metric> {
-        let is_measured = |&metric: &Metric| self.rows().any(|row| row.figure(metric).is_some());
-        among.iter().copied().filter(is_measured).collect()
+    /// Every figure that some run has. If all traffic has one tag, its figures would only repeat
+    /// those of the whole run, so they are left out.
+    fn measured(&self) -> BTreeSet<&MetricKey> {
+        let runs = self.outcomes.iter().filter_map(Outcome::measured);
+        let mut keys: BTreeSet<_> = runs.flat_map(|it| it.metrics.iter()).map(|it| it.0).collect();
+        let tags: BTreeSet<_> = keys.iter().filter_map(|key| key.load.as_ref()).collect();
+        let has_one_tag = tags.len() == 1;
+        keys.retain(|key| key.load.is_none() || !has_one_tag);
+        keys
     }
 
-    fn columns(&self) -> Vec<(&str, Cells)> {
+    fn usual_metrics(&self) -> Vec<MetricKey> {
+        let measured = self.measured();
+        HEADLINE.map(MetricKey::from).into_iter().filter(|key| measured.contains(key)).collect()
+    }
+
+    fn columns(&self) -> Vec<(String, Cells)> {
         let text =
             |cell: &dyn Fn(Row) -> Option<String>| Cells::Text(self.rows().map(cell).collect());
         let varied = self.outline.varied.iter().enumerate().map(|(position, key)| {
@@ -120,15 +136,16 @@ impl Table<'_> {
             ("seed", Cells::Whole(self.rows().map(|row| row.job.seed as i64).collect())),
             ("status", text(&|row| Some(row.status()))),
         ];
-        let figures = self.measured(Metric::ALL).into_iter().map(|metric| {
-            (metric.name(), Cells::Real(self.rows().map(|row| row.figure(metric)).collect()))
+        let figures = self.measured().into_iter().map(|key| {
+            (key.to_string(), Cells::Real(self.rows().map(|row| row.figure(key)).collect()))
         });
         let names = [
             ("broken_promises", text(&|row| row.broken_promises())),
             ("digest", text(&|row| row.outcome.measured()?.summary.digest.clone())),
             ("run", text(&|row| Some(row.job.key.to_string()))),
         ];
-        varied.chain(run).chain(figures).chain(names).collect()
+        let owned = |(name, cells): (&str, Cells)| (name.to_owned(), cells);
+        varied.chain(run).map(owned).chain(figures).chain(names.map(owned)).collect()
     }
 
     /// What its page shows.
@@ -145,7 +162,7 @@ impl Table<'_> {
     }
 }
 
-fn csv(columns: &[(&str, Cells)], rows: usize) -> std::io::Result<Vec<u8>> {
+fn csv(columns: &[(String, Cells)], rows: usize) -> std::io::Result<Vec<u8>> {
     let mut csv = csv::Writer::from_writer(Vec::new());
     csv.write_record(columns.iter().map(|(name, _)| name))?;
     for row in 0..rows {
@@ -168,7 +185,9 @@ mod tests {
         let jobs = vec![JobOutline { key, label, seed: 1, values: Vec::new() }];
         let outline = Outline { name: "forged".into(), varied: vec!["a.b".into()], jobs };
         let table = Table { outline: &outline, outcomes: &[Outcome::Pending] };
-        assert!(matches!(&table.columns()[0], ("a.b", Cells::Text(cells)) if *cells == [None]));
+        assert!(
+            matches!(&table.columns()[0], (name, Cells::Text(cells)) if name == "a.b" && *cells == [None])
+        );
         assert!(table.page().html().contains("hpcc"));
     }
 }

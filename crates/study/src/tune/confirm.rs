@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use fabric_report::verdict::{Assessment, Gap, Lead, Mark};
-use fabric_report::{Metric, Trial, Verdict};
+use fabric_report::{MetricKey, Trial, Verdict, maximum_note};
 use serde::Serialize;
 
 use super::Objective;
@@ -56,11 +56,13 @@ impl Confirmation {
             return keeping(defaults, Gain::None, Vec::new());
         };
         let metrics = objective.metrics();
-        let gap = |&metric: &Metric| {
+        let gap = |key: &MetricKey| {
             let figures = |runs: &[Measured]| -> Option<Vec<_>> {
-                runs.iter().map(|run| run.metrics.get(metric)).collect()
+                runs.iter().map(|run| run.metrics.get(key)).collect()
             };
-            Some(Gap::paired(metric, &figures(winner)?, &figures(defaults)?, metrics.len()))
+            let gap = Gap::paired(key, &figures(winner)?, &figures(defaults)?, metrics.len());
+            let sources = defaults.iter().chain(winner).map(|run| &run.sources);
+            Some(Gap { note: maximum_note(key, sources), ..gap })
         };
         let gaps: Vec<_> = metrics.iter().filter_map(gap).collect();
         if objective.score(winner) <= objective.score(defaults) {
@@ -69,9 +71,8 @@ impl Confirmation {
         let before = assess(objective, defaults);
         // More room where there was enough is no answer to a requirement that was missed.
         let missed =
-            || before.iter().filter(|it| it.mark != Mark::Pass).map(|it| it.requirement.metric);
-        let is_sought =
-            |gap: &Gap| missed().next().is_none() || missed().any(|it| it == gap.metric);
+            || before.iter().filter(|it| it.mark != Mark::Pass).map(|it| it.requirement.key());
+        let is_sought = |gap: &Gap| missed().next().is_none() || missed().any(|it| it == gap.key());
         let holds = gaps.iter().any(|gap| gap.is_sure && gap.lead == Lead::Ahead && is_sought(gap));
         keeping(winner, if holds { Gain::Holds } else { Gain::Unsure }, gaps)
     }
@@ -85,6 +86,7 @@ fn assess(objective: &Objective, runs: &[Measured]) -> Vec<Assessment> {
 #[cfg(test)]
 mod tests {
     use fabric_records::{Status, Summary};
+    use fabric_report::{Metric, Sources};
 
     use super::*;
 
@@ -92,11 +94,12 @@ mod tests {
         let run = |(seed, read_ms): (u64, f64)| Measured {
             summary: Summary { seed, status: Status::Finished, ..Summary::default() },
             metrics: [(Metric::ReadP99, read_ms * 1e6)].into_iter().collect(),
+            sources: Sources::new(),
             broken_promises: Vec::new(),
         };
         let [defaults, winner] =
             [defaults_ms, winner_ms].map(|it| Vec::from_iter((1..).zip(it).map(run)));
-        Confirmation::of(&Objective::Metric(Metric::ReadP99), &defaults, Some(&winner)).gain
+        Confirmation::of(&Objective::Metric(Metric::ReadP99.into()), &defaults, Some(&winner)).gain
     }
 
     #[test]

@@ -11,7 +11,7 @@ mod words;
 
 use std::ops::Range;
 
-use fabric_report::{Metric, Verdict};
+use fabric_report::{MetricKey, Verdict};
 use fabric_scenario::Scenario;
 use serde::Serialize;
 
@@ -37,7 +37,7 @@ pub struct Tuning {
     /// How many of the seeds after those confirm the winner.
     pub fresh_seeds: u64,
     /// By default, the scenario's requirements.
-    pub objective: Option<Metric>,
+    pub objective: Option<MetricKey>,
     /// Keys to search besides each scheme's own, or other values for those.
     pub axes: Vec<Axis>,
 }
@@ -88,7 +88,7 @@ impl Tuning {
     /// Checks everything, given the `scenario` that the `planner` loads unchanged.
     pub fn plan<'a>(&self, planner: &'a Planner, scenario: &Scenario) -> Result<Tuner<'a>, Error> {
         let refuse = |why: &str| Err(Error::Refused(why.into()));
-        let objective = match (self.objective, scenario.requirements()) {
+        let objective = match (self.objective.clone(), scenario.requirements()) {
             (Some(metric), _) => Objective::Metric(metric),
             (None, []) => {
                 return refuse(
@@ -149,9 +149,8 @@ impl Tuner<'_> {
             }
         }
         let results = rounds.run(&choices)?;
-        let is_measured = |&metric: &Metric| {
-            results.iter().flatten().any(|run| run.metrics.get(metric).is_some())
-        };
+        let is_measured =
+            |key: &MetricKey| results.iter().flatten().any(|run| run.metrics.get(key).is_some());
         let is_first =
             self.searches.iter().map(|(_, search)| search.tried()).sum::<usize>() == choices.len();
         if is_first

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use fabric_report::{Better, Metric, Metrics, Requirement};
+use fabric_report::{Better, MetricKey, Metrics, Requirement};
 
 use crate::Measured;
 
@@ -12,7 +12,7 @@ pub enum Objective {
     /// To miss these by as little as possible, and then to leave the most room under the tightest.
     Requirements(Vec<Requirement>),
     /// The best figure.
-    Metric(Metric),
+    Metric(MetricKey),
 }
 
 /// More is better. Each field counts only if those above it are equal, since dropping packets
@@ -30,10 +30,10 @@ impl Objective {
         let deadlocked_runs = runs.iter().filter(|run| run.trial().has_deadlocked()).count();
         let score = |run: &Measured| match self {
             Self::Requirements(requirements) => room(requirements, &run.metrics),
-            Self::Metric(metric) => run
+            Self::Metric(key) => run
                 .metrics
-                .get(*metric)
-                .map_or(f64::NEG_INFINITY, |figure| metric.better().lead(figure, 0.0)),
+                .get(key)
+                .map_or(f64::NEG_INFINITY, |figure| key.metric.better().lead(figure, 0.0)),
         };
         let mean = runs.iter().map(score).sum::<f64>() / runs.len() as f64;
         Score {
@@ -50,10 +50,10 @@ impl Objective {
         }
     }
 
-    pub(super) fn metrics(&self) -> Vec<Metric> {
+    pub(super) fn metrics(&self) -> Vec<MetricKey> {
         match self {
-            Self::Requirements(all) => all.iter().map(|requirement| requirement.metric).collect(),
-            Self::Metric(metric) => vec![*metric],
+            Self::Requirements(all) => all.iter().map(Requirement::key).collect(),
+            Self::Metric(key) => vec![key.clone()],
         }
     }
 }
@@ -61,7 +61,7 @@ impl Objective {
 /// Below zero if any requirement is missed, so no room under one makes up for missing another.
 fn room(requirements: &[Requirement], metrics: &Metrics) -> f64 {
     let margin = |it: &Requirement| {
-        metrics.get(it.metric).map_or(f64::NEG_INFINITY, |figure| it.margin(figure))
+        metrics.get(it.key()).map_or(f64::NEG_INFINITY, |figure| it.margin(figure))
     };
     // A miss counts for at most 1, so that a hopeless requirement does not drown the others.
     // Being too slow by some factor counts the same whether it is a time or a bandwidth.
@@ -80,6 +80,8 @@ fn room(requirements: &[Requirement], metrics: &Metrics) -> f64 {
 
 #[cfg(test)]
 mod tests {
+    use fabric_report::Metric;
+
     use super::*;
 
     fn room_at(read_ms: f64, paused_share: f64) -> f64 {

@@ -62,7 +62,7 @@ impl TunedScheme {
                 (Lead::Ahead, true) => "better",
                 (Lead::Behind, true) => "worse",
             };
-            format!("  {}: {}, {side}", gap.metric.title(), gap.finding())
+            format!("  {}: {}, {side}", gap.title(), gap.finding())
         }));
         let missed = confirmation.requirements.iter().filter(|it| it.mark != Mark::Pass);
         lines.extend(missed.map(|it| format!("  It fails \"{}\": {}.", it.title(), it.finding())));

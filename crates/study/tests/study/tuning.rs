@@ -30,7 +30,7 @@ fn tune(planner: &Planner, runner: &dyn Runner) -> Tuned {
         budget: 17,
         seeds: Seeds { first: None, count: 2 },
         fresh_seeds: 4,
-        objective: Some(Metric::PeakQueue),
+        objective: Some(Metric::PeakQueue.into()),
         axes: Vec::new(),
     };
     let watch = BatchWatch { on_progress: &|_| (), should_stop: &AtomicBool::new(false) };

@@ -114,7 +114,7 @@ impl Source for Folder {
             None => read_measured(&file).map_err(Error::unavailable),
         });
         let warning = measured.as_ref().and_then(|it| it.as_ref().err()).map(Error::to_string);
-        let result = measured.and_then(Result::ok).map(|it| (it.summary, it.metrics));
+        let result = measured.and_then(Result::ok);
         let has_report = result.is_some() && run_folder(&file).is_some();
         Ok(RunDetails { entry, result, has_report, attempts: Vec::new(), warning })
     }

@@ -2,7 +2,8 @@
 
 use fabric_cluster::{Attempt, State};
 use fabric_records::Summary;
-use fabric_report::{Metrics, show};
+use fabric_report::show;
+use fabric_study::Measured;
 use maud::{Markup, html};
 
 use super::{Content, STATES, count, pager, run_address, search, table, time};
@@ -59,10 +60,10 @@ pub fn run(RunDetails { entry, result, has_report, attempts, warning }: &RunDeta
                 dt { "From" } dd { (entry.origin) }
                 dt { "When" } dd { (time(entry.when)) }
                 dt { "Id" } dd { code { (entry.id) } }
-                @if let Some((summary, _)) = result { (facts(summary)) }
+                @if let Some(result) = result { (facts(&result.summary)) }
             }
             @if *has_report { p { a.button href=(run_address("/report", &entry.id)) { "Report" } } }
-            @if let Some((summary, metrics)) = result { (figures(entry, summary, metrics)) }
+            @if let Some(result) = result { (figures(entry, result)) }
             @if !attempts.is_empty() {
                 h2 { "Attempts" }
                 div #attempts { (table(&["Worker", "Started", "Outcome"], attempts.iter().map(attempt))) }
@@ -108,9 +109,10 @@ fn facts(summary: &Summary) -> Markup {
     }
 }
 
-fn figures(run: &RunEntry, summary: &Summary, metrics: &Metrics) -> Markup {
-    let rows = metrics.iter().map(|(metric, figure)| {
-        html! { td { (metric.title()) } td { (show(metric.unit(), figure)) } }
+fn figures(run: &RunEntry, Measured { summary, metrics, sources, .. }: &Measured) -> Markup {
+    let rows = metrics.iter().map(|(key, figure)| {
+        let remark = sources.get(key).map(|source| source.remark(key.metric)).unwrap_or_default();
+        html! { td { (key.title()) } td { (show(key.metric.unit(), figure)) (remark) } }
     });
     html! {
         @if !summary.diagnosis.is_empty() {

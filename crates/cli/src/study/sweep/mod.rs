@@ -6,11 +6,11 @@ mod drive;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use fabric_report::Metric;
+use fabric_report::MetricKey;
 use fabric_study::sweep::{Plan, Sweep, SweepFile, SweepFolder};
 use fabric_study::{Axis, Planner, Seeds};
 
-use super::{RunnerArgs, ScenarioArgs, parse_metric};
+use super::{RunnerArgs, ScenarioArgs};
 use crate::exit::{Failure, Outcome, mention};
 
 #[derive(clap::Args)]
@@ -33,9 +33,9 @@ pub struct Args {
     /// Leave out points that cannot be run, instead of refusing the sweep
     #[arg(long)]
     skip_invalid: bool,
-    /// The metrics for the terminal's table. The files have them all
-    #[arg(long, value_name = "A,B", value_delimiter = ',', value_parser = parse_metric)]
-    show: Vec<Metric>,
+    /// The metrics for the terminal's table, such as read_p99 or storage.read_p99. The files have them all
+    #[arg(long, value_name = "A,B", value_delimiter = ',')]
+    show: Vec<MetricKey>,
     /// Also say which scheme to choose at each point, and write verdicts.json
     #[arg(long)]
     verdicts: bool,

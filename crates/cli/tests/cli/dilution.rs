@@ -1,0 +1,109 @@
+//! No metric may improve because traffic was added that has nothing to do with what it measured.
+
+use fabric_records::Run;
+use fabric_report::{Metric, Metrics};
+use fabric_study::Measured;
+
+use crate::harness::Desk;
+
+/// Hosts 0 to 31 are under the first leaf, and so on. Every load is congested, and between them they
+/// have every metric. The unrelated loads use hosts 16 to 31, which share the first leaf with the
+/// congested receivers, and hosts 96 to 127, which have a leaf of their own.
+const CONGESTED: &str = r#"schemes = ["pfc-only"]
+[topology]
+kind = "clos"
+hosts_per_leaf = 32
+leaves = 4
+aggregation = 2
+leaf_uplinks = 4
+[switch]
+queue_limit = "200kB"
+[[flows]]
+file = "flows.csv"
+[[training]]
+ranks = "2,34,3,35"
+bytes = "2MB"
+[[reads]]
+servers = "1,36-43,64-66"
+clients = "0"
+bytes = "500kB"
+"#;
+
+const FLOWS: &str = "id,src,dst,bytes,start_ns,priority,after,tag\n\
+                     0,44,4,1000000,20000,3,,victim\n\
+                     1,5,6,1000000,20000,3,,control\n";
+
+/// Where they can, these have the same tags as the congested loads.
+const UNRELATED: [(&str, &str); 7] = [
+    (
+        "a trickle on another leaf",
+        "[[background]]\nhosts = \"96-127\"\nbytes = \"1kB\"\nload = 0.01\nduration = \"2ms\"",
+    ),
+    (
+        "a trickle that shares the leaf and lengthens the run a hundredfold",
+        "[[background]]\nhosts = \"16-31\"\nbytes = \"1kB\"\nload = 0.0005\nduration = \"60ms\"",
+    ),
+    (
+        "heavy traffic that shares the leaf",
+        "[[background]]\nhosts = \"16-31\"\npairs = true\nbytes = \"1MB\"\nload = 0.5\n\
+         start = \"2ms\"\nduration = \"10ms\"",
+    ),
+    (
+        "many small reads",
+        "[[reads]]\nservers = \"97-98\"\nclients = \"96\"\nbytes = \"1kB\"\ncount = 500\n\
+         within = \"20ms\"",
+    ),
+    ("fast jobs", "[[training]]\njobs = 8\nranks = \"96-127\"\nbytes = \"2MB\"\niterations = 4"),
+    ("a fast job of a larger size", "[[training]]\nranks = \"96-99\"\nbytes = \"20MB\""),
+    (
+        "light pauses on many ports elsewhere",
+        "[[reads]]\nservers = \"97-127\"\nclients = \"96\"\nbytes = \"12kB\"\ncount = 20\n\
+         within = \"20ms\"",
+    ),
+];
+
+fn measure(extra_load: &str, flags: &str) -> Metrics {
+    let desk = Desk::with_scenario(&[CONGESTED, extra_load].concat());
+    desk.write("flows.csv", FLOWS);
+    desk.call(&format!("run scenario.toml --out out --threads 1 {flags}")).exits(0);
+    let run = Run::open(&desk.path("out/pfc-only/seed-1")).unwrap();
+    Measured::of(&run).unwrap().metrics
+}
+
+fn assert_nothing_is_diluted(flags: &str) {
+    let alone = measure("", flags);
+    assert!(alone.get(Metric::PausedShare) > Some(0.5), "the congested loads must be paused");
+    let mut diluted = Vec::new();
+    for (name, load) in UNRELATED {
+        let together = measure(load, flags);
+        for &metric in Metric::ALL {
+            let before = alone.get(metric).unwrap_or_else(|| {
+                panic!("add a load that has `{metric}` to the scenario of this test")
+            });
+            let after = together.get(metric).unwrap();
+            if metric.better().lead(after, before) > 0.01 * before {
+                diluted.push(format!("{name} took {metric} from {before} to {after}"));
+            }
+        }
+    }
+    assert!(diluted.is_empty(), "{}", diluted.join("\n"));
+}
+
+#[test]
+fn unrelated_traffic_improves_no_metric() {
+    assert_nothing_is_diluted("");
+}
+
+#[test]
+fn unrelated_traffic_improves_no_metric_when_paths_cannot_be_traced() {
+    assert_nothing_is_diluted("--set routing.balance=spray --set nic.recovery=selective-repeat");
+}
+
+#[test]
+fn a_trickle_through_the_paused_ports_themselves_hardly_lowers_their_share() {
+    let trickle =
+        "[[background]]\nhosts = \"0-127\"\nbytes = \"1kB\"\nload = 0.00005\nduration = \"60ms\"";
+    let [alone, together] =
+        ["", trickle].map(|it| measure(it, "").get(Metric::PausedShare).unwrap());
+    assert!(together > 0.95 * alone, "{together} against {alone}");
+}

@@ -1,0 +1,230 @@
+//! The metrics of traffic, measured for each part of the load on its own.
+//!
+//! A mean or a percentile over everything improves whenever easy traffic is added, so a failing job
+//! could hide among good ones. Each training job, each load of reads and each tag is therefore
+//! measured alone, and a metric is the worst of their figures.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use fabric_records::{Error, Load, LoadKind, LongTable, MessageRow, Outcome, Status, Summary};
+use itertools::Itertools;
+use rustc_hash::FxHashMap;
+
+use super::incast::fairnesses;
+use super::operations::{Loads, Operation, Operations};
+use super::traffic::slowdown;
+use super::worst::WorstLoads;
+use super::{Series, SizeClass, Traffic};
+use crate::samples::{is_maximum, nearest_rank};
+use crate::units::{Fairness, Nanos};
+use crate::{Metric, Samples};
+
+const SLOWDOWN_PERCENTILES: [(Metric, f64); 2] =
+    [(Metric::SlowdownP50, 50.0), (Metric::SlowdownP99, 99.0)];
+
+/// The messages whose slowdowns are comparable: those of one size class in one part of the load.
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Group {
+    tag: Arc<str>,
+    /// The first id of the job or the load of reads, if the messages belong to one.
+    first_id: Option<u64>,
+    class: SizeClass,
+}
+
+#[derive(Default)]
+struct Tally {
+    messages: u64,
+    undelivered: u64,
+    last_delivery_ns: Option<u64>,
+}
+
+/// Measures the figures that come from single messages, reads and iterations.
+pub fn of_messages<'a>(
+    summary: &Summary,
+    messages: &LongTable<MessageRow>,
+    reported_tags: &'a BTreeSet<&'a str>,
+) -> Result<WorstLoads<'a>, Error> {
+    let loads = Loads::of(summary);
+    let mut operations = Operations::of(summary, messages)?;
+    let mut indices = FxHashMap::default();
+    let mut groups: Vec<(Group, Tally)> = Vec::new();
+    let mut slowdowns = messages.pile().with_room_for(messages.len());
+    messages.for_each(|message| {
+        operations.add(message);
+        let group = Group {
+            tag: message.tag.clone(),
+            first_id: loads.owner(message.id).map(|(load, _)| load.first_id),
+            class: SizeClass::of(message.bytes),
+        };
+        let index = *indices.entry(group).or_insert_with_key(|group| {
+            groups.push((group.clone(), Tally::default()));
+            groups.len() - 1
+        });
+        let (_, tally) = &mut groups[index];
+        tally.messages += 1;
+        tally.undelivered += u64::from(message.outcome != Outcome::Delivered);
+        tally.last_delivery_ns = tally.last_delivery_ns.max(message.delivered_ns);
+        // A slowdown is never negative, so its bits sort as it does.
+        slowdowns.push([index as u64, slowdown(message).0.to_bits()]);
+    })?;
+
+    let mut worst = WorstLoads::new(reported_tags);
+    let names = offer_operations(&mut worst, operations, summary.status);
+    let slowdowns = slowdowns.sort();
+    for (index, sorted) in &slowdowns.iter().chunk_by(|&[index, _]| index) {
+        let (group, Tally { messages: count, .. }) = &groups[index as usize];
+        let name = group.first_id.and_then(|id| names.get(&id)).map_or(&*group.tag, String::as_str);
+        let part = || Some(format!("{name}, messages of {}", group.class));
+        let ranks = SLOWDOWN_PERCENTILES.map(|(_, percent)| nearest_rank(percent, *count as usize));
+        for (rank, [_, bits]) in (1..).zip(sorted) {
+            for (&(metric, percent), wanted) in SLOWDOWN_PERCENTILES.iter().zip(ranks) {
+                if rank == wanted {
+                    let maximum_of = is_maximum(percent, *count as usize).then_some(*count);
+                    worst.offer(metric, Some(&group.tag), f64::from_bits(bits), maximum_of, part);
+                }
+            }
+        }
+    }
+    offer_deliveries(&mut worst, &groups);
+    Ok(worst)
+}
+
+/// Offers the figures of the messages outside reads and collectives, which `traffic` has measured.
+pub fn offer_flows(
+    worst: &mut WorstLoads,
+    summary: &Summary,
+    messages: &LongTable<MessageRow>,
+    traffic: &Traffic,
+    reported_tags: &BTreeSet<&str>,
+) -> Result<(), Error> {
+    for (tag, throughput) in &traffic.throughput {
+        let part = || Some(tag.to_string());
+        worst.offer(Metric::Throughput, Some(tag), throughput.rate().0, None, part);
+    }
+    if traffic.flow_fairness.iter().len() == 0 {
+        return Ok(());
+    }
+    let loads = Loads::of(summary);
+    for &tag in reported_tags.iter().filter(|&&tag| traffic.throughput.contains_key(tag)) {
+        let is_own = |it: &MessageRow| *it.tag == *tag && loads.owner(it.id).is_none();
+        offer_fairness(worst, Some(tag), &fairnesses(messages, is_own)?, tag);
+    }
+    // The senders of one incast may have different tags.
+    offer_fairness(worst, None, &traffic.flow_fairness, "the incasts of the flow files");
+    Ok(())
+}
+
+/// Offers each load of reads, and each training job at its largest size. Returns what to call each
+/// load, by its first id.
+fn offer_operations(
+    worst: &mut WorstLoads,
+    operations: Operations,
+    status: Status,
+) -> BTreeMap<u64, String> {
+    let loads = Vec::from_iter(operations.by_load());
+    let parts = Vec::from_iter(loads.chunk_by(|(a, _), (b, _)| is_same_job(a, b)));
+    let kind_of = |part: &[(&Load, _)]| (part[0].0.tag.clone(), part[0].0.kind == LoadKind::Reads);
+    let counts = parts.iter().counts_by(|part| kind_of(part));
+    let mut numbers = BTreeMap::<_, usize>::new();
+    let mut names = BTreeMap::new();
+    for part in parts {
+        let number = numbers.entry(kind_of(part)).or_default();
+        *number += 1;
+        let largest = part.iter().max_by_key(|(load, _)| collective_bytes(load));
+        let (load, operations) = largest.expect("a chunk is never empty");
+        let name = name_of(load, (counts[&kind_of(part)] > 1).then_some(*number));
+        let times: Samples<Nanos> = operations.iter().filter_map(|it| it.time(status)).collect();
+        if let LoadKind::Collective { bytes, bus_factor, .. } = load.kind {
+            let bandwidth = |time: Nanos| bytes as f64 * bus_factor / time.0.max(1.0);
+            let bandwidths: Samples<f64> = times.iter().map(bandwidth).collect();
+            for (metric, figure) in [
+                (Metric::CollectiveTime, times.mean().map(f64::from)),
+                (Metric::BusBandwidth, bandwidths.mean()),
+                (Metric::BusBandwidthMin, bandwidths.min()),
+            ] {
+                if let Some(figure) = figure {
+                    worst.offer(metric, Some(&load.tag), figure, None, || Some(name.clone()));
+                }
+            }
+        } else {
+            offer_reads(worst, &load.tag, &times, &name);
+            let fairness = operations.iter().filter_map(Operation::fairness).collect();
+            offer_fairness(worst, Some(&load.tag), &fairness, &name);
+        }
+        names.extend(part.iter().map(|(load, _)| (load.first_id, name.clone())));
+    }
+    names
+}
+
+fn offer_reads(worst: &mut WorstLoads, tag: &str, times: &Samples<Nanos>, name: &str) {
+    let count = times.iter().len();
+    for (metric, percent) in
+        [(Metric::ReadP50, 50.0), (Metric::ReadP99, 99.0), (Metric::ReadMax, 100.0)]
+    {
+        if let Some(time) = times.percentile(percent) {
+            let is_in_disguise = metric != Metric::ReadMax && is_maximum(percent, count);
+            let maximum_of = is_in_disguise.then_some(count as u64);
+            worst.offer(metric, Some(tag), time.0, maximum_of, || Some(name.to_owned()));
+        }
+    }
+}
+
+fn offer_fairness(
+    worst: &mut WorstLoads,
+    tag: Option<&str>,
+    incasts: &Samples<Fairness>,
+    name: &str,
+) {
+    for (metric, index) in
+        [(Metric::Fairness, incasts.mean()), (Metric::FairnessMin, incasts.min())]
+    {
+        if let Some(index) = index {
+            worst.offer(metric, tag, index.0, None, || Some(name.to_owned()));
+        }
+    }
+}
+
+fn offer_deliveries(worst: &mut WorstLoads, groups: &[(Group, Tally)]) {
+    let mut by_tag = BTreeMap::<&str, Tally>::new();
+    for (group, tally) in groups {
+        let total = by_tag.entry(&group.tag).or_default();
+        total.undelivered += tally.undelivered;
+        total.last_delivery_ns = total.last_delivery_ns.max(tally.last_delivery_ns);
+    }
+    for (tag, Tally { undelivered, last_delivery_ns, .. }) in by_tag {
+        let last = last_delivery_ns.filter(|_| undelivered == 0).map_or(Nanos::NEVER, Nanos::from);
+        let part = || Some(tag.to_owned());
+        worst.offer(Metric::LastDelivery, Some(tag), last.0, None, part);
+        worst.offer(Metric::Undelivered, Some(tag), undelivered as f64, None, part);
+    }
+}
+
+/// Whether `next` is a further size of the same training job. Older run folders do not number their
+/// jobs, so there a job is taken to go on for as long as its sizes grow.
+fn is_same_job(load: &Load, next: &Load) -> bool {
+    match load.job {
+        Some(job) => next.job == Some(job),
+        None => {
+            (&load.tag, Series::of(&load.kind)) == (&next.tag, Series::of(&next.kind))
+                && collective_bytes(load) < collective_bytes(next)
+        }
+    }
+}
+
+fn collective_bytes(load: &Load) -> Option<u64> {
+    match load.kind {
+        LoadKind::Collective { bytes, .. } => Some(bytes),
+        _ => None,
+    }
+}
+
+/// `number` tells it from the other jobs, or the other loads of reads, that have its tag.
+fn name_of(load: &Load, number: Option<usize>) -> String {
+    let tag = &load.tag;
+    match (Series::of(&load.kind), number) {
+        (Some(series), Some(number)) => format!("job {number} of {tag}, the {series}"),
+        (None, Some(number)) => format!("load {number} of {tag}"),
+        (_, None) => tag.clone(),
+    }
+}

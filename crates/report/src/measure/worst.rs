@@ -1,0 +1,59 @@
+//! Keeps the worst figure that any part of the load has for each metric.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{Metric, MetricKey, Source};
+
+/// For each metric, the worst figure that has been offered: over the whole run, and for each tag
+/// whose own figures are reported.
+pub struct WorstLoads<'a> {
+    reported_tags: &'a BTreeSet<&'a str>,
+    kept: BTreeMap<(Option<&'a str>, Metric), Kept>,
+}
+
+struct Kept {
+    figure: f64,
+    source: Source,
+    /// Whether more than one figure was offered. If not, there is no need to say whose it is.
+    has_rivals: bool,
+}
+
+impl<'a> WorstLoads<'a> {
+    pub fn new(reported_tags: &'a BTreeSet<&'a str>) -> Self {
+        Self { reported_tags, kept: BTreeMap::new() }
+    }
+
+    /// Offers the figure of one part of the load with this `tag`. `maximum_of` and `part` are as in
+    /// [`Source`].
+    pub fn offer(
+        &mut self,
+        metric: Metric,
+        tag: Option<&str>,
+        figure: f64,
+        maximum_of: Option<u64>,
+        part: impl Fn() -> Option<String>,
+    ) {
+        let source = || Source { load: tag.map(str::to_owned), part: part(), maximum_of };
+        let reported = tag.and_then(|tag| self.reported_tags.get(tag)).copied();
+        for scope in [None].into_iter().chain(reported.map(Some)) {
+            match self.kept.get_mut(&(scope, metric)) {
+                Some(kept) if metric.better().lead(figure, kept.figure) < 0.0 => {
+                    *kept = Kept { figure, source: source(), has_rivals: true };
+                }
+                Some(kept) => kept.has_rivals = true,
+                None => {
+                    let kept = Kept { figure, source: source(), has_rivals: false };
+                    self.kept.insert((scope, metric), kept);
+                }
+            }
+        }
+    }
+
+    /// Each figure that was kept, with its key and its source.
+    pub fn into_figures(self) -> impl Iterator<Item = (MetricKey, f64, Source)> {
+        self.kept.into_iter().map(|((tag, metric), Kept { figure, mut source, has_rivals })| {
+            source.part = source.part.filter(|_| has_rivals);
+            (MetricKey { load: tag.map(str::to_owned), metric }, figure, source)
+        })
+    }
+}

@@ -1,0 +1,65 @@
+//! What a figure was taken from, so that it can be shown without misleading.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::phrases::counted;
+use crate::{Metric, MetricKey, Unit};
+
+/// The sources of one run's figures. A figure that needs no remark has no entry.
+pub type Sources = BTreeMap<MetricKey, Source>;
+
+/// What one figure of one run was taken from.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Source {
+    /// The tag of the load that has this figure.
+    pub load: Option<String>,
+    /// If the figure is the worst of several, the job, load or port that has it, in words.
+    pub part: Option<String>,
+    /// If the figure is a percentile of so few samples that it is their maximum, their number.
+    pub maximum_of: Option<u64>,
+}
+
+impl Source {
+    /// The words that follow the figure, as in ", the maximum of 16 reads, for storage". They are
+    /// empty if there is nothing to say.
+    pub fn remark(&self, metric: Metric) -> String {
+        let maximum = self.maximum_of.map(|count| format!(", {}", maximum_phrase(metric, count)));
+        let part = self.part.as_ref().map(|part| format!(", for {part}"));
+        maximum.into_iter().chain(part).collect()
+    }
+}
+
+/// If a percentile is the maximum of its samples in any of these runs, says so, as in "the maximum
+/// of 16 reads".
+pub fn maximum_note<'a>(
+    key: &MetricKey,
+    runs: impl IntoIterator<Item = &'a Sources>,
+) -> Option<String> {
+    let counts = runs.into_iter().filter_map(|sources| Some(sources.get(key)?.maximum_of));
+    let counts = Vec::from_iter(counts);
+    let most = counts.iter().flatten().copied().max()?;
+    let samples = counted(most, sample_noun(key.metric));
+    Some(if counts.iter().all(|&count| count == Some(most)) {
+        maximum_phrase(key.metric, most)
+    } else if counts.contains(&None) {
+        format!("in some runs the maximum of at most {samples}")
+    } else {
+        format!("the maximum of at most {samples}")
+    })
+}
+
+/// A `name` with a `note` from [`maximum_note`] after it in brackets, if there is one.
+pub fn with_note(name: impl std::fmt::Display, note: Option<&str>) -> String {
+    note.map_or_else(|| name.to_string(), |note| format!("{name} ({note})"))
+}
+
+fn maximum_phrase(metric: Metric, count: u64) -> String {
+    format!("the maximum of {}", counted(count, sample_noun(metric)))
+}
+
+fn sample_noun(metric: Metric) -> &'static str {
+    if metric.unit() == Unit::Times { "message" } else { "read" }
+}
