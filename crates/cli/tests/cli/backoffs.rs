@@ -135,6 +135,29 @@ fn an_incast_that_starts_under_anothers_pauses_is_not_blamed_for_them() {
 }
 
 #[test]
+fn senders_that_start_a_little_apart_are_one_incast_but_a_stream_of_small_messages_is_none() {
+    let staggered = |bytes| -> String {
+        let row = |k: u32| flows(16 + k..17 + k, 0, bytes, 5_000 + 500 * u64::from(k), "answers");
+        (0..32).map(row).collect()
+    };
+    let (incasts, _) = run(CLOS, &staggered(256_000), "--scheme hpcc");
+
+    let [incast] = &incasts[..] else { panic!("{incasts:?}") };
+    assert_eq!((incast.senders, incast.start_ns, incast.last_start_after_ns), (32, 5_000, 15_500));
+    assert_eq!((incast.already_slow, incast.backed_off), (0, 32));
+    assert_eq!(incast.timeliness(), Timeliness::TooLate);
+    assert_eq!(run(CLOS, &staggered(1_000), "--scheme hpcc").0, []);
+}
+
+#[test]
+fn without_an_incast_the_senders_behind_the_worst_pauses_give_the_answer() {
+    let (incasts, answer) = run(CLOS, &flows(1..6, 0, 1_000_000, 0, "five"), "--scheme hpcc");
+
+    assert_eq!(incasts, []);
+    assert!(answer.contains("0 of the 5 connections through leaf 64 port"), "{answer}");
+}
+
+#[test]
 fn under_credit_no_pause_is_needed_and_every_sender_is_held_back() {
     let (incasts, answer) = run(&[CLOS, READ].concat(), "", "--scheme credit");
 

@@ -1,7 +1,8 @@
 //! For each incast, whether its own senders backed off before it filled its queue or caused a pause.
 //!
-//! `measure/incast.rs` says which messages form an incast. Back-offs are matched to it by message
-//! id, so those of other traffic cannot count, and `incast_pauses` finds the pauses that are its own.
+//! An incast is a read, or other messages that start at the same instant (`measure/incast.rs`) or
+//! nearly so (`staggered_incasts`). Back-offs are matched to it by message id, so those of other
+//! traffic cannot count, and `incast_pauses` finds the pauses that are its own.
 
 use std::sync::Arc;
 
@@ -13,6 +14,7 @@ use serde::Serialize;
 use super::Inquiry;
 use super::incast_pauses::IncastPauses;
 use super::scene::{Scene, Span};
+use super::staggered_incasts::StaggeredIncasts;
 use crate::measure::{Loads, delivered_ns, for_each_listed_incast};
 
 /// Many senders that start to send to one host at the same time: a read, or such messages in a
@@ -27,8 +29,10 @@ pub struct Incast {
     pub priority: u8,
     /// How many hosts send in it.
     pub senders: u64,
-    /// When they start.
+    /// When the first of them starts.
     pub start_ns: u64,
+    /// When the last of its messages starts.
+    pub last_start_after_ns: u64,
     /// Until its last delivery, or until the run ended if a message was never delivered.
     pub duration_ns: u64,
     /// Whether an earlier incast to the same host was still under way when it started.
@@ -41,7 +45,7 @@ pub struct Incast {
     pub first_pause_after_ns: Option<u64>,
     /// When a packet for its receiver was first dropped for lack of buffer.
     pub first_drop_after_ns: Option<u64>,
-    /// How many senders were already held to about half their line rate or less when it started,
+    /// How many senders were already held to about half their line rate or less as they started,
     /// because their connections had been slowed during earlier messages.
     pub already_slow: u64,
     /// How many had backed off before [`Self::deadline_after_ns`], including those that were
@@ -145,8 +149,16 @@ pub(super) fn incasts(inquiry: &Inquiry, loads: &Loads) -> Result<(Vec<Incast>, 
 /// The places of the incasts to each host, in order of their start.
 pub(super) type ByReceiver = FxHashMap<u32, Vec<usize>>;
 
-/// Back-offs, each as the place of its incast, its sender and its time.
+/// Back-offs, each as the place of its incast, its sender and its time. The time is zero if the
+/// message started on a connection that was already slow.
 type Backoffs = fabric_records::Sorted<3>;
+
+/// What tells one incast's messages from another's.
+#[derive(PartialEq, Eq, Hash)]
+enum Key {
+    Read { first_id: u64, read: u64 },
+    Listed { receiver: u32, start_ns: u64 },
+}
 
 /// Finds the incasts and their back-offs. A long run's messages do not fit in memory, so they are
 /// joined with the back-offs by sorting both by message id.
@@ -159,31 +171,40 @@ fn find(scene: &Scene, loads: &Loads) -> Result<(Vec<Incast>, Backoffs), Error> 
 
     // Every listed message with an incast's receiver and start belongs to it.
     let is_listed = |message: &MessageRow| loads.owner(message.id).is_none();
-    let mut listed = FxHashMap::default();
+    let mut simultaneous = FxHashMap::default();
     for_each_listed_incast(messages, is_listed, |found| {
-        listed.insert((found.receiver, found.start_ns), (found.senders, None));
+        simultaneous.insert((found.receiver, found.start_ns), found.senders);
+    })?;
+    let simultaneous_senders =
+        |message: &MessageRow| simultaneous.get(&(message.dst, message.start_ns?)).copied();
+    let staggered = StaggeredIncasts::of(scene.records, |message| {
+        is_listed(message) && simultaneous_senders(message).is_none()
     })?;
     let has_reads = scene.summary.loads.iter().any(|load| load.kind == LoadKind::Reads);
-    if listed.is_empty() && !has_reads {
+    if simultaneous.is_empty() && staggered.is_empty() && !has_reads {
         return Ok((incasts, backoffs.pile().sort()));
     }
 
-    let mut reads = FxHashMap::default();
+    let mut places = FxHashMap::default();
     let (mut first_id, mut last_id) = (u64::MAX, 0);
     messages.for_each(|message| {
         let Some(start_ns) = message.start_ns else { return };
         // Each message of a read is from another server, so its senders are counted as they come.
-        let (place, listed_senders) = match loads.owner(message.id) {
-            Some((load, read)) if load.kind == LoadKind::Reads => {
-                (reads.entry((load.first_id, read)).or_insert(None), None)
+        let (key, listed_senders) = match (loads.owner(message.id), simultaneous_senders(message)) {
+            (Some((load, read)), _) if load.kind == LoadKind::Reads => {
+                (Key::Read { first_id: load.first_id, read }, None)
             }
-            Some(_) => return,
-            None => match listed.get_mut(&(message.dst, start_ns)) {
-                Some((senders, place)) => (place, Some(*senders)),
-                None => return,
-            },
+            (Some(_), _) => return,
+            (None, Some(senders)) => {
+                (Key::Listed { receiver: message.dst, start_ns }, Some(senders))
+            }
+            (None, None) => {
+                let Some(found) = staggered.containing(message) else { return };
+                let start_ns = found.starts.from_ns;
+                (Key::Listed { receiver: message.dst, start_ns }, Some(found.senders))
+            }
         };
-        let place = *place.get_or_insert_with(|| {
+        let place = *places.entry(key).or_insert_with(|| {
             let MessageRow { dst: receiver, priority, ref tag, .. } = *message;
             let tag = tag.clone();
             incasts.push(Incast { tag, receiver, priority, start_ns, ..Incast::default() });
@@ -191,11 +212,13 @@ fn find(scene: &Scene, loads: &Loads) -> Result<(Vec<Incast>, Backoffs), Error> 
         });
         let incast = &mut incasts[place];
         let until_ns = incast.span().until_ns.max(end_of(delivered_ns(message)));
+        let last_start_ns = start_ns.max(incast.start_ns + incast.last_start_after_ns);
         incast.start_ns = incast.start_ns.min(start_ns);
+        incast.last_start_after_ns = last_start_ns - incast.start_ns;
         incast.duration_ns = until_ns - incast.start_ns;
         incast.senders = listed_senders.unwrap_or(incast.senders + 1);
         (first_id, last_id) = (first_id.min(message.id), last_id.max(message.id));
-        by_id.push([message.id, MESSAGE, place as u64, message.src.into()]);
+        by_id.push([message.id, MESSAGE, place as u64, start_ns]);
     })?;
     backoffs.for_each(|backoff| {
         if (first_id..=last_id).contains(&backoff.id) {
@@ -205,10 +228,11 @@ fn find(scene: &Scene, loads: &Loads) -> Result<(Vec<Incast>, Backoffs), Error> 
 
     let mut joined = backoffs.pile();
     for (message, backoff) in by_id.sort().iter().tuple_windows() {
-        if let ([id, MESSAGE, place, sender], [same_id, BACKOFF, at_ns, _]) = (message, backoff)
+        if let ([id, MESSAGE, place, start_ns], [same_id, BACKOFF, at_ns, sender]) =
+            (message, backoff)
             && id == same_id
         {
-            joined.push([place, sender, at_ns]);
+            joined.push([place, sender, if at_ns > start_ns { at_ns } else { 0 }]);
         }
     }
     Ok((incasts, joined.sort()))

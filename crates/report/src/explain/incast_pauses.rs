@@ -130,8 +130,10 @@ impl Matcher<'_> {
         let messages = places.map_or(&[][..], |_| flow.during(span));
         let incast_of = move |message: &MessageRow| {
             let (places, start_ns) = (places?, message.start_ns?);
-            let found = places.binary_search_by_key(&start_ns, |&it| self.incasts[it].start_ns);
-            Some(places[found.ok()?])
+            let started = places.partition_point(|&it| self.incasts[it].start_ns <= start_ns);
+            let latest = *places[..started].last()?;
+            let incast = &self.incasts[latest];
+            (start_ns - incast.start_ns <= incast.last_start_after_ns).then_some(latest)
         };
         messages.iter().filter_map(move |message| incast_of(message.row)).dedup()
     }

@@ -15,6 +15,7 @@ mod incast;
 mod incast_pauses;
 mod journey;
 mod scene;
+mod staggered_incasts;
 
 use std::collections::BTreeMap;
 

@@ -11,7 +11,7 @@ use crate::Samples;
 use crate::units::Fairness;
 
 /// The fewest different senders that make an incast out of messages that no read ties together.
-const INCAST_SOURCES_MIN: usize = 8;
+pub const INCAST_SOURCES_MIN: usize = 8;
 
 /// The sums from which Jain's index of some throughputs follows.
 #[derive(Clone, Copy, Default)]

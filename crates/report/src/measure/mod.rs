@@ -13,7 +13,7 @@ mod worst;
 use fabric_records::{Error, MessageRow, NodeRow, Outcome, Run, Status, Summary};
 
 pub use congestion::{Congestion, LimitReached, PeakBuffer};
-pub(crate) use incast::{Shares, for_each_listed_incast, throughput};
+pub(crate) use incast::{INCAST_SOURCES_MIN, Shares, for_each_listed_incast, throughput};
 pub(crate) use operations::Loads;
 pub(crate) use paused_share::paused_shares;
 pub use throughput::Throughput;

@@ -29,7 +29,7 @@ pub fn section(comparison: &Comparison) -> Option<Section> {
             }
         }
         p.caption {
-            "A row is one read, or messages from 8 or more hosts that start together for one host. \
+            "A row is one read, or messages from 8 or more hosts that start at about the same time for one host. \
             Its times are counted from its own start. A sender has backed off once its rate, its \
             window or its grants hold it to about half its line rate or less, and it was in time if \
             that came before the incast's queue filled, its first pause and its first drop. \
