@@ -14,6 +14,10 @@ pub const CONFIDENCE: f64 = 0.95;
 /// Figures whose ratio is closer to 1 than this are level: nobody buys a fabric for that.
 const LEVEL_WITHIN: f64 = 0.01;
 
+/// With few seeds Student's t is very large, and its exponential can reach any size. An interval that
+/// reaches beyond this many times the larger figure only shows that the seeds set no upper limit.
+const MAX_INTERVAL_FACTOR: f64 = 10.0;
+
 /// A scheme against the leader, on one metric.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Gap {
@@ -29,7 +33,7 @@ pub struct Gap {
     /// The leader's.
     pub leader: Figure,
     /// The confidence interval of the first less the second. One seed gives none, and nor do
-    /// figures that are infinite.
+    /// figures that are infinite. Its upper end is infinite if the seeds are too few to set one.
     pub interval: Option<[Figure; 2]>,
     /// Where the scheme stands.
     pub lead: Lead,
@@ -70,9 +74,14 @@ impl Gap {
         let ratios: Vec<_> = pairs.map(|(&a, &b)| log(metric, a) - log(metric, b)).collect();
         let (interval, is_one_sided) = match student_interval(&ratios, family) {
             Some([low, high]) => {
-                let base = leader + floor(metric);
-                let difference = |ratio: f64| Figure((base * ratio.exp_m1()).max(-leader));
-                (Some([low, high].map(difference)), low > 0.0 || high < 0.0)
+                let [least, most] = [low, high]
+                    .map(|ratio| (leader + (leader + floor(metric)) * ratio.exp_m1()).max(0.0));
+                let most = match ceiling(metric) {
+                    Some(ceiling) => most.min(ceiling),
+                    None if most > MAX_INTERVAL_FACTOR * figure.max(leader) => f64::INFINITY,
+                    None => most,
+                };
+                (Some([least, most].map(|end| Figure(end - leader))), low > 0.0 || high < 0.0)
             }
             // Never finishing is no matter of luck if it befalls the same scheme on every seed.
             None => {
@@ -105,11 +114,16 @@ impl Gap {
     pub(crate) fn by(&self) -> String {
         let show = |Figure(figure)| show(self.metric.unit(), figure);
         let signed = |it: Figure| match it.0 {
-            f64::INFINITY => "any amount".to_owned(),
             ..0.0 => show(it),
             // A zero may be negative.
             figure => format!("+{}", show(Figure(figure.abs()))),
         };
+        if let Some([low, Figure(f64::INFINITY)]) = self.interval {
+            return match low.0 > 0.0 {
+                true => format!(" (by {} or more)", signed(low)),
+                false => " (too few seeds for an interval)".to_owned(),
+            };
+        }
         match self.interval.map(|ends| ends.map(signed)) {
             Some([low, high]) if low == high => format!(" (by {low})"),
             Some([low, high]) => format!(" (by {low} to {high})"),
@@ -138,6 +152,12 @@ pub(crate) fn typical(metric: Metric, figures: &[f64]) -> f64 {
 
 pub(super) fn log(metric: Metric, figure: f64) -> f64 {
     (figure + floor(metric)).ln()
+}
+
+/// The most that a metric can be, if it has such a limit.
+fn ceiling(metric: Metric) -> Option<f64> {
+    use Metric::*;
+    matches!(metric, PausedShare | PausedShareMax | Fairness | FairnessMin).then_some(1.0)
 }
 
 /// An amount too small to matter, which is added before logarithms to a metric whose ideal is

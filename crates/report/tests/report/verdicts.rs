@@ -229,3 +229,20 @@ fn seeds_that_change_nothing_are_not_passed_off_as_evidence() {
     assert_eq!(same.standings[1].gaps[0].finding(), "6 ms against 5 ms (by +1 ms)");
     assert_eq!(judge([reads("a", &[5.0; 3]), reads("b", &[6.0, 6.0, 6.1])], &[]).notes, [""; 0]);
 }
+
+#[test]
+fn two_seeds_give_no_interval_beyond_what_is_possible_or_means_anything() {
+    let paused = |trials: Vec<Trial>, shares: [f64; 2]| {
+        let pairs = trials.into_iter().zip(shares);
+        pairs.flat_map(|(it, share)| with(vec![it], Metric::PausedShare, share)).collect()
+    };
+    let steady = paused(reads("steady", &[5.0, 5.0]), [0.0, 0.0]);
+    let verdict = judge([steady, paused(reads("erratic", &[6.0, 20.0]), [0.002, 0.3])], &[]);
+
+    let [reads, pauses] = &verdict.standings[1].gaps[..] else {
+        panic!("two metrics are compared")
+    };
+    assert_eq!(reads.finding(), "11 ms against 5 ms (too few seeds for an interval)");
+    assert_eq!(reads.interval.unwrap()[1], Figure(f64::INFINITY));
+    assert_eq!(pauses.interval, Some([Figure(0.0), Figure(1.0)]));
+}
