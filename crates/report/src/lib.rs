@@ -35,7 +35,7 @@ pub use comparable::comparable_groups;
 pub use comparison::{Column, Comparison, Seed, SetupOf};
 pub use fabric_scenario::{Better, Metric, MetricKey, Requirement, Unit};
 pub use metrics::{Figure, Metrics, show};
-pub use page::{Sweep, SweepRun};
+pub use page::{Sweep, SweepRun, SweepSummary};
 pub use phrases::counted;
 pub use render::nccl_tests;
 pub use samples::Samples;

@@ -3,16 +3,28 @@
 
 const ROWS_PER_PAGE = 50;
 
-// A column has a heading, what a run shows in it, and the number by which that sorts.
+function bestCell(_, point, isBest) {
+  if (!isBest) return "";
+  return point.meets ? "★" : "nearest miss";
+}
+
+function requirementsCell(_, point) {
+  const title = point.misses.map((metric) => titles[metric]).join(", ");
+  return element("b", { className: point.meets ? "good" : "bad", title }, point.meets ? "✓ pass" : "✗ fail");
+}
+
+// A column has a heading, what a run shows in it, and the number by which that sorts. Both are also
+// given the run's point, and whether that is among the best.
 const columns = [
-  { heading: "best", cell: (_, isBest) => (isBest ? "★" : ""), rank: (_, isBest) => (isBest ? 0 : 1) },
+  { heading: "best", cell: bestCell, rank: (_, point, isBest) => (isBest ? 0 : point.meets ? 1 : 2) },
+  ...(hasRequirements ? [{ heading: "requirements", cell: requirementsCell, rank: (_, point) => (point.meets ? 0 : 1 + point.misses.length) }] : []),
   { heading: "scheme", cell: (run) => schemeLabel(run.scheme, data.schemes[run.scheme]), rank: (run) => run.scheme },
   ...data.settings.map(({ key, values }, i) => ({ heading: key, cell: (run) => values[run.values[i]], rank: (run) => run.values[i] })),
   { heading: "seed", cell: (run) => run.seed, rank: (run) => Number(run.seed) },
   { heading: "status", cell: (run) => run.trouble ?? "finished", rank: (run) => (run.trouble === null ? 1 : 0) },
-  ...data.metrics.map(({ title, unit }, i) => ({
-    heading: title,
-    cell: (run) => show(unit, number(run.figures[i])),
+  ...data.metrics.map((metric, i) => ({
+    heading: titleWithNote(metric),
+    cell: (run) => show(metric.unit, number(run.figures[i])),
     rank: (run) => number(run.figures[i]) ?? Infinity,
   })),
 ];
@@ -27,7 +39,7 @@ function headingOf(column) {
 function showRuns(changes) {
   const { column, direction, page } = Object.assign(view, changes);
   const { chosen, front } = selection();
-  const rows = (byId("only-best").checked ? [...front] : chosen).flatMap((point) => point.runs.map((run) => [run, front.has(point)]));
+  const rows = (byId("only-best").checked ? [...front] : chosen).flatMap((point) => point.runs.map((run) => [run, point, front.has(point)]));
   rows.sort((a, b) => direction * (column.rank(...a) - column.rank(...b) || 0));
   const [first, end] = [page * ROWS_PER_PAGE, Math.min(rows.length, (page + 1) * ROWS_PER_PAGE)];
   const rowOf = (row) => element("tr", {}, ...columns.map(({ cell }) => element("td", {}, cell(...row))));

@@ -4,14 +4,19 @@
 const mean = (values) => values.reduce((a, b) => a + b) / values.length;
 const capital = (text) => text[0].toUpperCase() + text.slice(1);
 
-// A point is a scheme with one choice of settings, averaged over its seeds.
-const points = [...Map.groupBy(data.runs, (run) => `${run.scheme} ${run.values}`).values()].map((runs) => {
-  const average = (_, metric) => {
+const hasRequirements = data.required.length > 0;
+
+// A point is a scheme with one choice of settings. The worst seed decides a requirement, so that is
+// the figure of a metric that has one. Other metrics are averaged. The points come best first.
+const points = data.points.map((point) => {
+  const [runs, limits] = [point.runs.map((index) => data.runs[index]), new Map(point.limits)];
+  const figureOf = ({ better }, metric) => {
     const figures = runs.map((run) => number(run.figures[metric])).filter((figure) => figure !== null);
-    return figures.length > 0 ? mean(figures) : null;
+    const worst = better === "lower" ? most : least;
+    return figures.length > 0 ? (limits.has(metric) ? worst : mean)(figures) : null;
   };
   const { scheme, values } = runs[0];
-  return { scheme, values, runs, figures: data.metrics.map(average), isWhole: runs.every((run) => run.trouble === null) };
+  return { ...point, scheme, values, runs, limits, figures: data.metrics.map(figureOf), isWhole: runs.every((run) => run.trouble === null) };
 });
 
 const varies = (metric) => points.some((point) => point.figures[metric] !== points[0].figures[metric]);
@@ -30,9 +35,10 @@ function preferred(names, taken) {
 }
 
 const titles = data.metrics.map((metric) => metric.title);
-const speed = preferred(["read_p99", "collective_time", "slowdown_p99"]);
-fill(byId("up"), titles, speed);
-fill(byId("across"), titles, preferred(["paused_share", "bus_bandwidth", "peak_buffer"], speed));
+const titleWithNote = ({ title, note }) => (note === null ? title : `${title} (${note})`);
+const up = preferred([...data.required, "read_p99", "collective_time", "slowdown_p99"]);
+fill(byId("up"), titles, up);
+fill(byId("across"), titles, preferred([...data.required, "paused_share", "bus_bandwidth", "peak_buffer"], up));
 fill(byId("against"), data.settings.map((setting) => setting.key), 0);
 const filters = data.settings.map((setting) => {
   const select = fill(element("select"), ["all", ...setting.values], 0);
@@ -40,16 +46,20 @@ const filters = data.settings.map((setting) => {
   return select;
 });
 
-// The points that the controls let through, and those of them on the Pareto front.
+// The points that the controls let through, and the best of them. Those are the Pareto front of the
+// points that meet the requirements, or the nearest miss if there are none.
 function selection() {
   const [shown, only] = [data.schemes.map((_, place) => isShown(place)), filters.map((select) => select.value - 1)];
   const chosen = points.filter((point) => shown[point.scheme] && only.every((value, i) => value < 0 || value === point.values[i]));
   const metrics = [byId("across"), byId("up")].map((select) => Number(select.value));
-  return { chosen, metrics, front: paretoFront(chosen, metrics) };
+  const passing = chosen.filter((point) => point.meets);
+  const isMiss = hasRequirements && passing.length === 0;
+  const front = isMiss ? new Set(chosen.filter((point) => point.isWhole).slice(0, 1)) : paretoFront(passing, metrics);
+  return { chosen, metrics, front, isMiss };
 }
 
 function paretoFront(candidates, metrics) {
-  const ranked = candidates.filter((point) => point.isWhole && metrics.every((metric) => Number.isFinite(point.figures[metric])));
+  const ranked = candidates.filter((point) => metrics.every((metric) => Number.isFinite(point.figures[metric])));
   const cost = (point) => metrics.map((metric) => point.figures[metric] * (data.metrics[metric].better === "lower" ? 1 : -1));
   const costs = ranked.map((point) => [...cost(point), point]).sort((a, b) => a[0] - b[0] || a[1] - b[1]);
   const front = new Set();
@@ -65,18 +75,39 @@ function paretoFront(candidates, metrics) {
 
 function describe(point, metrics) {
   const settings = data.settings.map((setting, i) => `${setting.key} = ${setting.values[point.values[i]]}`);
-  const figures = metrics.map((m) => `${data.metrics[m].title}: ${show(data.metrics[m].unit, point.figures[m])}`);
-  return [data.schemes[point.scheme], ...settings, ...figures];
+  const figures = metrics.map((m) => `${titleWithNote(data.metrics[m])}: ${show(data.metrics[m].unit, point.figures[m])}`);
+  const misses = point.misses.length > 0 ? [`fails on ${point.misses.map((m) => titles[m]).join(", ")}`] : [];
+  return [data.schemes[point.scheme], ...settings, ...figures, ...misses];
 }
 
+// `lines` draws the metric's requirements across the plot, given which axis this is.
 function metricAxis(metric, chosen) {
-  const { title, unit, better } = data.metrics[metric];
+  const { title, note, unit, better } = data.metrics[metric];
   const scale = scaleFor(unit, chosen.map((point) => point.figures[metric]));
-  return { scale, of: (point) => scale.of(point.figures[metric]), title: `${title} (${scale.name}), ${better} is better` };
+  const limits = new Set(chosen.map((point) => point.limits.get(metric)).filter((limit) => limit !== undefined));
+  const lines = (own, other) => [...limits].map((limit) => ({
+    type: "line",
+    [`${own}0`]: scale.of(limit),
+    [`${own}1`]: scale.of(limit),
+    [`${other}ref`]: "paper",
+    [`${other}0`]: 0,
+    [`${other}1`]: 1,
+    line: { color: BAD, width: 1.5, dash: "dash" },
+    label: { text: plain(`required: ${show(unit, limit)}`), textposition: "middle", yanchor: own === "y" ? "top" : "bottom", font: { color: BAD, size: 11 } },
+  }));
+  // A line at the very edge of a plot is easy to miss, so the axis goes a little beyond it.
+  const include = [...limits].flatMap((limit) => {
+    const shown = [limit, ...chosen.map((point) => point.figures[metric]).filter(Number.isFinite)];
+    const room = 0.08 * (most(shown) - least(shown));
+    return [limit - room, limit + room].map(scale.of);
+  });
+  const label = `${title} (${scale.name})${note === null ? "" : `, ${note}`}, ${better} is better`;
+  return { scale, of: (point) => scale.of(point.figures[metric]), title: plain(label), lines, range: { autorangeoptions: { include } } };
 }
 
 const BEST_LISTED = 10;
 const STAR = { symbol: "star", size: 14, line: { color: INK, width: 1 } };
+const bestMarker = (isMiss) => (isMiss ? { ...STAR, symbol: "diamond" } : STAR);
 
 function marks(some, x, y, metrics, marker) {
   return {
@@ -94,25 +125,27 @@ const byScheme = (some) => [...Map.groupBy(some, (point) => point.scheme)];
 
 painters.push(function tradeOffs() {
   if (data.metrics.length === 0) return [];
-  const { chosen, metrics, front } = selection();
+  const { chosen, metrics, front, isMiss } = selection();
   const [x, y] = metrics.map((metric) => metricAxis(metric, chosen));
   const unseen = chosen.filter((point) => x.of(point) === null || y.of(point) === null).length;
   byId("front-count").textContent =
-    `On the front: ${front.size} of ${chosen.length}.` + (unseen > 0 ? ` Not drawn, for want of a finite figure: ${unseen}.` : "");
+    (isMiss ? "No point that is shown meets the requirements." : `On the front: ${front.size} of ${chosen.length}.`) +
+    (unseen > 0 ? ` Not drawn, for want of a finite figure: ${unseen}.` : "");
   byId("best").replaceChildren(...[...front].slice(0, BEST_LISTED).map((point) => {
     const [label, ...facts] = describe(point, metrics);
-    return element("li", {}, schemeLabel(point.scheme, label), ` · ${facts.join(" · ")}`);
+    return element("li", {}, isMiss ? "Nearest miss: " : "", schemeLabel(point.scheme, label), ` · ${facts.join(" · ")}`);
   }), ...(front.size > BEST_LISTED ? [element("li", {}, "The table of runs has the rest.")] : []));
   const draw = (some, marker) => marks(some, x.of, y.of, metrics, marker);
   const size = chosen.length > 500 ? 4 : 9;
   const clouds = byScheme(chosen.filter((point) => point.isWhole)).map(([scheme, some]) => ({
-    ...draw(some, { color: colour(scheme), size, opacity: 0.6 }),
+    ...draw(some, { color: colour(scheme), size, opacity: 0.7, symbol: some.map((point) => (point.meets ? "circle" : "circle-open")) }),
     name: plain(data.schemes[scheme]),
     showlegend: true,
   }));
   const crosses = draw(chosen.filter((point) => !point.isWhole), { symbol: "x", size });
-  const stars = { ...draw([...front], STAR), uid: "front", mode: "lines+markers", line: { color: SOFT, width: 1, dash: "dot" } };
-  return [[byId("front"), [...clouds, crosses, stars], { xaxis: axis(x.title), yaxis: axis(y.title) }]];
+  const stars = { ...draw([...front], bestMarker(isMiss)), uid: "front", mode: "lines+markers", line: { color: SOFT, width: 1, dash: "dot" } };
+  const shapes = [...x.lines("x", "y"), ...y.lines("y", "x")];
+  return [[byId("front"), [...clouds, crosses, stars], { xaxis: axis(x.title, x.range), yaxis: axis(y.title, y.range), shapes }]];
 });
 
 // A scheme's median and range of one metric, at each value of a setting.
@@ -138,23 +171,23 @@ function trend(scheme, some, setting, metric, scale) {
 
 painters.push(function* metricsAgainstSettings() {
   if (data.settings.length === 0) return;
-  const { chosen, front } = selection();
+  const { chosen, front, isMiss } = selection();
   const setting = Number(byId("against").value);
   const { key, values } = data.settings[setting];
   const tickvals = [...values.keys()].filter((place) => place % Math.ceil(values.length / 8) === 0);
   const ticks = { tickvals, ticktext: tickvals.map((place) => plain(values[place])), range: [-0.5, values.length - 0.5] };
-  const heading = (metric) => [capital(titles[metric]), element("small", {}, ` ${data.metrics[metric].better} is better`)];
+  const heading = (metric) => [capital(titleWithNote(data.metrics[metric])), element("small", {}, ` ${data.metrics[metric].better} is better`)];
   const plots = panels(byId("metric-plots"), varying.map(heading));
   for (const [i, metric] of varying.entries()) {
-    const { scale, of } = metricAxis(metric, chosen);
+    const { scale, of, lines, range } = metricAxis(metric, chosen);
     const draw = (some, marker) => marks(some, (point) => point.values[setting], of, [metric], marker);
     const trends = byScheme(chosen).map(([scheme, some]) => trend(scheme, some, setting, metric, scale));
     const crosses = draw(chosen.filter((point) => !point.isWhole), { symbol: "x" });
-    const layout = { showlegend: false, xaxis: axis(plain(key), ticks), yaxis: axis(`${titles[metric]} (${scale.name})`) };
-    yield [plots[i], [...trends, crosses, draw([...front], { ...STAR, size: 11 })], layout];
+    const layout = { showlegend: false, xaxis: axis(plain(key), ticks), yaxis: axis(plain(`${titles[metric]} (${scale.name})`), range), shapes: lines("y", "x") };
+    yield [plots[i], [...trends, crosses, draw([...front], { ...bestMarker(isMiss), size: 11 })], layout];
   }
 });
 
-const constant = data.metrics.flatMap(({ title, unit }, metric) =>
-  varying.includes(metric) ? [] : [`${title}, ${show(unit, points[0].figures[metric])}`]);
+const constant = data.metrics.flatMap((heading, metric) =>
+  varying.includes(metric) ? [] : [`${titleWithNote(heading)}, ${show(heading.unit, points[0].figures[metric])}`]);
 if (constant.length > 0) byId("constant").textContent = `The same at every point: ${constant.join("; ")}.`;

@@ -7,7 +7,7 @@ use fabric_engine::{CheckpointFolder, Checkpoints, Placement, Watch, run_with_ch
 use fabric_model::Experiment;
 use fabric_records::{Records, Run, Summary};
 use fabric_report::measure::has_records;
-use fabric_report::{Metrics, Setup, Sources, Trial};
+use fabric_report::{Metrics, Requirement, Setup, Sources, Trial};
 use fabric_scenario::Scenario;
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,9 @@ pub struct Measured {
     /// What those figures were taken from.
     #[serde(default)]
     pub sources: Sources,
+    /// What its scenario requires, so that it can be judged where the scenario is not at hand.
+    #[serde(default)]
+    pub requirements: Vec<Requirement>,
     /// The promises that it broke, by name.
     #[serde(default)]
     pub broken_promises: Vec<String>,
@@ -105,18 +108,20 @@ impl Measured {
     /// Measures and checks a run folder.
     pub fn of(run: &Run) -> Result<Self, Error> {
         let records = has_records(run)?.then(|| Records::read(run)).transpose()?;
+        let setup = Setup::of(run).ok();
         let ((metrics, sources), broken_promises) = match &records {
             Some(records) => (
-                Metrics::of(&run.summary, records, Setup::of(run).ok().as_ref())?,
+                Metrics::of(&run.summary, records, setup.as_ref())?,
                 check_records(run, records)?.broken(),
             ),
             None => Default::default(),
         };
-        Ok(Self { summary: run.summary.clone(), metrics, sources, broken_promises })
+        let requirements = setup.map(|setup| setup.requirements).unwrap_or_default();
+        Ok(Self { summary: run.summary.clone(), metrics, sources, requirements, broken_promises })
     }
 
     pub(crate) fn trial(&self) -> Trial {
-        let Self { summary, metrics, sources, broken_promises } = self.clone();
+        let Self { summary, metrics, sources, broken_promises, .. } = self.clone();
         Trial::new(&summary, metrics, sources, broken_promises)
     }
 

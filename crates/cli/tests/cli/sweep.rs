@@ -162,3 +162,24 @@ fn a_sweep_does_not_leave_an_earlier_ones_verdicts_beside_its_table() {
     desk.call("sweep scenario.toml --set reads.0.bytes=8KiB --out o").exits(0);
     assert!(!desk.path("o/verdicts.json").exists());
 }
+
+#[test]
+fn the_terminal_leads_with_the_points_that_meet_the_requirements() {
+    let desk = Desk::with_scenario(INCAST);
+    let sweep = |limit: &str| {
+        let flags = "--scheme pfc-only --vary reads.bytes=40kB,10kB,900kB --threads 2 --out out";
+        let required = format!("--set requirements.storage.read_max={limit}");
+        desk.call(&format!("sweep scenario.toml {flags} {required}")).exits(0).stdout
+    };
+    let printed = sweep("100us");
+    let headline = printed.lines().next().unwrap();
+    assert!(
+        headline.starts_with("2 of 3 points meet") && headline.ends_with("=10kB."),
+        "{printed}"
+    );
+    assert_eq!(column(&desk, "requirements"), ["pass", "pass", "fail"]);
+    assert_eq!(column(&desk, "storage.read_max"), column(&desk, "read_max"));
+
+    let printed = sweep("1us");
+    assert!(printed.contains("The nearest miss is pfc-only with reads.bytes=10kB."), "{printed}");
+}

@@ -31,6 +31,7 @@ fn result(bundle: &str) -> RunResult {
         summary,
         metrics: Default::default(),
         sources: Default::default(),
+        requirements: Vec::new(),
         broken_promises: Vec::new(),
     };
     RunResult { bundle: Hash::of(bundle.as_bytes()), measured }

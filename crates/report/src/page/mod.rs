@@ -9,8 +9,10 @@ mod first_screen;
 mod plots;
 mod report;
 mod sweep;
+mod sweep_points;
 mod why;
 
 pub(crate) use document::prepare;
 pub use report::html;
 pub use sweep::{Sweep, SweepRun};
+pub use sweep_points::SweepSummary;

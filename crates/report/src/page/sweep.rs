@@ -1,14 +1,16 @@
-//! The page of a sweep: each metric against the swept settings, and the best trade-offs.
+//! The page of a sweep: which points meet the requirements, the best trade-offs, and each metric
+//! against the swept settings.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use fabric_model::units::{Bytes, Duration, Rate};
 use maud::{Markup, html};
 use serde::Serialize;
 
 use super::document::{document, navigation};
+use super::sweep_points::{Point, SweepSummary, decisive_metrics};
 use crate::phrases::counted;
-use crate::{Better, Figure, Metric, Metrics, Unit};
+use crate::{Better, Figure, Metric, MetricKey, Metrics, Requirement, Sources, Unit, maximum_note};
 
 /// The runs of a sweep or a search.
 #[derive(Clone, Debug, Default)]
@@ -35,6 +37,10 @@ pub struct SweepRun {
     pub trouble: Option<String>,
     /// Its figures, if it has any.
     pub metrics: Metrics,
+    /// What those figures were taken from.
+    pub sources: Sources,
+    /// What its scenario requires, which a sweep may vary too.
+    pub requirements: Vec<Requirement>,
 }
 
 #[derive(Serialize)]
@@ -43,6 +49,21 @@ struct Data<'a> {
     settings: Vec<Setting<'a>>,
     metrics: Vec<Heading>,
     runs: Vec<Row<'a>>,
+    /// Best first.
+    points: Vec<PointRow>,
+    /// The metrics that have requirements, most decisive first.
+    required: Vec<MetricKey>,
+}
+
+#[derive(Serialize)]
+struct PointRow {
+    /// Indices into the runs.
+    runs: Vec<usize>,
+    meets: bool,
+    /// The index of each metric that has a requirement, and its limit.
+    limits: Vec<(usize, f64)>,
+    /// The indices of the metrics whose requirements it does not meet.
+    misses: Vec<usize>,
 }
 
 #[derive(Serialize)]
@@ -53,8 +74,10 @@ struct Setting<'a> {
 
 #[derive(Serialize)]
 struct Heading {
-    name: Metric,
-    title: &'static str,
+    name: MetricKey,
+    title: String,
+    /// Says so if it is a percentile that is the maximum of its samples.
+    note: Option<String>,
     unit: Unit,
     better: Better,
 }
@@ -114,16 +137,25 @@ fn size(value: &str) -> Option<f64> {
 impl Sweep {
     /// The page, which needs no other file.
     pub fn html(&self) -> String {
-        let data = self.data();
+        let points = self.points();
+        let data = self.data(&points);
         let scripts =
             [include_str!("../../web/sweep.js"), include_str!("../../web/sweep-table.js")];
-        document(&self.title, &data.schemes, &self.body(&data), &data, &scripts)
+        document(
+            &self.title,
+            &data.schemes,
+            &self.body(&data, self.summary_of(&points)),
+            &data,
+            &scripts,
+        )
     }
 
-    fn data(&self) -> Data<'_> {
+    fn data(&self, points: &[Point]) -> Data<'_> {
+        let required = decisive_metrics(points);
         let is_measured =
-            |metric: &Metric| self.runs.iter().any(|run| run.metrics.get(*metric).is_some());
-        let metrics: Vec<_> = Metric::ALL.iter().copied().filter(is_measured).collect();
+            |key: &MetricKey| self.runs.iter().any(|run| run.metrics.get(key).is_some());
+        let measured = Metric::ALL.iter().copied().map(MetricKey::from).filter(is_measured);
+        let metrics = Vec::from_iter(BTreeSet::from_iter(measured.chain(required.clone())));
         let mut schemes = Words::default();
         let of_setting = |index| self.runs.iter().filter_map(move |run| run.values.get(index));
         let words = |index| Words::from_iter(of_setting(index).map(String::as_str)).sorted();
@@ -136,29 +168,40 @@ impl Sweep {
                 seed: run.seed.to_string(),
                 values: values.iter_mut().zip(written).map(|(all, one)| all.place(one)).collect(),
                 trouble: run.trouble.as_deref(),
-                figures: metrics
-                    .iter()
-                    .map(|&metric| run.metrics.get(metric).map(rounded))
-                    .collect(),
+                figures: metrics.iter().map(|key| run.metrics.get(key).map(rounded)).collect(),
             });
         }
-        let heading = |name: Metric| Heading {
-            name,
-            title: name.title(),
-            unit: name.unit(),
-            better: name.better(),
+        let heading = |key: &MetricKey| Heading {
+            name: key.clone(),
+            title: key.title(),
+            note: maximum_note(key, self.runs.iter().map(|run| &run.sources)),
+            unit: key.metric.unit(),
+            better: key.metric.better(),
+        };
+        let index_of = |requirement: &Requirement| {
+            metrics.binary_search(&requirement.key()).expect("every required metric is shown")
+        };
+        let point_row = |point: &Point| PointRow {
+            runs: point.runs.clone(),
+            meets: point.meets_requirements(),
+            limits: (point.assessments.iter())
+                .map(|it| (index_of(&it.requirement), it.requirement.limit))
+                .collect(),
+            misses: point.misses().map(|it| index_of(&it.requirement)).collect(),
         };
         Data {
             schemes: schemes.in_order,
             settings: (self.settings.iter().zip(values))
                 .map(|(key, values)| Setting { key, values: values.in_order })
                 .collect(),
-            metrics: metrics.into_iter().map(heading).collect(),
+            metrics: metrics.iter().map(heading).collect(),
             runs,
+            points: points.iter().map(point_row).collect(),
+            required,
         }
     }
 
-    fn body(&self, data: &Data) -> Markup {
+    fn body(&self, data: &Data, summary: Option<SweepSummary>) -> Markup {
         let troubled = self.runs.iter().filter(|run| run.trouble.is_some()).count() as u64;
         let sections = [("trade-offs", "Trade-offs"), ("metrics", "Metrics"), ("runs", "Runs")];
         html! {
@@ -174,6 +217,7 @@ impl Sweep {
                             " · " code { (setting.key) } ", " (counted(setting.values.len() as u64, "value"))
                         }
                     }
+                    @if let Some(summary) = &summary { (requirements(summary)) }
                     @if troubled > 0 {
                         aside {
                             "Incomplete, deadlocked or with a broken promise: " (counted(troubled, "run")) ". A point with such a run is \
@@ -182,13 +226,13 @@ impl Sweep {
                     }
                     div.controls #filters {}
                 }
-                (trade_offs())
+                (trade_offs(summary.is_some()))
                 section #metrics {
                     h2 { "Each metric against the settings" }
                     div.controls { label { "Against " select #against {} } }
                     p.caption {
                         "A line joins a scheme's medians over the other settings, and a bar spans \
-                        their range. Stars are the best trade-offs from above."
+                        their range. The points that are singled out above are marked here too."
                     }
                     div.panels #metric-plots {}
                     p.caption #constant {}
@@ -199,7 +243,17 @@ impl Sweep {
     }
 }
 
-fn trade_offs() -> Markup {
+fn requirements(summary: &SweepSummary) -> Markup {
+    html! {
+        div #summary {
+            p.headline { (summary.headline) }
+            ul { @for finding in &summary.findings { li { (finding) } } }
+            @for remark in &summary.remarks { p.caption { (remark) } }
+        }
+    }
+}
+
+fn trade_offs(has_requirements: bool) -> Markup {
     html! {
         section #trade-offs {
             h2 { "The best trade-offs" }
@@ -209,8 +263,16 @@ fn trade_offs() -> Markup {
             }
             div.plot.tall #front {}
             p.caption {
-                "A point is a scheme with one choice of settings, averaged over its seeds. Stars \
-                mark the Pareto front: no other point is as good in both metrics and better in one. "
+                "A point is a scheme with one choice of settings. "
+                @if has_requirements {
+                    "It shows its worst seed for a metric that has a requirement, and otherwise the \
+                    mean. Dashed lines are the requirements, and a hollow point misses at least one. \
+                    Stars mark the Pareto front among the points that meet them all. If none does, \
+                    a diamond marks the nearest miss. "
+                } @else {
+                    "It is averaged over its seeds. Stars mark the Pareto front: no other point is \
+                    as good in both metrics and better in one. "
+                }
                 span #front-count {}
             }
             ul #best {}

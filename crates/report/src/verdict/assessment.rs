@@ -3,8 +3,7 @@
 use fabric_scenario::{Better, Requirement};
 use serde::Serialize;
 
-use super::Trial;
-use crate::{Figure, Source, show};
+use crate::{Figure, Metrics, Source, Sources, show};
 
 /// One scheme against one requirement. Its worst seed decides, since nobody gets to choose the
 /// hash that their fabric draws.
@@ -39,19 +38,22 @@ pub enum Mark {
 }
 
 impl Assessment {
-    pub(super) fn of(requirement: &Requirement, trials: &[&Trial]) -> Self {
+    /// Judges the figures of one run for each seed.
+    pub(crate) fn of(requirement: &Requirement, runs: &[(&Metrics, &Sources)]) -> Self {
         let key = requirement.key();
-        let figures: Vec<_> =
-            trials.iter().filter_map(|trial| Some((trial.metrics.get(&key)?, trial))).collect();
+        let figures: Vec<_> = runs
+            .iter()
+            .filter_map(|(metrics, sources)| Some((metrics.get(&key)?, sources)))
+            .collect();
         let seeds_met = figures.iter().filter(|(it, _)| requirement.is_met_by(*it)).count();
         let worst = figures
             .iter()
             .min_by(|a, b| requirement.margin(a.0).total_cmp(&requirement.margin(b.0)));
-        let source = worst.and_then(|(_, trial)| trial.sources.get(&key)).cloned();
+        let source = worst.and_then(|(_, sources)| sources.get(&key)).cloned();
         let worst = worst.map(|&(figure, _)| figure);
         let mark = if seeds_met < figures.len() {
             Mark::Fail
-        } else if figures.is_empty() || figures.len() < trials.len() {
+        } else if figures.is_empty() || figures.len() < runs.len() {
             Mark::Unmeasured
         } else {
             Mark::Pass
@@ -64,7 +66,7 @@ impl Assessment {
                 .unwrap_or_else(|| Source { load: requirement.load.clone(), ..Source::default() }),
             margin: worst.map(|figure| Figure(requirement.margin(figure))),
             seeds_met,
-            seeds: trials.len(),
+            seeds: runs.len(),
         }
     }
 

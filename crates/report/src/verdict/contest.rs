@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use fabric_scenario::{Metric, MetricKey};
 
 use super::gap::{log, typical};
-use super::{Call, Entrant, Gap, Lead, Mark, Standing};
+use super::{Assessment, Call, Entrant, Gap, Lead, Mark, Standing};
 use crate::{Better, Figure, maximum_note};
 
 /// The metrics that stand for fast, fair and free of pauses, with their weights.
@@ -162,11 +162,15 @@ impl Merit {
 
 /// Less the logarithm of the factor of each miss. Room to spare does not decide anything.
 fn nearness(standing: &Standing) -> Score {
-    let misses = standing.shortfalls().filter(|it| it.mark == Mark::Fail).filter_map(|it| {
-        let (metric, Figure(worst)) = (it.requirement.metric, it.worst?);
-        Some(-(log(metric, worst) - log(metric, it.requirement.limit)).abs())
-    });
-    misses.collect()
+    let misses = standing.shortfalls().filter(|it| it.mark == Mark::Fail);
+    misses.map(|miss| -miss_factor(miss)).collect()
+}
+
+/// The logarithm of the factor by which a requirement is missed. Without a figure, it is infinite.
+pub(crate) fn miss_factor(miss: &Assessment) -> f64 {
+    let (Mark::Fail, Some(Figure(worst))) = (miss.mark, miss.worst) else { return f64::INFINITY };
+    let metric = miss.requirement.metric;
+    metric.better().lead(log(metric, worst), log(metric, miss.requirement.limit)).abs()
 }
 
 /// Whether `rival` fails more requirements than `leader`, but by less, all misses taken together.

@@ -18,6 +18,7 @@ use crate::{Metrics, Sources};
 use contest::Criteria;
 
 pub use assessment::{Assessment, Mark};
+pub(crate) use contest::miss_factor;
 pub(crate) use gap::typical;
 pub use gap::{CONFIDENCE, Gap, Lead};
 
@@ -234,8 +235,9 @@ impl<'a> Entrant<'a> {
     fn new(scheme: &str, all: &'a [Trial], requirements: &[Requirement]) -> Self {
         let counts = |trial: &&Trial| trial.scheme == scheme && trial.ending != Ending::Interrupted;
         let trials: Vec<_> = all.iter().filter(counts).collect();
+        let figures = Vec::from_iter(trials.iter().map(|trial| (&trial.metrics, &trial.sources)));
         let requirements: Vec<_> =
-            requirements.iter().map(|requirement| Assessment::of(requirement, &trials)).collect();
+            requirements.iter().map(|requirement| Assessment::of(requirement, &figures)).collect();
         let grade = if trials.is_empty() {
             Grade::Interrupted
         } else if trials.iter().any(|trial| trial.has_deadlocked()) {

@@ -1,5 +1,5 @@
 use fabric_browser::{Browser, HOSTILE};
-use fabric_report::{Metric, Sweep, SweepRun};
+use fabric_report::{Metric, Requirement, Sweep, SweepRun};
 use serde_json::json;
 
 fn run(scheme: &str, buffer: &str, read_p99_ms: f64, paused_share: f64) -> SweepRun {
@@ -106,5 +106,56 @@ fn hostile_settings_and_labels_are_shown_as_text() {
     for place in ["h1", "#run-rows", "#front .legendtext", ".hovertext", ".xtick", ".xtitle"] {
         assert!(browser.text(place).contains(HOSTILE), "{place}: {}", browser.text(place));
     }
+    browser.assert_is_quiet();
+}
+
+/// The point with the fastest reads and no pauses has the least bus bandwidth. The point at 3MB has
+/// the most on average, but one bad seed.
+fn sweep_that_requires(bus_bandwidth: &str) -> Sweep {
+    let requirements = [(Metric::ReadP99, "under 8ms"), (Metric::BusBandwidth, bus_bandwidth)]
+        .map(|(metric, limit)| Requirement::parse(metric, limit).unwrap());
+    let runs = [
+        ("1MB", 2.0, 0.0, 25.0),
+        ("2MB", 5.0, 0.2, 32.0),
+        ("3MB", 4.0, 0.1, 50.0),
+        ("3MB", 4.0, 0.1, 28.0),
+        ("4MB", 6.0, 0.3, 31.0),
+    ];
+    sweep(runs.map(|(buffer, read_ms, paused_share, bandwidth)| {
+        let run = run("dcqcn", buffer, read_ms, paused_share);
+        let bandwidth = (&Metric::BusBandwidth.into(), bandwidth);
+        let metrics = run.metrics.iter().chain([bandwidth]).collect();
+        SweepRun { metrics, requirements: requirements.to_vec(), ..run }
+    }))
+}
+
+#[test]
+fn only_points_that_meet_the_requirements_on_every_seed_get_stars() {
+    let browser = Browser::showing(&sweep_that_requires("over 30GB/s").html());
+    browser.wait_for_plots();
+
+    let headline = browser.text("#summary .headline");
+    assert!(headline.starts_with("2 of 4 points meet the requirements."), "{headline}");
+    assert!(headline.ends_with("dcqcn with switch.buffer=2MB."), "{headline}");
+    let stars = browser
+        .eval("(({x, y}) => [x, y])(byId('front').data.find(trace => trace.uid === 'front'))");
+    assert_eq!(stars, json!([[5], [32]]), "the axes are those of the requirements");
+    let lines = browser.eval("(([x, y]) => [x.x0, y.y0])(byId('front').layout.shapes)");
+    assert_eq!(lines, json!([8, 30]));
+    browser.assert_is_quiet();
+}
+
+#[test]
+fn when_no_point_meets_the_requirements_the_nearest_miss_is_called_that() {
+    let browser = Browser::showing(&sweep_that_requires("over 35GB/s").html());
+    browser.wait_for_plots();
+
+    assert_eq!(
+        browser.text("#summary .headline"),
+        "None of 4 points meets the requirements. The nearest miss is dcqcn with switch.buffer=2MB."
+    );
+    let [only] = &browser.texts("#best li")[..] else { panic!("one point is singled out") };
+    assert!(only.starts_with("Nearest miss: dcqcn · switch.buffer = 2MB"), "{only}");
+    assert!(!browser.text("#run-rows").contains('★'));
     browser.assert_is_quiet();
 }

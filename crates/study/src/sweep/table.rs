@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use fabric_report::{Metric, MetricKey, SweepRun, maximum_note, show};
+use fabric_report::{Metric, MetricKey, Requirement, SweepRun, maximum_note, show};
 
 use super::parquet;
 use crate::error::{At, Error};
@@ -19,6 +19,9 @@ const HEADLINE: [Metric; 7] = [
     Metric::PeakQueue,
     Metric::Overflow,
 ];
+
+/// A longer table than this scrolls its summary out of sight, so the headline is repeated below it.
+const MAX_ROWS_ON_SCREEN: usize = 24;
 
 /// A row for each job of a batch.
 pub struct Table<'a> {
@@ -66,24 +69,59 @@ impl Row<'_> {
         self.trouble().or_else(|| Some(format!("broke {}", self.broken_promises()?))).or(freed)
     }
 
+    fn requirements(&self) -> &[Requirement] {
+        self.outcome.measured().map_or(&[], |measured| &measured.requirements)
+    }
+
+    /// Whether this one run meets its requirements, if it has any.
+    fn mark(&self) -> Option<String> {
+        let is_met = |it: &Requirement| self.figure(it.key()).is_some_and(|x| it.is_met_by(x));
+        let passes = self.warning().is_none() && self.requirements().iter().all(is_met);
+        (!self.requirements().is_empty()).then(|| if passes { "pass" } else { "fail" }.to_owned())
+    }
+
     fn status(&self) -> String {
         self.trouble().unwrap_or_else(|| "finished".into())
     }
 }
 
 impl Table<'_> {
-    /// For a terminal, with these `metrics` or else the usual ones. It has no final newline.
+    /// For a terminal: which points meet the requirements, and then the runs, with these `metrics` or
+    /// else the usual ones. It has no final newline.
     pub fn text(&self, metrics: &[MetricKey]) -> String {
+        let table = self.runs_text(metrics);
+        let Some(summary) = self.page().summary() else { return table };
+        let findings = summary.findings.iter().map(|finding| format!("  - {finding}"));
+        let lines = [summary.headline.clone()].into_iter().chain(findings).chain(summary.remarks);
+        // Values and tags come from the user's files, and must not send commands to the terminal.
+        let lines = Vec::from_iter(lines.map(|line| line.replace(char::is_control, " ")));
+        let mut text = format!("{}\n\n{table}", lines.join("\n"));
+        if self.outcomes.len() > MAX_ROWS_ON_SCREEN {
+            text += &format!("\n\n{}", lines[0]);
+        }
+        text
+    }
+
+    fn runs_text(&self, metrics: &[MetricKey]) -> String {
+        let has_requirements = !self.required().is_empty();
         let metrics = if metrics.is_empty() { self.usual_metrics() } else { metrics.to_vec() };
         let titles = metrics.iter().map(MetricKey::to_string);
         let run = ["scheme", "seed", "status"].map(str::to_owned);
-        let header = self.outline.varied.iter().cloned().chain(run).chain(titles);
+        let header = self
+            .outline
+            .varied
+            .iter()
+            .cloned()
+            .chain(run)
+            .chain(has_requirements.then(|| "requirements".to_owned()))
+            .chain(titles);
         let rows = self.rows().map(|row| {
             let shown = |key: &MetricKey| row.figure(key).map(|it| show(key.metric.unit(), it));
             let status = row.warning().unwrap_or_else(|| row.status());
             let run = [row.job.label.clone(), row.job.seed.to_string(), status];
             let figures = metrics.iter().map(shown).map(Option::unwrap_or_default);
-            row.job.values.iter().cloned().chain(run).chain(figures).collect()
+            let mark = has_requirements.then(|| row.mark().unwrap_or_default());
+            row.job.values.iter().cloned().chain(run).chain(mark).chain(figures).collect()
         });
         let sources = || self.outcomes.iter().filter_map(|it| Some(&it.measured()?.sources));
         let notes = metrics
@@ -107,19 +145,28 @@ impl Table<'_> {
     }
 
     /// Every figure that some run has. If all traffic has one tag, its figures would only repeat
-    /// those of the whole run, so they are left out.
+    /// those of the whole run, so they are left out unless they are required.
     fn measured(&self) -> BTreeSet<&MetricKey> {
+        let required = self.required();
         let runs = self.outcomes.iter().filter_map(Outcome::measured);
         let mut keys: BTreeSet<_> = runs.flat_map(|it| it.metrics.iter()).map(|it| it.0).collect();
         let tags: BTreeSet<_> = keys.iter().filter_map(|key| key.load.as_ref()).collect();
         let has_one_tag = tags.len() == 1;
-        keys.retain(|key| key.load.is_none() || !has_one_tag);
+        keys.retain(|key| key.load.is_none() || !has_one_tag || required.contains(key));
         keys
     }
 
+    fn required(&self) -> BTreeSet<MetricKey> {
+        let runs = self.outcomes.iter().filter_map(Outcome::measured);
+        runs.flat_map(|run| &run.requirements).map(Requirement::key).collect()
+    }
+
+    /// Those that have requirements, and then the rest of [`HEADLINE`].
     fn usual_metrics(&self) -> Vec<MetricKey> {
-        let measured = self.measured();
-        HEADLINE.map(MetricKey::from).into_iter().filter(|key| measured.contains(key)).collect()
+        let (required, measured) = (self.required(), self.measured());
+        let others = HEADLINE.map(MetricKey::from).into_iter();
+        let others = others.filter(|key| measured.contains(key) && !required.contains(key));
+        required.iter().cloned().chain(others).collect()
     }
 
     fn columns(&self) -> Vec<(String, Cells)> {
@@ -143,6 +190,7 @@ impl Table<'_> {
             ("broken_promises", text(&|row| row.broken_promises())),
             ("digest", text(&|row| row.outcome.measured()?.summary.digest.clone())),
             ("run", text(&|row| Some(row.job.key.to_string()))),
+            ("requirements", text(&|row| row.mark())),
         ];
         let owned = |(name, cells): (&str, Cells)| (name.to_owned(), cells);
         varied.chain(run).map(owned).chain(figures).chain(names.map(owned)).collect()
@@ -156,6 +204,8 @@ impl Table<'_> {
             values: row.job.values.to_vec(),
             trouble: row.warning(),
             metrics: row.outcome.measured().map(|it| it.metrics.clone()).unwrap_or_default(),
+            sources: row.outcome.measured().map(|it| it.sources.clone()).unwrap_or_default(),
+            requirements: row.requirements().to_vec(),
         });
         let Outline { name, varied, .. } = self.outline;
         fabric_report::Sweep { title: name.clone(), settings: varied.clone(), runs: runs.collect() }

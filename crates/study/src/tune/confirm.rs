@@ -95,6 +95,7 @@ mod tests {
             summary: Summary { seed, status: Status::Finished, ..Summary::default() },
             metrics: [(Metric::ReadP99, read_ms * 1e6)].into_iter().collect(),
             sources: Sources::new(),
+            requirements: Vec::new(),
             broken_promises: Vec::new(),
         };
         let [defaults, winner] =

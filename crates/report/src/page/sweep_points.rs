@@ -1,0 +1,166 @@
+//! Holds each point of a sweep to its requirements, and says which point is best.
+
+use std::cmp::{Ordering, Reverse};
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+
+use super::{Sweep, SweepRun};
+use crate::phrases::{counted, listed};
+use crate::verdict::{Assessment, Mark, miss_factor};
+use crate::{Figure, MetricKey};
+
+/// The most points that the summary names.
+const MAX_POINTS_LISTED: usize = 5;
+
+/// One scheme with one choice of settings, on all its seeds.
+pub(super) struct Point<'a> {
+    /// The indices of its runs in the sweep.
+    pub runs: Vec<usize>,
+    pub assessments: Vec<Assessment>,
+    first: &'a SweepRun,
+    /// Whether any of its runs is incomplete, deadlocked or broke a promise.
+    has_trouble: bool,
+}
+
+impl Point<'_> {
+    pub fn meets_requirements(&self) -> bool {
+        !self.has_trouble && self.misses().next().is_none()
+    }
+
+    pub fn misses(&self) -> impl Iterator<Item = &Assessment> {
+        self.assessments.iter().filter(|assessment| assessment.mark != Mark::Pass)
+    }
+
+    /// The logarithm of the product of the factors by which it misses.
+    fn distance(&self) -> f64 {
+        self.misses().map(miss_factor).sum()
+    }
+
+    /// The room that it leaves under each limit, tightest first. A limit of zero leaves none.
+    fn margins(&self) -> Vec<f64> {
+        let with_room = self.assessments.iter().filter(|it| it.requirement.limit > 0.0);
+        with_room.filter_map(|it| Some(it.margin?.0)).sorted_by(f64::total_cmp).collect()
+    }
+
+    /// "hpcc with switch.buffer=8MB and nic.connections=4".
+    fn name(&self, settings: &[String]) -> String {
+        let set = settings.iter().zip(&self.first.values).filter(|(_, value)| !value.is_empty());
+        match listed(set.map(|(key, value)| format!("{key}={value}"))) {
+            Some(values) => format!("{} with {values}", self.first.scheme),
+            None => self.first.scheme.clone(),
+        }
+    }
+}
+
+/// What a sweep says about its requirements.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SweepSummary {
+    /// How many points meet the requirements, and which is the best or the nearest miss.
+    pub headline: String,
+    /// How that point fares against each requirement.
+    pub findings: Vec<String>,
+    /// The other points that meet the requirements, and the requirements that points miss.
+    pub remarks: Vec<String>,
+}
+
+impl Sweep {
+    /// Which points meet the requirements, or `None` if no run states any.
+    pub fn summary(&self) -> Option<SweepSummary> {
+        self.summary_of(&self.points())
+    }
+
+    /// Every point, best first. Those that meet their requirements are in order of the room that
+    /// they leave, and the others in order of how far they miss.
+    pub(super) fn points(&self) -> Vec<Point<'_>> {
+        let groups = (0..self.runs.len())
+            .into_group_map_by(|&index| (&self.runs[index].scheme, &self.runs[index].values));
+        let mut points = Vec::from_iter(groups.into_values().map(|runs| self.point(runs)));
+        points.sort_by(|a, b| {
+            let kind = |point: &Point| (point.has_trouble, !point.meets_requirements());
+            (kind(a).cmp(&kind(b)))
+                .then_with(|| a.distance().total_cmp(&b.distance()))
+                .then_with(|| compare_room(&b.margins(), &a.margins()))
+                .then(a.runs[0].cmp(&b.runs[0]))
+        });
+        points
+    }
+
+    fn point(&self, indices: Vec<usize>) -> Point<'_> {
+        let runs = Vec::from_iter(indices.iter().map(|&index| &self.runs[index]));
+        let figures = Vec::from_iter(runs.iter().map(|run| (&run.metrics, &run.sources)));
+        // A run that has no result yet does not know its requirements.
+        let requirements = runs.iter().map(|run| &run.requirements).find(|it| !it.is_empty());
+        let assess = |requirement| Assessment::of(requirement, &figures);
+        Point {
+            assessments: requirements.into_iter().flatten().map(assess).collect(),
+            first: runs[0],
+            has_trouble: runs.iter().any(|run| run.trouble.is_some()),
+            runs: indices,
+        }
+    }
+
+    pub(super) fn summary_of(&self, points: &[Point]) -> Option<SweepSummary> {
+        points.iter().find(|point| !point.assessments.is_empty())?;
+        let best = &points[0];
+        let (name, all) = (best.name(&self.settings), counted(points.len() as u64, "point"));
+        let passing = points.iter().take_while(|point| point.meets_requirements()).count();
+        let headline = match passing {
+            _ if best.has_trouble => {
+                "No point meets the requirements, because each has a run that \
+                                      is incomplete, deadlocked or broke a promise."
+                    .to_owned()
+            }
+            0 => format!("None of {all} meets the requirements. The nearest miss is {name}."),
+            1 => format!("1 of {all} meets the requirements: {name}."),
+            _ => format!(
+                "{passing} of {all} meet the requirements. The one with the most room under its \
+                 tightest limit is {name}."
+            ),
+        };
+        let finding = |it: &Assessment| {
+            let verb = if it.mark == Mark::Pass { "meets" } else { "fails" };
+            format!("It {verb} {}: {}.", it.title(), it.finding())
+        };
+        let findings = best.assessments.iter().filter(|_| !best.has_trouble).map(finding).collect();
+
+        let others = points[..passing].iter().skip(1).take(MAX_POINTS_LISTED - 1);
+        let mut remarks = Vec::from_iter(
+            others.map(|point| format!("{} also meets them.", point.name(&self.settings))),
+        );
+        if passing > MAX_POINTS_LISTED {
+            remarks.push("The table of runs has the others that meet them.".to_owned());
+        }
+        let missed = points.iter().flat_map(Point::misses).filter(|it| it.mark == Mark::Fail);
+        let missed = missed.counts_by(Assessment::title).into_iter();
+        for (title, count) in
+            missed.sorted_by_key(|(title, count)| (Reverse(*count), title.clone()))
+        {
+            remarks.push(format!("The requirement \"{title}\" fails at {count} of {all}."));
+        }
+        Some(SweepSummary { headline, findings, remarks })
+    }
+}
+
+/// Compares two lists of margins by the first in which they differ.
+fn compare_room(a: &[f64], b: &[f64]) -> Ordering {
+    let mut orders = a.iter().zip(b).map(|(a, b)| a.total_cmp(b));
+    orders.find(|order| order.is_ne()).unwrap_or(a.len().cmp(&b.len()))
+}
+
+/// The metrics that have requirements, most decisive first: those that the most points miss, and
+/// then those with the least room.
+pub(super) fn decisive_metrics(points: &[Point]) -> Vec<MetricKey> {
+    let mut tallies = BTreeMap::new();
+    for assessment in points.iter().flat_map(|point| &point.assessments) {
+        let (misses, least_margin) =
+            tallies.entry(assessment.requirement.key()).or_insert((0, f64::INFINITY));
+        *misses += usize::from(assessment.mark == Mark::Fail);
+        if let Some(Figure(margin)) = assessment.margin {
+            *least_margin = margin.min(*least_margin);
+        }
+    }
+    let sorted =
+        tallies.into_iter().sorted_by(|(_, a), (_, b)| b.0.cmp(&a.0).then(a.1.total_cmp(&b.1)));
+    sorted.map(|(key, _)| key).collect()
+}
