@@ -4,6 +4,7 @@
 
 mod assessment;
 mod contest;
+mod drawback;
 mod gap;
 mod words;
 

@@ -1,6 +1,7 @@
 //! The verdict in plain words.
 
 use super::contest::misses_more_by_less;
+use super::drawback;
 use super::{Assessment, CONFIDENCE, Call, Ending, Grade, Lead, Mark, Standing, Trial, Verdict};
 use crate::phrases::{counted, listed};
 use crate::{Figure, MetricKey, show};
@@ -76,9 +77,13 @@ fn who_leads(verdict: &Verdict, leader: &Standing) -> String {
         (None, false) if passing == 1 => format!("{subject} alone meets {all}"),
         (None, false) => format!("{subject} {first} of the {passing} schemes that meet {all}"),
     };
-    match blemishes(leader) {
+    let claim = match blemishes(leader) {
         Some(blemishes) => format!("{claim}; note that it {blemishes}."),
         None => format!("{claim}."),
+    };
+    match drawback::sentence(verdict, leader) {
+        Some(drawback) => format!("{claim} {drawback}"),
+        None => claim,
     }
 }
 

@@ -130,7 +130,8 @@ fn a_scheme_that_meets_the_most_but_misses_by_far_is_not_called_the_closest() {
     assert_eq!(
         verdict.sentences[0],
         "No scheme meets both requirements: timid meets the most, but fails read p99 under 8 ms \
-         (80 ms), and is further off overall than near."
+         (80 ms), and is further off overall than near. That has a price: against near, timid is \
+         better on time paused (0% against 2%), but 8.9 times worse on read p99 (80 ms against 9 ms)."
     );
 }
 
@@ -245,4 +246,22 @@ fn two_seeds_give_no_interval_beyond_what_is_possible_or_means_anything() {
     assert_eq!(reads.finding(), "11 ms against 5 ms (too few seeds for an interval)");
     assert_eq!(reads.interval.unwrap()[1], Figure(f64::INFINITY));
     assert_eq!(pauses.interval, Some([Figure(0.0), Figure(1.0)]));
+}
+
+#[test]
+fn a_first_place_that_costs_far_more_than_it_gains_says_so() {
+    let asked = [UNDER_8_MS, (Metric::BusBandwidth, "over 35GB/s")];
+    let first_sentence = |read_ms| {
+        let wide = with(reads("wide", &[read_ms]), Metric::BusBandwidth, 26.0);
+        let quick = with(reads("quick", &[3.8]), Metric::BusBandwidth, 25.0);
+        judge([wide, quick], &asked).sentences[0].clone()
+    };
+    assert_eq!(
+        first_sentence(7.959),
+        "No scheme meets both requirements: wide comes closest, but fails bus bandwidth over 35 \
+         GB/s (26 GB/s). That has a price: against quick, wide is 4% better on bus bandwidth (26 \
+         GB/s against 25 GB/s), but 2.1 times worse on read p99 (7.96 ms against 3.8 ms), where it \
+         meets the limit with only 41 µs to spare."
+    );
+    assert!(!first_sentence(3.9).contains("price"));
 }
