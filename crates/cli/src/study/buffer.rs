@@ -20,6 +20,9 @@ pub struct Args {
     /// On how many seeds a size must pass
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u64).range(1..=1000))]
     seeds: u64,
+    /// On how many further seeds the size that is found is checked
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u64).range(1..=1000))]
+    fresh_seeds: u64,
     /// Shrink and grow switch.queue_limit and switch.pause_threshold with the buffer
     #[arg(long)]
     scale_limits: bool,
@@ -31,8 +34,13 @@ pub fn buffer(args: &Args) -> Outcome {
     let planner = Planner::new(args.what.request());
     let scenario = load(&planner)?;
     let seeds = args.what.seeds(args.seeds);
-    let sizing =
-        Sizing { least: args.from, most: args.to, seeds, scales_limits: args.scale_limits };
+    let sizing = Sizing {
+        least: args.from,
+        most: args.to,
+        seeds,
+        fresh_seeds: args.fresh_seeds,
+        scales_limits: args.scale_limits,
+    };
     let mut sizer = sizing.plan(&planner, &scenario)?;
     let ((), dir) = args.runner.search(scenario.name(), "buffer", |bench| sizer.run(bench))?;
     sizer.write(&dir)?;

@@ -27,6 +27,8 @@ fn tuning_leaves_a_scenario_that_runs_and_gives_nvidias_names() {
         .prints("Tuned against tuned");
     std::fs::remove_file(desk.path("flows.csv")).unwrap();
     desk.call("run out/tuned.toml --out again").exits(0);
+    // Seed 1 searched, and seeds 2 and 3 confirmed.
+    assert_eq!(desk.run_folder("again", "dcqcn", 4).summary()["seed"], 4);
     assert_eq!(json(&desk, "out/tuning.json")["schemes"][1]["candidates"], 8);
 }
 
@@ -108,4 +110,24 @@ fn limits_can_keep_their_share_of_the_buffer() {
     assert!(
         std::fs::read_to_string(desk.path("out/sweep.csv")).unwrap().contains("4MB,500kB,dcqcn")
     );
+}
+
+#[test]
+fn the_buffer_that_is_found_is_tried_on_seeds_that_did_not_choose_it() {
+    // How far these reads overlap depends on the seed, and so does the buffer that they need.
+    // On seed 4 they overlap unusually little.
+    let desk = Desk::with_scenario(INCAST);
+    let inputs = "scenario.toml --scheme pfc-only --threads 2 --set switch.queue_limit=none \
+                  --set reads.count=4 --set reads.within=1ms --set requirements.pause_frames=0";
+    desk.call(&format!("buffer {inputs} --seed 4 --seeds 1 --fresh-seeds 2 --from 1MB --out out"))
+        .exits(0)
+        .prints("is not enough on seeds 5 to 6");
+    let found = json(&desk, "out/buffer.json");
+    assert_eq!(found[0]["confirmed"], false);
+
+    let size = &found[0]["bytes"];
+    desk.call(&format!("run {inputs} --seed 5 --seeds 2 --set switch.buffer={size}B --out again"))
+        .prints("FAIL");
+    desk.call(&format!("buffer {inputs} --seeds 1 --from 64MB --to 64MB --out ample"))
+        .prints("It also passes on seeds 2 to 4");
 }

@@ -26,6 +26,8 @@ pub struct Sizing {
     pub most: Option<Bytes>,
     /// A size passes only if it passes on all of these.
     pub seeds: Seeds,
+    /// On how many of the seeds after those the answer is checked.
+    pub fresh_seeds: u64,
     /// Whether `queue_limit` and `pause_threshold` keep their share of the buffer, or else their size.
     pub scales_limits: bool,
 }
@@ -35,6 +37,7 @@ pub struct Sizer<'a> {
     planner: &'a Planner,
     sizing: Sizing,
     seeds: Range<u64>,
+    fresh_seeds: Range<u64>,
     requirements: Vec<Requirement>,
     /// In the scenario's order.
     pub schemes: Vec<SizedScheme>,
@@ -46,6 +49,8 @@ pub struct SizedScheme {
     pub scheme: String,
     /// The sizes that were tried.
     pub ladder: Ladder,
+    /// Why the size that was found will not do on the fresh seeds, if it will not.
+    fresh_fault: Option<String>,
     /// As the scenario has them.
     switch: SwitchSettings,
     most: Bytes,
@@ -55,6 +60,7 @@ impl Sizing {
     /// Checks everything, given the `scenario` that the `planner` loads unchanged.
     pub fn plan<'a>(self, planner: &'a Planner, scenario: &Scenario) -> Result<Sizer<'a>, Error> {
         let seeds = self.seeds.of(scenario)?;
+        let fresh_seeds = Seeds { first: Some(seeds.end), count: self.fresh_seeds }.of(scenario)?;
         let mut requirements = scenario.requirements().to_vec();
         if requirements.is_empty() {
             for metric in [Metric::Overflow, Metric::Undelivered] {
@@ -73,17 +79,39 @@ impl Sizing {
             schemes.push(SizedScheme {
                 scheme: label.clone(),
                 ladder: Ladder::default(),
+                fresh_fault: None,
                 switch,
                 most,
             });
         }
-        Ok(Sizer { planner, sizing: self, seeds, requirements, schemes })
+        Ok(Sizer { planner, sizing: self, seeds, fresh_seeds, requirements, schemes })
     }
 }
 
 impl Sizer<'_> {
-    /// Tries sizes, a round at a time, until every scheme has its answer.
+    /// Finds each scheme's size, and checks it on the fresh seeds.
     pub fn run(&mut self, rounds: &mut Rounds<'_>) -> Result<(), Error> {
+        self.search(rounds)?;
+        self.confirm(rounds)
+    }
+
+    /// The search stops at the very edge of what its own seeds need, so another seed may need more.
+    fn confirm(&mut self, rounds: &mut Rounds<'_>) -> Result<(), Error> {
+        let (mut owners, mut choices) = (Vec::new(), Vec::new());
+        for (owner, sized) in self.schemes.iter().enumerate() {
+            if let Some((least, _)) = sized.ladder.passing() {
+                owners.push(owner);
+                choices.push(self.choice(sized, least, &self.fresh_seeds)?);
+            }
+        }
+        for (owner, runs) in owners.into_iter().zip(rounds.run(&choices)?) {
+            self.schemes[owner].fresh_fault = self.fault(&runs);
+        }
+        Ok(())
+    }
+
+    /// Tries sizes, a round at a time, until every scheme has its answer.
+    fn search(&mut self, rounds: &mut Rounds<'_>) -> Result<(), Error> {
         loop {
             let next = self.schemes.iter().enumerate().flat_map(|(owner, it)| {
                 it.ladder
@@ -97,7 +125,7 @@ impl Sizer<'_> {
             }
             let (mut tried, mut choices) = (Vec::new(), Vec::new());
             for (owner, size) in next {
-                match self.choice(&self.schemes[owner], size) {
+                match self.choice(&self.schemes[owner], size, &self.seeds) {
                     Ok(choice) => {
                         tried.push((owner, size));
                         choices.push(choice);
@@ -118,7 +146,12 @@ impl Sizer<'_> {
     }
 
     /// Headroom comes out of the buffer, so a size can be too small to build at all.
-    fn choice(&self, sized: &SizedScheme, size: Bytes) -> Result<Choice, fabric_scenario::Error> {
+    fn choice(
+        &self,
+        sized: &SizedScheme,
+        size: Bytes,
+        seeds: &Range<u64>,
+    ) -> Result<Choice, fabric_scenario::Error> {
         let SizedScheme { scheme, switch, .. } = sized;
         let share = size.as_f64() / switch.buffer.as_f64();
         let limits =
@@ -131,7 +164,7 @@ impl Sizer<'_> {
         // The scheme's own table wins over whatever else the scenario says.
         let own = changes.iter().map(|(key, value)| (format!("set.{key}"), value.clone()));
         let scenario = self.planner.load(Some(scheme), &for_label(scheme, &own.collect()))?;
-        let jobs = self.seeds.clone().map(|seed| self.planner.job(&scenario, scheme, seed));
+        let jobs = seeds.clone().map(|seed| self.planner.job(&scenario, scheme, seed));
         Ok(Choice { changes, jobs: jobs.collect() })
     }
 

@@ -16,17 +16,25 @@ impl Sizer<'_> {
         let (asked, seeds) = (asked.collect::<Vec<_>>().join(", "), name_seeds(&self.seeds));
         let heading =
             format!("The smallest buffer for each switch that gives {asked}, on {seeds}:");
-        let parts = [heading].into_iter().chain(self.schemes.iter().map(SizedScheme::text));
+        let fresh_seeds = name_seeds(&self.fresh_seeds);
+        let parts =
+            [heading].into_iter().chain(self.schemes.iter().map(|it| it.text(&fresh_seeds)));
         parts.collect::<Vec<_>>().join("\n\n")
     }
 
     /// Writes `buffer.json`.
     pub fn write(&self, dir: &Path) -> Result<(), Error> {
-        let scheme = |SizedScheme { scheme, ladder, .. }: &SizedScheme| {
+        let scheme = |SizedScheme { scheme, ladder, fresh_fault, .. }: &SizedScheme| {
             let tried =
                 ladder.0.iter().map(|(size, fault)| json!({ "bytes": size.0, "fault": fault }));
             let least = ladder.passing().map(|(least, _)| least.0);
-            json!({ "scheme": scheme, "bytes": least, "tried": Value::from_iter(tried) })
+            json!({
+                "scheme": scheme,
+                "bytes": least,
+                "confirmed": least.is_some() && fresh_fault.is_none(),
+                "fault_on_fresh_seeds": fresh_fault,
+                "tried": Value::from_iter(tried),
+            })
         };
         files::write_json(
             &dir.join("buffer.json"),
@@ -36,7 +44,7 @@ impl Sizer<'_> {
 }
 
 impl SizedScheme {
-    fn text(&self) -> String {
+    fn text(&self, fresh_seeds: &str) -> String {
         let Self { scheme, ladder, .. } = self;
         let size = |bytes: Bytes| show(Unit::Bytes, bytes.as_f64());
         let because =
@@ -50,6 +58,14 @@ impl SizedScheme {
         let mut text = match ladder.just_under() {
             Some(under) => format!("{scheme}: {}.{}", size(least), because(under)),
             None => format!("{scheme}: {} or less; nothing smaller was tried.", size(least)),
+        };
+        text += &match &self.fresh_fault {
+            None => format!("\n  It also passes on {fresh_seeds}, which the search did not use."),
+            Some(fault) => format!(
+                "\n  But {} is not enough on {fresh_seeds}, which the search did not use: it \
+                 {fault}. Allow more, or search on more --seeds.",
+                size(least)
+            ),
         };
         let lucky = ladder.0.range(..least).filter(|(_, fault)| fault.is_none());
         let lucky: Vec<_> = lucky.map(|(&bytes, _)| size(bytes)).collect();

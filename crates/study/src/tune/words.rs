@@ -9,9 +9,12 @@ use crate::{Error, files, name_seeds};
 
 impl Tuned {
     /// A scenario with every scheme as tuned. The files that it names belong beside it.
+    ///
+    /// The fresh seeds decided which winners to keep, so a run on them would flatter the result. Its
+    /// seed is therefore the first after those.
     pub fn scenario(&self) -> String {
         let resolved = self.schemes.iter().zip(&self.scenarios).map(|(tuned, scenario)| {
-            (tuned.scheme.as_str(), scenario.resolved(&tuned.scheme, self.fresh_seeds.start).toml)
+            (tuned.scheme.as_str(), scenario.resolved(&tuned.scheme, self.fresh_seeds.end).toml)
         });
         scenario::combine(&resolved.collect::<Vec<_>>())
     }
