@@ -17,7 +17,7 @@ pub struct Args {
     /// Where to listen. Port 0 takes any that is free. Anything but loopback gets TLS
     #[arg(long, value_name = "ADDRESS:PORT", default_value = "127.0.0.1:7480")]
     listen: SocketAddr,
-    /// Ask for this cluster's token, instead of a new one
+    /// Ask for this cluster's token, instead of a new one (default: $FABRIC_BENCH_CLUSTER)
     #[arg(long, value_name = "CLUSTER.toml")]
     cluster: Option<PathBuf>,
     /// Use TLS even on loopback
@@ -32,7 +32,8 @@ pub struct Args {
 }
 
 pub fn serve(args: &Args) -> Outcome {
-    let cluster = args.cluster.as_deref().map(ClusterFile::read).transpose()?;
+    let cluster_file = crate::cluster::choice::chosen(args.cluster.as_deref());
+    let cluster = cluster_file.as_deref().map(ClusterFile::read).transpose()?;
     let token = cluster.map_or_else(new_token, |cluster| cluster.token);
     let tls = args.certificate()?;
     let folder =
@@ -44,9 +45,12 @@ pub fn serve(args: &Args) -> Outcome {
     let address = listener.local_addr().map_err(refuse)?;
 
     let scheme = if tls.is_some() { "https" } else { "http" };
-    say(match args.cluster {
-        Some(_) => {
-            format!("Open {scheme}://{address}/ and give the cluster's token as the password.")
+    say(match cluster_file {
+        Some(file) => {
+            format!(
+                "Open {scheme}://{address}/ and give the cluster's token as the password. It is in {}.",
+                file.display()
+            )
         }
         None => format!("Open {scheme}://me:{token}@{address}/"),
     })?;

@@ -1,5 +1,6 @@
 //! `fabric-bench cluster`, and what the commands that use a cluster share.
 
+pub mod choice;
 pub mod runs;
 mod setup;
 mod status;
@@ -113,20 +114,20 @@ pub struct WorkerArgs {
 
 #[derive(clap::Args)]
 pub struct ClusterArg {
-    /// The cluster's file, from `cluster up` or `cluster setup`
-    #[arg(long, global = true, value_name = "CLUSTER.toml", env = "FABRIC_BENCH_CLUSTER")]
+    /// The cluster's file, from `cluster up` or `cluster setup` (default: $FABRIC_BENCH_CLUSTER)
+    #[arg(long, global = true, value_name = "CLUSTER.toml")]
     cluster: Option<PathBuf>,
 }
 
 impl ClusterArg {
-    fn path(&self) -> Result<&Path, Failure> {
-        self.cluster.as_deref().ok_or_else(|| {
+    fn path(&self) -> Result<PathBuf, Failure> {
+        choice::chosen(self.cluster.as_deref()).ok_or_else(|| {
             Failure::bad_input("name the cluster with --cluster FILE, or FABRIC_BENCH_CLUSTER")
         })
     }
 
     fn open(&self) -> Result<Remote, Failure> {
-        open(self.path()?)
+        open(&self.path()?)
     }
 }
 
@@ -155,7 +156,7 @@ pub fn cluster(command: Command) -> Outcome {
         Command::Worker(args) => {
             log_with_times();
             worker::work(worker::Options {
-                cluster: ClusterFile::read(args.cluster.path()?)?,
+                cluster: ClusterFile::read(&args.cluster.path()?)?,
                 name: args.name,
                 machine: args.machine,
                 threads: cores(args.threads),

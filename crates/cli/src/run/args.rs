@@ -24,7 +24,8 @@ pub struct Args {
     /// --cluster, split each run over this many workers
     #[arg(long, value_name = "N|per-node")]
     pub processes: Option<Processes>,
-    /// Have this cluster do the runs and save them, and fetch the results
+    /// Have this cluster do the runs and save them, and fetch the results (default:
+    /// $FABRIC_BENCH_CLUSTER)
     #[arg(long, value_name = "CLUSTER.toml", conflicts_with = "resume")]
     pub cluster: Option<PathBuf>,
     #[command(flatten)]

@@ -18,6 +18,7 @@ use fabric_study::{Planner, Ready};
 
 pub use args::Args;
 
+use crate::cluster::choice;
 use crate::cores::cores;
 use crate::exit::{Exit, Failure, Outcome, mention};
 use crate::folders::{folder_name, fresh_folder, latest_folder};
@@ -41,6 +42,9 @@ pub fn run(args: &Args) -> Outcome {
     // This fails only if the threads are there already.
     let helpers = cores(args.threads).min(cores(None));
     _ = rayon::ThreadPoolBuilder::new().num_threads(helpers).build_global();
+    if args.recovery.resume {
+        choice::mention_that_resuming_is_local();
+    }
     if let Some(folder) = resume::lone_folder(args)? {
         return resume_folder(args, folder);
     }
@@ -55,8 +59,10 @@ pub fn run(args: &Args) -> Outcome {
     };
     let plan = plan(&scenario, seeds.clone(), &out, args.recovery.resume)?;
     plan.first().map_or(Ok(()), |first| warn_of_short_windows(args, first))?;
-    if let Some(cluster) = &args.cluster {
-        return on_cluster::run(args, cluster, &scenario, seeds, &out);
+    if !args.recovery.resume
+        && let Some(cluster) = choice::choose_for_runs(args.cluster.as_deref())
+    {
+        return on_cluster::run(args, &cluster, &scenario, seeds, &out);
     }
     let runs = carry_out(args, &plan)?;
     report::after_run(&runs, &out, &|run| match plan.iter().any(|job| job.dir == run.dir) {

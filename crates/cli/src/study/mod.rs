@@ -11,6 +11,7 @@ use fabric_scenario::{Request, Scenario};
 use fabric_study::{BatchWatch, Keep, Local, Planner, Rounds, Runner, Seeds};
 use serde::{Deserialize, Serialize};
 
+use crate::cluster::choice::choose_for_runs;
 use crate::cores::cores;
 use crate::exit::{Failure, mention};
 use crate::folders::folder_name;
@@ -74,7 +75,7 @@ pub struct RunnerArgs {
     /// The most threads to use, over all runs (default: every core)
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
-    /// Have this cluster do the runs and keep them
+    /// Have this cluster do the runs and keep them (default: $FABRIC_BENCH_CLUSTER)
     #[arg(long, value_name = "CLUSTER.toml")]
     cluster: Option<PathBuf>,
 }
@@ -83,6 +84,12 @@ impl RunnerArgs {
     fn dir(&self, scenario: &str, command: &str) -> PathBuf {
         let usual = || format!("results/{}-{command}", folder_name(scenario)).into();
         self.out.clone().unwrap_or_else(usual)
+    }
+
+    /// The same arguments, with the cluster that the environment names if they name none. It tells
+    /// the user where the runs will be done.
+    fn located(&self) -> Self {
+        Self { cluster: choose_for_runs(self.cluster.as_deref()), ..self.clone() }
     }
 
     fn cores(&self) -> usize {
@@ -99,7 +106,7 @@ impl RunnerArgs {
         let dir = self.dir(scenario, command);
         let refuse = |error| Failure::cannot_write(&dir, &error);
         std::fs::create_dir_all(&dir).map_err(refuse)?;
-        let runner = self.open(&dir, Keep::Metrics)?;
+        let runner = self.located().open(&dir, Keep::Metrics)?;
         let (tally, should_stop) = (Tally::new(), stop_on_signals().map_err(Failure::incomplete)?);
         let watch = BatchWatch { on_progress: &|it| tally.show(it), should_stop: &should_stop };
         let mut rounds = Rounds::new(format!("{scenario} ({command})"), &*runner, &watch);

@@ -94,6 +94,7 @@ impl Desk {
         let child = Command::new(words.next().unwrap())
             .args(words.chain(args.split_whitespace()))
             .current_dir(self.0.path())
+            .env_remove("FABRIC_BENCH_CLUSTER")
             .stdin(Stdio::null())
             .stdout(stdout.try_clone().unwrap())
             .stderr(stderr.try_clone().unwrap())

@@ -43,14 +43,14 @@ impl State {
     }
 }
 
-pub fn drive(args: &Args, folder: &SweepFolder, plan: &Plan) -> Outcome {
+pub fn drive(args: &Args, runner_args: RunnerArgs, folder: &SweepFolder, plan: &Plan) -> Outcome {
     let (driver, batch) = (folder.drive()?, &plan.batch);
     let keep = if args.metrics_only { Keep::Metrics } else { Keep::Records };
-    let runner = args.runner.open(&folder.0, keep)?;
+    let runner = runner_args.open(&folder.0, keep)?;
     let mut state = State {
         process: std::process::id(),
         batch: batch.id(),
-        runner: args.runner.clone(),
+        runner: runner_args,
         working_dir: std::env::current_dir().map_err(Failure::incomplete)?,
         progress: None,
         ending: None,

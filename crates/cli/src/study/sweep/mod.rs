@@ -71,9 +71,10 @@ pub fn sweep(args: &Args) -> Outcome {
     let plan = plan(args)?;
     plan.warnings.iter().for_each(|warning| mention(format_args!("warning: {warning}")));
     let folder = SweepFolder(args.runner.dir(&plan.batch.name, "sweep"));
+    let runner = args.runner.located();
     match args.detach && !args.in_background {
         true => detached::start(&folder),
-        false => drive::drive(args, &folder, &plan),
+        false => drive::drive(args, runner, &folder, &plan),
     }
 }
 

@@ -13,3 +13,31 @@ fn a_tuning_finds_the_same_on_a_cluster_as_on_one_machine() {
         assert_eq!(read("there"), read("here"));
     }
 }
+
+#[test]
+fn every_command_that_simulates_obeys_the_environment_and_says_where_it_runs() {
+    let cluster = Cluster::with_workers(2);
+    let call = |value: &str, command: &str| {
+        let wrapper = format!("env FABRIC_BENCH_CLUSTER={value}");
+        cluster.desk.start_under(&wrapper, command).wait().exits(0)
+    };
+    let commands = [
+        "run scenario.toml --seed 10",
+        "sweep scenario.toml --seed 20 --vary switch.buffer=8MB",
+        "tune scenario.toml --seed 30 --objective peak_queue --budget 2 --seeds 1 --fresh-seeds 2",
+        "buffer scenario.toml --seed 40 --seeds 1 --fresh-seeds 1 --from 8MB --to 8MB",
+    ];
+    for (index, command) in commands.iter().enumerate() {
+        let before = cluster.runs().len();
+        call("", &format!("{command} --threads 2 --out here-{index}"))
+            .complains("Running on this machine.");
+        assert_eq!(cluster.runs().len(), before, "{command}");
+
+        call("c/cluster.toml", &format!("{command} --out there-{index}")).complains(
+            "Running on the cluster of c/cluster.toml, which FABRIC_BENCH_CLUSTER names",
+        );
+        assert!(cluster.runs().len() > before, "{command}");
+    }
+    call("c/cluster.toml", "sweep --watch there-1").prints("runs done");
+    call("c/cluster.toml", "run here-0 --resume").complains("Running on this machine although");
+}
