@@ -7,7 +7,7 @@ use fabric_scenario::{Metric, MetricKey, Unit};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use thousands::Separable;
 
-use crate::measure::{Congestion, Traffic, by_load, deadlocks, paused_shares};
+use crate::measure::{Backgrounds, Congestion, Traffic, by_load, deadlocks, paused_shares};
 use crate::units::{Bytes, GigabitsPerSecond, GigabytesPerSecond, Nanos, Plain, Slowdown};
 use crate::{Setup, Source, Sources};
 
@@ -63,11 +63,12 @@ impl Measures {
     pub fn of(run: &Summary, records: &Records, setup: Option<&Setup>) -> Result<Self, Error> {
         let tags = &reported_tags(run, setup);
         let fabric = setup.map(|setup| &setup.fabric);
+        let backgrounds = &Backgrounds::of(fabric);
         let ((traffic, of_loads), (congestion, paused)) = rayon::join(
             || {
                 rayon::join(
                     || Traffic::of(run, &records.messages),
-                    || by_load::of_messages(run, &records.messages, tags),
+                    || by_load::of_messages(run, &records.messages, backgrounds, tags),
                 )
             },
             || {
@@ -78,7 +79,7 @@ impl Measures {
             },
         );
         let (traffic, congestion, mut of_loads) = (traffic?, congestion?, of_loads?);
-        by_load::offer_flows(&mut of_loads, run, &records.messages, &traffic, tags)?;
+        by_load::offer_flows(&mut of_loads, run, &records.messages, &traffic, backgrounds, tags)?;
 
         let (mut metrics, mut sources) = (Metrics::default(), Sources::new());
         for (key, figure, source) in of_loads.into_figures().chain(paused?.into_figures()) {

@@ -1,7 +1,7 @@
 //! No metric may improve because traffic was added that has nothing to do with what it measured.
 
 use fabric_records::Run;
-use fabric_report::{Metric, Metrics};
+use fabric_report::{Metric, MetricKey, Metrics};
 use fabric_study::Measured;
 
 use crate::harness::Desk;
@@ -106,4 +106,22 @@ fn a_trickle_through_the_paused_ports_themselves_hardly_lowers_their_share() {
     let [alone, together] =
         ["", trickle].map(|it| measure(it, "").get(Metric::PausedShare).unwrap());
     assert!(together > 0.95 * alone, "{together} against {alone}");
+}
+
+#[test]
+fn an_easy_background_load_does_not_hide_a_congested_one_with_the_same_tag_and_size() {
+    let load = |hosts: &str, load: f64, duration: &str| {
+        format!(
+            "[[background]]\nhosts = \"{hosts}\"\nbytes = \"50kB\"\nload = {load}\n\
+             duration = \"{duration}\"\n"
+        )
+    };
+    let congested = load("16-23,48-55", 0.9, "200us");
+    let alone = measure(&congested, "");
+    let together = measure(&(congested + &load("96-127", 0.05, "20ms")), "");
+    for metric in [Metric::SlowdownP50, Metric::SlowdownP99, Metric::Throughput] {
+        let key = MetricKey::of_load("background", metric);
+        let [before, after] = [&alone, &together].map(|metrics| metrics.get(&key).unwrap());
+        assert!(metric.better().lead(after, before) < 0.01 * before, "{key}: {before}, {after}");
+    }
 }

@@ -1,7 +1,7 @@
 //! The metrics of traffic, measured for each part of the load on its own.
 //!
 //! A mean or a percentile over everything improves whenever easy traffic is added, so a failing job
-//! could hide among good ones. Each training job, each load of reads and each tag is therefore
+//! could hide among good ones. Each training job, each other load and each tag is therefore
 //! measured alone, and a metric is the worst of their figures.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,7 +15,7 @@ use super::incast::fairnesses;
 use super::operations::{Loads, Operation, Operations};
 use super::traffic::slowdown;
 use super::worst::WorstLoads;
-use super::{Series, SizeClass, Traffic};
+use super::{Backgrounds, Series, SizeClass, Traffic, throughput};
 use crate::samples::{is_maximum, nearest_rank};
 use crate::units::{Fairness, Nanos};
 use crate::{Metric, Samples};
@@ -27,7 +27,7 @@ const SLOWDOWN_PERCENTILES: [(Metric, f64); 2] =
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Group {
     tag: Arc<str>,
-    /// The first id of the job or the load of reads, if the messages belong to one.
+    /// The first id of the job or other generated load, if the messages belong to one.
     first_id: Option<u64>,
     class: SizeClass,
 }
@@ -43,6 +43,7 @@ struct Tally {
 pub fn of_messages<'a>(
     summary: &Summary,
     messages: &LongTable<MessageRow>,
+    backgrounds: &Backgrounds,
     reported_tags: &'a BTreeSet<&'a str>,
 ) -> Result<WorstLoads<'a>, Error> {
     let loads = Loads::of(summary);
@@ -54,7 +55,10 @@ pub fn of_messages<'a>(
         operations.add(message);
         let group = Group {
             tag: message.tag.clone(),
-            first_id: loads.owner(message.id).map(|(load, _)| load.first_id),
+            first_id: loads
+                .owner(message.id)
+                .map(|(load, _)| load.first_id)
+                .or_else(|| backgrounds.owner(message.id)),
             class: SizeClass::of(message.bytes),
         };
         let index = *indices.entry(group).or_insert_with_key(|group| {
@@ -70,7 +74,8 @@ pub fn of_messages<'a>(
     })?;
 
     let mut worst = WorstLoads::new(reported_tags);
-    let names = offer_operations(&mut worst, operations, summary.status);
+    let mut names = offer_operations(&mut worst, operations, summary.status);
+    names.extend(backgrounds_that_share_tags(summary));
     let slowdowns = slowdowns.sort();
     for (index, sorted) in &slowdowns.iter().chunk_by(|&[index, _]| index) {
         let (group, Tally { messages: count, .. }) = &groups[index as usize];
@@ -96,11 +101,18 @@ pub fn offer_flows(
     summary: &Summary,
     messages: &LongTable<MessageRow>,
     traffic: &Traffic,
+    backgrounds: &Backgrounds,
     reported_tags: &BTreeSet<&str>,
 ) -> Result<(), Error> {
     for (tag, throughput) in &traffic.throughput {
         let part = || Some(tag.to_string());
         worst.offer(Metric::Throughput, Some(tag), throughput.rate().0, None, part);
+    }
+    for (first_id, name) in backgrounds_that_share_tags(summary) {
+        let is_own = |message: &MessageRow| backgrounds.owner(message.id) == Some(first_id);
+        for (tag, own) in throughput::by_tag(messages, is_own, summary.fabric_time_ns)? {
+            worst.offer(Metric::Throughput, Some(&tag), own.rate().0, None, || Some(name.clone()));
+        }
     }
     if traffic.flow_fairness.iter().len() == 0 {
         return Ok(());
@@ -200,6 +212,14 @@ fn offer_deliveries(worst: &mut WorstLoads, groups: &[(Group, Tally)]) {
     }
 }
 
+/// The first id and the name of each background load whose tag another one has too.
+fn backgrounds_that_share_tags(summary: &Summary) -> BTreeMap<u64, String> {
+    let loads = summary.loads.iter().filter(|load| load.kind == LoadKind::Background);
+    let sharing = loads.into_group_map_by(|load| &load.tag).into_values().filter(|it| it.len() > 1);
+    let numbered = sharing.flat_map(|loads| (1..).zip(loads));
+    numbered.map(|(number, load)| (load.first_id, name_of(load, Some(number)))).collect()
+}
+
 /// Whether `next` is a further size of the same training job. Older run folders do not number their
 /// jobs, so there a job is taken to go on for as long as its sizes grow.
 fn is_same_job(load: &Load, next: &Load) -> bool {
@@ -219,7 +239,7 @@ fn collective_bytes(load: &Load) -> Option<u64> {
     }
 }
 
-/// `number` tells it from the other jobs, or the other loads of reads, that have its tag.
+/// `number` tells it from the other jobs, or the other loads of its kind, that have its tag.
 fn name_of(load: &Load, number: Option<usize>) -> String {
     let tag = &load.tag;
     match (Series::of(&load.kind), number) {

@@ -1,5 +1,6 @@
 //! Numbers with units, from a run's records. Nothing here decides how they are shown.
 
+mod backgrounds;
 pub(crate) mod by_load;
 mod congestion;
 mod incast;
@@ -12,6 +13,7 @@ mod worst;
 
 use fabric_records::{Error, MessageRow, NodeRow, Outcome, Run, Status, Summary};
 
+pub(crate) use backgrounds::Backgrounds;
 pub use congestion::{Congestion, LimitReached, PeakBuffer};
 pub(crate) use incast::{INCAST_SOURCES_MIN, Shares, for_each_listed_incast, throughput};
 pub(crate) use operations::Loads;
