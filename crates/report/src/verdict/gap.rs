@@ -76,6 +76,11 @@ impl Gap {
             Some([low, high]) => {
                 let [least, most] = [low, high]
                     .map(|ratio| (leader + (leader + floor(metric)) * ratio.exp_m1()).max(0.0));
+                // No message is faster than it is alone.
+                let least = match metric.unit() {
+                    Unit::Times => least.max(figure.min(1.0)),
+                    _ => least,
+                };
                 let most = match ceiling(metric) {
                     Some(ceiling) => most.min(ceiling),
                     None if most > MAX_INTERVAL_FACTOR * figure.max(leader) => f64::INFINITY,
@@ -165,7 +170,7 @@ fn ceiling(metric: Metric) -> Option<f64> {
 fn floor(metric: Metric) -> f64 {
     match (metric.better(), metric.unit()) {
         (Better::Higher, _) => 0.0,
-        (Better::Lower, Unit::Share) => 0.001,
+        (Better::Lower, Unit::Share | Unit::Times) => 0.001,
         (Better::Lower, _) => 1.0,
     }
 }

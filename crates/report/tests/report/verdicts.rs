@@ -1,6 +1,6 @@
 //! Verdicts on figures that are made up to tell one story each.
 
-use fabric_report::verdict::{Call, Ending, Grade, Mark, Standing};
+use fabric_report::verdict::{Call, Ending, Gap, Grade, Lead, Mark, Standing};
 use fabric_report::{Figure, Metric, Requirement, Sources, Trial, Verdict};
 
 /// Runs of a scheme on seeds 1, 2, ..., with these read times in milliseconds.
@@ -264,4 +264,11 @@ fn a_first_place_that_costs_far_more_than_it_gains_says_so() {
          meets the limit with only 41 µs to spare."
     );
     assert!(!first_sentence(3.9).contains("price"));
+}
+
+#[test]
+fn slowdowns_are_compared_by_their_ratio_and_no_interval_goes_under_one() {
+    let gap = |figures: [f64; 2]| Gap::paired(&Metric::SlowdownP99.into(), &figures, &[1.25; 2], 1);
+    assert_eq!(gap([1.27, 1.27]).lead, Lead::Behind);
+    assert_eq!(gap([1.2, 1.5]).interval.unwrap()[0], Figure(-0.25));
 }
