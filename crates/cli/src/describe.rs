@@ -3,6 +3,7 @@
 use std::cmp::Ordering::{Equal, Greater, Less};
 use std::collections::BTreeMap;
 
+use fabric_model::Fabric;
 use fabric_model::ids::NodeId;
 use fabric_model::topology::{Tier, Topology};
 use fabric_model::units::Rate;
@@ -10,7 +11,7 @@ use fabric_report::counted;
 use fabric_report::units::{Bytes, Nanos, Plain};
 use fabric_study::Planner;
 
-use crate::exit::{Outcome, say};
+use crate::exit::{Exit, Outcome, say};
 use crate::study::{self, ScenarioArgs};
 use crate::table::table;
 
@@ -47,7 +48,23 @@ pub fn describe(args: &ScenarioArgs) -> Outcome {
         Bytes(experiment.expected_payload()),
         if fabric.faults.len() == 1 { "is" } else { "are" },
         counted(fabric.faults.len() as u64, "fault"),
-    ))
+    ))?;
+    for label in scenario.labels() {
+        say(thresholds(label, &scenario.build(label, seed)?.fabric))?;
+    }
+    Ok(Exit::Done)
+}
+
+/// The thresholds in force that may depend on a port's speed.
+fn thresholds(label: &str, fabric: &Fabric) -> String {
+    let mut lines = match fabric.ecn.by_rate() {
+        [] => vec![format!("Under {label}, no switch marks ECN.")],
+        all => all.iter().map(|ecn| format!("Under {label}, ECN has {ecn}.")).collect(),
+    };
+    lines.extend(
+        fabric.scaled_alphas().map(|it| format!("Under {label}, the buffer's alpha is {it}.")),
+    );
+    lines.join("\n")
 }
 
 fn height(topology: &Topology, node: NodeId) -> usize {

@@ -101,6 +101,7 @@ pub(crate) fn scaled_down(experiment: Experiment, scale: u32) -> Result<Experime
     {
         *size = Bytes(size.0 / u64::from(scale));
     }
+    switch.ecn = switch.ecn.scaled(factor);
     let traffic = Traffic { tags, loads, flows, steps };
     let mut scaled = Experiment::new(topology, settings, scheme, traffic, seed)
         .map_err(|invalid| anyhow!("at --scale {scale}, {invalid}"))?;

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use crate::compatibility;
+use crate::ecn::EcnTable;
 use crate::fabric::Fabric;
 use crate::invalid::Invalid;
-use crate::schemes::{AnyScheme, Marking, Needs};
+use crate::schemes::{AnyScheme, Needs};
 use crate::settings::{BaseRttCounts, Settings};
 use crate::topology::{Cable, Paths, Topology};
 use crate::units::{Bytes, Duration};
@@ -59,8 +60,8 @@ impl Experiment {
         let base_rtt = settings.nic.base_rtt.unwrap_or_else(longest_round_trip);
         let longest_link = topology.cables().map(|cable| cable.delay).max().unwrap_or_default();
         let has_link_loss = topology.cables().any(|cable| cable.loss > 0.0);
-        let mut needs = scheme.needs(base_rtt);
-        needs.marking = needs.marking.map(|advice| marking(advice, &settings)).transpose()?;
+        let needs = scheme.needs(base_rtt);
+        let ecn = EcnTable::new(needs.marking, &settings.switch.ecn, &topology)?;
         let notice_delay = settings.dependencies.notice_delay;
         let notice_delay = notice_delay.unwrap_or(longest_link.max(Duration::from_nanos(1)));
 
@@ -77,6 +78,7 @@ impl Experiment {
             base_rtt,
             notice_delay,
             needs,
+            ecn,
             is_live: false,
             tap: None,
             data_header,
@@ -109,16 +111,4 @@ impl Experiment {
         };
         self.fabric.loads.iter().map(of_load).sum::<f64>() + self.flows.tally().payload
     }
-}
-
-/// The scheme's advice, overridden by whatever the scenario sets.
-fn marking(advice: Marking, settings: &Settings) -> Result<Marking, Invalid> {
-    let ecn = &settings.switch.ecn;
-    let (min, max) = (ecn.min.unwrap_or(advice.min), ecn.max.unwrap_or(advice.max));
-    if min > max {
-        let problem = format!("marking would start at {min}, above its end at {max}");
-        let remedy = "set `switch.ecn.min` no higher than `switch.ecn.max`";
-        return Err(Invalid::new(&["switch.ecn.min", "switch.ecn.max"], problem, remedy));
-    }
-    Ok(Marking { min, max, probability: ecn.probability.unwrap_or(advice.probability) })
 }

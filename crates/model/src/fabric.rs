@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::ecn::EcnTable;
 use crate::fault::Fault;
 use crate::ids::{ConnectionId, NodeId, PortId};
 use crate::schemes::{AnyScheme, Needs};
@@ -31,8 +32,10 @@ pub struct Fabric {
     pub promised_bound: Duration,
     /// How long news takes between hosts, outside the fabric.
     pub notice_delay: Duration,
-    /// What the scheme needs, with the scenario's own marking thresholds.
+    /// What the scheme needs.
     pub needs: Needs,
+    /// The ECN thresholds in force.
+    pub ecn: EcnTable,
     /// Whether nodes can really die, and hosts carry [`crate::parcel`]s and get no notices.
     pub is_live: bool,
     /// A port, the frames on whose link are written down at both ends.
@@ -105,6 +108,39 @@ impl Fabric {
         let ports = self.headrooms(switch).into_iter();
         let each = ports.fold(0u64, |sum, headroom| sum.saturating_add((headroom + reserve).0));
         Bytes(each) * self.settings.priorities.lossless.iter().count() as u64
+    }
+
+    /// "0.125 on 100Gbps ports and 0.5 on 400Gbps ports", if any port's dynamic threshold is not
+    /// `switch.alpha` as it is written.
+    pub fn scaled_alphas(&self) -> Option<String> {
+        let (switch, rates) = (&self.settings.switch, self.topology.switch_port_rates());
+        let is_scaled = rates.iter().any(|&rate| switch.alpha_at(rate) != switch.alpha);
+        let each = rates.iter().map(|&rate| format!("{} on {rate} ports", switch.alpha_at(rate)));
+        (is_scaled && switch.pause_threshold.is_none()).then(|| Vec::from_iter(each).join(" and "))
+    }
+
+    /// The most that one queue of `switch` can hold before PFC pauses its senders or, where no
+    /// priority is lossless, before it drops. It leaves `queue_limit` out, and supposes that every
+    /// other port feeds that queue and no other.
+    pub fn deepest_queue(&self, switch: NodeId) -> Bytes {
+        let settings = &self.settings.switch;
+        let pool = settings.buffer.saturating_sub(self.set_aside(switch));
+        if self.settings.priorities.lossless.is_empty() {
+            return pool.scaled(settings.lossy_alpha / (1.0 + settings.lossy_alpha));
+        }
+        let ports = self.topology.ports(switch);
+        let feeders = ports.len().saturating_sub(1) as u64;
+        let from_pool = match settings.pause_threshold {
+            Some(xoff) => pool.min(xoff * feeders),
+            None => {
+                // The most is taken if ports fill one after another, each up to alpha times what it
+                // leaves free. The port with the least alpha is taken for the egress.
+                let kept =
+                    || ports.iter().map(|port| 1.0 / (1.0 + settings.alpha_at(port.cable.rate)));
+                pool.scaled(1.0 - kept().product::<f64>() / kept().fold(0.0, f64::max))
+            }
+        };
+        from_pool + settings.reserve * feeders
     }
 
     /// For each port of `switch`: what the escape class may hold before it pauses, and its

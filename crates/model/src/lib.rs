@@ -9,6 +9,7 @@
 //! 1. [`units`], [`ids`], [`random`] and `agenda` (a node's timers) are the vocabulary.
 //! 2. [`topology`], [`settings`], [`schemes`], [`workload`] and [`fault`] describe a run. An
 //!    [`Experiment`] checks them and holds them, and its [`Fabric`] is the part that nodes read.
+//!    That includes the [`ecn`] thresholds in force.
 //! 3. [`packet`] and `control` are what crosses a link, and [`record`] is what nodes write down.
 //! 4. `port` is one end of a link, with PFC and the watchdog's timers.
 //! 5. `switch` and `nic` are the two `device`s. Each acts on a `context`, and nothing else.
@@ -24,6 +25,7 @@ mod context;
 mod control;
 mod device;
 pub mod ecmp;
+pub mod ecn;
 mod experiment;
 mod fabric;
 pub mod fault;

@@ -35,7 +35,8 @@ pub use pause_order::PausesByQueue;
 pub use pile::{Pile, Sorted};
 pub use run::Run;
 pub use summary::{
-    DropCounts, Load, LoadKind, MessageCounts, PauseTotals, Status, Summary, WatchdogCounts,
+    DropCounts, EcnThresholds, Load, LoadKind, MessageCounts, PauseTotals, Status, Summary,
+    WatchdogCounts,
 };
 pub use table::{Row, Rows};
 pub use tables::*;

@@ -52,7 +52,12 @@ pub struct Summary {
     /// The switches of a deadlock that ended the run, each waiting for the next.
     #[serde(default)]
     pub cycle: Vec<u32>,
-    /// Kmin and Kmax of a 100 Gb/s port, if the scheme uses ECN. They grow with a port's rate.
+    /// The ECN thresholds in force for each speed of switch port, slowest first. It is empty if the
+    /// scheme does not use ECN, and in earlier versions' summaries; [`Self::ecn_at`] reads those too.
+    #[serde(default)]
+    pub ecn: Vec<EcnThresholds>,
+    /// Kmin and Kmax of the 100 Gb/s ports or, if there are none, of the slowest. In a summary without
+    /// `ecn` they are for 100 Gb/s, and each port scaled them by its speed.
     #[serde(default)]
     pub ecn_bytes: Option<(u64, u64)>,
     /// The time between samples of a queue.
@@ -86,10 +91,33 @@ impl Summary {
     /// tables and no digest, and another attempt would end in the same way.
     pub const INVARIANT_VIOLATED: &str = "invariant_violated";
 
+    /// Kmin and Kmax of a switch port of this speed, if the scheme uses ECN.
+    pub fn ecn_at(&self, rate_bps: u64) -> Option<(u64, u64)> {
+        if self.ecn.is_empty() {
+            let scaled = |bytes: u64| (bytes as f64 * (rate_bps as f64 / 100e9)) as u64;
+            return self.ecn_bytes.map(|(kmin, kmax)| (scaled(kmin), scaled(kmax)));
+        }
+        let ecn = self.ecn.iter().find(|ecn| ecn.rate_bps == rate_bps)?;
+        Some((ecn.kmin_bytes, ecn.kmax_bytes))
+    }
+
     /// Whether it was cut short, rather than ending with a result, as even a deadlock does.
     pub fn can_resume(&self) -> bool {
         matches!(self.reason.as_deref(), Some(Self::INTERRUPTED | Self::PROCESS_LOST))
     }
+}
+
+/// The ECN thresholds of the switch ports of one speed.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EcnThresholds {
+    /// The ports' speed.
+    pub rate_bps: u64,
+    /// Nothing is marked up to this depth.
+    pub kmin_bytes: u64,
+    /// Everything is marked above this depth.
+    pub kmax_bytes: u64,
+    /// The share that is marked just under Kmax.
+    pub pmax: f64,
 }
 
 /// Whether a run reached its end.
@@ -229,4 +257,18 @@ pub enum LoadKind {
     Background,
     /// Messages from a file.
     Flows,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_thresholds_of_a_summary_without_ecn_are_scaled_by_a_port_s_speed() {
+        let (rate_bps, ecn_bytes) = (400_000_000_000, Some((20, 50)));
+        let old = Summary { ecn_bytes, ..Summary::default() };
+        assert_eq!(old.ecn_at(rate_bps), Some((80, 200)));
+        let ecn = vec![EcnThresholds { rate_bps, kmin_bytes: 20, kmax_bytes: 50, pmax: 0.2 }];
+        assert_eq!(Summary { ecn, ..old }.ecn_at(rate_bps), Some((20, 50)));
+    }
 }

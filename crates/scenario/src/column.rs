@@ -1,17 +1,19 @@
 //! One column of a comparison: a scheme with its parameters and settings, under a label.
 
 use fabric_model::Experiment;
+use fabric_model::ecn::EcnTable;
 use fabric_model::schemes::AnyScheme;
 use fabric_model::settings::Settings;
 use fabric_model::topology::Topology;
 use fabric_model::workload::Traffic;
 
 use crate::document::Node;
+use crate::ecn::QuotedThresholds;
 use crate::error::Error;
 use crate::keys::{keys_of, read_part};
 use crate::layers::Layers;
-use crate::presets;
 use crate::source::Place;
+use crate::warnings;
 
 #[derive(Debug)]
 pub(crate) struct Column {
@@ -73,11 +75,28 @@ impl Column {
         Ok(Self { label: label.to_owned(), scheme, settings, written })
     }
 
-    /// A warning, if `topology` has switches that this column's chip is too small for.
-    pub fn capacity_warning(&self, topology: &Topology) -> Option<String> {
-        let excess = presets::excess(topology, self.settings.switch.capacity?)?;
-        let cause = self.written.get(presets::KEY).or(self.written.get("switch.capacity"))?;
-        Some(format!("{}: {excess}", cause.place))
+    /// Checks that it can run `traffic`, and returns its warnings. Its ECN settings are replaced by
+    /// the thresholds in force, so that the resolved scenario shows those.
+    pub fn resolve(
+        &mut self,
+        topology: &Topology,
+        traffic: Traffic,
+        seed: u64,
+        quoted_ecn: Option<&QuotedThresholds>,
+    ) -> Result<Vec<String>, Error> {
+        let mut fabric = self.experiment(topology, traffic, seed)?.fabric;
+        let mut found = Vec::new();
+        if let Some((quoted, defaults)) = quoted_ecn.zip(fabric.needs.marking) {
+            let defaults = Some(quoted.instead_of(defaults));
+            let in_force = EcnTable::new(defaults, &self.settings.switch.ecn, topology);
+            fabric.ecn = in_force.map_err(|invalid| self.written.blame(invalid))?;
+            found.extend(warnings::quoted_ecn(&fabric, quoted));
+        }
+        found.extend(warnings::of(&fabric, &self.label, &self.written));
+        if fabric.needs.marking.is_some() {
+            self.settings.switch.ecn = fabric.ecn.as_settings();
+        }
+        Ok(found)
     }
 
     pub fn experiment(

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use crate::document::{Node, Value};
+use crate::ecn::{self, QuotedThresholds};
 use crate::error::Error;
 use crate::faults::FAULT_KEYS;
 use crate::inputs::FileCache;
@@ -11,14 +12,20 @@ use crate::request::Request;
 use crate::source::Place;
 use crate::{presets, profiles};
 
-/// Tables, lowest first. There is at least one.
-pub(crate) struct Layers(Vec<Node>);
+pub(crate) struct Layers {
+    /// Lowest first. There is at least one.
+    tables: Vec<Node>,
+    /// Set only for the resolved scenario of an earlier version.
+    pub quoted_ecn: Option<QuotedThresholds>,
+}
 
 impl Layers {
     pub fn of(request: &Request, cache: &FileCache) -> Result<Self, Error> {
-        let mut layers = Self(Vec::new());
+        let mut layers = Self { tables: Vec::new(), quoted_ecn: None };
         if let Some(path) = &request.scenario {
-            layers.0.push(Node::parse(&cache.read(&cache.locate_scenario(path))?.1)?);
+            let mut file = Node::parse(&cache.read(&cache.locate_scenario(path))?.1)?;
+            layers.quoted_ecn = QuotedThresholds::take_from(&mut file)?;
+            layers.tables.push(file);
         }
         if let Some(path) = &request.topology {
             let mut topology = file_table("--topology", path);
@@ -36,56 +43,57 @@ impl Layers {
             layers.replace(&FAULT_KEYS, name.under("fault_file"));
         }
         for assignment in &request.sets {
-            layers.0.push(assignment_layer(assignment)?);
+            layers.tables.push(assignment_layer(assignment)?);
         }
-        if layers.0.is_empty() {
+        if layers.tables.is_empty() {
             let remedy = "name a scenario file, or give --topology and --flows";
             return Err(Error::new("there is nothing to run", remedy));
         }
         if !request.schemes.is_empty() {
             let place = Place::flag("--scheme", request.schemes.join(","));
             let labels = request.schemes.iter().map(|label| Node::text(&place, label)).collect();
-            layers.0.push(Node::new(&place, Value::List(labels)).under("schemes"));
+            layers.tables.push(Node::new(&place, Value::List(labels)).under("schemes"));
         }
         if let Some(name) = &request.profile {
-            layers.0.push(Node::text(&Place::flag("--profile", name), name).under("profile"));
+            layers.tables.push(Node::text(&Place::flag("--profile", name), name).under("profile"));
         }
         if let Some(mut profile) = profiles::layer(&layers.merged(&[])?)? {
             // What is missing from the whole is blamed on the lowest layer, which is the user's.
-            profile.place = layers.0[0].place.clone();
-            layers.0.insert(0, profile);
+            profile.place = layers.tables[0].place.clone();
+            layers.tables.insert(0, profile);
         }
         for assignment in &request.defaults {
-            let place = layers.0[0].place.clone();
-            layers.0.insert(0, Node { place, ..assignment_layer(assignment)? });
+            let place = layers.tables[0].place.clone();
+            layers.tables.insert(0, Node { place, ..assignment_layer(assignment)? });
         }
         Ok(layers)
     }
 
     /// Adds `layer` in the place of all that earlier layers say under `keys`.
     fn replace(&mut self, keys: &[&str], layer: Node) {
-        for lower in &mut self.0 {
+        for lower in &mut self.tables {
             *lower = lower.only(|key| !keys.contains(&key));
         }
-        self.0.push(layer);
+        self.tables.push(layer);
     }
 
     /// All layers as one. Each is followed by its own `set` tables for these `labels`, in order.
     /// The switch preset that wins goes just under the table that names it.
     pub fn merged(&self, labels: &[&str]) -> Result<Node, Error> {
         let mut tables = Vec::new();
-        for layer in &self.0 {
+        for layer in &self.tables {
             tables.push(layer);
             tables.extend(labels.iter().filter_map(|it| layer.get(&format!("scheme.{it}.set"))));
         }
         let naming = tables.iter().rposition(|table| table.get(presets::KEY).is_some());
-        let mut merged = Node::table(&self.0[0].place);
+        let mut merged = Node::table(&self.tables[0].place);
         for (position, table) in tables.into_iter().enumerate() {
             if naming == Some(position)
                 && let Some(preset) = presets::named_in(table)?
             {
                 merged.merge(&preset)?;
             }
+            ecn::make_way(&mut merged, table);
             merged.merge(table)?;
         }
         Ok(merged)

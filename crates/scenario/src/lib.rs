@@ -13,6 +13,7 @@
 mod advice;
 mod column;
 mod document;
+mod ecn;
 mod error;
 mod faults;
 mod file;
@@ -31,6 +32,7 @@ mod schema;
 mod shipped;
 mod source;
 mod topology;
+mod warnings;
 
 pub use error::Error;
 pub use loader::Loader;

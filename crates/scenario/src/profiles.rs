@@ -4,7 +4,7 @@ use std::path::Path;
 
 use crate::document::Node;
 use crate::error::Error;
-use crate::source::Source;
+use crate::source::{Place, Source};
 
 const PROFILES: [(&str, &str); 1] = [("hpcc-ns3", include_str!("../profiles/hpcc-ns3.toml"))];
 
@@ -15,6 +15,15 @@ pub(crate) fn layer(root: &Node) -> Result<Option<Node>, Error> {
         let known = PROFILES.map(|(known, _)| known);
         return Err(Error::unknown("profile", name, &known).at(root.place_of("profile")));
     };
-    let path = format!("profiles/{name}.toml");
-    Node::parse(&Source::file(Path::new(&path), (*text).to_owned())).map(Some)
+    Node::parse(&Source::file(Path::new(&path_of(name)), (*text).to_owned())).map(Some)
+}
+
+/// Whether a value at `place` comes from a profile, and not from the user.
+pub(crate) fn contains(place: &Place) -> bool {
+    let place = place.to_string();
+    PROFILES.iter().any(|(name, _)| place.starts_with(&path_of(name)))
+}
+
+fn path_of(name: &str) -> String {
+    format!("profiles/{name}.toml")
 }

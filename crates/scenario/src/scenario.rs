@@ -49,7 +49,7 @@ impl Scenario {
         let layers = Layers::of(request, &loader.cache)?;
         let root = layers.merged(&[])?;
         let mut file = ScenarioFile::read(&root, request)?;
-        let columns = Column::read_all(&file.schemes, &layers, &root)?;
+        let mut columns = Column::read_all(&file.schemes, &layers, &root)?;
 
         let ground = loader.ground(&root, &mut file)?;
         let Ground { topology, listed, .. } = &*ground;
@@ -57,12 +57,17 @@ impl Scenario {
         file.generators.import(&root, &mut inputs)?;
 
         let faults = file.faults.import(&root, topology, &mut inputs)?;
-        for column in &columns {
+        for column in &mut columns {
             let nic = &column.settings.nic;
             let generated = file.generators.generate(&root, topology, listed, nic, file.seed)?;
             check_named_loads(&file.requirements.0, &root, &generated, listed)?;
-            column.experiment(topology, generated, file.seed)?;
-            warnings.extend(column.capacity_warning(topology).filter(|it| !warnings.contains(it)));
+            for warning in
+                column.resolve(topology, generated, file.seed, layers.quoted_ecn.as_ref())?
+            {
+                if !warnings.contains(&warning) {
+                    warnings.push(warning);
+                }
+            }
         }
         Ok(Self { file, root, columns, ground, faults, files: inputs.into_files(), warnings })
     }

@@ -1,6 +1,9 @@
 //! Tables and phrases for a terminal.
 
 use comfy_table::{CellAlignment, Table, presets};
+use fabric_model::ecn::{EcnTable, PortEcn};
+use fabric_model::units::{Bytes, Rate};
+use fabric_records::EcnThresholds;
 
 /// It has no final newline.
 pub(crate) fn text_table(
@@ -21,4 +24,16 @@ pub(crate) fn name_seeds(seeds: &std::ops::Range<u64>) -> String {
         last if last == seeds.start => format!("seed {last}"),
         last => format!("seeds {} to {last}", seeds.start),
     }
+}
+
+/// The ECN `thresholds` in a run's summary, in the words that `describe` uses, if it has any.
+pub(crate) fn describe_ecn(thresholds: &[EcnThresholds]) -> Option<String> {
+    let in_units = |ecn: &EcnThresholds| PortEcn {
+        rate: Rate::from_bps(ecn.rate_bps as f64),
+        kmin: Bytes(ecn.kmin_bytes),
+        kmax: Bytes(ecn.kmax_bytes),
+        pmax: ecn.pmax,
+    };
+    (!thresholds.is_empty())
+        .then(|| EcnTable::from_iter(thresholds.iter().map(in_units)).to_string())
 }

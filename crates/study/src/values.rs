@@ -100,6 +100,26 @@ impl Values {
         Ok(Self::List(list))
     }
 
+    /// The same values times `factor` if they are rates, and otherwise unchanged. NICs take whole
+    /// Mb/s, so the items of a list are rounded up to those.
+    pub(crate) fn with_rates_scaled(self, factor: f64) -> Self {
+        let scaled = |item: String| match item.parse::<Rate>() {
+            Ok(rate) => Rate::from_mbps((rate.as_bps() * factor / 1e6).ceil()).to_string(),
+            Err(_) => item,
+        };
+        match self {
+            Self::List(list) => {
+                let mut list: Vec<_> = list.into_iter().map(scaled).collect();
+                list.dedup();
+                Self::List(list)
+            }
+            Self::Range(range) if format!("1{}", range.unit).parse::<Rate>().is_ok() => {
+                Self::Range(Range { low: range.low * factor, high: range.high * factor, ..range })
+            }
+            other => other,
+        }
+    }
+
     /// The value at a `share` of the way from the first to the last.
     pub fn at(&self, share: f64) -> String {
         match self {

@@ -75,7 +75,7 @@ impl<'a> Trial<'a> {
     fn prepare(case: &'a Case, scheme: &'a str) -> Result<Self, Error> {
         let experiment = case.scenario.build(scheme, 1)?;
         let reference = Reference::read(&case.dir, scheme, &experiment.flows)?;
-        let is_random = experiment.fabric.needs.marking.is_some_and(|ramp| ramp.min < ramp.max);
+        let is_random = experiment.fabric.ecn.by_rate().iter().any(|ecn| ecn.kmin < ecn.kmax);
         let seeds = if is_random { SEEDS_IF_RANDOM } else { 1 };
         Ok(Self { case, scheme, reference, seeds, payload: experiment.expected_payload() })
     }

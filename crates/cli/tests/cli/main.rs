@@ -12,6 +12,7 @@ mod command;
 mod describe;
 mod dilution;
 mod documents;
+mod ecn;
 mod explain;
 mod hardware;
 mod harness;

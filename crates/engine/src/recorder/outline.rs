@@ -1,10 +1,11 @@
 //! What a summary says before the run has begun.
 
 use fabric_model::Experiment;
+use fabric_model::ecn::PortEcn;
 use fabric_model::ids::TagId;
-use fabric_model::units::Bytes;
+use fabric_model::units::{Bytes, Rate};
 use fabric_model::workload::{self, Load};
-use fabric_records::{LoadKind, PauseTotals, Summary};
+use fabric_records::{EcnThresholds, LoadKind, PauseTotals, Summary};
 
 /// The summary of a run that has not begun, under the scenario's name and the scheme's label.
 pub fn describe(experiment: &Experiment, scenario: &str, label: &str) -> Summary {
@@ -22,6 +23,7 @@ pub fn describe(experiment: &Experiment, scenario: &str, label: &str) -> Summary
         ids_per_operation: 0,
         job: None,
     }));
+    let usual_ecn = fabric.ecn.at(Rate::REFERENCE).or(fabric.ecn.by_rate().first().copied());
     Summary {
         scenario: scenario.to_owned(),
         scheme: label.to_owned(),
@@ -33,7 +35,8 @@ pub fn describe(experiment: &Experiment, scenario: &str, label: &str) -> Summary
             ..PauseTotals::default()
         },
         queue_limit_bytes: fabric.settings.switch.queue_limit.map(|limit| limit.0),
-        ecn_bytes: fabric.needs.marking.map(|marking| (marking.min.0, marking.max.0)),
+        ecn: fabric.ecn.by_rate().iter().map(thresholds).collect(),
+        ecn_bytes: usual_ecn.map(|ecn| (ecn.kmin.0, ecn.kmax.0)),
         queue_interval_ns: fabric.settings.records.queue_interval.as_nanos(),
         queue_floor_bytes: fabric.settings.records.queue_floor.0,
         lossless_priorities: fabric.settings.priorities.lossless.iter().map(u8::from).collect(),
@@ -41,6 +44,15 @@ pub fn describe(experiment: &Experiment, scenario: &str, label: &str) -> Summary
         pause_reaction_ns: fabric.settings.pfc.reaction.as_nanos(),
         loads,
         ..Summary::default()
+    }
+}
+
+fn thresholds(ecn: &PortEcn) -> EcnThresholds {
+    EcnThresholds {
+        rate_bps: ecn.rate.as_bps() as u64,
+        kmin_bytes: ecn.kmin.0,
+        kmax_bytes: ecn.kmax.0,
+        pmax: ecn.pmax,
     }
 }
 

@@ -163,7 +163,8 @@ pub struct Granting {
     pub retry_after: Duration,
 }
 
-/// ECN thresholds for a 100 Gb/s port.
+/// A scheme's default ECN thresholds for a 100 Gb/s port. Other ports' are in proportion to their
+/// speed. The thresholds in force are in [`crate::Fabric::ecn`].
 #[derive(Debug, Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Marking {
     /// Kmin.

@@ -1,6 +1,7 @@
 //! How the switches and NICs are configured. Each struct is a table of a scenario file, and its
 //! defaults are those of real hardware.
 
+mod ecn;
 mod headroom;
 mod host_list;
 mod nic;
@@ -13,6 +14,7 @@ mod watchdog;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+pub use ecn::{EcnAtRate, EcnSettings};
 pub use headroom::Headroom;
 pub(crate) use headroom::{arrivals_within, round_trip_of_pause};
 pub use host_list::HostList;
@@ -20,7 +22,7 @@ pub use nic::{BaseRttCounts, Connections, NicSettings, Recovery, SlowReceivers, 
 pub use packet::{PacketSettings, TelemetrySettings};
 pub use priorities::{PfcSettings, PrioritySettings};
 pub use routing::{Balance, RoutingSettings};
-pub use switch::{EcnSettings, SwitchSettings};
+pub use switch::SwitchSettings;
 pub use watchdog::{WatchdogAction, WatchdogSettings};
 
 use crate::invalid::{Invalid, require, require_positive};

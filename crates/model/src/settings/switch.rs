@@ -3,8 +3,8 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::Headroom;
-use crate::invalid::{Invalid, require, require_fraction};
+use super::{EcnSettings, Headroom};
+use crate::invalid::{Invalid, require};
 use crate::units::{Bytes, Rate};
 
 /// Switch buffers and marking.
@@ -29,7 +29,8 @@ pub struct SwitchSettings {
     /// The dynamic threshold: an ingress port is paused once it holds this share of what is still
     /// free in the pool.
     pub alpha: f64,
-    /// Whether `alpha` is quoted for 100 Gb/s and grows with a port's rate.
+    /// Whether a port uses `alpha` times its speed over 100 Gb/s, as HPCC's ns-3 does, instead of
+    /// `alpha` itself. The `hpcc-ns3` profile sets it.
     pub alpha_scales_with_rate: bool,
     /// A static threshold, which replaces `alpha`.
     pub pause_threshold: Option<Bytes>,
@@ -39,7 +40,9 @@ pub struct SwitchSettings {
     pub lossy_alpha: f64,
     /// Memory is handed out in cells of this size.
     pub cell: Bytes,
-    /// ECN marking.
+    /// ECN marking, by the depth of the queue as a packet leaves it. What you give is used as it is,
+    /// on ports of every speed. What you leave unset takes the scheme's default, whose depths are in
+    /// proportion to a port's speed. `describe` shows the values in force.
     pub ecn: EcnSettings,
 }
 
@@ -63,23 +66,15 @@ impl Default for SwitchSettings {
     }
 }
 
-/// ECN marking, by the depth of the queue as a packet leaves it. Depths are for a 100 Gb/s port
-/// and grow with the rate. What is unset takes the value that the scheme recommends.
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
-#[serde(default, deny_unknown_fields)]
-pub struct EcnSettings {
-    /// Kmin: nothing is marked up to this depth.
-    pub min: Option<Bytes>,
-    /// Kmax: everything is marked above this depth.
-    pub max: Option<Bytes>,
-    /// Pmax: the share marked just under `max`.
-    pub probability: Option<f64>,
-}
-
 impl SwitchSettings {
     /// The memory that a frame takes.
     pub(crate) fn in_cells(&self, frame: Bytes) -> Bytes {
         if self.cell == Bytes(1) { frame } else { Bytes(frame.0.next_multiple_of(self.cell.0)) }
+    }
+
+    /// The dynamic threshold of a port of this `rate`.
+    pub fn alpha_at(&self, rate: Rate) -> f64 {
+        self.alpha * if self.alpha_scales_with_rate { rate.ratio(Rate::REFERENCE) } else { 1.0 }
     }
 
     pub(super) fn validate(&self) -> Result<(), Invalid> {
@@ -87,6 +82,6 @@ impl SwitchSettings {
         let lossy_alpha = self.lossy_alpha;
         require(lossy_alpha > 0.0 && lossy_alpha.is_finite(), "switch.lossy_alpha", "above 0")?;
         require((1..=4096).contains(&self.cell.0), "switch.cell", "1B to 4KiB")?;
-        require_fraction(self.ecn.probability.unwrap_or(1.0), "switch.ecn.probability")
+        self.ecn.validate()
     }
 }

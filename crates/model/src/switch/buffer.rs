@@ -12,7 +12,7 @@ use super::grid::{Grid, Lane};
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId, Priority};
 use crate::settings::SwitchSettings;
-use crate::units::{Bytes, Rate};
+use crate::units::Bytes;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Buffer {
@@ -50,10 +50,10 @@ impl Buffer {
     pub fn new(fabric: &Fabric, id: NodeId) -> Self {
         let settings = &fabric.settings.switch;
         let ports = fabric.topology.ports(id).iter().zip(fabric.headrooms(id));
-        let accounts = ports.map(|(port, headroom)| {
-            let speed = port.cable.rate.ratio(Rate::REFERENCE);
-            let alpha = settings.alpha * if settings.alpha_scales_with_rate { speed } else { 1.0 };
-            Account { headroom, alpha, ..Account::default() }
+        let accounts = ports.map(|(port, headroom)| Account {
+            headroom,
+            alpha: settings.alpha_at(port.cable.rate),
+            ..Account::default()
         });
         let mut accounts = Grid::new(accounts.collect());
         for (port, (allowance, headroom)) in (0..).map(PortId).zip(fabric.escape_buffers(id)) {

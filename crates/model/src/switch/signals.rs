@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::load_meter::LoadMeter;
 use crate::context::Context;
+use crate::ecn::PortEcn;
 use crate::fabric::Fabric;
 use crate::ids::PortId;
 use crate::packet::{Hop, Kind, Packet};
@@ -19,22 +20,16 @@ pub(super) struct Signals {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 struct Seldom {
-    /// Kmin and Kmax, scaled to this port's rate.
-    marks_above: Bytes,
-    marks_all_above: Bytes,
+    /// The thresholds for this port's rate, if the scheme uses ECN.
+    ecn: Option<PortEcn>,
     marked_packets: u64,
     meter: Option<LoadMeter>,
 }
 
 impl Signals {
     pub fn new(rate: Rate, fabric: &Fabric) -> Self {
-        let scaled = |depth: Bytes| depth.scaled(rate.ratio(Rate::REFERENCE));
-        let (marks_above, marks_all_above) = match fabric.needs.marking {
-            Some(marking) => (scaled(marking.min), scaled(marking.max)),
-            None => (Bytes::LARGEST, Bytes::LARGEST),
-        };
         let meter = fabric.needs.load_code.map(LoadMeter::new);
-        let seldom = Seldom { marks_above, marks_all_above, marked_packets: 0, meter };
+        let seldom = Seldom { ecn: fabric.ecn.at(rate), marked_packets: 0, meter };
         Self { rate, seldom: Box::new(seldom) }
     }
 
@@ -52,18 +47,16 @@ impl Signals {
         random: &mut Random,
         cx: &Context<'_>,
     ) {
-        let Some(marking) = &cx.fabric.needs.marking else { return };
-        // Thresholds grow with the rate, so most packets need not look at them.
-        if depth <= marking.min && self.rate >= Rate::REFERENCE {
+        if depth <= cx.fabric.ecn.lowest_kmin {
             return;
         }
-        let Seldom { marks_above, marks_all_above, marked_packets, .. } = &mut *self.seldom;
-        if depth <= *marks_above || packet.kind != Kind::Data {
+        let Seldom { ecn: Some(ecn), marked_packets, .. } = &mut *self.seldom else { return };
+        if depth <= ecn.kmin || packet.kind != Kind::Data {
             return;
         }
-        let ramp = (*marks_all_above - *marks_above).as_f64();
-        let excess = (depth - *marks_above).as_f64();
-        if excess > ramp || random.unit() * ramp < marking.probability * excess {
+        let ramp = (ecn.kmax - ecn.kmin).as_f64();
+        let excess = (depth - ecn.kmin).as_f64();
+        if excess > ramp || random.unit() * ramp < ecn.pmax * excess {
             packet.is_marked = true;
             *marked_packets += 1;
         }

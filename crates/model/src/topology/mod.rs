@@ -158,6 +158,16 @@ impl Topology {
         self.ports.iter().flatten().map(|port| port.cable)
     }
 
+    /// Each speed that a port of a switch has, slowest first.
+    pub fn switch_port_rates(&self) -> Vec<Rate> {
+        let switches = self.nodes().filter(|&node| !self.is_host(node));
+        let mut rates: Vec<_> =
+            switches.flat_map(|node| self.ports(node)).map(|port| port.cable.rate).collect();
+        rates.sort_by(|a, b| a.as_bps().total_cmp(&b.as_bps()));
+        rates.dedup();
+        rates
+    }
+
     /// Whether packets can go between two different hosts.
     pub fn connects(&self, a: NodeId, b: NodeId) -> bool {
         a != b && self.ports(a).iter().any(|port| self.leads_to(port.peer, b))

@@ -23,7 +23,7 @@ pub struct Rate(f64);
 pub struct ByteTime(f64);
 
 impl Rate {
-    /// The link rate for which marking thresholds and other scaled settings are quoted.
+    /// The link rate for which defaults that depend on a link's speed are quoted.
     pub const REFERENCE: Self = Self::from_gbps(100.0);
 
     /// Gigabits a second.
@@ -34,6 +34,11 @@ impl Rate {
     /// Megabits a second.
     pub const fn from_mbps(megabits: f64) -> Self {
         Self(megabits * 1e6)
+    }
+
+    /// Bits a second.
+    pub const fn from_bps(bits: f64) -> Self {
+        Self(bits)
     }
 
     /// The rate that moves `bytes` in `span`.

@@ -5,7 +5,7 @@ use fabric_model::Fabric;
 use fabric_model::settings::{Balance, Recovery, WatchdogAction};
 
 use crate::phrases::listed;
-use crate::units::{Bytes, Nanos};
+use crate::units::Nanos;
 
 const NOT_MODELLED: &str = "Hosts are ideal, and switches add no latency of their own: memory, \
                             PCIe, CPUs and switch pipelines are not modelled.";
@@ -34,12 +34,7 @@ pub(super) fn assumptions(columns: &[(&str, &Fabric)]) -> Vec<String> {
 
 fn of_scheme(label: &str, fabric: &Fabric) -> String {
     let (scheme, needs) = (&fabric.scheme, &fabric.needs);
-    let marking = needs.marking.map(|marking| {
-        let [min, max] = [marking.min, marking.max].map(|depth| Bytes(depth.as_f64()));
-        let depths =
-            if min == max { format!("above {min}") } else { format!("from {min} to {max}") };
-        format!("switches that mark ECN {depths} of queue at 100 Gb/s")
-    });
+    let marking = needs.marking.map(|_| "switches that mark ECN".to_owned());
     let telemetry = needs.telemetry.then(|| "in-band telemetry in every switch and NIC".to_owned());
     let grants = needs.granting.map(|_| "NICs that grant credit to senders".to_owned());
     let hardware = listed([marking, telemetry, grants].into_iter().flatten());
@@ -47,6 +42,7 @@ fn of_scheme(label: &str, fabric: &Fabric) -> String {
     let sentences = [
         Some(format!("{label} = {}.", scheme.summary())),
         hardware.map(|hardware| format!("It needs {hardware}.")),
+        (!fabric.ecn.by_rate().is_empty()).then(|| format!("ECN thresholds: {}.", fabric.ecn)),
         scheme.caveat().map(str::to_owned),
         (!is_default).then(|| "Its parameters are the scenario's own.".to_owned()),
     ];
@@ -75,6 +71,8 @@ fn of_settings(fabric: &Fabric) -> Vec<String> {
         .then_some("NICs do selective repeat, and keep any number of packets that come early.");
     let lossy = (settings.priorities.lossless.is_empty())
         .then_some("No priority is lossless, so full queues drop instead of pausing.");
+    let alphas = fabric.scaled_alphas().map(|alphas| format!("The buffer's alpha is {alphas}."));
     let others = [Some(routing), recovery, lossy].into_iter().flatten().map(str::to_owned);
+    let others = others.chain(alphas);
     [watchdog].into_iter().chain(others).collect()
 }

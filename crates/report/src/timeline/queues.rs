@@ -11,8 +11,6 @@ use super::{Series, pauses};
 
 const QUEUES_SHOWN: usize = 3;
 const POINTS_MAX: usize = 1_600;
-/// The rate for which a summary gives the ECN thresholds.
-const ECN_RATE_BPS: f64 = 100e9;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Queues {
@@ -54,14 +52,12 @@ impl Queues {
             depth: depth(samples, summary),
         };
         let deepest = ports.first();
-        let at_rate = |(port, (min, max)): (&&PortRow, (u64, u64))| {
-            [min, max].map(|bytes| bytes as f64 * port.rate_bps as f64 / ECN_RATE_BPS)
-        };
+        let ecn = deepest.and_then(|port| summary.ecn_at(port.rate_bps));
         let is_by_deepest =
             |row: &PauseRow| map.peer(row.node, row.port) == deepest.map(|port| port.node);
         Ok(Self {
             hottest: ports.iter().zip(samples).map(queue).collect(),
-            ecn_bytes: deepest.zip(summary.ecn_bytes).map(at_rate),
+            ecn_bytes: ecn.map(|(kmin, kmax)| [kmin as f64, kmax as f64]),
             limit_bytes: summary.queue_limit_bytes,
             floor_bytes: summary.queue_floor_bytes,
             pausing: pauses::holding(records, is_by_deepest, POINTS_MAX / 2)?,

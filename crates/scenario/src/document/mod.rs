@@ -164,6 +164,14 @@ impl Node {
         })
     }
 
+    /// What is at a dotted `path` of keys, for changing it.
+    pub fn get_mut(&mut self, path: &str) -> Option<&mut Self> {
+        path.split('.').try_fold(self, |node, key| match &mut node.value {
+            Value::Table(entries) => entries.get_mut(key),
+            _ => None,
+        })
+    }
+
     /// The items of the list at `key`, if there is one.
     pub fn items(&self, key: &str) -> &[Self] {
         match self.get(key).map(|node| &node.value) {

@@ -86,6 +86,10 @@ impl<'a> Page<'a> {
         } else if is_table(items) {
             return vec![(format!("`[[{path}]]`"), items)];
         }
+        let by_rate = self.resolve(&value["additionalProperties"]).1;
+        if path.ends_with("by_rate") && is_table(by_rate) {
+            return vec![(format!("`[{path}.<rate>]`"), by_rate)];
+        }
         let variants = list(&value["oneOf"]).iter().filter(|variant| is_table(variant));
         let kind = |variant: &'a Json| &variant["properties"]["kind"]["const"];
         variants.map(|it| (format!("`[{path}]` with `kind = {}`", kind(it)), it)).collect()

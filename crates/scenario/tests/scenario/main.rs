@@ -2,6 +2,7 @@
 
 mod absurd;
 mod collectives;
+mod ecn;
 mod flows;
 mod hostile;
 mod loads;
@@ -13,6 +14,7 @@ mod schedules;
 mod schema;
 mod settings;
 mod topology;
+mod warnings;
 
 use std::io::Read;
 use std::path::PathBuf;

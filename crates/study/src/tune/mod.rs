@@ -11,6 +11,7 @@ mod words;
 
 use std::ops::Range;
 
+use fabric_records::EcnThresholds;
 use fabric_report::{MetricKey, Verdict};
 use fabric_scenario::Scenario;
 use serde::Serialize;
@@ -79,6 +80,8 @@ pub struct TunedScheme {
     pub changes: Changes,
     /// For DCQCN, what is kept as a table under NVIDIA's names.
     pub nvidia: Option<String>,
+    /// The ECN thresholds that were simulated with what is kept, for each port speed.
+    pub ecn: Vec<EcnThresholds>,
     /// How the search's winner did on the fresh seeds.
     #[serde(flatten)]
     pub confirmation: Confirmation,
@@ -185,6 +188,7 @@ impl Tuner<'_> {
                 Some(winner) if confirmation.gain != Gain::Lost => (changes, winner),
                 _ => (Changes::new(), defaults),
             };
+            let ecn = runs.first().map(|run| run.summary.ecn.clone()).unwrap_or_default();
             kept.extend(runs.iter().map(Measured::trial));
             let scenario = self.planner.load(Some(&label), &for_label(&label, &changes))?;
             let nvidia = nvidia::settings(&scenario.build(&label, self.seeds.start)?.fabric);
@@ -194,6 +198,7 @@ impl Tuner<'_> {
                 candidates: search.tried(),
                 changes,
                 nvidia,
+                ecn,
                 confirmation,
             });
         }

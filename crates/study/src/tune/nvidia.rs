@@ -9,9 +9,7 @@ use crate::text_table;
 
 /// What to set on NICs and switches, if the scheme is the one that NVIDIA's NICs run.
 pub(super) fn settings(fabric: &Fabric) -> Option<String> {
-    let (AnyScheme::Dcqcn(dcqcn), Some(marking)) = (&fabric.scheme, fabric.needs.marking) else {
-        return None;
-    };
+    let AnyScheme::Dcqcn(dcqcn) = &fabric.scheme else { return None };
     let rows = parameters(dcqcn).into_iter().zip(parameters(&Dcqcn::default()));
     let rows = rows.map(|((name, value, unit), (_, usual, _))| {
         let whole = value.round();
@@ -22,11 +20,9 @@ pub(super) fn settings(fabric: &Fabric) -> Option<String> {
     let header = ["parameter", "value", "NVIDIA's default", "unit"].map(str::to_owned);
     Some(format!(
         "{}\nmlxconfig spells these in capitals with the port, as in RPG_TIME_RESET_P1.\n\
-         On the switches, for a 100 Gb/s port: Kmin {}, Kmax {}, Pmax {}%.",
+         On the switches: {}.",
         text_table(header.into(), rows),
-        marking.min,
-        marking.max,
-        (marking.probability * 1e4).round() / 1e2,
+        fabric.ecn,
     ))
 }
 

@@ -1,15 +1,22 @@
 //! What is searched for one scheme.
 
 use fabric_model::Fabric;
+use fabric_model::ecn::PortEcn;
+use fabric_model::settings::EcnSettings;
+use fabric_model::units::{Bytes, Rate};
 
+use crate::values::Values;
 use crate::{Axis, Changes, Error, Planner};
 
-/// Searched for every scheme that needs marks. Depths are for a 100 Gb/s port.
-const MARKING: [(&str, &str); 3] = [
-    ("set.switch.ecn.min", "10kB..1MB:log"),
-    ("set.switch.ecn.max", "20kB..4MB:log"),
-    ("set.switch.ecn.probability", "0.01,0.02,0.05,0.1,0.2,0.5,1.0"),
-];
+/// The ranges of Kmin and Kmax on a 100 Gb/s port. Other ports' are in proportion to their speed.
+const KMIN_RANGE: [Bytes; 2] = [Bytes(10_000), Bytes(1_000_000)];
+const KMAX_RANGE: [Bytes; 2] = [Bytes(20_000), Bytes(4_000_000)];
+const PMAX_VALUES: &str = "0.01,0.02,0.05,0.1,0.2,0.5,1.0";
+/// A Kmin at or above `queue_limit` marks nothing before PFC acts, so the range ends at this share.
+const MAX_SHARE_OF_QUEUE_LIMIT: f64 = 0.9;
+/// On the slowest links this keeps the ends of a range at least a byte apart.
+const MIN_RANGE_FACTOR: f64 = 1e-4;
+const BY_RATE: &str = "set.switch.ecn.by_rate.";
 
 /// Axes whose keys are relative to a scheme's table, `[scheme.<label>]`.
 #[derive(Debug, Clone)]
@@ -21,19 +28,15 @@ pub(super) type Position = Vec<Option<f64>>;
 impl Space {
     /// The scheme's own axes, with those of the user's that concern this `label`.
     pub fn of(fabric: &Fabric, label: &str, users: &[Axis]) -> Self {
-        let marking = MARKING.iter().filter(|_| fabric.needs.marking.is_some());
-        let own = fabric.scheme.tunable().iter().chain(marking).map(|&(key, values)| Axis {
-            key: key.to_owned(),
-            values: values.parse().expect("a test reads every scheme's values"),
-        });
-        let mut axes: Vec<_> = own.collect();
+        let mut axes = scheme_axes(fabric);
+        axes.extend(ecn_axes(fabric));
         for Axis { key, values } in users {
             let key = match key.strip_prefix("scheme.").and_then(|rest| rest.split_once('.')) {
                 Some((owner, key)) if owner == label => key.to_owned(),
                 Some(_) => continue,
                 None => format!("set.{key}"),
             };
-            axes.retain(|axis| axis.key != key);
+            axes.retain(|axis| !replaces(&key, &axis.key));
             axes.push(Axis { key, values: values.clone() });
         }
         Self(axes)
@@ -65,7 +68,96 @@ impl Space {
     }
 }
 
+/// The scheme's own values are for 100 Gb/s links, so the rates among them are scaled by the speed of
+/// the median host's link.
+fn scheme_axes(fabric: &Fabric) -> Vec<Axis> {
+    let topology = &fabric.topology;
+    let links = topology.hosts().flat_map(|host| topology.ports(host));
+    let mut speeds: Vec<_> = links.map(|link| link.cable.rate.ratio(Rate::REFERENCE)).collect();
+    speeds.sort_by(f64::total_cmp);
+    let speed = speeds.get(speeds.len() / 2).copied().unwrap_or(1.0);
+    let axis = |&(key, values): &(&str, &str)| {
+        let values: Values = values.parse().expect("a test reads every scheme's values");
+        Axis { key: key.to_owned(), values: values.with_rates_scaled(speed) }
+    };
+    fabric.scheme.tunable().iter().map(axis).collect()
+}
+
+/// Kmin and Kmax for each speed of switch port, and one Pmax for all.
+fn ecn_axes(fabric: &Fabric) -> Vec<Axis> {
+    let axis =
+        |key: String, values: &str| Axis { key, values: values.parse().expect("it is sound") };
+    let speeds = fabric.ecn.by_rate();
+    let mut axes = Vec::new();
+    for &PortEcn { rate, .. } in speeds {
+        let table = if speeds.len() == 1 {
+            "set.switch.ecn".to_owned()
+        } else {
+            format!("{BY_RATE}{}", EcnSettings::key_for(rate))
+        };
+        let speed = rate.ratio(Rate::REFERENCE);
+        let limit = fabric.settings.switch.queue_limit.unwrap_or(Bytes::LARGEST);
+        let reach = limit.scaled(MAX_SHARE_OF_QUEUE_LIMIT);
+        // A low limit moves both ranges down, so that they keep their widths and their overlap.
+        let factor = speed.min(reach.as_f64() / KMIN_RANGE[1].as_f64()).max(MIN_RANGE_FACTOR);
+        for (key, range) in [("min", KMIN_RANGE), ("max", KMAX_RANGE)] {
+            let [low, high] = range.map(|depth| Bytes((depth.as_f64() * factor).round() as u64));
+            axes.push(axis(format!("{table}.{key}"), &format!("{low}..{high}:log")));
+        }
+    }
+    if !speeds.is_empty() {
+        axes.push(axis("set.switch.ecn.probability".to_owned(), PMAX_VALUES));
+    }
+    axes
+}
+
+/// Whether the user's axis for `key` takes the place of the one for `own`. An ECN threshold for all
+/// ports replaces those for single speeds.
+fn replaces(key: &str, own: &str) -> bool {
+    let for_one_speed = own.strip_prefix(BY_RATE).and_then(|rest| rest.rsplit('.').next());
+    key == own || for_one_speed.is_some_and(|it| key.strip_prefix("set.switch.ecn.") == Some(it))
+}
+
 /// The same changes, as `--set` takes them.
 pub fn for_label(label: &str, changes: &Changes) -> Changes {
     changes.iter().map(|(key, value)| (format!("scheme.{label}.{key}"), value.clone())).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use fabric_scenario::{Request, Scenario};
+
+    use super::*;
+
+    /// The ends of each axis of DCQCN on the starter scenario, after these `sets`.
+    fn ends(sets: &[&str], users: &[Axis]) -> Vec<String> {
+        let sets = sets.iter().map(|&set| set.to_owned()).collect();
+        let request = Request { scenario: Some("starter".into()), sets, ..Request::default() };
+        let fabric = Scenario::load(&request).unwrap().build("dcqcn", 1).unwrap().fabric;
+        let axes = Space::of(&fabric, "dcqcn", users).0.into_iter();
+        axes.map(|it| format!("{}={}..{}", it.key, it.values.at(0.0), it.values.at(1.0))).collect()
+    }
+
+    #[test]
+    fn depths_and_rates_suit_the_links_and_kmin_stays_under_the_queue_limit() {
+        let fast = ends(&["topology.rate=400Gbps", "switch.queue_limit=none"], &[]);
+        for axis in ["set.switch.ecn.min=40kB..4MB", "additive_increase=20Mbps..6Gbps"] {
+            assert!(fast.contains(&axis.to_owned()), "{fast:?}");
+        }
+        let limited = ends(&["topology.rate=400Gbps", "switch.queue_limit=2MB"], &[]);
+        assert!(limited.contains(&"set.switch.ecn.min=18kB..1.8MB".to_owned()), "{limited:?}");
+    }
+
+    #[test]
+    fn each_speed_has_its_own_thresholds_unless_the_user_varies_one_for_all() {
+        let sets = ["topology.leaf_aggregation.rate=400Gbps", "switch.queue_limit=none"];
+        let mut depths = ends(&sets, &["switch.ecn.min=1kB..2kB".parse().unwrap()]);
+        depths.retain(|axis| axis.ends_with('B'));
+        let expected = [
+            "set.switch.ecn.by_rate.100Gbps.max=20kB..4MB",
+            "set.switch.ecn.by_rate.400Gbps.max=80kB..16MB",
+            "set.switch.ecn.min=1kB..2kB",
+        ];
+        assert_eq!(depths, expected);
+    }
 }

@@ -5,6 +5,7 @@ use std::path::Path;
 use fabric_report::verdict::{Lead, Mark};
 
 use super::{Gain, Tuned, TunedScheme, scenario};
+use crate::text::describe_ecn;
 use crate::{Error, files, name_seeds};
 
 impl Tuned {
@@ -58,6 +59,7 @@ impl TunedScheme {
             Gain::None => "nothing beat the defaults",
         };
         let mut lines = vec![format!("{scheme} ({candidates} tried): {gain}.")];
+        lines.extend(describe_ecn(&self.ecn).map(|ecn| format!("  It ran with ECN at {ecn}.")));
         lines.extend(confirmation.gaps.iter().map(|gap| {
             let side = match (gap.lead, gap.is_sure) {
                 (Lead::Level, _) => "level",

@@ -1,0 +1,133 @@
+//! The ECN thresholds that a user gives are the ones used, and every output shows those in force.
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::harness::{Desk, number};
+
+/// Two senders fill one queue to about 600 kB.
+const FLOWS: &str = "src,dst,bytes,start_ns\n1,0,600000,0\n2,0,600000,0\n";
+const STAR: &str = "schemes = ['dcqcn']
+    topology = { kind = 'star', hosts = 3, rate = '400Gbps', delay = '15ns' }
+    flows = [{ file = 'flows.csv' }]";
+/// Hosts have 100 Gb/s links, and the leaves' uplinks are 400 Gb/s.
+const MIXED: &str = "schemes = ['dcqcn']
+    flows = [{ file = 'flows.csv' }]
+    [topology]
+    kind = 'clos'
+    hosts_per_leaf = 2
+    leaves = 2
+    aggregation = 1
+    leaf_aggregation.rate = '400Gbps'
+";
+
+fn desk(scenario: &str) -> Desk {
+    let desk = Desk::with_scenario(scenario);
+    desk.write("flows.csv", FLOWS);
+    desk
+}
+
+fn text(desk: &Desk, name: &str) -> String {
+    fs::read_to_string(desk.path(name)).unwrap()
+}
+
+#[test]
+fn a_400_gbps_port_marks_at_the_thresholds_that_are_given() {
+    let desk = desk(STAR);
+    desk.call("run scenario.toml --set switch.ecn.min=200kB --set switch.ecn.max=201kB --out o")
+        .exits(0);
+    let run = desk.run_folder("o", "dcqcn", 1);
+    let ports = run.rows("ports");
+    let port = ports.iter().find(|port| number(port, "peer") == 0).unwrap();
+    assert!(number(port, "marked_packets") > 0);
+    // Without marks it would reach 611 kB.
+    assert!(number(port, "peak_queue_bytes") < 500_000);
+    assert_eq!(run.summary()["ecn_bytes"], json!([200_000, 201_000]));
+}
+
+#[test]
+fn every_output_shows_the_thresholds_in_force_for_each_port_speed() {
+    let desk = desk(&format!("{MIXED}[switch.ecn.by_rate.400Gbps]\nmin = '123kB'"));
+    let in_force = [
+        "Kmin 400kB, Kmax 1.6MB, Pmax 20% on 100Gbps ports",
+        "Kmin 123kB, Kmax 6.4MB, Pmax 20% on 400Gbps ports",
+    ];
+    let printed = |args: &str| desk.call(args).exits(0).stdout;
+    let outputs = [
+        ("describe", printed("describe scenario.toml")),
+        ("run", printed("run scenario.toml --out o")),
+        ("the report", text(&desk, "o/report.html")),
+        ("the verdict", text(&desk, "o/verdict.json")),
+        ("sweep", printed("sweep scenario.toml --vary switch.buffer=16MB,32MB --out s")),
+        ("the sweep's table", text(&desk, "s/sweep.csv")),
+        ("the sweep's page", text(&desk, "s/report.html")),
+    ];
+    for (name, output) in outputs {
+        let output = Vec::from_iter(output.split_whitespace()).join(" ");
+        assert!(in_force.iter().all(|words| output.contains(words)), "{name} lacks them");
+    }
+
+    let run = desk.run_folder("o", "dcqcn", 1);
+    let at = |gbps: u64, kmin: u64, kmax: u64| json!({ "rate_bps": gbps * 1_000_000_000, "kmin_bytes": kmin, "kmax_bytes": kmax, "pmax": 0.2 });
+    assert_eq!(
+        run.summary()["ecn"],
+        json!([at(100, 400_000, 1_600_000), at(400, 123_000, 6_400_000)])
+    );
+    let resolved: toml::Table = text(&desk, "o/dcqcn/seed-1/scenario.toml").parse().unwrap();
+    let by_rate = &resolved["switch"]["ecn"]["by_rate"];
+    assert_eq!(by_rate["100Gbps"]["min"].as_str(), Some("400kB"));
+    assert_eq!(by_rate["400Gbps"]["max"].as_str(), Some("6.4MB"));
+
+    desk.call("run o/dcqcn/seed-1/scenario.toml --out again").exits(0);
+    desk.run_folder("again", "dcqcn", 1).assert_same_result_as(&run);
+}
+
+#[test]
+fn a_sweep_of_a_threshold_shows_each_run_s_own() {
+    desk(STAR)
+        .call("sweep scenario.toml --vary switch.ecn.max=200kB,2MB --out s")
+        .exits(0)
+        .prints("Kmin 50kB, Kmax 200kB")
+        .prints("Kmin 1.6MB, Kmax 2MB");
+}
+
+#[test]
+fn a_kmin_that_no_queue_reaches_is_warned_of_before_the_run() {
+    let (desk, warning) = (desk(STAR), "Kmin is 1.6MB on 400Gbps ports, which is not below");
+    for command in ["describe scenario.toml", "run scenario.toml --out o"] {
+        desk.call(&format!("{command} --set switch.queue_limit=1MB")).exits(0).complains(warning);
+    }
+}
+
+#[test]
+fn tune_prints_the_thresholds_that_it_simulated() {
+    let desk = desk(STAR);
+    let args = "--objective peak_queue --budget 24 --seeds 1 --out t";
+    let printed = desk.call(&format!("tune scenario.toml {args}")).exits(0).stdout;
+
+    let described = desk.call("describe t/tuned.toml").exits(0).stdout;
+    let in_force = described.split_once("ECN has ").unwrap().1.trim();
+    assert!(in_force.ends_with("on 400Gbps ports."), "{in_force}");
+    assert!(!in_force.starts_with("Kmin 1.6MB, Kmax 6.4MB"), "it kept the defaults");
+    assert!(printed.contains(&format!("On the switches: {in_force}")), "{printed}");
+    assert!(printed.contains(&format!("It ran with ECN at {in_force}")), "{printed}");
+}
+
+#[test]
+fn a_run_folder_of_the_first_version_is_repeated_with_the_thresholds_that_it_had() {
+    // It says `min = "20kB"` and `max = "50kB"`, which its 400 Gb/s ports multiplied by four.
+    let desk = Desk::with_scenario(include_str!("resolved-by-9a084fb.toml"));
+    desk.write("input-1.csv", FLOWS);
+    let ecn_bytes = |out: &str| desk.run_folder(out, "dcqcn", 1).summary()["ecn_bytes"].take();
+
+    desk.call("run scenario.toml --out o").exits(0).complains("an earlier version wrote this");
+    assert_eq!(ecn_bytes("o"), json!([80_000, 200_000]));
+    desk.call("run scenario.toml --set switch.ecn.min=30kB --out changed").exits(0);
+    assert_eq!(ecn_bytes("changed"), json!([30_000, 200_000]));
+
+    // What this version resolves is not scaled again.
+    let again = desk.call("run o/dcqcn/seed-1/scenario.toml --out again").exits(0);
+    assert!(!again.stderr.contains("earlier version"), "{}", again.stderr);
+    assert_eq!(ecn_bytes("again"), json!([80_000, 200_000]));
+}

@@ -1,0 +1,125 @@
+//! The ECN thresholds in force, for each speed of switch port in a fabric.
+//!
+//! A threshold that the scenario gives is used as it is. Only a scheme's defaults, which are quoted
+//! for 100 Gb/s, are scaled by a port's speed.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::invalid::Invalid;
+use crate::schemes::Marking;
+use crate::settings::{EcnAtRate, EcnSettings};
+use crate::topology::Topology;
+use crate::units::{Bytes, Rate};
+
+/// The thresholds of the switch ports of one speed.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct PortEcn {
+    /// The ports' speed.
+    pub rate: Rate,
+    /// Nothing is marked up to this depth.
+    pub kmin: Bytes,
+    /// Everything is marked above this depth.
+    pub kmax: Bytes,
+    /// The share that is marked just under `kmax`.
+    pub pmax: f64,
+}
+
+/// The thresholds of every switch port. It is empty if the scheme does not use ECN.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct EcnTable {
+    /// Slowest first.
+    by_rate: Vec<PortEcn>,
+    /// Most packets leave a queue that is no deeper than this, and need not look any further.
+    pub(crate) lowest_kmin: Bytes,
+}
+
+impl EcnTable {
+    /// What the scenario has `given`, completed from the scheme's `defaults` if it uses ECN.
+    pub fn new(
+        defaults: Option<Marking>,
+        given: &EcnSettings,
+        topology: &Topology,
+    ) -> Result<Self, Invalid> {
+        let Some(defaults) = defaults else { return Ok(Self::from_iter([])) };
+        let rates = topology.switch_port_rates().into_iter();
+        rates.map(|rate| PortEcn::new(rate, defaults, given)).collect()
+    }
+
+    /// One entry for each speed, slowest first.
+    pub fn by_rate(&self) -> &[PortEcn] {
+        &self.by_rate
+    }
+
+    /// The thresholds of a port of this `rate`.
+    pub fn at(&self, rate: Rate) -> Option<PortEcn> {
+        self.by_rate.iter().copied().find(|ecn| ecn.rate == rate)
+    }
+
+    /// Settings that give exactly these thresholds, whatever the scheme's defaults are.
+    pub fn as_settings(&self) -> EcnSettings {
+        let given = |ecn: &PortEcn| EcnAtRate {
+            min: Some(ecn.kmin),
+            max: Some(ecn.kmax),
+            probability: Some(ecn.pmax),
+        };
+        if let [only] = &self.by_rate[..] {
+            let EcnAtRate { min, max, probability } = given(only);
+            return EcnSettings { min, max, probability, ..EcnSettings::default() };
+        }
+        let tables = self.by_rate.iter().map(|ecn| (EcnSettings::key_for(ecn.rate), given(ecn)));
+        EcnSettings { by_rate: tables.collect(), ..EcnSettings::default() }
+    }
+}
+
+impl FromIterator<PortEcn> for EcnTable {
+    fn from_iter<I: IntoIterator<Item = PortEcn>>(by_rate: I) -> Self {
+        let by_rate = Vec::from_iter(by_rate);
+        let lowest_kmin = by_rate.iter().map(|ecn| ecn.kmin).min().unwrap_or(Bytes::LARGEST);
+        Self { by_rate, lowest_kmin }
+    }
+}
+
+impl PortEcn {
+    fn new(rate: Rate, defaults: Marking, settings: &EcnSettings) -> Result<Self, Invalid> {
+        let given = settings.given_for(rate);
+        let at_rate = |depth: Bytes| depth.scaled(rate.ratio(Rate::REFERENCE)).min(Bytes::LARGEST);
+        let (default_min, default_max) = (at_rate(defaults.min), at_rate(defaults.max));
+        let ratio = defaults.max.as_f64().max(1.0) / defaults.min.as_f64().max(1.0);
+        let (kmin, kmax) = match (given.min, given.max) {
+            // A default must not make the one threshold that is given impossible.
+            (Some(min), None) if min > default_max => {
+                (min, min.scaled(ratio).clamp(min, Bytes::LARGEST))
+            }
+            (None, Some(max)) if max < default_min => (max.scaled(1.0 / ratio).min(max), max),
+            (min, max) => (min.unwrap_or(default_min), max.unwrap_or(default_max)),
+        };
+        if kmin > kmax {
+            let own = settings.table_for(rate).map(|(key, _)| format!("switch.ecn.by_rate.{key}"));
+            let table = own.as_deref().unwrap_or("switch.ecn");
+            return Err(Invalid::new(
+                &[&format!("{table}.min"), &format!("{table}.max"), "switch.ecn"],
+                format!("on {rate} ports, marking would start at {kmin}, above its end at {kmax}"),
+                format!("set `{table}.min` no higher than `{table}.max`"),
+            ));
+        }
+        Ok(Self { rate, kmin, kmax, pmax: given.probability.unwrap_or(defaults.probability) })
+    }
+}
+
+/// "Kmin 400kB, Kmax 1.6MB, Pmax 20% on 100Gbps ports", exactly and as a scenario would write them.
+impl fmt::Display for PortEcn {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { rate, kmin, kmax, pmax } = self;
+        let percent = (pmax * 1e8).round() / 1e6;
+        write!(f, "Kmin {kmin}, Kmax {kmax}, Pmax {percent}% on {rate} ports")
+    }
+}
+
+/// Each speed's thresholds, separated by semicolons.
+impl fmt::Display for EcnTable {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&Vec::from_iter(self.by_rate.iter().map(PortEcn::to_string)).join("; "))
+    }
+}

@@ -1,0 +1,75 @@
+//! How ECN thresholds pass through a scenario's layers, and how a run folder of an earlier version is
+//! read, whose thresholds were quoted for 100 Gb/s.
+
+use fabric_model::schemes::Marking;
+use fabric_model::settings::EcnSettings;
+use fabric_model::units::Rate;
+use serde::Deserialize;
+
+use crate::document::{Node, Value};
+use crate::error::Error;
+
+const TABLE: &str = "switch.ecn";
+const BY_RATE: &str = "switch.ecn.by_rate";
+
+/// Prepares for `upper` to be laid over `lower`, so that the later of two values wins.
+///
+/// What `upper` gives for all speeds is removed from the tables for single speeds in `lower`.
+/// Otherwise `--set switch.ecn.min` would do nothing to a scenario that has such tables. A speed that
+/// the two spell differently, such as `1.6Tbps` and `1600Gbps`, takes the spelling of `upper`.
+pub(crate) fn make_way(lower: &mut Node, upper: &Node) {
+    let Some(Node { value: Value::Table(tables), .. }) = lower.get_mut(BY_RATE) else { return };
+    for table in tables.values_mut() {
+        *table = table.only(|key| upper.get(&format!("{TABLE}.{key}")).is_none());
+    }
+    let uppers = upper.get(BY_RATE).and_then(|tables| tables.entries().ok());
+    for spelling in uppers.into_iter().flat_map(|tables| tables.keys()) {
+        let rate = spelling.parse::<Rate>().ok();
+        let same = tables.keys().find(|key| rate.is_some() && key.parse().ok() == rate).cloned();
+        if let Some(table) = same.and_then(|key| tables.remove(&key)) {
+            tables.insert(spelling.clone(), table);
+        }
+    }
+}
+
+/// The Kmin and Kmax in a resolved scenario that was written when every port scaled them by its speed
+/// over 100 Gb/s. They go on meaning that, so that the scenario repeats its run.
+#[derive(Debug, Clone)]
+pub(crate) struct QuotedThresholds {
+    quoted: EcnSettings,
+    pub table: Node,
+}
+
+impl QuotedThresholds {
+    /// Takes them out of `file`, if it is such a scenario. A resolved scenario spells out every key,
+    /// which no person does, and since the change one of those keys is `by_rate`.
+    pub fn take_from(file: &mut Node) -> Result<Option<Self>, Error> {
+        const SPELT_OUT: [&str; 9] = [
+            "switch.ecn.min",
+            "switch.ecn.max",
+            "switch.ecn.probability",
+            "switch.preset",
+            "switch.capacity",
+            "switch.alpha_scales_with_rate",
+            "packet.clock_tick",
+            "dependencies.notice_delay",
+            "records.queue_floor",
+        ];
+        if file.get(BY_RATE).is_some() || SPELT_OUT.iter().any(|key| file.get(key).is_none()) {
+            return Ok(None);
+        }
+        let Some(table) = file.get_mut(TABLE) else { return Ok(None) };
+        let quoted = EcnSettings::deserialize(&*table)?;
+        if quoted.min.is_none() && quoted.max.is_none() {
+            return Ok(None);
+        }
+        *table = table.only(|key| key == "probability");
+        Ok(Some(Self { quoted, table: table.clone() }))
+    }
+
+    /// They take the place of the scheme's `defaults`, which are scaled in just that way.
+    pub fn instead_of(&self, defaults: Marking) -> Marking {
+        let EcnSettings { min, max, .. } = self.quoted;
+        Marking { min: min.unwrap_or(defaults.min), max: max.unwrap_or(defaults.max), ..defaults }
+    }
+}

@@ -1,0 +1,142 @@
+//! Settings that can be run, but will not do what whoever wrote them is likely to expect.
+//!
+//! The rule is that a value which a user gives is the value that is used. Where it is not, or where
+//! it can have no effect, that is said before the run.
+
+use std::collections::BTreeSet;
+
+use fabric_model::Fabric;
+use fabric_model::ecn::PortEcn;
+use fabric_model::ids::NodeId;
+use fabric_model::units::{Bytes, Rate};
+
+use crate::document::Node;
+use crate::ecn::QuotedThresholds;
+use crate::{presets, profiles};
+
+/// What is odd, and the keys that may be to blame, likeliest first.
+struct Warning {
+    keys: &'static [&'static str],
+    text: String,
+}
+
+/// The warnings about the column with this `label`. Each starts with its place in what was `written`.
+pub(crate) fn of(fabric: &Fabric, label: &str, written: &Node) -> Vec<String> {
+    let mut warnings = Vec::from_iter(chip_too_small(fabric));
+    warnings.extend(kmin_out_of_reach(fabric, label));
+    warnings.extend(ecn_for_absent_speeds(fabric));
+    warnings.extend(scaled_alpha(fabric, written));
+    warnings.extend(stretched_bound(fabric));
+    warnings.extend(min_rate_at_line_rate(fabric, label));
+    let placed = warnings.into_iter().map(|Warning { keys, text }| {
+        let cause = keys.iter().find_map(|key| written.get(key)).unwrap_or(written);
+        format!("{}: {text}", cause.place)
+    });
+    placed.collect()
+}
+
+/// Says that an earlier version's thresholds have been scaled, if any port's speed makes that so.
+pub(crate) fn quoted_ecn(fabric: &Fabric, quoted: &QuotedThresholds) -> Option<String> {
+    fabric.ecn.by_rate().iter().any(|ecn| ecn.rate != Rate::REFERENCE).then(|| {
+        format!(
+            "{}: an earlier version wrote this scenario, and its `min` and `max` are for a 100Gbps \
+             port. To repeat its run they are scaled as they were then, which gives {}. To use \
+             them as they are written, add `by_rate = {{}}` to this table",
+            quoted.table.place, fabric.ecn
+        )
+    })
+}
+
+fn chip_too_small(fabric: &Fabric) -> Option<Warning> {
+    let text = presets::excess(&fabric.topology, fabric.settings.switch.capacity?)?;
+    Some(Warning { keys: &[presets::KEY, "switch.capacity"], text })
+}
+
+/// For each port speed at which PFC, or dropping, would act before ECN does.
+fn kmin_out_of_reach(fabric: &Fabric, label: &str) -> Vec<Warning> {
+    if fabric.ecn.by_rate().is_empty() {
+        return Vec::new();
+    }
+    let topology = &fabric.topology;
+    let forwards = |&node: &NodeId| !topology.is_host(node) && topology.ports(node).len() > 1;
+    let switches = topology.nodes().filter(forwards);
+    let mut depths: Vec<(Bytes, NodeId)> =
+        switches.map(|it| (fabric.deepest_queue(it), it)).collect();
+    depths.sort_unstable();
+    let outcome = match fabric.settings.priorities.lossless.is_empty() {
+        true => "packets are dropped before any is marked",
+        false => "PFC pauses the senders before any packet is marked",
+    };
+    let warning = |&PortEcn { rate, kmin, .. }: &PortEcn| {
+        let has_such_port = |node| topology.ports(node).iter().any(|it| it.cable.rate == rate);
+        let limit = match fabric.settings.switch.queue_limit {
+            Some(limit) if kmin >= limit => format!("`switch.queue_limit` ({limit})"),
+            _ => {
+                let mut shallow = depths.iter().take_while(|&&(depth, _)| kmin >= depth);
+                let (depth, switch) = shallow.find(|&&(_, node)| has_such_port(node))?;
+                format!("the {depth} that the buffer of switch {switch} lets one queue reach")
+            }
+        };
+        let text = format!(
+            "under {label}, Kmin is {kmin} on {rate} ports, which is not below {limit}, so {outcome}; \
+             lower `switch.ecn.min`"
+        );
+        Some(Warning { keys: &["switch.ecn", "switch.queue_limit", "switch"], text })
+    };
+    fabric.ecn.by_rate().iter().filter_map(warning).collect()
+}
+
+fn ecn_for_absent_speeds(fabric: &Fabric) -> Vec<Warning> {
+    let ecn = &fabric.settings.switch.ecn;
+    let rates = fabric.topology.switch_port_rates();
+    let used: BTreeSet<_> = rates.iter().filter_map(|&rate| Some(ecn.table_for(rate)?.0)).collect();
+    let unused = ecn.by_rate.keys().filter(|key| !used.contains(key.as_str()));
+    let warning = |key| Warning {
+        keys: &["switch.ecn.by_rate"],
+        text: format!(
+            "no switch has a {key} port, so the ECN thresholds for that speed are not used"
+        ),
+    };
+    unused.map(warning).collect()
+}
+
+/// A profile may have turned the scaling on for a user who gives only `alpha`.
+fn scaled_alpha(fabric: &Fabric, written: &Node) -> Option<Warning> {
+    let is_users = |key| written.get(key).is_some_and(|node| !profiles::contains(&node.place));
+    let in_force = fabric.scaled_alphas()?;
+    (is_users("switch.alpha") && !is_users("switch.alpha_scales_with_rate")).then(|| Warning {
+        keys: &["switch.alpha"],
+        text: format!(
+            "the profile scales alpha by a port's speed, which gives {in_force}; to use it as it is \
+             written, set `switch.alpha_scales_with_rate` to false"
+        ),
+    })
+}
+
+fn stretched_bound(fabric: &Fabric) -> Option<Warning> {
+    let (watchdog, asked) = (&fabric.settings.watchdog, fabric.promised_bound);
+    (watchdog.is_on() && watchdog.bound > asked).then(|| Warning {
+        keys: &["watchdog.bound"],
+        text: format!(
+            "a link is too slow or too long for a `watchdog.bound` of {asked}, so the watchdog keeps \
+             to {} instead; a pause beyond {asked} is still reported",
+            watchdog.bound
+        ),
+    })
+}
+
+/// A sender's rate is kept between `min_rate` and its line rate, and the line rate wins.
+fn min_rate_at_line_rate(fabric: &Fabric, label: &str) -> Option<Warning> {
+    let parameters = fabric.scheme.write_parameters(serde_json::value::Serializer).ok()?;
+    let min_rate: Rate = parameters.get("min_rate")?.as_str()?.parse().ok()?;
+    let topology = &fabric.topology;
+    let mut links =
+        topology.hosts().flat_map(|host| topology.ports(host).iter().map(move |it| (host, it)));
+    let (host, link) = links.find(|(_, link)| link.cable.rate <= min_rate)?;
+    let text = format!(
+        "under {label}, `min_rate` is {min_rate}, but host {host} has a link of {}, on which it will \
+         never slow down; lower `scheme.{label}.min_rate`",
+        link.cable.rate
+    );
+    Some(Warning { keys: &["scheme.min_rate"], text })
+}

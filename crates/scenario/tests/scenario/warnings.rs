@@ -1,0 +1,53 @@
+//! A setting that is not used as it was given, or that can have no effect, is warned of.
+
+use crate::{SMALL, load};
+
+fn warnings(sets: &[&str]) -> String {
+    let sets = [&["schemes=['dcqcn']"], sets].concat();
+    load(SMALL, &sets).unwrap().warnings().join("\n")
+}
+
+#[track_caller]
+fn assert_warns(sets: &[&str], words: &str) {
+    let warnings = warnings(sets);
+    assert!(warnings.contains(words), "{warnings}");
+}
+
+#[test]
+fn ordinary_settings_bring_no_warning() {
+    assert_eq!(warnings(&["topology.rate=400Gbps", "switch.queue_limit=2MB"]), "");
+    assert_eq!(warnings(&["topology.rate=400Gbps", "profile=hpcc-ns3"]), "");
+    assert_eq!(warnings(&["switch.queue_limit=100kB", "schemes=['hpcc']"]), "");
+}
+
+#[test]
+fn a_kmin_beyond_what_a_queue_can_hold() {
+    assert_warns(&["switch.queue_limit=400kB"], "not below `switch.queue_limit` (400kB), so PFC");
+    // Seven ports can each put 50 kB and a reserve of 4,096 B into one queue.
+    assert_warns(&["switch.pause_threshold=50kB"], "the 378672B that the buffer of switch 8");
+    assert_eq!(warnings(&["switch.pause_threshold=60kB"]), "");
+    assert_warns(&["switch.buffer=800kB"], "PFC pauses the senders before any packet is marked");
+    assert_warns(&["switch.buffer=800kB", "priorities.lossless=[]"], "packets are dropped before");
+}
+
+#[test]
+fn thresholds_for_a_speed_that_no_port_has() {
+    assert_warns(&["switch.ecn.by_rate.400Gbps.min=1kB"], "no switch has a 400Gbps port");
+}
+
+#[test]
+fn an_alpha_that_a_profile_scales() {
+    let sets = ["profile=hpcc-ns3", "topology.rate=400Gbps", "switch.alpha=0.25"];
+    assert_warns(&sets, "which gives 1 on 400Gbps ports");
+    assert_eq!(warnings(&[&sets[..], &["switch.alpha_scales_with_rate=true"]].concat()), "");
+}
+
+#[test]
+fn a_min_rate_that_leaves_a_sender_nothing_to_give_up() {
+    assert_warns(&["scheme.dcqcn.min_rate=100Gbps"], "it will never slow down");
+}
+
+#[test]
+fn a_watchdog_bound_that_slow_links_stretch() {
+    assert_warns(&["topology.rate=10Mbps"], "for a `watchdog.bound` of 10ms");
+}
