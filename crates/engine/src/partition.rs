@@ -159,9 +159,10 @@ pub(crate) fn rack_count(topology: &Topology) -> usize {
     BTreeSet::from_iter(topology.nodes().map(|node| rack_of(node, topology))).len()
 }
 
-/// A host is in the rack of the node that its first link leads to. A switch has its own.
+/// A host is in the rack of the node that its best link leads to. A switch has its own.
 fn rack_of(node: NodeId, topology: &Topology) -> NodeId {
-    let uplink = topology.ports(node).first().filter(|_| topology.is_host(node));
+    let links = topology.ports(node).iter().filter(|_| topology.is_host(node));
+    let uplink = links.min_by_key(|link| (link.cable.preference(), link.peer));
     uplink.map_or(node, |uplink| uplink.peer)
 }
 

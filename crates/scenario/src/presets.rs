@@ -33,10 +33,7 @@ pub(crate) fn named_in(layer: &Node) -> Result<Option<Node>, Error> {
 
 /// Says which switches, if any, have more or faster ports than a chip of this `capacity`.
 pub(crate) fn excess(topology: &Topology, capacity: Rate) -> Option<String> {
-    let total = |node| {
-        let rates = topology.ports(node).iter().map(|port| port.cable.rate);
-        rates.fold(Rate::default(), |sum, rate| sum + rate)
-    };
+    let total = |node| topology.capacity(node);
     let mut over = topology.nodes().filter(|&it| !topology.is_host(it) && total(it) > capacity);
     let first = over.next()?;
     Some(format!(

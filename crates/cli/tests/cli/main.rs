@@ -24,6 +24,7 @@ mod invariants;
 mod kestrel_study;
 mod labels;
 mod layers;
+mod link_order;
 #[cfg(target_os = "linux")]
 mod live;
 #[cfg(target_os = "linux")]

@@ -6,6 +6,8 @@
 mod paths;
 mod routes;
 
+use std::cmp::Reverse;
+
 use serde::{Deserialize, Serialize};
 
 pub use paths::Paths;
@@ -36,6 +38,14 @@ pub struct Cable {
     pub delay: Duration,
     /// The probability that a packet is corrupted on its way.
     pub loss: f64,
+}
+
+impl Cable {
+    /// A key that sorts the fastest cable first, and of equally fast ones the shortest. Choosing by
+    /// it, and not by port number, keeps a choice independent of the order of a file's lines.
+    pub fn preference(self) -> impl Ord + Copy {
+        (Reverse(self.rate.as_bps() as u64), self.delay, self.loss.to_bits())
+    }
 }
 
 /// A full-duplex link.
@@ -80,7 +90,7 @@ impl Address {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 struct Anchor {
     node: NodeId,
-    /// Each neighbouring anchor once, with the first port that leads to it.
+    /// Each neighbouring anchor once, with the port of the best cable that leads to it.
     neighbours: Vec<(u32, PortId)>,
 }
 
@@ -151,6 +161,11 @@ impl Topology {
     /// The links of `node`, by port.
     pub fn ports(&self, node: NodeId) -> &[Attachment] {
         &self.ports[node.index()]
+    }
+
+    /// The rates of all the links of `node` added up: the most that it can send, or receive.
+    pub fn capacity(&self, node: NodeId) -> Rate {
+        self.ports(node).iter().fold(Rate::default(), |sum, port| sum + port.cable.rate)
     }
 
     /// Every link's cable, once for each end.
@@ -265,10 +280,11 @@ fn anchors(is_switch: &[bool], ports: &[Vec<Attachment>]) -> (Vec<Address>, Vec<
         }
     };
     let anchor = |&node: &usize| {
-        let ports = (0..).map(PortId).zip(&ports[node]);
+        let own = (0..).map(PortId).zip(&ports[node]);
         let mut neighbours: Vec<_> =
-            ports.filter_map(|(id, port)| Some((anchor_at(port.peer)?, id))).collect();
-        neighbours.sort_unstable();
+            own.filter_map(|(id, port)| Some((anchor_at(port.peer)?, id))).collect();
+        neighbours
+            .sort_by_key(|&(anchor, id)| (anchor, ports[node][id.index()].cable.preference()));
         neighbours.dedup_by_key(|&mut (anchor, _)| anchor);
         Anchor { node: NodeId(node as u32), neighbours }
     };

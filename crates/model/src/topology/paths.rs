@@ -2,6 +2,7 @@
 
 use std::sync::OnceLock;
 
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::{Cable, Topology};
@@ -14,7 +15,8 @@ type Tree = Vec<Option<(u32, PortId)>>;
 
 /// One shortest path for each pair of hosts, found when first asked for.
 ///
-/// Where equal-cost paths have different cables, the one through the lowest ids stands for all.
+/// Where equal-cost paths have different cables, the one whose slowest link is fastest stands for
+/// all, and of those the one with the least delay. The order of the links makes no difference.
 pub struct Paths<'a> {
     topology: &'a Topology,
     /// For each source anchor.
@@ -31,16 +33,8 @@ impl<'a> Paths<'a> {
     pub fn between(&self, src: NodeId, dst: NodeId) -> SmallVec<[Cable; 8]> {
         let topology = self.topology;
         let (from, to) = (topology.address(src), topology.address(dst));
-        let tree = self.trees[from.anchor as usize].get_or_init(|| {
-            let mut tree = vec![None; topology.anchors.len()];
-            topology.walk_shortest_paths(from.anchor, |near, far, port| {
-                tree[far as usize].get_or_insert((near, port));
-            });
-            tree
-        });
-        let cable = |anchor: u32, port: PortId| {
-            topology.ports(topology.anchors[anchor as usize].node)[port.index()].cable
-        };
+        let tree = self.trees[from.anchor as usize].get_or_init(|| self.best_paths(from.anchor));
+        let cable = |anchor, port| self.cable(anchor, port);
         let mut cables: SmallVec<_> =
             to.last_hop.map(|p| cable(to.anchor, p)).into_iter().collect();
         let mut reached = to.anchor;
@@ -81,24 +75,66 @@ impl<'a> Paths<'a> {
         last + cables.iter().map(|cable| cable.delay * 2 + time(sizes.ack, cable)).sum()
     }
 
-    /// The most that `cost` adds up to over the path between any two hosts.
-    pub fn longest(&mut self, cost: impl Fn(Cable) -> Duration) -> Duration {
+    /// The most that `cost` adds up to over any shortest path between any two hosts.
+    pub fn longest(&self, cost: impl Fn(Cable) -> Duration) -> Duration {
         let topology = self.topology;
-        let first_hop = |&host: &NodeId| topology.ports(host).first().map(|port| cost(port.cable));
-        // Only the two furthest hosts on each anchor can be the ends of the longest path.
-        let mut hosts: Vec<_> = topology.hosts().filter(|host| first_hop(host).is_some()).collect();
-        let anchor = |host: &NodeId| topology.address(*host).anchor;
-        hosts.sort_by_cached_key(|host| (anchor(host), std::cmp::Reverse(first_hop(host))));
-        let groups: Vec<_> = hosts.chunk_by(|a, b| anchor(a) == anchor(b)).collect();
+        // For each anchor, what it costs to reach the two furthest of its hosts, furthest first.
+        let mut last_hops = vec![[None; 2]; topology.anchors.len()];
+        for address in topology.hosts().map(|host| topology.address(host)) {
+            let last_hop = address.last_hop.map(|port| cost(self.cable(address.anchor, port)));
+            let [first, second] = &mut last_hops[address.anchor as usize];
+            *second = Some(last_hop.unwrap_or_default()).max(*second);
+            if second > first {
+                std::mem::swap(first, second);
+            }
+        }
+        // For each anchor and each of its ports, the cost of the worst link to that port's peer.
+        let worst_links = topology.anchors.iter().map(|anchor| {
+            let ports = topology.ports(anchor.node);
+            let mut by_peer = FxHashMap::<NodeId, Duration>::default();
+            for port in ports {
+                let worst = by_peer.entry(port.peer).or_default();
+                *worst = cost(port.cable).max(*worst);
+            }
+            Vec::from_iter(ports.iter().map(|port| by_peer[&port.peer]))
+        });
+        let worst_links = Vec::from_iter(worst_links);
 
         let mut longest = Duration::ZERO;
-        for (position, group) in groups.iter().enumerate() {
-            let others = groups[position + 1..].iter().map(|other| &other[0]);
-            for &dst in group.get(1).into_iter().chain(others) {
-                longest = longest.max(self.between(group[0], dst).into_iter().map(&cost).sum());
-            }
-            self.trees[anchor(&group[0]) as usize].take();
+        for (from, &[first, second]) in (0..).zip(&last_hops) {
+            let Some(first) = first else { continue };
+            longest = longest.max(second.map_or(Duration::ZERO, |second| first + second));
+            let mut costs = vec![Duration::ZERO; topology.anchors.len()];
+            topology.walk_shortest_paths(from, |near, far, port| {
+                let so_far = costs[near as usize] + worst_links[near as usize][port.index()];
+                costs[far as usize] = costs[far as usize].max(so_far);
+                if let Some(last_hop) = last_hops[far as usize][0] {
+                    longest = longest.max(first + so_far + last_hop);
+                }
+            });
         }
         longest
+    }
+
+    fn best_paths(&self, from: u32) -> Tree {
+        let mut tree = vec![None; self.topology.anchors.len()];
+        // For each anchor that has been reached: its path's slowest rate, and its delay.
+        let mut best = vec![(f64::INFINITY, Duration::ZERO); tree.len()];
+        self.topology.walk_shortest_paths(from, |near, far, port| {
+            let (cable, far) = (self.cable(near, port), far as usize);
+            let (rate, delay) = best[near as usize];
+            let (rate, delay) = (rate.min(cable.rate.as_bps()), delay + cable.delay);
+            let (known_rate, known_delay) = best[far];
+            let is_better = rate > known_rate || (rate == known_rate && delay < known_delay);
+            if tree[far].is_none() || is_better {
+                tree[far] = Some((near, port));
+                best[far] = (rate, delay);
+            }
+        });
+        tree
+    }
+
+    fn cable(&self, anchor: u32, port: PortId) -> Cable {
+        self.topology.ports(self.topology.anchors[anchor as usize].node)[port.index()].cable
     }
 }

@@ -89,9 +89,10 @@ impl Routes {
             }
         });
 
-        // Highest neighbour first, which is how HPCC's ns-3 lists them.
+        // Highest neighbour first, which is how HPCC's ns-3 lists them. Parallel links go by their
+        // cables, so that a hash picks the same cable whatever the order of a file's lines.
         let mut candidates: Vec<_> = (0..).map(PortId).zip(topology.ports(node)).collect();
-        candidates.sort_by_key(|(_, port)| std::cmp::Reverse(port.peer));
+        candidates.sort_by_key(|(_, port)| (std::cmp::Reverse(port.peer), port.cable.preference()));
         let mut ports = Vec::new();
         let mut add_range = |bits: &[u64]| {
             let start = ports.len() as u32;

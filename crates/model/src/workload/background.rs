@@ -14,7 +14,7 @@ pub struct Background {
     pub in_pairs: bool,
     /// How large messages are.
     pub sizes: Sizes,
-    /// The payload that each host offers, as a share of its first link's rate.
+    /// The payload that each host offers, as a share of the rates of its links added up.
     pub load: f64,
     /// No message starts before this.
     pub from: Time,

@@ -119,7 +119,7 @@ impl Workload {
             }
             LoadKind::Reads(_) => (Actor::Server(Server::new(position)), None),
             LoadKind::Background(plan) => {
-                let offered = fabric.topology.ports(host)[0].cable.rate * plan.load;
+                let offered = fabric.topology.capacity(host) * plan.load;
                 // The time of one byte would be rounded too coarsely.
                 let mean_gap =
                     offered.byte_time().times(Bytes(1000)).scaled(plan.sizes.mean() / 1e3);

@@ -223,7 +223,8 @@ impl Overview {
             message.start_ns.map(|start_ns| end_ns.saturating_sub(start_ns))
         };
         let is_short = |message: &MessageRow| {
-            let sending_ns = scene.link((message.src, 1)).map(|link| link.time_for(message.bytes));
+            let sending_ns =
+                scene.links_of(message.src).map(|link| link.time_for(message.bytes)).min();
             sending_ns.is_some_and(|sending_ns| 2 * sending_ns <= message.ideal_ns)
         };
         let mut all = Self { slowest: BTreeMap::new(), is_any_reused: false, are_all_short: true };

@@ -139,6 +139,11 @@ impl<'a> Scene<'a> {
         self.links.get(&end)
     }
 
+    /// The links of `node`, whose ports are numbered from 1.
+    pub fn links_of(&self, node: u32) -> impl Iterator<Item = &Link<'a>> {
+        (1..=u16::MAX).map_while(move |port| self.link((node, port)))
+    }
+
     pub fn pause(&self, place: Place) -> &Pause {
         &self.pauses[place as usize]
     }

@@ -34,7 +34,8 @@ pub(super) struct Background {
     bytes: Option<Bytes>,
     /// A distribution of sizes.
     sizes: Option<Distribution>,
-    /// The payload that each host offers, as a share of its link's rate.
+    /// The payload that each host offers, as a share of its link's rate. A host with several links
+    /// offers that share of their rates added up.
     load: f64,
     /// No message starts before this.
     #[serde(default)]
@@ -124,9 +125,8 @@ impl Background {
 
 /// More messages than any host will start, wherever the seed has placed the load.
 fn most_messages(plan: &workload::Background, topology: &Topology) -> Result<u64, Invalid> {
-    let links = topology.hosts().filter_map(|host| topology.ports(host).first());
-    let offered =
-        |span| links.map(|link| link.cable.rate.bytes_in(span)).fold(0.0, f64::max) * plan.load;
+    let rates = topology.hosts().map(|host| topology.capacity(host));
+    let offered = |span| rates.map(|rate| rate.bytes_in(span)).fold(0.0, f64::max) * plan.load;
     let per_nanosecond = offered(Duration::from_nanos(1)) / plan.sizes.mean();
     if per_nanosecond > 1.0 {
         let problem = "a host would start more than one message every nanosecond";

@@ -1,0 +1,77 @@
+//! The order of a topology file's lines numbers the ports, and must decide nothing else that is stated
+//! as a fact about the fabric: its load, its ideal times, and the bounds in a report.
+
+use std::collections::BTreeSet;
+
+use crate::harness::{Desk, number};
+
+/// Hosts 0 and 1 have a slow link and a fast one, to different leaves. The leaves are joined by
+/// parallel links that differ in speed and in length.
+const LINKS: [&str; 9] = [
+    "0 4 10Gbps 1us 0",
+    "0 5 100Gbps 2us 0",
+    "1 4 10Gbps 3us 0",
+    "1 5 100Gbps 1us 0",
+    "2 4 100Gbps 1us 0",
+    "3 5 100Gbps 1us 0",
+    "4 5 25Gbps 1us 0",
+    "4 5 100Gbps 5us 0",
+    "4 5 100Gbps 2us 0",
+];
+
+/// The file as it is above, backwards, and begun at each of two other lines.
+fn desks(load: &str) -> Vec<Desk> {
+    let rotated = |by| [&LINKS[by..], &LINKS[..by]].concat();
+    let orders = [LINKS.to_vec(), LINKS.into_iter().rev().collect(), rotated(3), rotated(7)];
+    let desk = |links: Vec<&str>| {
+        let topology = "topology = { kind = 'file', file = 'topology.txt' }";
+        let desk = Desk::with_scenario(&format!("schemes = ['dcqcn']\n{topology}\n{load}"));
+        desk.write("topology.txt", format!("6 2 9\n4 5\n{}\n", links.join("\n")));
+        desk
+    };
+    orders.map(desk).into()
+}
+
+#[test]
+fn the_load_and_the_ideal_times_do_not_depend_on_the_order_of_links() {
+    let load = "background = [{ hosts = 'all', bytes = '20kB', load = 0.1, duration = '4ms' }]";
+    let facts = |desk: &Desk| {
+        desk.call("run scenario.toml --out o").exits(0);
+        let columns = ["id", "src", "dst", "bytes", "start_ns", "ideal_ns"];
+        let rows = desk.run_folder("o", "dcqcn", 1).rows("messages");
+        let messages = rows.iter().map(|row| columns.map(|column| number(row, column)));
+        (BTreeSet::from_iter(messages), desk.call("describe scenario.toml").exits(0).stdout)
+    };
+    let all = Vec::from_iter(desks(load).iter().map(facts));
+    assert!(all.iter().all(|facts| *facts == all[0]));
+
+    // A tenth of 110 Gb/s for 4 ms is 275 messages.
+    let (messages, description) = &all[0];
+    let from_host_0 = messages.iter().filter(|[_, src, ..]| *src == 0).count();
+    assert!((235..315).contains(&from_host_0), "{from_host_0}");
+    // Between hosts 0 and 1 the best path is all at 100 Gb/s: 6 µs of cable and 2 µs of sending.
+    let ideal_ns = messages.iter().find(|[_, src, dst, ..]| (*src, *dst) == (0, 1)).unwrap()[5];
+    assert!((7_600..8_200).contains(&ideal_ns), "{ideal_ns}");
+    // The worst path takes the 5 µs link between the leaves, and so has 14 µs of cable.
+    assert!(description.contains("the longest unloaded round trip is 15"), "{description}");
+}
+
+#[test]
+fn a_report_gives_the_same_bounds_and_reasons_for_every_order_of_links() {
+    let load = "reads = [{ servers = '0', clients = '1', bytes = '30kB' }]
+                requirements.read_p99 = 'under 1us'";
+    let report = |desk: &Desk| {
+        let printed = desk.call("run scenario.toml --out o").exits(0).stdout;
+        let digest = desk.run_folder("o", "dcqcn", 1).digest();
+        // The digest covers each port's counters under its number, and wall time is never the same.
+        let is_fixed =
+            |line: &&str| !line.contains(&digest[..8]) && !line.to_lowercase().contains("wall");
+        let words = printed.lines().filter(is_fixed).flat_map(str::split_whitespace);
+        Vec::from_iter(words).join(" ")
+    };
+    let all = Vec::from_iter(desks(load).iter().map(report));
+    assert!(all[0].contains("line rate"), "{}", all[0]);
+    for report in &all {
+        assert_eq!(*report, all[0]);
+    }
+}
