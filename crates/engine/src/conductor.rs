@@ -30,7 +30,8 @@ impl Conductor<'_> {
         let mut began = None;
         let (end, census, now) = loop {
             let now = stop.until;
-            let survey = crew.advance(stop.from, now)?.unless_violated(&experiment.fabric, now)?;
+            let survey = crew.advance(stop.from, now)?;
+            survey.ensure_no_violation(&experiment.fabric, now)?;
             began.get_or_insert_with(|| UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64());
             let (end, census) = (stop.pass(&survey, waits), survey.census);
             clerk.add(survey.records)?;
@@ -52,7 +53,9 @@ impl Conductor<'_> {
         }
         // No checkpoint follows, so the log can end here.
         clerk.keeper = None;
-        clerk.add(crew.finish(now)?.unless_violated(&experiment.fabric, now)?.records)?;
+        let last = crew.finish(now)?;
+        last.ensure_no_violation(&experiment.fabric, now)?;
+        clerk.add(last.records)?;
         clerk.catch_up()?;
         Ok(Summary {
             began_unix_seconds: began,

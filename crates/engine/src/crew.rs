@@ -41,7 +41,7 @@ pub(crate) struct Survey {
     /// Empty unless they were told to save.
     pub snapshots: Vec<Snapshot>,
     /// Set if one of them has broken an invariant.
-    pub violation: Option<Violation>,
+    pub violation: Option<Box<Violation>>,
 }
 
 impl Survey {
@@ -68,11 +68,11 @@ impl Survey {
         self.screened()
     }
 
-    /// Returns the survey of the stop at `now`, or the error that ends the run there.
-    pub fn unless_violated(mut self, fabric: &Fabric, now: Time) -> Result<Self, Error> {
-        match self.violation.take() {
-            Some(violation) => Err(violation.into_error(fabric, now)),
-            None => Ok(self),
+    /// Returns the error that ends the run at the stop at `now`, if a node has broken an invariant.
+    pub fn ensure_no_violation(&self, fabric: &Fabric, now: Time) -> Result<(), Error> {
+        match &self.violation {
+            Some(violation) => Err(violation.to_error(fabric, now)),
+            None => Ok(()),
         }
     }
 

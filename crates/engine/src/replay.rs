@@ -28,7 +28,8 @@ pub fn replay<E: From<Error>>(
         let mut from = Time::ZERO;
         while from < end {
             let until = from.next_multiple(EPOCH).min(end);
-            let survey = crew.advance(from, until)?.unless_violated(&experiment.fabric, until)?;
+            let survey = crew.advance(from, until)?;
+            survey.ensure_no_violation(&experiment.fabric, until)?;
             for record in Recorder::sort(&[survey.records]) {
                 if let Event::Sighted(sighting) = &record.event {
                     on_sighting(record.at, record.node, **sighting)?;
@@ -36,7 +37,8 @@ pub fn replay<E: From<Error>>(
             }
             from = survey.next_event;
         }
-        let last = crew.finish(end)?.unless_violated(&experiment.fabric, end)?;
+        let last = crew.finish(end)?;
+        last.ensure_no_violation(&experiment.fabric, end)?;
         let ports = last.records.into_iter().flatten().filter_map(|record| {
             let Event::PortTotals { port, totals } = record.event else { return None };
             Some(port_row(topology, record.node, port, &totals))

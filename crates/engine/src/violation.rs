@@ -22,9 +22,9 @@ pub(crate) struct Violation {
 
 impl Violation {
     /// The error that ends a run at the barrier at `now`.
-    pub fn into_error(self, fabric: &Fabric, now: Time) -> Error {
+    pub fn to_error(&self, fabric: &Fabric, now: Time) -> Error {
         let Self { node, problem } = self;
-        let kind = if fabric.topology.is_host(node) { "host" } else { "switch" };
+        let kind = if fabric.topology.is_host(*node) { "host" } else { "switch" };
         Error::InvariantViolated(format!(
             "{kind} {node} broke an invariant of the model by {} of simulated time: {problem}. \
              This is a bug in the simulator, and the run has no results",
@@ -33,7 +33,7 @@ impl Violation {
     }
 
     /// Makes `found` the one to report, unless a lesser one is `kept` already.
-    pub fn keep_least(kept: &mut Option<Self>, found: Option<Self>) {
+    pub fn keep_least(kept: &mut Option<Box<Self>>, found: Option<Box<Self>>) {
         if found.is_some() && (kept.is_none() || found < *kept) {
             *kept = found;
         }

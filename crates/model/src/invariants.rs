@@ -23,6 +23,7 @@ macro_rules! invariant {
     ($holds:expr, $($message:tt)+) => {
         let holds: bool = $holds;
         if !holds {
+            std::hint::cold_path();
             return Err(format!($($message)+));
         }
     };

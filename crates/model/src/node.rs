@@ -137,6 +137,7 @@ impl Node {
 
     /// Checks that its accounts add up, and otherwise says what is wrong. It needs `&mut` only to
     /// forget which of them have changed since the last check.
+    #[inline]
     pub fn check_invariants(&mut self, fabric: &Fabric, depth: CheckDepth) -> Result<(), String> {
         match &mut self.device {
             AnyDevice::Nic(nic) => nic.check_invariants(fabric, self.id, depth),

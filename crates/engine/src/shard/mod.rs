@@ -42,7 +42,7 @@ pub(crate) struct Shard<'a> {
     has_mail: bool,
     /// Kept for its memory.
     due_places: Vec<usize>,
-    violation: Option<Violation>,
+    violation: Option<Box<Violation>>,
 }
 
 #[repr(align(64))]
@@ -208,15 +208,16 @@ impl<'a> Shard<'a> {
         let window = (std::mem::replace(clock, end), end);
         let mut due = std::mem::take(&mut self.due_places);
         self.calendar.take_due(places, end, &mut due);
-        for turn in 0..due.len() {
+        self.for_each_node(&due, |shard, turn| {
             if band == HOSTS {
-                self.warm_hosts(&due[turn + 1..]);
-                self.run_node::<true>(due[turn], window);
+                shard.warm_hosts(&due[turn + 1..]);
+                shard.run_node::<true>(due[turn], window);
             } else {
-                self.warm_switches(&due[turn..]);
-                self.run_node::<false>(due[turn], window);
+                shard.warm_switches(&due[turn..]);
+                shard.run_node::<false>(due[turn], window);
             }
-        }
+            Ok(())
+        });
         if !due.is_empty() {
             self.pass_on(export);
         }
@@ -252,30 +253,40 @@ impl<'a> Shard<'a> {
             }
             due.split_off_first_mut()?.take()
         });
-        let outcome = catching_panics(|| {
-            node.advance(self.fabric, arrivals, end, &mut self.outbox);
-            Ok(())
-        });
-        match outcome {
-            Ok(()) => self.calendar.note(place, node.next_timer().min(next_arrival)),
-            Err(problem) => self.fail(place, problem),
+        node.advance(self.fabric, arrivals, end, &mut self.outbox);
+        self.calendar.note(place, node.next_timer().min(next_arrival));
+    }
+
+    /// Calls `work` with each position in `places`. If it fails or panics, the node at that place is
+    /// stopped, and the others still have their turns. One guard serves them all, which is cheaper.
+    #[inline(always)]
+    fn for_each_node(
+        &mut self,
+        places: &[usize],
+        mut work: impl FnMut(&mut Self, usize) -> Result<(), String>,
+    ) {
+        let mut turn = 0;
+        while turn < places.len() {
+            let outcome = catching_panics(|| {
+                while turn < places.len() {
+                    work(self, turn)?;
+                    turn += 1;
+                }
+                Ok(())
+            });
+            if let Err(problem) = outcome {
+                self.fail(places[turn], problem);
+                turn += 1;
+            }
         }
     }
 
     #[cold]
     fn fail(&mut self, place: usize, problem: String) {
         let station = &mut self.stations[place];
-        station.has_failed = true;
-        let violation = Violation { node: station.node.id(), problem };
-        Violation::keep_least(&mut self.violation, Some(violation));
-    }
-
-    #[inline]
-    fn check_invariants(&mut self, place: usize) {
-        let Station { node, has_failed, .. } = &mut self.stations[place];
-        let check = || node.check_invariants(self.fabric, CheckDepth::Counters);
-        if !*has_failed && let Err(problem) = catching_panics(check) {
-            self.fail(place, problem);
+        if !std::mem::replace(&mut station.has_failed, true) {
+            let violation = Violation { node: station.node.id(), problem };
+            Violation::keep_least(&mut self.violation, Some(Box::new(violation)));
         }
     }
 
@@ -301,13 +312,18 @@ impl<'a> Shard<'a> {
     /// Checks the invariants of the nodes that have run since the last stop, and brings their census
     /// up to date. In a quiet stretch that takes few nodes.
     fn count(&mut self) {
-        while let Some(place) = self.uncounted.pop() {
-            self.check_invariants(place);
-            let (station, last) = (&mut self.stations[place], &mut self.censuses[place]);
-            let census = station.node.census(self.fabric);
-            self.census = self.census + census - std::mem::replace(last, census);
+        let mut places = std::mem::take(&mut self.uncounted);
+        self.for_each_node(&places, |shard, turn| {
+            let place = places[turn];
+            let (station, last) = (&mut shard.stations[place], &mut shard.censuses[place]);
+            station.node.check_invariants(shard.fabric, CheckDepth::Counters)?;
+            let census = station.node.census(shard.fabric);
+            shard.census = shard.census + census - std::mem::replace(last, census);
             station.is_counted = true;
-        }
+            Ok(())
+        });
+        places.clear();
+        self.uncounted = places;
     }
 
     /// Takes a snapshot of every node. All that other parts have sent must have been accepted.
@@ -339,7 +355,7 @@ impl<'a> Shard<'a> {
                 node.finish(self.fabric, now, &mut self.outbox);
                 Ok(())
             });
-            let violation = outcome.err().map(|problem| Violation { node: id, problem });
+            let violation = outcome.err().map(|problem| Box::new(Violation { node: id, problem }));
             Violation::keep_least(&mut self.violation, violation);
         }
         self.survey(now)

@@ -18,6 +18,7 @@ impl Nic {
     }
 
     /// Checks the number of its ports, and its timers.
+    #[inline(never)]
     fn check_structure(&self, fabric: &Fabric, id: NodeId) -> Checked {
         let ports = fabric.topology.ports(id).len();
         invariant!(

@@ -117,8 +117,9 @@ impl Buffer {
     }
 
     /// Frees a lossless packet's room, the headroom first.
+    #[inline(always)]
     pub fn release(&mut self, ingress: Lane, size: Bytes, settings: &SwitchSettings) {
-        let account = &mut self.accounts[ingress];
+        let account = self.accounts.occupied(ingress);
         let in_pool = account.in_pool(settings);
         let from_headroom = account.spilled.min(size);
         account.spilled -= from_headroom;
@@ -181,6 +182,7 @@ impl Buffer {
     }
 
     /// XOFF.
+    #[inline(always)]
     pub fn must_pause(&self, ingress: Lane, settings: &SwitchSettings) -> bool {
         let account = &self.accounts[ingress];
         let in_pool = account.in_pool(settings);

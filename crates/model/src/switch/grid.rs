@@ -5,7 +5,7 @@ use std::ops::{Index, IndexMut};
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{PortId, Priority, PrioritySet};
-use crate::invariants::{CheckDepth, Checked};
+use crate::invariants::Checked;
 
 /// A port and a priority: an egress queue, or an ingress account.
 pub(super) type Lane = (PortId, Priority);
@@ -15,9 +15,11 @@ pub(super) type Lane = (PortId, Priority);
 pub(super) struct Grid<T> {
     ports: usize,
     cells: Vec<T>,
-    /// For each priority, bit `port % 64` is set if that cell may be in use. Every mutable access
-    /// sets it and only [`Self::check_in_use`] clears it, so the invariant check can skip the rest.
-    in_use: [u64; Priority::CLASSES],
+    /// The cells that may be in use. Indexing mutably lists a cell and only
+    /// [`Self::check_in_use`] takes one off, so the invariant check can skip all the others.
+    in_use: Vec<Lane>,
+    /// For each cell, whether it is in that list.
+    is_listed: Vec<bool>,
 }
 
 impl<T: Clone> Grid<T> {
@@ -25,7 +27,7 @@ impl<T: Clone> Grid<T> {
     pub fn new(by_port: Vec<T>) -> Self {
         let ports = by_port.len();
         let cells = by_port.into_iter().cycle().take(ports * Priority::CLASSES).collect();
-        Self { ports, cells, in_use: [0; Priority::CLASSES] }
+        Self { ports, cells, in_use: Vec::new(), is_listed: vec![false; ports * Priority::CLASSES] }
     }
 }
 
@@ -40,46 +42,67 @@ impl<T> Grid<T> {
         self.ports == ports && self.cells.len() == ports * Priority::CLASSES
     }
 
-    /// Calls `check` on each cell that has changed since the last call or was in use then, or on all
-    /// cells if the `depth` is full. `check` says whether the cell is still in use.
-    #[inline]
+    /// Calls `check` on each cell that has changed since the last call or was in use then.
+    /// `check` says whether the cell is still in use.
+    #[inline(always)]
     pub fn check_in_use(
         &mut self,
-        depth: CheckDepth,
         mut check: impl FnMut(Lane, &T) -> Result<bool, String>,
     ) -> Checked {
-        if depth == CheckDepth::Full {
-            self.in_use = [u64::MAX; Priority::CLASSES];
-        }
-        for priority in PrioritySet::ALL.iter() {
-            let mut unvisited = std::mem::take(&mut self.in_use[priority.index()]);
-            while unvisited != 0 {
-                let bit = unvisited.trailing_zeros();
-                unvisited &= unvisited - 1;
-                let mut port = bit as usize;
-                while port < self.ports {
-                    let lane = (PortId(port as u16), priority);
-                    let is_in_use = check(lane, &self[lane])?;
-                    self.in_use[priority.index()] |= u64::from(is_in_use) << bit;
-                    port += 64;
-                }
+        for position in (0..self.in_use.len()).rev() {
+            let lane = self.in_use[position];
+            let cell = self.cell_of(lane);
+            if !check(lane, &self.cells[cell])? {
+                self.is_listed[cell] = false;
+                self.in_use.swap_remove(position);
             }
         }
         Ok(())
+    }
+
+    /// A cell that holds a packet, and so is listed already. Leaving out the test makes departures
+    /// cheaper. A departure from any other cell would take its count of bytes below zero.
+    #[inline(always)]
+    pub fn occupied(&mut self, lane: Lane) -> &mut T {
+        let cell = self.cell_of(lane);
+        &mut self.cells[cell]
+    }
+
+    /// Makes the next [`Self::check_in_use`] look at every cell.
+    pub fn list_all(&mut self) {
+        let ports = || (0..self.ports as u16).map(PortId);
+        let of_priority = |priority| ports().map(move |port| (port, priority));
+        self.in_use = PrioritySet::ALL.iter().flat_map(of_priority).collect();
+        self.is_listed = vec![true; self.cells.len()];
+    }
+
+    #[inline(never)]
+    fn list(&mut self, lane: Lane, cell: usize) {
+        self.is_listed[cell] = true;
+        self.in_use.push(lane);
+    }
+
+    #[inline(always)]
+    fn cell_of(&self, (port, priority): Lane) -> usize {
+        priority.index() * self.ports + port.index()
     }
 }
 
 impl<T> Index<Lane> for Grid<T> {
     type Output = T;
 
-    fn index(&self, (port, priority): Lane) -> &T {
-        &self.cells[priority.index() * self.ports + port.index()]
+    fn index(&self, lane: Lane) -> &T {
+        &self.cells[self.cell_of(lane)]
     }
 }
 
 impl<T> IndexMut<Lane> for Grid<T> {
-    fn index_mut(&mut self, (port, priority): Lane) -> &mut T {
-        self.in_use[priority.index()] |= 1 << (port.0 % 64);
-        &mut self.cells[priority.index() * self.ports + port.index()]
+    #[inline(always)]
+    fn index_mut(&mut self, lane: Lane) -> &mut T {
+        let cell = self.cell_of(lane);
+        if !self.is_listed[cell] {
+            self.list(lane, cell);
+        }
+        &mut self.cells[cell]
     }
 }

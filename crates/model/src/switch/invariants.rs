@@ -30,16 +30,24 @@ pub(super) fn named((port, priority): Lane) -> String {
 }
 
 impl Switch {
+    #[inline]
     pub fn check_invariants(&mut self, fabric: &Fabric, id: NodeId, depth: CheckDepth) -> Checked {
         if depth == CheckDepth::Full {
             self.check_structure(fabric, id)?;
             self.check_packets(fabric)?;
+            self.queues.include_idle_in_next_check();
+            self.buffer.include_idle_in_next_check();
         }
+        self.check_counters(fabric)
+    }
+
+    #[inline(never)]
+    fn check_counters(&mut self, fabric: &Fabric) -> Checked {
         let link = |(port, _): Lane| &self.ports[port.index()].link;
         let has_backlog = |queue: Lane| link(queue).backlog.contains(queue.1);
         let is_pausing = |account: Lane| link(account).is_pausing(account.1);
-        let queued = self.queues.check_counters(fabric, depth, has_backlog)?;
-        self.buffer.check_accounts(fabric, depth, &queued, is_pausing)
+        let queued = self.queues.check_counters(fabric, has_backlog)?;
+        self.buffer.check_accounts(fabric, &queued, is_pausing)
     }
 
     /// Checks the sizes of its tables, and its timers.

@@ -92,7 +92,7 @@ impl Queues {
     /// Takes the packet at the head, which is never parked.
     #[inline(always)]
     pub fn pop(&mut self, egress: Lane) -> Queued {
-        let queue = &mut self.queues[egress];
+        let queue = self.queues.occupied(egress);
         let slot = &mut self.slots[queue.head as usize];
         let queued = slot.queued.take().expect("a list holds only filled slots");
         let next = std::mem::replace(&mut slot.next, self.first_free);
@@ -118,7 +118,8 @@ impl Queues {
 
     /// Counts the first parked packet as within `limit` if it now is, and says whose it is.
     pub fn unpark(&mut self, egress: Lane, limit: Bytes) -> Option<(PortId, Bytes)> {
-        let queue = &mut self.queues[egress];
+        // It changes nothing unless the queue has a parked packet.
+        let queue = self.queues.occupied(egress);
         let slot = self.slots.get(queue.first_parked as usize)?;
         let Queued { ingress, size, .. } = *slot.queued.as_ref()?;
         (queue.bytes - queue.parked + size <= limit).then(|| {

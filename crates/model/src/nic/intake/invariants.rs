@@ -9,6 +9,7 @@ use crate::units::Bytes;
 
 impl Intake {
     /// Checks that no count is over its limit, and that each agrees with its port's pauses.
+    #[inline(never)]
     pub fn check_invariants(
         &self,
         outlets: &[Outlet],

@@ -19,6 +19,7 @@ impl Sender {
         if depth == CheckDepth::Full { self.check_all(ports) } else { Ok(()) }
     }
 
+    #[inline(never)]
     fn check_all(&self, ports: usize) -> Checked {
         let mut busy = 0;
         for (place, entry) in self.entries.iter().enumerate() {

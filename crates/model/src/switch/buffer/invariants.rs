@@ -4,7 +4,7 @@
 use super::{Account, Buffer};
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, Priority};
-use crate::invariants::{CheckDepth, Checked, invariant};
+use crate::invariants::{Checked, invariant};
 use crate::switch::grid::Lane;
 use crate::switch::invariants::{QueueTotals, lossless_classes, named};
 use crate::units::Bytes;
@@ -21,15 +21,24 @@ struct AccountTotals {
 
 impl Buffer {
     /// Checks each account, and their sums against the pool and against what is `queued`.
+    #[inline(always)]
     pub fn check_accounts(
         &mut self,
         fabric: &Fabric,
-        depth: CheckDepth,
         queued: &QueueTotals,
         is_pausing: impl Fn(Lane) -> bool,
     ) -> Checked {
         let mut totals = AccountTotals::default();
-        self.accounts.check_in_use(depth, |lane, account| {
+        self.accounts.check_in_use(|lane, account| {
+            let amounts = [account.ordinary, account.spilled, account.parked, account.borrowed, account.excused];
+            if amounts.iter().all(|&amount| amount == Bytes::ZERO) {
+                invariant!(
+                    !is_pausing(lane),
+                    "the account of {} is empty, so no departure will resume the peer that it has paused",
+                    named(lane)
+                );
+                return Ok(false);
+            }
             let checked = account.check(lane.1, is_pausing(lane), fabric);
             checked.map_err(|problem| format!("the account of {} {problem}", named(lane)))?;
             let in_pool = account.in_pool(&fabric.settings.switch);
@@ -38,7 +47,7 @@ impl Buffer {
             totals.in_headroom += account.spilled + account.parked;
             totals.parked += account.parked;
             totals.borrowed += account.borrowed;
-            Ok(account.ordinary + account.spilled + account.parked + account.borrowed > Bytes::ZERO)
+            Ok(true)
         })?;
 
         let AccountTotals { in_reserves, in_pool, in_headroom, parked, borrowed } = totals;
@@ -75,6 +84,10 @@ impl Buffer {
             borrowed.0
         );
         Ok(())
+    }
+
+    pub fn include_idle_in_next_check(&mut self) {
+        self.accounts.list_all();
     }
 
     /// Checks what never changes against the configuration.
@@ -135,6 +148,7 @@ impl Account {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::CheckDepth;
     use crate::ids::PortId;
     use crate::switch::Switch;
     use crate::switch::invariants::fixture::{PAUSING, UNUSED, congested};

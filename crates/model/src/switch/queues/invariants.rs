@@ -3,22 +3,22 @@
 use super::{NONE, Queues};
 use crate::fabric::Fabric;
 use crate::ids::{PortId, PrioritySet};
-use crate::invariants::{CheckDepth, Checked, invariant};
+use crate::invariants::{Checked, invariant};
 use crate::switch::grid::Lane;
 use crate::switch::invariants::{QueueTotals, lossless_classes, named};
 use crate::units::Bytes;
 
 impl Queues {
     /// Checks each queue's counters against each other and against its port, and adds them up.
+    #[inline(always)]
     pub fn check_counters(
         &mut self,
         fabric: &Fabric,
-        depth: CheckDepth,
         has_backlog: impl Fn(Lane) -> bool,
     ) -> Result<QueueTotals, String> {
         let lossless = lossless_classes(fabric);
         let mut totals = QueueTotals::default();
-        self.queues.check_in_use(depth, |lane, queue| {
+        self.queues.check_in_use(|lane, queue| {
             let (bytes, parked) = (queue.bytes.0, queue.parked.0);
             let has_packets = queue.head != NONE;
             invariant!(
@@ -46,6 +46,10 @@ impl Queues {
             Ok(has_packets)
         })?;
         Ok(totals)
+    }
+
+    pub fn include_idle_in_next_check(&mut self) {
+        self.queues.list_all();
     }
 
     /// Checks that every slot is in exactly one list, and that a queue's counters are the sums over
@@ -105,6 +109,7 @@ impl Queues {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::CheckDepth;
     use crate::switch::invariants::fixture::{FULL, UNUSED, congested};
 
     #[track_caller]
