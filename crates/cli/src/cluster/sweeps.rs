@@ -76,7 +76,7 @@ fn attach(remote: &Remote, id: &str, out: Option<&Path>) -> Outcome {
         table.write(out)?;
     }
     let progress = Progress::of(&outcomes);
-    say(format_args!("{}\n\n{progress}.", table.text(&[])))?;
+    say(format_args!("{}\n\n{progress}.", table.text(&[]) + &table.ecn_text()))?;
     Ok(if progress.done == progress.total { Exit::Done } else { Exit::Incomplete })
 }
 

@@ -9,6 +9,7 @@ mod first_screen;
 mod plots;
 mod report;
 mod sweep;
+mod sweep_ecn;
 mod sweep_points;
 mod why;
 

@@ -31,6 +31,8 @@ pub struct SweepRun {
     pub scheme: String,
     /// The seed. Runs that differ in nothing else make one point.
     pub seed: u64,
+    /// Its ECN thresholds for each port speed, in words, if its scheme uses ECN.
+    pub ecn: Option<String>,
     /// A value for each of [`Sweep::settings`], as the user wrote it, such as `32MB`.
     pub values: Vec<String>,
     /// Why it did not finish, or that it deadlocked or broke a promise. Its point is then never among the best.
@@ -237,6 +239,7 @@ impl Sweep {
                     div.panels #metric-plots {}
                     p.caption #constant {}
                 }
+                (self.ecn_section())
                 (table())
             }
         }

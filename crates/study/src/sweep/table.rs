@@ -7,6 +7,7 @@ use fabric_report::{Metric, MetricKey, Requirement, SweepRun, maximum_note, show
 
 use super::parquet;
 use crate::error::{At, Error};
+use crate::text::describe_ecn;
 use crate::{JobOutline, Outcome, Outline, files, text_table};
 
 /// What the terminal shows unless it is told otherwise, if the runs have them.
@@ -80,6 +81,10 @@ impl Row<'_> {
         (!self.requirements().is_empty()).then(|| if passes { "pass" } else { "fail" }.to_owned())
     }
 
+    fn ecn(&self) -> Option<String> {
+        describe_ecn(&self.outcome.measured()?.summary.ecn)
+    }
+
     fn status(&self) -> String {
         self.trouble().unwrap_or_else(|| "finished".into())
     }
@@ -128,6 +133,14 @@ impl Table<'_> {
             .iter()
             .filter_map(|key| Some(format!("\n{key} is {}.", maximum_note(key, sources())?)));
         text_table(header.collect(), rows) + &notes.collect::<String>()
+    }
+
+    /// For a terminal, to follow [`Self::text`]: the ECN thresholds in force, if any scheme has some.
+    pub fn ecn_text(&self) -> String {
+        let lines = self.page().ecn_lines().into_iter();
+        let lines: String =
+            lines.map(|it| format!("\n  {}", it.replace(char::is_control, " "))).collect();
+        if lines.is_empty() { lines } else { format!("\n\nECN thresholds in force:{lines}") }
     }
 
     /// Writes `sweep.csv`, `sweep.parquet` and `report.html` into `dir`, over any earlier ones.
@@ -191,6 +204,7 @@ impl Table<'_> {
             ("digest", text(&|row| row.outcome.measured()?.summary.digest.clone())),
             ("run", text(&|row| Some(row.job.key.to_string()))),
             ("requirements", text(&|row| row.mark())),
+            ("ecn", text(&|row| row.ecn())),
         ];
         let owned = |(name, cells): (&str, Cells)| (name.to_owned(), cells);
         varied.chain(run).map(owned).chain(figures).chain(names.map(owned)).collect()
@@ -201,6 +215,7 @@ impl Table<'_> {
         let runs = self.rows().map(|row| SweepRun {
             scheme: row.job.label.clone(),
             seed: row.job.seed,
+            ecn: row.ecn(),
             values: row.job.values.to_vec(),
             trouble: row.warning(),
             metrics: row.outcome.measured().map(|it| it.metrics.clone()).unwrap_or_default(),

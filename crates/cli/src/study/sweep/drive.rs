@@ -73,7 +73,7 @@ pub fn drive(args: &Args, runner_args: RunnerArgs, folder: &SweepFolder, plan: &
         true => "\nThe sweep is not complete. Give the same command again to go on.",
         false => "",
     };
-    let (text, dir) = (table.text(&args.show), folder.0.display());
+    let (text, dir) = (table.text(&args.show) + &table.ecn_text(), folder.0.display());
     let files = format!("Table: {dir}/sweep.csv and sweep.parquet\nReport: {dir}/report.html");
     state.progress = Some(progress);
     state.ending = Some(format!("{text}\n\n{verdicts}{progress}.\n{files}{advice}"));
