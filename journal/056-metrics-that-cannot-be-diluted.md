@@ -51,7 +51,8 @@ We found two further ways to hide a failure on the way. A job was left out altog
 And the incasts of a flow file had no fairness if the scenario had any read.
 
 `crates/cli/tests/cli/dilution.rs` goes through the list of all metrics. It adds seven kinds of unrelated traffic to a congested scenario,
-under ECMP and under spraying, and fails if any metric improves by 1% or is not measured there.
+under ECMP and under spraying, and fails if any metric improves by 1% or is not measured there. On the same scenarios under ECMP, 11 of the 23
+metrics of 9a084fb improved by more than that.
 
 We could have kept the means and judged only requirements by the worst job. But the ranking, tuning and sweeps would then have gone on
 using a figure that can be diluted, and one name would have meant two things.
