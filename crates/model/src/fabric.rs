@@ -47,7 +47,7 @@ pub struct Fabric {
     /// Whether any link loses packets at random.
     pub(crate) has_link_loss: bool,
     /// Whether any listed message or step waits for another.
-    pub(crate) has_dependencies: bool,
+    pub has_dependencies: bool,
     /// The one host that writes down how much each of its senders gets through.
     pub metered_host: Option<NodeId>,
 }

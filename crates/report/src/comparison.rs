@@ -9,6 +9,7 @@ use crate::judge::judge;
 use crate::measure::{Congestion, Traffic, has_records};
 use crate::metrics::Measures;
 use crate::timeline::{self, Timeline};
+use crate::verdict::Diagnoses;
 use crate::{Metrics, Setup, Sources, Verdict, page, render};
 
 /// Runs are read side by side while they have no more messages than this between them, which keeps
@@ -56,6 +57,8 @@ pub struct Seed {
     pub metrics: Metrics,
     /// What those figures were taken from.
     pub sources: Sources,
+    /// Why it missed each requirement that it missed.
+    pub diagnoses: Diagnoses,
     /// How the four promises fared.
     pub promises: Judgement,
     /// Why it went as it did, if it left records.
@@ -164,6 +167,7 @@ impl Seed {
                 congestion: None,
                 metrics,
                 sources: Sources::new(),
+                diagnoses: Diagnoses::new(),
                 promises,
                 explanation: None,
                 timeline: None,
@@ -171,19 +175,25 @@ impl Seed {
             return Ok((seed, Traffic::default()));
         };
         let records = &owned;
-        let measure = || Measures::of(&summary, records, setup.as_ref().ok());
         let check = || fabric_check::check_records(run, records);
-        let fabric = setup.as_ref().ok().map(|setup| &setup.fabric);
-        let explain = || Explanation::of(&summary, records, fabric).map(Some);
+        let explain = || Explanation::with_measures(&summary, records, setup.as_ref().ok());
         let timeline = || timelines.map(|count| Timeline::of(&summary, records, count)).transpose();
-        let ((explanation, timeline), (measured, promises)) =
-            rayon::join(|| rayon::join(explain, timeline), || rayon::join(measure, check));
+        let (explained, (timeline, promises)) =
+            rayon::join(explain, || rayon::join(timeline, check));
         rayon::spawn(|| drop(owned));
-        let Measures { metrics, sources, traffic, congestion } = measured?;
-        let (explanation, timeline, promises) = (explanation?, timeline?, promises?);
-        let congestion = Some(congestion);
-        let seed =
-            Self { summary, setup, congestion, metrics, sources, promises, explanation, timeline };
+        let (explanation, Measures { metrics, sources, traffic, congestion }, diagnoses) =
+            explained?;
+        let seed = Self {
+            summary,
+            setup,
+            congestion: Some(congestion),
+            metrics,
+            sources,
+            diagnoses,
+            promises: promises?,
+            explanation: Some(explanation),
+            timeline: timeline?,
+        };
         Ok((seed, traffic))
     }
 }

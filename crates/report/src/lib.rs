@@ -7,10 +7,10 @@
 //! |---|---|
 //! | `page` | `report.html`, and the page of a [`Sweep`] |
 //! | `render` | tables and sentences, for the terminal and the page |
-//! | `judge` | the verdict with its causes, its assumptions, and what no scheme could have met |
+//! | `judge` | the verdict with its assumptions, and the pauses and messages behind each shortfall |
 //! | [`verdict`] | which scheme to choose, and how sure that is, from [`Metrics`] alone |
 //! | `timeline` | one run over time, cut down for plots |
-//! | [`explain`] | where pauses began, and what the slowest messages met |
+//! | [`explain`] | where pauses began, what the slowest messages met, and why requirements were missed |
 //! | [`measure`] | numbers with [`units`], and exact statistics of [`Samples`] |
 //!
 //! [`comparable_groups`] says which runs may share a comparison at all.

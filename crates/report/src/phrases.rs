@@ -13,3 +13,15 @@ pub(crate) fn listed(items: impl IntoIterator<Item: ToString>) -> Option<String>
     let last = items.pop()?;
     Some(if items.is_empty() { last } else { format!("{} and {last}", items.join(", ")) })
 }
+
+/// "38%". A share that would round to nothing or to all keeps one decimal.
+pub(crate) fn percent(share: f64) -> String {
+    let decimals = usize::from(share < 0.005 || (0.995..0.9995).contains(&share));
+    format!("{:.decimals$}%", 100.0 * share)
+}
+
+/// The same text, with a capital at its start.
+pub(crate) fn capitalised(text: &str) -> String {
+    let mut letters = text.chars();
+    letters.next().into_iter().flat_map(char::to_uppercase).chain(letters).collect()
+}

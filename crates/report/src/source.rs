@@ -18,6 +18,9 @@ pub struct Source {
     pub load: Option<String>,
     /// If the figure is the worst of several, the job, load or port that has it, in words.
     pub part: Option<String>,
+    /// If the figure is that of one port, its node and its number.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub port: Option<(u32, u16)>,
     /// If the figure is a percentile of so few samples that it is their maximum, their number.
     pub maximum_of: Option<u64>,
 }

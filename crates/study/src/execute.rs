@@ -6,7 +6,9 @@ use fabric_check::check_records;
 use fabric_engine::{CheckpointFolder, Checkpoints, Placement, Watch, run_with_checkpoints};
 use fabric_model::Experiment;
 use fabric_records::{Records, Run, Summary};
+use fabric_report::explain::diagnose;
 use fabric_report::measure::has_records;
+use fabric_report::verdict::Diagnoses;
 use fabric_report::{Metrics, Requirement, Setup, Sources, Trial};
 use fabric_scenario::Scenario;
 use serde::{Deserialize, Serialize};
@@ -36,6 +38,9 @@ pub struct Measured {
     /// What its scenario requires, so that it can be judged where the scenario is not at hand.
     #[serde(default)]
     pub requirements: Vec<Requirement>,
+    /// Why it missed each requirement that it missed.
+    #[serde(default)]
+    pub diagnoses: Diagnoses,
     /// The promises that it broke, by name.
     #[serde(default)]
     pub broken_promises: Vec<String>,
@@ -109,20 +114,31 @@ impl Measured {
     pub fn of(run: &Run) -> Result<Self, Error> {
         let records = has_records(run)?.then(|| Records::read(run)).transpose()?;
         let setup = Setup::of(run).ok();
-        let ((metrics, sources), broken_promises) = match &records {
-            Some(records) => (
-                Metrics::of(&run.summary, records, setup.as_ref())?,
-                check_records(run, records)?.broken(),
-            ),
+        let (metrics, sources, diagnoses, broken_promises) = match &records {
+            Some(records) => {
+                let (metrics, sources) = Metrics::of(&run.summary, records, setup.as_ref())?;
+                let diagnoses = match &setup {
+                    Some(setup) => diagnose(&run.summary, records, setup, &metrics, &sources)?,
+                    None => Diagnoses::new(),
+                };
+                (metrics, sources, diagnoses, check_records(run, records)?.broken())
+            }
             None => Default::default(),
         };
         let requirements = setup.map(|setup| setup.requirements).unwrap_or_default();
-        Ok(Self { summary: run.summary.clone(), metrics, sources, requirements, broken_promises })
+        Ok(Self {
+            summary: run.summary.clone(),
+            metrics,
+            sources,
+            requirements,
+            diagnoses,
+            broken_promises,
+        })
     }
 
     pub(crate) fn trial(&self) -> Trial {
-        let Self { summary, metrics, sources, broken_promises, .. } = self.clone();
-        Trial::new(&summary, metrics, sources, broken_promises)
+        let Self { summary, metrics, sources, diagnoses, broken_promises, .. } = self.clone();
+        Trial::new(&summary, metrics, sources, diagnoses, broken_promises)
     }
 
     /// Whether running it again would give the same. A deadlock is a result, and so is a broken

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use fabric_records::{PortRow, Records, Run};
 use fabric_report::explain::{Cause, Episode, Explanation, Inaction, Journey, Work};
 use fabric_report::measure::Traffic;
-use fabric_report::{Comparison, Metric, Setup};
+use fabric_report::{Comparison, Setup};
 use serde_json::Value;
 
 use crate::harness::{Desk, INCAST};
@@ -278,39 +278,6 @@ fn the_verdict_comes_last_and_is_written_as_json_and_given_again_by_explain() {
         assert!(assumed.contains(fact), "{assumed}");
     }
     desk.call("explain out").exits(0).prints(first).prints("It began at leaf 9 port");
-}
-
-fn notes(desk: &Desk, args: &str) -> Vec<String> {
-    Comparison::of(&[run(desk, args)]).unwrap().verdict.notes
-}
-
-#[test]
-fn reads_that_queue_for_one_client_are_blamed_on_the_load_only_if_line_rate_is_too_slow() {
-    // Three reads of 4 MB take 960 µs at line rate, without their headers.
-    let load = [CLOS, &read("16-19", 0, "read"), "count = 3\n"].concat();
-    let notes = |limit| {
-        let asked = format!("[requirements]\nread_p99 = \"under {limit}\"\n");
-        notes(&Desk::with_scenario(&(load.clone() + &asked)), "")
-    };
-    let [note] = &notes("950us")[..] else { panic!("one requirement has one note") };
-    assert!(note.contains("host 0 asks for 3 reads") && note.ends_with("takes 960 µs."), "{note}");
-    assert_eq!(notes("970us"), [""; 0]);
-}
-
-#[test]
-fn slow_rings_are_blamed_on_the_hash_unless_packets_are_sprayed() {
-    let load = "[[training]]\njobs = 2\nranks = 16\nplacement = \"random\"\nbytes = \"16MB\"\n\
-                [requirements]\nbus_bandwidth = \"over 12.4GB/s\"\n";
-    let desk = || Desk::with_scenario(&[CLOS, load].concat());
-    let comparison = Comparison::of(&[run(&desk(), "")]).unwrap();
-    assert!(comparison.verdict.notes[0].contains("ECMP gives each ring a link with"));
-    let seed = &comparison.columns[0].seeds[0];
-    let allowed = seed.explanation.as_ref().unwrap().crowding.unwrap().bus_bandwidth;
-    let reached = seed.metrics.get(Metric::BusBandwidth).unwrap();
-    assert!((0.75..1.25).contains(&(reached / allowed)), "{reached} of {allowed}");
-
-    let spray = "--set routing.balance=spray --set nic.recovery=selective-repeat";
-    assert_eq!(notes(&desk(), spray), [""; 0]);
 }
 
 #[test]

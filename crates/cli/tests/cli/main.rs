@@ -3,6 +3,7 @@
 mod backoffs;
 mod bad_input;
 mod campaign;
+mod causes;
 #[cfg(target_os = "linux")]
 mod chaos;
 mod check;

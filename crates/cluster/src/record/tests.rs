@@ -32,6 +32,7 @@ fn result(bundle: &str) -> RunResult {
         metrics: Default::default(),
         sources: Default::default(),
         requirements: Vec::new(),
+        diagnoses: Vec::new(),
         broken_promises: Vec::new(),
     };
     RunResult { bundle: Hash::of(bundle.as_bytes()), measured }

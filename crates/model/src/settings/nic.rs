@@ -164,7 +164,7 @@ written_as_text!(
 
 impl NicSettings {
     /// How fast `host` takes packets in, if it is slow.
-    pub(crate) fn receive_rate(&self, host: NodeId) -> Option<Rate> {
+    pub fn receive_rate(&self, host: NodeId) -> Option<Rate> {
         self.slow_receivers.iter().find(|slow| slow.hosts.contains(host)).map(|slow| slow.rate)
     }
 

@@ -62,12 +62,14 @@ struct Source<'a> {
 }
 
 impl Archive<'_> {
-    /// Lends `ask` the scene and the archive of a run, which are made side by side.
-    pub fn with<T>(
+    /// Lends `ask` the scene and the archive of a run, which are made side by side, and gives it
+    /// the result of other work that is done `meanwhile`.
+    pub fn with<M: Send, T>(
         summary: &Summary,
         records: &Records,
         fabric: Option<&Fabric>,
-        ask: impl FnOnce(&Scene<'_>, &Archive<'_>) -> Result<T, Error>,
+        meanwhile: impl FnOnce() -> M + Send,
+        ask: impl FnOnce(&Scene<'_>, &Archive<'_>, M) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let recorded = fabric.map_or(RecordSettings::default(), |it| it.settings.records.clone());
         let (tracer, sample_interval_ns) =
@@ -82,8 +84,9 @@ impl Archive<'_> {
             }
             None => source.shelve(),
         };
-        let (archive, scene) = rayon::join(open, || Scene::of(summary, records, fabric));
-        ask(&scene?, &archive?)
+        let both = || rayon::join(open, || Scene::of(summary, records, fabric));
+        let ((archive, scene), other) = rayon::join(both, meanwhile);
+        ask(&scene?, &archive?, other)
     }
 
     /// Which chapter a time is in.

@@ -79,7 +79,8 @@ impl<'a> Flow<'a> {
         Self { number, messages, priority, src, path: SmallVec::new() }
     }
 
-    fn life(&self) -> Span {
+    /// From the start of its first message to the end of its last.
+    pub fn life(&self) -> Span {
         let last = &self.messages[self.messages.len() - 1];
         Span { until_ns: last.span.until_ns, ..self.messages[0].span }
     }

@@ -4,10 +4,11 @@
 //! `scene` indexes the records by port, and `flows` adds the path of each connection. `blame` then
 //! follows every pause downstream to the queue that it began at, which groups the pauses into
 //! [`Episode`]s. `archive` keeps a long run from needing all its rows in memory at once.
+//! `attribution` uses all of these to find why a requirement was missed.
 
 mod archive;
+mod attribution;
 mod blame;
-mod ceiling;
 mod depths;
 mod episode;
 mod flows;
@@ -23,13 +24,15 @@ use fabric_model::Fabric;
 use fabric_records::{Error, LoadKind, MessageRow, Records, Run, Summary};
 use serde::Serialize;
 
-use crate::Setup;
 use crate::measure::Loads;
+use crate::metrics::Measures;
+use crate::verdict::Diagnoses;
+use crate::{Metrics, Setup, Sources};
 use archive::Archive;
+use attribution::Miss;
 use blame::{Blame, Source};
 use scene::Scene;
 
-pub use ceiling::{Backlog, Crowding};
 pub use episode::{Cause, Culprit, Episode, PausedPort, Victim};
 pub use incast::{Incast, Timeliness};
 pub use journey::{Hop, Journey};
@@ -59,10 +62,6 @@ pub struct Explanation {
     pub inaction: Option<Inaction>,
     /// The slowest message of each kind of traffic.
     pub slowest: BTreeMap<Work, Journey>,
-    /// What keeps reads from being faster under any scheme.
-    pub backlog: Option<Backlog>,
-    /// What keeps ring collectives from it.
-    pub crowding: Option<Crowding>,
 }
 
 /// A sign that the run says little about its scheme.
@@ -107,16 +106,35 @@ struct Overview {
 }
 
 impl Inquiry<'_> {
-    fn with<T>(
+    /// Indexes a run for `ask`, which also gets the result of other work that is done `meanwhile`.
+    fn with<M: Send, T>(
         summary: &Summary,
         records: &Records,
         fabric: Option<&Fabric>,
-        ask: impl FnOnce(&Inquiry) -> Result<T, Error>,
+        meanwhile: impl FnOnce() -> M + Send,
+        ask: impl FnOnce(&Inquiry, M) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        Archive::with(summary, records, fabric, |scene, archive| {
-            ask(&Inquiry { scene, archive, blame: Blame::of(scene, archive)? })
+        Archive::with(summary, records, fabric, meanwhile, |scene, archive, other| {
+            ask(&Inquiry { scene, archive, blame: Blame::of(scene, archive)? }, other)
         })
     }
+}
+
+/// Finds why a run missed each requirement that its `metrics` miss. If they miss none, it does not
+/// look at the records.
+pub fn diagnose(
+    summary: &Summary,
+    records: &Records,
+    setup: &Setup,
+    metrics: &Metrics,
+    sources: &Sources,
+) -> Result<Diagnoses, Error> {
+    let misses = Miss::all(setup, metrics, sources);
+    if misses.is_empty() {
+        return Ok(Diagnoses::new());
+    }
+    let ask = |inquiry: &Inquiry, ()| attribution::diagnose(inquiry, setup, &misses);
+    Inquiry::with(summary, records, Some(&setup.fabric), || (), ask)
 }
 
 impl Explanation {
@@ -126,43 +144,69 @@ impl Explanation {
         records: &Records,
         fabric: Option<&Fabric>,
     ) -> Result<Self, Error> {
-        let loads = &Loads::of(summary);
-        Inquiry::with(summary, records, fabric, |inquiry| {
-            let mut worst = Vec::from_iter(&inquiry.blame.outbreaks);
-            worst.sort_by_key(|outbreak| std::cmp::Reverse(outbreak.paused_ns));
-            let traced_ns: u64 = worst.iter().map(|outbreak| outbreak.paused_ns).sum();
-            let deadlock = worst.iter().position(|outbreak| outbreak.source == Source::Cycle);
-            let told = Vec::from_iter(worst.iter().enumerate().filter(|&(place, outbreak)| {
-                let is_large = outbreak.paused_ns >= worst[0].paused_ns / TOO_SMALL;
-                (place < EPISODES_TOLD && is_large) || Some(place) == deadlock
-            }));
-            let (scene, archive) = (inquiry.scene, inquiry.archive);
-            let episodes = || archive.each(&told, |(_, it)| Episode::of(it, inquiry));
-            let slowest = || {
-                let overview = Overview::of(scene, loads)?;
-                let journey = |&(&work, message): &_| Ok((work, Journey::of(message, inquiry)?));
-                let journeys = archive.each(&Vec::from_iter(&overview.slowest), journey)?;
-                Ok::<_, Error>((overview, journeys))
+        Inquiry::with(
+            summary,
+            records,
+            fabric,
+            || (),
+            |inquiry, ()| Self::from_inquiry(inquiry, fabric),
+        )
+    }
+
+    /// Also measures and diagnoses the run, and indexes its records only once for all three.
+    pub(crate) fn with_measures(
+        summary: &Summary,
+        records: &Records,
+        setup: Option<&Setup>,
+    ) -> Result<(Self, Measures, Diagnoses), Error> {
+        let fabric = setup.map(|setup| &setup.fabric);
+        let measure = || Measures::of(summary, records, setup);
+        Inquiry::with(summary, records, fabric, measure, |inquiry, measures| {
+            let measures = measures?;
+            let diagnose = |setup| {
+                let misses = Miss::all(setup, &measures.metrics, &measures.sources);
+                attribution::diagnose(inquiry, setup, &misses)
             };
-            let ceilings =
-                || rayon::join(|| Backlog::of(scene, loads), || Crowding::of(inquiry, loads));
-            let incasts = || incast::incasts(inquiry, loads);
-            let (((episodes, slowest), incasts), (backlog, crowding)) =
-                rayon::join(|| archive.both(|| archive.both(episodes, slowest), incasts), ceilings);
-            let (incasts, incast_paused_ns) = incasts?;
-            let (overview, slowest) = slowest?;
-            Ok(Self {
-                episodes: episodes?,
-                episode_count: worst.len() as u64,
-                paused_ns: summary.pause.total_ns,
-                untraced_ns: summary.pause.total_ns.saturating_sub(traced_ns),
-                incasts,
-                incast_paused_ns,
-                inaction: Inaction::of(&overview, records, fabric),
-                slowest: slowest.into_iter().collect(),
-                backlog: backlog?,
-                crowding: crowding?,
-            })
+            let (explanation, diagnoses) = inquiry
+                .archive
+                .both(|| Self::from_inquiry(inquiry, fabric), || setup.map(diagnose).transpose());
+            Ok((explanation?, measures, diagnoses?.unwrap_or_default()))
+        })
+    }
+
+    fn from_inquiry(inquiry: &Inquiry, fabric: Option<&Fabric>) -> Result<Self, Error> {
+        let (scene, archive) = (inquiry.scene, inquiry.archive);
+        let Scene { summary, records, .. } = scene;
+        let loads = &Loads::of(summary);
+        let mut worst = Vec::from_iter(&inquiry.blame.outbreaks);
+        worst.sort_by_key(|outbreak| std::cmp::Reverse(outbreak.paused_ns));
+        let traced_ns: u64 = worst.iter().map(|outbreak| outbreak.paused_ns).sum();
+        let deadlock = worst.iter().position(|outbreak| outbreak.source == Source::Cycle);
+        let told = Vec::from_iter(worst.iter().enumerate().filter(|&(place, outbreak)| {
+            let is_large = outbreak.paused_ns >= worst[0].paused_ns / TOO_SMALL;
+            (place < EPISODES_TOLD && is_large) || Some(place) == deadlock
+        }));
+        let episodes = || archive.each(&told, |(_, it)| Episode::of(it, inquiry));
+        let slowest = || {
+            let overview = Overview::of(scene, loads)?;
+            let journey = |&(&work, message): &_| Ok((work, Journey::of(message, inquiry)?));
+            let journeys = archive.each(&Vec::from_iter(&overview.slowest), journey)?;
+            Ok::<_, Error>((overview, journeys))
+        };
+        let incasts = || incast::incasts(inquiry, loads);
+        let ((episodes, slowest), incasts) =
+            archive.both(|| archive.both(episodes, slowest), incasts);
+        let (incasts, incast_paused_ns) = incasts?;
+        let (overview, slowest) = slowest?;
+        Ok(Self {
+            episodes: episodes?,
+            episode_count: worst.len() as u64,
+            paused_ns: summary.pause.total_ns,
+            untraced_ns: summary.pause.total_ns.saturating_sub(traced_ns),
+            incasts,
+            incast_paused_ns,
+            inaction: Inaction::of(&overview, records, fabric),
+            slowest: slowest.into_iter().collect(),
         })
     }
 }
@@ -180,7 +224,13 @@ impl Journey {
         })?;
         found
             .map(|it| {
-                Inquiry::with(&run.summary, &records, fabric, |inquiry| Self::of(&it, inquiry))
+                Inquiry::with(
+                    &run.summary,
+                    &records,
+                    fabric,
+                    || (),
+                    |inquiry, ()| Self::of(&it, inquiry),
+                )
             })
             .transpose()
     }

@@ -1,7 +1,6 @@
 //! The verdict on runs whose records are at hand, which can also say why each scheme fell short.
 
 mod assumptions;
-mod out_of_reach;
 
 use fabric_scenario::{Metric, MetricKey};
 
@@ -15,7 +14,6 @@ pub(crate) fn judge(columns: &[Column]) -> Verdict {
     let mut asked = seeds().filter_map(|seed| Some(&seed.setup.as_ref().ok()?.requirements[..]));
     let requirements = asked.next().unwrap_or_default();
     let mut verdict = Verdict::of(&Vec::from_iter(seeds().map(trial)), requirements);
-    verdict.notes.extend(out_of_reach::notes(&verdict, columns));
     if asked.any(|others| others != requirements) {
         verdict.notes.push("The runs state different requirements; the first run's count.".into());
     }
@@ -45,7 +43,8 @@ fn incasts(seed: &Seed) -> impl Iterator<Item = RunIncast> {
 }
 
 fn trial(seed: &Seed) -> Trial {
-    Trial::new(&seed.summary, seed.metrics.clone(), seed.sources.clone(), seed.promises.broken())
+    let Seed { summary, metrics, sources, diagnoses, promises, .. } = seed;
+    Trial::new(summary, metrics.clone(), sources.clone(), diagnoses.clone(), promises.broken())
 }
 
 /// What in the records speaks to a metric.

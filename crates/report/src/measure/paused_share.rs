@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use super::paused_paths::PausedPaths;
 use super::worst::WorstLoads;
-use crate::Metric;
+use crate::{Metric, Source};
 
 /// Stands for the end of a message that was never acknowledged.
 const UNKNOWN_END: u64 = u64::MAX;
@@ -91,8 +91,12 @@ pub fn paused_shares<'a>(
         let PortRow { node, port: number, .. } = usages[port].port;
         let tier = tiers.get(node).unwrap_or(&Tier::Host);
         for metric in METRICS {
-            let name = || Some(format!("{tier} {node} port {number}"));
-            worst.offer(metric, tag, usages[port].paused_share(), None, name);
+            worst.offer_from(metric, tag, usages[port].paused_share(), || Source {
+                load: tag.map(str::to_owned),
+                part: Some(format!("{tier} {node} port {number}")),
+                port: Some((*node, *number)),
+                maximum_of: None,
+            });
         }
     }
     Ok(worst)

@@ -33,7 +33,19 @@ impl<'a> WorstLoads<'a> {
         maximum_of: Option<u64>,
         part: impl Fn() -> Option<String>,
     ) {
-        let source = || Source { load: tag.map(str::to_owned), part: part(), maximum_of };
+        let source =
+            || Source { load: tag.map(str::to_owned), part: part(), port: None, maximum_of };
+        self.offer_from(metric, tag, figure, source);
+    }
+
+    /// The same for a figure that has any `source`.
+    pub fn offer_from(
+        &mut self,
+        metric: Metric,
+        tag: Option<&str>,
+        figure: f64,
+        source: impl Fn() -> Source,
+    ) {
         let reported = tag.and_then(|tag| self.reported_tags.get(tag)).copied();
         for scope in [None].into_iter().chain(reported.map(Some)) {
             match self.kept.get_mut(&(scope, metric)) {

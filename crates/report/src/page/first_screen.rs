@@ -188,6 +188,9 @@ fn requirement(standing: &Standing, index: usize) -> Markup {
     html! {
         small { (assessment.finding()) } " "
         @if assessment.mark == Mark::Pass { b.mark.good { "✓ pass" } } @else { b.mark.bad { "✗ fail" } }
+        @if let Some(cause) = assessment.cause().filter(|_| assessment.mark == Mark::Fail) {
+            small.interval { a href="#about-why" { "cause: " (cause) } }
+        }
     }
 }
 

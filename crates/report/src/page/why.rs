@@ -5,6 +5,7 @@ use maud::{Markup, html};
 use super::document::scheme;
 use super::first_screen::best_first;
 use super::report::Section;
+use crate::phrases::capitalised;
 use crate::render::answers::answer;
 use crate::render::why_incomplete;
 use crate::{Column, Comparison, Unit, show};
@@ -16,6 +17,12 @@ pub fn section(comparison: &Comparison) -> Option<Section> {
     let content = html! {
         @for (place, column, standing) in best_first(comparison) {
             h3 { (scheme(place, &column.scheme)) }
+            @for (_, assessment, diagnosis) in comparison.verdict.failures().filter(|it| it.0.scheme == standing.scheme) {
+                p.cause {
+                    b { (capitalised(&assessment.title())) ": " (diagnosis.cause) "." } " "
+                    (prose(&diagnosis.evidence))
+                }
+            }
             @if !standing.why.is_empty() { ul { @for reason in &standing.why { li { (prose(reason)) } } } }
             p { (answer(column)) }
             (troubles(column))

@@ -2,7 +2,9 @@
 
 use super::terminal::{bullets, paragraph, printable, table_of};
 use crate::show;
-use crate::verdict::{CONFIDENCE, Gap, Grade, Lead, Mark, Standing, Verdict};
+use crate::verdict::{
+    Assessment, CONFIDENCE, Diagnosis, Gap, Grade, Lead, Mark, Standing, Verdict,
+};
 
 impl Verdict {
     /// For a terminal, ending in the two sentences and with no final newline.
@@ -10,6 +12,10 @@ impl Verdict {
         let mut parts = Vec::new();
         parts.extend(bullets("What the verdict assumes", &self.assumptions));
         parts.extend(requirements(self));
+        parts.extend(bullets(
+            "Why they fail",
+            &Vec::from_iter(self.failures().map(|it| failure(it.0, it.1, it.2))),
+        ));
         parts.extend(ranking(self));
         for standing in &self.standings {
             parts.extend(bullets(&heading(standing), &standing.why));
@@ -19,6 +25,11 @@ impl Verdict {
         parts.push(format!("Verdict\n{}\n{}", paragraph(first), paragraph(second)));
         parts.join("\n\n")
     }
+}
+
+fn failure(standing: &Standing, assessment: &Assessment, diagnosis: &Diagnosis) -> String {
+    let Diagnosis { cause, evidence, .. } = diagnosis;
+    format!("{}, {}: {cause}. {evidence}", standing.scheme, assessment.title())
 }
 
 fn heading(standing: &Standing) -> String {

@@ -3,6 +3,7 @@
 use fabric_scenario::{Better, Requirement};
 use serde::Serialize;
 
+use super::{Bound, Cause, Diagnosis, Trial};
 use crate::{Figure, Metrics, Source, Sources, show};
 
 /// One scheme against one requirement. Its worst seed decides, since nobody gets to choose the
@@ -23,6 +24,10 @@ pub struct Assessment {
     pub seeds_met: usize,
     /// Of how many.
     pub seeds: usize,
+    /// Why it does not pass, from its worst seed. The bound is the tightest of any seed, since all
+    /// of them must pass.
+    #[serde(flatten)]
+    pub diagnosis: Option<Diagnosis>,
 }
 
 /// Whether a requirement is met.
@@ -67,7 +72,25 @@ impl Assessment {
             margin: worst.map(|figure| Figure(requirement.margin(figure))),
             seeds_met,
             seeds: runs.len(),
+            diagnosis: None,
         }
+    }
+
+    /// Adds the reason why it does not pass, from the `trials` that it was assessed on.
+    pub(super) fn with_diagnosis(self, trials: &[&Trial]) -> Self {
+        let key = self.requirement.key();
+        let worst = trials.iter().find(|trial| trial.metrics.get(&key).map(Figure) == self.worst);
+        let diagnosis = match (self.mark, worst) {
+            (Mark::Pass, _) => None,
+            (Mark::Fail, Some(worst)) => Some(diagnose(&self.requirement, worst, trials)),
+            _ => Some(Diagnosis::unknown("Not every run has this figure.")),
+        };
+        Self { diagnosis, ..self }
+    }
+
+    /// The main reason why it does not pass.
+    pub fn cause(&self) -> Option<Cause> {
+        self.diagnosis.as_ref().map(|diagnosis| diagnosis.cause)
     }
 
     /// What was asked: "read p99 under 8 ms", "no overflow".
@@ -107,4 +130,23 @@ impl Assessment {
         }
         text
     }
+}
+
+fn diagnose(requirement: &Requirement, worst: &Trial, trials: &[&Trial]) -> Diagnosis {
+    let of_trial = |trial: &Trial| {
+        let found = trial.diagnoses.iter().find(|(missed, _)| {
+            missed.key() == requirement.key() && missed.written == requirement.written
+        });
+        found.map(|(_, diagnosis)| diagnosis.clone())
+    };
+    let Some(mut diagnosis) = of_trial(worst) else {
+        return Diagnosis::unknown("The run's records were not examined for this requirement.");
+    };
+    if trials.len() > 1 {
+        diagnosis.evidence = format!("Seed {}: {}", worst.seed, diagnosis.evidence);
+    }
+    let margin = |bound: &Bound| requirement.margin(bound.figure.0);
+    let bounds = trials.iter().filter_map(|trial| of_trial(trial)?.best_possible);
+    diagnosis.best_possible = bounds.min_by(|a, b| margin(a).total_cmp(&margin(b)));
+    diagnosis
 }

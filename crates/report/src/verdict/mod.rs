@@ -4,8 +4,10 @@
 
 mod assessment;
 mod contest;
+mod diagnosis;
 mod drawback;
 mod gap;
+mod out_of_reach;
 mod words;
 
 use std::collections::BTreeSet;
@@ -20,6 +22,8 @@ use contest::Criteria;
 
 pub use assessment::{Assessment, Mark};
 pub(crate) use contest::miss_factor;
+pub(crate) use diagnosis::allowed_share;
+pub use diagnosis::{Bound, Cause, Diagnoses, Diagnosis};
 pub(crate) use gap::typical;
 pub use gap::{CONFIDENCE, Gap, Lead};
 
@@ -36,6 +40,8 @@ pub struct Trial {
     pub metrics: Metrics,
     /// What those figures were taken from.
     pub sources: Sources,
+    /// Why it missed each requirement that it missed.
+    pub diagnoses: Diagnoses,
     /// The promises that it broke, by name.
     pub broken_promises: Vec<String>,
 }
@@ -57,6 +63,7 @@ impl Trial {
         summary: &Summary,
         metrics: Metrics,
         sources: Sources,
+        diagnoses: Diagnoses,
         broken_promises: Vec<String>,
     ) -> Self {
         let ending = match (summary.status, summary.reason.as_deref()) {
@@ -65,7 +72,7 @@ impl Trial {
             (Status::Incomplete, _) => Ending::Interrupted,
         };
         let (scheme, seed) = (summary.scheme.clone(), summary.seed);
-        Self { scheme, seed, ending, metrics, sources, broken_promises }
+        Self { scheme, seed, ending, metrics, sources, diagnoses, broken_promises }
     }
 
     /// Also if a watchdog broke the deadlock: switches that can be bought do that by dropping.
@@ -212,6 +219,19 @@ impl Verdict {
         self.standings.first().filter(|standing| standing.rank.is_some())
     }
 
+    /// Each requirement that a scheme was measured to fail, with the reason. They come in the order
+    /// of the requirements.
+    pub fn failures(&self) -> impl Iterator<Item = (&Standing, &Assessment, &Diagnosis)> {
+        let count = self.standings.first().map_or(0, |standing| standing.requirements.len());
+        (0..count).flat_map(move |index| {
+            self.standings.iter().filter_map(move |standing| {
+                let assessment = &standing.requirements[index];
+                let diagnosis = assessment.diagnosis.as_ref()?;
+                (assessment.mark == Mark::Fail).then_some((standing, assessment, diagnosis))
+            })
+        })
+    }
+
     /// The verdict as `verdict.json` holds it.
     pub fn json(&self) -> String {
         serde_json::to_string_pretty(self).expect("a verdict is plain data") + "\n"
@@ -237,8 +257,10 @@ impl<'a> Entrant<'a> {
         let counts = |trial: &&Trial| trial.scheme == scheme && trial.ending != Ending::Interrupted;
         let trials: Vec<_> = all.iter().filter(counts).collect();
         let figures = Vec::from_iter(trials.iter().map(|trial| (&trial.metrics, &trial.sources)));
-        let requirements: Vec<_> =
-            requirements.iter().map(|requirement| Assessment::of(requirement, &figures)).collect();
+        let requirements: Vec<_> = requirements
+            .iter()
+            .map(|requirement| Assessment::of(requirement, &figures).with_diagnosis(&trials))
+            .collect();
         let grade = if trials.is_empty() {
             Grade::Interrupted
         } else if trials.iter().any(|trial| trial.has_deadlocked()) {

@@ -206,6 +206,7 @@ fn notes(verdict: &Verdict, trials: &[Trial]) -> Vec<String> {
             )
         }));
     }
+    notes.extend(super::out_of_reach::notes(verdict));
     notes.extend(unmeasurable(verdict));
     notes.extend(freed(verdict, trials));
     notes.extend(sameness(verdict, trials));

@@ -9,6 +9,7 @@ fn reads(scheme: &str, milliseconds: &[f64]) -> Vec<Trial> {
         scheme: scheme.into(),
         seed,
         ending: Ending::Finished,
+        diagnoses: Vec::new(),
         metrics: [(Metric::ReadP99, time * 1e6)].into_iter().collect(),
         sources: Sources::new(),
         broken_promises: Vec::new(),

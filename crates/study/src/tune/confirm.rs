@@ -96,6 +96,7 @@ mod tests {
             metrics: [(Metric::ReadP99, read_ms * 1e6)].into_iter().collect(),
             sources: Sources::new(),
             requirements: Vec::new(),
+            diagnoses: Vec::new(),
             broken_promises: Vec::new(),
         };
         let [defaults, winner] =

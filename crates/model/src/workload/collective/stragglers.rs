@@ -19,7 +19,8 @@ pub struct Stragglers {
 }
 
 impl Stragglers {
-    pub(super) fn lateness(&self, rank: usize, iteration: u32) -> Duration {
+    /// How long after it could have begun `iteration` this `rank` does begin it.
+    pub fn lateness(&self, rank: usize, iteration: u32) -> Duration {
         if self.ranks.binary_search(&rank).is_err() {
             return Duration::ZERO;
         }

@@ -1,0 +1,241 @@
+//! Each failed requirement names its cause, in scenarios where the cause was planted.
+
+mod campaign;
+mod planted;
+
+use fabric_records::Run;
+use fabric_report::Comparison;
+use serde_json::Value;
+
+use crate::harness::Desk;
+
+/// Eight rings of 16 ranks, placed at random on a non-blocking fabric, with one queue pair each.
+const RINGS: &str = r#"schemes = ["dcqcn", "pfc-only"]
+[topology]
+kind = "clos"
+leaves = 8
+hosts_per_leaf = 16
+aggregation = 16
+rate = "400Gbps"
+delay = "500ns"
+[switch]
+buffer = "165MB"
+[[training]]
+jobs = 8
+ranks = 16
+bytes = "16MiB"
+"#;
+
+/// Hosts 0 to 7 are on leaf 16, and the others on leaf 17. One link joins each leaf to node 18.
+const TWO_LEAVES: &str = r#"schemes = ["pfc-only"]
+[topology]
+kind = "clos"
+leaves = 2
+hosts_per_leaf = 8
+aggregation = 1
+leaf_uplinks = 1
+[topology.leaf_aggregation]
+rate = "800Gbps"
+[switch]
+queue_limit = "200kB"
+"#;
+
+/// Four servers send 1 MB each to host 0, which takes 326 µs at line rate.
+const READ: &str = "[[reads]]\nservers = '8-11'\nclients = '0'\nbytes = '1MB'\n";
+
+fn json_in(desk: &Desk, name: &str) -> Value {
+    serde_json::from_slice(&std::fs::read(desk.path(name)).unwrap()).unwrap()
+}
+
+fn verdict(scenario: &str, flows: &str, args: &str) -> Value {
+    let desk = Desk::with_scenario(scenario);
+    desk.write("flows.csv", flows);
+    desk.call(&format!("run scenario.toml --out out {args}"));
+    json_in(&desk, "out/verdict.json")
+}
+
+/// Checks the cause of every requirement of every scheme, and returns the first of them.
+#[track_caller]
+fn assert_cause(verdict: &Value, cause: &str) -> Value {
+    let standings = verdict["standings"].as_array().unwrap();
+    for assessment in standings.iter().flat_map(|it| it["requirements"].as_array().unwrap()) {
+        assert_eq!(assessment["cause"], cause, "{assessment:#}");
+    }
+    standings[0]["requirements"][0].clone()
+}
+
+#[test]
+fn ecmp_is_not_blamed_for_a_straggler_for_latency_or_for_the_line_rate() {
+    let cases = [
+        ("20GB/s", "--set training.stragglers={ranks=1,delay='50ms'}", "straggler", "50 ms late"),
+        ("20GB/s", "--set training.bytes=16KiB", "latency", "round trip"),
+        ("100GB/s", "", "line_rate", "at 400 Gb/s"),
+    ];
+    for (limit, change, cause, figure) in cases {
+        let verdict =
+            verdict(RINGS, "", &format!("--set requirements.bus_bandwidth={limit} {change}"));
+        let failed = assert_cause(&verdict, cause);
+        assert!(failed["evidence"].as_str().unwrap().contains(figure), "{failed}");
+        assert!(verdict["notes"][0].as_str().unwrap().starts_with("No scheme can give"));
+        assert!(!verdict.to_string().contains("packed placement"), "{verdict}");
+    }
+}
+
+#[test]
+fn the_hash_is_blamed_when_spreading_the_flows_would_meet_the_requirement() {
+    let asked = "--set requirements.bus_bandwidth=30GB/s";
+    let hashed = verdict(RINGS, "", asked);
+    let failed = assert_cause(&hashed, "path_collisions");
+    assert!(failed["best_possible"]["figure"].as_f64().unwrap() > 30.0);
+    assert!(hashed["notes"][0].as_str().unwrap().contains("packed placement"));
+
+    let packed = verdict(RINGS, "", &format!("{asked} --set training.placement=packed"));
+    let met = &packed["standings"][0]["requirements"][0];
+    assert_eq!((&met["mark"], met.get("cause")), (&"pass".into(), None));
+}
+
+#[test]
+fn the_hash_is_not_blamed_when_there_is_only_one_path() {
+    let rings = "[[training]]\njobs = 4\nranks = '0,8,1,9,2,10,3,11'\nbytes = '4MB'\n";
+    let args =
+        "--set topology.leaf_aggregation.rate=100Gbps --set requirements.bus_bandwidth=10GB/s";
+    assert_cause(&verdict(&[TWO_LEAVES, rings].concat(), "", args), "line_rate");
+}
+
+#[test]
+fn reads_that_queue_for_one_client_are_called_impossible_only_if_line_rate_is_too_slow() {
+    // Three reads take 979 µs at line rate, with their headers.
+    let scenario = [TWO_LEAVES, READ, "count = 3\n"].concat();
+    let asked = |limit| verdict(&scenario, "", &format!("--set requirements.read_p99={limit}"));
+    let impossible = asked("970us");
+    assert_cause(&impossible, "line_rate");
+    let note = impossible["notes"][0].as_str().unwrap();
+    assert!(note.contains("into host 0 must carry 3 reads") && note.ends_with("979 µs."), "{note}");
+    assert!(!asked("980us")["notes"].to_string().contains("No scheme can"));
+}
+
+#[test]
+fn two_loads_that_miss_their_own_requirements_each_get_their_own_cause() {
+    let loads = "[[training]]\nranks = '4-7'\nbytes = '1MB'\nstragglers = { ranks = 1, delay = '2ms' }\n\
+                 [[training]]\ntag = 'other'\nranks = '12-15'\nbytes = '1MB'\n\
+                 [[nic.slow_receivers]]\nhosts = '12'\nrate = '10Gbps'\n";
+    for (tag, cause) in [("training", "straggler"), ("other", "slow_receiver")] {
+        let asked = format!("[requirements]\n{tag}.bus_bandwidth = 'over 8GB/s'\n");
+        assert_cause(&verdict(&[TWO_LEAVES, loads, &asked].concat(), "", ""), cause);
+    }
+}
+
+#[test]
+fn a_victim_is_held_up_by_pauses_and_a_rival_by_other_traffic() {
+    let flows = |victim_dst| {
+        let incast: String = (8..15).map(|src| format!("{src},0,4000000,0,incast\n")).collect();
+        format!(
+            "src,dst,bytes,start_ns,tag\n{incast}15,{victim_dst},2000000,50000,victim\n2,3,2000000,0,control\n"
+        )
+    };
+    let asked = "[[flows]]\nfile = 'flows.csv'\n[requirements]\nvictim_share = 'over 80%'\n\
+                 victim.throughput = 'over 80Gbps'\nvictim.slowdown_p99 = 'under 2x'\n";
+    let scenario = [TWO_LEAVES, asked].concat();
+    assert_cause(&verdict(&scenario, &flows(1), ""), "pauses");
+    assert_cause(&verdict(&scenario, &flows(0), ""), "other_traffic");
+}
+
+#[test]
+fn pauses_queues_and_drops_lead_back_to_the_scheme_a_slow_receiver_or_a_storm() {
+    let asked = "[requirements]\npaused_share = 'under 1%'\nlongest_pause = 'under 1us'\n\
+                 pause_frames = 'none'\npeak_queue = 'under 100kB'\npeak_buffer = 'under 100kB'\n";
+    let scenario = [TWO_LEAVES, READ, asked].concat();
+    assert_cause(&verdict(&scenario, "", ""), "congestion_control");
+
+    let alone = "--set reads.servers='8'";
+    let slow = "[[nic.slow_receivers]]\nhosts = '0'\nrate = '10Gbps'\n";
+    assert_cause(&verdict(&(scenario.clone() + slow), "", alone), "slow_receiver");
+    let storm = "[[faults]]\nkind = 'pause_storm'\na = 0\nat = '10us'\nfor = '1ms'\n";
+    assert_cause(&verdict(&(scenario + storm), "", alone), "fault");
+
+    let lossy = "--set priorities.lossless=[] --set requirements.overflow=none --set requirements.drops=none";
+    assert_cause(&verdict(&[TWO_LEAVES, READ].concat(), "", lossy), "congestion_control");
+}
+
+#[test]
+fn an_unfair_incast_is_put_down_to_the_scheme_unless_something_holds_some_senders_up() {
+    // Pauses share the client's link by ingress port, and seven of the eight servers use one port.
+    let read = "[[reads]]\nservers = '1,8-14'\nclients = '0'\nbytes = '1MB'\n\
+                [requirements]\nfairness = 'over 0.95'\n";
+    let scenario = [TWO_LEAVES, read].concat();
+    let by_port = "--set switch.queue_limit=none --set switch.pause_threshold=50kB";
+    assert_cause(&verdict(&scenario, "", by_port), "congestion_control");
+
+    let frozen = "[[faults]]\nkind = 'freeze'\na = 17\nat = '1us'\nfor = '5ms'\n";
+    assert_cause(&verdict(&(scenario + frozen), "", "--scheme credit"), "fault");
+}
+
+#[test]
+fn what_never_finishes_is_put_down_to_the_fault_or_the_deadlock_that_stopped_it() {
+    let crash = "[[faults]]\nkind = 'crash'\na = 9\nat = '10us'\n[requirements]\n\
+                 read_max = 'under 1ms'\nundelivered = 'none'\nlast_delivery = 'under 1ms'\n\
+                 drops = 'none'\nslowdown_p99 = 'under 50x'\n";
+    assert_cause(&verdict(&[TWO_LEAVES, READ, crash].concat(), "", ""), "fault");
+
+    // Seven switches in a ring, each of whose hosts sends three switches on.
+    let desk = Desk::new();
+    let links: String = (0..7)
+        .map(|it| {
+            format!(
+                "{it} {} 100Gbps 1us 0\n{} {} 100Gbps 1us 0\n",
+                it + 7,
+                it + 7,
+                (it + 1) % 7 + 7
+            )
+        })
+        .collect();
+    desk.write("ring.txt", format!("14 7 14\n7 8 9 10 11 12 13\n{links}"));
+    let flows: String = (0..7).map(|it| format!("{it},{},20000000,0\n", (it + 3) % 7)).collect();
+    desk.write("flows.csv", format!("src,dst,bytes,start_ns\n{flows}"));
+    let args = "run --topology ring.txt --flows flows.csv --scheme pfc-only --out out \
+                --set watchdog.action=off --set switch.pause_threshold=50kB \
+                --set requirements.deadlocks=none --set requirements.last_delivery=10ms";
+    desk.call(args).exits(3);
+    assert_cause(&json_in(&desk, "out/verdict.json"), "pauses");
+}
+
+#[test]
+fn what_the_records_cannot_explain_is_unknown() {
+    // The second message waits a millisecond after the first, for a reason that only its file knows.
+    let flows = "id,src,dst,bytes,start_ns,after\n0,0,8,1000,0,\n1,8,0,1000,1000000,0\n";
+    let scenario = [TWO_LEAVES, "[[flows]]\nfile = 'flows.csv'\n"].concat();
+    let asked = "--set requirements.last_delivery=100us --set requirements.read_p99=1ms";
+    assert_cause(&verdict(&scenario, flows, asked), "unknown");
+}
+
+#[test]
+fn the_cause_is_in_the_terminal_the_page_and_the_verdicts_of_a_sweep() {
+    let asked = "[[nic.slow_receivers]]\nhosts = '0'\nrate = '10Gbps'\n[requirements]\nread_p99 = 'under 1ms'\n";
+    let desk = Desk::with_scenario(&[TWO_LEAVES, READ, asked].concat());
+    desk.call("run scenario.toml --seeds 2 --out out")
+        .prints("read p99 under 1 ms: slow receiver. Seed ");
+    let page = std::fs::read_to_string(desk.path("out/report.html")).unwrap();
+    assert!(page.contains("Host 0 takes data in at only 10 Gb/s."));
+
+    desk.call("sweep scenario.toml --vary reads.bytes=1MB,2MB --verdicts --out swept").exits(0);
+    for point in json_in(&desk, "swept/verdicts.json").as_array().unwrap() {
+        assert_cause(&point["verdict"], "slow_receiver");
+    }
+}
+
+#[test]
+fn causes_are_the_same_when_the_tables_are_streamed() {
+    let loads = "[[training]]\nranks = '1-3,12-15'\nbytes = '200kB'\niterations = 100\n\
+                 stragglers = { ranks = 1, jitter = '20us' }\n\
+                 [[reads]]\nservers = '8-11'\nclients = '0'\ncount = 20\nwithin = '5ms'\nbytes = '500kB'\n\
+                 [[background]]\nhosts = '0-15'\nbytes = '50kB'\nload = 0.1\nduration = '5ms'\n\
+                 [requirements]\nbus_bandwidth = '9GB/s'\nread_p99 = '200us'\nthroughput = '90Gbps'\n\
+                 slowdown_p99 = '1.1x'\nlast_delivery = '1ms'\npaused_share = '1%'\nfairness = 1\n";
+    let desk = Desk::with_scenario(&[TWO_LEAVES, loads].concat());
+    desk.call("run scenario.toml --out out").exits(0);
+    let runs = Run::find(&desk.path("out")).unwrap();
+    let [held, streamed] =
+        [usize::MAX, 200_000].map(|it| Comparison::within(&runs, it).unwrap().verdict);
+    assert_eq!(held.failures().count(), 7);
+    assert_eq!(held, streamed);
+}

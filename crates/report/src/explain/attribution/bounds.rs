@@ -1,0 +1,350 @@
+//! Figures that no run of the same load on the same hosts and links can beat.
+//!
+//! Each bound rests on one of three facts: data must cross the [cuts](super::cuts) between its two
+//! hosts, a slow receiver takes it in no faster than its rate, and a step cannot begin before the
+//! data that it passes on has arrived. Nothing here depends on the scheme, the buffers or the routes.
+
+use std::collections::BTreeMap;
+
+use fabric_model::workload::{Algorithm, Collective};
+use fabric_records::{Error, Load, LoadKind, MessageRow};
+use itertools::Itertools;
+use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
+
+use super::Context;
+use super::cuts::Cut;
+use crate::measure::Loads;
+use crate::phrases::counted;
+use crate::samples::nearest_rank;
+use crate::units::{Bytes, GigabitsPerSecond, Nanos};
+
+/// The model rounds each packet's time to a picosecond, and the records round times to a
+/// nanosecond. A bound gives up this share of its time, and this many nanoseconds, to stay true.
+const ROUNDING_SHARE: f64 = 0.001;
+const ROUNDING_NS: f64 = 1.0;
+
+/// The least time that something can take.
+#[derive(Clone, Default)]
+pub(super) struct MinTime {
+    time_ns: f64,
+    /// What sets that time, as a sentence that starts in lower case.
+    pub reason: String,
+    /// The least time that the rates of the links alone would allow.
+    pub line_rate_ns: f64,
+    /// What sets that one.
+    pub line_rate_reason: String,
+}
+
+impl MinTime {
+    pub fn time_ns(&self) -> f64 {
+        (self.time_ns * (1.0 - ROUNDING_SHARE) - ROUNDING_NS).max(0.0)
+    }
+
+    fn raise(&mut self, time_ns: f64, reason: impl FnOnce() -> String) {
+        if time_ns > self.time_ns && time_ns.is_finite() {
+            self.time_ns = time_ns;
+            self.reason = reason();
+        }
+    }
+
+    fn raise_line_rate(&mut self, time_ns: f64, reason: impl Fn() -> String) {
+        if time_ns > self.line_rate_ns && time_ns.is_finite() {
+            self.line_rate_ns = time_ns;
+            self.line_rate_reason = reason();
+        }
+        self.raise(time_ns, reason);
+    }
+
+    /// Takes in the fact that `bytes` must cross `cut`.
+    fn raise_by_cut(&mut self, cx: &Context, cut: Cut, bytes: f64) {
+        let rate = cx.cuts.bytes_per_ns(cut);
+        let size = Bytes(bytes);
+        self.raise_line_rate(bytes / rate, || {
+            format!(
+                "{} must carry {size} with headers, which takes {} at {}.",
+                cx.cuts.name(cut),
+                Nanos(bytes / rate),
+                GigabitsPerSecond(8.0 * rate)
+            )
+        });
+        if let Some((host, rate)) = cx.cuts.host_of(cut).zip(cx.cuts.slow_intake(cut)) {
+            let (time, intake) = (Nanos(bytes / rate), GigabitsPerSecond(8.0 * rate));
+            self.raise(bytes / rate, || {
+                format!("host {host} must take in {size}, which takes {time} at its {intake}.")
+            });
+        }
+    }
+
+    /// Takes in the time that one message needs alone, after a wait of `start_ns`.
+    fn raise_by_message(&mut self, cx: &Context, message: &MessageRow, start_ns: u64) {
+        let time_ns = time_alone_ns(cx, message);
+        self.raise(start_ns as f64 + time_ns, || {
+            let start =
+                (start_ns > 0).then(|| format!(" starts at {}, and", Nanos::from(start_ns)));
+            format!(
+                "a message from host {} to host {}{} needs {} to be sent and to cross the cables.",
+                message.src,
+                message.dst,
+                start.unwrap_or_default(),
+                Nanos(time_ns)
+            )
+        });
+    }
+}
+
+/// The highest rate at which anything can go from `src` to `dst`.
+fn max_bytes_per_ns(cx: &Context, src: u32, dst: u32) -> f64 {
+    let rates = cx.cuts.between(src, dst).into_iter().map(|cut| cx.cuts.bytes_per_ns(cut));
+    rates.fold(f64::INFINITY, f64::min)
+}
+
+fn time_alone_ns(cx: &Context, &MessageRow { src, dst, bytes, .. }: &MessageRow) -> f64 {
+    cx.cuts.wire_bytes(bytes) / max_bytes_per_ns(cx, src, dst) + cx.cuts.min_delay_ns(src, dst)
+}
+
+/// The bytes that cross each cut.
+#[derive(Default)]
+struct Demand(FxHashMap<Cut, f64>);
+
+impl Demand {
+    fn add(&mut self, cx: &Context, message: &MessageRow) {
+        let bytes = cx.cuts.wire_bytes(message.bytes);
+        for cut in cx.cuts.between(message.src, message.dst) {
+            *self.0.entry(cut).or_default() += bytes;
+        }
+    }
+
+    fn raise(&self, cx: &Context, least: &mut MinTime) {
+        for (&cut, &bytes) in self.0.iter().sorted_by_key(|&(cut, _)| cut) {
+            least.raise_by_cut(cx, cut, bytes);
+        }
+    }
+}
+
+/// For any iteration of `load`. They all send the same. A late rank is sure to hold up only a
+/// job's very first iteration, so it counts only if the metric `needs_first_alone`.
+pub(super) fn iteration(
+    cx: &Context,
+    load: &Load,
+    needs_first_alone: bool,
+) -> Result<MinTime, Error> {
+    let mut demand = Demand::default();
+    let (mut count, mut sum_ns) = (0.0, 0.0);
+    cx.scene.records.messages.for_each(|message| {
+        if load.operation_of(message.id) == Some(0) {
+            demand.add(cx, message);
+            count += 1.0;
+            sum_ns += time_alone_ns(cx, message);
+        }
+    })?;
+    let mut least = MinTime::default();
+    demand.raise(cx, &mut least);
+    let (Some((given, job, iteration)), &LoadKind::Collective { ranks, bus_factor, .. }) =
+        (cx.job_of(load.first_id), &load.kind)
+    else {
+        return Ok(least);
+    };
+
+    // The messages divide into chains of equal length, and the longest takes at least the mean.
+    let (steps, step_ns) = (steps_in_a_row(job, ranks, bus_factor), sum_ns / count);
+    least.raise(steps as f64 * step_ns, || {
+        format!(
+            "the collective has {} in a row, and the mean step needs {} to send its data at line rate and cross the cables.",
+            counted(steps, "step"),
+            Nanos(step_ns)
+        )
+    });
+    if iteration == 0 && needs_first_alone {
+        let lateness =
+            (0..given.hosts.len()).map(|rank| job.stragglers.lateness(rank, 0).as_nanos());
+        if let Some((earliest_ns, latest_ns)) = lateness.minmax().into_option() {
+            let late = Nanos::from(latest_ns - earliest_ns);
+            least.raise(late.0, || format!("a rank starts {late} after the first."));
+        }
+    }
+    Ok(least)
+}
+
+/// The time that the cuts which `load` crosses need for one iteration of every job with its tag, at
+/// each job's largest size. It is no bound, because the jobs need not run at the same time.
+pub(super) fn iteration_among_jobs_ns(cx: &Context, load: &Load) -> Result<f64, Error> {
+    let size = |it: &Load| match it.kind {
+        LoadKind::Collective { bytes, .. } => Some(bytes),
+        _ => None,
+    };
+    let others =
+        cx.scene.summary.loads.iter().filter(|it| it.tag == load.tag && it.job != load.job);
+    let largest = others
+        .filter(|it| size(it).is_some())
+        .into_grouping_map_by(|it| it.job)
+        .max_by_key(|_, it| size(it));
+    let others = FxHashSet::from_iter(largest.into_values().map(|it| it.first_id));
+    if others.is_empty() {
+        return Ok(0.0);
+    }
+    let loads = Loads::of(cx.scene.summary);
+    let (mut own, mut shared) = (Demand::default(), Demand::default());
+    cx.scene.records.messages.for_each(|message| match loads.owner(message.id) {
+        Some((owner, 0)) if owner.first_id == load.first_id => own.add(cx, message),
+        Some((owner, 0)) if others.contains(&owner.first_id) => shared.add(cx, message),
+        _ => {}
+    })?;
+    let (own, shared) = (own.0, shared.0);
+    let time_ns = |(&cut, bytes): (&Cut, &f64)| {
+        (bytes + shared.get(&cut).unwrap_or(&0.0)) / cx.cuts.bytes_per_ns(cut)
+    };
+    Ok(own.iter().map(time_ns).fold(0.0, f64::max))
+}
+
+/// How many messages each chain has, if every message is in one such chain.
+fn steps_in_a_row(job: &Collective, ranks: u32, bus_factor: f64) -> u64 {
+    let peers = ranks.saturating_sub(1).max(1);
+    let phases = (bus_factor * f64::from(ranks) / f64::from(peers)).round() as u64;
+    match job.algorithm {
+        Algorithm::Ring => phases.saturating_mul(peers.into()),
+        Algorithm::HalvingDoubling => phases.saturating_mul((peers + 1).ilog2().into()),
+        Algorithm::Tree | Algorithm::Direct => 1,
+    }
+}
+
+#[derive(Default)]
+struct Read {
+    start_ns: Option<u64>,
+    /// The bytes across each cut on the client's side.
+    inbound: SmallVec<[(Cut, f64); 3]>,
+    /// The message that needs longest alone, and how long.
+    longest: Option<(f64, MessageRow)>,
+}
+
+impl Read {
+    fn min_time(&self, cx: &Context) -> MinTime {
+        let mut least = MinTime::default();
+        self.inbound.iter().for_each(|&(cut, bytes)| least.raise_by_cut(cx, cut, bytes));
+        if let Some((_, message)) = &self.longest {
+            least.raise_by_message(cx, message, 0);
+        }
+        least
+    }
+}
+
+/// For a percentile of the reads of `load`.
+pub(super) fn reads(cx: &Context, load: &Load, percent: f64) -> Result<MinTime, Error> {
+    let mut reads = BTreeMap::<_, Read>::new();
+    cx.scene.records.messages.for_each(|message| {
+        let Some(number) = load.operation_of(message.id) else { return };
+        let read = reads.entry(number).or_default();
+        read.start_ns = read.start_ns.or(message.start_ns);
+        let bytes = cx.cuts.wire_bytes(message.bytes);
+        for cut in cx.cuts.between(message.src, message.dst).into_iter().filter(|it| it.is_inbound)
+        {
+            match read.inbound.iter_mut().find(|(known, _)| *known == cut) {
+                Some((_, sum)) => *sum += bytes,
+                None => read.inbound.push((cut, bytes)),
+            }
+        }
+        let time_ns = time_alone_ns(cx, message);
+        if read.longest.as_ref().is_none_or(|(most_ns, _)| time_ns > *most_ns) {
+            read.longest = Some((time_ns, message.clone()));
+        }
+    })?;
+    let rank = nearest_rank(percent, reads.len());
+    let alone = reads.values().map(|read| (read.min_time(cx).time_ns, read));
+    let Some((_, read)) = alone.sorted_by(|a, b| a.0.total_cmp(&b.0)).nth(rank.saturating_sub(1))
+    else {
+        return Ok(MinTime::default());
+    };
+    let mut least = read.min_time(cx);
+    if rank < reads.len() {
+        // Only the bound as a whole was ranked, so the part that is line rate may not hold alone.
+        least.line_rate_ns = least.line_rate_ns.min(least.time_ns);
+        return Ok(least);
+    }
+    let mut by_cut = BTreeMap::<_, Vec<_>>::new();
+    for read in reads.values() {
+        for &(cut, bytes) in &read.inbound {
+            by_cut.entry(cut).or_default().extend(read.start_ns.map(|start_ns| (start_ns, bytes)));
+        }
+    }
+    for (cut, mut arrivals) in by_cut {
+        arrivals.sort_by_key(|&(start_ns, _)| start_ns);
+        let (time_ns, backlog) = longest_in_turn(&arrivals, cx.cuts.bytes_per_ns(cut));
+        least.raise_line_rate(time_ns, || {
+            format!(
+                "{} must carry {backlog}, and even at line rate the slowest takes {}.",
+                cx.cuts.name(cut),
+                Nanos(time_ns)
+            )
+        });
+        if let Some((host, rate)) = cx.cuts.host_of(cut).zip(cx.cuts.slow_intake(cut)) {
+            let (time_ns, backlog) = longest_in_turn(&arrivals, rate);
+            let (time, intake) = (Nanos(time_ns), GigabitsPerSecond(8.0 * rate));
+            least.raise(time_ns, || format!("host {host} must take in {backlog}, and at its {intake} the slowest takes {time}."));
+        }
+    }
+    Ok(least)
+}
+
+/// The longest that any of the `arrivals`, each a start and a size, takes if they are served first
+/// come, first served. No other order gives a lower maximum. Also describes the reads that queue.
+fn longest_in_turn(arrivals: &[(u64, f64)], bytes_per_ns: f64) -> (f64, String) {
+    let (mut count, mut first_ns, mut done_ns) = (0, 0.0, 0.0);
+    let mut worst = (0.0, 0, 0.0);
+    for &(start_ns, bytes) in arrivals {
+        let start_ns = start_ns as f64;
+        if start_ns >= done_ns {
+            (count, first_ns, done_ns) = (0, start_ns, start_ns);
+        }
+        count += 1;
+        done_ns += bytes / bytes_per_ns;
+        if count > 1 && done_ns - start_ns > worst.0 {
+            worst = (done_ns - start_ns, count, start_ns - first_ns);
+        }
+    }
+    let (time_ns, count, within_ns) = worst;
+    let starts =
+        if within_ns > 0.0 { format!("within {}", Nanos(within_ns)) } else { "together".into() };
+    (time_ns, format!("{} that start {starts}", counted(count, "read")))
+}
+
+/// For the last delivery of the messages with this `tag`, or of all.
+pub(super) fn last_delivery(cx: &Context, tag: Option<&str>) -> Result<MinTime, Error> {
+    let (mut demand, mut least) = (Demand::default(), MinTime::default());
+    cx.scene.records.messages.for_each(|message| {
+        if tag.is_some_and(|tag| *message.tag != *tag) {
+            return;
+        }
+        demand.add(cx, message);
+        // The start of a message that waits for another depends on the scheme.
+        let may_wait = if cx.is_listed(message.id) {
+            cx.fabric.has_dependencies
+        } else {
+            cx.job_of(message.id).is_some()
+        };
+        least.raise_by_message(cx, message, message.start_ns.filter(|_| !may_wait).unwrap_or(0));
+    })?;
+    demand.raise(cx, &mut least);
+    Ok(least)
+}
+
+/// The highest throughput, in Gb/s, of any connection of the messages with this `tag`, and what
+/// sets it.
+pub(super) fn connection_rate(
+    cx: &Context,
+    tag: Option<&str>,
+) -> Result<Option<(f64, String)>, Error> {
+    let mut highest = (0.0, 0.0);
+    cx.scene.records.messages.for_each(|message| {
+        if tag.is_none_or(|tag| *message.tag == *tag) {
+            let line_gbps = 8.0 * max_bytes_per_ns(cx, message.src, message.dst);
+            let payload_gbps = line_gbps * message.bytes as f64 / cx.cuts.wire_bytes(message.bytes);
+            if payload_gbps > highest.0 {
+                highest = (payload_gbps, line_gbps);
+            }
+        }
+    })?;
+    let [payload, line] = [highest.0, highest.1].map(GigabitsPerSecond);
+    let reason = format!("a connection has {line} at most, of which headers leave {payload}.");
+    Ok((payload.0 > 0.0 && payload.0.is_finite())
+        .then(|| (payload.0 / (1.0 - ROUNDING_SHARE), reason)))
+}

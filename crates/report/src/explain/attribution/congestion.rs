@@ -1,0 +1,305 @@
+//! Attributes the metrics of the fabric itself: pauses, queues, drops and deadlocks.
+//!
+//! Each of them leads back to a fault, a slow receiver or an overloaded port. An overloaded port is
+//! put down to a fault or to the hash if the links beside it show that, and otherwise to the scheme,
+//! whose task it is to keep queues short.
+
+use std::collections::BTreeMap;
+
+use fabric_records::{DropCause, DropRow, Error, Tier};
+
+use super::costs::{Costs, sample_by_weight};
+use super::failures::{describe, latest_fault};
+use super::pause_origins::{Origin, paused_by, slow_receiver};
+use super::usage::{self, Query, Resource, Usage};
+use super::{Context, Miss};
+use crate::Metric;
+use crate::explain::blame::{Outbreak, Source};
+use crate::explain::scene::{End, Port, Span};
+use crate::phrases::{counted, percent};
+use crate::units::{Bytes, Nanos};
+use crate::verdict::Cause;
+
+/// The most episodes of pauses, queues or drops that are examined.
+const MAX_EXAMINED: usize = 32;
+/// A link is unevenly loaded if the mean link of its cut had at most this share of its load.
+const MAX_MEAN_LOAD: f64 = 0.6;
+/// A load has no part in an overload if it sent less than this share of the port's bytes.
+const MIN_SHARE_OF_OVERLOAD: f64 = 0.1;
+/// A queue is only passing pauses on if its port was paused for this share of the time.
+const MIN_PAUSED_SHARE: f64 = 0.2;
+
+/// What has been found, and the overloaded ports whose traffic has yet to be measured.
+#[derive(Default)]
+struct Findings {
+    costs: Costs,
+    overloads: Vec<(Overload, f64)>,
+}
+
+struct Overload {
+    port: Port,
+    span: Span,
+    /// If the port leads to a slow receiver, the sentence that says so.
+    slowness: Option<String>,
+}
+
+/// The costs, in any unit, behind a metric of pauses, queues, drops or deadlocks.
+pub(super) fn costs(cx: &Context, miss: &Miss) -> Result<Costs, Error> {
+    let mut findings = Findings::default();
+    match miss.requirement.metric {
+        Metric::PeakQueue | Metric::PeakBuffer => findings.add_peak(cx, miss.requirement.metric)?,
+        Metric::Overflow | Metric::Drops => findings.add_drops(cx, miss.requirement.metric)?,
+        Metric::Deadlocks => {
+            for outbreak in cx.blame.outbreaks.iter().filter(|it| it.source == Source::Cycle) {
+                findings.add_pauses(cx, Some(outbreak), 1.0);
+            }
+        }
+        _ => findings.add_time_paused(cx, miss),
+    }
+
+    let Findings { mut costs, overloads } = findings;
+    let overloads = sample_by_weight(overloads, MAX_EXAMINED);
+    let tag = miss.requirement.load.as_deref();
+    let queries = Vec::from_iter(overloads.iter().map(|(Overload { port, span, .. }, _)| {
+        let cut = cx.cuts.around(port.node, port.peer).map(Resource::Cut);
+        let resources = [Resource::Link((port.node, port.port))].into_iter().chain(cut).collect();
+        Query { span: *span, resources, tag, except: None }
+    }));
+    for ((overload, weight), usages) in overloads.iter().zip(usage::measure(cx, &queries)?) {
+        let (cause, example) = overload.explain(cx, &usages);
+        costs.add(cause, *weight, || example);
+    }
+    Ok(costs)
+}
+
+impl Findings {
+    fn add_pauses(&mut self, cx: &Context, outbreak: Option<&Outbreak>, weight: f64) {
+        let untraced = || "The pauses could not be traced to an origin.".to_owned();
+        let Some(outbreak) = outbreak else {
+            return self.costs.add(Cause::Unknown, weight, untraced);
+        };
+        let (port, slowness) = match Origin::of(cx, outbreak) {
+            Origin::Other(cause, example) => return self.costs.add(cause, weight, || example),
+            Origin::Overload(port) => (Some(port), None),
+            Origin::SlowReceiver(_, slowness) => {
+                (cx.scene.link(outbreak.origin.0).map(|it| it.port), Some(slowness))
+            }
+        };
+        let span = Span { until_ns: outbreak.source_until_ns, ..outbreak.span };
+        self.overloads.extend(port.map(|port| (Overload { port, span, slowness }, weight)));
+    }
+
+    fn add_time_paused(&mut self, cx: &Context, miss: &Miss) {
+        let metric = miss.requirement.metric;
+        let mut by_outbreak = BTreeMap::new();
+        for (place, pause) in (0..).zip(&cx.scene.pauses) {
+            let length_ns = pause.span.length_ns() as f64;
+            let weight = match metric {
+                Metric::LongestPause if length_ns < miss.figure => continue,
+                Metric::PauseFrames => cx.frames_in_pause(pause),
+                _ if miss.port.is_some_and(|port| port != pause.lane.0) => continue,
+                _ => length_ns,
+            };
+            let outbreak = cx.blame.outbreak_of(place);
+            by_outbreak.entry(outbreak.map(|it| it.number)).or_insert((outbreak, 0.0)).1 += weight;
+        }
+        for (outbreak, weight) in by_outbreak.into_values() {
+            self.add_pauses(cx, outbreak, weight);
+        }
+    }
+
+    /// Adds the queue of `end` as it was at `at_ns`.
+    fn add_queue(&mut self, cx: &Context, (end, priority): (End, u8), at_ns: u64, weight: f64) {
+        let Some(link) = cx.scene.link(end) else { return };
+        // What is in the queue arrived within the time that the queue takes to drain.
+        let interval_ns = cx.fabric.settings.records.queue_interval.as_nanos();
+        let span =
+            Span::at(at_ns).with_lead(link.time_for(link.row.peak_queue_bytes).max(interval_ns));
+        let pauses = paused_by(cx, (end, priority), span);
+        let paused_ns = pauses.iter().map(|&(_, time_ns)| time_ns).sum::<u64>() as f64;
+        if paused_ns > MIN_PAUSED_SHARE * span.length_ns() as f64 {
+            for (outbreak, time_ns) in pauses {
+                self.add_pauses(cx, outbreak, weight * time_ns as f64 / paused_ns);
+            }
+        } else if let Some((_, fault)) = cx.outages.during(end, span) {
+            self.costs.add(Cause::Fault, weight, || describe(fault));
+        } else {
+            self.overloads.push((Overload { port: link.port, span, slowness: None }, weight));
+        }
+    }
+
+    fn add_peak(&mut self, cx: &Context, metric: Metric) -> Result<(), Error> {
+        let records = cx.scene.records;
+        let is_switch =
+            |node| records.nodes.iter().any(|it| it.node == node && it.tier != Tier::Host);
+        let switches = records.nodes.iter().filter(|it| it.tier != Tier::Host);
+        let fullest = switches.max_by_key(|it| it.peak_buffer_bytes).map(|it| it.node);
+        let mut ports = Vec::from_iter(records.ports.iter().filter(|it| it.peak_queue_bytes > 0));
+        ports.sort_by_key(|port| std::cmp::Reverse(port.peak_queue_bytes));
+        let ports: Vec<_> = match metric {
+            Metric::PeakBuffer => ports.into_iter().filter(|it| Some(it.node) == fullest).collect(),
+            _ => ports.into_iter().find(|it| is_switch(it.node)).into_iter().collect(),
+        };
+        let mut peaks = BTreeMap::from_iter(
+            ports.iter().map(|it| ((it.node, it.port), None::<(u64, u64, u8)>)),
+        );
+        records.queues.for_each(|sample| {
+            if let Some(peak) = peaks.get_mut(&(sample.node, sample.port))
+                && peak.is_none_or(|(bytes, ..)| sample.peak_bytes > bytes)
+            {
+                *peak = Some((sample.peak_bytes, sample.at_ns, sample.priority));
+            }
+        })?;
+        for row in ports {
+            let (end, weight) = ((row.node, row.port), row.peak_queue_bytes as f64);
+            match (peaks[&end], cx.scene.link(end)) {
+                (Some((_, at_ns, priority)), _) => {
+                    self.add_queue(cx, (end, priority), at_ns, weight)
+                }
+                // A queue that was too shallow to be sampled has no time, so the whole run is used.
+                (None, Some(link)) => {
+                    let span = Span { from_ns: 0, until_ns: cx.scene.summary.fabric_time_ns };
+                    let slowness = slow_receiver(cx, row.peer).filter(|_| row.paused_ns > 0);
+                    self.overloads.push((Overload { port: link.port, span, slowness }, weight));
+                }
+                (None, None) => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn add_drops(&mut self, cx: &Context, metric: Metric) -> Result<(), Error> {
+        let drops = &cx.scene.summary.drops;
+        let counts = |cause| {
+            metric == Metric::Drops || matches!(cause, DropCause::Overflow | DropCause::Lossy)
+        };
+        let causes = DropCause::ALL.iter().filter(|&&cause| counts(cause));
+        let total = causes.map(|&cause| drops.of(cause)).fold(0, u64::saturating_add);
+        let step = total.div_ceil(MAX_EXAMINED as u64).max(1);
+        let (mut seen, mut sample) = (0, Vec::new());
+        cx.scene.records.drops.for_each(|drop| {
+            if counts(drop.cause) {
+                if seen % step == step / 2 && sample.len() <= MAX_EXAMINED {
+                    sample.push(drop.clone());
+                }
+                seen += 1;
+            }
+        })?;
+        for drop in &sample {
+            self.add_drop(cx, drop)?;
+        }
+        Ok(())
+    }
+
+    fn add_drop(&mut self, cx: &Context, drop: &DropRow) -> Result<(), Error> {
+        let DropRow { at_ns, node, port, priority, cause, .. } = *drop;
+        match (cause, slow_receiver(cx, node)) {
+            (DropCause::LinkError, _) => self.costs.add(Cause::Fault, 1.0, || {
+                format!("The link at node {node} port {port} corrupts packets.")
+            }),
+            (DropCause::CrashedOrCut | DropCause::Ttl, _) => {
+                let at_port = cx.outages.during((node, port), Span::at(at_ns + 1).with_lead(2));
+                match at_port.map(|(_, fault)| fault).or(latest_fault(cx.scene, at_ns)) {
+                    Some(fault) => self.costs.add(Cause::Fault, 1.0, || describe(fault)),
+                    None => self.costs.add(Cause::Unknown, 1.0, || {
+                        "Packets ran out of hops, with no fault to explain it.".into()
+                    }),
+                }
+            }
+            (DropCause::Watchdog, _) => self.add_queue(cx, ((node, port), priority), at_ns, 1.0),
+            (DropCause::Overflow | DropCause::Lossy, slowness) => {
+                match (cx.scene.hang_of(node, Span::at(at_ns)), slowness) {
+                    (Some(fault), _) => self.costs.add(Cause::Fault, 1.0, || describe(fault)),
+                    (None, Some(slowness)) => self.costs.add(Cause::SlowReceiver, 1.0, || slowness),
+                    (None, None) => {
+                        // The record may name the port that the packet came in by, and not the full one.
+                        let when = Span::at(at_ns);
+                        let deepest = cx
+                            .archive
+                            .during(when, |it| it.depths.deepest(node, priority, when))?;
+                        let ports = cx.scene.records.ports.iter().filter(|it| it.node == node);
+                        let fullest =
+                            || ports.max_by_key(|it| it.peak_queue_bytes).map(|it| (node, it.port));
+                        if let Some(end) = deepest.map(|(end, _)| end).or_else(fullest) {
+                            self.add_queue(cx, (end, priority), at_ns, 1.0);
+                        }
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Overload {
+    /// `usages` are those of the port's link and then of the cut around it, if there is one.
+    fn explain(&self, cx: &Context, usages: &[Usage]) -> (Cause, String) {
+        let Self { port, span, .. } = *self;
+        let (end, link) = ((port.node, port.port), &usages[0]);
+        let total = link.total();
+        if let Some((_, tag)) = &link.largest_other
+            && (link.same_load.bytes as f64) < MIN_SHARE_OF_OVERLOAD * total.bytes as f64
+        {
+            return (
+                Cause::Pauses,
+                format!(
+                    "The pauses began at {port}, with the traffic of other loads such as `{tag}`."
+                ),
+            );
+        }
+        if let Some(slowness) = &self.slowness {
+            return (Cause::SlowReceiver, slowness.clone());
+        }
+        let peak = Bytes(cx.scene.link(end).map_or(0, |it| it.row.peak_queue_bytes) as f64);
+        let cut = cx.cuts.around(port.node, port.peer).filter(|&cut| cx.cuts.links(cut).len() > 1);
+        if let Some((cut, around)) = cut.zip(usages.get(1)) {
+            let name = cx.cuts.name(cut);
+            let mean_load = around.total().bytes as f64
+                / cx.cuts.bytes_per_ns(cut)
+                / span.length_ns().max(1) as f64;
+            if let Some(loss) = cx.capacity_lost(cut, span).filter(|loss| loss.is_lasting) {
+                // The fault matters if the links that are left are about full.
+                let is_full = mean_load > MAX_MEAN_LOAD * (1.0 - loss.share);
+                let example = format!(
+                    "{} That took away {} of the capacity of {name}, and the queue at {port} grew to {peak}.",
+                    describe(loss.fault),
+                    percent(loss.share)
+                );
+                return (if is_full { Cause::Fault } else { Cause::Unknown }, example);
+            }
+            let links = cx.cuts.bytes_per_ns(cut) / cx.bytes_per_ns(Resource::Link(end));
+            let mean_connections = around.total().connections as f64 / links;
+            let is_uneven = match link.largest {
+                Some((_, src, dst)) => {
+                    (mean_load <= MAX_MEAN_LOAD
+                        || mean_connections <= MAX_MEAN_LOAD * total.connections as f64)
+                        && total.connections > 1
+                        && cx.cuts.has_alternative(src, dst, end)
+                }
+                None => {
+                    mean_load <= MAX_MEAN_LOAD
+                        && cx.fabric.settings.routing.balance
+                            == fabric_model::settings::Balance::Flowlet
+                }
+            };
+            if is_uneven {
+                let example = format!(
+                    "The queue at {port} grew to {peak}, while {name} were busy for {} of the time on average.",
+                    percent(mean_load.min(1.0))
+                );
+                return (Cause::PathCollisions, example);
+            }
+        }
+        let senders = if total.connections > 0 {
+            counted(total.connections, "connection")
+        } else {
+            "its senders".into()
+        };
+        let example = format!(
+            "Between {} and {}, the scheme let {senders} send faster than {port} could carry, and its queue grew to {peak}.",
+            Nanos::from(span.from_ns),
+            Nanos::from(span.until_ns)
+        );
+        (Cause::CongestionControl, example)
+    }
+}

@@ -1,0 +1,115 @@
+//! What every step of the attribution needs to know about a run.
+
+use fabric_model::Fabric;
+use fabric_model::topology::Paths;
+use fabric_model::workload::{Collective, Load, LoadKind};
+use fabric_records::FaultRow;
+
+use super::cuts::{Cut, Cuts};
+use super::failures::Outages;
+use super::usage::Resource;
+use crate::explain::Inquiry;
+use crate::explain::archive::Archive;
+use crate::explain::blame::Blame;
+use crate::explain::scene::{Pause, Scene, Span};
+
+pub(super) struct Context<'a> {
+    pub scene: &'a Scene<'a>,
+    pub archive: &'a Archive<'a>,
+    pub blame: &'a Blame,
+    pub fabric: &'a Fabric,
+    pub cuts: Cuts<'a>,
+    pub paths: Paths<'a>,
+    pub outages: Outages<'a>,
+}
+
+/// What faults took from a cut during some interval.
+pub(super) struct CapacityLoss<'a> {
+    /// Of its capacity over the whole interval, out of 1.
+    pub share: f64,
+    /// Whether every link was out of service for some of the time.
+    pub is_total: bool,
+    /// Whether some link was out of service for most of the time.
+    pub is_lasting: bool,
+    /// The fault that lasted longest.
+    pub fault: &'a FaultRow,
+}
+
+impl<'a> Context<'a> {
+    pub fn new(inquiry: &'a Inquiry<'a>, fabric: &'a Fabric) -> Self {
+        Self {
+            scene: inquiry.scene,
+            archive: inquiry.archive,
+            blame: &inquiry.blame,
+            fabric,
+            cuts: Cuts::of(fabric),
+            paths: Paths::new(&fabric.topology),
+            outages: Outages::of(inquiry.scene),
+        }
+    }
+
+    /// The training job that sent a message, and the iteration, counted over all its sizes.
+    pub fn job_of(&self, id: u64) -> Option<(&'a Load, &'a Collective, u32)> {
+        let loads = &self.fabric.loads;
+        let owner =
+            loads.iter().filter(|load| load.first_id.0 <= id).max_by_key(|load| load.first_id.0)?;
+        let LoadKind::Collective(job) = &owner.kind else { return None };
+        let (iterations, ids_of_each) = owner.operations()?;
+        let iteration =
+            (id - owner.first_id.0).checked_div(ids_of_each).filter(|&it| it < iterations)?;
+        Some((owner, job, iteration as u32))
+    }
+
+    /// Whether a message comes from a flow file. Generated messages have the higher ids.
+    pub fn is_listed(&self, id: u64) -> bool {
+        self.fabric.loads.iter().all(|load| id < load.first_id.0)
+    }
+
+    pub fn bytes_per_ns(&self, resource: Resource) -> f64 {
+        match resource {
+            Resource::Cut(cut) => self.cuts.bytes_per_ns(cut),
+            Resource::Link(end) => {
+                self.scene.link(end).map_or(f64::INFINITY, |it| it.row.rate_bps as f64 / 8e9)
+            }
+        }
+    }
+
+    /// What to call a resource in a sentence.
+    pub fn name(&self, resource: Resource) -> String {
+        match resource {
+            Resource::Cut(cut) => self.cuts.name(cut),
+            Resource::Link(end) => {
+                self.scene.link(end).map(|it| it.port.to_string()).unwrap_or_default()
+            }
+        }
+    }
+
+    pub fn capacity_lost(&self, cut: Cut, span: Span) -> Option<CapacityLoss<'a>> {
+        if self.outages.is_empty() {
+            return None;
+        }
+        let outages =
+            self.cuts.links(cut).filter_map(|end| Some((end, self.outages.during(end, span)?)));
+        let outages = Vec::from_iter(outages);
+        let &(_, (longest_ns, fault)) = outages.iter().max_by_key(|(_, (time_ns, _))| time_ns)?;
+        let lost = outages
+            .iter()
+            .map(|&(end, (time_ns, _))| time_ns as f64 * self.bytes_per_ns(Resource::Link(end)));
+        Some(CapacityLoss {
+            share: lost.sum::<f64>() / (self.cuts.bytes_per_ns(cut) * span.length_ns() as f64),
+            is_total: outages.len() == self.cuts.links(cut).len(),
+            is_lasting: longest_ns > span.length_ns() / 2,
+            fault,
+        })
+    }
+
+    /// How many frames a pause took. One that lasts is repeated at half the time that it holds.
+    pub fn frames_in_pause(&self, pause: &Pause) -> f64 {
+        let pfc = &self.fabric.settings.pfc;
+        let hold_ns =
+            f64::from(pfc.quanta) * 64.0 / self.bytes_per_ns(Resource::Link(pause.lane.0));
+        let repeats =
+            if pfc.expires { pause.span.length_ns() as f64 / (hold_ns / 2.0) } else { 0.0 };
+        1.0 + repeats.floor()
+    }
+}

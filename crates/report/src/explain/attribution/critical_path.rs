@@ -1,0 +1,340 @@
+//! Follows the critical path of an operation backwards from its last message.
+//!
+//! A message was delivered when it was because it waited behind an earlier one on its connection,
+//! or because it started when it did. It started then because another message arrived, or because
+//! its rank was late. Following these links cuts the operation's time into transfers. Each transfer
+//! needs some time for serialisation and some for latency, and whatever is left is a wait.
+
+use std::cell::LazyCell;
+
+use fabric_model::workload::{Collective, Load};
+use fabric_records::{Error, MessageRow};
+use rustc_hash::FxHashMap;
+
+use super::Context;
+use super::costs::{Costs, sample_by_weight};
+use super::subjects::{Extent, Subject};
+use super::transfer::Transfer;
+use crate::explain::flows::{Flow, Flows};
+use crate::explain::scene::Span;
+use crate::measure::delivered_ns;
+use crate::units::{self, GigabitsPerSecond, Nanos};
+use crate::verdict::Cause;
+
+/// The records round times to whole nanoseconds, so two that differ by this much are the same.
+const ROUNDING_NS: u64 = 2;
+/// A path with more waits than this is thinned to half as many, which bounds its memory.
+const MAX_WAITS_HELD: usize = 2048;
+
+/// The time of one subject, in nanoseconds.
+#[derive(Default)]
+pub(super) struct CriticalPath {
+    /// The time whose cause is plain without looking at any link.
+    pub costs: Costs,
+    /// The transfers that waited, each with the waiting time that it stands for.
+    pub waits: Vec<(Transfer, f64)>,
+}
+
+/// What the walk looks at next.
+enum Cursor {
+    /// The transfer of this message.
+    Transfer(MessageRow),
+    /// What made the rank that sent this message ready at `at_ns`, for the message's own iteration
+    /// or for one that many before it.
+    RankReady {
+        message: MessageRow,
+        at_ns: u64,
+        iterations_back: u32,
+    },
+    /// What a message of a flow file waited for, searching backwards from `at_ns`.
+    Dependency {
+        host: u32,
+        start_ns: u64,
+        at_ns: u64,
+    },
+    Done,
+}
+
+struct Walk<'a> {
+    cx: &'a Context<'a>,
+    subject: &'a Subject,
+    cursor: Cursor,
+    remaining_ns: f64,
+    path: CriticalPath,
+}
+
+/// The connections of one chapter, under both of their hosts.
+type ByHost<'a> = FxHashMap<u32, Vec<&'a Flow<'a>>>;
+
+/// The critical path of each of the `subjects`.
+pub(super) fn follow(cx: &Context, subjects: &[Subject]) -> Result<Vec<CriticalPath>, Error> {
+    let mut walks = Vec::from_iter(subjects.iter().map(|subject| Walk::new(cx, subject)));
+    let run = Span { from_ns: 0, until_ns: cx.scene.summary.fabric_time_ns };
+    for part in Vec::from_iter(cx.archive.by_chapter(run)).into_iter().rev() {
+        if !walks.iter().any(|walk| walk.is_due_in(part)) {
+            continue;
+        }
+        cx.archive.during(part, |evidence| {
+            let by_host = LazyCell::new(|| by_host(&evidence.flows));
+            for walk in &mut walks {
+                // Every step goes back in time or along a connection. Damaged records may not.
+                let mut steps_left = 4 * cx.scene.records.messages.len() + 16;
+                while walk.is_due_in(part) && steps_left > 0 {
+                    steps_left -= 1;
+                    walk.cursor = match std::mem::replace(&mut walk.cursor, Cursor::Done) {
+                        Cursor::Transfer(message) => walk.transfer(message, &evidence.flows),
+                        Cursor::RankReady { message, at_ns, iterations_back } => {
+                            walk.rank_ready(message, at_ns, iterations_back, &by_host)
+                        }
+                        Cursor::Dependency { host, start_ns, at_ns } => walk.dependency(
+                            host,
+                            start_ns,
+                            Span { until_ns: at_ns, ..part },
+                            &by_host,
+                        ),
+                        Cursor::Done => Cursor::Done,
+                    };
+                }
+            }
+        })?;
+    }
+    Ok(walks.into_iter().map(Walk::finish).collect())
+}
+
+fn by_host<'a>(flows: &'a Flows) -> ByHost<'a> {
+    let mut by_host = ByHost::default();
+    for flow in flows.all() {
+        for host in [flow.src, flow.messages[0].row.dst] {
+            by_host.entry(host).or_default().push(flow);
+        }
+    }
+    by_host
+}
+
+/// The last message that `is_wanted` which these connections delivered within `span`, and when.
+fn last_delivery<'a>(
+    flows: impl Iterator<Item = &'a Flow<'a>>,
+    span: Span,
+    is_wanted: impl Fn(&MessageRow) -> bool,
+) -> Option<(u64, &'a MessageRow)> {
+    let of_flow = |flow: &'a Flow| {
+        let open = flow.during(span);
+        let count =
+            open.partition_point(|it| it.row.delivered_ns.is_some_and(|at| at <= span.until_ns));
+        let row = open[..count].iter().rfind(|it| is_wanted(it.row))?.row;
+        Some((delivered_ns(row).filter(|&at_ns| at_ns >= span.from_ns)?, row))
+    };
+    flows.filter_map(of_flow).max_by_key(|&(at_ns, row)| (at_ns, row.id))
+}
+
+impl<'a> Walk<'a> {
+    fn new(cx: &'a Context, subject: &'a Subject) -> Self {
+        let mut walk = Self {
+            cx,
+            subject,
+            cursor: Cursor::Transfer(subject.last.clone()),
+            remaining_ns: subject.time_ns,
+            path: CriticalPath::default(),
+        };
+        if subject.extent == Extent::Acknowledged
+            && let Some((from_ns, until_ns)) =
+                delivered_ns(&subject.last).zip(subject.last.acked_ns)
+        {
+            let mut ack = Transfer::of(cx, &subject.last, Span { from_ns, until_ns });
+            ack.is_ack = true;
+            ack.serialisation_ns = 0.0;
+            ack.latency_ns = ack.round_trip_ns - ack.latency_ns;
+            walk.add_transfer(ack);
+        }
+        walk
+    }
+
+    /// Whether the next step needs the records of `part` or of a later time.
+    fn is_due_in(&self, part: Span) -> bool {
+        let at_ns = match &self.cursor {
+            Cursor::Transfer(message) => message.start_ns,
+            Cursor::RankReady { at_ns, .. } | Cursor::Dependency { at_ns, .. } => Some(*at_ns),
+            Cursor::Done => None,
+        };
+        self.remaining_ns > ROUNDING_NS as f64 && at_ns.is_some_and(|at_ns| at_ns >= part.from_ns)
+    }
+
+    fn finish(mut self) -> CriticalPath {
+        let unexplained = "The records do not show what a message on the critical path waited for \
+                           before it started.";
+        self.spend(Cause::Unknown, self.remaining_ns, || unexplained.to_owned());
+        self.path
+    }
+
+    fn spend(&mut self, cause: Cause, time_ns: f64, example: impl FnOnce() -> String) {
+        let time_ns = time_ns.min(self.remaining_ns);
+        self.remaining_ns -= time_ns;
+        self.path.costs.add(cause, time_ns, example);
+    }
+
+    fn transfer(&mut self, message: MessageRow, flows: &Flows) -> Cursor {
+        let flow = message.connection.and_then(|number| flows.numbered(number));
+        let Some((flow, start_ns)) = flow.zip(message.start_ns) else { return Cursor::Done };
+        let until_ns =
+            delivered_ns(&message).unwrap_or(start_ns.saturating_add(self.subject.time_ns as u64));
+        let mut wait = Transfer::of(self.cx, &message, Span { from_ns: start_ns, until_ns });
+        if flows.certain_until_ns.is_some() {
+            wait.path.clone_from(&flow.path);
+        }
+        let place = flow.messages.partition_point(|it| it.row.sequence < message.sequence);
+        let before = flow.messages[..place].last().map(|it| it.row);
+        let unhindered_ns = start_ns + wait.latency_ns as u64;
+        let blocker = before.and_then(|row| Some((row, delivered_ns(row)?)));
+        match blocker.filter(|&(_, at_ns)| at_ns > unhindered_ns && at_ns <= until_ns) {
+            Some((blocker, at_ns)) => {
+                wait.span.from_ns = at_ns;
+                wait.latency_ns = 0.0;
+                self.add_transfer(wait);
+                Cursor::Transfer(blocker.clone())
+            }
+            None => {
+                self.add_transfer(wait);
+                self.started(message, start_ns)
+            }
+        }
+    }
+
+    fn add_transfer(&mut self, wait: Transfer) {
+        let length_ns = wait.span.length_ns() as f64;
+        // The walk may end partway through a transfer that began before the subject did.
+        let part = (self.remaining_ns / length_ns).min(1.0);
+        let MessageRow { src, dst, bytes, ref tag, .. } = wait.message;
+        let size = units::Bytes(bytes as f64);
+        let serialisation_ns = wait.serialisation_ns.min(length_ns);
+        let latency_ns = wait.latency_ns.min(length_ns - serialisation_ns);
+        let sending = Nanos(wait.serialisation_ns);
+        if self.subject.tag.as_ref().is_some_and(|own| own != tag) {
+            self.spend(Cause::OtherTraffic, serialisation_ns * part, || {
+                format!(
+                    "It waited behind {size} of `{tag}` on the connection from host {src} to host \
+                     {dst}."
+                )
+            });
+        } else {
+            let rate =
+                GigabitsPerSecond(8.0 * self.cx.cuts.wire_bytes(bytes) / wait.serialisation_ns);
+            self.spend(Cause::LineRate, serialisation_ns * part, || {
+                format!("Sending {size} from host {src} to host {dst} takes {sending} at {rate}.")
+            });
+        }
+        self.spend(Cause::Latency, latency_ns * part, || {
+            format!(
+                "A message of {size} from host {src} to host {dst} is sent in {sending}, but a round \
+                 trip between them takes {} without any queue.",
+                Nanos(wait.round_trip_ns)
+            )
+        });
+        let excess_ns = (wait.excess_ns() * part).min(self.remaining_ns);
+        if excess_ns > 0.0 {
+            self.remaining_ns -= excess_ns;
+            self.path.waits.push((wait, excess_ns));
+        }
+        if self.path.waits.len() > MAX_WAITS_HELD {
+            self.path.waits =
+                sample_by_weight(std::mem::take(&mut self.path.waits), MAX_WAITS_HELD / 2);
+        }
+    }
+
+    /// Finds what made the sender of a collective's `message` ready at `at_ns`.
+    fn rank_ready(
+        &mut self,
+        message: MessageRow,
+        at_ns: u64,
+        iterations_back: u32,
+        by_host: &ByHost,
+    ) -> Cursor {
+        let Some((load, job, iteration)) = self.cx.job_of(message.id) else { return Cursor::Done };
+        let around =
+            Span { from_ns: at_ns.saturating_sub(ROUNDING_NS), until_ns: at_ns + ROUNDING_NS };
+        let is_arrival = |flow: &&Flow| flow.src != message.src;
+        let flows = by_host.get(&message.src).into_iter().flatten().copied().filter(is_arrival);
+        if let Some((_, trigger)) =
+            last_delivery(flows, around, |row| self.cx.job_of(row.id).is_some())
+        {
+            return Cursor::Transfer(trigger.clone());
+        }
+        let Some(iteration) = iteration.checked_sub(iterations_back) else { return Cursor::Done };
+        let at_ns = at_ns.saturating_sub(self.wait_for_rank(load, job, message.src, iteration));
+        Cursor::RankReady { message, at_ns, iterations_back: iterations_back + 1 }
+    }
+
+    /// What follows the start of a message that waited behind no other on its connection.
+    fn started(&mut self, message: MessageRow, at_ns: u64) -> Cursor {
+        let host = message.src;
+        if self.cx.job_of(message.id).is_some() {
+            Cursor::RankReady { message, at_ns, iterations_back: 0 }
+        } else if !self.cx.is_listed(message.id) {
+            Cursor::Done
+        } else if self.cx.fabric.has_dependencies {
+            Cursor::Dependency { host, start_ns: at_ns, at_ns }
+        } else {
+            self.scheduled(host, at_ns)
+        }
+    }
+
+    /// The records do not say what a message of a flow file waited for. It is taken to be the last
+    /// delivery to or from its sender, and any long gap after that is left unexplained.
+    fn dependency(&mut self, host: u32, start_ns: u64, searched: Span, by_host: &ByHost) -> Cursor {
+        let flows = by_host.get(&host).into_iter().flatten().copied();
+        let is_listed = |row: &MessageRow| self.cx.is_listed(row.id);
+        let Some((at_ns, trigger)) = last_delivery(flows, searched, is_listed) else {
+            return match searched.from_ns.checked_sub(1) {
+                Some(at_ns) => Cursor::Dependency { host, start_ns, at_ns },
+                None => self.scheduled(host, start_ns),
+            };
+        };
+        let gap_ns = start_ns.saturating_sub(at_ns);
+        let ack_ns = trigger.acked_ns.map_or(0, |acked_ns| acked_ns.saturating_sub(at_ns));
+        let gap = Nanos::from(gap_ns);
+        if gap_ns <= ack_ns.max(self.cx.fabric.notice_delay.as_nanos()) + ROUNDING_NS {
+            self.spend(Cause::Latency, gap_ns as f64, || {
+                format!("Host {host} waits {gap} to learn that a message was delivered.")
+            });
+        } else if self.subject.late_starts.contains(&(host, start_ns)) {
+            return self.scheduled(host, start_ns);
+        } else {
+            self.spend(Cause::Unknown, gap_ns as f64, || {
+                format!(
+                    "Host {host} waits {gap} before it sends, and the records do not say for what."
+                )
+            });
+        }
+        Cursor::Transfer(trigger.clone())
+    }
+
+    /// Ends the walk at a message that started when its file said.
+    fn scheduled(&mut self, host: u32, start_ns: u64) -> Cursor {
+        if self.subject.late_starts.contains(&(host, start_ns)) {
+            self.spend(Cause::Straggler, start_ns as f64, || {
+                format!(
+                    "Host {host} first sends at {}, long after most others.",
+                    Nanos::from(start_ns)
+                )
+            });
+        }
+        Cursor::Done
+    }
+
+    /// Accounts for the time between a rank's end of one iteration and its start of the next, and
+    /// returns its length.
+    fn wait_for_rank(&mut self, load: &Load, job: &Collective, host: u32, iteration: u32) -> u64 {
+        let rank = load.hosts.iter().position(|it| it.0 == host).unwrap_or(usize::MAX);
+        let late_ns = job.stragglers.lateness(rank, iteration).as_nanos();
+        self.spend(Cause::Straggler, late_ns as f64, || {
+            format!("Rank {rank} (host {host}) starts {} late.", Nanos::from(late_ns))
+        });
+        // All ranks compute for as long, so that is no part of an iteration's time.
+        let compute_ns = if iteration > 0 { job.compute.as_nanos() } else { 0 };
+        if self.subject.extent == Extent::Run {
+            self.spend(Cause::Unknown, compute_ns as f64, || {
+                format!("Ranks compute for {} between iterations.", Nanos::from(compute_ns))
+            });
+        }
+        late_ns + compute_ns
+    }
+}

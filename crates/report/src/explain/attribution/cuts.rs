@@ -1,0 +1,219 @@
+//! The sets of links that traffic must cross whatever its routes are.
+//!
+//! A *zone* is a host, a leaf switch with its hosts, or a pod. All traffic that leaves or enters a
+//! zone crosses the links at its edge, so their total rate gives a bound that holds for any
+//! routing. Comparing one of those links with their mean shows whether the hash was uneven.
+
+use std::collections::VecDeque;
+
+use fabric_model::Fabric;
+use fabric_model::ids::NodeId;
+use fabric_model::topology::{Tier, Topology};
+use smallvec::SmallVec;
+
+use crate::explain::scene::End;
+
+/// Hosts, leaves and pods.
+const LEVELS: usize = 3;
+
+/// The links at the edge of one zone, in one direction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct Cut {
+    zone: u32,
+    pub is_inbound: bool,
+}
+
+struct Zone {
+    level: usize,
+    /// Its host or its first switch.
+    node: u32,
+    /// The links at its edge: the end inside the zone, and the end outside.
+    edge: Vec<(End, End)>,
+    bytes_per_ns: f64,
+    min_delay_ns: f64,
+}
+
+/// All the cuts of a fabric.
+pub(super) struct Cuts<'a> {
+    fabric: &'a Fabric,
+    zones: Vec<Zone>,
+    /// For each node, its zone at each level.
+    zones_of: Vec<[Option<u32>; LEVELS]>,
+    /// For each level, whether one link can be at the edge of two of its zones.
+    has_adjacent_zones: [bool; LEVELS],
+    /// What a packet adds to its payload on a link, under the scheme that adds least.
+    overhead_bytes: f64,
+}
+
+impl<'a> Cuts<'a> {
+    pub fn of(fabric: &'a Fabric) -> Self {
+        let Fabric { topology, settings, .. } = fabric;
+        // A coarse clock rounds the time of each packet down, by up to one tick.
+        let fastest_bps = topology.cables().map(|cable| cable.rate.as_bps()).fold(0.0, f64::max);
+        let tick_ps = settings.packet.clock_tick.map_or(0, |tick| tick.as_picos());
+        let rounding_bytes = tick_ps as f64 * fastest_bps / 8e12;
+        let mut cuts = Self {
+            fabric,
+            zones: Vec::new(),
+            zones_of: vec![[None; LEVELS]; topology.node_count()],
+            has_adjacent_zones: [false; LEVELS],
+            overhead_bytes: (settings.packet.header + settings.packet.gap).as_f64()
+                - rounding_bytes,
+        };
+        for level in 0..LEVELS {
+            for node in topology.nodes() {
+                let founder = if level == 0 { Tier::Host } else { Tier::Leaf };
+                if topology.tier(node) == founder && cuts.zones_of[node.index()][level].is_none() {
+                    cuts.add_zone(node, level);
+                }
+            }
+        }
+        cuts
+    }
+
+    /// Grows a zone outwards from `founder`, and notes the links at which it ends.
+    fn add_zone(&mut self, founder: NodeId, level: usize) {
+        let topology = &self.fabric.topology;
+        let belongs = |node| match topology.tier(node) {
+            Tier::Host => level > 0 && topology.ports(node).len() == 1,
+            Tier::Leaf | Tier::Aggregation => level == 2,
+            Tier::Core => false,
+        };
+        let number = Some(self.zones.len() as u32);
+        let mut zone = Zone {
+            level,
+            node: founder.0,
+            edge: Vec::new(),
+            bytes_per_ns: 0.0,
+            min_delay_ns: f64::INFINITY,
+        };
+        self.zones_of[founder.index()][level] = number;
+        let mut pending = vec![founder];
+        while let Some(node) = pending.pop() {
+            for (port, link) in (1..).zip(topology.ports(node)) {
+                let peer_zone = &mut self.zones_of[link.peer.index()][level];
+                if *peer_zone == number {
+                    continue;
+                }
+                if peer_zone.is_none() && belongs(link.peer) {
+                    *peer_zone = number;
+                    pending.push(link.peer);
+                    continue;
+                }
+                self.has_adjacent_zones[level] |= peer_zone.is_some();
+                zone.edge.push(((node.0, port), (link.peer.0, link.peer_port.number())));
+                zone.bytes_per_ns += link.cable.rate.as_bps() / 8e9;
+                zone.min_delay_ns = zone.min_delay_ns.min(link.cable.delay.as_picos() as f64 / 1e3);
+            }
+        }
+        self.zones.push(zone);
+    }
+
+    fn zone(&self, node: u32, level: usize) -> Option<u32> {
+        self.zones_of.get(node as usize)?[level]
+    }
+
+    /// The cuts that everything from `src` to `dst` must cross, those of the two hosts first.
+    pub fn between(&self, src: u32, dst: u32) -> SmallVec<[Cut; 2 * LEVELS]> {
+        let mut cuts = SmallVec::new();
+        for level in 0..LEVELS {
+            let (from, to) = (self.zone(src, level), self.zone(dst, level));
+            if from != to {
+                cuts.extend(from.map(|zone| Cut { zone, is_inbound: false }));
+                cuts.extend(to.map(|zone| Cut { zone, is_inbound: true }));
+            }
+        }
+        cuts
+    }
+
+    /// The host, if the cut is that of one host's own links.
+    pub fn host_of(&self, cut: Cut) -> Option<u32> {
+        let zone = &self.zones[cut.zone as usize];
+        (zone.level == 0).then_some(zone.node)
+    }
+
+    /// The ports by which traffic crosses the cut.
+    pub fn links(&self, cut: Cut) -> impl ExactSizeIterator<Item = End> {
+        let edge = self.zones[cut.zone as usize].edge.iter();
+        edge.map(move |&(inside, outside)| if cut.is_inbound { outside } else { inside })
+    }
+
+    /// Whether the link from `node` to `peer` is part of the cut.
+    pub fn contains(&self, cut: Cut, node: u32, peer: u32) -> bool {
+        let is_inside =
+            |node| self.zone(node, self.zones[cut.zone as usize].level) == Some(cut.zone);
+        is_inside(peer) == cut.is_inbound && is_inside(node) != cut.is_inbound
+    }
+
+    /// The smallest cut that the link from `node` to `peer` is part of.
+    pub fn around(&self, node: u32, peer: u32) -> Option<Cut> {
+        self.between(node, peer).into_iter().min_by_key(|&cut| self.links(cut).len())
+    }
+
+    pub fn bytes_per_ns(&self, cut: Cut) -> f64 {
+        self.zones[cut.zone as usize].bytes_per_ns
+    }
+
+    /// How fast the host behind the cut takes data in, if that is slower than its links.
+    pub fn slow_intake(&self, cut: Cut) -> Option<f64> {
+        let host = self.host_of(cut).filter(|_| cut.is_inbound)?;
+        let rate = self.fabric.settings.nic.receive_rate(NodeId(host))?;
+        Some(rate.as_bps() / 8e9).filter(|&intake| intake < self.bytes_per_ns(cut))
+    }
+
+    /// "the link into host 3", "the 16 links out of leaf 130".
+    pub fn name(&self, cut: Cut) -> String {
+        let Zone { level, node, edge, .. } = &self.zones[cut.zone as usize];
+        let links =
+            if edge.len() == 1 { "link".to_owned() } else { format!("{} links", edge.len()) };
+        let direction = if cut.is_inbound { "into" } else { "out of" };
+        let place = ["host", "leaf", "the pod of leaf"][*level];
+        format!("the {links} {direction} {place} {node}")
+    }
+
+    /// The least that a message of this size takes of a link, with its packets' headers.
+    pub fn wire_bytes(&self, payload: u64) -> f64 {
+        let packets = payload.div_ceil(self.fabric.settings.packet.payload.0).max(1);
+        (payload as f64 + packets as f64 * self.overhead_bytes).max(0.0)
+    }
+
+    /// A lower bound on the propagation delay from `src` to `dst`, by any route.
+    pub fn min_delay_ns(&self, src: u32, dst: u32) -> f64 {
+        let of_level = |level| {
+            let (from, to) = self.zone(src, level).zip(self.zone(dst, level))?;
+            let [out, back] = [from, to].map(|zone| self.zones[zone as usize].min_delay_ns);
+            let delay_ns = if self.has_adjacent_zones[level] { out.max(back) } else { out + back };
+            (from != to && delay_ns.is_finite()).then_some(delay_ns)
+        };
+        (0..LEVELS).filter_map(of_level).sum()
+    }
+
+    /// Whether routing could have taken traffic from `src` to `dst` past `link`, by a path that is
+    /// no longer.
+    pub fn has_alternative(&self, src: u32, dst: u32, link: End) -> bool {
+        let topology = &self.fabric.topology;
+        let shortest = hop_count(topology, src, dst, None);
+        shortest.is_some() && hop_count(topology, src, dst, Some(link)) == shortest
+    }
+}
+
+fn hop_count(topology: &Topology, src: u32, dst: u32, avoided: Option<End>) -> Option<u32> {
+    let mut is_seen = vec![false; topology.node_count()];
+    *is_seen.get_mut(src as usize)? = true;
+    let mut pending = VecDeque::from([(NodeId(src), 1)]);
+    while let Some((node, hops)) = pending.pop_front() {
+        for (port, link) in (1..).zip(topology.ports(node)) {
+            if avoided == Some((node.0, port)) {
+                continue;
+            }
+            if link.peer.0 == dst {
+                return Some(hops);
+            }
+            if !is_seen[link.peer.index()] && !topology.is_host(link.peer) {
+                is_seen[link.peer.index()] = true;
+                pending.push_back((link.peer, hops + 1));
+            }
+        }
+    }
+    None
+}

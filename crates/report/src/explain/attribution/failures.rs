@@ -1,0 +1,110 @@
+//! What faults did to links, and which packets were dropped.
+
+use fabric_records::{DropCause, Error, FaultKind, FaultRow};
+use rustc_hash::FxHashMap;
+
+use super::Context;
+use crate::explain::scene::{End, Scene, Span};
+use crate::units::Nanos;
+
+/// The faults that stop each port from sending.
+pub(super) struct Outages<'a>(FxHashMap<End, Vec<&'a FaultRow>>);
+
+impl<'a> Outages<'a> {
+    pub fn of(scene: &Scene<'a>) -> Self {
+        let mut by_node = FxHashMap::<_, Vec<_>>::default();
+        // A storm is seen in the pauses that it causes.
+        for fault in scene.records.faults.iter().filter(|it| it.kind != FaultKind::PauseStorm) {
+            by_node.entry(fault.a).or_default().push(fault);
+        }
+        let mut by_port = FxHashMap::<_, Vec<_>>::default();
+        for link in &scene.records.ports {
+            for &fault in by_node.get(&link.node).into_iter().flatten() {
+                if fault.b.is_none_or(|it| it == link.peer)
+                    && fault.port.is_none_or(|it| it == link.port)
+                {
+                    by_port.entry((link.node, link.port)).or_default().push(fault);
+                    by_port.entry((link.peer, link.peer_port)).or_default().push(fault);
+                }
+            }
+        }
+        Self(by_port)
+    }
+
+    /// For how much of `span` a port was out of service, and the fault that did most of that.
+    pub fn during(&self, end: End, span: Span) -> Option<(u64, &'a FaultRow)> {
+        let overlaps =
+            self.0.get(&end)?.iter().map(|&fault| (span_of(fault).overlap_ns(span), fault));
+        let total_ns = overlaps.clone().map(|(time_ns, _)| time_ns).fold(0, u64::saturating_add);
+        let (_, fault) = overlaps.max_by_key(|&(time_ns, _)| time_ns)?;
+        (total_ns > 0).then_some((total_ns.min(span.length_ns()), fault))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+fn span_of(fault: &FaultRow) -> Span {
+    Span { from_ns: fault.from_ns, until_ns: fault.until_ns.unwrap_or(u64::MAX) }
+}
+
+/// "The link between nodes 3 and 17 was down from 1 ms to 6 ms."
+pub(super) fn describe(fault: &FaultRow) -> String {
+    let FaultRow { a, b, from_ns, until_ns, .. } = *fault;
+    let what = match (fault.kind, b) {
+        (FaultKind::LinkDown, Some(b)) => format!("The link between nodes {a} and {b} was down"),
+        (FaultKind::LinkDown | FaultKind::Isolate, _) => format!("Node {a} was cut off"),
+        (FaultKind::Crash, _) => format!("Node {a} was down after a crash"),
+        (FaultKind::Freeze, _) => format!("Node {a} was frozen"),
+        (FaultKind::PauseStorm, _) => format!("Node {a} sent a storm of pause frames"),
+    };
+    let until =
+        until_ns.map_or("on".to_owned(), |until_ns| format!("to {}", Nanos::from(until_ns)));
+    format!("{what} from {} {until}.", Nanos::from(from_ns))
+}
+
+/// The last fault to begin by `at_ns`.
+pub(super) fn latest_fault<'a>(scene: &Scene<'a>, at_ns: u64) -> Option<&'a FaultRow> {
+    scene.faults_during(Span { from_ns: 0, until_ns: at_ns }).max_by_key(|fault| fault.from_ns)
+}
+
+/// The packets between two hosts that were dropped during some interval.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Losses {
+    /// On a link or node that had failed, in a loop that followed, or by corruption.
+    pub to_faults: u64,
+    /// For want of room in a buffer.
+    pub to_overflow: u64,
+    /// By a watchdog, from a queue that stayed paused.
+    pub to_watchdog: u64,
+    /// The time, node and cause of the first.
+    pub first: Option<(u64, u32, DropCause)>,
+}
+
+/// The losses, in both directions, between each of these pairs of hosts during its interval.
+pub(super) fn losses(cx: &Context, questions: &[((u32, u32), Span)]) -> Result<Vec<Losses>, Error> {
+    let mut askers = FxHashMap::<_, Vec<_>>::default();
+    for (number, &((a, b), _)) in questions.iter().enumerate() {
+        askers.entry((a.min(b), a.max(b))).or_default().push(number);
+    }
+    let mut all = vec![Losses::default(); questions.len()];
+    cx.scene.records.drops.for_each(|drop| {
+        for &number in
+            askers.get(&(drop.src.min(drop.dst), drop.src.max(drop.dst))).into_iter().flatten()
+        {
+            if questions[number].1.touches(Span::at(drop.at_ns)) {
+                let losses = &mut all[number];
+                losses.first.get_or_insert((drop.at_ns, drop.node, drop.cause));
+                match drop.cause {
+                    DropCause::CrashedOrCut | DropCause::Ttl | DropCause::LinkError => {
+                        losses.to_faults += 1
+                    }
+                    DropCause::Overflow | DropCause::Lossy => losses.to_overflow += 1,
+                    DropCause::Watchdog => losses.to_watchdog += 1,
+                }
+            }
+        }
+    })?;
+    Ok(all)
+}

@@ -1,0 +1,178 @@
+//! Explains the time for which a message waited although even its bottleneck was free.
+//!
+//! A sender that has data, is not paused and sends less than its path can carry is either
+//! recovering from a loss or held back by its scheme. The scheme is blamed only when the records
+//! rule out the rest, and otherwise the time is left unexplained.
+
+use fabric_model::schemes::AnyScheme;
+use fabric_model::settings::Balance;
+use fabric_records::DropCause;
+
+use super::bottleneck::Inspection;
+use super::costs::Costs;
+use super::failures::{Losses, describe, latest_fault};
+use super::pause_origins::slow_receiver;
+use super::usage::Resource;
+use crate::explain::scene::Port;
+use crate::measure::delivered_ns;
+use crate::phrases::counted;
+use crate::units::{Bytes, Nanos};
+use crate::verdict::Cause;
+
+/// A loss that is noticed without a timeout costs about this many round trips.
+const ROUND_TRIPS_PER_LOSS: f64 = 2.0;
+/// Pauses build queues, to which a scheme reacts by slowing down. If they took at least this share
+/// of the idle time, that time is put down to them as well.
+const MIN_PAUSED_SHARE: f64 = 1.0 / 3.0;
+
+/// Adds the idle time to the `costs` that the bottleneck explains.
+pub(super) fn add(inspection: &Inspection, losses: Losses, costs: &mut Costs) {
+    let Inspection { cx, transfer, .. } = *inspection;
+    let idle_ns = |costs: &Costs| transfer.excess_ns() - costs.total();
+    add_recovery(inspection, losses, idle_ns(costs), costs);
+
+    let (src, dst) = transfer.hosts();
+    if cx.fabric.needs.granting.is_some() && transfer.latency_ns > 0.0 && !transfer.is_ack {
+        let round_trip_ns = transfer.round_trip_ns;
+        costs.add(Cause::Latency, idle_ns(costs).min(round_trip_ns), || {
+            format!(
+                "Host {src} waits a round trip of {} for credit from host {dst}.",
+                Nanos(round_trip_ns)
+            )
+        });
+    }
+
+    let idle_ns = idle_ns(costs);
+    let by_amount = |a: &Cause, b: &Cause| costs.amount(*a).total_cmp(&costs.amount(*b));
+    let hindrance = [Cause::Pauses, Cause::SlowReceiver].into_iter().max_by(by_amount);
+    if let Some(cause) = hindrance.filter(|&it| costs.amount(it) >= idle_ns * MIN_PAUSED_SHARE) {
+        let example = costs.example(cause).to_owned();
+        return costs.add(cause, idle_ns, || example);
+    }
+    let (cause, example) = blame_for_idle_links(inspection);
+    costs.add(cause, idle_ns, || example);
+}
+
+fn add_recovery(inspection: &Inspection, losses: Losses, idle_ns: f64, costs: &mut Costs) {
+    let Inspection { cx, transfer, .. } = *inspection;
+    let Some((at_ns, node, first_cause)) = losses.first else { return };
+    let count = losses.to_faults + losses.to_overflow + losses.to_watchdog;
+    let timeout_ns = cx.fabric.settings.nic.retransmit_timeout.as_nanos();
+    let has_timed_out =
+        transfer.span.length_ns() >= timeout_ns || delivered_ns(&transfer.message).is_none();
+    let queueing_ns = transfer.deepest_queue.map_or(0.0, |(.., time_ns)| time_ns);
+    let resending_ns = count as f64 * ROUND_TRIPS_PER_LOSS * (transfer.round_trip_ns + queueing_ns);
+    let recovery_ns = if has_timed_out { idle_ns } else { idle_ns.min(resending_ns) };
+
+    let (src, dst) = transfer.hosts();
+    let lost = |packets, how: &str| {
+        let timeout = has_timed_out
+            .then(|| format!(" The retransmission timeout is {}.", Nanos::from(timeout_ns)));
+        format!(
+            "Hosts {src} and {dst} lost {} {how}.{}",
+            counted(packets, "packet"),
+            timeout.unwrap_or_default()
+        )
+    };
+    let share = |packets| recovery_ns * packets as f64 / count as f64;
+    costs.add(Cause::Fault, share(losses.to_faults), || match latest_fault(cx.scene, at_ns) {
+        Some(fault) if first_cause != DropCause::LinkError => {
+            format!("{} {}", describe(fault), lost(losses.to_faults, "on failed links or nodes"))
+        }
+        _ => lost(losses.to_faults, "to errors on a link"),
+    });
+    match slow_receiver(cx, node) {
+        Some(slowness) => costs.add(Cause::SlowReceiver, share(losses.to_overflow), || {
+            format!("{slowness} {}", lost(losses.to_overflow, "at its full buffer"))
+        }),
+        None => costs.add(Cause::CongestionControl, share(losses.to_overflow), || {
+            lost(losses.to_overflow, "because the scheme let a queue fill")
+        }),
+    }
+    // A watchdog drops what stays paused, so the loss belongs to whatever began the pauses.
+    let began = [Cause::Fault, Cause::SlowReceiver]
+        .into_iter()
+        .find(|&it| costs.amount(it) > costs.amount(Cause::Pauses));
+    let cause = began.unwrap_or(Cause::Pauses);
+    let origin = costs.example(cause).to_owned();
+    costs.add(cause, share(losses.to_watchdog), || {
+        format!("{origin} {}", lost(losses.to_watchdog, "to a PFC watchdog"))
+            .trim_start()
+            .to_owned()
+    });
+}
+
+fn blame_for_idle_links(inspection: &Inspection) -> (Cause, String) {
+    let Inspection { cx, transfer, .. } = *inspection;
+    let (src, dst) = transfer.hosts();
+    let unknown = |why: &str| {
+        (
+            Cause::Unknown,
+            format!(
+                "Traffic from host {src} to host {dst} was slower than the use of its links explains, {why}."
+            ),
+        )
+    };
+    // After a fault, and with flowlets, the records do not show which links a connection took. A
+    // deep queue on one link of a cut shows that the links were not all free.
+    for occupancy in &inspection.occupancies {
+        let Resource::Cut(cut) = occupancy.resource else { continue };
+        if cx.cuts.links(cut).len() < 2 {
+            continue;
+        }
+        let queue = transfer.queues_in_cuts.iter().find(|(known, ..)| *known == cut);
+        let is_paused = |port: Port| {
+            let lane = ((port.node, port.port), transfer.message.priority);
+            !cx.scene.pauses_during(lane, transfer.span).is_empty()
+        };
+        let is_flowlet = cx.fabric.settings.routing.balance == Balance::Flowlet;
+        if is_flowlet && queue.is_some_and(|&(_, port, _)| is_paused(port)) {
+            return unknown("and the records do not show which links its flowlets took");
+        }
+        let queue = queue
+            .map(|&(_, port, depth)| format!("a queue of {} built at {port}", Bytes(depth as f64)));
+        match (cx.capacity_lost(cut, transfer.span), queue) {
+            (Some(loss), Some(queue)) if loss.is_lasting => {
+                return (
+                    Cause::Fault,
+                    format!("{} Traffic moved to other links, and {queue}.", describe(loss.fault)),
+                );
+            }
+            (Some(loss), None) if loss.is_lasting => {
+                return unknown("and a fault has changed its path");
+            }
+            (_, Some(queue)) if is_flowlet => {
+                let mean = inspection.share_of_time(occupancy.total_ns());
+                let cause = if occupancy.total_ns() < inspection.length_ns() / 2.0 {
+                    Cause::PathCollisions
+                } else {
+                    Cause::Unknown
+                };
+                let name = cx.cuts.name(cut);
+                return (
+                    cause,
+                    format!(
+                        "With flowlets, {queue}, while {name} were busy for {mean} of the time on average."
+                    ),
+                );
+            }
+            _ => {}
+        }
+    }
+    let Some(bottleneck) = inspection.bottleneck() else {
+        return unknown("and its path is not known");
+    };
+    if transfer.is_ack || delivered_ns(&transfer.message).is_none() {
+        return unknown("and the records do not show where its packets waited");
+    }
+    if matches!(cx.fabric.scheme, AnyScheme::PfcOnly(_)) {
+        return unknown("and this scheme never holds a sender back");
+    }
+    let example = format!(
+        "Host {src} had data for host {dst} for {}, but the scheme held it back: even the fullest part of its path, {}, was in use for only {} of that time.",
+        Nanos(inspection.length_ns()),
+        cx.name(bottleneck.resource),
+        inspection.share_of_time(bottleneck.total_ns())
+    );
+    (Cause::CongestionControl, example)
+}

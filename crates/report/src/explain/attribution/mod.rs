@@ -1,0 +1,329 @@
+//! Finds why a run missed a requirement. `docs/causes.md` describes the method.
+//!
+//! For a metric of time or bandwidth:
+//!
+//! 1. `subjects` chooses the reads, iterations or messages that decide the metric.
+//! 2. `critical_path` cuts their time into transfers and the waits for late ranks.
+//! 3. `usage` measures the traffic that each transfer met, on its links and on its `cuts`.
+//! 4. `bottleneck` and `idle` divide what each transfer waited among the causes.
+//! 5. `bounds` gives the best figure that is physically possible.
+//!
+//! `congestion` does the same for the metrics of pauses, queues and drops. Only a bounded sample of
+//! transfers is examined, so the cost does not grow with the number of slow messages.
+
+mod bottleneck;
+mod bounds;
+mod congestion;
+mod context;
+mod costs;
+mod critical_path;
+mod cuts;
+mod failures;
+mod idle;
+mod pause_origins;
+mod subjects;
+mod transfer;
+mod usage;
+
+use fabric_records::{Error, LoadKind};
+
+use super::Inquiry;
+use super::scene::End;
+use crate::phrases::{capitalised, percent};
+use crate::units::Nanos;
+use crate::verdict::{Bound, Cause, Diagnoses, Diagnosis, allowed_share};
+use crate::{Figure, Metric, Metrics, Requirement, Setup, Sources};
+use bottleneck::Inspection;
+use bounds::MinTime;
+use context::Context;
+use costs::{Costs, sample_by_weight};
+use subjects::Subject;
+use usage::Query;
+
+/// The most transfers whose links are examined for one requirement.
+const MAX_TRANSFERS: usize = 64;
+/// A packet of a transfer may be dropped this many round trips before the transfer reaches the head
+/// of its connection, because packets are still in flight then.
+const ROUND_TRIPS_IN_FLIGHT: f64 = 16.0;
+
+/// A requirement that a run missed.
+pub(crate) struct Miss<'a> {
+    requirement: &'a Requirement,
+    figure: f64,
+    /// The tag of the load that has the figure.
+    tag: Option<&'a str>,
+    /// The port that has the figure.
+    port: Option<End>,
+}
+
+impl<'a> Miss<'a> {
+    /// The requirements of the `setup` that these `metrics` do not meet.
+    pub fn all(setup: &'a Setup, metrics: &Metrics, sources: &'a Sources) -> Vec<Self> {
+        let missed = |requirement: &'a Requirement| {
+            let key = requirement.key();
+            let figure = metrics.get(&key).filter(|&figure| !requirement.is_met_by(figure))?;
+            let source = sources.get(&key);
+            let tag = requirement.load.as_deref().or(source.and_then(|it| it.load.as_deref()));
+            Some(Self { requirement, figure, tag, port: source.and_then(|it| it.port) })
+        };
+        setup.requirements.iter().filter_map(missed).collect()
+    }
+
+    fn covers(&self, tag: &str) -> bool {
+        self.tag.is_none_or(|own| own == tag)
+    }
+}
+
+/// What was measured for one missed requirement.
+struct Analysis {
+    costs: Costs,
+    /// What the costs are parts of, as in "the time of the iterations that fall short".
+    whole: String,
+    /// The best possible figure, and what sets it.
+    bound: Option<(f64, String)>,
+}
+
+/// Diagnoses each of the `misses`.
+pub(super) fn diagnose(
+    inquiry: &Inquiry,
+    setup: &Setup,
+    misses: &[Miss],
+) -> Result<Diagnoses, Error> {
+    if misses.is_empty() {
+        return Ok(Diagnoses::new());
+    }
+    let cx = &Context::new(inquiry, &setup.fabric);
+    inquiry.archive.each(misses, |miss| {
+        let Analysis { costs, whole, bound } = analyse(cx, miss)?;
+        let cause_shares = costs.shares();
+        let cause = Cause::main(&cause_shares, miss.requirement, miss.figure);
+        let allowed = allowed_share(miss.requirement, miss.figure);
+        let evidence = match cause_shares.get(&cause) {
+            // Line rate can be a small part of the time and yet explain most of the gap.
+            Some(&share) if cause == Cause::LineRate && allowed > 0.0 && share > allowed => {
+                format!(
+                    "{} {} of {whole}, and the requirement allows only {} of it. {}",
+                    lead_in(cause),
+                    percent(share),
+                    percent(allowed),
+                    costs.example(cause)
+                )
+            }
+            Some(&share) => format!(
+                "{} {} of {whole}. {}",
+                lead_in(cause),
+                percent(share),
+                costs.example(cause)
+            ),
+            None => "The records show nothing that explains it.".to_owned(),
+        };
+        let seed = cx.scene.summary.seed;
+        let best_possible =
+            bound.map(|(figure, reason)| Bound { figure: Figure(figure), seed, reason });
+        Ok((miss.requirement.clone(), Diagnosis { cause, evidence, cause_shares, best_possible }))
+    })
+}
+
+fn lead_in(cause: Cause) -> &'static str {
+    match cause {
+        Cause::Unknown => "The records do not explain",
+        Cause::LineRate => "Sending at line rate accounts for",
+        Cause::Latency => "Latency accounts for",
+        Cause::CongestionControl => "The scheme accounts for",
+        Cause::PathCollisions => "Flows that share a link while others are free account for",
+        Cause::OtherTraffic => "Other traffic on the same bottleneck accounts for",
+        Cause::Pauses => "Pauses that began elsewhere account for",
+        Cause::Straggler => "Waiting for a late sender accounts for",
+        Cause::SlowReceiver => "A slow receiver accounts for",
+        Cause::Fault => "A failure accounts for",
+    }
+}
+
+fn analyse(cx: &Context, miss: &Miss) -> Result<Analysis, Error> {
+    use Metric::*;
+    let unbounded = |costs, whole: &str| Analysis { costs, whole: whole.to_owned(), bound: None };
+    let of_fabric = |whole| Ok(unbounded(congestion::costs(cx, miss)?, whole));
+    match miss.requirement.metric {
+        ReadP50 | ReadP99 | ReadMax | CollectiveTime | BusBandwidth | BusBandwidthMin => {
+            of_operations(cx, miss)
+        }
+        LastDelivery => {
+            let subjects = subjects::whole_run(cx, miss)?;
+            let least = bounds::last_delivery(cx, miss.requirement.load.as_deref())?;
+            let costs = with_line_rate(time_shares(cx, &subjects)?, &least, miss.figure);
+            let whole = time_of(&subjects, "the run");
+            Ok(Analysis { costs, whole, bound: Some((least.time_ns(), least.reason)) })
+        }
+        SlowdownP50 | SlowdownP99 => {
+            let subjects = subjects::near_slowdown(cx, miss)?;
+            let mut costs = time_shares(cx, &subjects)?;
+            // A slowdown is relative to the time alone, which already includes the latency.
+            let latency = costs.take(
+                Cause::Latency,
+                miss.figure.recip() - costs.amount(Cause::LineRate).min(alone_share(&subjects, cx)),
+            );
+            costs.add(Cause::LineRate, latency, || {
+                "Even alone, a message has a slowdown of 1.".to_owned()
+            });
+            Ok(unbounded(costs, &time_of(&subjects, "a message with about that slowdown")))
+        }
+        Throughput => Ok(Analysis {
+            costs: time_shares(cx, &subjects::busy_time(cx, miss.tag)?)?,
+            whole: "the time for which its connections had data to send".to_owned(),
+            bound: bounds::connection_rate(cx, miss.tag)?,
+        }),
+        VictimShare => {
+            let costs = time_shares(cx, &subjects::busy_time(cx, Some("victim"))?)?;
+            Ok(unbounded(costs, "the time for which the victims had data to send"))
+        }
+        Undelivered => {
+            let costs = time_shares(cx, &subjects::undelivered(cx, miss)?)?;
+            Ok(unbounded(costs, "the time for which undelivered messages were held up"))
+        }
+        Fairness | FairnessMin => of_fairness(cx, miss),
+        PausedShare | PausedShareMax => of_fabric("the time paused"),
+        LongestPause => of_fabric("the longest pause"),
+        PauseFrames => of_fabric("the pause frames"),
+        PeakQueue => of_fabric("the deepest queue"),
+        PeakBuffer => of_fabric("the queues of the fullest switch"),
+        Overflow | Drops => of_fabric("the drops"),
+        Deadlocks => of_fabric("the deadlocks"),
+    }
+}
+
+/// The mean share of the subjects' time that sending their own last message takes.
+fn alone_share(subjects: &[Subject], cx: &Context) -> f64 {
+    let share = |it: &Subject| {
+        transfer::Transfer::of(cx, &it.last, super::scene::Span::at(0)).serialisation_ns
+            / it.time_ns
+    };
+    subjects.iter().map(share).sum::<f64>() / subjects.len() as f64
+}
+
+fn of_operations(cx: &Context, miss: &Miss) -> Result<Analysis, Error> {
+    let metric = miss.requirement.metric;
+    let Some((load, subjects)) = subjects::operations(cx, miss)? else {
+        return Ok(Analysis { costs: Costs::default(), whole: String::new(), bound: None });
+    };
+    let (least, noun) = match subjects::read_percentile(metric) {
+        Some(percent) => (bounds::reads(cx, load, percent)?, "such a read"),
+        None => {
+            let needs_first_alone = load.operations == 1 || metric == Metric::BusBandwidthMin;
+            (bounds::iteration(cx, load, needs_first_alone)?, "an iteration")
+        }
+    };
+    // A bus bandwidth and a time are inversely proportional, so one function converts both ways.
+    let convert = |figure: f64| match load.kind {
+        LoadKind::Collective { bytes, bus_factor, .. } if metric != Metric::CollectiveTime => {
+            bytes as f64 * bus_factor / figure
+        }
+        _ => figure,
+    };
+    let mut costs = time_shares(cx, &subjects)?;
+    if load.kind != LoadKind::Reads && miss.figure > 0.0 && miss.figure.is_finite() {
+        let needed_ns = bounds::iteration_among_jobs_ns(cx, load)?.max(least.line_rate_ns);
+        discount_knock_on(&mut costs, needed_ns / mean_time_ns(&subjects));
+    }
+    let costs = with_line_rate(costs, &least, convert(miss.figure));
+    let bound = (least.time_ns() > 1.0).then(|| (convert(least.time_ns()), least.reason));
+    Ok(Analysis { costs, whole: time_of(&subjects, noun), bound })
+}
+
+/// Unfairness is what the slowest messages of an incast lose and the fastest do not.
+fn of_fairness(cx: &Context, miss: &Miss) -> Result<Analysis, Error> {
+    let [slow, fast] = subjects::unfair_incast(cx, miss)?;
+    let whole =
+        "the time by which the slowest senders of the least fair incast lag the fastest".to_owned();
+    let sizes = || slow.iter().chain(&fast).map(|it| it.last.bytes);
+    let mut costs = Costs::default();
+    if sizes().max().unwrap_or(0) / 2 > sizes().min().unwrap_or(0) {
+        let unequal = "Its messages differ in size, so even equal shares would give them unequal throughputs.";
+        costs.add(Cause::Unknown, 1.0, || unequal.to_owned());
+    } else {
+        costs.add_scaled(&time_shares(cx, &slow)?, mean_time_ns(&slow));
+        for (cause, share) in time_shares(cx, &fast)?.shares() {
+            costs.take(cause, share * mean_time_ns(&fast));
+        }
+    }
+    Ok(Analysis { costs, whole, bound: None })
+}
+
+fn mean_time_ns(subjects: &[Subject]) -> f64 {
+    let weight: f64 = subjects.iter().map(|it| it.weight).sum();
+    subjects.iter().map(|it| it.time_ns * (it.weight / weight)).sum()
+}
+
+/// "the 57 ms that an iteration takes".
+fn time_of(subjects: &[Subject], noun: &str) -> String {
+    if subjects.iter().any(|it| crate::measure::delivered_ns(&it.last).is_none()) {
+        return "the time for which messages that were never delivered were held up".to_owned();
+    }
+    format!("the {} that {noun} takes", Nanos(mean_time_ns(subjects)))
+}
+
+/// When ranks fall out of step, transfers that would have overlapped follow each other on the
+/// critical path, and line rate seems to take more than the share that is `needed`. That surplus is
+/// a knock-on effect of the other causes, so it goes to them, up to as much as they cost directly.
+fn discount_knock_on(shares: &mut Costs, needed: f64) {
+    let line_rate = shares.amount(Cause::LineRate);
+    let others = shares.total() - line_rate;
+    let moved = shares.take(Cause::LineRate, (line_rate - needed).min(others));
+    let mut direct = shares.clone();
+    direct.take(Cause::LineRate, line_rate);
+    shares.add_scaled(&direct, moved / others);
+}
+
+/// Raises the share of line rate to what the bound proves, at the expense of all other causes.
+fn with_line_rate(mut shares: Costs, least: &MinTime, time_ns: f64) -> Costs {
+    let proven = (least.line_rate_ns / time_ns).min(1.0);
+    let measured = shares.amount(Cause::LineRate);
+    // The bound's own words are clearer than an example, if it accounts for most of that share.
+    if proven < measured * 0.8 || shares.total() == 0.0 {
+        return shares;
+    }
+    shares.take(Cause::LineRate, measured);
+    let line_rate = proven.max(measured);
+    let mut raised = Costs::default();
+    raised.add(Cause::LineRate, line_rate, || capitalised(&least.line_rate_reason));
+    raised.add_scaled(&shares, (1.0 - line_rate) / shares.total());
+    raised
+}
+
+/// How the time of the `subjects` divides among the causes, out of 1.
+fn time_shares(cx: &Context, subjects: &[Subject]) -> Result<Costs, Error> {
+    let total_weight: f64 = subjects.iter().map(|it| it.weight).sum();
+    let mut shares = Costs::default();
+    let mut waits = Vec::new();
+    for (subject, path) in subjects.iter().zip(critical_path::follow(cx, subjects)?) {
+        let share_per_ns = subject.weight / total_weight / subject.time_ns.max(1.0);
+        shares.add_scaled(&path.costs, share_per_ns);
+        waits.extend(
+            path.waits.into_iter().map(|(it, time_ns)| ((subject, it), time_ns * share_per_ns)),
+        );
+    }
+    let mut waits = sample_by_weight(waits, MAX_TRANSFERS);
+    transfer::find_queues(cx, waits.iter_mut().map(|((_, transfer), _)| transfer).collect())?;
+
+    let (mut queries, mut pairs) = (Vec::new(), Vec::new());
+    for ((subject, transfer), _) in &waits {
+        queries.push(Query {
+            span: transfer.span,
+            resources: bottleneck::resources(cx, transfer),
+            tag: subject.tag.as_deref(),
+            except: transfer.message.connection,
+        });
+        let lead_ns = (ROUND_TRIPS_IN_FLIGHT * transfer.round_trip_ns) as u64;
+        let since_ns =
+            transfer.span.with_lead(lead_ns).from_ns.max(transfer.message.start_ns.unwrap_or(0));
+        pairs.push((transfer.hosts(), super::scene::Span { from_ns: since_ns, ..transfer.span }));
+    }
+    let usages = usage::measure(cx, &queries)?;
+    let losses = failures::losses(cx, &pairs)?;
+    for ((((subject, transfer), share), usages), losses) in waits.iter().zip(&usages).zip(losses) {
+        let inspection = Inspection::new(cx, transfer, subject.extent, usages);
+        let mut costs = inspection.costs();
+        idle::add(&inspection, losses, &mut costs);
+        shares.add_scaled(&costs, share / costs.total());
+    }
+    Ok(shares)
+}

@@ -1,0 +1,129 @@
+//! Attributes the time for which a port was paused to where the pauses began.
+
+use std::collections::BTreeMap;
+
+use fabric_records::Tier;
+
+use super::Context;
+use super::costs::Costs;
+use super::failures::{describe, latest_fault};
+use super::transfer::Transfer;
+use crate::explain::blame::{Outbreak, Source};
+use crate::explain::scene::{End, Lane, Port, Span};
+use crate::units::{GigabitsPerSecond, Nanos};
+use crate::verdict::Cause;
+
+/// What an episode of pauses began with.
+pub(super) enum Origin {
+    /// More came for this port than its link carries.
+    Overload(Port),
+    /// This host takes data in slowly. The sentence says how slowly.
+    SlowReceiver(u32, String),
+    /// The cause is the same whatever traffic the pauses hold up.
+    Other(Cause, String),
+}
+
+impl Origin {
+    pub fn of(cx: &Context, outbreak: &Outbreak) -> Self {
+        let untraced =
+            || Self::Other(Cause::Unknown, "The pauses could not be traced to an origin.".into());
+        let Some(port) = cx.scene.link(outbreak.origin.0).map(|link| link.port) else {
+            return untraced();
+        };
+        match outbreak.source {
+            Source::Queue(_) => Self::Overload(port),
+            Source::Cycle => {
+                let at = Nanos::from(outbreak.span.from_ns);
+                let deadlock = format!(
+                    "At {at}, paused ports began to wait for each other in a cycle through {port}."
+                );
+                match latest_fault(cx.scene, outbreak.span.from_ns) {
+                    Some(fault) => {
+                        Self::Other(Cause::Fault, format!("{} {deadlock}", describe(fault)))
+                    }
+                    None => Self::Other(Cause::Pauses, deadlock),
+                }
+            }
+            Source::Peer(_) => match cx.scene.hang_of(port.peer, outbreak.span) {
+                Some(fault) => Self::Other(Cause::Fault, describe(fault)),
+                None if port.peer_tier == Tier::Host => slow_receiver(cx, port.peer)
+                    .map_or_else(untraced, |it| Self::SlowReceiver(port.peer, it)),
+                None => untraced(),
+            },
+        }
+    }
+}
+
+/// Says how slowly `host` takes data in, if it is slow.
+pub(super) fn slow_receiver(cx: &Context, host: u32) -> Option<String> {
+    let rate = cx.fabric.settings.nic.receive_rate(fabric_model::ids::NodeId(host))?;
+    Some(format!("Host {host} takes data in at only {}.", GigabitsPerSecond(rate.as_bps() / 1e9)))
+}
+
+/// For how long `lane` was paused during `span` by each episode. `None` stands for the pauses that
+/// could not be traced.
+pub(super) fn paused_by<'a>(
+    cx: &Context<'a>,
+    lane: Lane,
+    span: Span,
+) -> Vec<(Option<&'a Outbreak>, u64)> {
+    let mut by_outbreak = BTreeMap::new();
+    for &place in cx.scene.pauses_during(lane, span) {
+        let outbreak = cx.blame.outbreak_of(place);
+        let (_, time_ns) = by_outbreak.entry(outbreak.map(|it| it.number)).or_insert((outbreak, 0));
+        *time_ns += cx.scene.pause(place).span.overlap_ns(span);
+    }
+    by_outbreak.into_values().collect()
+}
+
+/// The time for which `end` was paused during a transfer. Pauses that began at a port for which
+/// `is_own` holds are left out: they only move the queue of the transfer's own bottleneck upstream.
+pub(super) fn of_transfer(
+    cx: &Context,
+    transfer: &Transfer,
+    end: End,
+    is_own: impl Fn(Port) -> bool,
+) -> Costs {
+    let message = &transfer.message;
+    let ack_priority = cx.fabric.settings.nic.ack_priority.filter(|_| transfer.is_ack);
+    let priority = ack_priority.map_or(message.priority, u8::from);
+    let mut costs = Costs::default();
+    for (outbreak, time_ns) in paused_by(cx, (end, priority), transfer.span) {
+        let held_up = |origin: String| {
+            let port = cx.scene.link(end).map(|link| link.port.to_string()).unwrap_or_default();
+            format!(
+                "On the way from host {} to host {}, {port} was paused for {} out of {}. {origin}",
+                message.src,
+                message.dst,
+                Nanos::from(time_ns),
+                Nanos::from(transfer.span.length_ns())
+            )
+        };
+        let time_ns = time_ns as f64;
+        match outbreak.map(|outbreak| Origin::of(cx, outbreak)) {
+            Some(Origin::Overload(port)) if is_own(port) => {}
+            Some(Origin::Overload(port)) => costs.add(Cause::Pauses, time_ns, || {
+                held_up(format!("The pauses began at {port}, which this traffic does not cross."))
+            }),
+            Some(Origin::SlowReceiver(host, slowness)) => {
+                let job = cx.job_of(message.id);
+                if [message.src, message.dst].contains(&host)
+                    || job.is_some_and(|(load, ..)| load.hosts.iter().any(|it| it.0 == host))
+                {
+                    costs.add(Cause::SlowReceiver, time_ns, || slowness);
+                } else {
+                    costs.add(Cause::Pauses, time_ns, || {
+                        held_up(format!(
+                            "The pauses began at a receiver of other traffic. {slowness}"
+                        ))
+                    });
+                }
+            }
+            Some(Origin::Other(cause, origin)) => costs.add(cause, time_ns, || held_up(origin)),
+            None => costs.add(Cause::Unknown, time_ns, || {
+                held_up("The pauses could not be traced to an origin.".into())
+            }),
+        }
+    }
+    costs
+}

@@ -1,0 +1,352 @@
+//! Chooses the reads, iterations or messages that decide a metric.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use fabric_model::random::Random;
+use fabric_records::{Error, Load, LoadKind, MessageRow};
+use itertools::Itertools;
+use rustc_hash::FxHashMap;
+
+use super::costs::sample_by_weight;
+use super::{Context, Miss};
+use crate::measure::{Loads, Shares, SizeClass, delivered_ns, slowdown, throughput};
+use crate::{Metric, samples};
+
+/// The most reads or iterations whose critical paths are followed.
+const MAX_OPERATIONS: usize = 8;
+/// The same for single messages.
+const MAX_MESSAGES: usize = 48;
+/// A sample stands for a percentile if it is within this factor of it.
+const NEAR_PERCENTILE: f64 = 1.25;
+/// Messages outside reads make an incast if this many start together, as in `measure`.
+const MIN_INCAST_MESSAGES: usize = 8;
+
+/// With fewer senders than this, no start is usual and so none is late.
+const MIN_HOSTS_FOR_LATENESS: usize = 4;
+
+/// Something whose time counts towards a metric.
+pub(super) struct Subject {
+    /// The message that ended it, or the first that failed.
+    pub last: MessageRow,
+    pub extent: Extent,
+    pub time_ns: f64,
+    /// How much it counts, relative to the other subjects.
+    pub weight: f64,
+    /// The tag of its own load. `None` if the metric covers all traffic together.
+    pub tag: Option<Arc<str>>,
+    /// The hosts that begin to send long after most others, and when they do.
+    pub late_starts: Vec<(u32, u64)>,
+}
+
+/// What a [`Subject`] is.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Extent {
+    /// A read or an iteration.
+    Operation,
+    /// Everything from the start of the run.
+    Run,
+    /// One message, until its sender has the last ACK.
+    Acknowledged,
+    /// One message of an incast, until it is delivered.
+    IncastMember,
+}
+
+impl Subject {
+    /// If the message was not delivered, the subject is its attempt up to when its sender gave up.
+    fn new(cx: &Context, last: &MessageRow, extent: Extent, time_ns: u64, weight: f64) -> Self {
+        let time_ns = match (delivered_ns(last), last.start_ns) {
+            (None, Some(start_ns)) => (cx.scene.summary.fabric_time_ns.saturating_sub(start_ns))
+                .min(cx.fabric.settings.nic.give_up_after.as_nanos()),
+            _ => time_ns,
+        };
+        let tag = Some(last.tag.clone());
+        Self {
+            last: last.clone(),
+            extent,
+            time_ns: time_ns as f64,
+            weight,
+            tag,
+            late_starts: Vec::new(),
+        }
+    }
+}
+
+/// Some messages that end together.
+#[derive(Default)]
+struct Group {
+    first_start_ns: Option<u64>,
+    last: Option<MessageRow>,
+}
+
+impl Group {
+    fn add(&mut self, message: &MessageRow) {
+        self.first_start_ns = self.first_start_ns.into_iter().chain(message.start_ns).min();
+        // Of the messages that were not delivered, the others waited for the first to start.
+        let rank = |it: &MessageRow| match delivered_ns(it) {
+            Some(at_ns) => (false, at_ns),
+            None => (true, u64::MAX - it.start_ns.unwrap_or(u64::MAX)),
+        };
+        if self.last.as_ref().is_none_or(|last| rank(message) > rank(last)) {
+            self.last = Some(message.clone());
+        }
+    }
+
+    fn time_ns(&self) -> f64 {
+        let ends = self.last.as_ref().and_then(delivered_ns).zip(self.first_start_ns);
+        ends.map_or(f64::INFINITY, |(last_ns, first_ns)| last_ns.saturating_sub(first_ns) as f64)
+    }
+}
+
+/// The load whose figure the metric reports, and those of its reads or iterations that decide it.
+pub(super) fn operations<'a>(
+    cx: &Context<'a>,
+    miss: &Miss,
+) -> Result<Option<(&'a Load, Vec<Subject>)>, Error> {
+    let metric = miss.requirement.metric;
+    let loads = Loads::of(cx.scene.summary);
+    let wants_reads = read_percentile(metric).is_some();
+    let mut groups = FxHashMap::<_, Group>::default();
+    cx.scene.records.messages.for_each(|message| {
+        if let Some((load, number)) = loads.owner(message.id)
+            && (load.kind == LoadKind::Reads) == wants_reads
+            && miss.covers(&load.tag)
+        {
+            groups.entry((load.first_id, number)).or_default().add(message);
+        }
+    })?;
+    let mut by_load = BTreeMap::<_, Vec<_>>::new();
+    for ((first_id, _), group) in groups.into_iter().sorted_by_key(|&(key, _)| key) {
+        by_load.entry(first_id).or_default().push(group);
+    }
+
+    // Each load is measured alone, so the one that is meant is the one that has the figure.
+    let figure_of = |load: &Load, group: &Group| match (metric, &load.kind) {
+        (
+            Metric::BusBandwidth | Metric::BusBandwidthMin,
+            LoadKind::Collective { bytes, bus_factor, .. },
+        ) => *bytes as f64 * bus_factor / group.time_ns().max(1.0),
+        _ => group.time_ns(),
+    };
+    let candidates = by_load.iter().filter_map(|(&first_id, groups)| {
+        let (load, _) = loads.owner(first_id)?;
+        let figures: samples::Samples<f64> = groups.iter().map(|it| figure_of(load, it)).collect();
+        let figure = match read_percentile(metric) {
+            Some(percent) => figures.percentile(percent)?,
+            None if metric == Metric::BusBandwidthMin => figures.min()?,
+            None => figures.mean()?,
+        };
+        Some((load, groups, metric.better().lead(figure, miss.figure).abs()))
+    });
+    let Some((load, groups, _)) = candidates.min_by(|a, b| a.2.total_cmp(&b.2)) else {
+        return Ok(None);
+    };
+
+    // An iteration adds to the gap of a mean what it falls short by.
+    let is_mean = matches!(metric, Metric::BusBandwidth | Metric::CollectiveTime);
+    let weighted = groups.iter().filter_map(|group| {
+        let figure = figure_of(load, group);
+        let shortfall = metric.better().lead(miss.requirement.limit, figure);
+        let weight = if is_mean && miss.figure.is_finite() { shortfall } else { 1.0 };
+        let counts =
+            if miss.figure.is_infinite() || !is_mean { is_near(figure, miss.figure) } else { true };
+        let has_started = group.last.as_ref()?.start_ns.is_some();
+        (counts && shortfall >= 0.0 && has_started)
+            .then_some((group, weight.max(f64::MIN_POSITIVE)))
+    });
+    let subjects = sample_by_weight(weighted.collect(), MAX_OPERATIONS).into_iter().filter_map(
+        |(group, weight)| {
+            Some(Subject::new(
+                cx,
+                group.last.as_ref()?,
+                Extent::Operation,
+                group.time_ns() as u64,
+                weight,
+            ))
+        },
+    );
+    Ok(Some((load, subjects.collect())))
+}
+
+pub(super) fn read_percentile(metric: Metric) -> Option<f64> {
+    match metric {
+        Metric::ReadP50 => Some(50.0),
+        Metric::ReadP99 => Some(99.0),
+        Metric::ReadMax => Some(100.0),
+        _ => None,
+    }
+}
+
+fn is_near(figure: f64, percentile: f64) -> bool {
+    figure == percentile
+        || (1.0 / NEAR_PERCENTILE..=NEAR_PERCENTILE).contains(&(figure / percentile))
+}
+
+/// The run up to its last delivery, or the first message that was never delivered.
+pub(super) fn whole_run(cx: &Context, miss: &Miss) -> Result<Vec<Subject>, Error> {
+    // With no tag in the requirement every load counts, whichever of them happens to end last.
+    let tag = miss.requirement.load.as_deref();
+    let mut all = Group::default();
+    let mut first_starts = FxHashMap::default();
+    cx.scene.records.messages.for_each(|message| {
+        if tag.is_none_or(|tag| *message.tag == *tag) {
+            all.add(message);
+            let first_ns = first_starts.entry(message.src).or_insert(u64::MAX);
+            *first_ns = message.start_ns.unwrap_or(u64::MAX).min(*first_ns);
+        }
+    })?;
+    let Some(last) = all.last else { return Ok(Vec::new()) };
+    // A host is late if it takes ten times as long to begin as two thirds of the hosts do.
+    let starts = Vec::from_iter(first_starts.values().copied().sorted());
+    let usual_ns = starts[(starts.len() - 1) * 2 / 3];
+    let late_starts = first_starts
+        .into_iter()
+        .filter(|&(_, at_ns)| starts.len() >= MIN_HOSTS_FOR_LATENESS && at_ns / 10 > usual_ns)
+        .collect();
+    let subject = Subject::new(cx, &last, Extent::Run, delivered_ns(&last).unwrap_or(0), 1.0);
+    Ok(vec![Subject { tag: tag.map(Arc::from), late_starts, ..subject }])
+}
+
+/// Keeps a sample of messages, in which each one's chance follows its weight (priority sampling,
+/// by Duffield, Lund and Thorup). The draw depends only on the message's id.
+#[derive(Default)]
+struct Reservoir {
+    /// The priority, the weight and the message.
+    kept: Vec<(f64, f64, MessageRow)>,
+    /// The highest priority that has been turned away.
+    threshold: f64,
+}
+
+impl Reservoir {
+    fn offer(&mut self, message: &MessageRow, weight: f64) {
+        let priority = weight / Random::new(0, "sample", message.id).unit().max(1e-12);
+        if priority > self.threshold {
+            self.kept.push((priority, weight, message.clone()));
+            if self.kept.len() > 2 * MAX_MESSAGES {
+                self.trim();
+            }
+        }
+    }
+
+    fn trim(&mut self) {
+        self.kept.sort_by(|a, b| b.0.total_cmp(&a.0));
+        self.threshold = self.kept.get(MAX_MESSAGES).map_or(self.threshold, |it| it.0);
+        self.kept.truncate(MAX_MESSAGES);
+    }
+
+    /// Each message with its own weight, and the weight that it stands for.
+    fn finish(mut self) -> impl Iterator<Item = (MessageRow, f64, f64)> {
+        self.trim();
+        self.kept.into_iter().map(move |(_, weight, row)| (row, weight, weight.max(self.threshold)))
+    }
+}
+
+/// Messages whose slowdown is near the percentile, from the size class that has it.
+pub(super) fn near_slowdown(cx: &Context, miss: &Miss) -> Result<Vec<Subject>, Error> {
+    let mut class = None;
+    let mut by_class = BTreeMap::<_, Reservoir>::new();
+    cx.scene.records.messages.for_each(|message| {
+        let figure = slowdown(message).0;
+        let counts = is_near(figure, miss.figure) && !miss.requirement.is_met_by(figure);
+        if counts && message.start_ns.is_some() && miss.covers(&message.tag) {
+            by_class.entry(SizeClass::of(message.bytes)).or_default().offer(message, 1.0);
+            if figure == miss.figure {
+                class = Some(SizeClass::of(message.bytes));
+            }
+        }
+    })?;
+    let sample = class.and_then(|class| by_class.remove(&class)).unwrap_or_default().finish();
+    let subject = |(row, ..): (MessageRow, _, _)| {
+        let time_ns =
+            row.acked_ns.zip(row.start_ns).map_or(0, |(end, start)| end.saturating_sub(start));
+        Subject::new(cx, &row, Extent::Acknowledged, time_ns, 1.0)
+    };
+    Ok(sample.map(subject).collect())
+}
+
+/// A sample of the time for which the connections of the load with this `tag` were busy.
+pub(super) fn busy_time(cx: &Context, tag: Option<&str>) -> Result<Vec<Subject>, Error> {
+    let loads = Loads::of(cx.scene.summary);
+    let mut busy_until = FxHashMap::default();
+    let mut reservoir = Reservoir::default();
+    cx.scene.records.messages.for_each(|message| {
+        if let Some(start_ns) = message.start_ns
+            && tag.is_none_or(|tag| *message.tag == *tag)
+            && loads.owner(message.id).is_none()
+        {
+            let end_ns = message.acked_ns.unwrap_or(cx.scene.summary.fabric_time_ns);
+            let until_ns = busy_until.entry(message.connection).or_insert(0);
+            reservoir.offer(message, end_ns.saturating_sub(start_ns.max(*until_ns)) as f64);
+            *until_ns = end_ns.max(*until_ns);
+        }
+    })?;
+    let subject = |(row, time_ns, weight)| {
+        Subject::new(cx, &row, Extent::Acknowledged, time_ns as u64, weight)
+    };
+    Ok(reservoir.finish().map(subject).collect())
+}
+
+/// A sample of the messages that started and were never delivered.
+pub(super) fn undelivered(cx: &Context, miss: &Miss) -> Result<Vec<Subject>, Error> {
+    let mut reservoir = Reservoir::default();
+    cx.scene.records.messages.for_each(|message| {
+        if delivered_ns(message).is_none()
+            && message.start_ns.is_some()
+            && miss.covers(&message.tag)
+        {
+            reservoir.offer(message, 1.0);
+        }
+    })?;
+    Ok(reservoir
+        .finish()
+        .map(|(row, ..)| Subject::new(cx, &row, Extent::Operation, 0, 1.0))
+        .collect())
+}
+
+/// Of the least fair incast, some of the slowest quarter of its messages and some of the fastest.
+pub(super) fn unfair_incast(cx: &Context, miss: &Miss) -> Result<[Vec<Subject>; 2], Error> {
+    let (loads, messages) = (Loads::of(cx.scene.summary), &cx.scene.records.messages);
+    let mut members = messages.pile();
+    messages.for_each(|message| {
+        let incast = match (loads.owner(message.id), message.start_ns) {
+            (Some((load, read)), _) if load.kind == LoadKind::Reads => {
+                [u64::MAX, load.first_id + read]
+            }
+            (None, Some(start_ns)) => [message.dst.into(), start_ns],
+            _ => return,
+        };
+        if miss.covers(&message.tag) {
+            // A throughput is never negative, so its bits sort as it does.
+            members.push([incast[0], incast[1], throughput(message).to_bits(), message.id]);
+        }
+    })?;
+    let members = members.sort();
+    let mut worst: Option<(f64, Vec<u64>)> = None;
+    for ((kind, _), incast) in &members.iter().chunk_by(|&[kind, which, ..]| (kind, which)) {
+        let mut shares = Shares::default();
+        let ids = Vec::from_iter(incast.map(|[.., bits, id]| {
+            shares.add(f64::from_bits(bits));
+            id
+        }));
+        if let Some(fairness) = shares.fairness()
+            && (kind == u64::MAX || ids.len() >= MIN_INCAST_MESSAGES)
+            && worst.as_ref().is_none_or(|(least, _)| fairness.0 < *least)
+        {
+            worst = Some((fairness.0, ids));
+        }
+    }
+    let ids = worst.map(|(_, ids)| ids).unwrap_or_default();
+    let quarter = ids.len().div_ceil(4);
+    let wanted = [&ids[..quarter], &ids[ids.len() - quarter..]]
+        .map(|ids| Vec::from_iter(ids.iter().step_by(quarter.div_ceil(MAX_OPERATIONS).max(1))));
+    let mut subjects = [Vec::new(), Vec::new()];
+    messages.for_each(|row| {
+        if let Some(side) = wanted.iter().position(|ids| ids.contains(&&row.id)) {
+            let time_ns = delivered_ns(row)
+                .zip(row.start_ns)
+                .map_or(0, |(end, start)| end.saturating_sub(start));
+            subjects[side].push(Subject::new(cx, row, Extent::IncastMember, time_ns, 1.0));
+        }
+    })?;
+    Ok(subjects)
+}

@@ -1,0 +1,136 @@
+//! One message's part of a critical path, and what that would take on an empty fabric.
+
+use fabric_model::ids::NodeId;
+use fabric_model::units::Bytes;
+use fabric_records::{Error, MessageRow};
+use smallvec::SmallVec;
+
+use super::Context;
+use super::cuts::Cut;
+use crate::explain::depths::Depths;
+use crate::explain::scene::{End, Port, Span};
+use crate::measure::delivered_ns;
+
+/// The time for which one message was on a critical path.
+#[derive(Clone)]
+pub(super) struct Transfer {
+    pub message: MessageRow,
+    /// From when the message reached the head of its connection until it was delivered.
+    pub span: Span,
+    /// The ports that it left by. Empty if switches choose paths at random.
+    pub path: SmallVec<[End; 6]>,
+    pub serialisation_ns: f64,
+    /// Zero if it followed straight behind another message.
+    pub latency_ns: f64,
+    /// The round trip of its path without queues.
+    pub round_trip_ns: f64,
+    /// Whether this is the way back of the last ACK, and not the data.
+    pub is_ack: bool,
+    /// The sampled queue on its way that takes longest to drain: its port, depth and that time.
+    pub deepest_queue: Option<(Port, u64, f64)>,
+    /// For each cut on its way that had a sampled queue, the port and depth of the deepest.
+    pub queues_in_cuts: Vec<(Cut, Port, u64)>,
+}
+
+impl Transfer {
+    /// The transfer of `message` during `span`, with what it would take on an empty fabric.
+    pub fn of(cx: &Context, message: &MessageRow, span: Span) -> Self {
+        let (topology, packet) = (&cx.fabric.topology, &cx.fabric.settings.packet);
+        let hosts = [message.src, message.dst].map(NodeId);
+        let is_host =
+            |node: &NodeId| node.index() < topology.node_count() && topology.is_host(*node);
+        let cables = match hosts {
+            [src, dst] if hosts.iter().all(is_host) => cx.paths.between(src, dst),
+            _ => SmallVec::new(),
+        };
+        let rates = || cables.iter().map(|cable| cable.rate.as_bps() / 8e9);
+        let slowest = rates().fold(f64::INFINITY, f64::min);
+        let ns_per_byte: f64 = rates().map(f64::recip).sum();
+        let delay_ns: f64 = cables.iter().map(|cable| cable.delay.as_picos() as f64 / 1e3).sum();
+        // Every link but the slowest adds the time to store and forward one packet.
+        let frame = cx.cuts.wire_bytes(Bytes(message.bytes).min(packet.payload).0);
+        let latency_ns = delay_ns + frame * (ns_per_byte - slowest.recip());
+        let reaction_ns = cx.fabric.settings.nic.reaction.as_nanos() as f64;
+        let ack_ns = delay_ns + reaction_ns + (packet.ack + packet.gap).as_f64() * ns_per_byte;
+        Self {
+            message: message.clone(),
+            span,
+            path: SmallVec::new(),
+            serialisation_ns: Self::bytes_of(cx, message) / slowest,
+            latency_ns,
+            round_trip_ns: latency_ns + ack_ns,
+            is_ack: false,
+            deepest_queue: None,
+            queues_in_cuts: Vec::new(),
+        }
+    }
+
+    /// How much longer it took than on an empty fabric.
+    pub fn excess_ns(&self) -> f64 {
+        (self.span.length_ns() as f64 - self.serialisation_ns - self.latency_ns).max(0.0)
+    }
+
+    /// The host that sent, and the one that received.
+    pub fn hosts(&self) -> (u32, u32) {
+        let MessageRow { src, dst, .. } = self.message;
+        if self.is_ack { (dst, src) } else { (src, dst) }
+    }
+
+    /// What it put on its links. A message that never arrived is taken to have sent nothing.
+    pub fn delivered_bytes(&self, cx: &Context) -> f64 {
+        Self::bytes_of(cx, &self.message)
+    }
+
+    fn bytes_of(cx: &Context, message: &MessageRow) -> f64 {
+        delivered_ns(message).map_or(0.0, |_| cx.cuts.wire_bytes(message.bytes))
+    }
+
+    /// Takes in the queue samples of `part`, which is some of its span.
+    fn note_queues(&mut self, cx: &Context, depths: &Depths, part: Span) {
+        let (src, dst) = self.hosts();
+        let priority = self.message.priority;
+        let queue_at = |end| {
+            let (link, depth) = (cx.scene.link(end)?, depths.depth((end, priority), part));
+            (depth > 0).then(|| (link.port, depth, link.time_for(depth) as f64))
+        };
+        let mut on_the_way = Vec::from_iter(self.path.iter().copied().filter_map(queue_at));
+        for cut in cx.cuts.between(src, dst) {
+            let queues = cx.cuts.links(cut).filter_map(queue_at);
+            let Some(queue @ (port, depth, _)) =
+                queues.max_by_key(|&(port, depth, _)| (depth, port.node, port.port))
+            else {
+                continue;
+            };
+            match self.queues_in_cuts.iter_mut().find(|(known, ..)| *known == cut) {
+                Some(known)
+                    if (known.2, known.1.node, known.1.port) >= (depth, port.node, port.port) => {}
+                Some(known) => *known = (cut, port, depth),
+                None => self.queues_in_cuts.push((cut, port, depth)),
+            }
+            if self.path.is_empty() {
+                on_the_way.push(queue);
+            }
+        }
+        let all = on_the_way.into_iter().chain(self.deepest_queue);
+        self.deepest_queue =
+            all.max_by_key(|&(port, _, time_ns)| (time_ns as u64, port.node, port.port));
+    }
+}
+
+/// Fills in the queues that each of the `transfers` met.
+pub(super) fn find_queues(cx: &Context, mut transfers: Vec<&mut Transfer>) -> Result<(), Error> {
+    let Some(all) = transfers.iter().map(|it| it.span).reduce(Span::hull) else { return Ok(()) };
+    for part in cx.archive.by_chapter(all) {
+        if !transfers.iter().any(|it| it.span.touches(part)) {
+            continue;
+        }
+        cx.archive.during(part, |evidence| {
+            for transfer in transfers.iter_mut().filter(|it| it.span.touches(part)) {
+                let from_ns = part.from_ns.max(transfer.span.from_ns);
+                let until_ns = part.until_ns.min(transfer.span.until_ns);
+                transfer.note_queues(cx, &evidence.depths, Span { from_ns, until_ns });
+            }
+        })?;
+    }
+    Ok(())
+}

@@ -1,0 +1,175 @@
+//! How much traffic crossed some links during some intervals.
+//!
+//! The records have no packets, so a message is taken to move at an even pace from when it reaches
+//! the head of its connection until it is delivered. Sums are whole numbers, so the result does not
+//! depend on the order of the work, or on whether the tables are streamed.
+
+use std::sync::Arc;
+
+use fabric_records::{Error, MessageRow};
+use rayon::prelude::*;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::Context;
+use super::cuts::Cut;
+use crate::explain::flows::Flow;
+use crate::explain::scene::{End, Span};
+use crate::measure::delivered_ns;
+
+/// Something with a capacity that traffic shares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Resource {
+    Link(End),
+    Cut(Cut),
+}
+
+/// A question about the use of some resources during one interval.
+pub(super) struct Query<'a> {
+    pub span: Span,
+    pub resources: Vec<Resource>,
+    /// The tag of the load that is asked about. `None` counts all traffic as one load.
+    pub tag: Option<&'a str>,
+    /// A connection to leave out, because the caller knows exactly what it sent.
+    pub except: Option<u64>,
+}
+
+/// The traffic on one resource during one interval.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Usage {
+    pub same_load: Volume,
+    pub other_loads: Volume,
+    /// The size and tag of the largest contribution by another load.
+    pub largest_other: Option<(u64, Arc<str>)>,
+    /// The size, source and destination of the largest contribution of all.
+    pub largest: Option<(u64, u32, u32)>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Volume {
+    /// With headers.
+    pub bytes: u64,
+    pub connections: u64,
+}
+
+impl Volume {
+    fn add(&mut self, other: Self) {
+        self.bytes = self.bytes.saturating_add(other.bytes);
+        self.connections += other.connections;
+    }
+}
+
+impl Usage {
+    pub fn total(&self) -> Volume {
+        let mut total = self.same_load;
+        total.add(self.other_loads);
+        total
+    }
+
+    fn add(&mut self, other: &Self) {
+        self.same_load.add(other.same_load);
+        self.other_loads.add(other.other_loads);
+        self.largest = self.largest.max(other.largest);
+        if other.largest_other > self.largest_other {
+            self.largest_other.clone_from(&other.largest_other);
+        }
+    }
+}
+
+/// For each query, the usage of each of its resources.
+pub(super) fn measure(cx: &Context, queries: &[Query]) -> Result<Vec<Vec<Usage>>, Error> {
+    let empty =
+        || Vec::from_iter(queries.iter().map(|it| vec![Usage::default(); it.resources.len()]));
+    let merge = |mut sums: Vec<Vec<Usage>>, more: Vec<Vec<Usage>>| {
+        sums.iter_mut().flatten().zip(more.iter().flatten()).for_each(|(sum, more)| sum.add(more));
+        sums
+    };
+    let mut askers = FxHashMap::<Resource, Vec<(usize, usize)>>::default();
+    for (number, query) in queries.iter().enumerate() {
+        for (slot, &resource) in query.resources.iter().enumerate() {
+            askers.entry(resource).or_default().push((number, slot));
+        }
+    }
+    let mut sums = empty();
+    let Some(until_ns) = queries.iter().map(|query| query.span.until_ns).max() else {
+        return Ok(sums);
+    };
+
+    // For each connection, the last delivery among the messages of earlier chapters.
+    let mut earlier_ns = Vec::new();
+    for part in cx.archive.by_chapter(Span { from_ns: 0, until_ns }) {
+        // Each message is counted in the chapter in which it ends.
+        let ends = Span {
+            until_ns: if part.until_ns == until_ns { u64::MAX } else { part.until_ns },
+            ..part
+        };
+        let more = cx.archive.during(part, |evidence| {
+            let flows = evidence.flows.all();
+            earlier_ns.resize(flows.len(), 0);
+            let add_flow = |mut sums: Vec<Vec<Usage>>, (flow, earlier_ns): (&Flow, &mut u64)| {
+                let cuts = cx.cuts.between(flow.src, flow.messages[0].row.dst);
+                let links = flow.path.iter().copied().map(Resource::Link);
+                let resources = links.chain(cuts.into_iter().map(Resource::Cut));
+                let asked = resources.filter_map(|resource| askers.get(&resource)).flatten();
+                let is_relevant = |&(number, _): &(usize, usize)| {
+                    queries[number].span.touches(flow.life())
+                        && queries[number].except != Some(flow.number)
+                };
+                let mut asked: SmallVec<[_; 16]> = asked.copied().filter(is_relevant).collect();
+                asked.sort_unstable();
+                for slots in asked.chunk_by(|a, b| a.0 == b.0) {
+                    let usage = usage_of(cx, flow, &queries[slots[0].0], ends, *earlier_ns);
+                    slots.iter().for_each(|&(number, slot)| sums[number][slot].add(&usage));
+                }
+                let ended = flow.messages.partition_point(|it| it.span.until_ns <= ends.until_ns);
+                let last_ns = flow.messages[..ended].last().and_then(|it| delivered_ns(it.row));
+                *earlier_ns = last_ns.unwrap_or(0).max(*earlier_ns);
+                sums
+            };
+            let flows_per_task = flows.len().div_ceil(rayon::current_num_threads()).max(1);
+            let work = flows.par_iter().zip(&mut earlier_ns).with_min_len(flows_per_task);
+            work.fold(empty, add_flow).reduce(empty, merge)
+        })?;
+        sums = merge(sums, more);
+    }
+    Ok(sums)
+}
+
+/// What one connection sent during the query's interval, in the messages that end within `ends`.
+fn usage_of(cx: &Context, flow: &Flow, query: &Query, ends: Span, earlier_ns: u64) -> Usage {
+    let mut usage = Usage::default();
+    let from_ns = query.span.from_ns.max(ends.from_ns);
+    let first = flow.messages.partition_point(|it| it.span.until_ns < from_ns);
+    let mut largest_other: Option<(u64, &MessageRow)> = None;
+    for (place, message) in flow.messages.iter().enumerate().skip(first) {
+        let before = place.checked_sub(1).and_then(|place| delivered_ns(flow.messages[place].row));
+        let before_ns = before.unwrap_or(0).max(earlier_ns);
+        let head_ns = message.span.from_ns.max(before_ns);
+        if head_ns >= query.span.until_ns || message.span.until_ns > ends.until_ns {
+            break;
+        }
+        let row = message.row;
+        let Some(until_ns) = delivered_ns(row).filter(|&at_ns| at_ns > query.span.from_ns) else {
+            continue;
+        };
+        let service = Span { from_ns: head_ns, until_ns };
+        let share = match service.length_ns() {
+            0 => 1.0,
+            length_ns => service.overlap_ns(query.span) as f64 / length_ns as f64,
+        };
+        let bytes = (cx.cuts.wire_bytes(row.bytes) * share) as u64;
+        // A connection is counted with its first message in the interval.
+        let volume = Volume { bytes, connections: u64::from(before_ns <= query.span.from_ns) };
+        usage.largest = usage.largest.max(Some((bytes, row.src, row.dst)));
+        if query.tag.is_none_or(|tag| *row.tag == *tag) {
+            usage.same_load.add(volume);
+        } else {
+            usage.other_loads.add(volume);
+            if largest_other.is_none_or(|(most, other)| (bytes, &row.tag) > (most, &other.tag)) {
+                largest_other = Some((bytes, row));
+            }
+        }
+    }
+    usage.largest_other = largest_other.map(|(bytes, row)| (bytes, row.tag.clone()));
+    usage
+}

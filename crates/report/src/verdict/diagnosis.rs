@@ -1,0 +1,166 @@
+//! Why a run missed a requirement, and the rule that picks one cause out of several.
+//!
+//! `explain/attribution` measures what each cause cost. This module only holds the result, so that
+//! a verdict can name causes for runs whose records are elsewhere.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use fabric_scenario::{Better, Requirement};
+use serde::{Deserialize, Serialize};
+
+use crate::Figure;
+
+/// A cause counts as enough to close the gap alone if it costs this share of the gap. The margin
+/// allows for the error with which costs are measured.
+const MIN_SHARE_TO_CLOSE_GAP: f64 = 0.8;
+/// Among causes that are each enough, one that costs less than this share of the largest is passed
+/// over.
+const MIN_SHARE_OF_LARGEST: f64 = 1.0 / 3.0;
+
+/// The main reason why a requirement is missed.
+///
+/// The order runs from what every fabric has to what is exceptional. If several causes would each
+/// close the gap, the later one is named, because the requirement is met without it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    /// The evidence does not say.
+    Unknown,
+    /// The links cannot carry that much in that time.
+    LineRate,
+    /// Steps wait for round trips, and not for bandwidth.
+    Latency,
+    /// The scheme leaves a link idle, or lets queues grow.
+    CongestionControl,
+    /// Flows are hashed onto one link while others are free.
+    PathCollisions,
+    /// Another load uses the same bottleneck.
+    OtherTraffic,
+    /// Pauses that began elsewhere hold the traffic up.
+    Pauses,
+    /// A rank starts late.
+    Straggler,
+    /// A host takes data in slowly.
+    SlowReceiver,
+    /// A link or a node failed.
+    Fault,
+}
+
+/// The requirements that one run missed, each with the reason.
+pub type Diagnoses = Vec<(Requirement, Diagnosis)>;
+
+/// Why one run missed one requirement.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Diagnosis {
+    /// The cause that explains most of the gap between the result and the requirement.
+    pub cause: Cause,
+    /// The evidence for it, in plain sentences with their figures.
+    pub evidence: String,
+    /// How the result divides among the causes, out of 1. For a time or a bandwidth these are
+    /// shares of the time taken, and for a pause, queue or drop metric they are shares of that.
+    pub cause_shares: BTreeMap<Cause, f64>,
+    /// The physical bound on the metric, if one is known.
+    pub best_possible: Option<Bound>,
+}
+
+/// A figure that no scheme, buffer setting or routing can beat with the same load on the same
+/// hosts and links.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Bound {
+    /// The figure, in the metric's unit.
+    pub figure: Figure,
+    /// The seed that drew the load and placed it on the hosts.
+    pub seed: u64,
+    /// What sets it, as a sentence that starts in lower case.
+    pub reason: String,
+}
+
+impl Diagnosis {
+    /// For a requirement about which the records say nothing, for this `reason`.
+    pub(crate) fn unknown(reason: &str) -> Self {
+        Self {
+            cause: Cause::Unknown,
+            evidence: reason.to_owned(),
+            cause_shares: BTreeMap::new(),
+            best_possible: None,
+        }
+    }
+}
+
+impl Cause {
+    /// The cause that explains most of the gap between `figure` and the `requirement`, given each
+    /// cause's share of the result.
+    pub(crate) fn main(
+        shares: &BTreeMap<Self, f64>,
+        requirement: &Requirement,
+        figure: f64,
+    ) -> Self {
+        let better = requirement.metric.better();
+        let allowed = allowed_share(requirement, figure);
+
+        // Line rate would remain if all else were put right, so it explains only the part of the
+        // gap that lies beyond it. That part is taken in the unit of the requirement.
+        let line_rate = shares.get(&Self::LineRate).copied().unwrap_or(0.0);
+        let explained_by_line_rate = match better {
+            _ if line_rate <= allowed => 0.0,
+            Better::Higher if allowed > 0.0 => (1.0 - allowed / line_rate) / (1.0 - allowed),
+            _ => (line_rate - allowed) / (1.0 - allowed),
+        };
+
+        let gap = 1.0 - allowed.max(line_rate);
+        let others =
+            || shares.iter().filter(|&(&cause, &share)| cause != Self::LineRate && share > 0.0);
+        let Some(largest) = others().max_by(|a, b| a.1.total_cmp(b.1)) else {
+            return if line_rate > 0.0 { Self::LineRate } else { Self::Unknown };
+        };
+        let enough = (gap * MIN_SHARE_TO_CLOSE_GAP).max(largest.1 * MIN_SHARE_OF_LARGEST);
+        let (&cause, &share) = others().rfind(|&(_, &share)| share >= enough).unwrap_or(largest);
+
+        // A scheme that over-reacts to a bottleneck would not have reacted without it. So if no
+        // scheme could close the gap, its idle time counts towards what made that bottleneck.
+        let provocation = others()
+            .filter(|(cause, _)| {
+                matches!(cause, Self::PathCollisions | Self::OtherTraffic | Self::SlowReceiver)
+            })
+            .max_by(|a, b| a.1.total_cmp(b.1))
+            .filter(|&(_, &provoking)| provoking >= share * MIN_SHARE_OF_LARGEST);
+        let (cause, share) = match provocation {
+            Some((&provocation, &provoking))
+                if cause == Self::CongestionControl && share < gap && line_rate > 0.0 =>
+            {
+                (provocation, share + provoking)
+            }
+            _ => (cause, share),
+        };
+        let explained = (1.0 - explained_by_line_rate) * (share / gap).min(1.0);
+        if explained_by_line_rate > explained { Self::LineRate } else { cause }
+    }
+}
+
+/// The share of the result that the `requirement` allows. A bandwidth is the inverse of a time, so
+/// for both of those it is a share of the time taken.
+pub(crate) fn allowed_share(requirement: &Requirement, figure: f64) -> f64 {
+    let allowed = match requirement.metric.better() {
+        Better::Lower => requirement.limit / figure,
+        Better::Higher => figure / requirement.limit,
+    };
+    if allowed.is_finite() { allowed.min(1.0) } else { 0.0 }
+}
+
+impl fmt::Display for Cause {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Unknown => "unknown",
+            Self::LineRate => "line rate",
+            Self::Latency => "latency",
+            Self::CongestionControl => "congestion control",
+            Self::PathCollisions => "path collisions",
+            Self::OtherTraffic => "other traffic",
+            Self::Pauses => "pauses",
+            Self::Straggler => "straggler",
+            Self::SlowReceiver => "slow receiver",
+            Self::Fault => "fault",
+        })
+    }
+}
