@@ -21,8 +21,9 @@ ASSUMPTIONS = """\
 ## What this assumes
 
 - `dcqcn` follows NVIDIA's description of its NICs, whose firmware is closed; `dcqcn-paper` is the 2015 paper's.
-- `hpcc`, `hpcc-pint` and `powertcp` need telemetry in every switch and NIC. `credit` and `nscc` follow Ultra Ethernet's
-  simulator, and were not checked against its specification. [The schemes' pages](schemes/README.md) say more.
+- `hpcc`, `hpcc-pint` and `powertcp` need telemetry in every switch and NIC. `nscc` is the window law of Ultra
+  Ethernet's simulator, without packet trimming, and was not checked against the specification.
+- `credit` is our own variant, which no NIC implements. It is not Ultra Ethernet's RCCC. [The schemes' pages](schemes/README.md) say more.
 - The watchdog is our lossless one, which is not in shipping switches.
 - Hosts are ideal, and each connection keeps to one path unless it is sprayed. See [the model](model.md)."""
 
@@ -80,7 +81,7 @@ def promises(fabrics):
     return f"Every run in the tables was [checked](check.md), and {found}."
 
 
-def section(fabric):
+def introduction(fabric):
     clos, switch = fabric.scenario["topology"], fabric.scenario["switch"]
     asked = map(figures.asked, fabric.requirements())
     yield f"## `{fabric.name}`"
@@ -88,6 +89,10 @@ def section(fabric):
         f"{clos['hosts_per_leaf'] * clos['leaves']:,} hosts on {clos['leaves']} leaves, with "
         f"{switch['buffer']} in each switch. Required: {figures.listed(asked)}."
     )
+
+
+def section(fabric):
+    yield from introduction(fabric)
     for condition in runs.CONDITIONS:
         yield f"### {condition.capitalize()}"
         yield scorecard(fabric, condition)

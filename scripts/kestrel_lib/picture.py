@@ -6,6 +6,7 @@ import matplotlib
 from matplotlib.figure import Figure
 
 from . import figures
+from .recommend import OUR_OWN
 
 METRICS = ["read_p99", "bus_bandwidth", "paused_share"]
 MARKS = {
@@ -16,11 +17,11 @@ MARKS = {
 
 
 def draw(fabrics, path):
-    height = 1.1 + 0.22 * len(fabrics[0].tuning)
+    height = 1.1 + 0.22 * len(fabrics[0].ranking())
     picture = Figure(figsize=(11, 0.4 + height * len(fabrics)), layout="constrained")
     rows = picture.subplots(len(fabrics), len(METRICS), sharey="row", squeeze=False)
     for fabric, panels in zip(fabrics, rows):
-        schemes = [it["scheme"] for it in reversed(fabric.verdicts["tuned", "healthy"]["standings"])]
+        schemes = [it["scheme"] for it in reversed(fabric.ranking())]
         for metric, panel in zip(METRICS, panels):
             draw_panel(panel, fabric, metric, schemes)
         panels[0].set_yticks(range(len(schemes)), [label(fabric, scheme) for scheme in schemes])
@@ -32,15 +33,20 @@ def draw(fabrics, path):
         picture.savefig(path, metadata={"Date": None})
 
 
+def marks(fabric):
+    return {key: style for key, style in MARKS.items() if key in fabric.verdicts}
+
+
 def label(fabric, scheme):
-    has_deadlocked = any(fabric.standing(*key, scheme)["grade"] == "deadlocked" for key in MARKS)
-    return f"{scheme} (deadlocks)" if has_deadlocked else scheme
+    if any(fabric.standing(*key, scheme)["grade"] == "deadlocked" for key in marks(fabric)):
+        return f"{scheme} (deadlocks)"
+    return f"{scheme} (our own)" if scheme.startswith(OUR_OWN) else scheme
 
 
 def draw_panel(panel, fabric, metric, schemes):
     limit = next(it["limit"] for it in fabric.requirements() if it["metric"] == metric)
     drawn = [limit := figures.scaled(metric, limit)]
-    for (variant, condition), style in MARKS.items():
+    for (variant, condition), style in marks(fabric).items():
         values = [worst(fabric.standing(variant, condition, scheme), metric) for scheme in schemes]
         panel.plot(values, range(len(schemes)), linestyle="", **style)
         drawn += filter(math.isfinite, values)

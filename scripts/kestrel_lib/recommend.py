@@ -6,8 +6,10 @@ import math
 from . import figures
 from .runs import CONDITIONS, LESS_LOAD, VARIANTS
 
-# The only scheme here that is what today's RoCE NICs run.
+# The only scheme here that models what today's RoCE NICs run.
 SHIPPING = "dcqcn"
+# The scheme that we designed ourselves, and that therefore cannot be bought.
+OUR_OWN = "credit"
 
 RULE = (
     "A scheme must not deadlock. Then the most requirements met wins, counted with and without the "
@@ -64,6 +66,8 @@ def paragraphs(fabrics):
             yield f"**On `{fabric.name}`, no scheme can be recommended:** every one deadlocked."
             continue
         yield f"{choice(fabric, winner)} {sureness(fabric, winner)}"
+        if winner.scheme == OUR_OWN:
+            yield instead_of_our_own(fabric)
         yield from out_of_reach(fabric, winner.scheme)
         if winner.scheme != SHIPPING and SHIPPING in fabric.tuning:
             shipping = best(fabric, [SHIPPING])
@@ -73,6 +77,12 @@ def paragraphs(fabrics):
                 f"If it has to be that, {how}."
             )
     yield from between_fabrics(fabrics)
+
+
+def instead_of_our_own(fabric):
+    warning = f"`{OUR_OWN}` is our own variant. It is not Ultra Ethernet's RCCC, and no NIC implements it."
+    other = best(fabric, [scheme for scheme in fabric.tuning if scheme != OUR_OWN])
+    return f"{warning} The best of the others is {name(fabric, other)}, which {record(other)}." if other else warning
 
 
 def choice(fabric, winner):

@@ -61,8 +61,12 @@ class Fabric:
         pairs = ((change, it) for change, verdict in self.what_ifs.items() for it in verdict["standings"])
         return {change: it for change, it in pairs if it["scheme"] == scheme}
 
+    def ranking(self):
+        """The standings on the healthy fabric, of the tuned schemes if there are any."""
+        return (self.verdicts.get(("tuned", "healthy")) or self.verdicts["default", "healthy"])["standings"]
+
     def requirements(self):
-        standing = self.verdicts["tuned", "healthy"]["standings"][0]
+        standing = self.ranking()[0]
         return [it["requirement"] for it in standing["requirements"]]
 
 

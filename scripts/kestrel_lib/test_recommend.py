@@ -55,6 +55,11 @@ class Recommendation(unittest.TestCase):
         said = recommendation({"no training": 6, "spraying": 8.7, "jobs packed": 8.5}, hpcc=[9, 9, 9, 9])
         self.assertIn("The nearest is *jobs packed* (8.5 ms).", said)
 
+    def test_our_own_variant_is_never_named_without_a_warning_and_an_alternative(self):
+        said = recommendation(credit=[5, 5, 5, 5], nscc=[7, 7, 9, 9])
+        self.assertIn("is not Ultra Ethernet's RCCC", said)
+        self.assertIn("The best of the others is tuned `nscc`", said)
+
     def test_a_scheme_that_deadlocks_is_never_chosen(self):
         self.assertIn("`swift` comes closest", recommendation(hpcc=[5, None, 5, None], swift=[9, 9, 9, 9]))
         self.assertIn("no scheme can be recommended", recommendation(hpcc=[5, None, 5, None]))

@@ -47,3 +47,27 @@ fn the_study_ends_in_a_recommendation_and_a_second_go_repeats_no_run() {
     assert!(read("out/small/tuned.txt").contains("8 of 8 runs done, 8 from before"));
     assert_eq!(read("out/kestrel.md"), page);
 }
+
+#[test]
+fn the_short_study_labels_credit_as_our_own_and_also_runs_it_with_speculation() {
+    let desk = Desk::new();
+    desk.write("small.toml", SMALL);
+    let (script, program) =
+        (format!("{SCRIPTS}/kestrel-study"), env!("CARGO_BIN_EXE_fabric-bench"));
+    let flags = "--defaults-only --scenarios small.toml --scheme credit,nscc --out out --threads 2 \
+                 --seeds 2";
+    let args = [&script, "--program", program].into_iter().chain(flags.split_whitespace());
+    let args: Vec<_> = args.collect();
+    let read = || std::fs::read_to_string(desk.path("out/kestrel.md")).unwrap();
+
+    call_python(&desk, &args);
+    let page = read();
+    assert!(
+        page.contains("is our own variant") && page.contains("| `credit-speculative` |"),
+        "{page}"
+    );
+    assert!(page.contains("published schemes is `nscc`") && page.contains("| 8 of 8 |"), "{page}");
+
+    call_python(&desk, &args);
+    assert_eq!(read(), page);
+}
