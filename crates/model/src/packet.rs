@@ -96,6 +96,17 @@ pub(crate) struct Annex {
     pub demand: Demand,
     /// On every data packet of a live fabric.
     pub cargo: Option<Box<Cargo>>,
+    /// On a probe, which carries no data, and on the answer to one unless that is a plain ACK.
+    pub probe: Option<Probe>,
+}
+
+/// What a sender asks with an empty packet after a timeout. See `nic/probe.rs`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Probe {
+    /// Whether all that it has sent has arrived. This probe waits in the same queues as the data.
+    Loss,
+    /// Whether the path and the receiver still work. This probe passes the data's queues.
+    Keepalive,
 }
 
 /// A sender's credit and backlog, as places in its stream.
@@ -172,6 +183,12 @@ impl Arrival {
 }
 
 impl Packet {
+    /// What it asks or answers, if it is a probe or the answer to one.
+    #[inline(always)]
+    pub(crate) fn probe(&self) -> Option<Probe> {
+        self.annex.as_ref()?.probe
+    }
+
     /// The TTL with which every packet starts.
     pub const FULL_TTL: u8 = 64;
 

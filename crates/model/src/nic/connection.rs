@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::outlet::Outlet;
+use super::probe;
 use super::requests::{self, Requests};
 use super::scoreboard::Scoreboard;
 use super::stream::{Posted, Segment, Stream};
@@ -10,7 +11,7 @@ use super::throttle::Throttle;
 use crate::context::Context;
 use crate::ids::{ConnectionId, NodeId, PortId, Priority};
 use crate::invariants::{CheckDepth, Checked};
-use crate::packet::{Annex, Kind, Notice, Packet};
+use crate::packet::{Annex, Kind, Notice, Packet, Probe};
 use crate::parcel::Parcel;
 use crate::random::Random;
 use crate::record::{Ending, Event, Posting};
@@ -48,6 +49,8 @@ pub(super) struct Connection {
     acked_at: Time,
     /// How many times it has gone back since it last got further.
     setbacks: u32,
+    /// When it last went back. A probe that left before then asked about packets since resent.
+    went_back_at: Time,
     /// After repeated setbacks it sends nothing until this.
     quiet_until: Time,
     /// The round trip of the latest reply, or zero before the first.
@@ -79,6 +82,7 @@ impl Connection {
             progress_at: cx.now,
             acked_at: cx.now,
             setbacks: 0,
+            went_back_at: Time::ZERO,
             quiet_until: Time::ZERO,
             last_rtt: Duration::ZERO,
             is_rationed: false,
@@ -195,6 +199,9 @@ impl Connection {
         if reply.kind == Kind::Grant {
             return self.on_grant(reply, cx);
         }
+        if reply.probe() == Some(Probe::Keepalive) {
+            return self.on_keepalive(cx);
+        }
         let rtt = Duration::from_nanos((cx.now.as_nanos() as u32).wrapping_sub(reply.stamp).into());
         let mut newly_acked = self.stream.acknowledge(reply.offset, cx.fabric);
         if newly_acked > Bytes::ZERO {
@@ -226,7 +233,7 @@ impl Connection {
                 };
                 self.throttle.signal(cx.now, Signal::Ack(&ack), cx.fabric);
             }
-            Kind::Nak if !is_behind => self.go_back(cx),
+            Kind::Nak if !is_behind && self.shows_loss(reply, rtt, cx) => self.go_back(cx),
             Kind::Cnp => self.throttle.signal(cx.now, Signal::Cnp, cx.fabric),
             Kind::Nak | Kind::Data | Kind::Request | Kind::Grant => {}
         }
@@ -244,8 +251,9 @@ impl Connection {
         }
     }
 
-    /// Resends or gives up if ACKs are overdue, and says when to ask again.
-    pub fn check_on_acks(&mut self, is_port_held: bool, cx: &mut Context<'_>) -> Time {
+    /// Probes, resends or gives up if ACKs are overdue, and says when to ask again.
+    pub fn check_on_acks(&mut self, outlet: &mut Outlet, cx: &mut Context<'_>) -> Time {
+        let is_port_held = outlet.link.is_blocked(self.heading.priority);
         let settings = &cx.fabric.settings.nic;
         // Waiting for its turn at a working port is no reason for a message to fail.
         if !self.stream.awaits_ack() && !is_port_held && !self.lacks_credit() {
@@ -253,13 +261,7 @@ impl Connection {
         }
         if self.waiting_since + settings.retransmit_timeout <= cx.now {
             self.waiting_since = cx.now;
-            if self.stream.in_flight() > Bytes::ZERO {
-                self.go_back(cx);
-            }
-            // A scheme may pace packets so far apart that the message would fail between two tries.
-            if self.stream.awaits_ack() {
-                self.throttle.skip_wait();
-            }
+            self.on_timeout(outlet, cx);
         }
         while let Some(oldest) = self.stream.oldest() {
             let deadline = oldest.start.max(self.progress_at) + settings.give_up_after;
@@ -342,6 +344,40 @@ impl Connection {
         self.throttle.signal(cx.now, Signal::Grant(grant.offset), cx.fabric);
     }
 
+    /// The path works, so data that is not known to be lost is waiting in a queue, which is no
+    /// reason for a message to fail.
+    #[cold]
+    fn on_keepalive(&mut self, cx: &mut Context<'_>) {
+        if self.setbacks == 0 {
+            self.progress_at = cx.now;
+            if cx.fabric.is_live {
+                cx.out.moving.extend(self.stream.oldest().map(|oldest| oldest.message.id));
+            }
+        }
+    }
+
+    fn on_timeout(&mut self, outlet: &mut Outlet, cx: &mut Context<'_>) {
+        let (stalled_for, settings) = (cx.now - self.progress_at, &cx.fabric.settings);
+        if probe::should_keep_alive(stalled_for, settings) {
+            outlet.add_probe(probe::packet(Probe::Keepalive, self.heading, self.stream.sent(), cx));
+        }
+        if self.stream.in_flight() > Bytes::ZERO {
+            if probe::should_probe(stalled_for, settings) {
+                return outlet.add_probe(probe::packet(
+                    Probe::Loss,
+                    self.heading,
+                    self.stream.sent(),
+                    cx,
+                ));
+            }
+            self.go_back(cx);
+        }
+        // A scheme may pace packets so far apart that the message would fail between two tries.
+        if self.stream.awaits_ack() {
+            self.throttle.skip_wait();
+        }
+    }
+
     /// Records a back-off for each message on the connection that does not have one yet, because
     /// those that wait their turn are held back as much as the one being sent.
     fn note_backoff(&mut self, cx: &mut Context<'_>) {
@@ -350,7 +386,18 @@ impl Connection {
         }
     }
 
+    /// Whether a NAK, which took `rtt`, is a reason to go back. Only that of a probe may not be.
+    #[cold]
+    fn shows_loss(&self, nak: &Packet, rtt: Duration, cx: &Context<'_>) -> bool {
+        if nak.probe().is_none() {
+            return true;
+        }
+        rtt < cx.now - self.went_back_at
+            && probe::shows_loss(rtt, cx.now - self.progress_at, &cx.fabric.settings)
+    }
+
     fn go_back(&mut self, cx: &Context<'_>) {
+        self.went_back_at = cx.now;
         self.stream.go_back(cx.fabric);
         self.scoreboard.iter_mut().for_each(|board| board.forget());
         self.throttle.signal(cx.now, Signal::Loss, cx.fabric);

@@ -65,6 +65,16 @@ impl Outlet {
         self.lines[reply.priority.index()].replies.push_back(reply);
     }
 
+    /// Queues a probe, unless its priority is blocked: the next timeout will bring another. Unlike
+    /// an ACK it never ignores a pause, since it travels as data.
+    pub fn add_probe(&mut self, probe: Box<Packet>) {
+        if self.link.is_blocked(probe.priority) {
+            return;
+        }
+        self.link.backlog.insert(probe.priority);
+        self.lines[probe.priority.index()].replies.push_back(probe);
+    }
+
     pub fn add_connection(&mut self, priority: Priority, id: ConnectionId) {
         self.link.backlog.insert(priority);
         self.lines[priority.index()].connections.push_back(id);

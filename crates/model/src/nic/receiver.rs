@@ -8,7 +8,7 @@ use super::recent_map::RecentMap;
 use super::reorder_buffer::ReorderBuffer;
 use crate::context::Context;
 use crate::ids::{ConnectionId, MessageId, NodeId};
-use crate::packet::{Envelope, Kind, Packet};
+use crate::packet::{Envelope, Kind, Packet, Probe};
 use crate::record::Event;
 use crate::schemes::Needs;
 use crate::settings::Recovery;
@@ -82,6 +82,12 @@ impl Receiver {
 
     pub fn receive(&mut self, mut packet: Box<Packet>, cx: &mut Context<'_>) -> Reception {
         let inbound = self.inbound.get_or_default((packet.src, packet.connection));
+        if packet.probe().is_some() {
+            return Reception {
+                answer: Some(inbound.answer_probe(packet, cx)),
+                ..Reception::default()
+            };
+        }
         let mut cnp = None;
         if packet.is_marked
             && let Some(at) = inbound.book_cnp(cx.now, &cx.fabric.needs)
@@ -179,6 +185,21 @@ impl Inbound {
     #[inline(always)]
     fn advance(&mut self, span: Bytes) {
         (self.expected, self.last_stray) = (self.expected + span, Bytes::ZERO);
+    }
+
+    /// A loss probe gets an ACK if everything that was sent before it has arrived, and else a NAK.
+    #[cold]
+    fn answer_probe(&self, mut probe: Box<Packet>, cx: &Context<'_>) -> Box<Packet> {
+        if probe.probe() == Some(Probe::Keepalive) {
+            let (annex, priority) = (probe.annex.take(), probe.priority);
+            *probe = Packet { annex, priority, ..reply(Kind::Ack, &probe, self.expected, cx) };
+        } else if probe.offset > self.expected {
+            let annex = probe.annex.take();
+            *probe = Packet { annex, ..reply(Kind::Nak, &probe, self.expected, cx) };
+        } else {
+            turn_round(&mut probe, self.expected, cx);
+        }
+        probe
     }
 
     /// One NAK for a gap, and another each time the sender goes back and loses it again.

@@ -160,9 +160,8 @@ impl Sender {
         while let Some(id) = self.checks.take_due(cx.now) {
             let mut next_check = Time::NEVER;
             self.update(id, outlets, cx, |entry, outlets, cx| {
-                let Heading { port, priority, .. } = entry.connection.heading;
-                let is_held = outlets[port.index()].link.is_blocked(priority);
-                next_check = entry.connection.check_on_acks(is_held, cx);
+                let outlet = &mut outlets[entry.connection.heading.port.index()];
+                next_check = entry.connection.check_on_acks(outlet, cx);
                 if entry.connection.is_stuck() {
                     entry.try_another_path(outlets, cx);
                 }
@@ -227,7 +226,7 @@ impl Sender {
         id: ConnectionId,
         outlets: &mut [Outlet],
         cx: &mut Context<'_>,
-        change: impl FnOnce(&mut Entry, &[Outlet], &mut Context<'_>),
+        change: impl FnOnce(&mut Entry, &mut [Outlet], &mut Context<'_>),
     ) {
         // A reply may be for a connection from before a restart.
         let Some(Some(entry)) = self.entries.get_mut(id.place(self.first_id)) else { return };

@@ -18,7 +18,9 @@ pub use ecn::{EcnAtRate, EcnSettings};
 pub use headroom::Headroom;
 pub(crate) use headroom::{arrivals_within, round_trip_of_pause};
 pub use host_list::HostList;
-pub use nic::{BaseRttCounts, Connections, NicSettings, Recovery, SlowReceivers, WindowCounts};
+pub use nic::{
+    BaseRttCounts, Connections, NicSettings, Recovery, SlowReceivers, TimeoutAction, WindowCounts,
+};
 pub use packet::{PacketSettings, TelemetrySettings};
 pub use priorities::{PfcSettings, PrioritySettings};
 pub use routing::{Balance, RoutingSettings};

@@ -42,6 +42,8 @@ pub struct NicSettings {
     pub reorder_window: Option<Duration>,
     /// How long a sender waits for an ACK before it goes back. The default is 4.096 µs × 2¹⁴.
     pub retransmit_timeout: Duration,
+    /// What a sender does when that time has passed.
+    pub timeout_action: TimeoutAction,
     /// How long a sender retries without progress before a message fails.
     pub give_up_after: Duration,
     /// What a slow receiver holds of one priority before it pauses its link.
@@ -65,6 +67,7 @@ impl Default for NicSettings {
             recovery: Recovery::GoBackN,
             reorder_window: None,
             retransmit_timeout: Duration::from_nanos(4096 << 14),
+            timeout_action: TimeoutAction::Resend,
             give_up_after: Duration::from_millis(1000),
             receive_buffer: Bytes(256 << 10),
             slow_receivers: Vec::new(),
@@ -90,6 +93,17 @@ pub enum Recovery {
     GoBackN,
     /// The receiver keeps what follows a gap, and the sender resends only what is missing.
     SelectiveRepeat,
+}
+
+/// What a sender does when its retransmission timer expires.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum TimeoutAction {
+    /// It resends everything that is not acknowledged, as in RoCEv2.
+    Resend,
+    /// It sends an empty packet behind its data, and resends only if the receiver then reports a
+    /// gap. The timeout may then be shorter than the time that packets wait in queues.
+    Probe,
 }
 
 /// What a window counts.

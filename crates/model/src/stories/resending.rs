@@ -3,9 +3,9 @@
 use super::stage::{SPAN, Stage, packet, pause, resume};
 use crate::fault::Change;
 use crate::ids::Priority;
-use crate::packet::{Frame, Kind, Packet};
+use crate::packet::{Frame, Kind, Packet, Probe};
 use crate::record::{Ending, Event};
-use crate::settings::{Balance, Recovery, Settings};
+use crate::settings::{Balance, Recovery, Settings, TimeoutAction};
 use crate::units::Duration;
 
 /// The base round trip is 10, the timeout 1,000, and it gives up after 3,500.
@@ -246,4 +246,59 @@ fn the_timeout_forgets_what_was_acknowledged_out_of_order() {
     assert_eq!(host.at(1012).said(0), "1000 data#0, 1001 data#1, 1002 data#2");
     // The receiver has forgotten it too, and the copy is lost.
     assert_eq!(host.hears(0, sack(1, 2, 1002)).at(1100).said(0), "1012 data#1");
+}
+
+/// The NAK that answers a probe.
+fn gap(next: u64, left: u32) -> Frame {
+    let mut nak = reply(Kind::Nak, next, left);
+    nak.annex.get_or_insert_default().probe = Some(Probe::Loss);
+    Frame::Packet(Box::new(nak))
+}
+
+#[test]
+fn a_sender_that_probes_resends_only_when_a_gap_is_reported_and_once_for_all_its_probes() {
+    let mut host = sender(&[(0, 2)], |it| {
+        it.nic.retransmit_timeout = Duration::from_micros(100);
+        it.nic.timeout_action = TimeoutAction::Probe;
+    });
+    host.at(10).packets(0);
+    let probes = host.at(350).packets(0);
+    assert_eq!(probes.len(), 3);
+    for (_, probe) in probes {
+        assert_eq!((probe.offset, probe.frame()), (SPAN * 2, host.fabric.data_header));
+    }
+    assert_eq!(host.hears(0, gap(1, 100)).at(360).said(0), "350 data#1");
+    assert_eq!(host.hears(0, gap(1, 200)).at(370).hears(0, gap(1, 300)).at(440).said(0), "");
+}
+
+#[test]
+fn where_a_probe_may_overtake_data_a_gap_must_last_before_it_counts() {
+    let mut host = sender(&[(0, 1)], |it| {
+        it.nic.retransmit_timeout = Duration::from_micros(100);
+        it.nic.timeout_action = TimeoutAction::Probe;
+        it.nic.recovery = Recovery::SelectiveRepeat;
+        it.routing.balance = Balance::Spray;
+    });
+    host.at(150).packets(0);
+    assert_eq!(host.hears(0, gap(0, 100)).at(199).said(0), "");
+    host.at(250).packets(0);
+    assert_eq!(host.hears(0, gap(0, 200)).at(260).said(0), "250 data#0");
+}
+
+#[test]
+fn a_sender_that_probes_waits_while_keepalives_are_answered_and_else_resends_and_gives_up() {
+    for is_answered in [true, false] {
+        let mut host = sender(&[(0, 1)], |it| it.nic.timeout_action = TimeoutAction::Probe);
+        let mut copies = 0;
+        for micros in (500..10_000).step_by(500) {
+            for (_, sent) in host.at(micros).packets(0) {
+                copies += u32::from(sent.probe().is_none());
+                if is_answered && sent.probe() == Some(Probe::Keepalive) {
+                    let answer = Packet { annex: sent.annex, ..reply(Kind::Ack, 0, 0) };
+                    host.hears(0, Frame::Packet(Box::new(answer)));
+                }
+            }
+        }
+        assert_eq!((copies == 1, endings(&host).is_empty()), (is_answered, is_answered));
+    }
 }
