@@ -176,7 +176,12 @@ fn status(nodes: &[NodeStatus], json: bool) -> Outcome {
             node.client.map_or("-".to_owned(), |address| address.to_string()),
             format!("{}/{}", node.neighbours_up, node.neighbours),
             format!("{}us", node.fabric_time_ns / 1000),
-            node.error.clone().unwrap_or_default(),
+            match node.awaited_backup {
+                Some(backup) => {
+                    format!("waits for node {backup}, which keeps a copy of its journal")
+                }
+                None => node.error.clone().unwrap_or_default(),
+            },
         ]
     }));
     say(table.trim_fmt())

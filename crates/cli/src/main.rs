@@ -37,6 +37,7 @@ fn main() -> ExitCode {
     let command = Args::parse().command;
     memory::give_children(match command {
         Command::Sweep(_) | Command::Cluster(cluster::Command::Worker(_)) => Pages::Huge,
+        Command::Live(_) => Pages::SmallAndShared,
         _ => Pages::Small,
     });
     let outcome = match command {

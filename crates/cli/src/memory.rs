@@ -24,6 +24,9 @@ pub enum Pages {
     Huge,
     /// There may be thousands, and most need less memory than one huge page holds.
     Small,
+    /// As `Small`, for the nodes of a live fabric. Their threads mostly wait for sockets, so an
+    /// arena and a cache for each thread would only take memory.
+    SmallAndShared,
 }
 
 /// It must be called before there is a second thread.
@@ -35,6 +38,9 @@ pub fn give_children(pages: Pages) {
         match pages {
             Pages::Huge => std::env::remove_var(OVERRIDE),
             Pages::Small => std::env::set_var(OVERRIDE, "thp:default"),
+            Pages::SmallAndShared => {
+                std::env::set_var(OVERRIDE, "thp:default,narenas:1,tcache:false")
+            }
         }
     }
 }

@@ -49,7 +49,14 @@ impl Launcher<'_> {
             waiting.retain(|&id| !self.status(id).is_ready());
             children.iter_mut().try_for_each(|(id, child)| self.check_alive(*id, child))?;
             let Some(&first) = waiting.first() else { return Ok(()) };
-            let NodeStatus { neighbours, neighbours_up, .. } = self.status(first);
+            let NodeStatus { neighbours, neighbours_up, awaited_backup, .. } = self.status(first);
+            if let Some(backup) = awaited_backup.filter(|_| neighbours_up == neighbours) {
+                ensure!(
+                    Instant::now() < deadline,
+                    "NIC {first} cannot catch up until node {backup} answers, which keeps a copy \
+                     of its journal. It keeps trying"
+                );
+            }
             ensure!(
                 Instant::now() < deadline,
                 "{} nodes still lack links; node {first} has reached {neighbours_up} of its \

@@ -30,16 +30,6 @@ pub(crate) enum Entry {
         peer: NodeId,
         is_up: bool,
     },
-    /// A record of a client's message. It is true of a journal that has got as far as `mark`.
-    Note {
-        mark: u64,
-        record: Record,
-    },
-    /// A life has gone on from a journal that ended at `mark`, so earlier notes beyond that are void.
-    Retraction {
-        at: Time,
-        mark: u64,
-    },
 }
 
 pub(crate) struct Diary {
@@ -58,22 +48,14 @@ struct Lengths {
 impl Entry {
     pub fn at(&self) -> Time {
         match *self {
-            Self::Record(Record { at, .. })
-            | Self::Note { record: Record { at, .. }, .. }
-            | Self::Link { at, .. }
-            | Self::Retraction { at, .. } => at,
+            Self::Record(Record { at, .. }) | Self::Link { at, .. } => at,
         }
     }
 
-    pub fn is_note_beyond(&self, last_mark: u64) -> bool {
-        matches!(*self, Self::Note { mark, .. } if mark > last_mark)
-    }
-
-    /// Whether others are about to learn of it: a delivery, the end of a message, or their undoing.
+    /// Whether others are about to learn of it: a delivery or the end of a message.
     fn must_last(&self) -> bool {
         match self {
             Self::Record(it) => matches!(it.event, Event::Delivered { .. } | Event::Ended { .. }),
-            Self::Note { .. } | Self::Retraction { .. } => true,
             Self::Link { .. } => false,
         }
     }
@@ -152,7 +134,7 @@ fn load(path: &Path) -> Result<(Vec<Entry>, u64)> {
     })
 }
 
-/// The entries of the pages that are whole, less those retracted, and where the pages end; or the
+/// The entries of the pages that are whole, and where the pages end; or the
 /// offset of the damage.
 fn parse(bytes: &[u8]) -> Result<(Vec<Entry>, u64), u64> {
     fn page(bytes: &[u8]) -> Option<(Vec<Entry>, &[u8])> {
@@ -168,12 +150,7 @@ fn parse(bytes: &[u8]) -> Result<(Vec<Entry>, u64), u64> {
     let synced = seal::read_number(bytes).ok_or(0_u64)?;
     let (mut entries, mut unread) = (Vec::new(), &bytes[NUMBER_BYTES..]);
     while let Some((more, rest)) = page(unread) {
-        for entry in more {
-            if let Entry::Retraction { mark, .. } = entry {
-                entries.retain(|earlier: &Entry| !earlier.is_note_beyond(mark));
-            }
-            entries.push(entry);
-        }
+        entries.extend(more);
         unread = rest;
     }
     let length = (bytes.len() - unread.len()) as u64;

@@ -1,4 +1,4 @@
-//! Makes an ordinary run folder of the nodes' diaries.
+//! Makes an ordinary run folder of the nodes' diaries and the hosts' journals.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -12,6 +12,7 @@ use fabric_model::workload::{Message, Workload};
 use fabric_model::{Experiment, Fabric, Node, Outbox};
 use fabric_records::{RunWriter, Summary};
 
+use crate::client_rows;
 use crate::diary::{Diary, Entry};
 use crate::folder::Folder;
 use crate::plan::{Origin, Plan};
@@ -32,6 +33,11 @@ pub fn gather(folder: &Folder, plan: &Plan) -> Result<PathBuf> {
         end = entries.iter().map(Entry::at).fold(end, Time::max);
         fabric.faults.extend(outages(node, &entries));
         records.extend(with_one_set_of_totals(node, entries, &plan.fabric));
+    }
+    let notes = client_rows::read(folder, plan).context("the record cannot be written")?;
+    end = notes.iter().map(|(_, note)| client_rows::time(note.at_ns)).fold(end, Time::max);
+    for (host, note) in &notes {
+        records.push(client_rows::record(*host, note, plan.client_tag, end)?);
     }
     records.extend(unconfirmed(&records, TagId(tags.len() as u32), end));
     tags.push(UNCONFIRMED.to_owned());
@@ -86,8 +92,8 @@ fn with_one_set_of_totals(node: NodeId, entries: Vec<Entry>, fabric: &Fabric) ->
     let mut blank = Outbox::default();
     Node::new(fabric, node, Workload::default()).finish(fabric, Time::ZERO, &mut blank);
     let written = entries.into_iter().filter_map(|entry| match entry {
-        Entry::Record(record) | Entry::Note { record, .. } => Some(record),
-        Entry::Link { .. } | Entry::Retraction { .. } => None,
+        Entry::Record(record) => Some(record),
+        Entry::Link { .. } => None,
     });
     let (mut records, mut totals) = (Vec::new(), BTreeMap::new());
     for record in blank.records.into_iter().chain(written) {
@@ -101,8 +107,8 @@ fn with_one_set_of_totals(node: NodeId, entries: Vec<Entry>, fabric: &Fabric) ->
     records
 }
 
-/// A row for each message that was delivered while its sender died or was shut down before it
-/// heard. Its size is not known. It started no sooner than the one before it.
+/// A row for each message that only its receiver wrote down: one of the scenario's load whose
+/// sender died before it heard, or a client's whose sender's journal is on another machine. Its size is not known. It started no sooner than the one before it.
 fn unconfirmed(records: &[Record], tag: TagId, end: Time) -> Vec<Record> {
     let (mut known, mut starts) = (BTreeSet::new(), BTreeMap::new());
     for record in records {

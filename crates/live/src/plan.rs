@@ -134,6 +134,11 @@ impl Plan {
         self.fabric.topology.nodes().filter(|&id| self.layout.is_here(id))
     }
 
+    /// The nodes that keep a copy of the journal of `id`. A switch has none.
+    pub(crate) fn backups_of(&self, id: NodeId) -> Vec<NodeId> {
+        crate::wiring::backups_of(&self.fabric, &self.layout.homes, id)
+    }
+
     pub(crate) fn kind(&self, id: NodeId) -> &'static str {
         if self.fabric.topology.is_host(id) { "host" } else { "switch" }
     }
@@ -209,7 +214,14 @@ impl Plan {
         let node = |id: NodeId| {
             let (link, client) = (self.layout.link_address(id), self.client_address(id));
             let machine = self.layout.homes[id.index()];
-            json!({"id": id, "kind": self.kind(id), "machine": machine, "link": link, "client": client})
+            json!({
+                "id": id,
+                "kind": self.kind(id),
+                "machine": machine,
+                "link": link,
+                "client": client,
+                "backups": self.backups_of(id),
+            })
         };
         let nodes: Vec<_> = self.fabric.topology.nodes().map(node).collect();
         let directory = json!({ "token": self.token, "nodes": nodes });

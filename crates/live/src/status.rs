@@ -22,8 +22,9 @@ pub(crate) struct Pulse {
     pub pid: u32,
     pub now: Time,
     pub neighbours_up: usize,
-    /// A host's leaf has vouched for its disk, or it is a switch; and some link is up.
+    /// Some link is up, and the node is either a switch or a NIC that has caught up.
     pub is_serving: bool,
+    pub awaited_backup: Option<NodeId>,
 }
 
 impl Pulse {
@@ -76,6 +77,8 @@ pub struct NodeStatus {
     pub neighbours_up: usize,
     /// Whether it carries traffic.
     pub is_serving: bool,
+    /// A backup that does not answer, if this NIC's clients must wait until one does.
+    pub awaited_backup: Option<NodeId>,
     /// Its clock, when last heard of.
     pub fabric_time_ns: u64,
     /// What its latest process complained of.
@@ -104,6 +107,7 @@ impl NodeStatus {
             neighbours: neighbours(&plan.fabric, id).len(),
             neighbours_up: current.neighbours_up,
             is_serving: current.is_serving,
+            awaited_backup: current.awaited_backup,
             fabric_time_ns: last.now.as_nanos(),
             error: (!complaint.is_empty()).then_some(complaint),
         }

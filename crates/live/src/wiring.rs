@@ -1,7 +1,9 @@
-//! Who talks to whom, which follows from the topology alone.
+//! Who talks to whom, which follows from the topology and the placement of nodes alone.
 
 use fabric_model::Fabric;
 use fabric_model::ids::NodeId;
+use fabric_model::random::mix;
+use fabric_model::topology::Tier;
 
 /// Every node that `id` has a cable to, once, in order.
 pub(crate) fn neighbours(fabric: &Fabric, id: NodeId) -> Vec<NodeId> {
@@ -15,4 +17,83 @@ pub(crate) fn neighbours(fabric: &Fabric, id: NodeId) -> Vec<NodeId> {
 pub(crate) fn witness_of(fabric: &Fabric, host: NodeId) -> Option<NodeId> {
     let uplink = fabric.topology.ports(host).first();
     uplink.filter(|_| fabric.topology.is_host(host)).map(|uplink| uplink.peer)
+}
+
+/// How many nodes keep a copy of each host's journal. One that answers is enough for a commit, but
+/// all must answer when the host and its leaf have both restarted. See journal/053.
+const BACKUPS: usize = 3;
+
+/// The nodes that keep a copy of the journal of `host`. `homes` gives each node's machine.
+///
+/// They are chosen to fail apart from the host and from its leaf: on other machines if there are
+/// any, then switches before hosts, then hosts of other racks before those of its own. The leaf
+/// itself is one only in a fabric that has too few other nodes.
+pub(crate) fn backups_of(fabric: &Fabric, homes: &[usize], host: NodeId) -> Vec<NodeId> {
+    let Some(leaf) = witness_of(fabric, host) else { return Vec::new() };
+    let topology = &fabric.topology;
+    let mut backups: Vec<NodeId> = Vec::new();
+    while backups.len() < BACKUPS {
+        let drawbacks = |&node: &NodeId| {
+            let shares_machine_with = |other: NodeId| homes[other.index()] == homes[node.index()];
+            let drawbacks = [
+                node == leaf,
+                shares_machine_with(host),
+                topology.is_host(node),
+                witness_of(fabric, node) == Some(leaf),
+                shares_machine_with(leaf),
+                backups.iter().any(|&other| shares_machine_with(other)),
+                // With another leaf among its backups, a rack carries on when every spine is down.
+                backups.is_empty() && topology.tier(node) != Tier::Leaf,
+            ];
+            // Rendezvous hashing spreads the hosts evenly over the nodes that are equally good.
+            (drawbacks, mix(u64::from(host.0) << 32 | u64::from(node.0)))
+        };
+        let candidates = topology.nodes().filter(|node| *node != host && !backups.contains(node));
+        let Some(best) = candidates.min_by_key(drawbacks) else { break };
+        backups.push(best);
+    }
+    backups
+}
+
+#[cfg(test)]
+mod tests {
+    use fabric_scenario::Request;
+
+    use super::*;
+    use crate::{Folder, Options, Plan, Spread};
+
+    fn plan(topology: &str, machines: u8) -> Plan {
+        let dir = tempfile::tempdir().unwrap();
+        let scenario = dir.path().join("scenario.toml");
+        std::fs::write(&scenario, format!("topology = {{ {topology} }}")).unwrap();
+        let machines = (1..=machines).map(|last| format!("127.0.0.{last}")).collect();
+        let options = Options {
+            request: Request { scenario: Some(scenario), ..Request::default() },
+            spread: Spread { machines, base_port: Some(10_000), ..Spread::default() },
+            ..Options::default()
+        };
+        Plan::make(&Folder::at(dir.path()).unwrap(), &options).unwrap()
+    }
+
+    #[test]
+    fn backups_are_switches_on_other_machines_and_never_the_hosts_own_leaf() {
+        let plan = plan("kind = 'clos', hosts_per_leaf = 8, leaves = 8, aggregation = 4", 4);
+        let (topology, homes) = (&plan.fabric.topology, &plan.layout.homes);
+        for host in topology.hosts() {
+            let backups = plan.backups_of(host);
+            assert_eq!(backups.len(), BACKUPS);
+            assert_eq!(topology.tier(backups[0]), Tier::Leaf);
+            for backup in backups {
+                assert!(!topology.is_host(backup) && homes[backup.index()] != homes[host.index()]);
+                assert_ne!(Some(backup), witness_of(&plan.fabric, host));
+            }
+        }
+    }
+
+    #[test]
+    fn in_a_star_other_hosts_are_backups_and_the_switch_only_if_they_are_too_few() {
+        let backups = plan("kind = 'star', hosts = 4", 1).backups_of(NodeId(0));
+        assert!(backups.len() == BACKUPS && !backups.contains(&NodeId(4)));
+        assert_eq!(plan("kind = 'star', hosts = 2", 1).backups_of(NodeId(0)), [1, 2].map(NodeId));
+    }
 }

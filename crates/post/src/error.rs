@@ -1,39 +1,41 @@
 //! Why an office cannot go on.
 
-use std::path::PathBuf;
+use std::io;
+use std::path::{Path, PathBuf};
 
-const REMEDY: &str = "Put this NIC's latest folder back and restart it. If that is lost, leave the \
-                      host down, so that messages for it fail, or bring up a new fabric";
+const REMEDY: &str = "Put back the latest folder of this NIC or of one of its backups, and restart \
+                      it. If all are lost, leave the host down, so that messages for it fail, or \
+                      bring up a new fabric";
 
 /// Why an office cannot go on. After one it does nothing more.
 #[derive(Debug, Clone, thiserror::Error)]
 pub enum Error {
     /// The disk is full or failing.
-    #[error("cannot keep the journal in {}: {problem}. Free or mend the disk, and restart this NIC", dir.display())]
+    #[error("cannot keep the journal {}: {problem}. Free or mend the disk, and restart this node", path.display())]
     Disk {
-        /// The journal's folder.
-        dir: PathBuf,
+        /// The journal's file.
+        path: PathBuf,
         /// What the system said.
         problem: String,
     },
     /// The journal is damaged in a way that no crash explains.
-    #[error("the journal in {} is corrupt at byte {offset}. {REMEDY}", dir.display())]
+    #[error("the journal {} is corrupt at byte {offset}", path.display())]
     Corrupt {
-        /// The journal's folder.
-        dir: PathBuf,
+        /// The journal's file.
+        path: PathBuf,
         /// Where the first bad frame starts.
         offset: usize,
     },
     /// The journal is not this host's.
-    #[error("the journal in {} belongs to another host or fabric. {REMEDY}", dir.display())]
+    #[error("the journal {} belongs to another host, fabric or version. Move it away, and restart this node", path.display())]
     Foreign {
-        /// The journal's folder.
-        dir: PathBuf,
+        /// The journal's file.
+        path: PathBuf,
     },
-    /// The journal lacks something that others were told.
+    /// No copy of the journal has all that others were told.
     #[error(
-        "this NIC has an old or empty disk: {evidence}. It refuses to run, since it could deliver \
-         a message twice. {REMEDY}"
+        "this NIC has an old or empty disk, and every copy of what it has forgotten is lost too: \
+         {evidence}. It refuses to run, since it could lose a message or deliver one twice. {REMEDY}"
     )]
     Behind {
         /// Who knows better, and what.
@@ -42,4 +44,10 @@ pub enum Error {
     /// Clients cannot be served.
     #[error("cannot serve clients: {0}")]
     Listener(String),
+}
+
+impl Error {
+    pub(crate) fn disk(path: &Path, error: &io::Error) -> Self {
+        Self::Disk { path: path.to_owned(), problem: error.to_string() }
+    }
 }

@@ -5,7 +5,7 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-const HEADER_BYTES: usize = 12;
+pub const HEADER_BYTES: usize = 12;
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     let mut frame = postcard::to_extend(value, vec![0; HEADER_BYTES]).expect("it is plain data");

@@ -2,7 +2,9 @@
 
 use std::io::{self, BufRead, Write};
 
+use crate::Office;
 pub use crate::clerk::{Clerk, Effect};
+use crate::journal::{Journal, Owner};
 pub use crate::ledger::Ledger;
 use crate::protocol::{Reply, Request};
 
@@ -23,5 +25,6 @@ pub fn read_reply(from: &mut impl BufRead) -> io::Result<Reply> {
 }
 
 pub fn open_journal(config: &crate::Config) -> Result<Ledger, crate::Error> {
-    crate::journal::Journal::open(config).map(|(_, ledger, _)| ledger)
+    let owner = Owner::new(config.fabric_id, config.host);
+    Journal::open(&Office::journal_path(&config.dir), owner).map(|(_, ledger)| ledger)
 }

@@ -27,6 +27,11 @@ pub(crate) const STREAM_BYTES: usize = 16 * MIB;
 pub(crate) const OUTBOX_BYTES: usize = 128 * MIB;
 /// What a host holds that its clients have not acknowledged.
 pub(crate) const INBOX_BYTES: usize = 128 * MIB;
+/// What is queued for a backup that is slow. Beyond this it is sent a snapshot instead.
+pub(crate) const BACKLOG_BYTES: usize = 128 * MIB;
+/// How long data for a backup may go unacknowledged by TCP before the connection is given up.
+#[cfg(target_os = "linux")]
+pub(crate) const UNACKNOWLEDGED: Duration = Duration::from_secs(5);
 /// What is read from a client, or fetched for it, ahead of need.
 pub(crate) const CLIENT_BUFFER_BYTES: usize = MIB;
 /// How many replies a client may leave unread before its requests wait.

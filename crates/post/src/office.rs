@@ -1,63 +1,77 @@
-//! The clerk, its journal and its clients, as the NIC's event loop sees them.
+//! The clerk, its journal, its backups and its clients, as the NIC's event loop sees them.
 
 use std::net::TcpListener;
+use std::path::{Path, PathBuf};
 
 use crate::clerk::{Clerk, Effect};
-use crate::journal::Journal;
+use crate::journal::{Journal, Owner};
+use crate::replication::{Dialer, Link};
 use crate::server::Server;
-use crate::{Config, Error, LastCommit, Note, Parcel};
+use crate::{Config, Error, Parcel, Progress, Witnessed};
 
 /// A host's post office. No call blocks for longer than a write and its fsync.
 pub struct Office {
     clerk: Clerk,
     server: Server,
     journal: Journal,
-    /// The ledger's mark at the last commit.
-    mark: u64,
+    /// One for each backup, in the order of the configuration.
+    links: Vec<Link>,
     /// Parcels since the last poll, with their sources.
     arrivals: Vec<(u32, Vec<u8>)>,
     polls: u64,
     /// After a failed write the ledger is ahead of the disk, and nothing more may be let out.
     failure: Option<Error>,
-    last_commit: LastCommit,
 }
 
 impl Office {
-    /// Opens or creates the journal. Serves clients on `listener` with threads of its own.
-    pub fn open(config: Config, listener: TcpListener) -> Result<Self, Error> {
-        let (journal, ledger, last_commit) = Journal::open(&config)?;
+    /// Opens or creates the journal. Serves clients on `listener`, and reaches its backups through
+    /// `dialer`, with threads of its own.
+    pub fn open(config: Config, listener: TcpListener, dialer: &Dialer) -> Result<Self, Error> {
+        let owner = Owner::new(config.fabric_id, config.host);
+        let (journal, ledger) =
+            Journal::open_or_set_aside(&Self::journal_path(&config.dir), owner)?;
         let server = Server::start(config.host, config.token.clone(), listener)
             .map_err(|error| Error::Listener(error.to_string()))?;
-        let (mark, clerk) = (ledger.mark, Clerk::new(config, ledger));
-        Ok(Self {
-            clerk,
-            server,
-            journal,
-            mark,
-            arrivals: Vec::new(),
-            polls: 0,
-            failure: None,
-            last_commit,
-        })
+        let links = config.backups.iter().map(|&id| Link::new(id, dialer.clone())).collect();
+        let clerk = Clerk::new(config, ledger);
+        Ok(Self { clerk, server, journal, links, arrivals: Vec::new(), polls: 0, failure: None })
     }
 
-    /// The last commit before it was opened. A crash may have come between that commit and its
-    /// notes' being written down.
-    pub fn last_commit(&self) -> &LastCommit {
-        &self.last_commit
+    /// The file in which a NIC whose folder is `dir` keeps its own journal.
+    pub fn journal_path(dir: &Path) -> PathBuf {
+        dir.join("journal")
     }
 
-    /// How far the fsynced journal has got. It only grows, though not in even steps. The NIC sends
-    /// it to its leaf switch, which fsyncs it and echoes it.
-    pub fn mark(&self) -> u64 {
-        self.mark
+    /// What was wrong with the journal, if it was corrupt and has been set aside.
+    pub fn damage(&self) -> Option<&Error> {
+        self.journal.damage.as_ref()
     }
 
-    /// The leaf's word on the highest mark that it holds for this host. The office does nothing
-    /// before the first, fails if its journal is behind, and lets no promise out until the mark
-    /// that covers it has been witnessed.
-    pub fn witnessed(&mut self, mark: u64) -> Result<(), Error> {
-        self.unless_failed(|office| office.clerk.handle_witness(mark))
+    /// The latest fabric time in the journal.
+    pub fn latest_ns(&self) -> u64 {
+        self.clerk.ledger().latest_ns
+    }
+
+    /// How far the journal is fsynced both here and at a backup. The NIC reports this to its leaf
+    /// switch, which fsyncs it and echoes it. There is none until the office has caught up.
+    pub fn replicated(&self) -> Option<Progress> {
+        self.clerk.replicated()
+    }
+
+    /// Whether the journal is known to hold all that this host has ever confirmed.
+    pub fn has_caught_up(&self) -> bool {
+        self.clerk.has_caught_up()
+    }
+
+    /// A backup that does not answer, if the office can get no further without one that does.
+    pub fn awaited_backup(&self) -> Option<u32> {
+        self.clerk.awaited_backup()
+    }
+
+    /// The leaf's word on how far this host has got. The office answers nobody before the first,
+    /// and lets no promise out until the mark that covers it has been witnessed.
+    pub fn witnessed(&mut self, witnessed: Witnessed) -> Result<(), Error> {
+        self.unless_failed(|office| office.clerk.handle_witness(witnessed))
     }
 
     /// A parcel has arrived whole.
@@ -76,30 +90,34 @@ impl Office {
         self.clerk.handle_sent(ticket, now_ns, is_acked);
     }
 
-    /// Takes in clients' requests, commits with one fsync, and returns what to send and to write
-    /// down. Call it after any other method, and as often as clients should be served.
-    pub fn poll(&mut self, now_ns: u64) -> Result<(Vec<Parcel>, Vec<Note>), Error> {
-        let effects = self.unless_failed(|office| office.do_round(now_ns))?;
-        let (mut parcels, mut notes) = (Vec::new(), Vec::new());
-        for effect in effects {
+    /// Takes in clients' requests and backups' answers, commits with one fsync, and returns what to
+    /// send. Call it after any other method, and as often as clients should be served.
+    pub fn poll(&mut self, now_ns: u64) -> Result<Vec<Parcel>, Error> {
+        let mut parcels = Vec::new();
+        for effect in self.unless_failed(|office| office.do_round(now_ns))? {
             match effect {
                 Effect::Parcel(parcel) => parcels.push(parcel),
-                Effect::Note(note) => notes.push(note),
                 Effect::Reply(client, reply) => self.server.reply(client, reply),
+                Effect::AskBackup(index, request) => self.links[index].request(request),
             }
         }
-        Ok((parcels, notes))
+        if self.clerk.is_unused() {
+            self.links.iter_mut().for_each(Link::close);
+        }
+        Ok(parcels)
     }
 
     fn do_round(&mut self, now_ns: u64) -> Result<Vec<Effect>, Error> {
+        for (index, link) in self.links.iter_mut().enumerate() {
+            link.report(index, &mut self.clerk);
+        }
         for (src, bytes) in self.arrivals.drain(..) {
-            self.clerk.handle_parcel(src, &bytes);
+            self.clerk.handle_parcel(src, &bytes, now_ns);
         }
         self.polls += 1;
         self.server.brief(&mut self.clerk, now_ns, self.polls);
-        let entries = self.clerk.decide(now_ns);
-        self.journal.commit(now_ns, &entries, self.clerk.ledger())?;
-        self.mark = self.clerk.ledger().mark;
+        let entries = self.clerk.decide(now_ns)?;
+        self.journal.commit(&entries, self.clerk.ledger())?;
         self.clerk.release()
     }
 

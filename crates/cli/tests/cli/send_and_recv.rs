@@ -1,5 +1,6 @@
 //! `send` and `recv`, against offices that run in this process.
 
+#[expect(dead_code, reason = "these tests do nothing to backups")]
 #[path = "../../../post/tests/sockets/harness.rs"]
 mod offices;
 

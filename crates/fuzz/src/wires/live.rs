@@ -32,7 +32,7 @@ const SCENARIO: &str = "
 const BASE_PORT: u16 = 9000;
 const SWITCH: u16 = 2;
 const TURN: Duration = Duration::from_millis(100);
-const KEPT: [&str; 9] = [
+const KEPT: [&str; 10] = [
     "plan",
     "origin",
     "workloads",
@@ -42,6 +42,7 @@ const KEPT: [&str; 9] = [
     "nodes/2/marks",
     "nodes/0/pulse",
     "nodes/0/journal",
+    "nodes/1/backup-0",
 ];
 
 /// A loopback address that nobody else uses.
@@ -135,6 +136,8 @@ fn send(machine: Ipv4Addr) -> TcpStream {
 
 /// A node may end with an error, as one does that is told that its disk is old.
 fn take_turns(nodes: &mut Vec<Process<'_>>) {
+    // Replication runs on threads, which need a little real time.
+    std::thread::sleep(Duration::from_micros(200));
     nodes.retain_mut(|node| node.hurry(TURN, &mut [0; 1 << 14]).is_ok());
 }
 
@@ -145,6 +148,9 @@ fn live(dir: &Path, client_at: Option<Ipv4Addr>) {
     let open = |id| Process::open(&folder, &plan, NodeId(id)).ok();
     let mut nodes: Vec<_> = (0..3).filter_map(open).collect();
     let _client = client_at.map(send);
+    while client_at.is_some() && !dir.join("nodes/0/backup-1").exists() {
+        take_turns(&mut nodes);
+    }
     (0..if client_at.is_some() { 48 } else { 12 }).for_each(|_| take_turns(&mut nodes));
     nodes.into_iter().for_each(|node| _ = node.finish());
     status(&folder, &plan);

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use fabric_post::fuzzing::{Clerk, Effect, Ledger, open_journal};
 use fabric_post::protocol::{Outgoing, Reply, Request};
-use fabric_post::{Config, Error};
+use fabric_post::{Config, Error, Witnessed};
 
 use super::forger::{Forger, forgers, seeds};
 use crate::Target;
@@ -24,6 +24,8 @@ pub fn config(host: u32, dir: &Path) -> Config {
         dir: dir.to_owned(),
         host,
         hosts: vec![0, 1, 2],
+        backups: Vec::new(),
+        leaf: None,
         fabric_id: 7,
         resend_after_ns: 3 * ROUND_NS,
         give_up_after_ns: 8 * ROUND_NS,
@@ -43,7 +45,16 @@ pub struct Pair {
 impl Pair {
     pub fn new(forgers: Vec<Forger>) -> Self {
         let clerks = [0, 1].map(|host| Clerk::new(config(host, "".as_ref()), Ledger::default()));
-        Self { clerks, now_ns: 0, forgers, commits: Vec::new() }
+        let mut pair = Self { clerks, now_ns: 0, forgers, commits: Vec::new() };
+        // An office starts to serve a few rounds after it is first asked for something.
+        for clerk in &mut pair.clerks {
+            clerk.handle_request(0, &Request::Receive { after: None }, 0);
+        }
+        for _ in 0..3 {
+            pair.take_turns().expect("nothing has been forged yet");
+        }
+        pair.now_ns = 0;
+        pair
     }
 
     /// Gives what the clients are told, or why an office refuses to go on.
@@ -52,18 +63,21 @@ impl Pair {
         let (now_ns, mut replies) = (self.now_ns, Vec::new());
         for host in 0..2 {
             let clerk = &mut self.clerks[host];
-            let entries = clerk.decide(now_ns);
+            let entries = clerk.decide(now_ns)?;
             if host == 0 {
-                self.commits.push(postcard::to_stdvec(&(now_ns, entries)).unwrap());
+                self.commits.push(postcard::to_stdvec(&entries).unwrap());
             }
-            clerk.handle_witness(clerk.ledger().mark)?;
+            clerk.handle_witness(Witnessed {
+                progress: clerk.ledger().progress(),
+                is_current: true,
+            })?;
             for effect in clerk.release()? {
                 match effect {
                     Effect::Parcel(parcel) => {
                         let forged =
                             frame(&self.forgers[host].forge(&parcel.bytes[HEADER_BYTES..]));
                         if let Some(receiver) = self.clerks.get_mut(parcel.dst as usize) {
-                            receiver.handle_parcel(host as u32, &forged);
+                            receiver.handle_parcel(host as u32, &forged, now_ns);
                         }
                         self.clerks[host].handle_sent(parcel.ticket, now_ns, parcel.dst < 2);
                     }
@@ -71,7 +85,7 @@ impl Pair {
                         self.clerks[host].handle_written(client, 1, reply.payload().len());
                         replies.push(reply);
                     }
-                    Effect::Note(_) => {}
+                    Effect::AskBackup(..) => unreachable!("they have no backups"),
                 }
             }
         }
@@ -114,7 +128,7 @@ fn journal(input: &[u8]) {
     (0..rounds % ROUNDS as usize).for_each(|_| drop(pair.chatter()));
     // What the other host sent last must be committed first.
     drop(pair.clerks[0].decide(pair.now_ns));
-    let snapshot = postcard::to_stdvec(&((2_u32, 7_u128, 0_u32), pair.clerks[0].ledger())).unwrap();
+    let snapshot = postcard::to_stdvec(&((3_u32, 7_u128, 0_u32), pair.clerks[0].ledger())).unwrap();
     pair.commits.clear();
     (0..ROUNDS / 2).for_each(|_| drop(pair.chatter()));
     let mut file = frame(&forgers[0].forge(&snapshot));

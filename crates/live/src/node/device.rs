@@ -18,6 +18,8 @@ pub(super) struct Device<'a> {
     node: Node,
     /// For each neighbour, whether the model and the diary take its cables to be up.
     cables_up: Vec<bool>,
+    /// Whether it joined a fabric that was already under way.
+    pub has_restarted: bool,
     pub out: Outbox,
 }
 
@@ -40,7 +42,8 @@ impl<'a> Device<'a> {
             )
         };
         let cables_up = vec![is_first; links.neighbours.len()];
-        let mut device = Self { fabric, node, cables_up, out: Outbox::default() };
+        let mut device =
+            Self { fabric, node, cables_up, has_restarted: !is_first, out: Outbox::default() };
         if !is_first {
             for neighbour in &links.neighbours {
                 device.switch(neighbour, Time::ZERO, false);

@@ -1,15 +1,17 @@
 //! A node's connections to all its neighbours: making them, hearing them and giving up on them.
 
 use std::io;
+use std::net::TcpStream;
 use std::time::Duration as WallTime;
 
 use anyhow::Result;
 use fabric_model::ids::NodeId;
 use fabric_model::units::{Duration, Time};
+use fabric_post::{Progress, Witnessed};
 use rustix::event::{Timespec, poll};
 
 use super::credentials::Key;
-use super::lobby::{Guest, Lobby};
+use super::lobby::{Guest, Lobby, Purpose};
 use super::neighbour::{Neighbour, Stage};
 use super::wire::{Message, Socket, violation};
 use crate::plan::Plan;
@@ -25,8 +27,8 @@ const LONGEST_CHASE: WallTime = WallTime::from_secs(4);
 /// What neighbours have said that is not about frames or time. Each comes with who said it.
 pub(super) enum News {
     Joined,
-    Mark(u64),
-    Witnessed(u64),
+    Progress(Progress),
+    Witnessed(Witnessed),
 }
 
 pub(super) struct Links<'a> {
@@ -43,12 +45,14 @@ pub(super) struct Links<'a> {
     /// What the neighbours were last told that our clock says, and when.
     told: (Time, WallTime),
     pub news: Vec<(NodeId, News)>,
+    /// Connections from NICs that want this node to keep a copy of their journals.
+    pub replication_calls: Vec<(NodeId, TcpStream)>,
 }
 
 impl<'a> Links<'a> {
     pub fn open(plan: &'a Plan, node: NodeId, now: Time) -> Result<Self> {
         let (key, peers) = (Key::of(plan), neighbours(&plan.fabric, node));
-        let callers = peers.iter().copied().filter(|&peer| peer < node).collect();
+        let callers = peers.iter().filter(|&&peer| peer < node).count();
         let address = plan.layout.listening_address(plan.layout.link_address(node));
         Ok(Self {
             plan,
@@ -60,6 +64,7 @@ impl<'a> Links<'a> {
             awake: WallTime::ZERO,
             told: (now, WallTime::ZERO),
             news: Vec::new(),
+            replication_calls: Vec::new(),
         })
     }
 
@@ -94,8 +99,11 @@ impl<'a> Links<'a> {
             }
         }
         if ready[places.len()..].contains(&true) {
-            for guest in self.lobby.serve(scratch, self.awake) {
-                self.welcome(guest, now);
+            for Guest { id, socket, purpose } in self.lobby.serve(scratch, self.awake) {
+                match purpose {
+                    Purpose::Join { earliest } => self.welcome(id, socket, earliest, now),
+                    Purpose::Replicate => self.replication_calls.push((id, socket.into_stream())),
+                }
             }
         }
         Ok(())
@@ -175,8 +183,8 @@ impl<'a> Links<'a> {
                     self.neighbours[place].hear_clock(clock, now)?;
                     self.frontier = self.frontier.max(frontier);
                 }
-                Message::Mark(mark) => self.news.push((peer, News::Mark(mark))),
-                Message::Witnessed(mark) => self.news.push((peer, News::Witnessed(mark))),
+                Message::Progress(progress) => self.news.push((peer, News::Progress(progress))),
+                Message::Witnessed(known) => self.news.push((peer, News::Witnessed(known))),
                 _ => return Err(violation("a message is out of place")),
             }
         }
@@ -205,7 +213,7 @@ impl<'a> Links<'a> {
         Ok(())
     }
 
-    fn welcome(&mut self, Guest { id, mut socket, earliest }: Guest, now: Time) {
+    fn welcome(&mut self, id: NodeId, mut socket: Socket, earliest: Time, now: Time) {
         let Some(place) = self.place_of(id).filter(|_| self.is_plausible(earliest)) else { return };
         // It would not have called if the old connection still worked.
         self.neighbours[place].hang_up();

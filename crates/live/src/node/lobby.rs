@@ -1,4 +1,4 @@
-//! The listener, and callers who have yet to prove that they are neighbours.
+//! The listener, and callers who have yet to prove that they belong to the fabric.
 
 use std::collections::VecDeque;
 use std::io;
@@ -21,8 +21,8 @@ const TIME_TO_BIND: WallTime = WallTime::from_secs(2);
 pub(super) struct Lobby {
     node: NodeId,
     key: Key,
-    /// The neighbours that dial us, in order.
-    expected: Vec<NodeId>,
+    /// How many neighbours dial us.
+    expected: usize,
     listener: TcpListener,
     callers: VecDeque<Caller>,
 }
@@ -33,11 +33,18 @@ struct Caller {
     claim: Option<(NodeId, Proof)>,
 }
 
-/// A neighbour that has proved itself, and offers to join at `earliest` or later.
+/// A node that has proved itself.
 pub(super) struct Guest {
     pub id: NodeId,
     pub socket: Socket,
-    pub earliest: Time,
+    pub purpose: Purpose,
+}
+
+pub(super) enum Purpose {
+    /// It is a neighbour, and offers to join at this time or later.
+    Join { earliest: Time },
+    /// It is a NIC, and this node is one of its backups.
+    Replicate,
 }
 
 pub(super) fn listen(address: SocketAddr) -> Result<TcpListener> {
@@ -53,12 +60,7 @@ pub(super) fn listen(address: SocketAddr) -> Result<TcpListener> {
 }
 
 impl Lobby {
-    pub fn open(
-        address: SocketAddr,
-        node: NodeId,
-        key: Key,
-        expected: Vec<NodeId>,
-    ) -> Result<Self> {
+    pub fn open(address: SocketAddr, node: NodeId, key: Key, expected: usize) -> Result<Self> {
         let listener = listen(address)?;
         listener.set_nonblocking(true)?;
         Ok(Self { node, key, expected, listener, callers: VecDeque::new() })
@@ -71,15 +73,15 @@ impl Lobby {
 
     /// Lets callers in and hears them. Any that is slow or talks nonsense is shown out.
     pub fn serve(&mut self, scratch: &mut [u8], awake: WallTime) -> Vec<Guest> {
-        let room = self.expected.len() + STRANGERS;
+        let room = self.expected + STRANGERS;
         let incoming = self.listener.incoming().take(STRANGERS).map_while(Result::ok);
         let sockets = incoming.filter_map(|stream| Socket::new(stream, awake).ok());
         self.callers.extend(sockets.map(|socket| Caller { socket, claim: None }));
         let mut guests = Vec::new();
         for mut caller in std::mem::take(&mut self.callers) {
             match self.interview(&mut caller, scratch, awake) {
-                Ok(Some((id, earliest))) => {
-                    guests.push(Guest { id, socket: caller.socket, earliest })
+                Ok(Some((id, purpose))) => {
+                    guests.push(Guest { id, socket: caller.socket, purpose })
                 }
                 Ok(None) => self.callers.push_back(caller),
                 Err(_) => {}
@@ -99,22 +101,28 @@ impl Lobby {
         Caller { socket, claim }: &mut Caller,
         scratch: &mut [u8],
         awake: WallTime,
-    ) -> io::Result<Option<(NodeId, Time)>> {
+    ) -> io::Result<Option<(NodeId, Purpose)>> {
         socket.fill(scratch, awake)?;
         while let Some(message) = socket.take()? {
             match (message, *claim) {
                 (Message::Hello { from, nonce, knock }, None)
-                    if self.expected.contains(&from)
-                        && knock == self.key.knock(from, self.node, nonce) =>
+                    if knock == self.key.knock(from, self.node, nonce) =>
                 {
                     let nonces = [nonce, crate::random()];
                     let proof = self.key.proof(self.node, from, nonces);
                     socket.put(&Message::Challenge { nonce: nonces[1], proof });
                     *claim = Some((from, self.key.proof(from, self.node, nonces)));
                 }
-                (Message::Join { proof, earliest }, Some((id, wanted))) if proof == wanted => {
+                (Message::Join { proof, earliest }, Some((id, wanted)))
+                    if proof == wanted && id < self.node =>
+                {
                     (socket.is_trusted, socket.heard_at) = (true, awake);
-                    return Ok(Some((id, earliest)));
+                    return Ok(Some((id, Purpose::Join { earliest })));
+                }
+                (Message::Replicate { proof }, Some((id, wanted))) if proof == wanted => {
+                    socket.put(&Message::Replicate { proof });
+                    socket.flush()?;
+                    return Ok(Some((id, Purpose::Replicate)));
                 }
                 _ => return Err(violation("it is no neighbour")),
             }

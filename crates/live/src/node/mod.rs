@@ -6,8 +6,10 @@
 //! hangs up or falls silent is no longer waited for, and its cables are cut (`links`, `device`).
 //!
 //! A caller waits in the `lobby` until it has shown its `credentials`. A host also has a post office
-//! for its clients, which meets its NIC at the `counter`. Its leaf is the `witness` of its disk.
+//! for its clients, which meets its NIC at the `counter`. Its leaf is the `witness` of its disk,
+//! and a few other nodes are its `backups`.
 
+mod backups;
 mod counter;
 mod credentials;
 mod device;
@@ -29,11 +31,13 @@ use fabric_model::ids::NodeId;
 use fabric_model::parcel::Parcel;
 use fabric_model::record::{Event, Record};
 use fabric_model::units::Time;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::diary::{Diary, Entry};
 use crate::folder::{Folder, sync_names};
 use crate::plan::Plan;
 use crate::status::Pulse;
+use backups::Backups;
 use counter::Counter;
 use device::Device;
 use links::{Links, News};
@@ -59,6 +63,7 @@ pub struct Process<'a> {
     links: Links<'a>,
     pacer: Pacer,
     witness: Witness,
+    backups: Backups<'a>,
     counter: Option<Counter>,
     diary: Diary,
     pulse: (File, Pulse, Instant),
@@ -68,6 +73,9 @@ pub struct Process<'a> {
 pub fn serve(folder: &Folder, id: NodeId, should_stop: &AtomicBool) -> Result<()> {
     // It must outlive the terminal that started it. One that is run by hand cannot, and need not.
     _ = rustix::process::setsid();
+    // A backup holds a few files open for each host that it serves.
+    let open_files = getrlimit(Resource::Nofile);
+    _ = setrlimit(Resource::Nofile, Rlimit { current: open_files.maximum, ..open_files });
     let plan = Plan::read(folder)?;
     let _claim = folder.claim(plan.local_node(id.0)?)?;
     let mut process = Process::open(folder, &plan, id)?;
@@ -92,12 +100,12 @@ impl<'a> Process<'a> {
     pub fn open(folder: &'a Folder, plan: &'a Plan, id: NodeId) -> Result<Self> {
         let dir = folder.node(id);
         std::fs::create_dir_all(&dir)?;
-        let (mut diary, mut entries) = Diary::open(&dir)?;
+        let (diary, entries) = Diary::open(&dir)?;
         let is_host = plan.fabric.topology.is_host(id);
-        let mut counter = is_host.then(|| Counter::open(&dir, plan, id)).transpose()?;
-        counter.iter_mut().try_for_each(|it| it.complete(&mut diary, &mut entries))?;
+        let counter = is_host.then(|| Counter::open(&dir, plan, id)).transpose()?;
         let last_pulse = Pulse::read(folder, id).unwrap_or_default().now;
-        let after_last_entry = match entries.iter().map(Entry::at).max().unwrap_or_default() {
+        let times = entries.iter().map(Entry::at).chain(counter.as_ref().map(Counter::latest_time));
+        let after_last_entry = match times.max().unwrap_or_default() {
             Time::ZERO => Time::ZERO,
             time => time.next_multiple(plan.timing.step),
         };
@@ -111,6 +119,7 @@ impl<'a> Process<'a> {
             links: Links::open(plan, id, now)?,
             pacer: Pacer::new(plan.timing, now),
             witness: Witness::open(&dir, &plan.fabric, id)?,
+            backups: Backups::new(&dir, plan, id),
             counter,
             diary,
             pulse: (Pulse::file(folder, id)?, Pulse::default(), Instant::now()),
@@ -141,13 +150,16 @@ impl<'a> Process<'a> {
         self.pacer.earn(passed, self.now, self.links.frontier);
         for (peer, news) in std::mem::take(&mut self.links.news) {
             match news {
-                News::Joined => self.witness.hear(peer, 0),
-                News::Mark(mark) => self.witness.hear(peer, mark),
+                News::Joined => self.witness.hear(peer, None),
+                News::Progress(progress) => self.witness.hear(peer, Some(progress)),
                 News::Witnessed(_) => {}
             }
-            self.counter.iter_mut().try_for_each(|it| it.hear(peer, &news, &mut self.diary))?;
+            self.counter.iter_mut().try_for_each(|it| it.hear(peer, &news))?;
         }
         self.witness.answer(&mut self.links)?;
+        for (host, socket) in self.links.replication_calls.drain(..) {
+            self.backups.serve(host, socket);
+        }
         if let Some(birth) = self.birth().filter(|_| self.device.is_none()) {
             self.now = birth;
             let place = (self.folder, &self.plan.fabric);
@@ -161,7 +173,7 @@ impl<'a> Process<'a> {
                 self.now = until;
             }
             if let Some(counter) = &mut self.counter {
-                counter.serve(self.now, device, &mut self.links, &mut self.diary)?;
+                counter.serve(self.now, device, &mut self.links)?;
             }
             write_down(&mut device.out, &mut self.diary)?;
             device.send(&mut self.links);
@@ -196,9 +208,13 @@ impl<'a> Process<'a> {
     /// Writes its pulse, if that is due or there is news.
     fn beat(&mut self, is_last: bool) -> Result<()> {
         let neighbours_up = self.links.joinings().count();
-        let is_vouched_for = self.counter.as_ref().is_none_or(Counter::is_vouched_for);
-        let is_serving = neighbours_up > 0 && is_vouched_for;
-        let pulse = Pulse { pid: std::process::id(), now: self.now, neighbours_up, is_serving };
+        let pulse = Pulse {
+            pid: std::process::id(),
+            now: self.now,
+            neighbours_up,
+            is_serving: neighbours_up > 0 && self.counter.as_ref().is_none_or(Counter::is_serving),
+            awaited_backup: self.counter.as_ref().and_then(Counter::awaited_backup),
+        };
         let (file, last, written_at) = &mut self.pulse;
         let has_news = Pulse { now: self.now, ..*last } != pulse;
         if has_news || is_last || (pulse != *last && written_at.elapsed() >= PULSE_PERIOD) {

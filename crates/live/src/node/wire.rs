@@ -7,6 +7,7 @@ use std::time::Duration as WallTime;
 use fabric_model::ids::NodeId;
 use fabric_model::packet::Arrival;
 use fabric_model::units::Time;
+use fabric_post::{Progress, Witnessed};
 use rustix::event::{PollFd, PollFlags};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
@@ -43,10 +44,15 @@ pub(super) enum Message {
         now: Time,
         frontier: Time,
     },
-    /// How far a host's journal has got.
-    Mark(u64),
-    /// The highest mark that the sender has on its disk for this host.
-    Witnessed(u64),
+    /// How far a host's journal has been replicated.
+    Progress(Progress),
+    /// What the sender has on its disk for this host.
+    Witnessed(Witnessed),
+    /// Takes the place of `Join` when a NIC calls one of its backups. The backup echoes it, and
+    /// from then on the connection carries the replication protocol of `fabric_post`.
+    Replicate {
+        proof: Proof,
+    },
 }
 
 pub(super) struct Socket {
@@ -80,6 +86,11 @@ impl Socket {
             Err(error) if Errno::from_io_error(&error) != Some(Errno::INPROGRESS) => Err(error),
             _ => Self::new(socket.into(), awake),
         }
+    }
+
+    /// Gives up the connection, for another protocol. Nothing may be left to read or to send.
+    pub fn into_stream(self) -> TcpStream {
+        self.stream
     }
 
     pub fn interest(&self) -> PollFd<'_> {

@@ -1,6 +1,7 @@
 //! A leaf's memory of how far each of its hosts' journals has got.
 //!
-//! A host cannot tell by itself that its disk has been wiped or put back to an older state.
+//! A host cannot tell by itself that its disk has been wiped or put back to an older state. The
+//! leaf's mark tells it how far a backup's copy must reach, and exposes the loss of every copy.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -9,6 +10,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use fabric_model::Fabric;
 use fabric_model::ids::NodeId;
+use fabric_post::{Progress, Witnessed};
 
 use super::links::Links;
 use super::wire::Message;
@@ -16,9 +18,9 @@ use crate::wiring::{neighbours, witness_of};
 use crate::{folder, seal};
 
 pub(super) struct Witness {
-    /// A sealed number for each host, in order.
+    /// Two sealed numbers for each host, in order: its mark and its epoch.
     file: File,
-    marks: BTreeMap<NodeId, u64>,
+    marks: BTreeMap<NodeId, Witnessed>,
     /// The hosts that are to be told their marks.
     owed: BTreeSet<NodeId>,
     is_saved: bool,
@@ -34,30 +36,38 @@ impl Witness {
         let mut marks = BTreeMap::new();
         for host in hosts {
             // A switch may lose its disk, so it may lose a part of it too.
-            let mark = saved.next().unwrap_or(Some(0)).unwrap_or_else(|| {
-                crate::log(format_args!(
-                    "The mark of host {host} was corrupt, so its disk is taken on trust."
-                ));
-                0
-            });
-            marks.insert(host, mark);
+            let progress = match [(); 2].map(|()| saved.next().unwrap_or(Some(0))) {
+                [Some(mark), Some(epoch)] => Progress { epoch, mark },
+                _ => {
+                    crate::log(format_args!(
+                        "The mark of host {host} was corrupt, so only its backups can vouch for \
+                         its disk."
+                    ));
+                    Progress::default()
+                }
+            };
+            marks.insert(host, Witnessed { progress, is_current: false });
         }
         // The last life may have died between writing and syncing.
         Ok(Self { file, marks, owed: BTreeSet::new(), is_saved: false })
     }
 
-    /// Notes that `host` has got at least as far as `mark`, and wants to hear so.
-    pub fn hear(&mut self, host: NodeId, mark: u64) {
+    /// Notes that `host` wants to hear its mark, after any `report` of how far it has got.
+    pub fn hear(&mut self, host: NodeId, report: Option<Progress>) {
         let Some(known) = self.marks.get_mut(&host) else { return };
-        self.is_saved &= mark <= *known;
-        *known = mark.max(*known);
+        if let Some(report) = report {
+            let progress = known.progress.join(report);
+            self.is_saved &= progress == known.progress;
+            *known = Witnessed { progress, is_current: true };
+        }
         self.owed.insert(host);
     }
 
     /// Makes the marks durable, with one fsync, and only then answers.
     pub fn answer(&mut self, links: &mut Links<'_>) -> Result<()> {
         if !self.owed.is_empty() && !std::mem::replace(&mut self.is_saved, true) {
-            let written = seal::write_numbers(&self.file, self.marks.values().copied());
+            let numbers = self.marks.values().flat_map(|it| [it.progress.mark, it.progress.epoch]);
+            let written = seal::write_numbers(&self.file, numbers);
             written.and_then(|()| self.file.sync_data()).context("cannot write the marks")?;
         }
         for host in std::mem::take(&mut self.owed) {

@@ -1,12 +1,24 @@
 //! When a stream's letters are sent, and sent again.
 //!
 //! The transport keeps order unless something has failed, so a receiver takes only the letter
-//! that it waits for, and a sender that hears nothing goes back to its oldest.
+//! that it waits for, and a sender whose letter is lost goes back to its oldest.
+//!
+//! A receipt can be late without any loss, if it waits in a queue or for the receiver's backups. So
+//! a sender that hears nothing first sends a small query, and goes back only if the answer says
+//! that a letter is missing, or if the transport has given a parcel up.
 
 use std::ops::Range;
 
 use crate::ledger::{Posted, Stream};
 use crate::limits::{self, WINDOW_BYTES};
+
+/// What a stream is to hand to the transport.
+pub enum Due {
+    /// The letters with these sequence numbers.
+    Letters(Range<u64>),
+    /// A query whether all letters before this sequence number have arrived.
+    Query(u64),
+}
 
 #[derive(Debug, Default)]
 pub struct Courier {
@@ -14,7 +26,10 @@ pub struct Courier {
     next: u64,
     /// Parcels that the transport is not done with.
     in_transport: usize,
-    go_back_at_ns: Option<u64>,
+    /// When a receipt is overdue.
+    deadline_ns: Option<u64>,
+    /// Whether a letter is known or likely to be lost, so that there is no point in a query.
+    has_lost: bool,
     /// Since when an accepted letter has waited without any moving or being confirmed.
     stuck_since_ns: Option<u64>,
     /// Whether a letter has crossed whole since the last was confirmed.
@@ -30,14 +45,21 @@ impl Courier {
     /// by `deadline_ns`.
     pub fn handle_sent(&mut self, deadline_ns: Option<u64>, is_acked: bool) {
         self.is_owed_a_receipt |= is_acked && deadline_ns.is_some();
+        self.has_lost |= !is_acked && deadline_ns.is_some();
         self.in_transport -= 1;
-        self.go_back_at_ns = self.go_back_at_ns.into_iter().chain(deadline_ns).min();
+        self.deadline_ns = self.deadline_ns.into_iter().chain(deadline_ns).min();
+    }
+
+    /// The receiver has answered a query, and lacks a letter that was sent before it.
+    pub fn handle_gap(&mut self, now_ns: u64) {
+        self.has_lost = true;
+        self.deadline_ns = Some(now_ns);
     }
 
     /// A letter was confirmed, so the next is given its time afresh.
     pub fn handle_progress(&mut self) {
         self.stuck_since_ns = None;
-        self.go_back_at_ns = None;
+        self.deadline_ns = None;
         self.is_owed_a_receipt = false;
     }
 
@@ -54,22 +76,27 @@ impl Courier {
         now_ns.saturating_sub(oldest.at_ns.max(*self.stuck_since_ns.get_or_insert(now_ns)))
     }
 
-    /// The sequence numbers to hand to the transport now.
-    pub fn take_due(&mut self, stream: &Stream, now_ns: u64, resend_after_ns: u64) -> Range<u64> {
-        if self.go_back_at_ns.is_some_and(|at_ns| at_ns <= now_ns) {
+    /// What to hand to the transport now.
+    pub fn take_due(&mut self, stream: &Stream, now_ns: u64, resend_after_ns: u64) -> Due {
+        if self.deadline_ns.is_some_and(|at_ns| at_ns <= now_ns) {
             // Copies must not pile up behind a transport that is merely slow.
             if self.in_transport > 0 {
-                return 0..0;
+                return Due::Letters(0..0);
             }
-            self.go_back_at_ns = None;
+            self.deadline_ns = None;
+            if !std::mem::take(&mut self.has_lost) && self.next > stream.floor() {
+                self.in_transport += 1;
+                return Due::Query(self.next);
+            }
             self.next = 0;
         }
         if self.next <= stream.floor() {
             // All that was sent has ended. Letters that failed may still clog the transport.
             if self.in_transport > 0 && stream.confirmed < stream.floor() {
-                return 0..0;
+                return Due::Letters(0..0);
             }
-            self.go_back_at_ns = None;
+            self.deadline_ns = None;
+            self.has_lost = false;
             self.next = stream.floor();
         }
         let mut weight = 0;
@@ -82,8 +109,8 @@ impl Courier {
         self.next = due.end;
         self.in_transport += due.clone().count();
         if self.in_transport == 0 {
-            self.go_back_at_ns.get_or_insert(now_ns.saturating_add(resend_after_ns));
+            self.deadline_ns.get_or_insert(now_ns.saturating_add(resend_after_ns));
         }
-        due
+        Due::Letters(due)
     }
 }

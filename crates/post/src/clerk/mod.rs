@@ -5,7 +5,9 @@
 
 mod courier;
 mod peers;
+mod recovery;
 mod sessions;
+mod shipping;
 #[cfg(test)]
 mod simulation;
 #[cfg(test)]
@@ -15,11 +17,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use courier::Courier;
+use recovery::Stage;
+pub use recovery::Witnessed;
 use sessions::Session;
+use shipping::Backup;
 
-use crate::ledger::{Entry, Ledger, StreamId};
+use crate::ledger::{Entry, Ledger, Progress, StreamId};
 use crate::protocol::Reply;
-use crate::{Config, Error, Note, Parcel};
+use crate::replication::BackupRequest;
+use crate::{Config, Error, Parcel};
 
 /// Names a client's connection. None is used twice.
 pub type ClientId = u64;
@@ -29,7 +35,8 @@ pub type ClientId = u64;
 pub enum Effect {
     Parcel(Parcel),
     Reply(ClientId, Reply),
-    Note(Note),
+    /// A request for the backup at this index in the configuration.
+    AskBackup(usize, BackupRequest),
 }
 
 pub struct Clerk {
@@ -37,11 +44,23 @@ pub struct Clerk {
     ledger: Ledger,
     /// Applied to the ledger, but not yet handed to the journal.
     entries: Vec<Entry>,
-    has_written: bool,
-    /// The highest mark that the leaf has vouched for, once it has spoken.
-    witnessed: Option<u64>,
+    stage: Stage,
+    /// All that the leaf has vouched for, once it has spoken.
+    witnessed: Option<Witnessed>,
     /// Effects, by the mark that they wait for.
     held: BTreeMap<u64, Vec<Effect>>,
+
+    /// In the order of the configuration.
+    backups: Vec<Backup>,
+    backup_requests: Vec<Effect>,
+    replicated: Option<Progress>,
+    /// The highest epoch that anyone knew of when the office caught up.
+    highest_epoch: u64,
+    /// Whether a client or a peer is waiting for the office to start serving.
+    is_wanted: bool,
+    /// The parcels that came before it did, with their sources, and the sum of their weights.
+    early_parcels: Vec<(u32, Vec<u8>)>,
+    early_bytes: usize,
 
     /// One for each stream that has something under way.
     couriers: BTreeMap<StreamId, Courier>,
@@ -56,13 +75,20 @@ pub struct Clerk {
 impl Clerk {
     pub fn new(config: Config, ledger: Ledger) -> Self {
         Self {
-            couriers: ledger.outbox.stream_ids().map(|id| (id, Courier::default())).collect(),
+            backups: config.backups.iter().map(|_| Backup::default()).collect(),
             config,
             ledger,
             entries: Vec::new(),
-            has_written: false,
+            stage: Stage::CatchingUp,
             witnessed: None,
             held: BTreeMap::new(),
+            backup_requests: Vec::new(),
+            replicated: None,
+            highest_epoch: 0,
+            is_wanted: false,
+            early_parcels: Vec::new(),
+            early_bytes: 0,
+            couriers: BTreeMap::new(),
             tickets: BTreeMap::new(),
             last_ticket: 0,
             receipts_owed: BTreeSet::new(),
@@ -74,53 +100,43 @@ impl Clerk {
         &self.ledger
     }
 
-    /// The leaf holds `mark`. A leaf that has lost its disk holds less than it once did.
-    pub fn handle_witness(&mut self, mark: u64) -> Result<(), Error> {
-        let ours = self.ledger.mark;
-        if mark > ours {
-            let evidence = format!("its journal ends at mark {ours}, but its leaf has seen {mark}");
-            return Err(Error::Behind { evidence });
-        }
-        self.witnessed = self.witnessed.max(Some(mark));
-        self.check_standing()
-    }
-
     /// Acts on the passing of time. Returns what must be on disk before the next `release`.
-    pub fn decide(&mut self, now_ns: u64) -> Vec<Entry> {
+    pub fn decide(&mut self, now_ns: u64) -> Result<Vec<Entry>, Error> {
+        self.recover(now_ns)?;
         if self.is_open() {
             self.give_up_overdue(now_ns);
             self.send_receipts();
             self.send_letters(now_ns);
             self.feed_receivers();
         }
-        mem::take(&mut self.entries)
+        Ok(mem::take(&mut self.entries))
     }
 
-    /// The effects that no old disk could now take back unnoticed.
+    /// Returns the requests for backups, and the effects that no lost disk could now take back.
     pub fn release(&mut self) -> Result<Vec<Effect>, Error> {
         assert!(self.entries.is_empty(), "entries are written before their effects are let out");
-        self.check_standing()?;
-        let later = self.held.split_off(&self.witnessed.map_or(0, |mark| mark + 1));
-        Ok(mem::replace(&mut self.held, later).into_values().flatten().collect())
+        if let Some(evidence) = self.ledger.found_behind.clone() {
+            return Err(Error::Behind { evidence });
+        }
+        self.count_copies();
+        self.ship();
+        let later = self.held.split_off(&(self.witnessed_mark() + 1));
+        let mut effects = mem::take(&mut self.backup_requests);
+        effects.extend(mem::replace(&mut self.held, later).into_values().flatten());
+        Ok(effects)
     }
 
-    fn check_standing(&self) -> Result<(), Error> {
-        self.ledger.found_behind.clone().map_or(Ok(()), |evidence| Err(Error::Behind { evidence }))
+    fn witnessed_mark(&self) -> u64 {
+        self.witnessed.unwrap_or_default().progress.mark
     }
 
-    /// Whether the ledger can be trusted, as far as anyone has said.
+    /// Whether the ledger can be trusted, as far as anyone has said, and may be written to.
     fn is_open(&self) -> bool {
-        self.witnessed.is_some() && self.ledger.found_behind.is_none()
+        self.stage == Stage::Serving && self.ledger.found_behind.is_none()
     }
 
     fn record(&mut self, entry: Entry) {
-        if !mem::replace(&mut self.has_written, true) {
-            self.record(Entry::NewLife);
-        }
-        // A note waits for no witness: a crash in the meantime would leave a hole in the record.
-        if let Some(note) = self.ledger.note_for(&entry) {
-            self.hold(0, Effect::Note(note));
-        }
+        self.backups.iter_mut().for_each(|backup| backup.enqueue(&entry));
         self.ledger.apply(entry.clone());
         self.entries.push(entry);
     }

@@ -4,8 +4,11 @@ use std::mem;
 
 use serde::{Deserialize, Serialize};
 
+use super::courier::Due;
+use super::recovery::Stage;
 use super::{Clerk, Effect};
 use crate::ledger::{Entry, Letter, Receipt, StreamId};
+use crate::limits::{self, INBOX_BYTES};
 use crate::protocol::Outcome;
 use crate::{Parcel, frame};
 
@@ -24,11 +27,20 @@ enum Contents {
         confirmed: u64,
     },
     Receipt(Receipt),
+    /// Asks whether every letter before this sequence number has arrived.
+    Query {
+        sent: u64,
+    },
+    /// The answer if they have not. If they have, it is a plain receipt.
+    Gap(Receipt),
 }
 
 impl Clerk {
     /// A parcel has come from `src`. One that cannot be used is as good as lost.
-    pub fn handle_parcel(&mut self, src: u32, bytes: &[u8]) {
+    pub fn handle_parcel(&mut self, src: u32, bytes: &[u8], now_ns: u64) {
+        if self.stage != Stage::Serving {
+            return self.keep_for_later(src, bytes);
+        }
         let Some(((priority, contents), _)) = frame::decode(bytes) else { return };
         let stream = StreamId { peer: src, priority };
         if !self.is_open() || self.fault_in(stream).is_some() {
@@ -36,9 +48,20 @@ impl Clerk {
         }
         match contents {
             Contents::Letter { letter, floor, confirmed } => {
-                self.handle_letter(stream, letter, floor, confirmed);
+                self.handle_letter(stream, letter, floor, confirmed, now_ns);
             }
-            Contents::Receipt(receipt) => self.handle_receipt(stream, receipt),
+            Contents::Receipt(receipt) => self.handle_receipt(stream, receipt, now_ns),
+            Contents::Query { sent } => {
+                let receipt = self.ledger.inbox.receipt(stream);
+                let answer = if receipt.next < sent { Contents::Gap } else { Contents::Receipt };
+                self.send(stream, &answer(receipt));
+            }
+            Contents::Gap(receipt) => {
+                self.handle_receipt(stream, receipt, now_ns);
+                if let Some(courier) = self.couriers.get_mut(&stream) {
+                    courier.handle_gap(now_ns);
+                }
+            }
         }
     }
 
@@ -50,7 +73,7 @@ impl Clerk {
         }
     }
 
-    /// The transport is done with a parcel. A lost receipt is made good when its letter comes again.
+    /// The transport is done with a parcel. A lost receipt is made good when its sender asks.
     pub fn handle_sent(&mut self, ticket: u64, now_ns: u64, is_acked: bool) {
         let Some((stream, sequence)) = self.tickets.remove(&ticket) else { return };
         let wait_ns = self.config.resend_after_ns / if is_acked { 1 } else { SOONER_IF_GIVEN_UP };
@@ -70,7 +93,23 @@ impl Clerk {
         }
     }
 
-    fn handle_letter(&mut self, stream: StreamId, letter: Letter, floor: u64, confirmed: u64) {
+    /// The transport has acknowledged the parcel, so dropping it would cost its sender a timeout.
+    fn keep_for_later(&mut self, src: u32, bytes: &[u8]) {
+        self.is_wanted = true;
+        if self.early_bytes < INBOX_BYTES {
+            self.early_bytes += limits::weight(bytes);
+            self.early_parcels.push((src, bytes.to_vec()));
+        }
+    }
+
+    fn handle_letter(
+        &mut self,
+        stream: StreamId,
+        letter: Letter,
+        floor: u64,
+        confirmed: u64,
+        now_ns: u64,
+    ) {
         if !letter.is_sound() {
             return;
         }
@@ -87,11 +126,11 @@ impl Clerk {
         let follows = letter.sequence == next && letter.previous == chain;
         let follows_failures = letter.sequence > next && letter.sequence == floor;
         if (follows || follows_failures) && self.ledger.inbox.has_room() {
-            self.record(Entry::Received { stream, letter });
+            self.record(Entry::Received { stream, letter, at_ns: now_ns });
         }
     }
 
-    fn handle_receipt(&mut self, id: StreamId, receipt: Receipt) {
+    fn handle_receipt(&mut self, id: StreamId, receipt: Receipt, now_ns: u64) {
         let stream = self.ledger.outbox.stream(id);
         if !stream.agrees_with(receipt) {
             let evidence = format!(
@@ -102,14 +141,14 @@ impl Clerk {
             return self.record(Entry::FoundBehind { evidence });
         }
         for _ in stream.floor()..receipt.next {
-            self.end_oldest(id, Outcome::Delivered);
+            self.end_oldest(id, Outcome::Delivered, now_ns);
             self.couriers.entry(id).or_default().handle_progress();
         }
     }
 
-    fn end_oldest(&mut self, stream: StreamId, outcome: Outcome) {
+    fn end_oldest(&mut self, stream: StreamId, outcome: Outcome, now_ns: u64) {
         let letter = self.ledger.outbox.stream(stream).pending[0].letter.clone();
-        self.record(Entry::Ended { stream, outcome });
+        self.record(Entry::Ended { stream, outcome, at_ns: now_ns });
         self.tell_outcome(&letter, outcome);
     }
 
@@ -117,10 +156,10 @@ impl Clerk {
         let mut couriers = mem::take(&mut self.couriers);
         for (&id, courier) in &mut couriers {
             while let Some(oldest) = self.ledger.outbox.stream(id).pending.front()
-                && Some(oldest.mark) <= self.witnessed
+                && oldest.mark <= self.witnessed_mark()
                 && courier.waited_ns(oldest, now_ns) >= self.config.give_up_after_ns
             {
-                self.end_oldest(id, Outcome::Failed);
+                self.end_oldest(id, Outcome::Failed, now_ns);
             }
         }
         couriers.retain(|&id, courier| !courier.is_idle(self.ledger.outbox.stream(id)));
@@ -137,14 +176,17 @@ impl Clerk {
         let mut due = Vec::new();
         for (&id, courier) in &mut self.couriers {
             let stream = self.ledger.outbox.stream(id);
-            let sequences = courier.take_due(stream, now_ns, self.config.resend_after_ns);
-            due.extend(sequences.map(|sequence| (id, sequence)));
-        }
-        for (id, sequence) in due {
-            let stream = self.ledger.outbox.stream(id);
-            let letter = stream.letter(sequence).expect("only pending letters fall due").clone();
             let (floor, confirmed) = (stream.floor(), stream.confirmed);
-            let ticket = self.send(id, &Contents::Letter { letter, floor, confirmed });
+            match courier.take_due(stream, now_ns, self.config.resend_after_ns) {
+                Due::Query(sent) => due.push((id, sent - 1, Contents::Query { sent })),
+                Due::Letters(sequences) => due.extend(sequences.map(|sequence| {
+                    let letter = stream.letter(sequence).expect("only pending letters fall due");
+                    (id, sequence, Contents::Letter { letter: letter.clone(), floor, confirmed })
+                })),
+            }
+        }
+        for (id, sequence, contents) in due {
+            let ticket = self.send(id, &contents);
             self.tickets.insert(ticket, (id, sequence));
         }
     }
@@ -160,27 +202,17 @@ impl Clerk {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Config;
+    use crate::clerk::stories::Desk;
     use crate::ledger::Ledger;
 
     #[test]
     fn a_letter_whose_key_would_put_words_in_the_nics_mouth_is_dropped() {
-        let config = Config {
-            dir: "unused".into(),
-            host: 0,
-            hosts: vec![1],
-            fabric_id: 0,
-            resend_after_ns: 1,
-            give_up_after_ns: 1,
-            token: None,
-        };
-        let mut clerk = Clerk::new(config, Ledger::default());
-        clerk.handle_witness(0).unwrap();
+        let mut clerk = Desk::new(0).clerk;
         for (key, received) in [("a 0 0\nacked 9", 0), ("a", 1)] {
             let stream = StreamId { peer: 0, priority: 3 };
             let letter = Ledger::default().outbox.next_letter(1, stream, key, &vec![].into());
             let contents = Contents::Letter { letter, floor: 0, confirmed: 0 };
-            clerk.handle_parcel(1, &frame::encode(&(3_u8, contents)));
+            clerk.handle_parcel(1, &frame::encode(&(3_u8, contents)), 0);
             assert_eq!(clerk.ledger().inbox.last_position(), received);
         }
     }

@@ -28,6 +28,7 @@ impl Session {
 impl Clerk {
     /// Returns whether the request was taken. If not, it and those behind it must be offered again.
     pub fn handle_request(&mut self, client: ClientId, request: &Request, now_ns: u64) -> bool {
+        self.is_wanted = true;
         if !self.is_open() || self.session(client).unwritten >= UNREAD_REPLIES {
             return false;
         }

@@ -8,22 +8,21 @@ use crate::ledger::{Entry, Ledger, StreamId};
 use crate::limits::{self, OVERHEAD_BYTES};
 use crate::protocol::Outcome::{self, Delivered, Failed};
 use crate::protocol::{Outgoing, Reply, Request};
-use crate::{Config, Error, Note, Parcel};
+use crate::{Config, Error, Parcel, Witnessed};
 
 const RESEND_NS: u64 = 80;
 const GIVE_UP_NS: u64 = 1000;
 const MIB: usize = 1 << 20;
 
-/// A clerk with one client, and a leaf that vouches for whatever it is told.
-struct Desk {
-    clerk: Clerk,
+/// A clerk with one client and no backups, and a leaf that vouches for whatever it is told.
+pub(super) struct Desk {
+    pub clerk: Clerk,
     now_ns: u64,
     replies: Vec<Reply>,
-    notes: Vec<Note>,
 }
 
 impl Desk {
-    fn new(host: u32) -> Self {
+    pub fn new(host: u32) -> Self {
         Self::with_disk(host, Ledger::default())
     }
 
@@ -32,25 +31,39 @@ impl Desk {
             dir: "".into(),
             host,
             hosts: vec![0, 1],
+            backups: Vec::new(),
+            leaf: None,
             fabric_id: 0,
             resend_after_ns: RESEND_NS,
             give_up_after_ns: GIVE_UP_NS,
             token: None,
         };
         let mut clerk = Clerk::new(config, disk);
-        clerk.handle_witness(0).unwrap();
-        Self { clerk, now_ns: 0, replies: Vec::new(), notes: Vec::new() }
+        clerk.is_wanted = true;
+        let mut desk = Self { clerk, now_ns: 0, replies: Vec::new() };
+        while !desk.clerk.is_open() {
+            desk.clerk
+                .handle_witness(Witnessed {
+                    progress: desk.clerk.replicated().unwrap_or_default(),
+                    is_current: true,
+                })
+                .unwrap();
+            desk.clerk.decide(0).unwrap();
+            desk.clerk.count_copies();
+        }
+        desk
     }
 
     fn round(&mut self) -> Result<Vec<Parcel>, Error> {
-        self.clerk.decide(self.now_ns);
-        self.clerk.handle_witness(self.clerk.ledger().mark)?;
+        self.clerk.decide(self.now_ns)?;
+        let progress = self.clerk.ledger().progress();
+        self.clerk.handle_witness(Witnessed { progress, is_current: true })?;
         let mut parcels = Vec::new();
         for effect in self.clerk.release()? {
             match effect {
                 Effect::Parcel(parcel) => parcels.push(parcel),
                 Effect::Reply(_, reply) => self.replies.push(reply),
-                Effect::Note(note) => self.notes.push(note),
+                Effect::AskBackup(..) => unreachable!("it has no backups"),
             }
         }
         Ok(parcels)
@@ -77,7 +90,9 @@ impl Desk {
     }
 
     fn gets(&mut self, parcels: &[Parcel]) -> &mut Self {
-        parcels.iter().for_each(|parcel| self.clerk.handle_parcel(1 - parcel.dst, &parcel.bytes));
+        for parcel in parcels {
+            self.clerk.handle_parcel(1 - parcel.dst, &parcel.bytes, self.now_ns);
+        }
         self
     }
 
@@ -114,19 +129,33 @@ fn no_two_messages_in_a_fabric_have_one_id() {
     let letters = desks.each_mut().map(|desk| desk.posts(&["a", "b"], 0).at(0));
     desks[0].gets(&letters[1]).at(1);
     desks[1].gets(&letters[0]).at(1);
-    let ids = desks.iter().flat_map(|desk| &desk.notes).map(|note| match note {
-        Note::Delivered { id, .. } | Note::Ended { id, .. } => id,
-    });
+    let ids = desks.iter().flat_map(|desk| desk.clerk.ledger().notes()).map(|note| note.id);
     assert_eq!(std::collections::BTreeSet::from_iter(ids).len(), 4);
 }
 
 #[test]
-fn a_letter_goes_again_when_its_receipt_is_late_and_sooner_if_the_transport_gave_it_up() {
+fn a_sender_acts_when_a_receipt_is_late_and_sooner_if_the_transport_gave_the_letter_up() {
     for (is_acked, wait_ns) in [(true, RESEND_NS), (false, RESEND_NS / 8)] {
         let mut sender = Desk::new(0);
         let first = sender.posts(&["a"], 0).at(0);
         assert!(sender.has_sent(&first, is_acked).at(wait_ns - 1).is_empty());
         assert_eq!(sender.at(wait_ns).len(), 1);
+    }
+}
+
+#[test]
+fn a_letter_whose_receipt_is_late_goes_again_only_if_the_receiver_lacks_it() {
+    for has_arrived in [true, false] {
+        let (mut sender, mut receiver) = (Desk::new(0), Desk::new(1));
+        let letter = sender.posts(&["a"], MIB).at(0);
+        receiver.gets(&letter[..usize::from(has_arrived)]).at(1);
+        let query = sender.has_sent(&letter, true).at(RESEND_NS);
+        assert!(query.len() == 1 && query[0].bytes.len() < 100);
+        let answer = receiver.gets(&query).at(RESEND_NS);
+        let copies = sender.has_sent(&query, true).gets(&answer).at(RESEND_NS + 1);
+        assert_eq!(copies.len(), usize::from(!has_arrived));
+        sender.gets(&receiver.gets(&copies).at(RESEND_NS + 2)).at(RESEND_NS + 3);
+        assert_eq!((sender.outcomes(), receiver.received()), (vec![Delivered], 1));
     }
 }
 
@@ -203,7 +232,7 @@ fn a_sender_that_has_forgotten_giving_a_letter_up_is_not_told_that_it_was_delive
     sender.now_ns = 500;
     let lost = sender.posts(&["b"], 0).at(500);
     let old_disk = sender.clerk.ledger().clone();
-    let second = sender.has_sent(&lost, true).at(GIVE_UP_NS);
+    let second = sender.has_sent(&lost, false).at(GIVE_UP_NS);
     let receipt = receiver.gets(&second).at(GIVE_UP_NS);
     assert_eq!((sender.outcomes(), receiver.received()), (vec![Failed], 1));
 
@@ -238,32 +267,33 @@ fn a_client_that_has_hung_up_is_told_nothing_more() {
     sender.posts(&["a"], 0).clerk.handle_hang_up(0);
     sender.at(0);
     sender.at(GIVE_UP_NS);
-    assert_eq!((sender.replies.len(), sender.notes.len()), (0, 1));
+    assert_eq!((sender.replies.len(), sender.clerk.ledger().notes().len()), (0, 1));
 }
 
 #[test]
 fn streams_the_outbox_and_the_inbox_fill_at_their_limits_and_have_room_again_as_they_empty() {
     let (mut ledger, payload) = (Ledger::default(), weighing(4 * MIB));
     let streams = Vec::from_iter((0..8).map(|priority| StreamId { peer: 1, priority }));
+    let held = |ledger: &Ledger| ledger.outbox.weight() + ledger.inbox.weight();
     for number in 0..32 {
         let stream = streams[number / 4];
         assert!(ledger.outbox.has_room(stream) && ledger.inbox.has_room());
         let letter = ledger.outbox.next_letter(0, stream, &number.to_string(), &payload);
         ledger.apply(Entry::Posted { stream, letter: letter.clone(), at_ns: 0 });
-        ledger.apply(Entry::Received { stream, letter });
+        ledger.apply(Entry::Received { stream, letter, at_ns: 0 });
         assert_eq!(ledger.outbox.has_room(stream), number % 4 < 3);
     }
     assert!(!ledger.outbox.has_room(StreamId { peer: 2, priority: 0 }) && !ledger.inbox.has_room());
-    assert_eq!(ledger.weight(), 256 * MIB + 32 * limits::KEY_BYTES);
+    assert_eq!(held(&ledger), 256 * MIB + 32 * limits::KEY_BYTES);
 
-    ledger.apply(Entry::Ended { stream: streams[0], outcome: Failed });
+    ledger.apply(Entry::Ended { stream: streams[0], outcome: Failed, at_ns: 0 });
     ledger.apply(Entry::Acknowledged { position: 1 });
     assert!(ledger.outbox.has_room(streams[0]) && ledger.inbox.has_room());
-    assert_eq!(ledger.weight(), 248 * MIB + 32 * limits::KEY_BYTES);
+    assert_eq!(held(&ledger), 248 * MIB + 32 * limits::KEY_BYTES);
 
     // That was room for one.
     let letter = ledger.outbox.next_letter(0, streams[0], "last", &payload);
     ledger.apply(Entry::Posted { stream: streams[0], letter, at_ns: 0 });
-    ledger.apply(Entry::Ended { stream: streams[1], outcome: Failed });
+    ledger.apply(Entry::Ended { stream: streams[1], outcome: Failed, at_ns: 0 });
     assert!(!ledger.outbox.has_room(streams[0]));
 }

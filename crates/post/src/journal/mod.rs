@@ -1,4 +1,4 @@
-//! The ledger on disk: one frame with a snapshot, then a frame with each commit's time and entries.
+//! The ledger on disk: one frame with a snapshot, then a frame with each commit's entries.
 //!
 //! A commit is synced before the next begins, so a crash can tear only the last frame. That one is
 //! dropped. Damage anywhere else is refused.
@@ -14,30 +14,39 @@ use std::thread::{self, JoinHandle};
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::{Entry, Ledger};
-use crate::{Config, Error, LastCommit, frame};
+use crate::{Error, frame};
 
-const NAME: &str = "journal";
-const NEXT_NAME: &str = "journal.new";
-const FORMAT: u32 = 2;
+/// The extension of a journal that is being rewritten.
+const NEXT: &str = "new";
+const FORMAT: u32 = 3;
 /// A journal is rewritten when it is this much more than twice its ledger's weight.
 const SLACK_BYTES: usize = 8 << 20;
 
+/// Whose ledger a journal holds.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
-struct Owner {
+pub struct Owner {
     format: u32,
     fabric_id: u128,
     host: u32,
 }
 
-type Commit = (u64, Vec<Entry>);
+impl Owner {
+    pub fn new(fabric_id: u128, host: u32) -> Self {
+        Self { format: FORMAT, fabric_id, host }
+    }
+}
+
+type Commit = Vec<Entry>;
 
 pub struct Journal {
-    dir: PathBuf,
+    path: PathBuf,
     owner: Owner,
     file: File,
     /// Held so that no second process writes here.
     lock: File,
     rewrite: Option<Rewrite>,
+    /// What was wrong with the journal that this one replaced, if one was set aside.
+    pub damage: Option<Error>,
 }
 
 /// A snapshot being written on a thread, since that can take far longer than a commit.
@@ -48,26 +57,36 @@ struct Rewrite {
 }
 
 impl Journal {
-    pub fn open(config: &Config) -> Result<(Self, Ledger, LastCommit), Error> {
-        let dir = config.dir.clone();
-        let owner = Owner { format: FORMAT, fabric_id: config.fabric_id, host: config.host };
-        let on_disk = |error| disk_error(&config.dir, &error);
-        let (lock, file) = open_files(&dir, owner).map_err(on_disk)?;
-        let bytes = fs::read(dir.join(NAME)).map_err(on_disk)?;
-        let (found, ledger, last, length) =
-            replay(&bytes).map_err(|offset| Error::Corrupt { dir: dir.clone(), offset })?;
-        if found != owner {
-            return Err(Error::Foreign { dir });
-        }
-        let mut journal = Self { dir, owner, file, lock, rewrite: None };
+    /// Opens the journal at `path`, or creates an empty one.
+    pub fn open(path: &Path, owner: Owner) -> Result<(Self, Ledger), Error> {
+        let on_disk = |error| Error::disk(path, &error);
+        let (lock, file) = open_files(path, owner).map_err(on_disk)?;
+        let mut journal =
+            Self { path: path.to_owned(), owner, file, lock, rewrite: None, damage: None };
+        let (ledger, length) = read(path, owner)?;
         journal.resume_at(length as u64).map_err(on_disk)?;
-        Ok((journal, ledger, last))
+        Ok((journal, ledger))
+    }
+
+    /// Like [`Self::open`], but a corrupt journal is renamed, and an empty one takes its place.
+    /// That is safe because an empty journal is never trusted either, until it has caught up.
+    pub fn open_or_set_aside(path: &Path, owner: Owner) -> Result<(Self, Ledger), Error> {
+        match Self::open(path, owner) {
+            Err(damage @ Error::Corrupt { .. }) => {
+                let renamed = fs::rename(path, path.with_extension("corrupt"));
+                renamed.map_err(|error| Error::disk(path, &error))?;
+                let (mut journal, ledger) = Self::open(path, owner)?;
+                journal.damage = Some(damage);
+                Ok((journal, ledger))
+            }
+            opened => opened,
+        }
     }
 
     /// Makes `entries` durable. `ledger` has them applied.
-    pub fn commit(&mut self, now_ns: u64, entries: &[Entry], ledger: &Ledger) -> Result<(), Error> {
-        let committed = self.append(now_ns, entries).and_then(|()| self.compact(ledger));
-        committed.map_err(|error| disk_error(&self.dir, &error))
+    pub fn commit(&mut self, entries: &[Entry], ledger: &Ledger) -> Result<(), Error> {
+        let committed = self.append(entries).and_then(|()| self.compact(ledger));
+        committed.map_err(|error| Error::disk(&self.path, &error))
     }
 
     /// Cuts off a torn frame. What a killed process left may not have reached the disk yet.
@@ -75,15 +94,15 @@ impl Journal {
         self.file.set_len(length)?;
         self.file.seek(SeekFrom::End(0))?;
         self.file.sync_all()?;
-        sync_dir(&self.dir)
+        sync_name(&self.path)
     }
 
-    fn append(&mut self, now_ns: u64, entries: &[Entry]) -> io::Result<()> {
+    fn append(&mut self, entries: &[Entry]) -> io::Result<()> {
         if entries.is_empty() {
             return Ok(());
         }
         let length = self.file.stream_position()?;
-        let written = self.file.write_all(&frame::encode(&(now_ns, entries)));
+        let written = self.file.write_all(&frame::encode(&entries));
         // After a failed sync the cache may hold what the disk never will. No restart may read it.
         written.and_then(|()| self.file.sync_data()).inspect_err(|_| _ = self.file.set_len(length))
     }
@@ -94,14 +113,14 @@ impl Journal {
             self.file.seek(SeekFrom::Start(rewrite.tail_offset))?;
             io::copy(&mut self.file, &mut file)?;
             file.sync_data()?;
-            fs::rename(self.dir.join(NEXT_NAME), self.dir.join(NAME))?;
-            sync_dir(&self.dir)?;
+            fs::rename(self.path.with_extension(NEXT), &self.path)?;
+            sync_name(&self.path)?;
             self.file = file;
         }
         let length = self.file.stream_position()?;
         if self.rewrite.is_none() && length as usize > 2 * ledger.weight() + SLACK_BYTES {
-            let (dir, owner, ledger) = (self.dir.clone(), self.owner, ledger.clone());
-            let writer = thread::Builder::new().spawn(move || write_next(&dir, owner, &ledger))?;
+            let (path, owner, ledger) = (self.path.clone(), self.owner, ledger.clone());
+            let writer = thread::Builder::new().spawn(move || write_next(&path, owner, &ledger))?;
             self.rewrite = Some(Rewrite { writer, tail_offset: length });
         }
         Ok(())
@@ -118,57 +137,60 @@ impl Drop for Journal {
     }
 }
 
-fn disk_error(dir: &Path, error: &io::Error) -> Error {
-    Error::Disk { dir: dir.to_owned(), problem: error.to_string() }
+/// The ledger in the journal at `path`, and the length of its sound frames. It changes nothing.
+pub fn read(path: &Path, owner: Owner) -> Result<(Ledger, usize), Error> {
+    let bytes = fs::read(path).map_err(|error| Error::disk(path, &error))?;
+    // The owner comes first in every format, so it can be read even if the ledger cannot.
+    if frame::decode::<Owner>(&bytes).is_some_and(|(found, _)| found != owner) {
+        return Err(Error::Foreign { path: path.to_owned() });
+    }
+    replay(&bytes).map_err(|offset| Error::Corrupt { path: path.to_owned(), offset })
 }
 
-fn sync_dir(dir: &Path) -> io::Result<()> {
-    File::open(dir)?.sync_all()
+/// Makes the name of a file or folder durable, by syncing the folder that it is in.
+fn sync_name(path: &Path) -> io::Result<()> {
+    path.parent().map_or(Ok(()), |dir| File::open(dir)?.sync_all())
 }
 
 /// The lock and the journal, which is made if there is none.
-fn open_files(dir: &Path, owner: Owner) -> io::Result<(File, File)> {
-    fs::create_dir_all(dir)?;
-    let lock = File::create(dir.join("journal.lock"))?;
+fn open_files(path: &Path, owner: Owner) -> io::Result<(File, File)> {
+    path.parent().map_or(Ok(()), fs::create_dir_all)?;
+    let lock = File::create(path.with_extension("lock"))?;
     lock.try_lock().map_err(|error| io::Error::other(format!("is it in use? {error}")))?;
-    _ = fs::remove_file(dir.join(NEXT_NAME));
-    if !dir.join(NAME).try_exists()? {
-        write_next(dir, owner, &Ledger::default())?;
-        fs::rename(dir.join(NEXT_NAME), dir.join(NAME))?;
+    _ = fs::remove_file(path.with_extension(NEXT));
+    if !path.try_exists()? {
+        write_next(path, owner, &Ledger::default())?;
+        fs::rename(path.with_extension(NEXT), path)?;
         // The folders above may be as new as this one. Those that cannot be opened are not.
-        for above in dir.canonicalize()?.ancestors().skip(1) {
-            _ = sync_dir(above);
+        for above in path.canonicalize()?.ancestors().skip(1) {
+            _ = sync_name(above);
         }
     }
-    Ok((lock, File::options().read(true).write(true).open(dir.join(NAME))?))
+    Ok((lock, File::options().read(true).write(true).open(path)?))
 }
 
 /// Writes a journal of just a snapshot, to be renamed into place.
-fn write_next(dir: &Path, owner: Owner, ledger: &Ledger) -> io::Result<File> {
+fn write_next(path: &Path, owner: Owner, ledger: &Ledger) -> io::Result<File> {
     let mut options = File::options();
-    let mut file =
-        options.read(true).write(true).create(true).truncate(true).open(dir.join(NEXT_NAME))?;
+    options.read(true).write(true).create(true).truncate(true);
+    let mut file = options.open(path.with_extension(NEXT))?;
     file.write_all(&frame::encode(&(owner, ledger)))?;
     file.sync_all()?;
     Ok(file)
 }
 
-/// The owner, the ledger, the last commit and the length of the sound frames; or the offset
-/// of the damage.
-fn replay(bytes: &[u8]) -> Result<(Owner, Ledger, LastCommit, usize), usize> {
-    let ((owner, mut ledger), mut offset): ((Owner, Ledger), _) =
+/// The ledger and the length of the sound frames, or else the offset of the damage.
+fn replay(bytes: &[u8]) -> Result<(Ledger, usize), usize> {
+    let ((_, mut ledger), mut offset): ((Owner, Ledger), _) =
         frame::decode(bytes).ok_or(0_usize)?;
     if !ledger.is_sound() {
         return Err(0);
     }
-    let mut last = LastCommit::default();
-    while let Some(((at_ns, entries), length)) = frame::decode::<Commit>(&bytes[offset..]) {
-        last = LastCommit { at_ns, notes: Vec::new() };
+    while let Some((entries, length)) = frame::decode::<Commit>(&bytes[offset..]) {
         for entry in entries {
             if !ledger.admits(&entry) {
                 return Err(offset);
             }
-            last.notes.extend(ledger.note_for(&entry));
             ledger.apply(entry);
         }
         offset += length;
@@ -178,5 +200,5 @@ fn replay(bytes: &[u8]) -> Result<(Owner, Ledger, LastCommit, usize), usize> {
         Some(length) => length >= rest.len(),
         None => (1..rest.len()).all(|start| frame::decode::<Commit>(&rest[start..]).is_none()),
     };
-    if is_last { Ok((owner, ledger, last, offset)) } else { Err(offset) }
+    if is_last { Ok((ledger, offset)) } else { Err(offset) }
 }

@@ -6,16 +6,12 @@ use crate::protocol::Outcome;
 
 const STREAM: StreamId = StreamId { peer: 1, priority: 3 };
 
-fn config(dir: &TempDir) -> Config {
-    Config {
-        dir: dir.path().to_owned(),
-        host: 0,
-        hosts: vec![1],
-        fabric_id: 7,
-        resend_after_ns: 1,
-        give_up_after_ns: 1,
-        token: None,
-    }
+const NAME: &str = "journal";
+const NEXT_NAME: &str = "journal.new";
+const OWNER: Owner = Owner { format: FORMAT, fabric_id: 7, host: 0 };
+
+fn open(dir: &TempDir) -> Result<(Journal, Ledger), Error> {
+    Journal::open(&dir.path().join(NAME), OWNER)
 }
 
 /// Commits the whole life of a message.
@@ -24,15 +20,15 @@ fn post(journal: &mut Journal, ledger: &mut Ledger, length: usize) -> Result<(),
     let letter = ledger.outbox.next_letter(0, STREAM, &key, &vec![1; length].into());
     let entries = [
         Entry::Posted { stream: STREAM, letter, at_ns: 0 },
-        Entry::Ended { stream: STREAM, outcome: Outcome::Delivered },
+        Entry::Ended { stream: STREAM, outcome: Outcome::Delivered, at_ns: 0 },
     ];
     entries.iter().for_each(|entry| ledger.apply(entry.clone()));
-    journal.commit(0, &entries, ledger)
+    journal.commit(&entries, ledger)
 }
 
 /// A journal of three commits: its bytes, where the last begins, and the ledger before that.
 fn three_commits(dir: &TempDir) -> (Vec<u8>, usize, Ledger) {
-    let (mut journal, mut ledger, _) = Journal::open(&config(dir)).unwrap();
+    let (mut journal, mut ledger) = open(dir).unwrap();
     post(&mut journal, &mut ledger, 10).unwrap();
     post(&mut journal, &mut ledger, 10).unwrap();
     let (last, before) = (journal.file.stream_position().unwrap() as usize, ledger.clone());
@@ -49,11 +45,11 @@ fn a_commit_torn_at_any_byte_is_dropped_and_the_next_is_kept() {
         with_a_hole[last..=cut].fill(0);
         for torn in [&bytes[..cut], &with_a_hole] {
             fs::write(dir.path().join(NAME), torn).unwrap();
-            let (mut journal, mut ledger, _) = Journal::open(&config(&dir)).unwrap();
+            let (mut journal, mut ledger) = open(&dir).unwrap();
             assert_eq!(ledger, before);
             post(&mut journal, &mut ledger, 1).unwrap();
             drop(journal);
-            assert_eq!(Journal::open(&config(&dir)).unwrap().1, ledger);
+            assert_eq!(open(&dir).unwrap().1, ledger);
         }
     }
 }
@@ -66,60 +62,63 @@ fn a_flipped_bit_before_the_last_commit_is_refused() {
         let mut damaged = bytes.clone();
         damaged[bit / 8] ^= 1 << (bit % 8);
         fs::write(dir.path().join(NAME), damaged).unwrap();
-        assert!(matches!(Journal::open(&config(&dir)), Err(Error::Corrupt { .. })), "bit {bit}");
+        assert!(matches!(open(&dir), Err(Error::Corrupt { .. })), "bit {bit}");
     }
 }
 
 #[test]
 fn a_journal_is_for_one_process_one_host_and_one_fabric() {
     let dir = TempDir::new().unwrap();
-    let first = Journal::open(&config(&dir)).unwrap();
-    assert!(matches!(Journal::open(&config(&dir)), Err(Error::Disk { .. })));
+    let first = open(&dir).unwrap();
+    assert!(matches!(open(&dir), Err(Error::Disk { .. })));
     drop(first);
-    for other in [Config { host: 2, ..config(&dir) }, Config { fabric_id: 8, ..config(&dir) }] {
-        assert!(matches!(Journal::open(&other), Err(Error::Foreign { .. })));
+    for other in [Owner::new(7, 2), Owner::new(8, 0), Owner { format: 2, ..OWNER }] {
+        assert!(matches!(
+            Journal::open_or_set_aside(&dir.path().join(NAME), other),
+            Err(Error::Foreign { .. })
+        ));
     }
 }
 
 #[test]
 fn a_journal_shrinks_and_keeps_what_was_committed_meanwhile() {
     let dir = TempDir::new().unwrap();
-    let (mut journal, mut ledger, _) = Journal::open(&config(&dir)).unwrap();
+    let (mut journal, mut ledger) = open(&dir).unwrap();
     for _ in 0..3 {
-        post(&mut journal, &mut ledger, SLACK_BYTES + 1000).unwrap();
+        post(&mut journal, &mut ledger, SLACK_BYTES + 2000).unwrap();
         assert!(journal.rewrite.is_some());
         post(&mut journal, &mut ledger, 1).unwrap();
         while journal.rewrite.is_some() {
-            journal.commit(0, &[], &ledger).unwrap();
+            journal.commit(&[], &ledger).unwrap();
         }
         post(&mut journal, &mut ledger, 1).unwrap();
         assert!(fs::metadata(dir.path().join(NAME)).unwrap().len() < 1000);
     }
     drop(journal);
-    assert_eq!(Journal::open(&config(&dir)).unwrap().1, ledger);
+    assert_eq!(open(&dir).unwrap().1, ledger);
 }
 
 #[test]
 fn a_journal_that_has_been_closed_is_no_longer_being_rewritten() {
     let dir = TempDir::new().unwrap();
-    let (mut journal, mut ledger, _) = Journal::open(&config(&dir)).unwrap();
+    let (mut journal, mut ledger) = open(&dir).unwrap();
     // So many keys take a while to write down.
     for key in 0..20_000 {
         let letter = ledger.outbox.next_letter(0, STREAM, &key.to_string(), &Default::default());
         ledger.apply(Entry::Posted { stream: STREAM, letter, at_ns: 0 });
-        ledger.apply(Entry::Ended { stream: STREAM, outcome: Outcome::Delivered });
+        ledger.apply(Entry::Ended { stream: STREAM, outcome: Outcome::Delivered, at_ns: 0 });
     }
     post(&mut journal, &mut ledger, 2 * SLACK_BYTES).unwrap();
     drop(journal);
     let snapshot = fs::read(dir.path().join(NEXT_NAME)).unwrap();
-    assert!(replay(&snapshot).is_ok_and(|(_, written, ..)| written == ledger));
+    assert!(replay(&snapshot).is_ok_and(|(written, _)| written == ledger));
 }
 
 #[test]
 #[cfg(target_os = "linux")]
 fn a_full_disk_fails_the_commit() {
     let dir = TempDir::new().unwrap();
-    let (mut journal, mut ledger, _) = Journal::open(&config(&dir)).unwrap();
+    let (mut journal, mut ledger) = open(&dir).unwrap();
     journal.file = File::options().write(true).open("/dev/full").unwrap();
     let error = post(&mut journal, &mut ledger, 1).unwrap_err();
     assert!(error.to_string().contains("No space left"), "{error}");
@@ -130,16 +129,19 @@ fn what_no_office_could_have_written_is_refused_though_its_checksum_is_right() {
     let dir = TempDir::new().unwrap();
     let (sound, ..) = three_commits(&dir);
     let repeated = Ledger::default().outbox.next_letter(0, STREAM, "new", &vec![].into());
-    let owner = Owner { format: FORMAT, fabric_id: 7, host: 0 };
-    let after = |entry| [&sound[..], &frame::encode(&(0_u64, vec![entry]))].concat();
+    let mut unsound = Ledger::default();
+    unsound.mark = u64::MAX;
+    let after = |entry| [&sound[..], &frame::encode(&vec![entry])].concat();
     for (forged, place) in [
-        (after(Entry::Ended { stream: STREAM, outcome: Outcome::Failed }), sound.len()),
+        (after(Entry::Ended { stream: STREAM, outcome: Outcome::Failed, at_ns: 0 }), sound.len()),
         (after(Entry::Acknowledged { position: 1 }), sound.len()),
         (after(Entry::Posted { stream: STREAM, letter: repeated, at_ns: 0 }), sound.len()),
-        (frame::encode(&(owner, Ledger { mark: u64::MAX, ..Ledger::default() })), 0),
+        (after(Entry::BeginEpoch), sound.len()),
+        (after(Entry::Snapshot(Box::new(unsound.clone()))), sound.len()),
+        (frame::encode(&(OWNER, unsound)), 0),
     ] {
         fs::write(dir.path().join(NAME), forged).unwrap();
-        let refusal = Journal::open(&config(&dir)).err();
+        let refusal = open(&dir).err();
         assert!(matches!(refusal, Some(Error::Corrupt { offset, .. }) if offset == place));
     }
 }

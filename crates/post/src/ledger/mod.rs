@@ -2,22 +2,25 @@
 //!
 //! It changes only by [`Entry`], so replaying the journal's entries rebuilds it exactly.
 
+mod history;
 mod inbox;
 mod outbox;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use history::{Note, Role};
 pub use inbox::{Inbox, Receipt};
 pub use outbox::{Outbox, Posted, Stream};
 
-use crate::Note;
-use crate::limits::MESSAGE_BYTES;
+use crate::limits::{self, MESSAGE_BYTES, OVERHEAD_BYTES};
 use crate::protocol::{Outcome, check_key};
 
-/// Each life of an office starts its marks at a multiple of this. A copy of the disk that holds
-/// the unwitnessed end of one life is then behind all that a later life did without that end.
-const MARKS_PER_LIFE: u64 = 1_000_000_000;
+/// The marks of an epoch start at this multiple of its number, so they are above all earlier ones.
+const MARKS_PER_EPOCH: u64 = 1_000_000_000;
+
+/// About what a [`Note`] takes in a journal.
+const NOTE_BYTES: usize = 32;
 
 /// No office counts so far, and one that goes on from here does not overflow.
 const MOST_COUNTED: u64 = u64::MAX / 2;
@@ -62,47 +65,99 @@ impl Letter {
     }
 }
 
+/// How far a ledger has got.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The last epoch that was reserved. Each run of a NIC writes in an epoch of its own.
+    pub epoch: u64,
+    /// The position of the last entry. It only grows, though not in even steps.
+    pub mark: u64,
+}
+
+impl Progress {
+    /// The least progress that includes both.
+    #[must_use]
+    pub fn join(self, other: Self) -> Self {
+        Self { epoch: self.epoch.max(other.epoch), mark: self.mark.max(other.mark) }
+    }
+
+    pub(crate) fn is_sound(&self) -> bool {
+        self.epoch < MOST_COUNTED / MARKS_PER_EPOCH && self.mark / MARKS_PER_EPOCH <= self.epoch
+    }
+}
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Entry {
-    /// The first entry since the office was opened.
-    NewLife,
+    /// Replaces the whole ledger, with a backup's copy at a NIC or with the NIC's at a backup.
+    Snapshot(Box<Ledger>),
+    /// The office intends to write in this epoch. The mark does not change.
+    ReserveEpoch(u64),
+    /// The first entry in the epoch that was reserved.
+    BeginEpoch,
     /// A client has handed over a message.
     Posted { stream: StreamId, letter: Letter, at_ns: u64 },
     /// The stream's oldest pending letter has been confirmed or given up.
-    Ended { stream: StreamId, outcome: Outcome },
+    Ended { stream: StreamId, outcome: Outcome, at_ns: u64 },
     /// A letter has entered the inbox.
-    Received { stream: StreamId, letter: Letter },
+    Received { stream: StreamId, letter: Letter, at_ns: u64 },
     /// A client is done with the inbox up to this position.
     Acknowledged { position: u64 },
     /// A peer has shown that this ledger is behind. A restart must not forget that.
     FoundBehind { evidence: String },
 }
 
+impl Entry {
+    /// Roughly what it takes to write down.
+    pub fn weight(&self) -> usize {
+        match self {
+            Self::Snapshot(ledger) => ledger.weight(),
+            Self::Posted { letter, .. } | Self::Received { letter, .. } => {
+                limits::weight(&letter.payload)
+            }
+            _ => OVERHEAD_BYTES,
+        }
+    }
+}
+
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Ledger {
-    /// Grows with every entry.
+    /// See [`Progress`].
+    pub epoch: u64,
     pub mark: u64,
     pub outbox: Outbox,
     pub inbox: Inbox,
+    /// The mark at which a letter last entered the inbox.
+    pub last_received_mark: u64,
     pub found_behind: Option<String>,
+    /// The latest fabric time in any entry.
+    pub latest_ns: u64,
+    /// A note for each letter that has been received or has ended.
+    history: Vec<Note>,
 }
 
 impl Ledger {
+    pub fn progress(&self) -> Progress {
+        Progress { epoch: self.epoch, mark: self.mark }
+    }
+
     /// Whether entries could have made it. One that is read from a disk must be, before it is used.
     pub fn is_sound(&self) -> bool {
-        self.mark < MOST_COUNTED && self.outbox.is_sound() && self.inbox.is_sound()
+        self.progress().is_sound() && self.outbox.is_sound() && self.inbox.is_sound()
     }
 
     /// Whether an office could have made `entry` next. Only then may it be applied.
     pub fn admits(&self, entry: &Entry) -> bool {
         let (outbox, inbox) = (&self.outbox, &self.inbox);
         match entry {
-            Entry::NewLife | Entry::FoundBehind { .. } => true,
+            Entry::Snapshot(ledger) => ledger.is_sound(),
+            Entry::ReserveEpoch(epoch) => Progress { epoch: *epoch, mark: self.mark }.is_sound(),
+            Entry::BeginEpoch => self.epoch * MARKS_PER_EPOCH > self.mark,
+            Entry::FoundBehind { .. } => true,
             Entry::Posted { stream, letter, .. } => {
                 letter.is_sound() && outbox.admits(*stream, letter)
             }
             Entry::Ended { stream, .. } => !outbox.stream(*stream).pending.is_empty(),
-            Entry::Received { stream, letter } => {
+            Entry::Received { stream, letter, .. } => {
                 letter.is_sound() && letter.sequence >= inbox.receipt(*stream).next
             }
             Entry::Acknowledged { position } => {
@@ -112,47 +167,61 @@ impl Ledger {
     }
 
     pub fn apply(&mut self, entry: Entry) {
-        self.mark += 1;
+        if !matches!(entry, Entry::ReserveEpoch(_)) {
+            self.mark += 1;
+        }
         match entry {
-            Entry::NewLife => self.mark = self.mark.next_multiple_of(MARKS_PER_LIFE),
+            Entry::Snapshot(ledger) => *self = *ledger,
+            Entry::ReserveEpoch(epoch) => self.epoch = epoch,
+            Entry::BeginEpoch => self.mark = self.epoch * MARKS_PER_EPOCH,
             Entry::Posted { stream, letter, at_ns } => {
+                let at_ns = self.advance_clock(at_ns);
                 self.outbox.push(stream, Posted { letter, at_ns, mark: self.mark });
             }
-            Entry::Ended { stream, outcome } => self.outbox.end_oldest(stream, outcome),
-            Entry::Received { stream, letter } => self.inbox.push(stream, letter),
+            Entry::Ended { stream, outcome, at_ns } => {
+                let at_ns = self.advance_clock(at_ns);
+                let posted = &self.outbox.stream(stream).pending[0];
+                let role = Role::Sender { started_ns: posted.at_ns, outcome: Some(outcome) };
+                self.history.push(Note::new(stream, &posted.letter, role, at_ns));
+                self.outbox.end_oldest(stream, outcome);
+            }
+            Entry::Received { stream, letter, at_ns } => {
+                let at_ns = self.advance_clock(at_ns);
+                self.history.push(Note::new(stream, &letter, Role::Receiver, at_ns));
+                self.last_received_mark = self.mark;
+                self.inbox.push(stream, letter);
+            }
             Entry::Acknowledged { position } => self.inbox.free_through(position),
             Entry::FoundBehind { evidence } => self.found_behind = Some(evidence),
         }
     }
 
-    /// What the run's record should say of an entry that is about to be applied.
-    pub fn note_for(&self, entry: &Entry) -> Option<Note> {
-        match entry {
-            Entry::Received { stream, letter } => Some(Note::Delivered {
-                id: letter.id,
-                src: stream.peer,
-                priority: stream.priority,
-                sequence: letter.sequence,
-                bytes: letter.payload.len() as u64,
-            }),
-            Entry::Ended { stream, outcome } => {
-                let Posted { letter, at_ns, .. } = &self.outbox.stream(*stream).pending[0];
-                Some(Note::Ended {
-                    id: letter.id,
-                    dst: stream.peer,
-                    priority: stream.priority,
-                    sequence: letter.sequence,
-                    bytes: letter.payload.len() as u64,
-                    started_ns: *at_ns,
-                    is_delivered: *outcome == Outcome::Delivered,
-                })
-            }
-            _ => None,
-        }
+    /// A note for every message that this host has received or accepted, pending ones last.
+    pub fn notes(&self) -> Vec<Note> {
+        let pending = self.outbox.stream_ids().flat_map(|stream| {
+            self.outbox.stream(stream).pending.iter().map(
+                move |Posted { letter, at_ns, .. }| {
+                    Note::new(
+                        stream,
+                        letter,
+                        Role::Sender { started_ns: *at_ns, outcome: None },
+                        *at_ns,
+                    )
+                },
+            )
+        });
+        self.history.iter().copied().chain(pending).collect()
     }
 
     /// Roughly what it takes to write down.
     pub fn weight(&self) -> usize {
-        self.outbox.weight() + self.inbox.weight()
+        self.outbox.weight() + self.inbox.weight() + self.history.len() * NOTE_BYTES
+    }
+
+    /// A NIC that returns with an old disk may have an old clock for a moment, but the record must
+    /// keep its messages in order. Returns the time to record.
+    fn advance_clock(&mut self, at_ns: u64) -> u64 {
+        self.latest_ns = self.latest_ns.max(at_ns);
+        self.latest_ns
     }
 }

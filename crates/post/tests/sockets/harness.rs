@@ -1,24 +1,43 @@
 //! Real offices, with real journals and sockets, and a thread that hands their parcels across.
+//! Each host has a backup of its own, which is no other host.
 
-use std::net::{SocketAddr, TcpListener};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use fabric_post::{Config, Error, Note, Office};
+use fabric_post::{BackupStore, Config, Dialer, Error, Note, Office, Witnessed, read_notes};
 use tempfile::TempDir;
 
 pub const TOKEN: &str = "sesame";
+const FABRIC_ID: u128 = 1;
+const BACKUP: u32 = 99;
 
 pub struct Host {
     pub office: Option<Office>,
     /// Why its office last stopped by itself.
     pub error: Option<Error>,
-    /// The mark that its leaf holds, or `None` while the leaf is dead.
-    pub leaf: Option<u64>,
-    pub notes: Vec<Note>,
+    /// What its leaf holds, or `None` while the leaf is dead.
+    pub leaf: Option<Witnessed>,
+    /// Its backup, or `None` while that is dead.
+    pub backup: Arc<Mutex<Option<BackupStore>>>,
+    pub backup_dir: PathBuf,
     pub dir: PathBuf,
     pub address: SocketAddr,
+}
+
+impl Host {
+    pub fn notes(&self, id: u32) -> Vec<Note> {
+        read_notes(&[Office::journal_path(&self.dir)], FABRIC_ID, id).unwrap()
+    }
+
+    pub fn stop_backup(&self) {
+        *self.backup.lock().unwrap() = None;
+    }
+
+    pub fn start_backup(&self) {
+        *self.backup.lock().unwrap() = Some(BackupStore::new(&self.backup_dir, FABRIC_ID));
+    }
 }
 
 pub struct Town {
@@ -33,8 +52,9 @@ impl Town {
         let host = |id: u32| Host {
             office: None,
             error: None,
-            leaf: Some(0),
-            notes: Vec::new(),
+            leaf: Some(Witnessed::default()),
+            backup: Arc::default(),
+            backup_dir: dir.path().join(format!("backup-of-{id}")),
             dir: dir.path().join(id.to_string()),
             address: own_loopback_address(),
         };
@@ -48,6 +68,7 @@ impl Town {
             }
         });
         let town = Self { hosts, give_up_after, _dir: dir };
+        town.hosts().iter().for_each(Host::start_backup);
         (0..count).for_each(|id| town.restart(id));
         town
     }
@@ -72,7 +93,9 @@ impl Town {
             dir: hosts[id as usize].dir.clone(),
             host: id,
             hosts: (0..hosts.len() as u32).collect(),
-            fabric_id: 1,
+            backups: vec![BACKUP],
+            leaf: None,
+            fabric_id: FABRIC_ID,
             resend_after_ns: 50_000_000,
             give_up_after_ns: self.give_up_after.as_nanos() as u64,
             token: Some(TOKEN.to_owned()),
@@ -80,7 +103,7 @@ impl Town {
         let host = &mut hosts[id as usize];
         let listener = TcpListener::bind(host.address).unwrap();
         host.address = listener.local_addr().unwrap();
-        let office = Office::open(config, listener);
+        let office = Office::open(config, listener, &dialer(id, host.backup.clone()));
         (host.office, host.error) = (Some(office.unwrap()), None);
     }
 }
@@ -89,6 +112,17 @@ impl Drop for Town {
     fn drop(&mut self) {
         _ = self.hosts.lock().map(|mut hosts| hosts.clear());
     }
+}
+
+fn dialer(host: u32, backup: Arc<Mutex<Option<BackupStore>>>) -> Dialer {
+    Arc::new(move |_| {
+        let mut backup = backup.lock().unwrap();
+        let store = backup.as_mut().ok_or(std::io::ErrorKind::ConnectionRefused)?;
+        let listener = TcpListener::bind("127.0.0.1:0")?;
+        let socket = TcpStream::connect(listener.local_addr()?)?;
+        store.serve(host, listener.accept()?.0).unwrap();
+        Ok(socket)
+    })
 }
 
 /// Where the system allows, each host has an address of its own, so that no other socket can take
@@ -104,14 +138,15 @@ fn step(hosts: &mut [Host], now_ns: u64) -> bool {
     let mut is_busy = false;
     for src in 0..hosts.len() {
         let Host { office: Some(office), leaf, .. } = &mut hosts[src] else { continue };
-        let mark = office.mark();
-        *leaf = leaf.map(|held| held.max(mark));
+        let replicated = office.replicated();
+        if let (Some(leaf), Some(progress)) = (leaf.as_mut(), replicated) {
+            *leaf = Witnessed { progress: leaf.progress.join(progress), is_current: true };
+        }
         let witnessed = leaf.map_or(Ok(()), |held| office.witnessed(held));
         let polled = witnessed.and_then(|()| office.poll(now_ns));
-        is_busy |= office.mark() != mark;
+        is_busy |= office.replicated() != replicated;
         match polled {
-            Ok((parcels, notes)) => {
-                hosts[src].notes.extend(notes);
+            Ok(parcels) => {
                 for parcel in parcels {
                     let receiver = hosts[parcel.dst as usize].office.as_mut();
                     let is_acked =

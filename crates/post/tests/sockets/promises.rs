@@ -3,10 +3,10 @@
 use std::process::Command;
 use std::thread;
 
-use fabric_post::Note;
 use fabric_post::client::{Ending, Receiver, Sender};
 use fabric_post::limits::{ENDED_KEYS, MESSAGE_BYTES};
 use fabric_post::protocol::{Outcome, Outgoing};
+use fabric_post::{Note, Role};
 
 use super::*;
 
@@ -29,15 +29,11 @@ fn both_ends_note_a_message_once_under_the_same_id() {
     let town = Town::new(2, PATIENCE);
     Typist::greet(&town, 1).delivers("a", 0, 0).delivers("a", 0, 0);
     let hosts = town.hosts();
-    let [Note::Ended { id, dst: 0, sequence: 0, bytes: 3, is_delivered: true, .. }] =
-        hosts[1].notes[..]
-    else {
-        panic!("{:?}", hosts[1].notes);
-    };
-    assert_eq!(
-        hosts[0].notes,
-        [Note::Delivered { id, src: 1, priority: 3, sequence: 0, bytes: 3 }]
-    );
+    let notes = [hosts[1].notes(1), hosts[0].notes(0)];
+    let [[sent], [received]] = notes.each_ref().map(|it| <[Note; 1]>::try_from(&it[..]).unwrap());
+    assert!(matches!(sent.role, Role::Sender { outcome: Some(Outcome::Delivered), .. }));
+    assert_eq!((sent.peer, sent.priority, sent.sequence, sent.bytes), (0, 3, 0, 3));
+    assert_eq!(received, Note { at_ns: received.at_ns, peer: 1, role: Role::Receiver, ..sent });
 }
 
 #[test]

@@ -1,13 +1,19 @@
-//! Several clerks, their clients and their leaves, with every fault drawn from a seed.
+//! Several clerks, their clients, leaves and backups, with every fault drawn from a seed.
 
+mod clients;
+mod disks;
 mod world;
 
 use world::{Weather, World};
 
 const SEEDS: u64 = 200;
 
-const STORM: Weather =
-    Weather { give_up_after_ns: u64::MAX, rolls_back: false, leaf_forgets: false };
+const STORM: Weather = Weather {
+    give_up_after_ns: u64::MAX,
+    nics_forget: false,
+    leaves_forget: false,
+    backups_forget: false,
+};
 
 fn campaign(weather: Weather) -> Vec<World> {
     let seeds = std::env::var("POST_SEEDS").map_or(SEEDS, |seeds| seeds.parse().unwrap());
@@ -29,13 +35,26 @@ fn a_message_that_fails_arrives_at_most_once_and_holds_up_no_other() {
 }
 
 #[test]
-fn the_leaf_refuses_every_old_disk_that_could_do_harm() {
-    let worlds = campaign(Weather { give_up_after_ns: 60, rolls_back: true, ..STORM });
-    assert!(worlds.iter().any(|world| world.refusals > 0));
-    assert!(worlds.iter().any(|world| world.rollbacks > world.refusals), "some are harmless");
+fn a_nic_catches_up_from_any_old_or_empty_disk_even_if_its_leaf_has_one_too() {
+    for give_up_after_ns in [u64::MAX, 60] {
+        let weather = Weather { give_up_after_ns, nics_forget: true, leaves_forget: true, ..STORM };
+        let worlds = campaign(weather);
+        assert!(worlds.iter().all(|world| world.refusals == 0));
+        assert!(worlds.iter().map(|world| world.restores).sum::<usize>() > worlds.len());
+    }
 }
 
 #[test]
-fn a_leaf_that_loses_its_disk_harms_no_host() {
-    assert!(campaign(Weather { leaf_forgets: true, ..STORM }).iter().all(|it| it.refusals == 0));
+fn leaves_and_backups_that_lose_their_disks_harm_no_host() {
+    let worlds = campaign(Weather { leaves_forget: true, backups_forget: true, ..STORM });
+    assert!(worlds.iter().all(|world| world.refusals == 0 && world.failures() == 0));
+}
+
+#[test]
+fn a_nic_refuses_to_run_when_every_copy_is_old_and_catches_up_when_one_is_not() {
+    let weather =
+        Weather { give_up_after_ns: 60, nics_forget: true, backups_forget: true, ..STORM };
+    let worlds = campaign(weather);
+    assert!(worlds.iter().any(|world| world.refusals > 0));
+    assert!(worlds.iter().any(|world| world.restores > 0));
 }

@@ -1,33 +1,62 @@
-//! The simulated world. It judges by what clients are told, and by nothing inside a clerk.
+//! The simulated world: NICs, their leaves and backups, and the network between them.
 
 use std::collections::BTreeMap;
-use std::mem;
 
 use fastrand::Rng;
 
+use super::clients::Clients;
+use super::disks::{Backup, Disk, Leaf};
 use crate::clerk::{Clerk, ClientId, Effect};
-use crate::ledger::Ledger;
-use crate::protocol::{Incoming, Outcome, Outgoing, Reply, Request};
-use crate::{Config, Error};
+use crate::ledger::{Ledger, Progress, Role};
+use crate::protocol::Outcome;
+use crate::replication::{BackupRequest, BackupResponse};
+use crate::{Config, Error, Witnessed};
 
-const HOSTS: u32 = 3;
+pub const HOSTS: u32 = 3;
+const BACKUPS: usize = 3;
 const STORM_NS: u64 = 1500;
 /// After the storm comes a lull, then a last few messages that must all be delivered.
 const LULL_NS: u64 = 300;
 const CLIENT: ClientId = 0;
 
+/// NICs, leaves and backups crash in any weather. This says whose disks may then be old or empty.
 #[derive(Clone, Copy)]
 pub struct Weather {
     pub give_up_after_ns: u64,
-    pub rolls_back: bool,
-    pub leaf_forgets: bool,
+    pub nics_forget: bool,
+    pub leaves_forget: bool,
+    pub backups_forget: bool,
 }
 
 enum Event {
-    Parcel { src: u32, bytes: Vec<u8> },
-    Sent { life: u64, ticket: u64, is_acked: bool },
-    Mark { life: u64, mark: u64 },
-    Echo { life: u64 },
+    Parcel {
+        src: u32,
+        bytes: Vec<u8>,
+    },
+    Sent {
+        life: u64,
+        ticket: u64,
+        is_acked: bool,
+    },
+    Report {
+        connection: u64,
+        progress: Progress,
+    },
+    Echo {
+        connection: u64,
+        witnessed: Witnessed,
+    },
+    Request {
+        index: usize,
+        connection: u64,
+        request: BackupRequest,
+    },
+    /// Without a response, the connection has ended.
+    Response {
+        index: usize,
+        connection: u64,
+        response: Option<BackupResponse>,
+    },
     Restart,
 }
 
@@ -35,21 +64,9 @@ enum Event {
 struct Host {
     clerk: Option<Clerk>,
     life: u64,
-    /// The disk after each commit, with the latest last.
-    disks: Vec<Ledger>,
-    /// What the operator puts back if the disk in use is refused.
-    best_disk: Option<Ledger>,
-    leaf_mark: u64,
-    /// What its client has yet to say on this connection.
-    requests: Vec<Request>,
-    received: Vec<Incoming>,
-}
-
-struct Sent {
-    src: u32,
-    message: Outgoing,
-    sequence: Option<u64>,
-    outcome: Option<Outcome>,
+    disk: Disk<Ledger>,
+    leaf: Leaf,
+    backups: [Backup; BACKUPS],
 }
 
 pub struct World {
@@ -61,54 +78,64 @@ pub struct World {
     loss: u32,
     hosts: Vec<Host>,
     events: BTreeMap<u64, Vec<(u32, Event)>>,
-    /// By key.
-    sent: Vec<Sent>,
-    pub rollbacks: usize,
+    clients: Clients,
+    /// How often a NIC has fetched a backup's copy, and has refused to run, during the storm.
+    pub restores: usize,
     pub refusals: usize,
 }
 
 impl World {
     pub fn run(seed: u64, weather: Weather) -> Self {
         let mut rng = Rng::with_seed(seed);
-        let host = || Host { disks: vec![Ledger::default()], ..Host::default() };
         let mut world = Self {
             seed,
             weather,
             loss: rng.u32(..40),
             rng,
             now_ns: 0,
-            hosts: (0..HOSTS).map(|_| host()).collect(),
+            hosts: (0..HOSTS).map(|_| Host::default()).collect(),
             events: [(0, (0..HOSTS).map(|id| (id, Event::Restart)).collect())].into(),
-            sent: Vec::new(),
-            rollbacks: 0,
+            clients: Clients::new(seed),
+            restores: 0,
             refusals: 0,
         };
         world.run_for(STORM_NS, true);
         world.run_for(LULL_NS, false);
-        let before_calm = world.sent.len();
+        let (first_in_calm, refusals) = (world.clients.sent.len(), world.refusals);
+        (0..HOSTS).for_each(|id| world.lose_all_but_one_copy(id));
         world.run_for(50, true);
         world.run_for(LULL_NS, false);
-        world.judge(before_calm);
+        assert_eq!(world.refusals, refusals, "seed {seed}: a lost copy was not made again");
+        world.clients.judge(first_in_calm);
+        world.judge_record();
         world.hosts.clear();
         world
     }
 
     pub fn failures(&self) -> usize {
-        self.sent.iter().filter(|sent| sent.outcome == Some(Outcome::Failed)).count()
+        self.clients.sent.iter().filter(|sent| sent.outcome == Some(Outcome::Failed)).count()
     }
 
     fn run_for(&mut self, span_ns: u64, is_sending: bool) {
         for _ in 0..span_ns {
             for (id, event) in self.events.remove(&self.now_ns).unwrap_or_default() {
-                if self.handle(id, event).is_err() {
-                    self.refuse(id);
+                if let Err(error) = self.handle(id, event) {
+                    self.refuse(id, &error);
                 }
             }
             for id in 0..HOSTS {
                 if is_sending && self.rng.u32(..20) == 0 {
-                    self.compose(id);
+                    self.clients.compose(id, &mut self.rng);
                 }
-                self.poll(id);
+                if self.mishap(1, 200) {
+                    self.restart_leaf(id);
+                }
+                if self.mishap(1, 60) {
+                    self.crash_backup(id);
+                }
+                if let Err(error) = self.poll(id) {
+                    self.refuse(id, &error);
+                }
             }
             self.now_ns += 1;
         }
@@ -123,119 +150,170 @@ impl World {
         self.events.entry(self.now_ns + delay_ns).or_default().push((id, event));
     }
 
-    fn compose(&mut self, src: u32) {
-        let message = Outgoing {
-            key: self.sent.len().to_string(),
-            dst: (src + self.rng.u32(1..HOSTS)) % HOSTS,
-            priority: self.rng.u8(..2),
-            payload: (0..self.rng.usize(..9)).map(|_| self.rng.u8(..)).collect(),
-        };
-        self.hosts[src as usize].requests.push(Request::Send(message.clone()));
-        self.sent.push(Sent { src, message, sequence: None, outcome: None });
-    }
-
     fn handle(&mut self, id: u32, event: Event) -> Result<(), Error> {
         let host = &mut self.hosts[id as usize];
         match (event, &mut host.clerk) {
             (Event::Restart, _) => self.restart(id),
-            (Event::Parcel { src, bytes }, Some(clerk)) => clerk.handle_parcel(src, &bytes),
+            (Event::Parcel { src, bytes }, Some(clerk)) => {
+                clerk.handle_parcel(src, &bytes, self.now_ns);
+            }
             (Event::Sent { life, ticket, is_acked }, Some(clerk)) if life == host.life => {
                 clerk.handle_sent(ticket, self.now_ns, is_acked);
             }
-            (Event::Mark { life, mark }, _) if life == host.life => {
-                host.leaf_mark = host.leaf_mark.max(mark);
-                self.later(id, 4, Event::Echo { life });
+            (Event::Report { connection, progress }, _) if connection == host.leaf.connection => {
+                host.leaf.hear(progress);
+                self.echo(id);
             }
-            (Event::Echo { life }, Some(clerk)) if life == host.life => {
-                return clerk.handle_witness(host.leaf_mark);
+            (Event::Echo { connection, witnessed }, Some(clerk))
+                if connection == host.leaf.connection =>
+            {
+                return clerk.handle_witness(witnessed);
+            }
+            (Event::Request { index, connection, request }, _) => {
+                let backup = &mut host.backups[index];
+                let is_up = backup.down_until_ns <= self.now_ns;
+                let response = is_up.then(|| backup.serve(connection, &request)).flatten();
+                self.later(id, 3, Event::Response { index, connection, response });
+            }
+            (Event::Response { index, connection, response }, Some(clerk))
+                if connection == host.backups[index].connection =>
+            {
+                if let Some(response) = response {
+                    let is_copy = matches!(response, BackupResponse::Copy(_));
+                    self.restores += usize::from(is_copy && self.now_ns < STORM_NS);
+                    clerk.handle_backup_response(index, response);
+                } else {
+                    host.backups[index].connection += 1;
+                    clerk.handle_backup_disconnect(index);
+                }
             }
             _ => {}
         }
         Ok(())
     }
 
+    fn echo(&mut self, id: u32) {
+        let leaf = &self.hosts[id as usize].leaf;
+        self.later(id, 4, Event::Echo { connection: leaf.connection, witnessed: leaf.witnessed() });
+    }
+
     fn restart(&mut self, id: u32) {
-        let is_rolled_back = self.weather.rolls_back && self.mishap(1, 2);
-        let is_forgotten = self.weather.leaf_forgets && self.mishap(1, 2);
-        let host = &mut self.hosts[id as usize];
-        if is_rolled_back && host.best_disk.is_none() {
-            let age = if self.rng.bool() { 1 } else { self.rng.usize(..host.disks.len()) };
-            host.best_disk = host.disks.last().cloned();
-            host.disks.push(host.disks[host.disks.len().saturating_sub(age + 1)].clone());
-            self.rollbacks += 1;
-        }
-        if is_forgotten {
-            host.leaf_mark = 0;
-        }
         let config = Config {
             dir: "".into(),
             host: id,
             hosts: (0..HOSTS).collect(),
+            backups: (HOSTS..).take(BACKUPS).collect(),
+            leaf: None,
             fabric_id: 0,
             resend_after_ns: 16,
             give_up_after_ns: self.weather.give_up_after_ns,
             token: None,
         };
+        let host = &mut self.hosts[id as usize];
         host.life += 1;
-        let (life, ledger) = (host.life, host.disks.last().unwrap().clone());
-        let mark = ledger.mark;
-        host.clerk = Some(Clerk::new(config, ledger));
-        let unended = self.sent.iter().filter(|sent| sent.src == id && sent.outcome.is_none());
-        host.requests = unended.map(|sent| Request::Send(sent.message.clone())).collect();
-        host.requests.push(Request::Receive { after: Some(host.received.len() as u64) });
-        self.later(id, 4, Event::Mark { life, mark });
+        host.clerk = Some(Clerk::new(config, host.disk.read()));
+        host.backups.iter_mut().for_each(|backup| backup.connection += 1);
+        host.leaf.reconnect();
+        self.clients.reconnect(id);
+        self.echo(id);
     }
 
     fn crash(&mut self, id: u32) {
+        if self.weather.nics_forget && self.mishap(1, 2) {
+            self.hosts[id as usize].disk.spoil(&mut self.rng);
+        }
         self.hosts[id as usize].clerk = None;
+        if self.mishap(1, 3) {
+            self.restart_leaf(id);
+        }
         self.later(id, 100, Event::Restart);
     }
 
-    fn refuse(&mut self, id: u32) {
-        let host = &mut self.hosts[id as usize];
-        let best = host.best_disk.take();
-        host.disks
-            .push(best.unwrap_or_else(|| panic!("seed {}: a good disk is refused", self.seed)));
-        self.refusals += 1;
+    fn restart_leaf(&mut self, id: u32) {
+        if self.weather.leaves_forget && self.mishap(1, 2) {
+            self.hosts[id as usize].leaf.disk.spoil(&mut self.rng);
+        }
+        let leaf = &mut self.hosts[id as usize].leaf;
+        leaf.is_current = false;
+        leaf.reconnect();
+        self.echo(id);
+    }
+
+    fn crash_backup(&mut self, id: u32) {
+        let index = self.rng.usize(..BACKUPS);
+        let forgets = self.weather.backups_forget && self.mishap(1, 2);
+        let backup = &mut self.hosts[id as usize].backups[index];
+        if forgets {
+            backup.disk.spoil(&mut self.rng);
+        }
+        backup.down_until_ns = self.now_ns + self.rng.u64(..100);
+        backup.session = None;
+        let connection = backup.connection;
+        self.later(id, 8, Event::Response { index, connection, response: None });
+    }
+
+    /// Whatever the storm did to a backup, it must by now hold a whole copy again.
+    fn lose_all_but_one_copy(&mut self, id: u32) {
+        let (host, kept) = (&mut self.hosts[id as usize], self.rng.usize(..BACKUPS));
+        host.disk.empty();
+        host.leaf.disk.empty();
+        for index in (0..BACKUPS).filter(|&index| index != kept) {
+            host.backups[index].disk.empty();
+        }
+        self.restart_leaf(id);
         self.crash(id);
     }
 
+    fn refuse(&mut self, id: u32, error: &Error) {
+        let (seed, host) = (self.seed, &mut self.hosts[id as usize]);
+        let witnessed = host.leaf.disk.read().mark;
+        assert!(host.disk.read().mark < witnessed, "seed {seed}: a good disk is refused: {error}");
+        host.disk.put_back_latest();
+        host.clerk = None;
+        self.refusals += 1;
+        self.later(id, 100, Event::Restart);
+    }
+
     /// A round as the office does it, with a chance to crash between any two steps.
-    fn poll(&mut self, id: u32) {
+    fn poll(&mut self, id: u32) -> Result<(), Error> {
         let [before_sync, after_sync] = [(); 2].map(|()| self.mishap(1, 400));
         let host = &mut self.hosts[id as usize];
-        let Some(clerk) = &mut host.clerk else { return };
-        let requests = host.requests.iter();
-        let taken = requests.take_while(|it| clerk.handle_request(CLIENT, it, self.now_ns)).count();
-        host.requests.drain(..taken);
-        if taken > 0 {
-            host.best_disk = None;
-        }
-        let entries = clerk.decide(self.now_ns);
-        let (has_written, life, mark) = (!entries.is_empty(), host.life, clerk.ledger().mark);
-        if has_written && !before_sync {
-            let mut disk = host.disks.last().unwrap().clone();
-            entries.into_iter().for_each(|entry| disk.apply(entry));
-            host.disks.push(disk);
+        let Some(clerk) = &mut host.clerk else { return Ok(()) };
+        let requests = &mut self.clients.each[id as usize].requests;
+        let taken = requests.iter().take_while(|it| clerk.handle_request(CLIENT, it, self.now_ns));
+        requests.drain(..taken.count());
+        let entries = clerk.decide(self.now_ns)?;
+        if !entries.is_empty() && !before_sync {
+            let mut ledger = host.disk.read();
+            entries.into_iter().for_each(|entry| ledger.apply(entry));
+            host.disk.write(ledger);
         }
         if before_sync || after_sync {
-            return self.crash(id);
+            self.crash(id);
+            return Ok(());
         }
         let effects = clerk.release().unwrap_or_else(|error| panic!("seed {}: {error}", self.seed));
-        if has_written {
-            self.later(id, 4, Event::Mark { life, mark });
+        if let Some(progress) = clerk.replicated()
+            && host.leaf.reported.replace(progress) != Some(progress)
+        {
+            let connection = host.leaf.connection;
+            self.later(id, 4, Event::Report { connection, progress });
         }
         for effect in effects {
             if self.mishap(1, 300) {
-                return self.crash(id);
+                self.crash(id);
+                break;
             }
-            self.carry_out(id, life, effect);
+            self.carry_out(id, effect);
         }
+        Ok(())
     }
 
-    fn carry_out(&mut self, id: u32, life: u64, effect: Effect) {
+    fn carry_out(&mut self, id: u32, effect: Effect) {
+        let host = &mut self.hosts[id as usize];
         match effect {
             Effect::Parcel(parcel) => {
+                let (life, ticket) = (host.life, parcel.ticket);
                 let [is_lost, is_repeated, is_given_up] =
                     [(); 3].map(|()| self.mishap(self.loss, 100));
                 let arrival = || Event::Parcel { src: id, bytes: parcel.bytes.clone() };
@@ -245,64 +323,32 @@ impl World {
                 if is_repeated {
                     self.later(parcel.dst, 200, arrival());
                 }
-                self.later(
-                    id,
-                    12,
-                    Event::Sent { life, ticket: parcel.ticket, is_acked: !is_given_up },
-                );
+                self.later(id, 12, Event::Sent { life, ticket, is_acked: !is_given_up });
             }
-            Effect::Reply(_, reply) => self.hear(id, reply),
-            Effect::Note(_) => {}
+            Effect::Reply(_, reply) => {
+                host.clerk.as_mut().unwrap().handle_written(CLIENT, 1, reply.payload().len());
+                self.clients.hear(id, reply, &mut self.rng);
+            }
+            Effect::AskBackup(index, request) => {
+                let backup = &mut host.backups[index];
+                let is_query = matches!(request, BackupRequest::Query);
+                backup.connection += u64::from(is_query);
+                let connection = backup.connection;
+                // A write may be so slow that it arrives after its NIC has died and restarted.
+                let within_ns = if !is_query && self.mishap(1, 20) { 150 } else { 3 };
+                self.later(id, within_ns, Event::Request { index, connection, request });
+            }
         }
     }
 
-    fn hear(&mut self, id: u32, reply: Reply) {
-        let (seed, host) = (self.seed, &mut self.hosts[id as usize]);
-        host.clerk.as_mut().unwrap().handle_written(CLIENT, 1, reply.payload().len());
-        match reply {
-            Reply::Accepted { key, sequence } => {
-                let sent = &mut self.sent[key.parse::<usize>().unwrap()];
-                assert_eq!(*sent.sequence.get_or_insert(sequence), sequence, "seed {seed}");
-            }
-            Reply::Ended { key, sequence, outcome } => {
-                let sent = &mut self.sent[key.parse::<usize>().unwrap()];
-                assert_eq!((sent.sequence, sent.outcome), (Some(sequence), None), "seed {seed}");
-                sent.outcome = Some(outcome);
-            }
-            Reply::Message(message) => {
-                assert_eq!(message.position, host.received.len() as u64 + 1, "seed {seed}");
-                host.requests.push(Request::Acknowledge { position: message.position });
-                host.received.push(message);
-            }
-            Reply::Receiving { .. } | Reply::Acknowledged { .. } => {}
-            other => panic!("seed {seed}: {other:?}"),
-        }
-    }
-
-    fn judge(&self, before_calm: usize) {
-        let (seed, mut has_arrived) = (self.seed, vec![false; self.sent.len()]);
-        for (dst, host) in (0..).zip(&self.hosts) {
-            let mut latest = BTreeMap::new();
-            for Incoming { src, priority, sequence, key, payload, .. } in host.received.clone() {
-                let index: usize = key.parse().unwrap();
-                let sent = &self.sent[index];
-                assert_eq!(sent.message, Outgoing { key, dst, priority, payload }, "seed {seed}");
-                assert_eq!((sent.src, sent.sequence), (src, Some(sequence)), "seed {seed}");
-                assert!(!mem::replace(&mut has_arrived[index], true), "seed {seed}: {index} twice");
-                let before = latest.insert((src, priority), index);
-                assert!(before < Some(index), "seed {seed}: {index} is out of order");
-            }
-        }
-        for (index, sent) in self.sent.iter().enumerate() {
-            match sent.outcome {
-                Some(Outcome::Delivered) => {
-                    assert!(has_arrived[index], "seed {seed}: {index} is lost")
-                }
-                Some(Outcome::Failed) => {
-                    assert!(index < before_calm, "seed {seed}: {index} failed")
-                }
-                None => panic!("seed {seed}: {index} never ended"),
-            }
+    /// The record must have one row for each message that was sent, and one for each that arrived.
+    fn judge_record(&self) {
+        for (id, host) in (0..).zip(&self.hosts) {
+            let notes = host.disk.read().notes();
+            let received = notes.iter().filter(|note| note.role == Role::Receiver).count();
+            let sent = self.clients.sent.iter().filter(|sent| sent.src == id).count();
+            let expected = (self.clients.each[id as usize].received.len(), sent);
+            assert_eq!((received, notes.len() - received), expected, "seed {}", self.seed);
         }
     }
 }

@@ -1,5 +1,7 @@
 //! A live fabric, with real processes, signals and clients.
 
+mod disks;
+
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::time::Duration;
@@ -260,7 +262,7 @@ fn what_a_nic_committed_just_before_it_died_is_recorded_at_its_true_time() {
     let live = Live::up(TWO_RACKS, "");
     live.desk.call("send --dir machine-0 --host 0 --to 2 hello").exits(0);
     live.kill(0);
-    // As if it had died before it wrote down the receipt, or how far its clock had got.
+    // As if it had died before it wrote down how far its clock had got.
     for file in ["diary", "pulse"] {
         std::fs::remove_file(live.desk.path(&format!("machine-0/nodes/0/{file}"))).unwrap();
     }
@@ -287,18 +289,6 @@ fn what_a_nic_does_again_after_losing_its_last_commit_is_recorded_once() {
 }
 
 #[test]
-fn a_journal_that_is_refused_takes_nothing_from_the_record() {
-    let live = Live::up(TWO_RACKS, "");
-    live.post((0, 2), 0..5);
-    live.expect(2, 0..5);
-    live.kill(2);
-    std::fs::remove_file(live.desk.path("machine-0/nodes/2/journal")).unwrap();
-    live.call("restart 2").exits(3).complains("its leaf has seen");
-    live.down_and_check();
-    assert_eq!(live.rows("deliveries").len(), 5);
-}
-
-#[test]
 fn a_restarted_nic_neither_sends_nor_takes_the_scenarios_load_again() {
     let load = "[[background]]\nhosts = 4\nbytes = \"50kB\"\nload = 0.5\nduration = \"400us\"\n";
     let live = Live::up(&format!("{TWO_RACKS}{load}"), "");
@@ -308,16 +298,6 @@ fn a_restarted_nic_neither_sends_nor_takes_the_scenarios_load_again() {
     }
     live.wait_for_fabric_time(1000);
     live.down_and_check();
-}
-
-#[test]
-fn a_nic_that_returns_with_an_empty_disk_refuses_and_says_why() {
-    let live = Live::up(TWO_RACKS, "");
-    live.post((0, 2), 0..1);
-    live.kill(0);
-    std::fs::remove_dir_all(live.desk.path("machine-0/nodes/0")).unwrap();
-    live.call("restart 0").exits(3).complains("its leaf has seen");
-    assert!(live.node(0)["error"].as_str().unwrap().contains("its leaf has seen"));
 }
 
 #[test]
@@ -351,6 +331,9 @@ fn a_corrupt_diary_is_refused_by_its_node_and_by_the_record() {
     let live = Live::up(TWO_RACKS, "");
     live.post((0, 2), 0..5);
     live.expect(2, 0..5);
+    // Clients' messages are not in the diary, so it needs a shutdown to have synced rows.
+    live.call("down").exits(0);
+    live.call("up").exits(0);
     live.kill(2);
     let sound = live.spoil(2, "diary", |diary| diary[30] ^= 1);
     live.call("restart 2").exits(3).complains("diary is corrupt at byte");

@@ -1,0 +1,224 @@
+//! NICs that return with old or empty disks, alone or together with other nodes.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::fs;
+
+use fabric_post::protocol::State;
+
+use super::*;
+
+/// The files of a node's folder, by name.
+type DiskImage = BTreeMap<OsString, Vec<u8>>;
+
+fn star(hosts: u32) -> String {
+    format!("schemes = ['pfc-only']\ntopology = {{ kind = 'star', hosts = {hosts} }}\n")
+}
+
+impl Live {
+    fn disk(&self, id: u32) -> std::path::PathBuf {
+        self.desk.path(&format!("machine-0/nodes/{id}"))
+    }
+
+    fn copy_disk(&self, id: u32) -> DiskImage {
+        self.signal(id, Signal::STOP);
+        wait_for("it to stop", || (self.node(id)["state"] == "stopped").then_some(()));
+        let files = fs::read_dir(self.disk(id)).unwrap().map(Result::unwrap);
+        let image = files.map(|file| (file.file_name(), fs::read(file.path()).unwrap())).collect();
+        self.signal(id, Signal::CONT);
+        image
+    }
+
+    /// The node must be dead.
+    fn replace_disk(&self, id: u32, image: &DiskImage) {
+        fs::remove_dir_all(self.disk(id)).unwrap();
+        fs::create_dir(self.disk(id)).unwrap();
+        image.iter().for_each(|(name, bytes)| fs::write(self.disk(id).join(name), bytes).unwrap());
+    }
+
+    /// Kills all the nodes, and only then takes their disks, so that none can make a copy again.
+    fn kill_and_empty(&self, ids: &[u32]) {
+        ids.iter().for_each(|&id| self.kill(id));
+        ids.iter().for_each(|&id| self.replace_disk(id, &DiskImage::new()));
+    }
+
+    fn backups(&self, host: u32) -> Vec<u32> {
+        let directory = fs::read(self.desk.path("machine-0/fabric.json")).unwrap();
+        let directory: Value = serde_json::from_slice(&directory).unwrap();
+        serde_json::from_value(directory["nodes"][host as usize]["backups"].clone()).unwrap()
+    }
+
+    /// Sends messages with these numbers, and waits until each is `delivered`.
+    fn deliver(&self, ends: (u32, u32), numbers: std::ops::Range<u64>) {
+        for number in numbers {
+            let reply = self.post(ends, number..number + 1).reply().unwrap();
+            assert!(matches!(reply, Reply::Ended { outcome: Outcome::Delivered, .. }), "{reply:?}");
+        }
+    }
+
+    fn ask(&self, host: u32, request: Request) -> (Client, Reply) {
+        let mut client = Client::connect(&self.nic(host)).unwrap();
+        client.request(&request).unwrap();
+        let reply = client.reply().unwrap();
+        (client, reply)
+    }
+
+    /// Checks that `recv` starts with these messages, each at the position after its number. It
+    /// acknowledges none.
+    fn expect_unread(&self, host: u32, numbers: std::ops::Range<u64>) {
+        let (mut client, reply) = self.ask(host, Request::Receive { after: None });
+        assert_eq!(reply, Reply::Receiving { after: numbers.start });
+        for number in numbers {
+            let Reply::Message(message) = client.reply().unwrap() else { panic!("no message") };
+            assert_eq!((message.position, message.key), (number + 1, number.to_string()));
+            assert!(message.payload == payload(number), "message {number} is damaged");
+        }
+    }
+
+    fn wait_for_copy(&self, backup: u32, host: u32, at_least_bytes: u64) {
+        let size = || fs::metadata(self.disk(backup).join(format!("backup-{host}"))).ok();
+        wait_for("a copy", || size().filter(|it| it.len() >= at_least_bytes));
+    }
+}
+
+#[test]
+fn a_delivered_message_outlives_old_disks_at_both_its_receiver_and_that_receivers_leaf() {
+    // From another rack, from the same rack, and in fabrics that have only one switch.
+    let fabrics = [(TWO_RACKS.to_owned(), 0, 2, 5), (TWO_RACKS.to_owned(), 3, 2, 5)];
+    for (scenario, src, dst, leaf) in
+        fabrics.into_iter().chain([(star(4), 0, 2, 4), (star(2), 0, 1, 2)])
+    {
+        let live = Live::up(&scenario, "");
+        live.deliver((src, dst), 0..1);
+        let old = [dst, leaf].map(|id| (id, live.copy_disk(id)));
+        live.expect(dst, 0..1);
+        live.deliver((src, dst), 1..4);
+        old.iter().for_each(|(id, _)| live.kill(*id));
+        old.iter().for_each(|(id, image)| live.replace_disk(*id, image));
+        live.call("up").exits(0);
+
+        live.expect_unread(dst, 1..4);
+        // The first of these is a repeat, which must not arrive again.
+        live.deliver((src, dst), 3..5);
+        live.expect_unread(dst, 1..5);
+        live.down_and_check();
+        assert_eq!((live.rows("messages").len(), live.rows("deliveries").len()), (5, 5));
+    }
+}
+
+#[test]
+fn a_receiver_and_a_sender_that_both_return_with_empty_disks_catch_up() {
+    let live = Live::up(TWO_RACKS, "");
+    live.deliver((0, 2), 0..4);
+    live.kill(2);
+    live.post((0, 2), 4..6);
+    live.kill(0);
+    [0, 2].into_iter().for_each(|id| live.replace_disk(id, &DiskImage::new()));
+    live.call("up").exits(0);
+
+    // No client repeats the messages that were only accepted.
+    live.expect_unread(2, 0..6);
+    let (key, state) = ("3".to_owned(), State::Ended(Outcome::Delivered));
+    assert_eq!(live.ask(0, Request::Status { key: key.clone() }).1, Reply::Status { key, state });
+    live.deliver((0, 2), 5..7);
+    live.expect_unread(2, 0..7);
+    assert!(live.nodes().iter().all(|node| node["error"].is_null()));
+    live.down_and_check();
+    assert_eq!((live.rows("messages").len(), live.rows("deliveries").len()), (7, 7));
+}
+
+#[test]
+fn a_nic_catches_up_from_an_empty_disk_after_the_whole_fabric_was_down() {
+    let live = Live::up(TWO_RACKS, "");
+    live.deliver((0, 2), 0..4);
+    live.call("down").exits(0);
+    [2, 5].into_iter().for_each(|id| live.replace_disk(id, &DiskImage::new()));
+    live.down_and_check();
+    assert_eq!(live.rows("deliveries").len(), 4);
+    live.call("up").exits(0);
+    live.expect_unread(2, 0..4);
+}
+
+#[test]
+fn one_backup_is_enough_to_go_on_and_one_that_lost_its_disk_gets_a_new_copy() {
+    let live = Live::up(TWO_RACKS, "");
+    let [first, second, third] = live.backups(2)[..] else { panic!("it has three backups") };
+    [first, second].into_iter().for_each(|id| live.kill(id));
+    live.deliver((3, 2), 0..4);
+    live.kill_and_empty(&[2]);
+    live.call("restart 2").exits(0);
+    live.expect_unread(2, 0..4);
+
+    live.replace_disk(first, &DiskImage::new());
+    live.call("up").exits(0);
+    live.wait_for_copy(first, 2, payload(3).len() as u64);
+    live.kill_and_empty(&[2, 5, second, third]);
+    live.call("up").exits(0);
+    live.expect_unread(2, 0..4);
+}
+
+#[test]
+fn a_nic_whose_leaf_has_restarted_too_waits_for_the_backup_that_may_have_the_only_copy() {
+    let live = Live::up(TWO_RACKS, "");
+    let [holder, second, third] = live.backups(2)[..] else { panic!("it has three backups") };
+    [second, third].into_iter().for_each(|id| live.kill(id));
+    live.deliver((3, 2), 0..2);
+    live.kill(holder);
+    live.kill_and_empty(&[2, 5]);
+    for id in [second, third, 5] {
+        live.call(&format!("restart {id}")).exits(0);
+    }
+    let restart = live.desk.start("live restart 2 --dir machine-0");
+    wait_for("it to say so", || (live.node(2)["awaited_backup"] == holder).then_some(()));
+    assert_eq!(live.node(2)["is_serving"], false);
+    live.call("status").exits(0).prints(&format!("waits for node {holder}"));
+    live.call(&format!("restart {holder}")).exits(0);
+    live.expect_unread(2, 0..2);
+    restart.wait().exits(0);
+}
+
+#[test]
+fn a_nic_says_so_and_refuses_to_run_if_every_copy_is_lost() {
+    let live = Live::up(TWO_RACKS, "");
+    live.deliver((0, 2), 0..2);
+    let (latest, backups) = (live.copy_disk(2), live.backups(2));
+    live.kill_and_empty(&[&[2], &backups[..]].concat());
+    for id in backups {
+        live.call(&format!("restart {id}")).exits(0);
+    }
+    live.call("restart 2").exits(3).complains("every copy").complains("its leaf has seen");
+    assert!(live.node(2)["error"].as_str().unwrap().contains("old or empty disk"));
+
+    live.replace_disk(2, &latest);
+    live.call("restart 2").exits(0);
+    live.expect_unread(2, 0..2);
+}
+
+#[test]
+fn the_last_host_of_a_star_can_still_accept_and_acknowledge() {
+    let live = Live::up(&star(2), "");
+    live.deliver((0, 1), 0..2);
+    live.kill(0);
+    live.expect(1, 0..2);
+    live.post((1, 0), 0..2);
+    live.kill_and_empty(&[1]);
+    live.call("up").exits(0);
+    live.expect_unread(0, 0..2);
+    live.expect_unread(1, 2..2);
+}
+
+#[test]
+fn every_accepted_message_has_a_row_even_if_it_never_ends_or_its_nic_is_lost() {
+    let live = Live::up(TWO_RACKS, "");
+    live.kill(2);
+    live.post((0, 2), 0..3);
+    live.post((1, 2), 0..2);
+    live.post((3, 2), 0..4);
+    live.kill(1);
+    live.kill_and_empty(&[3]);
+    live.down_and_check();
+    live.desk.call("check machine-0/record").exits(3).prints("0 failed, 9 unfinished");
+    let rows = live.rows("messages");
+    assert!(rows.iter().all(|row| row.contains(",client,")), "{rows:?}");
+    assert_eq!(rows.iter().filter(|row| row.contains(",3,2,300000,3,")).count(), 1);
+}

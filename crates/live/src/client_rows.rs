@@ -1,0 +1,68 @@
+//! The record's rows for clients' messages, which come from the hosts' journals.
+//!
+//! A message is in its sender's journal, and in a backup's copy, before it is `accepted`. So it has
+//! a row even if it never ends, or its NIC is killed or loses its disk.
+
+use anyhow::{Result, anyhow};
+use fabric_model::ids::{ConnectionId, MessageId, NodeId, Priority, TagId};
+use fabric_model::record::{Ending, Event, Posting, Record, Waiting};
+use fabric_model::units::{Bytes, Duration, Time};
+use fabric_model::workload::Message;
+use fabric_post::protocol::Outcome;
+use fabric_post::{BackupStore, Note, Office, Role, read_notes};
+
+use crate::folder::Folder;
+use crate::plan::Plan;
+
+/// Keeps clients' messages apart from the scenario's in the record.
+const CLIENT_IDS: u64 = 1 << 63;
+
+/// Every host's notes, from the latest copy of its journal in `folder`.
+pub(crate) fn read(folder: &Folder, plan: &Plan) -> Result<Vec<(NodeId, Note)>> {
+    let mut notes = Vec::new();
+    for host in plan.fabric.topology.hosts() {
+        let mut copies = vec![Office::journal_path(&folder.node(host))];
+        let backups = plan.backups_of(host).into_iter();
+        copies.extend(backups.map(|backup| BackupStore::path(&folder.node(backup), host.0)));
+        notes.extend(read_notes(&copies, plan.id, host.0)?.into_iter().map(|note| (host, note)));
+    }
+    Ok(notes)
+}
+
+/// The record of one of `host`'s notes. A message that is still pending is unfinished at `end`.
+pub(crate) fn record(host: NodeId, note: &Note, tag: TagId, end: Time) -> Result<Record> {
+    let (id, peer, sequence) = (MessageId(CLIENT_IDS | note.id), NodeId(note.peer), note.sequence);
+    let Role::Sender { started_ns, outcome } = note.role else {
+        let connection = stream(host, note.priority);
+        let event = Event::Delivered { id, src: peer, connection, sequence };
+        return Ok(Record { at: time(note.at_ns), node: host, event });
+    };
+    let (ending, at) = match outcome {
+        Some(Outcome::Delivered) => (Ending::Acked, time(note.at_ns)),
+        Some(Outcome::Failed) => (Ending::Failed, time(note.at_ns)),
+        None => (Ending::Unfinished(Waiting::ForAck), end + Duration::from_picos(1)),
+    };
+    let (bytes, priority) = (Bytes(note.bytes), priority(note.priority)?);
+    let (start, connection) = (time(started_ns), stream(peer, note.priority));
+    let event = Event::Ended {
+        message: Message { id, dst: peer, bytes, priority, tag },
+        posting: Some(Posting { start, connection, sequence }),
+        ending,
+    };
+    Ok(Record { at, node: host, event })
+}
+
+/// A time from a journal. Only a forged one is beyond the longest run, and it must not overflow.
+pub(crate) fn time(nanos: u64) -> Time {
+    Time::ZERO + Duration::from_nanos(nanos.min(Duration::LONGEST.as_nanos()))
+}
+
+pub(crate) fn priority(priority: u8) -> Result<Priority> {
+    priority.try_into().map_err(|problem: String| anyhow!(problem))
+}
+
+/// In the record, clients' messages to one host at one priority are one connection, through all
+/// restarts. No connection of a NIC has such a number.
+fn stream(dst: NodeId, priority: u8) -> ConnectionId {
+    ConnectionId(1 << 31 | dst.0 << 3 | u32::from(priority))
+}

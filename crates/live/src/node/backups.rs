@@ -1,0 +1,96 @@
+//! Connects NICs with the nodes that keep copies of their journals.
+//!
+//! These connections are not cables of the fabric. They go straight from process to process, so
+//! replication takes none of the modelled bandwidth and is not held up by pauses. They use the same
+//! port and the same proof of the token as neighbours do.
+
+use std::io;
+use std::net::{SocketAddr, TcpStream};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration as WallTime, Instant};
+
+use fabric_model::ids::NodeId;
+use fabric_post::{BackupStore, Dialer};
+use rustix::event::{Timespec, poll};
+
+use super::credentials::Key;
+use super::wire::{Message, Socket, violation};
+use crate::plan::Plan;
+
+/// This node's service as a backup for other hosts.
+pub(super) struct Backups<'a> {
+    plan: &'a Plan,
+    node: NodeId,
+    store: BackupStore,
+    has_complained: bool,
+}
+
+impl<'a> Backups<'a> {
+    pub fn new(dir: &Path, plan: &'a Plan, node: NodeId) -> Self {
+        Self { plan, node, store: BackupStore::new(dir, plan.id), has_complained: false }
+    }
+
+    /// Serves a caller that has proved that it knows the token, if this node is its backup.
+    pub fn serve(&mut self, host: NodeId, socket: TcpStream) {
+        let is_node = host.index() < self.plan.fabric.topology.node_count();
+        if !is_node || !self.plan.backups_of(host).contains(&self.node) {
+            return;
+        }
+        // The host has other backups, so a switch that cannot keep a copy goes on forwarding.
+        if let Err(error) = self.store.serve(host.0, socket)
+            && !std::mem::replace(&mut self.has_complained, true)
+        {
+            crate::log(format_args!("As a backup of host {host}: {error}."));
+        }
+    }
+}
+
+/// Makes the function with which `host` connects to its backups.
+pub(super) fn dialer(plan: &Plan, host: NodeId) -> Dialer {
+    let (key, patience) = (Key::of(plan), plan.timing.silence);
+    let backups = plan.backups_of(host).into_iter();
+    let addresses: Vec<_> = backups.map(|id| (id, plan.layout.link_address(id))).collect();
+    Arc::new(move |id| {
+        let found = addresses.iter().find(|(backup, _)| backup.0 == id);
+        let &(backup, address) = found.ok_or(io::ErrorKind::NotFound)?;
+        dial(key, host, backup, address, Instant::now() + patience)
+    })
+}
+
+fn dial(
+    key: Key,
+    host: NodeId,
+    backup: NodeId,
+    address: SocketAddr,
+    deadline: Instant,
+) -> io::Result<TcpStream> {
+    let (mut socket, ours) = (Socket::dial(address, WallTime::ZERO)?, crate::random());
+    let hello = Message::Hello { from: host, nonce: ours, knock: key.knock(host, backup, ours) };
+    let nonces = match exchange(&mut socket, &hello, deadline)? {
+        Message::Challenge { nonce, proof } if proof == key.proof(backup, host, [ours, nonce]) => {
+            [ours, nonce]
+        }
+        _ => return Err(violation("it is no backup")),
+    };
+    let request = Message::Replicate { proof: key.proof(host, backup, nonces) };
+    match exchange(&mut socket, &request, deadline)? {
+        Message::Replicate { .. } => Ok(socket.into_stream()),
+        _ => Err(violation("it is no backup")),
+    }
+}
+
+/// Sends a message of the handshake, and waits for the answer.
+fn exchange(socket: &mut Socket, message: &Message, deadline: Instant) -> io::Result<Message> {
+    socket.put(message);
+    loop {
+        let left =
+            deadline.checked_duration_since(Instant::now()).ok_or(io::ErrorKind::TimedOut)?;
+        poll(&mut [socket.interest()], Some(&Timespec::try_from(left).map_err(io::Error::other)?))?;
+        socket.flush()?;
+        socket.fill(&mut [0; 1024], WallTime::ZERO)?;
+        if let Some(answer) = socket.take()? {
+            return Ok(answer);
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! How an office starts: it catches up with its backups, and then reserves an epoch.
+//!
+//! A NIC cannot tell by itself that its disk is old, so it answers nobody until it knows that its
+//! ledger holds every commit that has had an effect. Each such commit is on a backup's disk, and
+//! its mark was reported to the leaf. There are therefore two ways to know:
+//!
+//! - The leaf has been running since it last heard from this host. Its mark is then exact, whatever
+//!   has happened to any disk, and any copy that reaches this mark will do.
+//! - The leaf has restarted too, so its own disk may be old. Then every backup must answer, and the
+//!   copy with the highest mark is taken.
+//!
+//! Commits that never had an effect may be left behind on some disk. So that they can never be
+//! taken for later ones, each run of an office numbers its commits in an epoch of its own. As with
+//! a Paxos ballot, the epoch is on a backup's disk and on the leaf's before anything is written in it.
+
+use std::mem;
+
+use super::Clerk;
+use crate::Error;
+use crate::ledger::{Entry, Ledger, Progress};
+
+/// What a leaf knows of one of its hosts.
+#[derive(Debug, Clone, Copy, Default, PartialEq, serde::Serialize, serde::Deserialize)]
+pub struct Witnessed {
+    /// The furthest that the host has reported, according to the leaf's disk.
+    pub progress: Progress,
+    /// Whether the host has reported since the leaf started. If not, `progress` may be out of date.
+    pub is_current: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Stage {
+    /// The ledger may be old.
+    CatchingUp,
+    /// This host has never sent or received anything. It writes nothing until it is needed.
+    Unused,
+    /// The ledger is up to date, and its epoch is on its way to a backup and to the leaf.
+    ReservingEpoch,
+    Serving,
+}
+
+impl Clerk {
+    /// Takes in the leaf's word. A leaf that has lost its disk holds less than it once did.
+    pub fn handle_witness(&mut self, witnessed: Witnessed) -> Result<(), Error> {
+        if !witnessed.progress.is_sound() {
+            return Ok(());
+        }
+        let known = self.witnessed.get_or_insert_default();
+        known.progress = known.progress.join(witnessed.progress);
+        known.is_current |= witnessed.is_current;
+        if self.stage != Stage::CatchingUp && known.progress.mark > self.ledger.mark {
+            return Err(every_copy_is_lost(known.progress.mark, self.ledger.mark));
+        }
+        Ok(())
+    }
+
+    /// Whether the ledger is known to hold all that this host has ever confirmed.
+    pub fn has_caught_up(&self) -> bool {
+        self.stage != Stage::CatchingUp
+    }
+
+    /// Whether it has nothing to copy, and so needs no connection to its backups.
+    pub fn is_unused(&self) -> bool {
+        self.stage == Stage::Unused
+    }
+
+    /// Moves on through the stages, as far as the leaf's and the backups' answers allow.
+    pub(super) fn recover(&mut self, now_ns: u64) -> Result<(), Error> {
+        let Some(leaf) = self.witnessed else { return Ok(()) };
+        if self.stage == Stage::CatchingUp && self.is_up_to_date(leaf)? {
+            let held = self.backups.iter().filter_map(|backup| backup.held);
+            self.highest_epoch =
+                held.fold(leaf.progress.join(self.ledger.progress()), Progress::join).epoch;
+            self.stage = Stage::Unused;
+            if self.ledger.mark == 0 && !self.is_wanted {
+                self.replicated = Some(Progress::default());
+                self.backups.iter_mut().for_each(|backup| backup.reset());
+            }
+        }
+        if self.stage == Stage::Unused && (self.ledger.mark > 0 || self.is_wanted) {
+            self.stage = Stage::ReservingEpoch;
+            self.record(Entry::ReserveEpoch(self.highest_epoch + 1));
+        }
+        let replicated = self.replicated.unwrap_or_default();
+        if self.stage == Stage::ReservingEpoch
+            && replicated.epoch.min(leaf.progress.epoch) >= self.ledger.epoch
+        {
+            self.stage = Stage::Serving;
+            self.record(Entry::BeginEpoch);
+            self.couriers =
+                self.ledger.outbox.stream_ids().map(|id| (id, Default::default())).collect();
+            for (src, bytes) in mem::take(&mut self.early_parcels) {
+                self.handle_parcel(src, &bytes, now_ns);
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes a backup's copy in place of the ledger, if it is further on.
+    pub(super) fn restore(&mut self, copy: Box<Ledger>) {
+        let is_newer = copy.mark > self.ledger.mark;
+        let entry = Entry::Snapshot(copy);
+        if self.stage == Stage::CatchingUp && is_newer && self.ledger.admits(&entry) {
+            self.record(entry);
+        }
+    }
+
+    /// If the ledger is not up to date, this asks for a copy that is, as soon as one is known.
+    fn is_up_to_date(&mut self, leaf: Witnessed) -> Result<bool, Error> {
+        let held = self.backups.iter().filter_map(|backup| Some(backup.held?.mark));
+        let best = held.fold(self.ledger.mark, u64::max);
+        let have_all_answered = self.backups.iter().all(|backup| backup.held.is_some());
+        if best < leaf.progress.mark && have_all_answered {
+            return Err(every_copy_is_lost(leaf.progress.mark, best));
+        }
+        if best < leaf.progress.mark || !(leaf.is_current || have_all_answered) {
+            return Ok(false);
+        }
+        let needed = if leaf.is_current { leaf.progress.mark } else { best };
+        if self.ledger.mark < needed {
+            self.fetch_copy(needed);
+        }
+        Ok(self.ledger.mark >= needed)
+    }
+}
+
+fn every_copy_is_lost(witnessed: u64, best: u64) -> Error {
+    let evidence = format!(
+        "its leaf has seen its journal reach mark {witnessed}, but neither its own disk nor any \
+         backup's has more than {best}"
+    );
+    Error::Behind { evidence }
+}

@@ -1,0 +1,102 @@
+//! The simulated disks, leaves and backups, and what may happen to them.
+
+use fastrand::Rng;
+
+use crate::Witnessed;
+use crate::ledger::{Ledger, Progress};
+use crate::replication::{BackupRequest, BackupResponse};
+
+/// Every state that a disk has had, with the present one last. Abandoned histories stay in it, so
+/// a restore can bring one of those back too.
+pub struct Disk<T>(Vec<T>);
+
+impl<T: Default> Default for Disk<T> {
+    fn default() -> Self {
+        Self(vec![T::default()])
+    }
+}
+
+impl<T: Clone + Default> Disk<T> {
+    pub fn read(&self) -> T {
+        self.0.last().unwrap().clone()
+    }
+
+    pub fn write(&mut self, state: T) {
+        self.0.push(state);
+    }
+
+    pub fn empty(&mut self) {
+        self.write(T::default());
+    }
+
+    /// Loses the last write, goes back to any earlier state, or loses everything.
+    pub fn spoil(&mut self, rng: &mut Rng) {
+        let index = match rng.u8(..4) {
+            0 => self.0.len().saturating_sub(2),
+            1 => 0,
+            _ => rng.usize(..self.0.len()),
+        };
+        self.write(self.0[index].clone());
+    }
+}
+
+impl Disk<Ledger> {
+    /// Does what an operator does who has kept every copy, and is told to put back the latest.
+    pub fn put_back_latest(&mut self) {
+        self.write(self.0.iter().max_by_key(|ledger| ledger.mark).unwrap().clone());
+    }
+}
+
+#[derive(Default)]
+pub struct Leaf {
+    pub disk: Disk<Progress>,
+    pub is_current: bool,
+    /// Counts its connections to the NIC. What was sent on an earlier one is lost.
+    pub connection: u64,
+    /// What the NIC has reported on this connection.
+    pub reported: Option<Progress>,
+}
+
+impl Leaf {
+    pub fn reconnect(&mut self) {
+        self.connection += 1;
+        self.reported = None;
+    }
+
+    pub fn hear(&mut self, progress: Progress) {
+        self.disk.write(self.disk.read().join(progress));
+        self.is_current = true;
+    }
+
+    pub fn witnessed(&self) -> Witnessed {
+        Witnessed { progress: self.disk.read(), is_current: self.is_current }
+    }
+}
+
+#[derive(Default)]
+pub struct Backup {
+    pub disk: Disk<Ledger>,
+    pub down_until_ns: u64,
+    /// The NIC's present connection, or the last one that it had.
+    pub connection: u64,
+    /// The connection that the backup serves. It may be one from a NIC that has since died.
+    pub session: Option<u64>,
+}
+
+impl Backup {
+    /// Returns nothing if the connection has ended.
+    pub fn serve(&mut self, connection: u64, request: &BackupRequest) -> Option<BackupResponse> {
+        if matches!(request, BackupRequest::Query) {
+            self.session = Some(connection);
+        }
+        if self.session != Some(connection) {
+            return None;
+        }
+        let mut copy = self.disk.read();
+        let response = request.apply_to(&mut copy).expect("the entries follow on from the copy");
+        if matches!(request, BackupRequest::Append(_)) {
+            self.disk.write(copy);
+        }
+        Some(response)
+    }
+}

@@ -1,0 +1,114 @@
+//! A NIC's connection to one backup. A thread does the I/O, so the NIC never waits for it.
+
+use std::io;
+use std::net::TcpStream;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, TryRecvError};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use super::{BackupRequest, BackupResponse, receive, send, tune};
+use crate::clerk::Clerk;
+
+/// The delay before dialling again starts at the first of these, and doubles up to the second.
+const MIN_REDIAL_DELAY: Duration = Duration::from_millis(50);
+const MAX_REDIAL_DELAY: Duration = Duration::from_secs(1);
+/// How often an idle connection is checked, so that a backup which lost its disk gets a new copy.
+const IDLE_CHECK_PERIOD: Duration = Duration::from_millis(500);
+/// A backup that takes longer than this to answer counts as unreachable until it does.
+const OVERDUE_AFTER: Duration = Duration::from_secs(2);
+
+/// Connects to the node with the given id, and authenticates both ends. It may block.
+pub type Dialer = Arc<dyn Fn(u32) -> io::Result<TcpStream> + Send + Sync>;
+
+pub struct Link {
+    backup: u32,
+    dialer: Dialer,
+    /// Dropping these ends the thread, which closes the connection.
+    channels: Option<(Sender<BackupRequest>, Receiver<BackupResponse>)>,
+    /// When the request that is still unanswered was made.
+    asked_at: Option<Instant>,
+    redial_delay: Duration,
+}
+
+impl Link {
+    pub fn new(backup: u32, dialer: Dialer) -> Self {
+        Self { backup, dialer, channels: None, asked_at: None, redial_delay: Duration::ZERO }
+    }
+
+    /// Sends a request. A [`BackupRequest::Query`] opens a new connection.
+    pub fn request(&mut self, request: BackupRequest) {
+        if matches!(request, BackupRequest::Query) {
+            let (request_sender, requests) = mpsc::channel();
+            let (responses, response_receiver) = mpsc::channel();
+            self.channels = Some((request_sender, response_receiver));
+            let (backup, dialer, delay) = (self.backup, self.dialer.clone(), self.redial_delay);
+            // If the thread cannot start, its channels close, as after any other failure.
+            _ = thread::Builder::new().spawn(move || {
+                thread::sleep(delay);
+                converse(&dialer(backup)?, &requests, &responses)
+            });
+        }
+        self.asked_at = Some(Instant::now());
+        if let Some((requests, _)) = &self.channels {
+            _ = requests.send(request);
+        }
+    }
+
+    pub fn close(&mut self) {
+        self.channels = None;
+        self.asked_at = None;
+    }
+
+    /// Tells the clerk what has happened since the last call. `index` is its name for this backup.
+    pub fn report(&mut self, index: usize, clerk: &mut Clerk) {
+        let Some((_, responses)) = &self.channels else { return };
+        match responses.try_recv() {
+            Ok(response) => {
+                self.asked_at = None;
+                if matches!(response, BackupResponse::Stored(_)) {
+                    self.redial_delay = Duration::ZERO;
+                }
+                clerk.handle_backup_response(index, response);
+            }
+            Err(TryRecvError::Disconnected) => {
+                self.close();
+                self.redial_delay =
+                    (self.redial_delay * 2).clamp(MIN_REDIAL_DELAY, MAX_REDIAL_DELAY);
+                clerk.handle_backup_disconnect(index);
+            }
+            Err(TryRecvError::Empty) => {
+                if self.asked_at.is_some_and(|at| at.elapsed() > OVERDUE_AFTER) {
+                    clerk.handle_backup_overdue(index);
+                }
+            }
+        }
+    }
+}
+
+/// Sends each request and passes on its response, until either side goes away.
+fn converse(
+    socket: &TcpStream,
+    requests: &Receiver<BackupRequest>,
+    responses: &Sender<BackupResponse>,
+) -> io::Result<()> {
+    tune(socket)?;
+    loop {
+        match requests.recv_timeout(IDLE_CHECK_PERIOD) {
+            Ok(request) => {
+                send(socket, &request)?;
+                _ = responses.send(receive(socket)?);
+            }
+            Err(RecvTimeoutError::Timeout) if is_open(socket)? => {}
+            Err(_) => return Ok(()),
+        }
+    }
+}
+
+/// A backup never speaks first, so an idle connection that has anything to read has ended.
+fn is_open(socket: &TcpStream) -> io::Result<bool> {
+    socket.set_nonblocking(true)?;
+    let peeked = socket.peek(&mut [0]);
+    socket.set_nonblocking(false)?;
+    Ok(peeked.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock))
+}

@@ -1,0 +1,84 @@
+//! Primary-backup replication of a host's ledger.
+//!
+//! A NIC ships every commit to a few other nodes, its backups. Once one of them has the commit on
+//! disk, the NIC reports its [`Progress`] to its leaf, and once the leaf has that on disk the
+//! commit may have effects. A NIC that starts with an old or empty disk fetches the latest copy.
+//!
+//! The decisions are in `clerk/recovery.rs` and `clerk/shipping.rs`. This module has the messages,
+//! the NIC's end of a connection (`link`) and the backup's end (`store`).
+
+mod link;
+mod store;
+
+use std::io::{self, Read, Write};
+use std::net::TcpStream;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub use link::{Dialer, Link};
+pub use store::BackupStore;
+
+use crate::frame;
+use crate::ledger::{Entry, Ledger, Progress};
+
+/// From a NIC to a backup, which answers each request before it is sent the next.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum BackupRequest {
+    /// Opens every connection. The answer is [`BackupResponse::Holds`].
+    Query,
+    /// The answer is [`BackupResponse::Copy`].
+    Fetch,
+    /// The answer is [`BackupResponse::Stored`], once the entries are on disk.
+    Append(Vec<Entry>),
+}
+
+/// From a backup to a NIC.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum BackupResponse {
+    Holds(Progress),
+    Copy(Box<Ledger>),
+    Stored(Progress),
+}
+
+impl BackupRequest {
+    /// Carries the request out on a backup's `copy`. Returns `None` if no NIC could have sent it,
+    /// and the copy must then be discarded, since some of the entries may have been applied.
+    pub fn apply_to(&self, copy: &mut Ledger) -> Option<BackupResponse> {
+        Some(match self {
+            Self::Query => BackupResponse::Holds(copy.progress()),
+            Self::Fetch => BackupResponse::Copy(Box::new(copy.clone())),
+            Self::Append(entries) => {
+                for entry in entries {
+                    if !copy.admits(entry) {
+                        return None;
+                    }
+                    copy.apply(entry.clone());
+                }
+                BackupResponse::Stored(copy.progress())
+            }
+        })
+    }
+}
+
+/// Makes a connection fail when the other machine stops acknowledging what is sent. TCP's own
+/// backoff would otherwise leave it stalled long after a partition has healed.
+fn tune(socket: &TcpStream) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(socket).set_tcp_user_timeout(Some(crate::limits::UNACKNOWLEDGED))?;
+    socket.set_nonblocking(false)?;
+    socket.set_read_timeout(None)?;
+    crate::server::tune(socket)
+}
+
+fn send(mut socket: &TcpStream, message: &impl Serialize) -> io::Result<()> {
+    socket.write_all(&frame::encode(message))
+}
+
+fn receive<T: DeserializeOwned>(mut socket: &TcpStream) -> io::Result<T> {
+    let mut bytes = vec![0; frame::HEADER_BYTES];
+    socket.read_exact(&mut bytes)?;
+    let length = frame::length(&bytes).ok_or(io::ErrorKind::InvalidData)?;
+    socket.take((length - frame::HEADER_BYTES) as u64).read_to_end(&mut bytes)?;
+    Ok(frame::decode(&bytes).ok_or(io::ErrorKind::InvalidData)?.0)
+}
