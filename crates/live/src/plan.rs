@@ -163,7 +163,7 @@ impl Plan {
             machines => machines * CORES_ASSUMED,
         };
         let timing = Timing::new(&draft, cores, *pace, *silence);
-        let (mut experiment, scenario) = build(timing.timeouts(draft.base_rtt))?;
+        let (mut experiment, scenario) = build(timing.timeouts(&draft))?;
         experiment.fabric.is_live = true;
         let Experiment { fabric, flows, steps, tags } = &experiment;
         let layout = Layout::new(&fabric.topology, spread, token.as_deref())?;

@@ -3,6 +3,7 @@
 use std::time::Duration as WallTime;
 
 use anyhow::{Result, anyhow};
+use fabric_model::settings::NicSettings;
 use fabric_model::units::{Bytes, Duration};
 use fabric_model::workload::Traffic;
 use fabric_model::{Experiment, Fabric};
@@ -63,12 +64,21 @@ impl Timing {
         WallTime::from_secs_f64(span.ratio(self.pace))
     }
 
-    /// Assignments for the keys whose usual values would take hours at this pace.
-    pub fn timeouts(&self, base_rtt: Duration) -> Vec<String> {
+    /// Assignments for the keys whose usual values would take hours at this pace. `fabric` is the
+    /// scenario without them.
+    pub fn timeouts(&self, fabric: &Fabric) -> Vec<String> {
+        let base_rtt = fabric.base_rtt;
         let assign = |&(key, wall, round_trips): &(&str, _, _)| {
             format!("{key}={}", rounded(self.in_fabric_time(wall).max(base_rtt * round_trips)))
         };
-        TIMEOUTS.iter().map(assign).collect()
+        let mut assignments: Vec<_> = TIMEOUTS.iter().map(assign).collect();
+        // A real NIC's timeout outlasts any queue. Ours is hundreds of times shorter, so that a loss
+        // costs seconds of wall time, and senders must not take its expiry for a loss. A scenario
+        // that chooses its own timeout gets what it would get in a measuring run.
+        if fabric.settings.nic.retransmit_timeout == NicSettings::default().retransmit_timeout {
+            assignments.push("nic.timeout_action=probe".to_owned());
+        }
+        assignments
     }
 
     /// The values that those keys have in the end, a line each.

@@ -1,6 +1,7 @@
 //! A live fabric, with real processes, signals and clients.
 
 mod disks;
+mod incast;
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
