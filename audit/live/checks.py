@@ -27,7 +27,7 @@ def figures(history):
         "messages told failed": len(told(history, "failed")),
         "messages read again": len(history["received"]) - len(inboxes(history)),
         "probes answered": len(history["probe"]),
-        "bad disks that a node refused": sum(bool(row.error) for row in history["bad_disk"]),
+        "bad disks that a node refused": sum(row.state == "down" for row in history["bad_disk"]),
     }
 
 
@@ -196,6 +196,24 @@ def bad_disks_are_explained(history):
 @bad_disks_are_explained.forgery
 def _(history):
     first(history["bad_disk"], lambda row: row.state == "down").error = None
+
+
+@Check
+def nics_catch_up(history):
+    """A NIC whose journal is old, empty or corrupt catches up and serves. It refuses only if every copy is lost."""
+    for row in history["bad_disk"]:
+        if (row.must == "serve" and not row.is_serving) or (row.must == "refuse" and row.state != "down"):
+            yield str(row)
+
+
+@nics_catch_up.forgery
+def _(history):
+    first(history["bad_disk"], lambda row: row.must == "serve").is_serving = False
+
+
+@nics_catch_up.forgery
+def _(history):
+    first(history["bad_disk"], lambda row: row.must == "refuse").state = "up"
 
 
 @Check

@@ -117,8 +117,11 @@ def fill_a_disk(stage):
     machine.disk.free()
 
 
-def come_back_on(stage, kind, node, spoil, with_leaf_down=False):
-    """Restarts a node on a spoilt disk. If it refuses, it gets its latest folder back, as the documents say."""
+def come_back_on(stage, kind, node, spoil, with_leaf_down=False, must="serve"):
+    """Restarts a node on a spoilt disk. It `must` then "serve" or "refuse", or may do either if that is None.
+
+    If it refuses, it gets its latest folder back, as the documents say.
+    """
     fabric, folder = stage.fabric, stage.fabric.folder_of(node)
     stage.kill(node, *([leaf_of(node)] if with_leaf_down else []))
     latest = disk.keep_copy(folder, "latest")
@@ -129,9 +132,11 @@ def come_back_on(stage, kind, node, spoil, with_leaf_down=False):
         time.sleep(4)
         fabric.restart(leaf_of(node))
     restarting.result()
+    until(lambda: (status := fabric.status(node))["state"] == "down" or status["is_serving"], 60)
     until(lambda: fabric.status(node)["state"] == "down", 4)
     status = fabric.status(node)
-    fabric.recorder.note("bad_disk", kind=kind, node=node, state=status["state"], error=status["error"])
+    outcome = {key: status[key] for key in ("state", "error", "is_serving")}
+    fabric.recorder.note("bad_disk", kind=kind, node=node, must=must, **outcome)
     if status["state"] == "down":
         fabric.machine_of(node).disk.replace(folder, latest)
 
@@ -159,6 +164,35 @@ def old_nic_disk_after_its_leaf_lost_its_own(stage):
     old_nic_disk(stage, meanwhile=replace_leaf)
 
 
+def old_disks_at_a_nic_and_its_leaf(stage):
+    """Neither of the two can then know what the other has forgotten."""
+    fabric, host = stage.fabric, stage.host()
+    nodes = [host, leaf_of(host)]
+    with paused(fabric.pids(*nodes)):
+        old = {node: disk.keep_copy(fabric.folder_of(node), f"old-{node}") for node in nodes}
+    time.sleep(2)
+
+    def spoil(_):
+        for node in nodes:
+            fabric.machine_of(node).disk.replace(fabric.folder_of(node), old[node])
+
+    come_back_on(stage, "old disk, and its leaf's too", host, spoil, with_leaf_down=True)
+
+
+def lose_every_copy_of_a_journal(stage):
+    fabric, host = stage.fabric, stage.host()
+    backups = fabric.description["nodes"][host]["backups"]
+
+    def spoil(folder):
+        stage.kill(*backups)
+        fabric.machine_of(host).disk.replace(folder)
+        for node in backups:
+            (fabric.folder_of(node) / f"backup-{host}").unlink(missing_ok=True)
+        side_by_side(fabric.restart, backups)
+
+    come_back_on(stage, "empty disk, and no copy", host, spoil, must="refuse")
+
+
 def empty_nic_disk(stage):
     host = stage.host()
     come_back_on(stage, "empty disk", host, stage.fabric.machine_of(host).disk.replace)
@@ -181,9 +215,9 @@ def corrupt_other_files(stage):
             if file.name != "journal":
                 disk.flip_a_bit(file, stage.rng)
 
-    come_back_on(stage, "flipped bits beside the journal", stage.host(), spoil)
+    come_back_on(stage, "flipped bits beside the journal", stage.host(), spoil, must=None)
     stage.fabric.heal(after="a NIC's files were corrupt")
-    come_back_on(stage, "flipped bits in every file", stage.rng.choice(LEAVES), spoil)
+    come_back_on(stage, "flipped bits in every file", stage.rng.choice(LEAVES), spoil, must=None)
 
 
 def empty_switch_disk(stage, switch=None):
@@ -208,6 +242,8 @@ FAULTS = [
     corrupt_journal,
     corrupt_end_of_journal,
     empty_switch_disk,
+    old_disks_at_a_nic_and_its_leaf,
+    lose_every_copy_of_a_journal,
 ]
 
 

@@ -115,10 +115,10 @@ class Saboteur:
         return self.try_disk(node, spare)
 
     def try_disk(self, node, spare):
-        """A NIC that serves from `spare` keeps it, and the judge decides whether it was right to."""
-        disk, shelved = self.fabric.disk(node), self.fabric.folder / f"shelved-disk-{node}"
+        """The NIC must catch up from its backups. The judge decides whether it really has."""
+        disk = self.fabric.disk(node)
         self.end(node)
-        disk.rename(shelved)
+        shutil.rmtree(disk)
         spare.rename(disk)
         self.fabric.restart(node, may_fail=True)
 
@@ -126,14 +126,8 @@ class Saboteur:
             status = self.fabric.status(node)
             return status["state"] == "down" or status["is_serving"]
 
-        wait_for(f"node {node} to judge its disk", has_decided)
+        wait_for(f"node {node} to catch up", has_decided)
         status = self.fabric.status(node)
-        if status["state"] != "down":
-            shutil.rmtree(shelved)
-            return "it serves from that disk"
-        if "disk" not in (status["error"] or "").replace(str(disk), ""):
-            raise Broken(f"node {node} ended without blaming its disk: {status['error']}")
-        shutil.rmtree(disk)
-        shelved.rename(disk)
-        self.fabric.restart(node)
-        return f"healed, after it refused: {status['error']}"
+        if status["state"] == "down":
+            raise Broken(f"node {node} ended instead of catching up: {status['error']}")
+        return "it has caught up"
