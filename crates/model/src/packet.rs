@@ -100,7 +100,7 @@ pub(crate) struct Annex {
     pub probe: Option<Probe>,
 }
 
-/// What a sender asks with an empty packet after a timeout. See `nic/probe.rs`.
+/// What a sender asks with an empty packet after a timeout. See `nic/connection/probe.rs`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Probe {
     /// Whether all that it has sent has arrived. This probe waits in the same queues as the data.

@@ -5,7 +5,7 @@
 //! there only when a run needs it:
 //!
 //! - selective repeat: `scoreboard`, `loss_detector` and `reorder_buffer`;
-//! - probing after a timeout: `probe`;
+//! - probing after a timeout: `connection/probe`;
 //! - credit: `requests` and `grants`;
 //! - a slow or frozen receiver: `intake`;
 //! - a live fabric: `packer` and `unpacker`.
@@ -19,7 +19,6 @@ mod loss_detector;
 mod meter;
 mod outlet;
 mod packer;
-mod probe;
 mod receiver;
 mod recent_map;
 mod reorder_buffer;

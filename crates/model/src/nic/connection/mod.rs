@@ -1,9 +1,10 @@
 //! The sending end of one reliable connection.
 
+mod probe;
+
 use serde::{Deserialize, Serialize};
 
 use super::outlet::Outlet;
-use super::probe;
 use super::requests::{self, Requests};
 use super::scoreboard::Scoreboard;
 use super::stream::{Posted, Segment, Stream};
@@ -261,7 +262,16 @@ impl Connection {
         }
         if self.waiting_since + settings.retransmit_timeout <= cx.now {
             self.waiting_since = cx.now;
-            self.on_timeout(outlet, cx);
+            if !self.probe(outlet, cx) {
+                if self.stream.in_flight() > Bytes::ZERO {
+                    self.go_back(cx);
+                }
+                // A scheme may pace packets so far apart that the message would fail between two
+                // tries.
+                if self.stream.awaits_ack() {
+                    self.throttle.skip_wait();
+                }
+            }
         }
         while let Some(oldest) = self.stream.oldest() {
             let deadline = oldest.start.max(self.progress_at) + settings.give_up_after;
@@ -344,56 +354,12 @@ impl Connection {
         self.throttle.signal(cx.now, Signal::Grant(grant.offset), cx.fabric);
     }
 
-    /// The path works, so data that is not known to be lost is waiting in a queue, which is no
-    /// reason for a message to fail.
-    #[cold]
-    fn on_keepalive(&mut self, cx: &mut Context<'_>) {
-        if self.setbacks == 0 {
-            self.progress_at = cx.now;
-            if cx.fabric.is_live {
-                cx.out.moving.extend(self.stream.oldest().map(|oldest| oldest.message.id));
-            }
-        }
-    }
-
-    fn on_timeout(&mut self, outlet: &mut Outlet, cx: &mut Context<'_>) {
-        let (stalled_for, settings) = (cx.now - self.progress_at, &cx.fabric.settings);
-        if probe::should_keep_alive(stalled_for, settings) {
-            outlet.add_probe(probe::packet(Probe::Keepalive, self.heading, self.stream.sent(), cx));
-        }
-        if self.stream.in_flight() > Bytes::ZERO {
-            if probe::should_probe(stalled_for, settings) {
-                return outlet.add_probe(probe::packet(
-                    Probe::Loss,
-                    self.heading,
-                    self.stream.sent(),
-                    cx,
-                ));
-            }
-            self.go_back(cx);
-        }
-        // A scheme may pace packets so far apart that the message would fail between two tries.
-        if self.stream.awaits_ack() {
-            self.throttle.skip_wait();
-        }
-    }
-
     /// Records a back-off for each message on the connection that does not have one yet, because
     /// those that wait their turn are held back as much as the one being sent.
     fn note_backoff(&mut self, cx: &mut Context<'_>) {
         for id in self.stream.mark_backed_off() {
             cx.record(Event::BackedOff { id, connection: self.heading.id });
         }
-    }
-
-    /// Whether a NAK, which took `rtt`, is a reason to go back. Only that of a probe may not be.
-    #[cold]
-    fn shows_loss(&self, nak: &Packet, rtt: Duration, cx: &Context<'_>) -> bool {
-        if nak.probe().is_none() {
-            return true;
-        }
-        rtt < cx.now - self.went_back_at
-            && probe::shows_loss(rtt, cx.now - self.progress_at, &cx.fabric.settings)
     }
 
     fn go_back(&mut self, cx: &Context<'_>) {
