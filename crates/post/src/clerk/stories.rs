@@ -70,7 +70,7 @@ impl Desk {
     }
 
     /// What it sends at this time. The second round knows that the first has been witnessed.
-    fn at(&mut self, now_ns: u64) -> Vec<Parcel> {
+    pub fn at(&mut self, now_ns: u64) -> Vec<Parcel> {
         self.now_ns = now_ns;
         [self.round().unwrap(), self.round().unwrap()].concat()
     }
@@ -81,7 +81,7 @@ impl Desk {
     }
 
     /// Its client has these messages for the other host, each of this `weight`.
-    fn posts(&mut self, keys: &[&str], weight: usize) -> &mut Self {
+    pub fn posts(&mut self, keys: &[&str], weight: usize) -> &mut Self {
         for &key in keys {
             let (key, dst) = (key.to_owned(), 1 - self.clerk.config.host);
             self.asks(Request::Send(Outgoing { key, dst, priority: 7, payload: weighing(weight) }));

@@ -2,6 +2,7 @@
 
 mod clients;
 mod disks;
+mod scripted;
 mod world;
 
 use world::{Weather, World};
