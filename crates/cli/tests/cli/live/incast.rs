@@ -2,17 +2,25 @@
 
 use super::*;
 
-/// At `--pace 100us` the default timeout is 200 µs. The 16 messages of 300 kB take 1 ms to reach
-/// their receiver, and wait in its queue for most of that time. The pace is given so that the
-/// defaults do not depend on the machine.
-const SLOW_STAR: &str = r#"
-topology = { kind = "star", hosts = 17, rate = "40Gbps" }
-"#;
+/// At `--pace 100us` the default timeout is 200 µs, whatever the machine. A message of 300 kB takes
+/// 100 µs on a link.
+const STAR: &str = r#"topology = { kind = "star", hosts = 13, rate = "25Gbps" }"#;
 
 #[test]
 fn an_incast_completes_without_resending_what_was_never_lost() {
-    let live = Live::up(SLOW_STAR, "--scheme pfc-only --pace 100us");
-    let clients = Vec::from_iter((1..=16).map(|src| live.post((src, 0), 3..4)));
+    let live = Live::up(STAR, "--scheme pfc-only --pace 100us");
+    let nics = Vec::from_iter((1..=12).map(|src| live.nic(src)));
+    let send = |nic| {
+        let mut client = Client::connect(nic).unwrap();
+        let message = Outgoing { key: "a".into(), dst: 0, priority: 3, payload: payload(3).into() };
+        client.request(&Request::Send(message)).unwrap();
+        assert!(matches!(client.reply().unwrap(), Reply::Accepted { .. }));
+        client
+    };
+    // The last senders' first packets join a queue that takes several timeouts to drain.
+    let mut clients = Vec::from_iter(nics[..8].iter().map(send));
+    live.wait_for_fabric_time(live.node(0)["fabric_time_ns"].as_u64().unwrap() / 1000 + 100);
+    clients.extend(nics[8..].iter().map(send));
     for mut client in clients {
         let reply = client.reply().unwrap();
         assert!(matches!(reply, Reply::Ended { outcome: Outcome::Delivered, .. }), "{reply:?}");
