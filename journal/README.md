@@ -52,6 +52,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A share of a split run is not a busy core](048-a-share-is-not-a-core.md)
 - [The first build: thin LTO, and little effort for cold crates](049-the-first-build.md)
 - [The last survivor must commit its whole log](050-the-last-survivor.md)
+- [Replicating a NIC's journal: three backups, and any one confirms](053-replicating-the-journal.md)
+- [Probing before resending, in a live fabric](054-probing-before-resending.md)
 - [The cause of a missed requirement: a critical path, and what its links were doing](055-causes-of-missed-requirements.md)
 - [Metrics that cannot be diluted: the worst port, and the worst load](056-metrics-that-cannot-be-diluted.md)
 - [Choosing from few runs: a sweep's best point, fresh seeds, and intervals from two seeds](057-choosing-from-few-runs.md)

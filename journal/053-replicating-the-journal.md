@@ -1,0 +1,79 @@
+# 053: Replicating a NIC's journal
+
+## The problem
+
+A message was `delivered` once it was on one disk, its receiver's. The leaf kept a note of how far that journal had got,
+so a NIC with an old disk could be refused, but it could not be repaired ([013](013-exactly-once.md)). An outside review
+found two failures of the rule that confirmed data is never lost:
+
+- A NIC and its leaf both came back from old copies. The NIC served an empty inbox without a word, and gave the lost
+  message's position to another (4 times of 4).
+- A NIC with an empty disk refused to run for good, and its unread messages were gone.
+
+The same review found that a message which never ended had no row in the record.
+
+## Where the second copy goes
+
+These options were compared by reasoning, and only the last was built. The others fail a requirement, so no measurement could have chosen them.
+
+| Option | Why not |
+|---|---|
+| The sender keeps a message and its position until the receiving client acknowledges it | It restores only the inbox. A NIC with an empty disk would still have lost the messages that it had accepted, its keys and its sequence numbers. It also does not know who has sent to it, so it would have to hear from all 2,047 other hosts. |
+| The leaf keeps the copy | It is lost in the very case that the review found. |
+| One fixed backup | Its death would stop a healthy host. |
+| Three backups, with majorities for writing and reading | A rack could not carry on with two of them down. In a small fabric that is one other rack and a spine. |
+| **Three backups, of which any one confirms a commit** | Chosen. |
+
+The ledger already changed only by entries, so a backup is the same journal on another disk, and the whole of a NIC's state is covered.
+Copies go over TCP from process to process. Sent through the modelled fabric, they would have tripled a client's traffic and changed the congestion that is being studied.
+
+If one backup is enough for a write, a reader must in general hear from all three, and every restart would wait for any dead switch.
+The leaf avoids that. It is told a mark only after a backup has stored it, and nothing has an effect before the leaf has answered. A leaf
+that has kept running therefore knows the exact mark, whatever has happened to its disk, and any copy that reaches it will do. Only when
+the leaf has restarted too must all backups answer. That is the one place where this design waits and majorities would not.
+
+A commit that never had an effect can be left on a disk which comes back later, with a higher mark than the true history. So each run of
+a NIC first reserves an epoch at a backup and at the leaf, like a Paxos ballot, and numbers its commits within it.
+
+The record's rows for clients' messages moved from the NIC's diary into the ledger. A NIC that catches up would otherwise have left
+deliveries out of the record. That also gave unfinished messages their rows, and removed the diary's retractions and the replay of the last commit.
+
+## What it costs
+
+One run each, on 32 cores at a load of 60 to 110. "Before" is a release build and "after" a development build.
+
+| 64 hosts, `--pace 200us` | Before | After |
+|---|---|---|
+| 100 B until `accepted`, median of 20 | 10 ms | 19 ms |
+| 100 B until `delivered`, median of 20 | 73 ms | 90 ms |
+| The first message between two hosts, which reserves both epochs | 76 ms | 147 ms |
+| 2 MB | 1.0 s | 1.0 s |
+| 32 hosts send 256 KiB each to one | 7.0 s | 7.1 s |
+| Memory after that (PSS) | 151 MB | 217 MB |
+
+Kestrel's 2,144 processes came up in 7.1 s and took 5.5 GB after its incast. The review had measured 5 to 9 s, and 4.5 to 4.9 GB.
+Every byte is written to four disks at each end. A ledger is no longer bounded: it grows by one row for each message.
+
+## How it is tested
+
+The seeded simulation now has leaves and backups that crash, and disks that return to any earlier state, abandoned ones included. Each run ends by
+emptying every disk but one backup's, to show that lost copies were made again. One rule at a time was taken out:
+
+| Taken out | Caught by |
+|---|---|
+| Distrusting a leaf that has restarted | seed 0 |
+| Waiting for a backup before telling the leaf | seed 0 |
+| Hearing from all three backups, and not just two | seed 5 |
+| Waiting until the epoch is reserved | none of 200 seeds, so a scripted test now does |
+| Choosing the epoch above the leaf's and the backups' | the same |
+
+The audit's `live` part passed unchanged, with 54 faults and 23,689 messages. It was then made stricter, so that a NIC must catch up and may not refuse.
+
+## What was wrong at first
+
+- Backups and their connections have threads, and jemalloc gave each an arena and a cache. Kestrel took 7.9 GB. Live nodes now have one arena and no thread caches.
+- The first scripted test for epochs passed with the second rule taken out. It now cuts the backups off at each step of a start.
+
+## What remains
+
+If a NIC, its leaf and all three backups go back in time together, nothing that the NIC asks knows better. Only its peers can then notice, at their next message.
