@@ -57,7 +57,8 @@ Every byte is written to four disks at each end. A ledger is no longer bounded: 
 ## How it is tested
 
 The seeded simulation now has leaves and backups that crash, and disks that return to any earlier state, abandoned ones included. Each run ends by
-emptying every disk but one backup's, to show that lost copies were made again. One rule at a time was taken out:
+emptying every disk but one backup's, to show that lost copies were made again. It runs 200 seeds, and passed 3,000 once.
+One rule at a time was taken out:
 
 | Taken out | Caught by |
 |---|---|
