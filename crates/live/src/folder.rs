@@ -59,6 +59,11 @@ impl Folder {
         Ok(lock)
     }
 
+    /// Whether node `id` has ever been started from this folder, whatever has become of its disk.
+    pub(crate) fn has_started(&self, id: NodeId) -> bool {
+        self.lock(id).exists()
+    }
+
     /// The process that is node `id` now. The kernel says who holds the lock, so unlike a pid file
     /// this never names a stranger who has been given the same number.
     pub(crate) fn process(&self, id: NodeId) -> Option<Pid> {

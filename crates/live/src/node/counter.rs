@@ -26,6 +26,9 @@ pub(super) struct Counter {
     reported: Option<Progress>,
     /// Whether this NIC started without a journal, and has yet to learn whether it ever had one.
     may_have_lost_history: bool,
+    /// Whether the fabric's folder shows an earlier process of this NIC. If every node has lost its
+    /// disk, the fabric's clock starts again from zero, and this is the only sign of a restart.
+    pub has_run_before: bool,
 }
 
 impl Counter {
@@ -62,6 +65,7 @@ impl Counter {
             has_witness_spoken: false,
             reported: None,
             may_have_lost_history,
+            has_run_before: false,
         })
     }
 
@@ -128,7 +132,7 @@ impl Counter {
             self.reported = Some(progress);
             if std::mem::take(&mut self.may_have_lost_history)
                 && progress.mark == 0
-                && device.has_restarted
+                && (device.has_restarted || self.has_run_before)
             {
                 crate::log(format_args!(
                     "This NIC has an empty disk, its leaf has restarted, and no backup has a copy \

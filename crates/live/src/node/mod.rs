@@ -77,8 +77,12 @@ pub fn serve(folder: &Folder, id: NodeId, should_stop: &AtomicBool) -> Result<()
     let open_files = getrlimit(Resource::Nofile);
     _ = setrlimit(Resource::Nofile, Rlimit { current: open_files.maximum, ..open_files });
     let plan = Plan::read(folder)?;
+    let has_run_before = folder.has_started(id);
     let _claim = folder.claim(plan.local_node(id.0)?)?;
     let mut process = Process::open(folder, &plan, id)?;
+    if let Some(counter) = &mut process.counter {
+        counter.has_run_before = has_run_before;
+    }
     let (sync_diary, pulse) = (process.diary.syncing(&folder.node(id))?, Pulse::file(folder, id)?);
     let sync = move || sync_diary().and_then(|()| pulse.sync_data());
     // The silence is longer on crowded machines, whose disks are busier too.

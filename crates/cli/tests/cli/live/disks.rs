@@ -195,6 +195,21 @@ fn a_nic_says_so_and_refuses_to_run_if_every_copy_is_lost() {
 }
 
 #[test]
+fn a_nic_says_so_if_its_disk_its_leafs_and_its_backups_are_all_empty() {
+    for with_the_rest_of_the_fabric in [false, true] {
+        let live = Live::up(TWO_RACKS, "");
+        live.deliver((0, 2), 0..1);
+        let mut lost = [&[2, 5], &live.backups(2)[..]].concat();
+        if with_the_rest_of_the_fabric {
+            lost.extend([0, 1, 3]);
+        }
+        live.kill_and_empty(&lost);
+        live.call("up").exits(0);
+        assert!(live.node(2)["error"].as_str().unwrap().contains("every copy of that is lost"));
+    }
+}
+
+#[test]
 fn the_last_host_of_a_star_can_still_accept_and_acknowledge() {
     let live = Live::up(&star(2), "");
     live.deliver((0, 1), 0..2);
