@@ -302,3 +302,14 @@ fn a_sender_that_probes_waits_while_keepalives_are_answered_and_else_resends_and
         assert_eq!((copies == 1, endings(&host).is_empty()), (is_answered, is_answered));
     }
 }
+
+#[test]
+fn acks_of_its_own_duplicates_keep_a_message_from_failing_but_only_while_they_last() {
+    // Both packets wait in a queue for so long that they are resent three times.
+    let mut host = sender(&[(0, 2)], |_| {});
+    host.at(3300).hears(0, ack(1, 0));
+    host.at(6000).hears(0, ack(1, 1000)).at(9000).hears(0, ack(1, 2000));
+    // This one answers a packet that left after the last progress, so it shows nothing new.
+    host.at(10_000).hears(0, ack(1, 9500)).at(20_000);
+    assert_eq!(endings(&host), [(12_500, Ending::Failed)]);
+}

@@ -52,6 +52,8 @@ pub(super) struct Connection {
     setbacks: u32,
     /// When it last went back. A probe that left before then asked about packets since resent.
     went_back_at: Time,
+    /// Whether its retransmission timer has ever run out, so that duplicates may be in flight.
+    has_timed_out: bool,
     /// After repeated setbacks it sends nothing until this.
     quiet_until: Time,
     /// The round trip of the latest reply, or zero before the first.
@@ -84,6 +86,7 @@ impl Connection {
             acked_at: cx.now,
             setbacks: 0,
             went_back_at: Time::ZERO,
+            has_timed_out: false,
             quiet_until: Time::ZERO,
             last_rtt: Duration::ZERO,
             is_rationed: false,
@@ -223,6 +226,13 @@ impl Connection {
                     let early = reply.annex.as_ref().and_then(|annex| annex.early);
                     newly_acked = board.on_ack(cx.now, rtt, reply.offset, early);
                 }
+                // Where queues hold packets for longer than the timeout, senders resend what was
+                // never lost, and then wait behind their own duplicates. The ACK of a packet that
+                // left before the last progress shows that the path still drains. There are only so
+                // many such packets, so a message that is truly stuck still fails.
+                if self.has_timed_out && cx.now - rtt <= self.acked_at {
+                    self.progress_at = cx.now;
+                }
                 let ack = Ack {
                     acked: self.stream.acked(),
                     newly_acked,
@@ -264,6 +274,7 @@ impl Connection {
             self.waiting_since = cx.now;
             if !self.probe(outlet, cx) {
                 if self.stream.in_flight() > Bytes::ZERO {
+                    self.has_timed_out = true;
                     self.go_back(cx);
                 }
                 // A scheme may pace packets so far apart that the message would fail between two
