@@ -72,5 +72,8 @@ pub(crate) fn check_totals(summary: &Summary, totals: &Totals) -> Finding {
     compare("pause.longest_ns", pause.longest_ns, totals.longest_pause_ns);
     compare("watchdog.deadlocks", watchdog.deadlocks, totals.watchdog.deadlocks);
     compare("watchdog.storms", watchdog.storms, totals.watchdog.storms);
+    compare("watchdog.releases", watchdog.releases, totals.watchdog.releases);
+    compare("watchdog.escapes", watchdog.escapes, totals.watchdog.escapes);
+    compare("watchdog.flushes", watchdog.flushes, totals.watchdog.flushes);
     finding
 }

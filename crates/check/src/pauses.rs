@@ -80,11 +80,10 @@ fn check_reports(records: &Records, totals: &mut Totals, finding: &mut Finding) 
     rows.sort_by_key(|row| row.report);
     for ports in rows.chunk_by(|a, b| a.report == b.report) {
         let WatchdogRow { at_ns, report, incident, .. } = *ports[0];
-        if incident == Incident::Storm {
-            totals.watchdog.storms += 1;
+        totals.watchdog.count(incident);
+        if incident != Incident::Deadlock {
             continue;
         }
-        totals.watchdog.deadlocks += 1;
         if !ports.iter().all(|port| ports.iter().any(|next| next.node == port.peer)) {
             finding.breach("reported cycles that do not close", || {
                 format!("report {report}, at {at_ns} ns")

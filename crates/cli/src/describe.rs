@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use fabric_model::Fabric;
 use fabric_model::ids::NodeId;
+use fabric_model::pause_bound::SafeBound;
 use fabric_model::topology::{Tier, Topology};
 use fabric_model::units::Rate;
 use fabric_report::counted;
@@ -52,7 +53,14 @@ pub fn describe(args: &ScenarioArgs) -> Outcome {
     for label in scenario.labels() {
         say(thresholds(label, &scenario.build(label, seed)?.fabric))?;
     }
-    Ok(Exit::Done)
+    match SafeBound::if_above_requested(&experiment) {
+        Some(SafeBound { bound, limit }) => say(format_args!(
+            "The lossless watchdog is sure to keep a pause bound of {bound} or more, because \
+             {limit}.\nWith a bound of {}, the run is refused if a pause does exceed that.",
+            fabric.promised_bound
+        )),
+        None => Ok(Exit::Done),
+    }
 }
 
 /// The thresholds in force that may depend on a port's speed.

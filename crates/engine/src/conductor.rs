@@ -8,6 +8,7 @@ use fabric_records::Summary;
 
 use crate::clerk::Clerk;
 use crate::crew::Crew;
+use crate::refusal::Refusal;
 use crate::stop::{End, Stop, Waits};
 use crate::{Error, Watch};
 
@@ -27,13 +28,16 @@ impl Conductor<'_> {
         let Self { experiment, mut clerk, watch, mut stop } = self;
         let payload = experiment.expected_payload().max(1.0);
         let waits = Waits::of(&experiment.fabric);
+        let refusal = Refusal::new(experiment);
         let mut began = None;
         let (end, census, now) = loop {
             let now = stop.until;
             let survey = crew.advance(stop.from, now)?;
             survey.ensure_no_violation(&experiment.fabric, now)?;
             began.get_or_insert_with(|| UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64());
-            let (end, census) = (stop.pass(&survey, waits), survey.census);
+            let refused = refusal.check(&survey.records).map(End::Refused);
+            let end = refused.or(stop.pass(&survey, waits));
+            let census = survey.census;
             clerk.add(survey.records)?;
             (watch.on_progress)((census.payload_sent.as_f64() / payload).min(1.0));
             if let Some(end) = end {

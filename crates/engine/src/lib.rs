@@ -27,6 +27,7 @@ mod partition;
 mod placement;
 mod processes;
 mod recorder;
+mod refusal;
 mod replay;
 mod screen;
 mod shard;

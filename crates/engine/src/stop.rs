@@ -1,5 +1,6 @@
 //! The fabric times at which all nodes stand still, and whether a run ends at one.
 
+use fabric_model::pause_bound::SafeBound;
 use fabric_model::units::{Bytes, Duration, Time};
 use fabric_model::{Census, Fabric};
 use serde::{Deserialize, Serialize};
@@ -10,7 +11,7 @@ use crate::crew::Survey;
 pub(crate) const EPOCH: Duration = Duration::from_micros(100);
 
 /// Why a run stopped.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq)]
 pub(crate) enum End {
     /// Every message has been acknowledged or has failed.
     Drained,
@@ -18,6 +19,8 @@ pub(crate) enum End {
     Deadlock,
     /// Messages or steps remain, and none will ever start.
     Stalled,
+    /// A pause has exceeded the watchdog's bound, and this load needs the bound that is given.
+    Refused(SafeBound),
     /// The user asked.
     Interrupted,
 }

@@ -47,7 +47,7 @@ fn check_buffers(fabric: &Fabric) -> Result<(), Invalid> {
 
 /// Timers shorter than a link's round trip would cut off healthy nodes. A tight bound that
 /// needs them is refused. Under the default they are stretched, so that slow links can still be
-/// simulated, and any pause beyond it is reported.
+/// simulated, and the run is refused only if a pause does exceed the bound; see `pause_bound.rs`.
 fn fit_watchdog(fabric: &mut Fabric) -> Result<(), Invalid> {
     let watchdog = &fabric.settings.watchdog;
     let exchange = |cable| round_trip_of_pause(cable, &fabric.settings, fabric.largest_frame());
@@ -63,6 +63,9 @@ fn fit_watchdog(fabric: &mut Fabric) -> Result<(), Invalid> {
             format!("set `watchdog.bound` to {shortest} or more, or `watchdog.action` to \"off\""),
         ));
     }
+    let is_patient = watchdog.detection_time.is_none_or(|detection| detection >= shortest);
+    let enough = format!("at least {shortest}, since a pause takes {slowest} to act");
+    require(is_patient, "watchdog.detection_time", &enough)?;
     fabric.settings.watchdog.bound = watchdog.bound.max(shortest);
     Ok(())
 }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{NodeId, Priority};
 use crate::record::PausedPort;
-use crate::units::Time;
+use crate::units::{Bytes, Time};
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Control {
@@ -22,6 +22,13 @@ pub(crate) enum Control {
     Cycle(Probe),
     /// Passed on by every switch to every other.
     Advert(Advert),
+    /// Asks a peer that has paused `priority` for credit for the packets that are expedited. Like
+    /// the next two, it counts bytes on the wire, and is described in `port/link_credit.rs`.
+    CreditRequest { priority: Priority, bytes: Bytes },
+    /// Lets the peer send this much of `priority`, although that stays paused.
+    Credit { priority: Priority, bytes: Bytes },
+    /// Follows the last packet that was sent on a credit, and may ask for the next.
+    CreditReturn { priority: Priority, still_wanted: Bytes },
 }
 
 /// A chain of paused queues, each of which waits for the next (Chandy, Misra and Haas, 1983).

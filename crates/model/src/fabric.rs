@@ -72,7 +72,11 @@ impl Fabric {
     /// and every pause has been thought over and repeated.
     pub fn time_to_settle(&self) -> Duration {
         let Settings { packet, pfc, nic, watchdog, .. } = &self.settings;
-        let rescue = if watchdog.is_on() { watchdog.bound * 2 } else { Duration::ZERO };
+        let rescue = if watchdog.is_on() {
+            watchdog.time_to_act() * 2 + watchdog.restoration()
+        } else {
+            Duration::ZERO
+        };
         let exchange = |cable: Cable| {
             let byte_time = cable.rate.byte_time();
             let crossing = cable.delay + packet.time_on_link(self.largest_frame(), byte_time);

@@ -39,6 +39,7 @@ mod nic;
 mod node;
 pub mod packet;
 pub mod parcel;
+pub mod pause_bound;
 mod port;
 mod prefetch;
 pub mod random;

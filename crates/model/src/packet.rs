@@ -197,6 +197,12 @@ impl Packet {
         self.annex.as_ref().and_then(|annex| annex.escaped_from).unwrap_or(self.priority)
     }
 
+    /// Takes back the priority that it had before the watchdog moved it to the escape class.
+    pub fn leave_escape_class(&mut self) {
+        let own = self.annex.as_mut().and_then(|annex| annex.escaped_from.take());
+        self.priority = own.expect("it was noted when the packet escaped");
+    }
+
     /// Its size in a buffer, without preamble and gap.
     pub fn frame(&self) -> Bytes {
         Bytes(self.frame_bytes.into())

@@ -39,6 +39,8 @@ pub enum Event {
     Metered { src: NodeId, since: Time, bytes: Bytes },
     /// A watchdog found a cycle of these ports, or gave up on the peer of this one.
     Watchdog { incident: Incident, priority: Priority, ports: Vec<PausedPort> },
+    /// A watchdog did something at a port, about a pause that began at `since`.
+    WatchdogActed { step: WatchdogStep, port: PortId, priority: Priority, since: Time },
     /// At the end of the run: a port keeps its peer paused, and holds packets for a paused port.
     Blocked { ingress: PortId, egress: PortId, priority: Priority },
     /// At the end of the run: one port's totals.
@@ -110,6 +112,25 @@ pub enum Incident {
     Deadlock,
     /// A peer pauses without end.
     Storm,
+}
+
+/// What a watchdog does, besides reporting an [`Incident`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WatchdogStep {
+    /// It resumed the port's peer for a moment, with room that it borrowed from the shared pool.
+    TimedXon,
+    /// It sent an XON as soon as a NIC's headroom was free, without waiting for the XON threshold.
+    EarlyXon,
+    /// It gave the port's peer credit for a few frames.
+    LinkCredit,
+    /// It moved the port's queue to the escape class.
+    Escape,
+    /// It flushed the port's queue, and began to discard what comes for it.
+    Flush,
+    /// It went back to using a port whose packets it had discarded, or whose peer it had cut off.
+    Restore,
+    /// It failed to have the port released within the bound.
+    Overrun,
 }
 
 /// A port that is paused.

@@ -35,6 +35,13 @@ impl Arrival {
             Frame::Pfc(_) => true,
             Frame::Control(control) => match &**control {
                 Control::Hello { .. } | Control::Alive | Control::Silence => true,
+                Control::CreditRequest { priority, bytes }
+                | Control::Credit { priority, bytes }
+                | Control::CreditReturn { priority, still_wanted: bytes } => {
+                    let is_lossless = fabric.settings.priorities.lossless.contains(*priority);
+                    let is_escape = *priority == Priority::ESCAPE && !topology.is_host(self.node);
+                    (is_lossless || is_escape) && *bytes <= Bytes::LARGEST
+                }
                 Control::Probe(probe) => is_trail(probe),
                 Control::Cycle(cycle) => is_trail(cycle) && cycle.trail[0].node == self.node,
                 Control::Advert(advert) => (advert.lost.iter().chain([&advert.origin]))
@@ -123,7 +130,8 @@ impl Record {
                 Event::Dropped { port, .. }
                 | Event::QueueSampled { port, .. }
                 | Event::PortTotals { port, .. } => is_own(port),
-                Event::PauseEnded { port, since, .. } => is_own(port) && since <= self.at,
+                Event::PauseEnded { port, since, .. }
+                | Event::WatchdogActed { port, since, .. } => is_own(port) && since <= self.at,
                 Event::Watchdog { ref ports, .. } => {
                     ports.iter().all(|it| has_port(it.node, it.port))
                 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::DropCause;
+use crate::{DropCause, Incident};
 
 /// What a run was, how it ended, and its totals.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -25,8 +25,11 @@ pub struct Summary {
     pub drops: DropCounts,
     /// Pauses, over all ports.
     pub pause: PauseTotals,
-    /// What the watchdogs reported.
+    /// What the watchdogs found and did.
     pub watchdog: WatchdogCounts,
+    /// The setting `watchdog.action`. Run folders of the first version do not have it.
+    #[serde(default)]
+    pub watchdog_action: Option<String>,
     /// The scenario's name.
     pub scenario: String,
     /// The scheme's label, which heads its column in a comparison.
@@ -90,6 +93,8 @@ impl Summary {
     /// The `reason` of a run in which a node's state became impossible, which is a bug. It has no
     /// tables and no digest, and another attempt would end in the same way.
     pub const INVARIANT_VIOLATED: &str = "invariant_violated";
+    /// The `reason` of a run that was refused, because its load needs a longer `watchdog.bound`.
+    pub const BOUND_TOO_TIGHT: &str = "bound_too_tight";
 
     /// Kmin and Kmax of a switch port of this speed, if the scheme uses ECN.
     pub fn ecn_at(&self, rate_bps: u64) -> Option<(u64, u64)> {
@@ -193,15 +198,41 @@ pub struct PauseTotals {
     pub longest_ns: u64,
     /// The longest that the watchdog allows, if there is one.
     pub bound_ns: Option<u64>,
+    /// If the run was refused because its bound is too tight: a bound that holds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub safe_bound_ns: Option<u64>,
 }
 
-/// What the watchdogs reported.
+/// What the watchdogs found and did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WatchdogCounts {
     /// Cycles of paused ports.
     pub deadlocks: u64,
     /// Nodes that paused without end.
     pub storms: u64,
+    /// How often the lossless watchdog released a paused port: timed and early XONs, and link credits.
+    #[serde(default)]
+    pub releases: u64,
+    /// How many queues the lossless watchdog moved to the escape class.
+    #[serde(default)]
+    pub escapes: u64,
+    /// How many queues the dropping watchdog flushed.
+    #[serde(default)]
+    pub flushes: u64,
+}
+
+impl WatchdogCounts {
+    /// Counts one report of the `watchdog` table.
+    pub fn count(&mut self, incident: Incident) {
+        match incident {
+            Incident::Deadlock => self.deadlocks += 1,
+            Incident::Storm => self.storms += 1,
+            Incident::TimedXon | Incident::EarlyXon | Incident::LinkCredit => self.releases += 1,
+            Incident::Escape => self.escapes += 1,
+            Incident::Flush => self.flushes += 1,
+            Incident::Restore | Incident::Overrun => {}
+        }
+    }
 }
 
 /// One part of the load. Each size of each training job is its own, so several may share a tag.

@@ -71,12 +71,33 @@ words! {
 }
 
 words! {
-    /// What a watchdog reports.
+    /// What a watchdog found, or what it did.
     Incident {
         /// Paused ports wait for each other in a cycle.
         Deadlock = "deadlock",
         /// A port was paused without end, and the watchdog gave up on its peer or its queue.
         Storm = "storm",
+        /// A switch resumed its peer for a moment, with room that it borrowed from its shared pool.
+        TimedXon = "timed_xon",
+        /// A NIC resumed its peer before its receive buffer had drained to the XON threshold.
+        EarlyXon = "early_xon",
+        /// A node let its paused peer send a few frames on a link credit.
+        LinkCredit = "link_credit",
+        /// A deadlocked queue was moved to the escape class.
+        Escape = "escape",
+        /// A queue was flushed, and what came for it afterwards was discarded.
+        Flush = "flush",
+        /// A queue that had been flushed, or a peer that had been cut off, was used again.
+        Restore = "restore",
+        /// The lossless watchdog failed to have a port released within the bound.
+        Overrun = "overrun",
+    }
+}
+
+impl Incident {
+    /// Whether it is something wrong with the fabric that a watchdog found, and not what it did.
+    pub fn is_finding(self) -> bool {
+        matches!(self, Self::Deadlock | Self::Storm)
     }
 }
 
@@ -269,20 +290,21 @@ tables! {
         port: Option<u16>,
     }
 
-    /// One paused port of a watchdog's report. A cycle's ports come in order, each waiting for the
-    /// next.
+    /// One thing that a watchdog found or did at a port. A deadlock has a row for each port of its
+    /// cycle, in order, each waiting for the next.
     watchdog: Table<WatchdogRow> {
         /// When it was reported.
         at_ns: u64,
         /// The report's number, from 0.
         report: u64,
-        /// What was found.
+        /// What was found or done.
         incident: Incident,
-        /// The paused port's node.
+        /// The node of the port. For an XON or a link credit, that is the node which had paused its
+        /// peer. Otherwise it is the node which was paused.
         node: u32,
-        /// The paused port.
+        /// The port.
         port: u16,
-        /// The node that paused it.
+        /// The node at the other end of its link.
         peer: u32,
         /// The priority that was paused.
         priority: u8,

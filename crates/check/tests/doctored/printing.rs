@@ -78,7 +78,7 @@ fn a_summary_that_admits_to_all_that_happened_is_honest() {
     summary.drops =
         DropCounts { overflow: 4, crashed_or_cut: 1, lossy: 1, ..DropCounts::default() };
     (summary.pause.total_ns, summary.pause.longest_ns) = (BOUND_NS + 1, BOUND_NS + 1);
-    summary.watchdog = WatchdogCounts { deadlocks: 1, storms: 1 };
+    summary.watchdog = WatchdogCounts { deadlocks: 1, storms: 1, ..WatchdogCounts::default() };
     let others = [
         "promise 1 (no drops but by a fault)",
         "promise 2 (exactly once, in order)",

@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use fabric_engine::{Placement, Watch};
 use fabric_records::{Run, RunWriter, Status, run_dir};
 use fabric_report::Setup;
+use fabric_report::units::Nanos;
 use fabric_scenario::Scenario;
 use fabric_study::lanes::side_by_side;
 use fabric_study::{Planner, Ready};
@@ -65,6 +66,7 @@ pub fn run(args: &Args) -> Outcome {
         return on_cluster::run(args, &cluster, &scenario, seeds, &out);
     }
     let runs = carry_out(args, &plan)?;
+    ensure_accepted(&runs)?;
     report::after_run(&runs, &out, &|run| match plan.iter().any(|job| job.dir == run.dir) {
         true => Setup::given(&scenario, run),
         false => Setup::of(run),
@@ -101,6 +103,7 @@ fn resume_folder(args: &Args, folder: &Path) -> Outcome {
     let resumed = carry_out(args, &jobs.collect::<Vec<_>>())?;
     // The folder may hold the runs of several commands, which must not share a verdict.
     let all = [&ended[..], &resumed].concat();
+    ensure_accepted(&all)?;
     report::like_the_latest(if resumed.is_empty() { &all } else { &resumed }, &all, folder)?;
     Ok(conclude(&all, ended.len() + cut_short.len()))
 }
@@ -133,6 +136,24 @@ fn placement(args: &Args, dir: &Path, on_threads: Placement) -> std::io::Result<
         },
         None => on_threads,
     })
+}
+
+/// Refuses the scenario if any of its runs found that the watchdog's bound cannot be kept.
+///
+/// Each refused run names a bound for its own scheme and seed, so the longest of those is given.
+fn ensure_accepted(runs: &[Run]) -> Result<(), Failure> {
+    let refused = runs.iter().filter(|run| run.summary.pause.safe_bound_ns.is_some());
+    let Some(Run { summary, .. }) = refused.max_by_key(|run| run.summary.pause.safe_bound_ns)
+    else {
+        return Ok(());
+    };
+    Err(Failure::bad_input(format!(
+        "{}.\nUnder {}, seed {}, a pause exceeded the bound {} into the run, so that was stopped.",
+        summary.diagnosis.join(";\n"),
+        summary.scheme,
+        summary.seed,
+        Nanos::from(summary.fabric_time_ns),
+    )))
 }
 
 fn conclude(runs: &[Run], expected: usize) -> Exit {

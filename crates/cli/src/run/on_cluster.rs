@@ -55,6 +55,7 @@ pub fn run(
         }
     }
     let runs = remote.wait(remote.client.fetch_all(&done))?;
+    super::ensure_accepted(&runs)?;
     if !runs.is_empty() {
         after_run(&runs, out, &fabric_report::Setup::of)?;
     }

@@ -8,7 +8,7 @@ use crate::harness::{Desk, INCAST, RunFolder};
 use crate::random_scenario;
 
 /// Runs `scenario.toml` on one thread and in each of `placements`, and returns the first run.
-fn same_everywhere<'a>(desk: &'a Desk, scheme: &str, placements: &[&str]) -> RunFolder<'a> {
+pub fn same_everywhere<'a>(desk: &'a Desk, scheme: &str, placements: &[&str]) -> RunFolder<'a> {
     let run = |placement: &str| {
         let out = placement.replace(['-', ' '], "");
         let ended =
@@ -80,7 +80,9 @@ fn faults_give_the_same_records_in_every_placement() {
         kinds.extend(run.rows("faults").iter().map(|row| row["kind"].clone()));
         incidents.extend(run.rows("watchdog").iter().map(|row| row["incident"].clone()));
     }
-    let has_all = kinds.len() == FaultKind::ALL.len() && incidents.len() == Incident::ALL.len();
+    let mut findings = Incident::ALL.iter().filter(|incident| incident.is_finding());
+    let has_all = kinds.len() == FaultKind::ALL.len()
+        && findings.all(|finding| incidents.contains(finding.name()));
     assert!(seeds.count() == 1 || has_all, "these are too tame: only {kinds:?} and {incidents:?}");
 }
 

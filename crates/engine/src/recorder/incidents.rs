@@ -2,7 +2,7 @@
 
 use fabric_model::fault::FaultKind;
 use fabric_model::ids::{PortId, Priority};
-use fabric_model::record::{Incident, PausedPort};
+use fabric_model::record::{Incident, PausedPort, WatchdogStep};
 use fabric_model::units::Time;
 use fabric_records::{self as rows, Error};
 
@@ -39,13 +39,42 @@ impl Totals<'_> {
         priority: Priority,
         ports: &[PausedPort],
     ) -> Result<(), Error> {
-        let counts = &mut self.summary.watchdog;
-        let report = counts.deadlocks + counts.storms;
-        let (count, incident) = match incident {
-            Incident::Deadlock => (&mut counts.deadlocks, rows::Incident::Deadlock),
-            Incident::Storm => (&mut counts.storms, rows::Incident::Storm),
+        let incident = match incident {
+            Incident::Deadlock => rows::Incident::Deadlock,
+            Incident::Storm => rows::Incident::Storm,
         };
-        *count += 1;
+        self.write_watchdog_rows(at, incident, priority, ports)
+    }
+
+    pub(super) fn write_watchdog_step(
+        &mut self,
+        at: Time,
+        step: WatchdogStep,
+        priority: Priority,
+        port: PausedPort,
+    ) -> Result<(), Error> {
+        let incident = match step {
+            WatchdogStep::TimedXon => rows::Incident::TimedXon,
+            WatchdogStep::EarlyXon => rows::Incident::EarlyXon,
+            WatchdogStep::LinkCredit => rows::Incident::LinkCredit,
+            WatchdogStep::Escape => rows::Incident::Escape,
+            WatchdogStep::Flush => rows::Incident::Flush,
+            WatchdogStep::Restore => rows::Incident::Restore,
+            WatchdogStep::Overrun => rows::Incident::Overrun,
+        };
+        self.write_watchdog_rows(at, incident, priority, &[port])
+    }
+
+    fn write_watchdog_rows(
+        &mut self,
+        at: Time,
+        incident: rows::Incident,
+        priority: Priority,
+        ports: &[PausedPort],
+    ) -> Result<(), Error> {
+        let report = self.watchdog_reports;
+        self.watchdog_reports += 1;
+        self.summary.watchdog.count(incident);
         ports.iter().try_for_each(|&PausedPort { node, port, since }| {
             self.writer.push(rows::WatchdogRow {
                 at_ns: at.as_nanos(),

@@ -8,6 +8,7 @@ mod outline;
 mod plain;
 mod totals;
 
+use fabric_model::pause_bound::SafeBound;
 use fabric_model::record::Record;
 use fabric_model::units::Time;
 use fabric_model::{Census, Experiment};
@@ -43,7 +44,8 @@ impl<'a> Recorder<'a> {
         outline: Summary,
     ) -> Result<Self, Error> {
         let (fabric, diagnosis) = (&experiment.fabric, Diagnosis::default());
-        let mut totals = Totals { fabric, writer, summary: outline, diagnosis };
+        let mut totals =
+            Totals { fabric, writer, summary: outline, diagnosis, watchdog_reports: 0 };
         totals.write_faults()?;
         Ok(Self { totals, messages: Messages::new(experiment), digest: Digest::default() })
     }
@@ -82,7 +84,7 @@ impl<'a> Recorder<'a> {
     }
 
     pub fn conclude(self, end: End, census: Census, now: Time) -> Summary {
-        let Totals { fabric, summary, diagnosis, .. } = self.totals;
+        let Totals { fabric, mut summary, diagnosis, .. } = self.totals;
         // If other traffic never lets the fabric fall still, a cycle shows only once its senders
         // have given up.
         let is_locked = summary.messages.failed > 0 && !diagnosis.cycle().is_empty();
@@ -93,6 +95,7 @@ impl<'a> Recorder<'a> {
             End::Drained => None,
             End::Deadlock => Some(Summary::DEADLOCK),
             End::Stalled => Some(Summary::STALLED),
+            End::Refused(_) => Some(Summary::BOUND_TOO_TIGHT),
             End::Interrupted => Some(Summary::INTERRUPTED),
         };
         let is_stuck = matches!(end, End::Deadlock | End::Stalled);
@@ -100,6 +103,14 @@ impl<'a> Recorder<'a> {
         let mut lines = if is_stuck { diagnosis.into_lines() } else { Vec::new() };
         if end == End::Stalled && lines.is_empty() {
             lines.push("no message waits, but a step of a schedule does, such as a receive".into());
+        }
+        if let End::Refused(SafeBound { bound, limit }) = end {
+            summary.pause.safe_bound_ns = Some(bound.as_nanos());
+            lines.push(format!(
+                "a pause bound of {} cannot be kept under this load: {limit}",
+                fabric.promised_bound
+            ));
+            lines.push(format!("set `watchdog.bound` to {bound} or more"));
         }
         Summary {
             status: if reason.is_none() { Status::Finished } else { Status::Incomplete },

@@ -34,6 +34,7 @@ pub fn describe(experiment: &Experiment, scenario: &str, label: &str) -> Summary
             bound_ns: Some(fabric.promised_bound.as_nanos()),
             ..PauseTotals::default()
         },
+        watchdog_action: Some(fabric.settings.watchdog.action.to_string()),
         queue_limit_bytes: fabric.settings.switch.queue_limit.map(|limit| limit.0),
         ecn: fabric.ecn.by_rate().iter().map(thresholds).collect(),
         ecn_bytes: usual_ecn.map(|ecn| (ecn.kmin.0, ecn.kmax.0)),

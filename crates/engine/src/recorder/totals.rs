@@ -2,7 +2,7 @@
 
 use fabric_model::Fabric;
 use fabric_model::ids::{NodeId, PortId, Priority};
-use fabric_model::record::{DropCause, Ending, Event, PortTotals, Record};
+use fabric_model::record::{DropCause, Ending, Event, PausedPort, PortTotals, Record};
 use fabric_model::topology::{Tier, Topology};
 use fabric_model::units::{Bytes, Time};
 use fabric_model::workload::Message;
@@ -15,6 +15,8 @@ pub(super) struct Totals<'a> {
     pub writer: &'a RunWriter,
     pub summary: Summary,
     pub diagnosis: Diagnosis,
+    /// How many reports and actions the `watchdog` table has so far.
+    pub watchdog_reports: u64,
 }
 
 impl Totals<'_> {
@@ -41,6 +43,9 @@ impl Totals<'_> {
             }
             Event::Watchdog { incident, priority, ref ports } => {
                 self.write_incident(at, incident, priority, ports)
+            }
+            Event::WatchdogActed { step, port, priority, since } => {
+                self.write_watchdog_step(at, step, priority, PausedPort { node, port, since })
             }
             Event::Blocked { ingress, egress, priority } => {
                 let upstream = self.fabric.topology.ports(node)[ingress.index()];

@@ -82,7 +82,7 @@ fn looping_packets_expire_only_under_the_shipping_watchdog() {
 }
 
 #[test]
-fn plain_congestion_is_bounded_too_with_nothing_reordered_or_reported() {
+fn plain_congestion_is_bounded_too_with_nothing_reordered_and_every_release_recorded() {
     // Eight times the buffer, so the packets that are let in must not pile up.
     let incast = Setup::incast(256, 1_000_000)
         .set("switch.queue_limit", "2MB")
@@ -93,18 +93,79 @@ fn plain_congestion_is_bounded_too_with_nothing_reordered_or_reported() {
     let results = incast.deliver();
     assert_bounded(&results);
     assert_eq!(results.last_delivery_ns(), unwatched.last_delivery_ns());
-    assert!(results.rows::<WatchdogRow>().is_empty() && results.rows::<DropRow>().is_empty());
+    assert_only_released(&results);
+
+    // Every pause that was cut short at 0.7 of the bound has its row.
+    let is_cut_short = |pause: &&PauseRow| pause.until_ns - pause.from_ns > 279_000;
+    let cut_short = results.rows::<PauseRow>().iter().filter(is_cut_short).count() as u64;
+    assert_within(results.summary().watchdog.releases, 256..=cut_short);
+    assert_eq!(results.rows::<WatchdogRow>().len() as u64, results.summary().watchdog.releases);
+    assert_within(results.summary().watchdog.releases, cut_short * 9 / 10..);
+}
+
+/// The watchdog has released paused ports, and nothing was dropped, resent, cut off or escaped.
+#[track_caller]
+fn assert_only_released(results: &Results) {
+    let is_release = |row: &WatchdogRow| {
+        matches!(row.incident, Incident::TimedXon | Incident::LinkCredit | Incident::Overrun)
+    };
+    assert!(results.rows::<WatchdogRow>().iter().all(is_release));
+    assert!(results.rows::<DropRow>().is_empty());
     assert!(results.rows::<NodeRow>().iter().all(|node| node.resent_packets == 0));
 }
 
 #[test]
-fn a_bound_that_the_buffer_cannot_pay_for_is_overrun_and_nobody_is_dropped_or_cut_off() {
+fn a_bound_that_the_pool_cannot_pay_for_is_kept_by_link_credits() {
     let results = Setup::incast(64, 2_000_000)
         .set("switch.buffer", "4MB")
         .set("watchdog.bound", "50us")
         .deliver();
-    assert_within(results.summary().pause.longest_ns, 50_001..);
-    assert!(results.rows::<WatchdogRow>().is_empty() && results.rows::<DropRow>().is_empty());
+    assert_bounded(&results);
+    assert_only_released(&results);
+}
+
+#[test]
+fn a_bound_that_the_link_cannot_serve_is_refused_and_nobody_is_dropped_or_cut_off() {
+    // The link needs 86 µs for one frame from each sender.
+    let incast = Setup::incast(256, 2_000_000).set("switch.buffer", "16MB");
+    let refused = incast.clone().set("watchdog.bound", "50us").run();
+    assert_eq!(refused.summary().reason.as_deref(), Some("bound_too_tight"));
+    assert_only_released(&refused);
+
+    let named_ns = refused.summary().pause.safe_bound_ns.unwrap();
+    assert_within(named_ns, 86_000..=3 * 86_000);
+    assert_bounded(&incast.set("watchdog.bound", format!("{named_ns}ns")).deliver());
+}
+
+#[test]
+fn a_sender_far_from_a_slow_receiver_is_served_as_surely_as_one_beside_it() {
+    // PFC alone gives each of the 15 senders on the receiver's leaf as much as all 48 others. One
+    // frame from everybody takes 1.05 ms.
+    let results = Setup::clos("hosts_per_leaf = 16, leaves = 4, aggregation = 1, leaf_uplinks = 1")
+        .load("nic.slow_receivers", "hosts = [0], rate = '2Gbps'")
+        .set("switch.buffer", "1MB")
+        .set("nic.retransmit_timeout", "900ms")
+        .set("watchdog.bound", "2ms")
+        .flows((1..64).map(|src| flow(src, 0, 400_000)))
+        .deliver();
+    assert_bounded(&results);
+    assert!(results.rows::<DropRow>().is_empty());
+    assert!(results.rows::<NodeRow>().iter().all(|node| node.resent_packets == 0));
+}
+
+#[test]
+fn with_the_timers_of_real_switches_the_dropping_watchdog_lets_a_long_pause_last() {
+    let fault = "kind = 'pause_storm', a = 0, at = '5us', for = '300ms'";
+    let storm = Setup::incast(2, 9_000_000).load("faults", fault).set("watchdog.action", "drop");
+    let results = storm.set("watchdog.detection_time", "200ms").deliver();
+    let times = |incident| {
+        let rows = results.rows::<WatchdogRow>().into_iter();
+        Vec::from_iter(rows.filter(|row| row.incident == incident).map(|row| row.at_ns / 1_000_000))
+    };
+    assert_eq!(times(Incident::Flush), [200]);
+    // It polls every 100 ms, and the first poll that is 200 ms after the storm's end restores it.
+    assert_within(times(Incident::Restore)[0], 500..=600);
+    assert!(results.rows::<DropRow>().iter().all(|drop| drop.at_ns >= 200_000_000));
 }
 
 #[test]

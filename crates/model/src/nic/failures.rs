@@ -19,6 +19,7 @@ impl Nic {
             Change::Cut(port) | Change::Mend(port) => {
                 self.outlets[port.index()].link.undergo(change, &mut self.pfc_timers, cx);
                 self.leave_dead_ports(cx);
+                self.settle_credits(port, cx);
             }
             Change::Crash => self.crash(cx),
             _ => self
@@ -38,9 +39,9 @@ impl Nic {
         let link = &mut self.outlets[timer.port.index()].link;
         match link.on_pfc_timer(timer, &mut self.pfc_timers, cx) {
             Some(Alarm::CutOff) => self.leave_dead_ports(cx),
-            // A NIC has no pool to borrow from, but it need not wait until it is half empty.
-            Some(Alarm::PausingTooLong) => {
-                self.resume_if_within(1.0, timer.port, timer.priority, cx)
+            Some(Alarm::PausingTooLong) => self.relieve(timer.port, timer.priority, cx),
+            Some(Alarm::CreditRequested) => {
+                self.answer_credit_request(timer.port, timer.priority, cx)
             }
             Some(Alarm::Flush) | None => {}
         }

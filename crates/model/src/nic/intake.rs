@@ -12,7 +12,7 @@ use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId, Priority};
 use crate::packet::Packet;
 use crate::port::Port;
-use crate::settings::Headroom;
+use crate::settings::{Headroom, LinkCreditSizes};
 use crate::units::{ByteTime, Bytes, Duration, Time};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -21,6 +21,8 @@ pub(super) struct Intake {
     byte_time: Option<ByteTime>,
     is_frozen: bool,
     waiting: VecDeque<(PortId, Box<Packet>)>,
+    /// How many of them, from the front, are expedited or were being taken in when others were.
+    expedited_count: usize,
     /// When the first of them will have been taken in.
     next_done: Time,
     inlets: Vec<Inlet>,
@@ -30,19 +32,26 @@ pub(super) struct Intake {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 struct Inlet {
     headroom: Bytes,
+    /// What a priority may hold beyond its headroom while it is served by link credits.
+    watchdog_memory: Bytes,
     held: [Bytes; Priority::COUNT],
+    /// The part of `held` that is expedited.
+    expedited: [Bytes; Priority::COUNT],
 }
 
 impl Intake {
     pub fn new(fabric: &Fabric, id: NodeId) -> Self {
-        let inlets = fabric.topology.ports(id).iter().map(|port| Inlet {
-            headroom: Headroom::Auto.on(port.cable, &fabric.settings, fabric.largest_frame()),
+        let inlets = (0..).map(PortId).zip(fabric.topology.ports(id)).map(|(port, link)| Inlet {
+            headroom: Headroom::Auto.on(link.cable, &fabric.settings, fabric.largest_frame()),
+            watchdog_memory: LinkCreditSizes::at(id, port, fabric).watchdog_memory(),
             held: Default::default(),
+            expedited: Default::default(),
         });
         Self {
             byte_time: fabric.settings.nic.receive_rate(id).map(|rate| rate.byte_time()),
             is_frozen: false,
             waiting: VecDeque::new(),
+            expedited_count: 0,
             next_done: Time::NEVER,
             inlets: inlets.collect(),
             peak: Bytes::ZERO,
@@ -79,7 +88,9 @@ impl Intake {
         let inlet = &mut self.inlets[port.index()];
         let held = &mut inlet.held[packet.priority.index()];
         let headroom = if cx.is_lossless(packet.priority) { inlet.headroom } else { Bytes::ZERO };
-        if *held + packet.frame() > room + headroom {
+        let is_on_credit = link.credit_baseline(packet.priority).is_some();
+        let on_top = if is_on_credit { inlet.watchdog_memory } else { Bytes::ZERO };
+        if *held + packet.frame() > room + headroom + on_top {
             return cx.drop_for_room(port, &packet);
         }
         *held += packet.frame();
@@ -106,10 +117,44 @@ impl Intake {
         self.inlets[port.index()].held[priority.index()] <= room.scaled(share)
     }
 
+    /// How much more may come from `port` on link credits.
+    pub fn room_for_credit(&self, port: PortId, priority: Priority, cx: &Context<'_>) -> Bytes {
+        let inlet = &self.inlets[port.index()];
+        let most = cx.fabric.settings.nic.receive_buffer + inlet.headroom + inlet.watchdog_memory;
+        most - inlet.held[priority.index()]
+    }
+
+    /// What waits from `port` and is not expedited.
+    pub fn unexpedited(&self, port: PortId, priority: Priority) -> Bytes {
+        let inlet = &self.inlets[port.index()];
+        inlet.held[priority.index()] - inlet.expedited[priority.index()]
+    }
+
+    /// Moves the oldest packets from `port` forward, until no more than `baseline` is left behind.
+    pub fn expedite(&mut self, port: PortId, priority: Priority, baseline: Bytes) {
+        let mut at = self.expedited_count;
+        while self.unexpedited(port, priority) > baseline {
+            let (from, packet) = &self.waiting[at];
+            // The first packet is being taken in, so it keeps its place whoever sent it.
+            if at == 0 || (*from, packet.priority) == (port, priority) {
+                self.inlets[from.index()].expedited[packet.priority.index()] += packet.frame();
+                let entry = self.waiting.remove(at).expect("it was just looked at");
+                self.waiting.insert(self.expedited_count, entry);
+                self.expedited_count += 1;
+            }
+            at += 1;
+        }
+    }
+
     /// Removes the first packet, whether or not its time has come.
     pub fn take(&mut self, cx: &Context<'_>) -> Option<(PortId, Box<Packet>)> {
         let (port, packet) = self.waiting.pop_front()?;
-        self.inlets[port.index()].held[packet.priority.index()] -= packet.frame();
+        let inlet = &mut self.inlets[port.index()];
+        inlet.held[packet.priority.index()] -= packet.frame();
+        if self.expedited_count > 0 {
+            self.expedited_count -= 1;
+            inlet.expedited[packet.priority.index()] -= packet.frame();
+        }
         self.time_next(cx);
         Some((port, packet))
     }

@@ -7,7 +7,7 @@
 //! - selective repeat: `scoreboard`, `loss_detector` and `reorder_buffer`;
 //! - probing after a timeout: `connection/probe`;
 //! - credit: `requests` and `grants`;
-//! - a slow or frozen receiver: `intake`;
+//! - a slow or frozen receiver: `intake` and `relief`;
 //! - a live fabric: `packer` and `unpacker`.
 
 mod connection;
@@ -21,6 +21,7 @@ mod outlet;
 mod packer;
 mod receiver;
 mod recent_map;
+mod relief;
 mod reorder_buffer;
 mod requests;
 mod scoreboard;
@@ -36,10 +37,11 @@ use smallvec::SmallVec;
 
 use crate::agenda::Agenda;
 use crate::context::Context;
+use crate::control::Control;
 use crate::device::{Census, Device, Timers};
 use crate::fabric::Fabric;
 use crate::fault::{self, Change};
-use crate::ids::{NodeId, PortId, Priority};
+use crate::ids::{NodeId, PortId};
 use crate::packet::{Envelope, Frame, Kind, Notice, Packet};
 use crate::port::{PfcTimer, Port};
 use crate::record::{Ending, Event};
@@ -136,13 +138,6 @@ impl Nic {
         }
     }
 
-    /// Lets the peer go on if what waits from it is within this `share` of the receive buffer.
-    fn resume_if_within(&mut self, share: f64, port: PortId, priority: Priority, cx: &Context<'_>) {
-        if self.intake.as_ref().is_some_and(|intake| intake.is_within(share, port, priority, cx)) {
-            self.outlets[port.index()].link.set_pausing(priority, false);
-        }
-    }
-
     #[inline(never)]
     fn take_in(&mut self, port: PortId, data: Box<Packet>, cx: &mut Context<'_>) {
         let Reception { cnp, answer, delivered } = match &mut self.unpacker {
@@ -220,7 +215,7 @@ impl Nic {
         while let Some(intake) = self.intake.as_mut().filter(|intake| intake.next_done() <= cx.now)
             && let Some((port, packet)) = intake.take(cx)
         {
-            self.resume_if_within(0.5, port, packet.priority, cx);
+            self.resume_or_give_credit(port, packet.priority, cx);
             self.process(port, packet, cx);
         }
         while let Some(grant) = self.grants.as_mut().and_then(|grants| grants.take_due(cx.now)) {
@@ -314,6 +309,9 @@ impl Device for Nic {
                     link.receive_control(&control, &mut self.pfc_timers, cx);
                     if !was_usable {
                         self.leave_dead_ports(cx);
+                    }
+                    if matches!(*control, Control::CreditReturn { .. } | Control::Hello { .. }) {
+                        self.settle_credits(port, cx);
                     }
                     self.serve(cx);
                 }

@@ -104,21 +104,31 @@ impl Port {
         &mut self,
         control: &Control,
         timers: &mut Agenda<PfcTimer>,
-        cx: &Context<'_>,
+        cx: &mut Context<'_>,
     ) {
-        match control {
+        match *control {
             Control::Hello { is_answer } => {
                 self.owe(self.pausable(cx));
                 if !is_answer {
+                    // In a live fabric the link may have been down only at the peer's end.
+                    self.seldom.credits.forget_exchanges();
+                    self.reblock();
                     self.send_control(Control::Hello { is_answer: true });
                 }
                 self.fall_silent(cx);
             }
-            Control::Probe(probe) if probe.trail.len() == 1 && self.is_well() => {
+            Control::Probe(ref probe) if probe.trail.len() == 1 && self.is_well() => {
                 self.send_control(Control::Alive);
             }
             Control::Silence => self.hear_silence(timers, cx),
             Control::Alive => self.hear_alive(timers, cx),
+            Control::CreditRequest { priority, bytes } => {
+                self.receive_credit_request(priority, bytes, timers, cx);
+            }
+            Control::Credit { priority, bytes } => self.receive_credit(priority, bytes, timers, cx),
+            Control::CreditReturn { priority, still_wanted } => {
+                self.receive_credit_return(priority, still_wanted);
+            }
             _ => {}
         }
     }
@@ -144,16 +154,18 @@ impl Port {
             Control::Probe(ref probe) if probe.trail.len() == 1 => {
                 self.seldom.controls.push_front(control);
             }
+            Control::Credit { .. } => self.seldom.controls.push_front(control),
             _ => self.seldom.controls.push_back(control),
         }
     }
 
     /// Works out again which priorities may not be sent, and which may not even be queued.
     pub(super) fn reblock(&mut self) {
-        let super::Seldom { health, pfc, watch, .. } = &*self.seldom;
+        self.urgent = self.urgent_priorities();
+        let super::Seldom { health, pfc, watch, credits, .. } = &*self.seldom;
         let is_dead = health.cuts > 0 || health.is_cut_off;
         self.refused = if is_dead { PrioritySet::ALL } else { watch.discarding };
-        self.blocked = pfc.held.or(health.unheard).or(self.refused);
+        self.blocked = pfc.held.without(credits.spendable()).or(health.unheard).or(self.refused);
         if health.freezes > 0 {
             self.blocked = PrioritySet::ALL;
         }
@@ -179,5 +191,6 @@ impl Port {
         (seldom.pfc.held, seldom.owed) = (PrioritySet::EMPTY, PrioritySet::EMPTY);
         seldom.controls.clear();
         seldom.watch = Default::default();
+        seldom.credits.forget_exchanges();
     }
 }

@@ -2,6 +2,7 @@
 //! priorities. The queues themselves belong to the device.
 
 mod health;
+mod link_credit;
 mod pfc;
 mod shares;
 mod watch;
@@ -45,6 +46,8 @@ pub(crate) struct Port {
     refused: PrioritySet,
     /// The priorities for which the device has no room.
     pausing: PrioritySet,
+    /// The priorities that go before all others, because they have a link credit or expedited packets.
+    urgent: PrioritySet,
     /// Whether a PFC or control frame waits.
     has_signals: bool,
     /// Frames that end before this were on the link while it was down.
@@ -65,6 +68,7 @@ struct Seldom {
     pfc: pfc::State,
     health: health::Health,
     watch: watch::Watch,
+    credits: link_credit::LinkCredits,
     shares: shares::Shares,
 }
 
@@ -87,6 +91,7 @@ impl Port {
             blocked: PrioritySet::EMPTY,
             refused: PrioritySet::EMPTY,
             pausing: PrioritySet::EMPTY,
+            urgent: PrioritySet::EMPTY,
             has_signals: false,
             deaf_until: Time::ZERO,
             is_contended: false,
@@ -170,7 +175,7 @@ impl Port {
             return ready.highest();
         }
         let strict = cx.fabric.settings.priorities.strict.or(PrioritySet::only(Priority::ESCAPE));
-        let strict = ready.and(strict).highest();
+        let strict = ready.and(self.urgent).highest().or(ready.and(strict).highest());
         self.is_contended = strict.is_none();
         strict.or_else(|| self.seldom.shares.choose(ready))
     }
@@ -193,6 +198,9 @@ impl Port {
         self.traffic.sent_bytes += on_wire;
         if std::mem::take(&mut self.is_contended) {
             self.seldom.shares.charge(packet.priority, on_wire, &cx.fabric.settings.priorities);
+        }
+        if self.urgent.contains(packet.priority) {
+            self.spend_credit(packet.priority, on_wire);
         }
         self.put_on_link(packet.frame(), Frame::Packet(packet), cx);
     }

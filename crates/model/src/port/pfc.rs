@@ -21,6 +21,8 @@ pub(super) struct State {
     /// Timers are never taken back. These two tell the current one from those it replaced.
     held_until: [Time; Priority::CLASSES],
     repeat_at: [Time; Priority::CLASSES],
+    /// When the peer last ended a pause.
+    pub released_at: [Time; Priority::CLASSES],
     pub total_paused: Duration,
     pub pause_frames_sent: u64,
 }
@@ -52,6 +54,10 @@ pub(super) enum Action {
     CheckSilence,
     /// See [`Port::let_some_in`].
     EndPass,
+    /// See [`Port::check_credit`].
+    CheckCredit,
+    /// See [`Port::answer_request_later`].
+    AnswerRequest,
 }
 
 impl Port {
@@ -70,6 +76,8 @@ impl Port {
         if is_pausing != self.is_pausing(priority) {
             self.pausing.set(priority, is_pausing);
             self.seldom.watch.passing.remove(priority);
+            self.seldom.watch.forget_timed_xons(priority);
+            self.seldom.credits.forget_baseline(priority);
             self.owe(PrioritySet::only(priority));
         }
     }
@@ -141,6 +149,8 @@ impl Port {
             }
             Action::CheckSilence => return self.check_silence(priority, cx),
             Action::EndPass => self.end_pass(priority),
+            Action::CheckCredit => self.check_credit(priority, timers, cx),
+            Action::AnswerRequest => return Some(Alarm::CreditRequested),
         }
         None
     }
@@ -157,9 +167,13 @@ impl Port {
     }
 
     fn hold(&mut self, priority: Priority, timers: &mut Agenda<PfcTimer>, cx: &Context<'_>) {
+        let is_repeat = self.seldom.pfc.held.contains(priority);
         self.seldom.pfc.held.insert(priority);
         self.seldom.health.unheard.remove(priority);
         self.reblock();
+        if !is_repeat {
+            self.request_credit(priority);
+        }
         self.begin_pause(priority, timers, cx);
         if let Some(hold) = cx.fabric.settings.pfc.hold_time(self.byte_time) {
             self.seldom.pfc.held_until[priority.index()] = cx.now + hold;
@@ -168,20 +182,25 @@ impl Port {
     }
 
     fn release(&mut self, priority: Priority, cx: &mut Context<'_>) {
+        if self.seldom.pfc.held.contains(priority) {
+            self.seldom.pfc.released_at[priority.index()] = cx.now;
+        }
         self.seldom.pfc.held.remove(priority);
         self.seldom.health.unheard.remove(priority);
         self.reblock();
         self.end_pause(priority, cx);
     }
 
-    /// Starts the clock on a priority that is held, unless its traffic is being discarded.
+    /// Starts the clock on a priority that is held, unless it has a link credit or its traffic is
+    /// being discarded.
     pub(super) fn begin_pause(
         &mut self,
         priority: Priority,
         timers: &mut Agenda<PfcTimer>,
         cx: &Context<'_>,
     ) {
-        if self.paused_since(priority).is_none() && self.accepts(priority) {
+        let is_waiting = self.accepts(priority) && !self.seldom.credits.held.contains(priority);
+        if is_waiting && self.paused_since(priority).is_none() {
             self.seldom.pfc.paused_since[priority.index()] = Some(cx.now);
             self.watch_pause_begin(priority, cx);
             self.watch_pause(priority, timers, cx);

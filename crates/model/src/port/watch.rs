@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::control::{Control, Probe};
 use crate::ids::{Priority, PrioritySet};
 use crate::packet::PfcFrame;
-use crate::record::{Event, Incident, PausedPort};
+use crate::record::{Event, Incident, PausedPort, WatchdogStep};
 use crate::settings::WatchdogAction;
 use crate::units::{Duration, Time};
 
@@ -24,8 +24,10 @@ pub(crate) enum Alarm {
     CutOff,
     /// It has begun to discard the timer's priority, whose queue must be flushed.
     Flush,
-    /// It has paused its peer for nearly the bound. See [`Port::let_some_in`].
+    /// It has paused its peer for nearly the bound. See [`Port::send_timed_xon`].
     PausingTooLong,
+    /// Its peer has asked for a link credit, and nothing more is on its way in.
+    CreditRequested,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -54,8 +56,27 @@ struct Clocks {
     is_continued: bool,
     /// When the peer was told to stop, unless it has been told to go on since.
     stopped_at: Option<Time>,
+    /// When the peer was last given a link credit.
+    credited_at: Time,
+    /// How many timed XONs the peer has had since the last ordinary one.
+    timed_xons: u8,
+    /// The start of a pause that has been recorded as longer than the bound.
+    overrun: Option<Time>,
     /// How long the pass is to last whose resume has yet to be sent.
     pass: Option<Duration>,
+}
+
+impl Watch {
+    pub fn forget_timed_xons(&mut self, priority: Priority) {
+        self.clocks[priority.index()].timed_xons = 0;
+    }
+}
+
+impl Clocks {
+    /// Since when the peer has had neither an XON nor a link credit, if it is stopped.
+    fn unreleased_since(&self) -> Option<Time> {
+        self.stopped_at.map(|stopped_at| stopped_at.max(self.credited_at))
+    }
 }
 
 impl Port {
@@ -79,9 +100,59 @@ impl Port {
         clocks.is_continued = clocks.long_pause_ended.take().is_some_and(is_recent);
     }
 
-    pub(super) fn watch_pause_end(&mut self, priority: Priority, since: Time, cx: &Context<'_>) {
+    pub(super) fn watch_pause_end(
+        &mut self,
+        priority: Priority,
+        since: Time,
+        cx: &mut Context<'_>,
+    ) {
+        self.record_if_overrun(priority, since, cx);
         let was_long = cx.now - since >= cx.fabric.settings.watchdog.stuck_after();
         self.seldom.watch.clocks[priority.index()].long_pause_ended = was_long.then_some(cx.now);
+    }
+
+    /// Records, once for each pause, that the lossless watchdog has not kept its bound.
+    fn record_if_overrun(&mut self, priority: Priority, since: Time, cx: &mut Context<'_>) {
+        // The tables have whole nanoseconds, and `check` must come to the same conclusion from them.
+        let is_overrun = cx.now.as_nanos() - since.as_nanos() > cx.fabric.promised_bound.as_nanos();
+        if is_overrun
+            && cx.fabric.settings.watchdog.is_lossless()
+            && self.seldom.watch.clocks[priority.index()].overrun.replace(since) != Some(since)
+        {
+            self.record_step(WatchdogStep::Overrun, priority, since, cx);
+        }
+    }
+
+    /// Records what the watchdog has done about a pause of this port that began at `since`.
+    pub fn record_step(
+        &self,
+        step: WatchdogStep,
+        priority: Priority,
+        since: Time,
+        cx: &mut Context<'_>,
+    ) {
+        cx.record(Event::WatchdogActed { step, port: self.id, priority, since });
+    }
+
+    /// Records that the watchdog lets the peer send, although this port has no room for it.
+    pub fn record_release(&self, step: WatchdogStep, priority: Priority, cx: &mut Context<'_>) {
+        let since = self.seldom.watch.clocks[priority.index()].unreleased_since();
+        self.record_step(step, priority, since.unwrap_or(cx.now), cx);
+    }
+
+    /// When this port told its peer to stop, unless it has sent an XON since.
+    pub(super) fn stopped_at(&self, priority: Priority) -> Option<Time> {
+        self.seldom.watch.clocks[priority.index()].stopped_at
+    }
+
+    /// Counts the peer's pause from now, because a link credit releases it.
+    pub(super) fn restart_pausing_clock(&mut self, priority: Priority, cx: &Context<'_>) {
+        self.seldom.watch.clocks[priority.index()].credited_at = cx.now;
+    }
+
+    /// How many timed XONs the peer has had since the last ordinary one.
+    pub fn timed_xons(&self, priority: Priority) -> u8 {
+        self.seldom.watch.clocks[priority.index()].timed_xons
     }
 
     /// Notes that the present pause is part of a cycle, and says whether that is news.
@@ -92,7 +163,14 @@ impl Port {
 
     /// Resumes the peer for `time`, and then pauses it again. The device must have found room for
     /// all that can be sent in that time and one frame more.
-    pub fn let_some_in(&mut self, priority: Priority, time: Duration) {
+    pub fn send_timed_xon(&mut self, priority: Priority, time: Duration, cx: &mut Context<'_>) {
+        self.record_release(WatchdogStep::TimedXon, priority, cx);
+        self.seldom.watch.clocks[priority.index()].timed_xons += 1;
+        self.let_some_in(priority, time);
+    }
+
+    /// Sends an XON, and holds back the next XOFF for `time`.
+    fn let_some_in(&mut self, priority: Priority, time: Duration) {
         self.seldom.watch.passing.insert(priority);
         self.seldom.watch.clocks[priority.index()].pass = Some(time);
         self.owe(PrioritySet::only(priority));
@@ -114,9 +192,12 @@ impl Port {
             return;
         }
         for priority in frame.resume.or(frame.pause).iter() {
+            let is_pause = frame.pause.contains(priority);
+            if !is_pause {
+                self.seldom.credits.forget_request(priority);
+            }
             let clocks = &mut self.seldom.watch.clocks[priority.index()];
             let mut pass = clocks.pass.take();
-            let is_pause = frame.pause.contains(priority);
             // A storm that returns must not cut an ordinary release short either.
             if !is_pause && pass.is_none() && self.seldom.health.has_been_ill {
                 self.seldom.watch.passing.insert(priority);
@@ -146,7 +227,7 @@ impl Port {
         let settings = &cx.fabric.settings.watchdog;
         let clocks = &mut self.seldom.watch.clocks[priority.index()];
         clocks.has_pausing_check = clocks.stopped_at.is_some();
-        let due = clocks.stopped_at? + settings.relieve_after();
+        let due = clocks.unreleased_since()? + settings.relieve_after();
         if cx.now < due {
             self.set_timer(due, priority, Action::CheckPausing, timers);
             return None;
@@ -164,7 +245,7 @@ impl Port {
         priority: Priority,
         cx: &Context<'_>,
     ) -> Option<Alarm> {
-        let since = self.seldom.watch.clocks[priority.index()].stopped_at?;
+        let since = self.seldom.watch.clocks[priority.index()].unreleased_since()?;
         let is_overdue = self.stopping().contains(priority) && cx.now - since >= long;
         (is_overdue && self.is_well()).then_some(Alarm::PausingTooLong)
     }
@@ -178,6 +259,7 @@ impl Port {
             }
             if self.is_pausing(priority) {
                 self.set_timer(cx.now, priority, Action::CatchUp, timers);
+                self.answer_request_later(priority, timers, cx);
             } else {
                 self.let_some_in(priority, self.time_for(cx.fabric.largest_frame(), cx) * 2);
             }
@@ -210,6 +292,7 @@ impl Port {
             self.check_discarding(priority, timers, cx);
         }
         let port = self.as_paused(priority, cx)?;
+        self.record_if_overrun(priority, port.since, cx);
         let (waited, period) = (cx.now - port.since, settings.probe_period());
         let is_shipping =
             settings.action == WatchdogAction::Drop && !cx.fabric.topology.is_host(cx.node);
@@ -256,22 +339,26 @@ impl Port {
         if self.seldom.watch.clocks[priority.index()].in_cycle != Some(port.since) {
             cx.record(Event::Watchdog { incident: Incident::Storm, priority, ports: vec![port] });
         }
+        self.record_step(WatchdogStep::Flush, priority, port.since, cx);
         self.seldom.watch.discarding.insert(priority);
         self.reblock();
         self.end_pause(priority, cx);
         self.watch_pause(priority, timers, cx);
     }
 
-    /// A shipping watchdog goes back to PFC once it finds the pause gone.
+    /// A shipping watchdog goes back to PFC once the pause has been gone for the restoration time.
     fn check_discarding(
         &mut self,
         priority: Priority,
         timers: &mut Agenda<PfcTimer>,
-        cx: &Context<'_>,
+        cx: &mut Context<'_>,
     ) {
-        if self.seldom.pfc.held.contains(priority) {
+        let released_at = self.seldom.pfc.released_at[priority.index()];
+        let is_restored = released_at + cx.fabric.settings.watchdog.restoration() <= cx.now;
+        if self.seldom.pfc.held.contains(priority) || !is_restored {
             self.watch_pause(priority, timers, cx);
         } else {
+            self.record_step(WatchdogStep::Restore, priority, cx.now, cx);
             self.seldom.watch.discarding.remove(priority);
             self.reblock();
         }
@@ -297,9 +384,10 @@ impl Port {
         })
     }
 
-    pub(super) fn hear_alive(&mut self, timers: &mut Agenda<PfcTimer>, cx: &Context<'_>) {
+    pub(super) fn hear_alive(&mut self, timers: &mut Agenda<PfcTimer>, cx: &mut Context<'_>) {
         (self.seldom.watch.answer_by, self.seldom.watch.silent_since) = (None, None);
         if std::mem::take(&mut self.seldom.health.is_cut_off) {
+            self.record_step(WatchdogStep::Restore, Priority::default(), cx.now, cx);
             self.reblock();
             for priority in self.seldom.pfc.held.iter() {
                 self.begin_pause(priority, timers, cx);

@@ -4,6 +4,7 @@
 mod ecn;
 mod headroom;
 mod host_list;
+mod link_credit;
 mod nic;
 mod packet;
 mod priorities;
@@ -18,6 +19,7 @@ pub use ecn::{EcnAtRate, EcnSettings};
 pub use headroom::Headroom;
 pub(crate) use headroom::{arrivals_within, round_trip_of_pause};
 pub use host_list::HostList;
+pub(crate) use link_credit::LinkCreditSizes;
 pub use nic::{
     BaseRttCounts, Connections, NicSettings, Recovery, SlowReceivers, TimeoutAction, WindowCounts,
 };
@@ -91,6 +93,7 @@ impl Settings {
         self.switch.validate()?;
         self.routing.validate()?;
         self.nic.validate()?;
+        self.watchdog.validate()?;
         if let Some(delay) = self.dependencies.notice_delay {
             require_positive(delay, "dependencies.notice_delay")?;
         }

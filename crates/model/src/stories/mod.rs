@@ -5,6 +5,7 @@
 
 mod buffer;
 mod cycles;
+mod link_credits;
 mod links;
 mod parcels;
 mod pauses;

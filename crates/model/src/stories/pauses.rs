@@ -152,7 +152,7 @@ fn without_a_watchdog_nothing_is_done_at_either_end() {
 
 /// Port 0 has paused its peer since 1, with its headroom full, and so many packets of the `pool`
 /// are left. They all wait for port 2.
-fn congested(pool: u64) -> Stage {
+pub(super) fn congested(pool: u64) -> Stage {
     let mut switch = Stage::switch(|settings| {
         let it = &mut settings.switch;
         (it.reserve, it.headroom) = (Bytes::ZERO, Headroom::Fixed(FRAME * 7));
@@ -190,28 +190,6 @@ fn a_pool_that_could_not_afford_every_port_two_full_passes_gives_a_short_one() {
         let said = congested(pool).reassured_until(800).said(0);
         assert_eq!(said, format!("1 pause, 701 resume, {ends_at} pause"), "{pool}");
     }
-}
-
-#[test]
-fn with_nothing_to_lend_a_ports_packets_escape_ahead_of_all_others() {
-    let mut switch = congested(4);
-    // Two others have escaped already, and one waits elsewhere.
-    switch.hears(2, pfc(&[Priority::ESCAPE], &[])).hears(3, pause()).at(2).takes(1, 1, 3);
-    switch.takes_as(Priority::ESCAPE, 2, 3, 2).reassured_until(710).frames(2);
-
-    let sent = switch.hears(2, pfc(&[], &[Priority::ESCAPE])).at(740).packets(2);
-    let senders = sent.iter().map(|(_, packet)| packet.src.0);
-    assert_eq!(Vec::from_iter(senders), [vec![0; 17], vec![3; 2]].concat());
-    assert!(!switch.said(3).contains("data"));
-}
-
-#[test]
-fn a_port_that_could_not_be_lent_anything_soon_tries_again() {
-    let mut switch = congested(10);
-    switch.hears(2, pfc(&[Priority::ESCAPE], &[])).hears(3, pfc(&[Priority::CNP], &[]));
-    switch.at(2).takes_as(Priority::CNP, 10, 1, 3).reassured_until(730);
-    switch.hears(3, pfc(&[], &[Priority::CNP])).reassured_until(800);
-    assert_eq!(switch.said(0), "1 pause, 741 resume, 743 pause");
 }
 
 #[test]

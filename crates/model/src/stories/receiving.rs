@@ -1,5 +1,6 @@
 //! What a receiver answers and hands over, and when a slow one pauses its link.
 
+use super::link_credits::credit_return;
 use super::stage::{FRAME, SPAN, Stage, packet};
 use crate::fault::Change;
 use crate::ids::{ConnectionId, MessageId, NodeId, PortId, Priority};
@@ -150,11 +151,20 @@ fn lossy_packets_have_no_headroom_there_and_pause_nobody() {
 }
 
 #[test]
-fn near_the_bound_it_resumes_as_soon_as_its_headroom_is_free() {
-    // The last packet that is too many is taken in at 789. Half would be gone only at 1,774.
+fn near_the_bound_it_resumes_if_its_headroom_is_free() {
+    // The last packet that is too many is taken in at 592. Half would be gone only at 1,577.
     let mut host = slow(197.0);
-    host.at(1).takes(14, 0, 0).at(1000);
-    assert_eq!(without_acks(&host.said(0)), "1 pause, 801 resume");
+    host.at(1).takes(13, 0, 0).at(1000);
+    assert_eq!(without_acks(&host.said(0)), "1 pause, 701 resume");
+}
+
+#[test]
+fn near_the_bound_it_gives_credit_for_a_frame_while_its_headroom_is_in_use() {
+    // The last packet that is too many is taken in at 789, and the one sent on credit at 986.
+    let mut host = slow(197.0);
+    host.at(1).takes(14, 0, 0).at(706).takes(1, 0, 0).hears(0, credit_return(0)).at(2000);
+    assert_eq!(without_acks(&host.said(0)), "1 pause, 701 credit(1), 1401 resume");
+    assert_eq!(host.drops(), []);
 }
 
 #[test]

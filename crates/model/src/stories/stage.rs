@@ -265,6 +265,15 @@ fn describe(frame: &Frame) -> String {
             Control::Probe(probe) => format!("probe{:?}", nodes(probe)),
             Control::Cycle(probe) => format!("cycle{:?}", nodes(probe)),
             Control::Alive => "alive".to_owned(),
+            Control::CreditRequest { priority, bytes } => {
+                naming(&format!("request({})", bytes.0 / SPAN.0), *priority)
+            }
+            Control::Credit { priority, bytes } => {
+                naming(&format!("credit({})", bytes.0 / SPAN.0), *priority)
+            }
+            Control::CreditReturn { priority, still_wanted } => {
+                naming(&format!("return({})", still_wanted.0 / SPAN.0), *priority)
+            }
             Control::Silence => "silence".to_owned(),
             Control::Advert(it) => {
                 format!("lost{:?}", Vec::from_iter(it.lost.iter().map(|it| it.0)))

@@ -6,6 +6,8 @@
 
 mod invariants;
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use super::grid::{Grid, Lane};
@@ -24,6 +26,13 @@ pub(super) struct Buffer {
     held: Bytes,
     peak: Bytes,
     accounts: Grid<Account>,
+    /// For each account that is served by link credits: the watchdog's own memory, which it may
+    /// fill beyond its headroom. That is on top of `switch.buffer`, like the escape class's.
+    watchdog_memory: BTreeMap<Lane, Bytes>,
+    /// For each account that has expedited packets: how much they take.
+    expedited: BTreeMap<Lane, Bytes>,
+    /// What is beyond the limits of queues, but no longer counts as parked in its accounts.
+    unparked_early: Bytes,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -62,7 +71,16 @@ impl Buffer {
                 Account { headroom, allowance, ..Account::default() };
         }
         let pool = settings.buffer - fabric.set_aside(id);
-        Self { pool, free: pool, held: Bytes::ZERO, peak: Bytes::ZERO, accounts }
+        Self {
+            pool,
+            free: pool,
+            held: Bytes::ZERO,
+            peak: Bytes::ZERO,
+            accounts,
+            watchdog_memory: BTreeMap::new(),
+            expedited: BTreeMap::new(),
+            unparked_early: Bytes::ZERO,
+        }
     }
 
     pub fn warm(&self, priority: Priority) {
@@ -88,7 +106,7 @@ impl Buffer {
         if fits && ingress.1 != Priority::ESCAPE {
             account.ordinary += size;
             self.free -= wanted - in_pool;
-        } else if account.has_headroom_for(size) {
+        } else if account.has_headroom_for(size, || lookup(&self.watchdog_memory, ingress)) {
             account.spilled += size;
         } else {
             return false;
@@ -100,7 +118,7 @@ impl Buffer {
     /// Finds room in the headroom for a lossless packet whose queue is at its limit.
     pub fn park(&mut self, ingress: Lane, size: Bytes) -> bool {
         let account = &mut self.accounts[ingress];
-        let fits = account.has_headroom_for(size);
+        let fits = account.has_headroom_for(size, || lookup(&self.watchdog_memory, ingress));
         if fits {
             account.parked += size;
             self.hold(size);
@@ -110,6 +128,12 @@ impl Buffer {
 
     /// Charges a parked packet like any other, now that it is within its queue's limit.
     pub fn unpark(&mut self, ingress: Lane, size: Bytes, settings: &SwitchSettings) {
+        let still_parked = self.accounts[ingress].parked.min(size);
+        self.unparked_early -= size - still_parked;
+        if still_parked == Bytes::ZERO {
+            return;
+        }
+        let size = still_parked;
         self.accounts[ingress].parked -= size;
         self.held -= size;
         let fits = self.admit(ingress, size, settings);
@@ -155,14 +179,65 @@ impl Buffer {
     /// and no longer needs goes back, so nothing may be on its way in.
     pub fn lend(&mut self, ingress: Lane, more: Bytes, shares: u64) -> bool {
         let account = &mut self.accounts[ingress];
-        let needed = (account.spilled + account.parked + more)
-            .saturating_sub(account.headroom + account.excused);
+        let own = account.headroom + account.excused + lookup(&self.watchdog_memory, ingress);
+        let needed = (account.spilled + account.parked + more).saturating_sub(own);
         let is_affordable = needed.saturating_sub(account.borrowed) * shares <= self.free;
         if is_affordable {
             self.free = self.free + account.borrowed - needed;
             account.borrowed = needed;
         }
         is_affordable
+    }
+
+    /// Prepares a paused account for a link credit: it may use the watchdog's `memory`, and what it
+    /// has borrowed and no longer fills goes back to the pool. Nothing may be on its way in.
+    pub fn begin_credits(&mut self, ingress: Lane, memory: Bytes) {
+        self.watchdog_memory.insert(ingress, memory);
+        self.unpark_early(ingress);
+        let account = &mut self.accounts[ingress];
+        let filled = account.spilled.saturating_sub(account.headroom + account.excused);
+        let unused = account.borrowed.saturating_sub(filled);
+        account.borrowed -= unused;
+        self.free += unused;
+    }
+
+    /// How much more a paused account can take without the pool.
+    pub fn free_headroom(&self, ingress: Lane) -> Bytes {
+        let account = &self.accounts[ingress];
+        let most = account.most_in_headroom() + lookup(&self.watchdog_memory, ingress);
+        most - (account.spilled + account.parked)
+    }
+
+    /// Lets any departure free the headroom that an account's parked packets take. Otherwise
+    /// expediting its oldest packets, which are not the parked ones, would make no room for it.
+    pub fn unpark_early(&mut self, ingress: Lane) {
+        let account = &mut self.accounts[ingress];
+        let parked = std::mem::take(&mut account.parked);
+        account.spilled += parked;
+        self.unparked_early += parked;
+    }
+
+    /// What an account's expedited packets take.
+    pub fn expedited(&self, ingress: Lane) -> Bytes {
+        lookup(&self.expedited, ingress)
+    }
+
+    /// What an account holds besides its expedited packets.
+    pub fn unexpedited(&self, ingress: Lane) -> Bytes {
+        self.charged_to(ingress) - self.expedited(ingress)
+    }
+
+    pub fn add_expedited(&mut self, ingress: Lane, size: Bytes) {
+        *self.expedited.entry(ingress).or_default() += size;
+    }
+
+    pub fn remove_expedited(&mut self, ingress: Lane, size: Bytes) {
+        let rest = self.expedited(ingress) - size;
+        if rest == Bytes::ZERO {
+            self.expedited.remove(&ingress);
+        } else {
+            self.expedited.insert(ingress, rest);
+        }
     }
 
     /// Sets aside what the escape class holds from `port`, in a second buffer of the same size.
@@ -179,6 +254,7 @@ impl Buffer {
     /// Takes back the loan of a port that may resume. Its own headroom covers whatever comes next.
     pub fn repay(&mut self, ingress: Lane) {
         self.free += std::mem::take(&mut self.accounts[ingress].borrowed);
+        self.watchdog_memory.remove(&ingress);
     }
 
     /// XOFF.
@@ -218,7 +294,18 @@ impl Account {
         self.spilled + self.parked > self.allowance + self.excused
     }
 
-    fn has_headroom_for(&self, size: Bytes) -> bool {
-        self.spilled + self.parked + size <= self.headroom + self.borrowed + self.excused
+    fn most_in_headroom(&self) -> Bytes {
+        self.headroom + self.borrowed + self.excused
     }
+
+    /// The watchdog's memory is looked up only when the headroom is full, which is rare.
+    #[inline(always)]
+    fn has_headroom_for(&self, size: Bytes, watchdog_memory: impl FnOnce() -> Bytes) -> bool {
+        let wanted = self.spilled + self.parked + size;
+        wanted <= self.most_in_headroom() || wanted <= self.most_in_headroom() + watchdog_memory()
+    }
+}
+
+fn lookup(sizes: &BTreeMap<Lane, Bytes>, account: Lane) -> Bytes {
+    sizes.get(&account).copied().unwrap_or_default()
 }

@@ -31,6 +31,7 @@ impl Switch {
             }
             if let Change::Cut(port) = change {
                 self.flush_port(port, cx);
+                self.settle_lost_credits(port, cx);
             }
         }
         self.announce(cx);
@@ -45,14 +46,23 @@ impl Switch {
         let was_usable = link.is_usable();
         link.receive_control(&control, &mut self.pfc_timers, cx);
         match control {
-            Control::Hello { .. } if link.joins_switches() => {
-                self.router.adverts().for_each(|ad| link.send_control(Control::Advert(ad.clone())));
+            Control::Hello { .. } => {
+                for advert in self.router.adverts() {
+                    if link.joins_switches() {
+                        link.send_control(Control::Advert(advert.clone()));
+                    }
+                }
+                self.settle_lost_credits(port, cx);
             }
+            Control::CreditReturn { priority, .. } => self.settle_credit((port, priority), cx),
             Control::Alive if !was_usable => self.announce(cx),
             Control::Advert(advert) => self.spread(&advert, cx),
             Control::Probe(probe) => self.follow_probe(port, &probe, cx),
             Control::Cycle(cycle) => self.break_cycle(cycle, cx),
-            Control::Hello { .. } | Control::Alive | Control::Silence => {}
+            Control::Alive
+            | Control::Silence
+            | Control::CreditRequest { .. }
+            | Control::Credit { .. } => {}
         }
         self.serve(port, cx);
     }
@@ -143,7 +153,7 @@ impl Switch {
     pub(super) fn discard(
         &mut self,
         port: PortId,
-        Queued { packet, ingress, charged_to, size }: Queued,
+        Queued { packet, ingress, charged_to, size, .. }: Queued,
         cause: DropCause,
         cx: &mut Context<'_>,
     ) {
@@ -160,7 +170,7 @@ impl Switch {
         }
         let mut all = Vec::new();
         while self.queues.bytes(queue) > Bytes::ZERO {
-            all.push(self.queues.pop(queue));
+            all.push(self.pop(queue, cx));
         }
         all
     }

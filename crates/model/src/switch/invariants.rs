@@ -45,9 +45,8 @@ impl Switch {
     fn check_counters(&mut self, fabric: &Fabric) -> Checked {
         let link = |(port, _): Lane| &self.ports[port.index()].link;
         let has_backlog = |queue: Lane| link(queue).backlog.contains(queue.1);
-        let is_pausing = |account: Lane| link(account).is_pausing(account.1);
         let queued = self.queues.check_counters(fabric, has_backlog)?;
-        self.buffer.check_accounts(fabric, &queued, is_pausing)
+        self.buffer.check_accounts(fabric, &queued, |port| &self.ports[port.index()].link)
     }
 
     /// Checks the sizes of its tables, and its timers.
@@ -77,8 +76,16 @@ impl Switch {
         let lanes =
             || self.port_ids().flat_map(|port| PrioritySet::ALL.iter().map(move |it| (port, it)));
         let mut by_ingress = BTreeMap::<Lane, Bytes>::new();
+        let mut unexpedited = BTreeMap::<Lane, Bytes>::new();
         for queue in lanes() {
+            let mut expedited_on_wire = Bytes::ZERO;
             for queued in self.queues.iter(queue) {
+                if queued.is_expedited {
+                    expedited_on_wire += queued.packet.frame() + fabric.settings.packet.gap;
+                } else if lossless_classes(fabric).contains(queued.charged_to) {
+                    *unexpedited.entry((queued.ingress, queued.charged_to)).or_default() +=
+                        queued.size;
+                }
                 invariant!(
                     queued.size == fabric.settings.switch.in_cells(queued.packet.frame())
                         && queued.packet.priority == queue.1
@@ -91,6 +98,11 @@ impl Switch {
                         queued.size;
                 }
             }
+            invariant!(
+                self.ports[queue.0.index()].link.expedited(queue.1) == expedited_on_wire,
+                "the port of {} is wrong about how much of its queue is expedited",
+                named(queue)
+            );
         }
         for account in lanes() {
             let charged = self.buffer.charged_to(account).0;
@@ -98,6 +110,12 @@ impl Switch {
             invariant!(
                 charged == queued,
                 "{} is charged for {charged} B, but its packets in the queues take {queued} B",
+                named(account)
+            );
+            let rest = unexpedited.get(&account).map_or(0, |bytes| bytes.0);
+            invariant!(
+                self.buffer.expedited(account).0 == queued - rest,
+                "the account of {} is wrong about how much of it is expedited",
                 named(account)
             );
         }

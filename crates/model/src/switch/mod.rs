@@ -11,6 +11,7 @@ mod grid;
 mod invariants;
 mod load_meter;
 mod queues;
+mod relief;
 mod router;
 mod signals;
 mod watchdog;
@@ -51,6 +52,8 @@ pub(crate) struct Switch {
     pfc_timers: Agenda<PfcTimer>,
     changes: Agenda<Change>,
     memory: watchdog::Memory,
+    /// Whether link credits have ever been in use here. Until then a departure need not look for them.
+    has_used_credits: bool,
     transmissions: u64,
     /// Of the last packet that had to wait, which the next is likely to share.
     recent_priority: Priority,
@@ -87,6 +90,7 @@ impl Switch {
             pfc_timers: Agenda::default(),
             changes: fault::changes(&fabric.faults, id, &fabric.topology),
             memory: watchdog::Memory::default(),
+            has_used_credits: false,
             transmissions: 0,
             recent_priority: Priority::ROCE,
         }
@@ -136,7 +140,9 @@ impl Switch {
             (false, true) => false,
         };
         if is_admitted {
-            self.push(queue, Queued { packet, ingress, charged_to: priority, size }, is_full, cx);
+            let queued =
+                Queued { packet, ingress, charged_to: priority, size, is_expedited: false };
+            self.push(queue, queued, is_full, cx);
             self.wake_for_work(egress);
         } else {
             cx.drop_for_room(if is_lossless { ingress } else { egress }, &packet);
@@ -154,6 +160,16 @@ impl Switch {
         self.recent_priority = queue.1;
         self.gauges.observe(queue, self.queues.bytes(queue), cx);
         self.ports[queue.0.index()].link.backlog.insert(queue.1);
+    }
+
+    #[inline(always)]
+    fn pop(&mut self, queue: Lane, cx: &Context<'_>) -> Queued {
+        let queued = self.queues.pop(queue);
+        if queued.is_expedited {
+            let on_wire = queued.packet.frame() + cx.fabric.settings.packet.gap;
+            self.unexpedite(queue, (queued.ingress, queued.charged_to), queued.size, on_wire);
+        }
+        queued
     }
 
     /// Starts the port's next frame if it is idle, and arranges to come back if there is more.
@@ -181,7 +197,7 @@ impl Switch {
     #[inline(always)]
     fn dequeue(&mut self, queue @ (egress, priority): Lane, cx: &mut Context<'_>) {
         let settings = &cx.fabric.settings.switch;
-        let Queued { packet, ingress, charged_to, size } = self.queues.pop(queue);
+        let Queued { packet, ingress, charged_to, size, .. } = self.pop(queue, cx);
         let depth = self.queues.bytes(queue);
         if depth == Bytes::ZERO {
             self.ports[egress.index()].link.backlog.remove(priority);
@@ -224,8 +240,7 @@ impl Switch {
         }
         self.transmissions += u64::from(!packet.kind.is_control());
         if packet.priority == Priority::ESCAPE && !link.joins_switches() {
-            let own = packet.annex.as_mut().and_then(|annex| annex.escaped_from.take());
-            packet.priority = own.expect("it was noted when the packet escaped");
+            packet.leave_escape_class();
         }
         link.transmit(packet, cx);
     }
@@ -233,11 +248,17 @@ impl Switch {
     #[inline(always)]
     fn resume_if_drained(&mut self, account @ (port, priority): Lane, cx: &mut Context<'_>) {
         let link = &mut self.ports[port.index()].link;
-        if link.is_pausing(priority) && self.buffer.may_resume(account, &cx.fabric.settings.switch)
+        if !link.is_pausing(priority) {
+            return;
+        }
+        if self.buffer.may_resume(account, &cx.fabric.settings.switch)
+            && !link.has_credit_outstanding(priority)
         {
             self.buffer.repay(account);
             link.set_pausing(priority, false);
             self.serve(port, cx);
+        } else if self.has_used_credits {
+            self.answer_credit_request(account, cx);
         }
     }
 

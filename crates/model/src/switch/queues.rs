@@ -31,6 +31,8 @@ pub(super) struct Queued {
     pub charged_to: Priority,
     /// The memory that it takes.
     pub size: Bytes,
+    /// Whether the watchdog has moved it to the front of its queue.
+    pub is_expedited: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -66,14 +68,7 @@ impl Queues {
     #[inline(always)]
     pub fn push(&mut self, egress: Lane, queued: Queued, is_parked: bool) {
         let size = queued.size;
-        let filled = Slot { queued: Some(queued), next: NONE };
-        let slot = if self.first_free == NONE {
-            self.slots.push(filled);
-            self.slots.len() as u32 - 1
-        } else {
-            let emptied = std::mem::replace(&mut self.slots[self.first_free as usize], filled);
-            std::mem::replace(&mut self.first_free, emptied.next)
-        };
+        let slot = self.fill_slot(queued, NONE);
         let queue = &mut self.queues[egress];
         match queue.head {
             NONE => queue.head = slot,
@@ -86,6 +81,84 @@ impl Queues {
             if queue.first_parked == NONE {
                 queue.first_parked = slot;
             }
+        }
+    }
+
+    /// Adds a packet at the front, behind those that are expedited already.
+    pub fn push_expedited(&mut self, egress: Lane, mut queued: Queued) {
+        let (mut before, mut after) = (NONE, self.queues[egress].head);
+        while let Some(Slot { queued: Some(Queued { is_expedited: true, .. }), next }) =
+            self.slots.get(after as usize)
+        {
+            before = std::mem::replace(&mut after, *next);
+        }
+        queued.is_expedited = true;
+        self.queues[egress].bytes += queued.size;
+        let slot = self.fill_slot(queued, after);
+        self.link(egress, before, slot);
+        if after == NONE {
+            self.queues[egress].tail = slot;
+        }
+    }
+
+    /// Removes the oldest packets of an ingress `account` that are not expedited, until they come
+    /// to `bytes` or there are no more. Each comes with whether it was parked.
+    pub fn remove_oldest(
+        &mut self,
+        egress: Lane,
+        account: Lane,
+        bytes: Bytes,
+    ) -> Vec<(Queued, bool)> {
+        let (mut removed, mut total) = (Vec::new(), Bytes::ZERO);
+        let (mut before, mut at) = (NONE, self.queues[egress].head);
+        let mut is_parked = false;
+        while at != NONE && total < bytes {
+            is_parked |= at == self.queues[egress].first_parked;
+            let slot = &mut self.slots[at as usize];
+            let next = slot.next;
+            let is_wanted =
+                |it: &mut Queued| (it.ingress, it.charged_to) == account && !it.is_expedited;
+            let Some(queued) = slot.queued.take_if(is_wanted) else {
+                before = std::mem::replace(&mut at, next);
+                continue;
+            };
+            slot.next = std::mem::replace(&mut self.first_free, at);
+            self.link(egress, before, next);
+            let queue = &mut self.queues[egress];
+            if queue.tail == at {
+                queue.tail = before;
+            }
+            if queue.first_parked == at {
+                queue.first_parked = next;
+            }
+            if is_parked {
+                queue.parked -= queued.size;
+            }
+            queue.bytes -= queued.size;
+            total += queued.size;
+            removed.push((queued, is_parked));
+            at = next;
+        }
+        removed
+    }
+
+    /// Makes `slot` follow `before`, or makes it the head if nothing is before it.
+    fn link(&mut self, egress: Lane, before: u32, slot: u32) {
+        match before {
+            NONE => self.queues[egress].head = slot,
+            _ => self.slots[before as usize].next = slot,
+        }
+    }
+
+    #[inline(always)]
+    fn fill_slot(&mut self, queued: Queued, next: u32) -> u32 {
+        let filled = Slot { queued: Some(queued), next };
+        if self.first_free == NONE {
+            self.slots.push(filled);
+            self.slots.len() as u32 - 1
+        } else {
+            let emptied = std::mem::replace(&mut self.slots[self.first_free as usize], filled);
+            std::mem::replace(&mut self.first_free, emptied.next)
         }
     }
 

@@ -1,4 +1,4 @@
-//! A switch's part of the watchdog: finding cycles of pauses, and making room without dropping.
+//! A switch's part of the watchdog: finding cycles of pauses, and breaking them without dropping.
 //!
 //! It uses only this switch's state and frames from its neighbours. The timers are the ports'.
 
@@ -13,12 +13,8 @@ use crate::context::Context;
 use crate::control::{Control, Probe};
 use crate::ids::{NodeId, PortId, Priority};
 use crate::port::Alarm;
-use crate::record::{DropCause, Event, Incident};
-use crate::settings::{arrivals_within, round_trip_of_pause};
+use crate::record::{DropCause, Event, Incident, WatchdogStep};
 use crate::units::{Bytes, Time};
-
-/// A full pass is given only if the pool could afford one for every port this many times over.
-const PASSES_IN_HAND: u64 = 2;
 
 /// What a switch remembers so that a flood of probes costs little.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -38,47 +34,7 @@ impl Switch {
             }
             Alarm::Flush => self.flush(lane, DropCause::Watchdog, cx),
             Alarm::PausingTooLong => self.relieve(lane, cx),
-        }
-    }
-
-    /// Lends a port that has paused its peer for too long the room to let a few packets in.
-    ///
-    /// They join their queues in order, so plain congestion is bounded without any reordering.
-    fn relieve(&mut self, account @ (port, priority): Lane, cx: &mut Context<'_>) {
-        let (settings, frame) = (&cx.fabric.settings, cx.fabric.largest_frame());
-        let cable = cx.fabric.topology.ports(cx.node)[port.index()].cable;
-        let shares = self.ports.len() as u64 * PASSES_IN_HAND;
-        let link = &mut self.ports[port.index()].link;
-        let frame_time = link.time_for(frame, cx);
-        // A full pass is as long as an ordinary release. A short one lets two frames through, and is
-        // all that a port gets while it is still in debt for the last.
-        let full = (round_trip_of_pause(cable, settings, frame), shares);
-        let full = (!self.buffer.is_in_debt(account)).then_some(full);
-        for (time, shares) in full.into_iter().chain([(frame_time * 2, 1)]) {
-            // The pause that ends the pass may wait for a frame, as may the peer's last.
-            let exposed = time + frame_time * 2 + link.time_for(settings.packet.pause, cx);
-            if self.buffer.lend(account, arrivals_within(exposed, cable, settings, frame), shares) {
-                return link.let_some_in(priority, time);
-            }
-        }
-        self.hurry(account, cx);
-    }
-
-    /// The last resort, when the pool has nothing to lend: whatever keeps a port paused escapes,
-    /// and goes to the head of the escape queue.
-    fn hurry(&mut self, account @ (_, priority): Lane, cx: &mut Context<'_>) {
-        let is_own = |queued: &Queued| (queued.ingress, queued.charged_to) == account;
-        for queue in self.port_ids().map(|egress| (egress, priority)) {
-            if priority != Priority::ESCAPE && self.queues.iter(queue).any(is_own) {
-                self.evacuate(queue, cx);
-            }
-        }
-        for queue in self.port_ids().map(|egress| (egress, Priority::ESCAPE)) {
-            if self.queues.iter(queue).skip_while(|queued| is_own(queued)).any(is_own) {
-                let mut all = self.take_all(queue, cx);
-                all.sort_by_key(|queued| !is_own(queued));
-                all.into_iter().for_each(|queued| self.push(queue, queued, false, cx));
-            }
+            Alarm::CreditRequested => self.answer_credit_request(lane, cx),
         }
     }
 
@@ -162,12 +118,18 @@ impl Switch {
 
     /// Moves a queue's packets to the escape class. Each stays charged to the priority that it
     /// came in on, or that port's next pause would stop the wrong traffic (Hu et al., "Tagger").
-    fn evacuate(&mut self, queue @ (_, priority): Lane, cx: &mut Context<'_>) {
-        for mut queued in self.take_all(queue, cx) {
+    fn evacuate(&mut self, queue @ (port, priority): Lane, cx: &mut Context<'_>) {
+        let mut waiting = self.take_all(queue, cx);
+        if !waiting.is_empty() {
+            let link = &self.ports[port.index()].link;
+            let since = link.paused_since(priority).unwrap_or(cx.now);
+            link.record_step(WatchdogStep::Escape, priority, since, cx);
+        }
+        for queued in &mut waiting {
             queued.packet.annex.get_or_insert_default().escaped_from = Some(priority);
             queued.packet.priority = Priority::ESCAPE;
-            self.queue_for_escape(queued, cx);
         }
+        self.queue_for_escape(waiting, cx);
     }
 
     /// Routes again what waits in the escape class. Packets that came by the old routes may need a
@@ -175,20 +137,31 @@ impl Switch {
     pub(super) fn reroute_escapes(&mut self, cx: &mut Context<'_>) {
         let queues = self.port_ids().map(|port| (port, Priority::ESCAPE));
         let waiting: Vec<_> = queues.flat_map(|queue| self.take_all(queue, cx)).collect();
-        waiting.into_iter().for_each(|queued| self.queue_for_escape(queued, cx));
+        self.queue_for_escape(waiting, cx);
         for port in self.port_ids() {
             self.buffer.excuse_escapes(port);
             self.resume_if_drained((port, Priority::ESCAPE), cx);
         }
     }
 
-    fn queue_for_escape(&mut self, queued: Queued, cx: &mut Context<'_>) {
-        match self.route_carefully(&queued.packet, cx) {
-            Ok(egress) => {
-                self.push((egress, Priority::ESCAPE), queued, false, cx);
-                self.serve(egress, cx);
+    /// Routes packets of the escape class that are in no queue. Where some had been expedited, as
+    /// much is expedited again.
+    fn queue_for_escape(&mut self, packets: Vec<Queued>, cx: &mut Context<'_>) {
+        let mut expedited_accounts = BTreeSet::new();
+        for mut queued in packets {
+            if std::mem::take(&mut queued.is_expedited) {
+                expedited_accounts.insert((queued.ingress, queued.charged_to));
             }
-            Err((port, cause)) => self.discard(port, queued, cause, cx),
+            match self.route_carefully(&queued.packet, cx) {
+                Ok(egress) => {
+                    self.push((egress, Priority::ESCAPE), queued, false, cx);
+                    self.serve(egress, cx);
+                }
+                Err((port, cause)) => self.discard(port, queued, cause, cx),
+            }
+        }
+        for account in expedited_accounts {
+            self.expedite(account, cx);
         }
     }
 }

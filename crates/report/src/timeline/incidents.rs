@@ -32,7 +32,7 @@ pub fn of(summary: &Summary, records: &Records, map: &Map) -> Result<Vec<Inciden
     let end_ns = summary.fabric_time_ns;
     let begun = records.faults.iter().filter(|fault| fault.from_ns < end_ns);
     let faults = begun.map(|row| fault(row, end_ns, map)).take(SHOWN_MAX);
-    let mut rows = Vec::from_iter(&records.watchdog);
+    let mut rows = Vec::from_iter(records.watchdog.iter().filter(|row| row.incident.is_finding()));
     rows.sort_by_key(|row| row.report);
     let reports = rows.chunk_by(|a, b| a.report == b.report).map(|ports| report(ports, map));
     let frozen = last_deadlock(summary, records, map)?;

@@ -21,11 +21,14 @@ impl Intake {
         for (inlet, Outlet { link, .. }) in self.inlets.iter().zip(outlets) {
             for (priority, &held) in PrioritySet::ALL.iter().zip(&inlet.held) {
                 let is_pausing = link.is_pausing(priority);
-                let problem = if held > room + inlet.headroom {
+                let problem = if held > room + inlet.headroom + inlet.watchdog_memory {
                     "which is more than it has room for"
                 } else if held > room && !is_pausing {
                     "but has not paused its peer"
-                } else if held == Bytes::ZERO && is_pausing {
+                } else if held == Bytes::ZERO
+                    && is_pausing
+                    && !link.has_credit_outstanding(priority)
+                {
                     "but keeps its peer paused"
                 } else {
                     total += held;
@@ -55,6 +58,15 @@ impl Intake {
             *held.ok_or("its receive buffer holds a packet that is wrongly labelled")? +=
                 packet.frame();
         }
+        let mut expedited = vec![[Bytes::ZERO; Priority::COUNT]; ports];
+        for (port, packet) in self.waiting.iter().take(self.expedited_count) {
+            expedited[port.index()][packet.priority.index()] += packet.frame();
+        }
+        invariant!(
+            self.expedited_count <= self.waiting.len()
+                && self.inlets.iter().map(|inlet| inlet.expedited).eq(expedited),
+            "it is wrong about how much of its receive buffer is expedited"
+        );
         invariant!(
             self.inlets.iter().map(|inlet| inlet.held).eq(by_port),
             "the counts of its receive buffer are not those of the packets in it"

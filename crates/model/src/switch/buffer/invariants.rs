@@ -1,11 +1,11 @@
 //! The invariants of the shared buffer: its accounts add up, none is over its limit, and a port
 //! pauses its peer when its account says that it must.
 
-use super::{Account, Buffer};
+use super::{Account, Buffer, lookup};
 use crate::fabric::Fabric;
-use crate::ids::{NodeId, Priority};
+use crate::ids::{NodeId, PortId, Priority};
 use crate::invariants::{Checked, invariant};
-use crate::switch::grid::Lane;
+use crate::port::Port;
 use crate::switch::invariants::{QueueTotals, lossless_classes, named};
 use crate::units::Bytes;
 
@@ -22,24 +22,25 @@ struct AccountTotals {
 impl Buffer {
     /// Checks each account, and their sums against the pool and against what is `queued`.
     #[inline(always)]
-    pub fn check_accounts(
+    pub fn check_accounts<'a>(
         &mut self,
         fabric: &Fabric,
         queued: &QueueTotals,
-        is_pausing: impl Fn(Lane) -> bool,
+        port: impl Fn(PortId) -> &'a Port,
     ) -> Checked {
         let mut totals = AccountTotals::default();
         self.accounts.check_in_use(|lane, account| {
             let amounts = [account.ordinary, account.spilled, account.parked, account.borrowed, account.excused];
             if amounts.iter().all(|&amount| amount == Bytes::ZERO) {
                 invariant!(
-                    !is_pausing(lane),
+                    !port(lane.0).is_pausing(lane.1) || port(lane.0).has_credit_outstanding(lane.1),
                     "the account of {} is empty, so no departure will resume the peer that it has paused",
                     named(lane)
                 );
                 return Ok(false);
             }
-            let checked = account.check(lane.1, is_pausing(lane), fabric);
+            let watchdog_memory = || lookup(&self.watchdog_memory, lane);
+            let checked = account.check(lane.1, port(lane.0), watchdog_memory, fabric);
             checked.map_err(|problem| format!("the account of {} {problem}", named(lane)))?;
             let in_pool = account.in_pool(&fabric.settings.switch);
             totals.in_pool += in_pool;
@@ -51,6 +52,7 @@ impl Buffer {
         })?;
 
         let AccountTotals { in_reserves, in_pool, in_headroom, parked, borrowed } = totals;
+        let parked = parked + self.unparked_early;
         let in_queues = queued.lossless + queued.lossy;
         invariant!(
             self.held == in_queues,
@@ -104,7 +106,14 @@ impl Buffer {
 impl Account {
     /// An `Err` goes on from "the account of port 1, priority 3".
     #[inline]
-    fn check(&self, priority: Priority, is_pausing: bool, fabric: &Fabric) -> Checked {
+    fn check(
+        &self,
+        priority: Priority,
+        port: &Port,
+        watchdog_memory: impl FnOnce() -> Bytes,
+        fabric: &Fabric,
+    ) -> Checked {
+        let is_pausing = port.is_pausing(priority);
         let settings = &fabric.settings.switch;
         let in_headroom = self.spilled + self.parked;
         let charged = self.ordinary + in_headroom;
@@ -114,7 +123,7 @@ impl Account {
             charged.0
         );
         invariant!(
-            self.has_headroom_for(Bytes::ZERO) && self.excused <= self.spilled,
+            self.has_headroom_for(Bytes::ZERO, watchdog_memory) && self.excused <= self.spilled,
             "has {} B in a headroom of {} B, with {} B borrowed and {} B exempt",
             in_headroom.0,
             self.headroom.0,
@@ -138,7 +147,7 @@ impl Account {
             self.borrowed.0
         );
         invariant!(
-            !is_pausing || charged > Bytes::ZERO,
+            !is_pausing || charged > Bytes::ZERO || port.has_credit_outstanding(priority),
             "is empty, so no departure will resume the peer that it has paused"
         );
         Ok(())
@@ -149,7 +158,6 @@ impl Account {
 mod tests {
     use super::*;
     use crate::CheckDepth;
-    use crate::ids::PortId;
     use crate::switch::Switch;
     use crate::switch::invariants::fixture::{PAUSING, UNUSED, congested};
 

@@ -1,0 +1,242 @@
+//! The bound on pauses that the lossless watchdog can always keep under a given load.
+//!
+//! Every paused port must send a frame within each bound, and those frames must drain somewhere. If
+//! more ports wait for one link or receiver than it can serve in that time, buffers fill, and after
+//! that no watchdog can release them all without dropping.
+//!
+//! Whether that happens depends on the congestion control, on how long the load lasts and on how
+//! much the buffers absorb, and only a simulation can tell. So a tighter bound is not refused
+//! beforehand. The run is refused at the first pause that exceeds it, and names the bound from here.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use crate::experiment::Experiment;
+use crate::fabric::Fabric;
+use crate::fault::FaultKind;
+use crate::ids::{NodeId, Priority};
+use crate::settings::{Balance, Connections, WatchdogSettings, round_trip_of_pause};
+use crate::units::{Duration, Rate, Time};
+use crate::workload::{Algorithm, LoadKind};
+
+/// A port may send up to two frames on a credit for one, because the last frame may exceed it.
+const FRAMES_PER_RELEASE: u64 = 2;
+
+/// A bound that the lossless watchdog keeps whatever the congestion control does, and why it cannot
+/// promise a tighter one.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub struct SafeBound {
+    /// The bound, rounded up to two significant digits.
+    pub bound: Duration,
+    /// What decides it.
+    pub limit: Limit,
+}
+
+/// What keeps a [`SafeBound`] from being tighter.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Limit {
+    /// A pause takes this long to act on the slowest link.
+    RoundTrip(Duration),
+    /// Many ports can wait for one link or receiver.
+    FanIn {
+        /// How many, counting each priority of a port.
+        ports: u64,
+        /// How fast it drains them.
+        rate: Rate,
+        /// The receiver, if it is a slow one and not a link.
+        slow_receiver: Option<NodeId>,
+        /// For how long short freezes and storms may stop it without being cut off.
+        stalled: Duration,
+    },
+}
+
+impl SafeBound {
+    /// The bound for this fabric, load and faults.
+    pub fn of(experiment: &Experiment) -> Self {
+        let fabric = &experiment.fabric;
+        let round_trip =
+            |cable| round_trip_of_pause(cable, &fabric.settings, fabric.largest_frame());
+        let slowest = fabric.topology.cables().map(round_trip).max().unwrap_or_default();
+        let mut safe = Self {
+            bound: WatchdogSettings::shortest_bound(slowest),
+            limit: Limit::RoundTrip(slowest),
+        };
+
+        let stalled = recurring_stalls(fabric);
+        for Bottleneck { ports, rate, efficiency, slow_receiver } in bottlenecks(experiment) {
+            let frame =
+                fabric.settings.packet.time_on_link(fabric.largest_frame(), rate.byte_time());
+            let round = frame.scaled((ports * FRAMES_PER_RELEASE) as f64 / efficiency);
+            let bound = (round + stalled).scaled(1.0 / WatchdogSettings::RELIEF_SHARE);
+            if bound > safe.bound {
+                safe = Self { bound, limit: Limit::FanIn { ports, rate, slow_receiver, stalled } };
+            }
+        }
+        Self { bound: rounded_up(safe.bound), ..safe }
+    }
+
+    /// The bound, if the experiment asks the lossless watchdog for a tighter one.
+    pub fn if_above_requested(experiment: &Experiment) -> Option<Self> {
+        let fabric = &experiment.fabric;
+        let is_watched = fabric.has_escape_class();
+        is_watched.then(|| Self::of(experiment)).filter(|safe| safe.bound > fabric.promised_bound)
+    }
+}
+
+impl fmt::Display for Limit {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self::RoundTrip(time) => write!(f, "a pause takes {time} to act on the slowest link"),
+            Self::FanIn { ports, rate, slow_receiver, stalled } => {
+                let plural = if ports == 1 { "" } else { "s" };
+                write!(
+                    f,
+                    "up to {ports} paused port{plural} must each send a frame within every bound"
+                )?;
+                match slow_receiver {
+                    Some(host) => write!(f, ", and host {host} takes frames in at only {rate}")?,
+                    None => write!(f, ", and may all wait for one link of {rate}")?,
+                }
+                if stalled > Duration::ZERO {
+                    write!(f, ", while recurring freezes or storms can stop a node for {stalled}")?;
+                }
+                Ok(())
+            }
+        }
+    }
+}
+
+/// A link or a receiver for which paused ports may wait.
+struct Bottleneck {
+    ports: u64,
+    rate: Rate,
+    /// The share of its rate that link credits can use.
+    efficiency: f64,
+    slow_receiver: Option<NodeId>,
+}
+
+fn bottlenecks(experiment: &Experiment) -> Vec<Bottleneck> {
+    let (fabric, topology) = (&experiment.fabric, &experiment.fabric.topology);
+    let senders = senders_by_receiver(experiment);
+    let ports_of = |node| topology.ports(node).iter().map(move |port| (node, port));
+    let links = || topology.nodes().flat_map(ports_of).filter(|&(node, _)| !topology.is_host(node));
+    let switch_links = links().filter(|(_, port)| !topology.is_host(port.peer)).count() as u64 / 2;
+    let most_host_links = topology.hosts().map(|host| topology.ports(host).len()).max();
+    let most_host_links = most_host_links.unwrap_or(1) as u64;
+
+    // The ports that wait are those of the hosts, or once the hosts have sent everything, those of
+    // the switches on their paths.
+    let paths_per_sender = match (fabric.settings.routing.balance, fabric.settings.nic.connections)
+    {
+        (Balance::Ecmp, Connections::PerPair(count)) if fabric.faults.is_empty() => count.into(),
+        _ => u64::MAX,
+    };
+    let waiting = |hosts: u64, paths_each: u64| {
+        (hosts * most_host_links).max(switch_links.min(hosts.saturating_mul(paths_each)))
+    };
+
+    let mut bottlenecks = Vec::new();
+    let mut slow_ports = BTreeMap::<NodeId, u64>::new();
+    let mut hosts_by_priority = BTreeMap::<Priority, u64>::new();
+    let all_hosts = topology.hosts().count() as u64;
+    for (&(receiver, priority), &hosts) in &senders {
+        if fabric.settings.nic.receive_rate(receiver).is_some() {
+            *slow_ports.entry(receiver).or_default() += waiting(hosts, paths_per_sender);
+        }
+        // The receiver is counted too, as it sends ACKs.
+        let total = hosts_by_priority.entry(priority).or_default();
+        *total = (*total + hosts + 1).min(all_hosts);
+    }
+    for (host, ports) in slow_ports {
+        let rate = fabric.settings.nic.receive_rate(host).expect("it is a slow receiver");
+        bottlenecks.push(Bottleneck { ports, rate, efficiency: 1.0, slow_receiver: Some(host) });
+    }
+
+    // Any port may come to wait for any link, since a paused link holds up all that shares it.
+    let ports = hosts_by_priority.values().map(|&hosts| waiting(hosts, u64::MAX)).sum();
+    for (_, port) in links() {
+        // One credit at a time is in flight between switches, which leaves half of their link idle.
+        let efficiency = if topology.is_host(port.peer) { 1.0 } else { 0.5 };
+        bottlenecks.push(Bottleneck {
+            ports,
+            rate: port.cable.rate,
+            efficiency,
+            slow_receiver: None,
+        });
+    }
+    bottlenecks
+}
+
+/// At most how many hosts send data or ACKs to each receiver on each lossless priority.
+fn senders_by_receiver(experiment: &Experiment) -> BTreeMap<(NodeId, Priority), u64> {
+    let fabric = &experiment.fabric;
+    let other_hosts = (fabric.topology.hosts().count() as u64).saturating_sub(1);
+    let mut senders = BTreeMap::new();
+    let mut add = |receiver, priority, hosts: u64| {
+        for priority in
+            [Some(priority), fabric.settings.nic.ack_priority.filter(|&it| it != priority)]
+                .into_iter()
+                .flatten()
+        {
+            if fabric.settings.priorities.lossless.contains(priority) {
+                let total: &mut u64 = senders.entry((receiver, priority)).or_default();
+                *total = (*total + hosts).min(other_hosts);
+            }
+        }
+    };
+    for load in &fabric.loads {
+        let hosts = load.hosts.len() as u64;
+        let peers = match &load.kind {
+            LoadKind::Reads(plan) => {
+                let mut answers = BTreeMap::<NodeId, u64>::new();
+                for read in &plan.reads {
+                    *answers.entry(read.client).or_default() += u64::from(plan.fan_in);
+                }
+                for (client, answers) in answers {
+                    add(client, load.priority, answers.min(hosts));
+                }
+                continue;
+            }
+            LoadKind::Background(plan) if plan.in_pairs => 1,
+            LoadKind::Collective(job) if job.algorithm == Algorithm::Ring => job.channels.into(),
+            LoadKind::Background(_) | LoadKind::Collective(_) => hosts - 1,
+        };
+        for &host in &load.hosts {
+            add(host, load.priority, peers);
+        }
+    }
+    let mut pairs: Vec<_> =
+        experiment.flows.iter().map(|it| (it.message.dst, it.message.priority, it.src)).collect();
+    pairs.sort_unstable();
+    pairs.dedup();
+    for (receiver, priority, _) in pairs {
+        add(receiver, priority, 1);
+    }
+    senders
+}
+
+/// The longest that one node spends in freezes and storms that follow another of its own.
+///
+/// A single one ends or is cut off within half the bound, which the watchdog's memory covers. But
+/// a node that is well for a moment between many is never cut off, and drains next to nothing.
+fn recurring_stalls(fabric: &Fabric) -> Duration {
+    let mut by_node = BTreeMap::<NodeId, Vec<Duration>>::new();
+    for fault in &fabric.faults {
+        let is_stall = matches!(fault.kind, FaultKind::Freeze | FaultKind::PauseStorm);
+        if is_stall && fault.until != Time::NEVER {
+            by_node.entry(fault.node).or_default().push(fault.until - fault.from);
+        }
+    }
+    let all_but_longest = |lengths: &Vec<Duration>| {
+        lengths.iter().copied().sum::<Duration>()
+            - lengths.iter().copied().max().unwrap_or_default()
+    };
+    by_node.values().map(all_but_longest).max().unwrap_or_default()
+}
+
+/// Rounds up to two significant digits, so that the bound is easy to type.
+fn rounded_up(time: Duration) -> Duration {
+    let picos = time.as_picos();
+    let step = 10u64.pow(picos.checked_ilog10().unwrap_or(0).saturating_sub(1));
+    Duration::from_picos(picos.div_ceil(step).saturating_mul(step))
+}
