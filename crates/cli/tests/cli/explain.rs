@@ -273,7 +273,7 @@ fn the_verdict_comes_last_and_is_written_as_json_and_given_again_by_explain() {
 
     let assumed = verdict["assumptions"].to_string();
     for fact in
-        ["as NVIDIA describes", "telemetry in every switch and NIC", "not in shipping switches"]
+        ["as NVIDIA describes", "telemetry in every switch and NIC", "No switch on sale has it"]
     {
         assert!(assumed.contains(fact), "{assumed}");
     }

@@ -54,11 +54,19 @@ fn of_settings(fabric: &Fabric) -> Vec<String> {
     let bound = Nanos::from(settings.watchdog.bound.as_nanos());
     let watchdog = match settings.watchdog.action {
         WatchdogAction::Lossless => format!(
-            "A lossless watchdog ends any pause within {bound}. It is not in shipping switches, \
-             whose watchdogs drop; watchdog.action = \"drop\" shows those."
+            "A lossless watchdog releases any port that has been paused for nearly {bound}. No \
+             switch on sale has it."
         ),
         WatchdogAction::Drop => {
-            format!("As in shipping switches, a watchdog drops what stays paused for {bound}.")
+            let detection = Nanos::from(settings.watchdog.detection().as_nanos());
+            let flushes = format!("A watchdog flushes any queue that stays paused for {detection}");
+            match settings.watchdog.detection_time {
+                Some(_) => format!("{flushes}."),
+                None => format!(
+                    "{flushes}. Switches on sale wait 200 ms or more, which \
+                     watchdog.detection_time = \"200ms\" shows."
+                ),
+            }
         }
         WatchdogAction::Off => "No watchdog runs, so a deadlock lasts for ever.".to_owned(),
     };

@@ -220,6 +220,8 @@ fn pauses(section: &mut Section) {
     section.row("First pause at", |column| column.congestion.first_pause.map(Moment));
     section.total_if_any("Deadlocks reported", |run| run.watchdog.deadlocks);
     section.total_if_any("Pause storms reported", |run| run.watchdog.storms);
+    section.total_if_any("Releases by the watchdog", |run| run.watchdog.releases);
+    section.total_if_any("Queues flushed by the watchdog", |run| run.watchdog.flushes);
 }
 
 /// Each incast is timed from its own start, and against its own senders.

@@ -8,6 +8,7 @@ mod diagnosis;
 mod drawback;
 mod gap;
 mod out_of_reach;
+mod watchdog;
 mod words;
 
 use std::collections::BTreeSet;
@@ -26,6 +27,7 @@ pub(crate) use diagnosis::allowed_share;
 pub use diagnosis::{Bound, Cause, Diagnoses, Diagnosis};
 pub(crate) use gap::typical;
 pub use gap::{CONFIDENCE, Gap, Lead};
+pub use watchdog::WatchdogActions;
 
 /// One run, as far as a verdict needs it.
 #[derive(Clone, Debug, PartialEq)]
@@ -44,6 +46,8 @@ pub struct Trial {
     pub diagnoses: Diagnoses,
     /// The promises that it broke, by name.
     pub broken_promises: Vec<String>,
+    /// What the watchdog did.
+    pub watchdog: WatchdogActions,
 }
 
 /// How a run ended.
@@ -53,6 +57,8 @@ pub enum Ending {
     Finished,
     /// The fabric stopped for good. That is a result, and the scheme fails.
     Stuck,
+    /// A pause exceeded a bound that the load makes impossible to promise, and the run was stopped.
+    Refused,
     /// It was stopped from outside, which says nothing about the scheme.
     Interrupted,
 }
@@ -69,10 +75,12 @@ impl Trial {
         let ending = match (summary.status, summary.reason.as_deref()) {
             (Status::Finished, _) => Ending::Finished,
             (Status::Incomplete, Some("deadlock" | "stalled")) => Ending::Stuck,
+            (Status::Incomplete, Some(Summary::BOUND_TOO_TIGHT)) => Ending::Refused,
             (Status::Incomplete, _) => Ending::Interrupted,
         };
         let (scheme, seed) = (summary.scheme.clone(), summary.seed);
-        Self { scheme, seed, ending, metrics, sources, diagnoses, broken_promises }
+        let watchdog = WatchdogActions::of(summary);
+        Self { scheme, seed, ending, metrics, sources, diagnoses, broken_promises, watchdog }
     }
 
     /// Also if a watchdog broke the deadlock: switches that can be bought do that by dropping.
@@ -154,6 +162,8 @@ pub struct Standing {
     pub broken_promises: BTreeSet<String>,
     /// Its failed and unfinished messages, over all its seeds.
     pub undelivered: u64,
+    /// What the watchdog did, over all its seeds.
+    pub watchdog: WatchdogActions,
     /// Why it lost or falls short, a sentence each.
     pub why: Vec<String>,
 }
@@ -168,6 +178,8 @@ pub enum Grade {
     Fails,
     /// It deadlocked or stalled on some seed, so it fails and is not ranked.
     Deadlocked,
+    /// The watchdog's bound could not be kept on some seed, so it is not ranked.
+    Refused,
     /// Every run of it was interrupted.
     Interrupted,
 }
@@ -254,14 +266,18 @@ impl Standing {
 
 impl<'a> Entrant<'a> {
     fn new(scheme: &str, all: &'a [Trial], requirements: &[Requirement]) -> Self {
-        let counts = |trial: &&Trial| trial.scheme == scheme && trial.ending != Ending::Interrupted;
-        let trials: Vec<_> = all.iter().filter(counts).collect();
+        let own = || all.iter().filter(|trial| trial.scheme == scheme);
+        let has_result = |trial: &&Trial| matches!(trial.ending, Ending::Finished | Ending::Stuck);
+        let trials: Vec<_> = own().filter(has_result).collect();
         let figures = Vec::from_iter(trials.iter().map(|trial| (&trial.metrics, &trial.sources)));
         let requirements: Vec<_> = requirements
             .iter()
             .map(|requirement| Assessment::of(requirement, &figures).with_diagnosis(&trials))
             .collect();
-        let grade = if trials.is_empty() {
+        // Judging a scheme only on the seeds that were not refused would flatter it.
+        let grade = if own().any(|trial| trial.ending == Ending::Refused) {
+            Grade::Refused
+        } else if trials.is_empty() {
             Grade::Interrupted
         } else if trials.iter().any(|trial| trial.has_deadlocked()) {
             Grade::Deadlocked
@@ -281,6 +297,7 @@ impl<'a> Entrant<'a> {
             gaps: Vec::new(),
             broken_promises: trials.iter().flat_map(|it| &it.broken_promises).cloned().collect(),
             undelivered: undelivered.sum::<f64>() as u64,
+            watchdog: WatchdogActions::sum(trials.iter().map(|trial| trial.watchdog)),
             why: Vec::new(),
         };
         Self { standing, trials }

@@ -2,6 +2,7 @@
 
 use super::contest::misses_more_by_less;
 use super::drawback;
+use super::watchdog;
 use super::{Assessment, CONFIDENCE, Call, Ending, Grade, Lead, Mark, Standing, Trial, Verdict};
 use crate::phrases::{counted, listed};
 use crate::{Figure, MetricKey, show};
@@ -11,6 +12,9 @@ pub(super) fn fill_in(verdict: &mut Verdict, trials: &[Trial]) {
         Some(leader) => [who_leads(verdict, leader), how_sure(verdict, leader)],
         None => no_ranking(verdict),
     };
+    if let Some(caution) = watchdog::caution(&verdict.standings) {
+        verdict.sentences[1] += &format!(" {caution}");
+    }
     verdict.notes = notes(verdict, trials);
     let leader = verdict.leader().map(|leader| leader.scheme.clone()).unwrap_or_default();
     for standing in &mut verdict.standings {
@@ -21,6 +25,10 @@ pub(super) fn fill_in(verdict: &mut Verdict, trials: &[Trial]) {
 fn no_ranking(verdict: &Verdict) -> [String; 2] {
     let reasons = [
         (Grade::Deadlocked, "deadlocked, and a scheme that deadlocks fails"),
+        (
+            Grade::Refused,
+            "could not be run within `watchdog.bound`, which is too tight for this load",
+        ),
         (Grade::Interrupted, "did not run to the end, and an interrupted run is never ranked"),
     ];
     let mut reasons: Vec<_> = (reasons.iter())
@@ -167,6 +175,13 @@ fn why(standing: &Standing, leader: &str, trials: &[Trial]) -> Vec<String> {
     }
     let mut why = Vec::new();
     let own = || trials.iter().filter(|trial| trial.scheme == standing.scheme);
+    let refused = own().filter(|trial| trial.ending == Ending::Refused);
+    if let Some(seeds) = name_seeds(refused.map(|trial| trial.seed)) {
+        return vec![format!(
+            "On {seeds} a pause exceeded `watchdog.bound`, which is too tight for this load, so it \
+             is not ranked. `describe` names a bound that holds."
+        )];
+    }
     let deadlocks = [
         (Ending::Stuck, "The fabric stopped for good"),
         (Ending::Finished, "A watchdog had to break a deadlock"),
@@ -209,6 +224,7 @@ fn notes(verdict: &Verdict, trials: &[Trial]) -> Vec<String> {
     notes.extend(super::out_of_reach::notes(verdict));
     notes.extend(unmeasurable(verdict));
     notes.extend(freed(verdict, trials));
+    notes.extend(watchdog::notes(&verdict.standings));
     notes.extend(sameness(verdict, trials));
     notes
 }

@@ -1,6 +1,6 @@
 //! Verdicts on figures that are made up to tell one story each.
 
-use fabric_report::verdict::{Call, Ending, Gap, Grade, Lead, Mark, Standing};
+use fabric_report::verdict::{Call, Ending, Gap, Grade, Lead, Mark, Standing, WatchdogActions};
 use fabric_report::{Figure, Metric, Requirement, Sources, Trial, Verdict};
 
 /// Runs of a scheme on seeds 1, 2, ..., with these read times in milliseconds.
@@ -13,6 +13,7 @@ fn reads(scheme: &str, milliseconds: &[f64]) -> Vec<Trial> {
         metrics: [(Metric::ReadP99, time * 1e6)].into_iter().collect(),
         sources: Sources::new(),
         broken_promises: Vec::new(),
+        watchdog: WatchdogActions::default(),
     };
     (1..).zip(milliseconds).map(trial).collect()
 }
@@ -272,4 +273,15 @@ fn slowdowns_are_compared_by_their_ratio_and_no_interval_goes_under_one() {
     let gap = |figures: [f64; 2]| Gap::paired(&Metric::SlowdownP99.into(), &figures, &[1.25; 2], 1);
     assert_eq!(gap([1.27, 1.27]).lead, Lead::Behind);
     assert_eq!(gap([1.2, 1.5]).interval.unwrap()[0], Figure(-0.25));
+}
+
+#[test]
+fn a_scheme_that_is_refused_on_one_seed_is_not_ranked_on_its_others() {
+    let mut tight = reads("tight", &[1.0, 1.0, 1.0]);
+    tight[1].ending = Ending::Refused;
+    let verdict = judge([tight, reads("slow", &[9.0, 9.0, 9.0])], &[]);
+    assert_eq!(verdict.leader().unwrap().scheme, "slow");
+    let tight = &verdict.standings[1];
+    assert_eq!((tight.rank, tight.grade), (None, Grade::Refused));
+    assert!(tight.why[0].starts_with("On seed 2 a pause exceeded"), "{:?}", tight.why);
 }

@@ -177,6 +177,7 @@ impl Sizer<'_> {
         match standing.grade {
             Grade::Passes => standing.broken_promises.first().map(|it| format!("breaks {it}")),
             Grade::Deadlocked => Some("deadlocks".into()),
+            Grade::Refused => Some("cannot keep `watchdog.bound`".into()),
             Grade::Fails | Grade::Interrupted => Some(missed.collect::<Vec<_>>().join(" and ")),
         }
     }

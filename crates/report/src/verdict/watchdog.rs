@@ -1,0 +1,84 @@
+//! What the verdict says about a watchdog that has acted.
+//!
+//! No switch on sale has the lossless watchdog. Figures that it has shaped are therefore not those
+//! of the hardware that a buyer would get, and the verdict must not leave that to the assumptions.
+
+use fabric_records::{Summary, WatchdogCounts};
+use serde::Serialize;
+
+use super::Standing;
+use crate::phrases::{counted, listed};
+
+/// What a watchdog did, in one run or in several.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct WatchdogActions {
+    /// How often the lossless watchdog released a paused port.
+    pub releases: u64,
+    /// How many queues it moved to the escape class.
+    pub escapes: u64,
+    /// How often it cut off a peer that paused without end.
+    pub cut_offs: u64,
+    /// How many queues the dropping watchdog flushed.
+    pub flushes: u64,
+}
+
+impl WatchdogActions {
+    pub(super) fn of(summary: &Summary) -> Self {
+        let WatchdogCounts { storms, releases, escapes, flushes, .. } = summary.watchdog;
+        let is_lossless = summary.watchdog_action.as_deref() == Some("lossless");
+        Self { releases, escapes, cut_offs: if is_lossless { storms } else { 0 }, flushes }
+    }
+
+    pub(super) fn sum(all: impl Iterator<Item = Self>) -> Self {
+        all.fold(Self::default(), |sum, next| Self {
+            releases: sum.releases.saturating_add(next.releases),
+            escapes: sum.escapes.saturating_add(next.escapes),
+            cut_offs: sum.cut_offs.saturating_add(next.cut_offs),
+            flushes: sum.flushes.saturating_add(next.flushes),
+        })
+    }
+
+    /// What the lossless watchdog did, if it did anything.
+    fn lossless_deeds(self) -> Option<String> {
+        let deeds = [
+            (self.releases, format!("released a paused port {}", counted(self.releases, "time"))),
+            (self.escapes, format!("moved {} to its escape class", counted(self.escapes, "queue"))),
+            (self.cut_offs, format!("cut off a hung neighbour {}", counted(self.cut_offs, "time"))),
+        ];
+        listed(deeds.into_iter().filter(|(count, _)| *count > 0).map(|(_, deed)| deed))
+    }
+}
+
+/// The sentence that is added to the verdict itself, if the lossless watchdog has acted.
+pub(super) fn caution(standings: &[Standing]) -> Option<String> {
+    let helped = standings.iter().filter(|it| it.watchdog.lossless_deeds().is_some());
+    let schemes = listed(helped.map(|standing| &standing.scheme))?;
+    Some(format!("The lossless watchdog acted under {schemes}, which no switch on sale would do."))
+}
+
+/// A note for each scheme under which a watchdog acted, and then how to see a real switch.
+pub(super) fn notes(standings: &[Standing]) -> Vec<String> {
+    let mut notes = Vec::new();
+    for Standing { scheme, watchdog, seeds, .. } in standings {
+        let over = match seeds.len() {
+            0 | 1 => String::new(),
+            count => format!(" over {count} seeds"),
+        };
+        if let Some(deeds) = watchdog.lossless_deeds() {
+            notes.push(format!("Under {scheme}, the lossless watchdog {deeds}{over}."));
+        }
+        if watchdog.flushes > 0 {
+            let queues = counted(watchdog.flushes, "queue");
+            notes.push(format!("Under {scheme}, the watchdog flushed {queues}{over}."));
+        }
+    }
+    if caution(standings).is_some() {
+        notes.push(
+            "A switch on sale would have let those pauses last, and flushed a queue that stayed \
+             paused for 200 ms or more. To see that, add `--set watchdog.action=drop --set \
+             watchdog.detection_time=200ms`."
+                .to_owned(),
+        );
+    }
+    notes
+}
