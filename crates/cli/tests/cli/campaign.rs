@@ -3,6 +3,8 @@
 //! `CAMPAIGN_SEEDS=0..10000` tries other seeds, and `CAMPAIGN_THREADS` limits the cores.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::panic::RefUnwindSafe;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -14,6 +16,7 @@ use fabric_model::Experiment;
 use fabric_records::{
     FaultKind, FaultRow, MessageRow, NodeRow, Outcome, Row, Run, RunWriter, Tier,
 };
+use fabric_scenario::Scenario;
 
 use crate::harness::{Desk, PATIENCE, names_in};
 use crate::random_scenario::{seeds, write_with_faults};
@@ -24,6 +27,17 @@ const IN_THE_END_NS: u64 = 1 << 62;
 #[test]
 fn random_faults_break_no_promise_and_stop_no_message_that_has_a_path() {
     let seeds = seeds("CAMPAIGN_SEEDS", 0..200);
+    let count = seeds.clone().count();
+    let seeds_with = try_all(seeds, try_seed);
+    let is_varied = seeds_with.values().all(|&seeds| seeds >= count / 20);
+    assert!(count < 200 || is_varied, "these scenarios are too tame");
+}
+
+/// Tries the seeds side by side, and fails if any does. Returns how many met each trouble.
+pub fn try_all(
+    seeds: Range<u64>,
+    try_seed: impl Fn(u64) -> Option<Troubles> + Sync,
+) -> BTreeMap<&'static str, usize> {
     let count = seeds.clone().count();
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let threads = std::env::var("CAMPAIGN_THREADS").map_or(cores, |text| text.parse().unwrap());
@@ -49,8 +63,7 @@ fn random_faults_break_no_promise_and_stop_no_message_that_has_a_path() {
     }
     println!("Of {count} seeds, these many passed through each trouble: {seeds_with:#?}");
     assert!(failed.is_empty(), "{} of {count} seeds failed: {failed:?}", failed.len());
-    let is_varied = seeds_with.values().all(|&seeds| seeds >= count / 20);
-    assert!(count < 200 || is_varied, "these scenarios are too tame");
+    seeds_with
 }
 
 #[test]
@@ -67,46 +80,61 @@ fn the_seeds_that_once_failed_still_pass() {
 }
 
 /// What a run may go through, and whether it did.
-type Troubles = Vec<(&'static str, bool)>;
+pub type Troubles = Vec<(&'static str, bool)>;
 
-/// Returns `None` if the seed fails, and then says why and keeps its files.
 fn try_seed(seed: u64) -> Option<Troubles> {
-    let desk = Desk::new();
-    let outcome = std::panic::catch_unwind(|| {
-        let (experiment, run) = run_seed(&desk, seed);
+    try_on_desk("CAMPAIGN_SEEDS", seed, |desk| {
+        let (scenario, scheme) = write_with_faults(desk, seed);
+        let (experiment, run) = run_scenario(desk, &scenario, scheme, "run");
         let judgement = fabric_check::check(&run).unwrap();
         if judgement.verdict() != Verdict::Kept {
             return Err(format!("{judgement}\n{}", run.summary.diagnosis.join("\n")));
         }
-        match needless_failures(&desk, &experiment, &run).as_slice() {
+        match needless_failures(desk, &experiment, &run).as_slice() {
             [] => Ok(troubles(&run)),
             all @ [first, ..] => {
                 Err(format!("{} messages failed needlessly: {first:?}", all.len()))
             }
         }
-    });
+    })
+}
+
+/// Returns `None` if the `trial` fails, and then says why and keeps its files. The `variable` is
+/// the one that repeats this seed.
+pub fn try_on_desk(
+    variable: &str,
+    seed: u64,
+    trial: impl Fn(&Desk) -> Result<Troubles, String> + RefUnwindSafe,
+) -> Option<Troubles> {
+    let desk = Desk::new();
+    let outcome = std::panic::catch_unwind(|| trial(&desk));
     let report = |problem: String| {
-        let (next, kept) = (seed + 1, keep(&desk, seed));
-        println!("CAMPAIGN_SEEDS={seed}..{next} fails. Its files are in {kept:?}.\n{problem}\n");
+        let (next, kept) = (seed + 1, keep(&desk, variable, seed));
+        println!("{variable}={seed}..{next} fails. Its files are in {kept:?}.\n{problem}\n");
     };
     outcome.unwrap_or(Err("It panicked.".to_owned())).map_err(report).ok()
 }
 
-fn run_seed(desk: &Desk, seed: u64) -> (Experiment, Run) {
-    let (scenario, scheme) = write_with_faults(desk, seed);
+/// Runs the scenario on one thread, into the folder `name`.
+pub fn run_scenario(
+    desk: &Desk,
+    scenario: &Scenario,
+    scheme: &str,
+    name: &str,
+) -> (Experiment, Run) {
     let experiment = scenario.build(scheme, scenario.seed()).unwrap();
     let outline = fabric_engine::describe(&experiment, scenario.name(), scheme);
-    let writer = RunWriter::create(&desk.path("run"), &outline, "").unwrap();
+    let writer = RunWriter::create(&desk.path(name), &outline, "").unwrap();
     let (started, should_stop) = (Instant::now(), AtomicBool::new(false));
     let stop_a_hang = |_| should_stop.store(started.elapsed() > PATIENCE, Ordering::Relaxed);
     let watch = Watch { on_progress: &stop_a_hang, should_stop: &should_stop };
     fabric_engine::run(&experiment, &Placement::Threads(1), (writer, outline), &watch).unwrap();
-    (experiment, Run::open(&desk.path("run")).unwrap())
+    (experiment, Run::open(&desk.path(name)).unwrap())
 }
 
 /// Copies the scenario and its inputs to where they outlive the test.
-fn keep(desk: &Desk, seed: u64) -> PathBuf {
-    let dir = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("campaign/seed-{seed}"));
+fn keep(desk: &Desk, variable: &str, seed: u64) -> PathBuf {
+    let dir = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("{variable}/seed-{seed}"));
     std::fs::create_dir_all(&dir).unwrap();
     for name in names_in(&desk.path("")).iter().filter(|name| desk.path(name).is_file()) {
         std::fs::copy(desk.path(name), dir.join(name)).unwrap();
@@ -114,7 +142,7 @@ fn keep(desk: &Desk, seed: u64) -> PathBuf {
     dir
 }
 
-fn rows<R: Row>(run: &Run) -> Vec<R> {
+pub fn rows<R: Row>(run: &Run) -> Vec<R> {
     run.rows().unwrap().map(Result::unwrap).collect()
 }
 

@@ -34,6 +34,7 @@ mod namespace;
 mod nccl_tests;
 mod notebooks;
 mod page;
+mod pause_bound;
 mod pcap;
 mod perfetto;
 mod placement;

@@ -17,7 +17,7 @@ const MORE_SETTINGS: [(&str, &[&str]); 4] = [
 /// From shorter than a frame, to longer than the longest bound.
 const FAULT_LENGTHS: [&str; 5] = ["200ns", "20us", "400us", "3ms", "30ms"];
 const KINDS: [&str; 5] = ["link_down", "crash", "isolate", "freeze", "pause_storm"];
-const AMPLE_BUFFER_KB: u32 = 256_000;
+pub const AMPLE_BUFFER_KB: u64 = 256_000;
 
 /// Writes `scenario.toml`, and the files that it names, on `desk`. Returns it with its one scheme.
 /// Its headroom is computed and its watchdog lossless, so it has to keep every promise.
@@ -34,18 +34,27 @@ pub fn write_with_faults(desk: &Desk, seed: u64) -> (Scenario, &'static str) {
     let tables = author.tables(seed, &topology, &islands) + &author.long_flows(&islands);
     let mut text = format!("seed = {}\nschemes = ['{scheme}']\n{settings}{tables}", seed + 1);
 
-    let healthy =
-        load(desk, &text, 10_000, AMPLE_BUFFER_KB).unwrap().build(scheme, seed + 1).unwrap();
+    let healthy = load_with_limits(desk, &text, 10_000, AMPLE_BUFFER_KB)
+        .unwrap()
+        .build(scheme, seed + 1)
+        .unwrap();
     text += &author.faults(&healthy.fabric.topology);
 
     let bound_us = author.pick(&[50, 300, 2_000, 10_000]);
-    let bound_us = least_from(bound_us, |us| load(desk, &text, us, AMPLE_BUFFER_KB).is_ok());
+    let bound_us =
+        least_from(bound_us, |us| load_with_limits(desk, &text, us, AMPLE_BUFFER_KB).is_ok());
     let buffer_kb = author.pick(&[200, 2_000, 32_000]);
-    let buffer_kb = least_from(buffer_kb, |kb| load(desk, &text, bound_us, kb).is_ok());
-    (load(desk, &text, bound_us, buffer_kb).unwrap(), scheme)
+    let buffer_kb = least_from(buffer_kb, |kb| load_with_limits(desk, &text, bound_us, kb).is_ok());
+    (load_with_limits(desk, &text, bound_us, buffer_kb).unwrap(), scheme)
 }
 
-fn load(desk: &Desk, text: &str, bound_us: u32, buffer_kb: u32) -> Result<Scenario, String> {
+/// Loads `text` with this bound and this buffer.
+pub fn load_with_limits(
+    desk: &Desk,
+    text: &str,
+    bound_us: u64,
+    buffer_kb: u64,
+) -> Result<Scenario, String> {
     let limits = format!("watchdog.bound = '{bound_us}us'\nswitch.buffer = '{buffer_kb}kB'\n");
     desk.write("scenario.toml", limits + text);
     let request = Request { scenario: Some(desk.path("scenario.toml")), ..Request::default() };
@@ -53,7 +62,7 @@ fn load(desk: &Desk, text: &str, bound_us: u32, buffer_kb: u32) -> Result<Scenar
 }
 
 /// Raises a limit until it is no longer refused.
-fn least_from(first: u32, is_accepted: impl Fn(u32) -> bool) -> u32 {
+pub fn least_from(first: u64, is_accepted: impl Fn(u64) -> bool) -> u64 {
     let mut limits = std::iter::successors(Some(first), |limit| limit.checked_add(limit / 2));
     limits.find(|&limit| is_accepted(limit)).expect("some limit is accepted")
 }

@@ -9,7 +9,7 @@ use fabric_model::units::Duration;
 use fastrand::Rng;
 
 use crate::harness::Desk;
-pub use faulty::write_with_faults;
+pub use faulty::{AMPLE_BUFFER_KB, least_from, load_with_limits, write_with_faults};
 
 const RATES: [&str; 5] = ["25Gbps", "56Gbps", "100Gbps", "100Gbps", "400Gbps"];
 const DELAYS: [&str; 5] = ["700ns", "1us", "1us", "2500ns", "40us"];

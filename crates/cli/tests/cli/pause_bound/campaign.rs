@@ -1,0 +1,100 @@
+//! Under slow receivers and large incasts, a scenario keeps its bound or is refused for good reason.
+//!
+//! `BOUND_SEEDS=0..10000` tries other seeds, and `CAMPAIGN_THREADS` limits the cores.
+
+use std::collections::BTreeMap;
+
+use fabric_check::Verdict;
+use fabric_records::{MessageRow, Outcome, Run, Summary};
+use fabric_scenario::Scenario;
+
+use super::generator::{Drawn, draw};
+use crate::campaign::{Troubles, rows, run_scenario, try_all, try_on_desk};
+use crate::harness::Desk;
+use crate::random_scenario::{AMPLE_BUFFER_KB, least_from, load_with_limits, seeds};
+
+/// The watchdog releases each port after 0.7 of the bound, so it needs 1.43 rounds of frames in a
+/// bound. A refusal with more than this many is the watchdog's failure, and not the scenario's.
+const ENOUGH_ROUNDS: f64 = 2.0;
+
+#[test]
+fn every_accepted_scenario_keeps_its_bound_and_every_refusal_names_one_that_holds() {
+    let seeds = seeds("BOUND_SEEDS", 0..100);
+    let count = seeds.clone().count();
+    let seeds_with: BTreeMap<_, _> = try_all(seeds, |seed| {
+        try_on_desk("BOUND_SEEDS", seed, |desk| try_scenario(desk, &draw(seed)))
+    });
+    for trouble in ["accepted, and served by the watchdog", "slow receiver", "over 100 hosts"] {
+        assert!(count < 100 || seeds_with[trouble] >= count / 10, "too few have had: {trouble}");
+    }
+}
+
+fn try_scenario(desk: &Desk, drawn: &Drawn) -> Result<Troubles, String> {
+    let load = |bound_us, buffer_kb| load_with_limits(desk, &drawn.text, bound_us, buffer_kb);
+    load(100_000, 100 * AMPLE_BUFFER_KB)?;
+    let buffer_kb = least_from(drawn.buffer_kb, |kb| load(100_000, kb).is_ok());
+    let run = |scenario: Scenario, name| run_scenario(desk, &scenario, drawn.scheme, name).1;
+
+    // Only a bound under twelve round trips of a link is refused before the run.
+    let bound_us = least_from(drawn.bound_us, |us| load(us, buffer_kb).is_ok());
+    let first = run(load(bound_us, buffer_kb)?, "first");
+    let is_refused = first.summary.reason.as_deref() == Some(Summary::BOUND_TOO_TIGHT);
+    let last = if is_refused {
+        if bound_us as f64 >= ENOUGH_ROUNDS * drawn.round_us {
+            return Err(format!("It is refused, though a round takes {:.0} us.", drawn.round_us));
+        }
+        let named_ns = first.summary.pause.safe_bound_ns.ok_or("It names no bound.")?;
+        let again = run(load(named_ns.div_ceil(1000), buffer_kb)?, "again");
+        load(bound_us, buffer_kb)?;
+        again
+    } else {
+        first
+    };
+    keeps_every_promise(&last)?;
+
+    // No fault is permanent, so the watchdog must let every message through. But behind a very slow
+    // receiver, senders time out on packets that were never lost, and can fill the queues with more
+    // duplicates than drain before they give up, as real NICs do. If that is the reason for a
+    // failure, then senders that ask before they resend lose nothing.
+    let has_collapsed = undelivered(&last) > 0;
+    if has_collapsed {
+        let text = format!("nic.timeout_action = 'probe'\n{}", drawn.text);
+        let last_bound_us = last.summary.pause.bound_ns.unwrap() / 1000;
+        let probing = run(load_with_limits(desk, &text, last_bound_us, buffer_kb)?, "probing");
+        if let failed @ 1.. = undelivered(&probing) {
+            return Err(format!("{failed} messages on lossless priorities were not delivered."));
+        }
+    }
+    Ok(vec![
+        ("messages failed behind their senders' duplicates", has_collapsed),
+        ("refused", is_refused),
+        (
+            "refused, though one round of frames fits in the bound",
+            is_refused && drawn.round_us < bound_us as f64,
+        ),
+        (
+            "accepted, though one round of frames does not fit",
+            !is_refused && drawn.round_us > bound_us as f64,
+        ),
+        ("accepted, and served by the watchdog", !is_refused && last.summary.watchdog.releases > 0),
+        ("slow receiver", drawn.has_slow_receiver),
+        ("over 100 hosts", drawn.hosts > 100),
+        ("several lossless priorities", drawn.priorities > 1),
+        ("faults", drawn.has_faults),
+    ])
+}
+
+fn keeps_every_promise(run: &Run) -> Result<(), String> {
+    let judgement = fabric_check::check(run).unwrap();
+    if judgement.verdict() != Verdict::Kept {
+        return Err(format!("{judgement}\n{}", run.summary.diagnosis.join("\n")));
+    }
+    Ok(())
+}
+
+/// How many messages on lossless priorities did not arrive.
+fn undelivered(run: &Run) -> usize {
+    let is_lossless = |row: &MessageRow| run.summary.lossless_priorities.contains(&row.priority);
+    let messages = rows::<MessageRow>(run).into_iter().filter(is_lossless);
+    messages.filter(|row| row.outcome != Outcome::Delivered).count()
+}
