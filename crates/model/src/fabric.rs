@@ -164,6 +164,7 @@ impl Fabric {
     }
 
     /// What a packet takes of a connection's stream, and so of its window, beyond its payload.
+    #[inline(always)]
     pub(crate) fn stream_overhead(&self) -> Bytes {
         match self.settings.nic.window_counts {
             WindowCounts::Wire => self.data_header + self.settings.packet.gap,

@@ -95,5 +95,5 @@ fn a_count_of_bytes_that_would_wrap_ends_the_run_in_the_same_way() {
         diagnosis.starts_with("switch 3 broke an invariant of the model by 100us"),
         "{diagnosis}"
     );
-    assert!(diagnosis.contains("bytes were taken from a count of 0"), "{diagnosis}");
+    assert!(diagnosis.contains("a count of bytes went below zero"), "{diagnosis}");
 }

@@ -228,10 +228,11 @@ impl<'a> Shard<'a> {
     #[inline(always)]
     fn run_node<const IS_HOST: bool>(&mut self, place: usize, window @ (start, end): (Time, Time)) {
         let Station { node, shelf, events, is_counted, has_failed } = &mut self.stations[place];
-        if *has_failed {
-            return self.outbox.arrivals[place].clear();
-        }
-        if std::mem::take(is_counted) {
+        if *is_counted {
+            if *has_failed {
+                return self.outbox.arrivals[place].clear();
+            }
+            *is_counted = false;
             self.uncounted.push(place);
         }
         let tray = &mut self.outbox.arrivals[place];
@@ -284,6 +285,8 @@ impl<'a> Shard<'a> {
     #[cold]
     fn fail(&mut self, place: usize, problem: String) {
         let station = &mut self.stations[place];
+        // Only a counted node is tested for failure before it runs, which saves a test in each window.
+        station.is_counted = true;
         if !std::mem::replace(&mut station.has_failed, true) {
             let violation = Violation { node: station.node.id(), problem };
             Violation::keep_least(&mut self.violation, Some(Box::new(violation)));

@@ -10,7 +10,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::grid::{Grid, Lane};
+use super::grid::Lane;
+use super::tracked_grid::TrackedGrid;
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId, Priority};
 use crate::settings::SwitchSettings;
@@ -25,7 +26,7 @@ pub(super) struct Buffer {
     /// Everything in the switch, wherever it is charged.
     held: Bytes,
     peak: Bytes,
-    accounts: Grid<Account>,
+    accounts: TrackedGrid<Account>,
     /// For each account that is served by link credits: the watchdog's own memory, which it may
     /// fill beyond its headroom. That is on top of `switch.buffer`, like the escape class's.
     watchdog_memory: BTreeMap<Lane, Bytes>,
@@ -64,7 +65,7 @@ impl Buffer {
             alpha: settings.alpha_at(port.cable.rate),
             ..Account::default()
         });
-        let mut accounts = Grid::new(accounts.collect());
+        let mut accounts = TrackedGrid::new(accounts.collect());
         for (port, (allowance, headroom)) in (0..).map(PortId).zip(fabric.escape_buffers(id)) {
             let headroom = allowance + headroom;
             accounts[(port, Priority::ESCAPE)] =
@@ -290,6 +291,7 @@ impl Account {
         settings.pause_threshold.unwrap_or_else(|| free.scaled(self.alpha))
     }
 
+    #[inline(always)]
     fn uses_headroom(&self) -> bool {
         self.spilled + self.parked > self.allowance + self.excused
     }

@@ -5,7 +5,6 @@ use std::ops::{Index, IndexMut};
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{PortId, Priority, PrioritySet};
-use crate::invariants::Checked;
 
 /// A port and a priority: an egress queue, or an ingress account.
 pub(super) type Lane = (PortId, Priority);
@@ -15,19 +14,13 @@ pub(super) type Lane = (PortId, Priority);
 pub(super) struct Grid<T> {
     ports: usize,
     cells: Vec<T>,
-    /// The cells that may be in use. Indexing mutably lists a cell and only
-    /// [`Self::check_in_use`] takes one off, so the invariant check can skip all the others.
-    in_use: Vec<Lane>,
-    /// For each cell, whether it is in that list.
-    is_listed: Vec<bool>,
 }
 
 impl<T: Clone> Grid<T> {
     /// Gives every priority of each port that port's value.
     pub fn new(by_port: Vec<T>) -> Self {
         let ports = by_port.len();
-        let cells = by_port.into_iter().cycle().take(ports * Priority::CLASSES).collect();
-        Self { ports, cells, in_use: Vec::new(), is_listed: vec![false; ports * Priority::CLASSES] }
+        Self { ports, cells: by_port.into_iter().cycle().take(ports * Priority::CLASSES).collect() }
     }
 }
 
@@ -42,48 +35,17 @@ impl<T> Grid<T> {
         self.ports == ports && self.cells.len() == ports * Priority::CLASSES
     }
 
-    /// Calls `check` on each cell that has changed since the last call or was in use then.
-    /// `check` says whether the cell is still in use.
+    /// Every port and priority.
+    pub fn lanes(&self) -> impl Iterator<Item = Lane> + use<T> {
+        let ports = (0..self.ports as u16).map(PortId);
+        PrioritySet::ALL
+            .iter()
+            .flat_map(move |priority| ports.clone().map(move |it| (it, priority)))
+    }
+
+    /// Where the value of a port and priority is among all the values.
     #[inline(always)]
-    pub fn check_in_use(
-        &mut self,
-        mut check: impl FnMut(Lane, &T) -> Result<bool, String>,
-    ) -> Checked {
-        for position in (0..self.in_use.len()).rev() {
-            let lane = self.in_use[position];
-            let cell = self.cell_of(lane);
-            if !check(lane, &self.cells[cell])? {
-                self.is_listed[cell] = false;
-                self.in_use.swap_remove(position);
-            }
-        }
-        Ok(())
-    }
-
-    /// A cell that holds a packet, and so is listed already. Leaving out the test makes departures
-    /// cheaper. A departure from any other cell would take its count of bytes below zero.
-    #[inline(always)]
-    pub fn occupied(&mut self, lane: Lane) -> &mut T {
-        let cell = self.cell_of(lane);
-        &mut self.cells[cell]
-    }
-
-    /// Makes the next [`Self::check_in_use`] look at every cell.
-    pub fn list_all(&mut self) {
-        let ports = || (0..self.ports as u16).map(PortId);
-        let of_priority = |priority| ports().map(move |port| (port, priority));
-        self.in_use = PrioritySet::ALL.iter().flat_map(of_priority).collect();
-        self.is_listed = vec![true; self.cells.len()];
-    }
-
-    #[inline(never)]
-    fn list(&mut self, lane: Lane, cell: usize) {
-        self.is_listed[cell] = true;
-        self.in_use.push(lane);
-    }
-
-    #[inline(always)]
-    fn cell_of(&self, (port, priority): Lane) -> usize {
+    pub fn position(&self, (port, priority): Lane) -> usize {
         priority.index() * self.ports + port.index()
     }
 }
@@ -92,17 +54,13 @@ impl<T> Index<Lane> for Grid<T> {
     type Output = T;
 
     fn index(&self, lane: Lane) -> &T {
-        &self.cells[self.cell_of(lane)]
+        &self.cells[self.position(lane)]
     }
 }
 
 impl<T> IndexMut<Lane> for Grid<T> {
-    #[inline(always)]
     fn index_mut(&mut self, lane: Lane) -> &mut T {
-        let cell = self.cell_of(lane);
-        if !self.is_listed[cell] {
-            self.list(lane, cell);
-        }
-        &mut self.cells[cell]
+        let position = self.position(lane);
+        &mut self.cells[position]
     }
 }

@@ -14,6 +14,7 @@ mod queues;
 mod relief;
 mod router;
 mod signals;
+mod tracked_grid;
 mod watchdog;
 
 use std::collections::BTreeSet;

@@ -6,7 +6,8 @@ mod invariants;
 
 use serde::{Deserialize, Serialize};
 
-use super::grid::{Grid, Lane};
+use super::grid::Lane;
+use super::tracked_grid::TrackedGrid;
 use crate::ids::{PortId, Priority};
 use crate::packet::Packet;
 use crate::prefetch;
@@ -17,7 +18,7 @@ const NONE: u32 = u32::MAX;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Queues {
-    queues: Grid<Queue>,
+    queues: TrackedGrid<Queue>,
     slots: Vec<Slot>,
     first_free: u32,
 }
@@ -57,7 +58,7 @@ impl Queues {
     pub fn new(ports: usize) -> Self {
         let (bytes, parked) = (Bytes::ZERO, Bytes::ZERO);
         let empty = Queue { head: NONE, tail: NONE, bytes, first_parked: NONE, parked };
-        Self { queues: Grid::new(vec![empty; ports]), slots: Vec::new(), first_free: NONE }
+        Self { queues: TrackedGrid::new(vec![empty; ports]), slots: Vec::new(), first_free: NONE }
     }
 
     pub fn bytes(&self, egress: Lane) -> Bytes {
@@ -190,6 +191,7 @@ impl Queues {
     }
 
     /// Counts the first parked packet as within `limit` if it now is, and says whose it is.
+    #[inline(always)]
     pub fn unpark(&mut self, egress: Lane, limit: Bytes) -> Option<(PortId, Bytes)> {
         // It changes nothing unless the queue has a parked packet.
         let queue = self.queues.occupied(egress);

@@ -27,7 +27,7 @@ macro_rules! checked_arithmetic {
             fn sub(self, other: Self) -> Self {
                 match self.0.checked_sub(other.0) {
                     Some(difference) => Self(difference),
-                    None => $crate::units::checked::went_negative(self.0, other.0, $unit),
+                    None => $crate::units::checked::went_negative($unit),
                 }
             }
         }
@@ -69,9 +69,9 @@ pub(super) fn overflowed(unit: &str) -> ! {
 #[cold]
 #[inline(never)]
 #[track_caller]
-pub(super) fn went_negative(from: u64, taken: u64, unit: &str) -> ! {
+pub(super) fn went_negative(unit: &str) -> ! {
     let place = std::panic::Location::caller();
-    panic!("{taken} {unit} were taken from a count of {from}, at {place}")
+    panic!("a count of {unit} went below zero, at {place}")
 }
 
 #[cfg(test)]
@@ -81,7 +81,7 @@ mod tests {
     // Tests are built with overflow checks, so these insist on the message of the check here.
 
     #[test]
-    #[should_panic(expected = "2 bytes were taken from a count of 1")]
+    #[should_panic(expected = "a count of bytes went below zero")]
     fn bytes_cannot_go_below_zero() {
         let mut held = Bytes(1);
         held -= Bytes(2);
@@ -94,7 +94,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "2000 picoseconds were taken from a count of 1000")]
+    #[should_panic(expected = "a count of picoseconds went below zero")]
     fn a_duration_cannot_go_below_zero() {
         _ = Duration::from_nanos(1) - Duration::from_nanos(2);
     }

@@ -1,0 +1,96 @@
+//! One value for each port and priority, with a list of those that are in use.
+//!
+//! A large switch has over a thousand queues and as many accounts, and most are empty. The list lets
+//! the invariant check at a barrier skip those.
+
+use std::ops::{Index, IndexMut};
+
+use serde::{Deserialize, Serialize};
+
+use super::grid::{Grid, Lane};
+use crate::ids::Priority;
+use crate::invariants::Checked;
+
+/// Indexing mutably puts a cell on the list, and only [`Self::check_in_use`] takes one off. So a cell
+/// that is not listed was found to be empty, and has not changed since.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct TrackedGrid<T> {
+    cells: Grid<T>,
+    in_use: Vec<Lane>,
+    /// For each position in `cells`, whether it is in that list.
+    is_listed: Vec<bool>,
+}
+
+impl<T: Clone> TrackedGrid<T> {
+    /// Gives every priority of each port that port's value.
+    pub fn new(by_port: Vec<T>) -> Self {
+        let is_listed = vec![false; by_port.len() * Priority::CLASSES];
+        Self { cells: Grid::new(by_port), in_use: Vec::new(), is_listed }
+    }
+}
+
+impl<T> TrackedGrid<T> {
+    /// Starts loading every port's value for `priority` into the cache.
+    pub fn warm(&self, priority: Priority) {
+        self.cells.warm(priority);
+    }
+
+    /// Whether it has a cell for every priority of so many `ports`.
+    pub fn is_for(&self, ports: usize) -> bool {
+        self.cells.is_for(ports)
+    }
+
+    /// A cell that holds a packet, and so is listed already. Leaving out the test makes departures
+    /// cheaper. A departure from any other cell would take its count of bytes below zero.
+    #[inline(always)]
+    pub fn occupied(&mut self, lane: Lane) -> &mut T {
+        &mut self.cells[lane]
+    }
+
+    /// Calls `check` on each cell that has changed since the last call, or was in use then. `check`
+    /// says whether the cell is still in use.
+    #[inline(always)]
+    pub fn check_in_use(
+        &mut self,
+        mut check: impl FnMut(Lane, &T) -> Result<bool, String>,
+    ) -> Checked {
+        for index in (0..self.in_use.len()).rev() {
+            let lane = self.in_use[index];
+            if !check(lane, &self.cells[lane])? {
+                self.is_listed[self.cells.position(lane)] = false;
+                self.in_use.swap_remove(index);
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes the next [`Self::check_in_use`] look at every cell.
+    pub fn list_all(&mut self) {
+        self.in_use = self.cells.lanes().collect();
+        self.is_listed = vec![true; self.in_use.len()];
+    }
+
+    #[inline(never)]
+    fn list(&mut self, lane: Lane) {
+        self.is_listed[self.cells.position(lane)] = true;
+        self.in_use.push(lane);
+    }
+}
+
+impl<T> Index<Lane> for TrackedGrid<T> {
+    type Output = T;
+
+    fn index(&self, lane: Lane) -> &T {
+        &self.cells[lane]
+    }
+}
+
+impl<T> IndexMut<Lane> for TrackedGrid<T> {
+    #[inline(always)]
+    fn index_mut(&mut self, lane: Lane) -> &mut T {
+        if !self.is_listed[self.cells.position(lane)] {
+            self.list(lane);
+        }
+        &mut self.cells[lane]
+    }
+}
