@@ -185,7 +185,7 @@ impl Port {
     pub fn time_for(&self, frame: Bytes, cx: &Context<'_>) -> Duration {
         let sizes = &cx.fabric.settings.packet;
         match self.exact_byte_time {
-            Some(picos) => Duration::from_picos((frame + sizes.gap).0 * u64::from(picos.get())),
+            Some(picos) => Duration::from_picos(sizes.on_wire(frame).0 * u64::from(picos.get())),
             None => sizes.time_on_link(frame, self.byte_time),
         }
     }
@@ -193,9 +193,10 @@ impl Port {
     /// Starts sending `packet`. The port must be idle.
     #[inline(always)]
     pub fn transmit(&mut self, packet: Box<Packet>, cx: &mut Context<'_>) {
-        let on_wire = packet.frame() + cx.fabric.settings.packet.gap;
+        let on_wire = cx.fabric.settings.packet.on_wire(packet.frame());
         self.traffic.sent_packets += 1;
-        self.traffic.sent_bytes += on_wire;
+        // At 800 Gb/s a count of traffic would overflow after five years, so it is not checked.
+        self.traffic.sent_bytes.0 += on_wire.0;
         if std::mem::take(&mut self.is_contended) {
             self.seldom.shares.charge(packet.priority, on_wire, &cx.fabric.settings.priorities);
         }
@@ -213,7 +214,7 @@ impl Port {
             return false;
         }
         self.traffic.received_packets += 1;
-        self.traffic.received_bytes += packet.frame() + cx.fabric.settings.packet.gap;
+        self.traffic.received_bytes.0 += cx.fabric.settings.packet.on_wire(packet.frame()).0;
         true
     }
 

@@ -45,9 +45,16 @@ impl Default for PacketSettings {
 }
 
 impl PacketSettings {
+    /// What `frame` takes of a link, with its gap. This is worked out several times for every
+    /// transmission, and neither term can pass 64 KiB, so the sum is not checked for overflow.
+    #[inline(always)]
+    pub(crate) fn on_wire(&self, frame: Bytes) -> Bytes {
+        Bytes(frame.0 + self.gap.0)
+    }
+
     /// How long `frame` occupies a link. Never zero, so that a link keeps its frames in order.
     pub fn time_on_link(&self, frame: Bytes, byte_time: ByteTime) -> Duration {
-        let on_wire = frame + self.gap;
+        let on_wire = self.on_wire(frame);
         Duration::from_picos(match self.clock_tick.map(Duration::as_picos) {
             None => byte_time.times(on_wire).as_picos().max(1),
             Some(tick) => (byte_time.just_under(on_wire).as_picos() / tick).max(1) * tick,
