@@ -33,6 +33,8 @@ impl<T> TrackedGrid<T> {
     /// Starts loading every port's value for `priority` into the cache.
     pub fn warm(&self, priority: Priority) {
         self.cells.warm(priority);
+        let ports = self.is_listed.len() / Priority::CLASSES;
+        crate::prefetch(&self.is_listed[priority.index() * ports..][..ports]);
     }
 
     /// Whether it has a cell for every priority of so many `ports`.
