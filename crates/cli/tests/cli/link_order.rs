@@ -67,7 +67,10 @@ fn a_report_gives_the_same_bounds_and_reasons_for_every_order_of_links() {
         let is_fixed =
             |line: &&str| !line.contains(&digest[..8]) && !line.to_lowercase().contains("wall");
         let words = printed.lines().filter(is_fixed).flat_map(str::split_whitespace);
-        Vec::from_iter(words).join(" ")
+        // A port's number does follow the order of the lines.
+        let words = Vec::from_iter(words);
+        let kept = words.windows(2).filter(|pair| pair[0] != "port").map(|pair| pair[1]);
+        Vec::from_iter(kept).join(" ")
     };
     let all = Vec::from_iter(desks(load).iter().map(report));
     assert!(all[0].contains("line rate"), "{}", all[0]);
