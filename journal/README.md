@@ -57,6 +57,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The cause of a missed requirement: a critical path, and what its links were doing](055-causes-of-missed-requirements.md)
 - [Metrics that cannot be diluted: the worst port, and the worst load](056-metrics-that-cannot-be-diluted.md)
 - [Choosing from few runs: a sweep's best point, fresh seeds, and intervals from two seeds](057-choosing-from-few-runs.md)
+- [Checking the model's invariants at every barrier](058-invariants-at-every-barrier.md)
+- [Settings mean what they say: ECN thresholds, and the order of links](059-settings-mean-what-they-say.md)
 - [Did senders back off in time? One answer for each incast](060-back-offs-for-each-incast.md)
 - [PowerTCP: the first ACK, and a record that its authors never initialise](061-powertcp-first-ack.md)
 - [`credit` is our own, and the study that recommended it is withdrawn](062-credit-is-our-own.md)
