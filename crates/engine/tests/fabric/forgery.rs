@@ -170,7 +170,8 @@ fn an_ack_for_more_than_was_sent_does_not_swallow_the_next_message() {
 #[test]
 fn a_message_far_ahead_of_its_turn_takes_no_memory_for_those_that_it_passes() {
     let envelope = (7_u64, 1_u64 << 50, vec![(); 0]);
-    let annex = (Some(envelope), 0_u64, None::<()>, None::<()>, (0_u64, 0_u64), None::<()>);
+    let annex =
+        (Some(envelope), 0_u64, None::<()>, None::<()>, (0_u64, 0_u64), None::<()>, None::<()>);
     let out = host_given(0, 0, Some(annex));
     assert!(out.records.iter().any(|record| matches!(record.event, Event::Delivered { .. })));
 }
