@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use fabric_records::{Run, Status};
 
 /// How many offending rows are kept for each way of breaking a promise.
-const MOST_EXAMPLES: usize = 3;
+const MAX_EXAMPLES: usize = 3;
 
 /// What the bench promises.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,7 +72,7 @@ impl Finding {
     pub(crate) fn breach(&mut self, name: &'static str, example: impl FnOnce() -> String) {
         let breach = self.breaches.entry(name).or_default();
         breach.count += 1;
-        if breach.examples.len() < MOST_EXAMPLES {
+        if breach.examples.len() < MAX_EXAMPLES {
             breach.examples.push(example());
         }
     }

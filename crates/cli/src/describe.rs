@@ -24,7 +24,7 @@ const TIERS: [(Tier, &str); 4] = [
 ];
 
 /// An irregular graph may have thousands.
-const MOST_RANGES_SHOWN: usize = 6;
+const MAX_RANGES_SHOWN: usize = 6;
 
 pub fn describe(args: &ScenarioArgs) -> Outcome {
     let scenario = study::load(&Planner::new(args.request()))?;
@@ -108,6 +108,6 @@ fn ranges(nodes: &[NodeId]) -> String {
         [first, .., last] => format!("{first}-{last}"),
         one => one[0].to_string(),
     });
-    let shown = Vec::from_iter(ranges.by_ref().take(MOST_RANGES_SHOWN)).join(",");
+    let shown = Vec::from_iter(ranges.by_ref().take(MAX_RANGES_SHOWN)).join(",");
     if ranges.next().is_some() { shown + ",..." } else { shown }
 }

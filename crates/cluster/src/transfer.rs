@@ -7,7 +7,7 @@ use futures_util::{Stream, TryStreamExt};
 use tokio::io::AsyncWriteExt;
 
 use crate::Hash;
-use crate::api::MOST_FILE_BYTES;
+use crate::api::MAX_FILE_BYTES;
 use crate::error::{At, Kind, Result};
 
 const CHUNK_BYTES: usize = 256 << 10;
@@ -41,8 +41,8 @@ pub(crate) async fn receive(
 }
 
 pub(crate) fn check_size(file_bytes: u64) -> Result<()> {
-    if file_bytes > MOST_FILE_BYTES {
-        return Err(Kind::TooLarge.because(format!("a file is over {MOST_FILE_BYTES} bytes")));
+    if file_bytes > MAX_FILE_BYTES {
+        return Err(Kind::TooLarge.because(format!("a file is over {MAX_FILE_BYTES} bytes")));
     }
     Ok(())
 }

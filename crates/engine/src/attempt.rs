@@ -20,10 +20,10 @@ use crate::threads::{self, Staffing};
 use crate::{Error, Placement, Watch};
 
 /// How many times a run is started before lost processes leave it incomplete.
-const MOST_ATTEMPTS: u32 = 3;
+const MAX_ATTEMPTS: u32 = 3;
 
 /// More were no quicker at writing records, and took more memory.
-const MOST_HELPERS: usize = 16;
+const MAX_HELPERS: usize = 16;
 
 pub(crate) struct Attempts<'a> {
     pub experiment: &'a Experiment,
@@ -51,7 +51,7 @@ impl Attempts<'_> {
             };
             writer.restart()?;
             let is_stopped = self.watch.should_stop.load(Ordering::Relaxed);
-            if attempts == MOST_ATTEMPTS || is_stopped {
+            if attempts == MAX_ATTEMPTS || is_stopped {
                 let reason = if is_stopped { Summary::INTERRUPTED } else { Summary::PROCESS_LOST };
                 let reason = Some(reason.to_owned());
                 break Summary { reason, diagnosis: vec![lost], ..outline };
@@ -70,10 +70,10 @@ impl Attempts<'_> {
             Placement::Threads(count)
             | Placement::Growing { threads: count, .. }
             | Placement::Processes { count: Some(count), .. } => count,
-            Placement::Processes { count: None, .. } => MOST_HELPERS,
+            Placement::Processes { count: None, .. } => MAX_HELPERS,
             Placement::Rota(_) | Placement::Machines(_) => 1,
         };
-        let count = wanted.min(threads::cores()).clamp(1, MOST_HELPERS);
+        let count = wanted.min(threads::cores()).clamp(1, MAX_HELPERS);
         ThreadPoolBuilder::new().num_threads(count).build().expect("threads can be started")
     }
 

@@ -14,7 +14,7 @@ use crate::{Error, Watch};
 
 /// At its end a run lists every message that it has yet to send. For a long one that is stopped
 /// early, that would take minutes and all the memory there is.
-const MOST_LISTED_WHEN_STOPPED: u64 = 1 << 24;
+const MAX_LISTED_WHEN_STOPPED: u64 = 1 << 24;
 
 pub(crate) struct Conductor<'a> {
     pub experiment: &'a Experiment,
@@ -52,7 +52,7 @@ impl Conductor<'_> {
                 break (End::Interrupted, census, now);
             }
         };
-        if end == End::Interrupted && experiment.planned_messages() > MOST_LISTED_WHEN_STOPPED {
+        if end == End::Interrupted && experiment.planned_messages() > MAX_LISTED_WHEN_STOPPED {
             return Err(Error::Unlisted);
         }
         // No checkpoint follows, so the log can end here.

@@ -11,7 +11,7 @@ use crate::units::{Bytes, Time};
 use crate::{Census, Experiment};
 
 /// No run counts so far, and hundreds of such counts can be added up.
-const MOST_COUNTED: u64 = u64::MAX >> 8;
+const MAX_COUNTED: u64 = u64::MAX >> 8;
 
 impl Arrival {
     /// Whether it is for a port that exists, and names only what exists in `fabric`.
@@ -98,7 +98,7 @@ fn is_stamped(packet: &Packet, at: Time) -> bool {
     let age = u64::from((at.as_nanos() as u32).wrapping_sub(packet.stamp));
     let mut hops = packet.telemetry.iter().flat_map(|telemetry| telemetry.hops());
     (packet.kind == Kind::Grant || age <= at.as_nanos())
-        && hops.all(|hop| hop.sent.max(hop.queued).0 <= MOST_COUNTED)
+        && hops.all(|hop| hop.sent.max(hop.queued).0 <= MAX_COUNTED)
 }
 
 /// Each message takes at least a byte of its stream, which bounds their numbers too.
@@ -149,6 +149,6 @@ impl Census {
         let nodes =
             [self.busy_hosts, self.waiting_hosts, self.draining_hosts, self.expectant_nodes];
         let traffic = [self.notices, self.transmissions, self.buffered.0, self.payload_sent.0];
-        nodes.into_iter().chain(traffic).all(|count| count <= MOST_COUNTED)
+        nodes.into_iter().chain(traffic).all(|count| count <= MAX_COUNTED)
     }
 }

@@ -40,12 +40,12 @@ pub struct Hop {
 
 impl Telemetry {
     /// A packet that goes round a loop fills its header, and is not stamped after that.
-    const MOST_HOPS: u8 = 64;
+    const MAX_HOPS: u8 = 64;
 
     /// That of a packet which has left by these `hops`.
     pub fn new(path: u32, coded_load: u16, hops: &[Hop]) -> Self {
         let mut telemetry = Self { path, coded_load, ..Self::default() };
-        hops.iter().take(Self::MOST_HOPS.into()).for_each(|&hop| telemetry.push(hop));
+        hops.iter().take(Self::MAX_HOPS.into()).for_each(|&hop| telemetry.push(hop));
         telemetry
     }
 
@@ -66,7 +66,7 @@ impl Telemetry {
     }
 
     pub(crate) fn is_full(&self) -> bool {
-        self.count >= Self::MOST_HOPS
+        self.count >= Self::MAX_HOPS
     }
 
     #[inline(always)]

@@ -9,7 +9,7 @@ use proptest::prelude::*;
 
 /// Ticks are run when a connection is next used, so a timer that never stops would make an idle
 /// hour cost millions of them.
-const MOST_TICKS_IN_A_GAP: u32 = 100_000;
+const MAX_TICKS_IN_A_GAP: u32 = 100_000;
 
 #[derive(Debug, Clone)]
 enum Step {
@@ -72,7 +72,7 @@ impl Connection {
 
     fn wait(&mut self, gap: Duration) {
         let (name, until) = (self.scheme.name(), self.now + gap);
-        for _ in 0..MOST_TICKS_IN_A_GAP {
+        for _ in 0..MAX_TICKS_IN_A_GAP {
             if self.allowance.next_tick > until {
                 return self.now = until;
             }

@@ -6,7 +6,7 @@ use crate::{Error, NodeRow, Records, Row, Run};
 
 /// A long table may take this much memory for each node of the fabric, and so much in any case.
 const HELD_BYTES_PER_NODE: usize = 32 << 10;
-const HELD_BYTES_MIN: usize = 72 << 20;
+const MIN_HELD_BYTES: usize = 72 << 20;
 
 /// A way to have a table at hand.
 pub(crate) trait Load: Sized {
@@ -17,7 +17,7 @@ impl Records {
     /// Reads the tables side by side, but for those that are too long to hold.
     pub fn read(run: &Run) -> Result<Self, Error> {
         let nodes = run.rows::<NodeRow>()?.row_count();
-        Self::read_within(run, HELD_BYTES_PER_NODE.saturating_mul(nodes).max(HELD_BYTES_MIN))
+        Self::read_within(run, HELD_BYTES_PER_NODE.saturating_mul(nodes).max(MIN_HELD_BYTES))
     }
 }
 

@@ -14,9 +14,9 @@ use itertools::Itertools;
 use rayon::prelude::*;
 use zerocopy::IntoBytes;
 
-const DEFAULT_BYTES_MAX: usize = 4 << 20;
+const MAX_DEFAULT_BYTES: usize = 4 << 20;
 /// However many batches there are, each is read at least so many items at a time.
-const ITEMS_PER_READ_MIN: usize = 64;
+const MIN_ITEMS_PER_READ: usize = 64;
 /// `/tmp` is often memory itself.
 const DEFAULT_FOLDER: &str = "/var/tmp";
 const UNPOISONED: &str = "reading and writing a batch does not panic";
@@ -43,7 +43,7 @@ struct Batch {
 
 impl<const N: usize> Default for Pile<N> {
     fn default() -> Self {
-        Self::within(DEFAULT_BYTES_MAX)
+        Self::within(MAX_DEFAULT_BYTES)
     }
 }
 
@@ -124,7 +124,7 @@ impl<const N: usize> Sorted<N> {
     pub fn iter(&self) -> impl ExactSizeIterator<Item = [u64; N]> {
         let Pile { held, batches, .. } = &self.0;
         let share = batches.first().map_or(0, |batch| batch.len / batches.len());
-        let per_read = share.max(ITEMS_PER_READ_MIN);
+        let per_read = share.max(MIN_ITEMS_PER_READ);
         let start = |items, batch| Reader { items, next: 0, batch, unread_from: 0, per_read };
         let readers = batches.iter().map(|batch| start(Cow::Borrowed(&[][..]), Some(batch)));
         let mut merged = readers.chain([start(Cow::Borrowed(held), None)]).kmerge();

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 
 const CLOSE_ENOUGH: f64 = 0.8;
 /// A key that more tables than this have says nothing of which was meant.
-const MOST_HOMES: usize = 3;
+const MAX_HOMES: usize = 3;
 
 /// Words of the trade that are nothing like ours, so that spelling cannot find them.
 const OTHER_WORDS: [(&[&str], &str); 6] = [
@@ -47,5 +47,5 @@ fn homes(name: &str) -> Option<String> {
     static KEYS: LazyLock<BTreeSet<String>> = LazyLock::new(crate::schema::all_keys);
     let is_it = |key: &&String| key.rsplit('.').next() == Some(name);
     let homes: Vec<_> = KEYS.iter().filter(is_it).map(|key| format!("`{key}`")).collect();
-    (1..=MOST_HOMES).contains(&homes.len()).then(|| format!("did you mean {}?", homes.join(" or ")))
+    (1..=MAX_HOMES).contains(&homes.len()).then(|| format!("did you mean {}?", homes.join(" or ")))
 }

@@ -29,9 +29,9 @@ impl Column {
     pub fn read_all(labels: &[String], layers: &Layers, root: &Node) -> Result<Vec<Self>, Error> {
         if let Some(tables) = root.get("scheme") {
             // Each is merged with the whole scenario.
-            const MOST_LABELS: usize = 1000;
-            if tables.entries()?.len() > MOST_LABELS {
-                let problem = format!("there are over {MOST_LABELS} labels");
+            const MAX_LABELS: usize = 1000;
+            if tables.entries()?.len() > MAX_LABELS {
+                let problem = format!("there are over {MAX_LABELS} labels");
                 return Err(Error::new(problem, "use `sweep` instead").at(&tables.place));
             }
             for (label, table) in tables.entries()? {

@@ -16,10 +16,10 @@ use crate::shipped;
 use crate::source::{Place, Source};
 
 /// The most that a file may hold, before or after it is unpacked.
-const MOST_BYTES: u64 = 1 << 30;
+const MAX_BYTES: u64 = 1 << 30;
 /// A packed file may grow by this factor, or to this size. Flow files grow tenfold, and a bomb a
 /// thousandfold.
-const MOST_GROWTH: u64 = 100;
+const MAX_GROWTH: u64 = 100;
 const HARMLESS_BYTES: u64 = 16 << 20;
 /// A large file is read side by side, in pieces of this size.
 const PIECE_BYTES: usize = 2 << 20;
@@ -93,7 +93,7 @@ impl FileCache {
             }
         };
         let Cached { contents, text } = cached;
-        let most_bytes = (contents.len() as u64 * MOST_GROWTH).clamp(HARMLESS_BYTES, MOST_BYTES);
+        let most_bytes = (contents.len() as u64 * MAX_GROWTH).clamp(HARMLESS_BYTES, MAX_BYTES);
         let source = text.map_or_else(|| decode(path, &contents, most_bytes), Ok)?;
         Ok((contents, source))
     }
@@ -177,13 +177,13 @@ fn read_from_disk(path: &Path) -> io::Result<Vec<u8>> {
     let mut file = File::open(path)?;
     // A pipe claims no length, and is read to its end below.
     let (length, mut contents) = (file.metadata()?.len(), Vec::new());
-    if (PIECE_BYTES as u64..=MOST_BYTES).contains(&length) {
+    if (PIECE_BYTES as u64..=MAX_BYTES).contains(&length) {
         contents = vec![0; length as usize];
         let pieces = contents.par_chunks_mut(PIECE_BYTES).enumerate();
         pieces.try_for_each(|(at, piece)| file.read_exact_at(piece, (at * PIECE_BYTES) as u64))?;
         file.seek(SeekFrom::Start(length))?;
     }
-    read_at_most(file, MOST_BYTES, &mut contents).map(|()| contents)
+    read_at_most(file, MAX_BYTES, &mut contents).map(|()| contents)
 }
 
 fn decode(path: &Path, contents: &[u8], most_bytes: u64) -> Result<Arc<Source>, Error> {

@@ -10,7 +10,7 @@ use crate::error::Error;
 
 /// No record has this many words. Readers keep no more, since a word takes far more memory than its
 /// text, and refuse the record for having too many.
-pub(crate) const MOST_WORDS: usize = 64;
+pub(crate) const MAX_WORDS: usize = 64;
 
 /// The text of a file or of a flag.
 pub(crate) struct Source {

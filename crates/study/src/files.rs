@@ -32,8 +32,8 @@ pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, E
 
 /// Reads a file that a user wrote by hand. It may be a pipe, but not an endless one.
 pub fn read_small_text(path: &Path) -> io::Result<String> {
-    const MOST_BYTES: u64 = 1 << 20;
-    let mut file = std::fs::File::open(path)?.take(MOST_BYTES + 1);
+    const MAX_BYTES: u64 = 1 << 20;
+    let mut file = std::fs::File::open(path)?.take(MAX_BYTES + 1);
     let text = io::read_to_string(&mut file);
     if file.limit() == 0 { Err(io::Error::other("it holds more than 1 MiB")) } else { text }
 }

@@ -33,7 +33,7 @@ pub struct Range {
     is_logarithmic: bool,
 }
 
-const MOST_STEPS: usize = 100_000;
+const MAX_STEPS: usize = 100_000;
 
 impl FromStr for Axis {
     type Err = String;
@@ -88,8 +88,8 @@ impl Values {
         for part in parts {
             match (part, part.parse()) {
                 ("log", _) => is_logarithmic = true,
-                (_, Ok(count @ 2..=MOST_STEPS)) => steps = Some(count),
-                _ => return Err(format!("`{part}` is neither `log` nor 2 to {MOST_STEPS} steps")),
+                (_, Ok(count @ 2..=MAX_STEPS)) => steps = Some(count),
+                _ => return Err(format!("`{part}` is neither `log` nor 2 to {MAX_STEPS} steps")),
             }
         }
         let range = Range::new(low.trim(), high.trim(), is_logarithmic)?;

@@ -13,7 +13,7 @@ use crate::case::plain_or_packed;
 use crate::outcome::{Completion, Outcome};
 
 /// Keeps a gzip bomb from filling the memory. What is cut off here is reported as missing.
-const MOST_BYTES: u64 = 1 << 30;
+const MAX_BYTES: u64 = 1 << 30;
 
 pub(crate) struct Reference {
     pub outcome: Outcome,
@@ -103,13 +103,13 @@ fn completions(path: &Path, flows: &[Flow]) -> Result<Vec<Completion>, Error> {
 
 fn contents(path: &Path) -> Result<Vec<u8>, Error> {
     let mut bytes = Vec::new();
-    let read = std::fs::File::open(path).and_then(|it| it.take(MOST_BYTES).read_to_end(&mut bytes));
+    let read = std::fs::File::open(path).and_then(|it| it.take(MAX_BYTES).read_to_end(&mut bytes));
     read.map_err(|error| Error::about(path, error))?;
     if path.extension().is_none_or(|extension| extension != "gz") {
         return Ok(bytes);
     }
     let mut unpacked = Vec::new();
-    match MultiGzDecoder::new(bytes.as_slice()).take(MOST_BYTES).read_to_end(&mut unpacked) {
+    match MultiGzDecoder::new(bytes.as_slice()).take(MAX_BYTES).read_to_end(&mut unpacked) {
         Ok(_) => Ok(unpacked),
         Err(error) => {
             let line = unpacked.split(|&byte| byte == b'\n').count();

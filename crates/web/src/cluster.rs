@@ -17,10 +17,10 @@ use crate::source::{
 };
 
 /// A full report needs every run's tables, so more runs than this get a sweep's page instead.
-const MOST_RUNS_IN_A_REPORT: usize = 120;
+const MAX_RUNS_IN_A_REPORT: usize = 120;
 
 /// Counting reads an entry of the ledger for each run, every time that the page is renewed.
-const MOST_RUNS_TO_COUNT: usize = 10_000;
+const MAX_RUNS_TO_COUNT: usize = 10_000;
 
 /// The pages of a cluster's servers.
 pub struct Cluster(Client);
@@ -137,7 +137,7 @@ impl Source for Cluster {
     }
 
     fn tally(&self, sweep: &SweepEntry) -> Result<Option<Tally>> {
-        if sweep.total > MOST_RUNS_TO_COUNT {
+        if sweep.total > MAX_RUNS_TO_COUNT {
             return Ok(None);
         }
         let news = self.call(&Follow { sweep: parse(&sweep.id, "sweep")?, since: 0 })?;
@@ -156,7 +156,7 @@ impl Source for Cluster {
         let outline = wait(self.0.outline(&sweep))?;
         let outcomes = wait(self.0.outcomes_so_far(&outline))?;
         let is_whole = outcomes.iter().all(|outcome| outcome.measured().is_some());
-        if outline.varied.is_empty() && is_whole && outcomes.len() <= MOST_RUNS_IN_A_REPORT {
+        if outline.varied.is_empty() && is_whole && outcomes.len() <= MAX_RUNS_IN_A_REPORT {
             return self.compare(outline.jobs.iter().map(|job| job.key.into()));
         }
         Ok(Table { outline: &outline, outcomes: &outcomes }.page().html())

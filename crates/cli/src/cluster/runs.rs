@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use clap::Subcommand;
 use fabric_cluster::api::{
-    DeleteRuns, FindRun, FindSweep, ForgetSweep, ListRuns, MOST_RUNS, VerifyRun,
+    DeleteRuns, FindRun, FindSweep, ForgetSweep, ListRuns, MAX_RUNS, VerifyRun,
 };
 use fabric_cluster::{Attempt, Hash, Remote, RunRecord, State};
 use fabric_records::{Summary, run_dir};
@@ -184,7 +184,7 @@ fn fetch(remote: &Remote, records: &[RunRecord], out: &Path) -> Outcome {
 
 fn delete(remote: &Remote, which: &Which) -> Outcome {
     let keys: Vec<_> = which.records(remote)?.iter().map(|record| record.key).collect();
-    for runs in keys.chunks(MOST_RUNS) {
+    for runs in keys.chunks(MAX_RUNS) {
         remote.call(&DeleteRuns { runs: runs.to_vec() })?;
     }
     if let Some(sweep) = find_sweep(remote, &which.sweep)? {

@@ -13,7 +13,7 @@ use super::{ClusterArg, USUAL_DIR, say_json, table};
 use crate::exit::{Outcome, say};
 
 /// More workers than this are only counted.
-const MOST_WORKERS_SHOWN: usize = 32;
+const MAX_WORKERS_SHOWN: usize = 32;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -49,7 +49,7 @@ fn text(status: &ClusterStatus) -> String {
         cells.map(ToString::to_string)
     });
     let mut parts = vec![table(["server", "pid", "address", "state", "room", "repaired"], rows)];
-    if (1..=MOST_WORKERS_SHOWN).contains(&workers.len()) {
+    if (1..=MAX_WORKERS_SHOWN).contains(&workers.len()) {
         let rows =
             workers.iter().map(|it| [it.name.clone(), it.pid.to_string(), it.threads.to_string()]);
         parts.push(table(["worker", "pid", "threads"], rows));

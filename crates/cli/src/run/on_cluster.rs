@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use fabric_cluster::Hash;
-use fabric_cluster::api::{MOST_GUESTS, Manner};
+use fabric_cluster::api::{MAX_GUESTS, Manner};
 use fabric_records::{Status, run_dir};
 use fabric_scenario::Scenario;
 use fabric_study::{Batch, BatchWatch, JobMaker, Outcome, Runner};
@@ -67,10 +67,10 @@ pub fn run(
 fn guests(args: &Args) -> Result<usize, Failure> {
     match args.processes {
         None => Ok(0),
-        Some(Processes(Some(workers))) if workers.get() - 1 <= MOST_GUESTS => Ok(workers.get() - 1),
+        Some(Processes(Some(workers))) if workers.get() - 1 <= MAX_GUESTS => Ok(workers.get() - 1),
         Some(_) => Err(Failure::bad_input(format!(
             "with --cluster, --processes is a number of workers, from 1 to {}",
-            MOST_GUESTS + 1
+            MAX_GUESTS + 1
         ))),
     }
 }

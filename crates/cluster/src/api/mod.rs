@@ -17,15 +17,15 @@ pub use users::*;
 pub use workers::*;
 
 /// The largest JSON request.
-pub const MOST_REQUEST_BYTES: usize = 8 << 20;
+pub const MAX_REQUEST_BYTES: usize = 8 << 20;
 /// The largest input file or packed run folder.
-pub const MOST_FILE_BYTES: u64 = 32 << 30;
+pub const MAX_FILE_BYTES: u64 = 32 << 30;
 /// The largest resolved scenario, or summary. Each must fit in one of etcd's requests.
-pub const MOST_TEXT_BYTES: usize = 512 << 10;
+pub const MAX_TEXT_BYTES: usize = 512 << 10;
 /// The most runs that one request may name.
-pub const MOST_RUNS: usize = 500;
+pub const MAX_RUNS: usize = 500;
 /// The most files that one scenario may name.
-pub const MOST_INPUTS: usize = 32;
+pub const MAX_INPUTS: usize = 32;
 
 pub(crate) const HEALTH: &str = "/api/health";
 pub(crate) const FILES: &str = "/api/files";

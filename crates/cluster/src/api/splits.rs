@@ -11,7 +11,7 @@ use crate::config::KeyPair;
 use crate::{AttemptId, Hash};
 
 /// The most workers that can join the one that takes a run. Each is connected to every other.
-pub const MOST_GUESTS: usize = 63;
+pub const MAX_GUESTS: usize = 63;
 
 /// How a job is to be run. It changes no result, so it is no part of the job's key.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -195,7 +195,7 @@ pub struct ForgetSweep {
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct ListRuns {
-    /// The most to give: from 1 to [`super::MOST_RUNS`].
+    /// The most to give: from 1 to [`super::MAX_RUNS`].
     pub limit: usize,
     /// The `next` of the page before.
     pub after: Option<String>,

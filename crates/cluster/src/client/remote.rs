@@ -13,7 +13,7 @@ use tokio::time::sleep;
 
 use super::{Client, upload_again};
 use crate::api::{
-    Call, CancelSweep, Follow, JobSpec, MOST_REQUEST_BYTES, MOST_RUNS, OpenSweep, ReadRuns, Submit,
+    Call, CancelSweep, Follow, JobSpec, MAX_REQUEST_BYTES, MAX_RUNS, OpenSweep, ReadRuns, Submit,
     Sweep,
 };
 use crate::error::{At, Kind, Result};
@@ -118,7 +118,7 @@ impl Client {
     /// Any number of records, in order.
     pub async fn read(&self, runs: &[Hash]) -> Result<Vec<Option<RunRecord>>> {
         let mut records = Vec::new();
-        for runs in runs.chunks(MOST_RUNS) {
+        for runs in runs.chunks(MAX_RUNS) {
             records.extend(self.call(&ReadRuns { runs: runs.to_vec() }).await?);
         }
         Ok(records)
@@ -145,7 +145,7 @@ impl Client {
         self.call_with(&OpenSweep { build: BUILD.into(), sweep }, &files).await?;
 
         let longest = jobs.iter().map(|(job, _)| job.scenario.len()).max().unwrap_or(0);
-        let size = (MOST_REQUEST_BYTES / 4 / longest.max(1)).clamp(1, JOBS_IN_A_REQUEST);
+        let size = (MAX_REQUEST_BYTES / 4 / longest.max(1)).clamp(1, JOBS_IN_A_REQUEST);
         let mut requests =
             jobs.chunks(size).enumerate().map(|(at, jobs)| self.add(batch, id, at * size, jobs));
         // The first goes alone, so that the inputs that all share are sent once.

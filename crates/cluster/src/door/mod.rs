@@ -18,7 +18,7 @@ use token::Token;
 use visit::Host;
 
 /// Enough for a thousand workers that all come back at once.
-const MOST_STRANGERS: usize = 1024;
+const MAX_STRANGERS: usize = 1024;
 /// A listener that fails is most likely out of descriptors, and some will be freed.
 const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
@@ -55,7 +55,7 @@ impl Door {
             tls: tls.map(|config| Arc::new(config).into()),
             token: Token::new(&self.token),
             routes: TowerToHyperService::new(routes.with_state(())),
-            strangers: Strangers::up_to(MOST_STRANGERS),
+            strangers: Strangers::up_to(MAX_STRANGERS),
         });
         self.listener.set_nonblocking(true).map_err(local)?;
         let listener = tokio::net::TcpListener::from_std(self.listener).map_err(local)?;

@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use super::token::{Token, refusal};
-use crate::api::{MOST_FILE_BYTES, MOST_REQUEST_BYTES};
+use crate::api::{MAX_FILE_BYTES, MAX_REQUEST_BYTES};
 use crate::strangers::{Place, Strangers};
 
 /// Longer than our own clients keep a spare connection that they have never used.
@@ -102,7 +102,7 @@ impl Visit {
     /// sees a broken pipe and not the answer. Some read nothing until they have sent all.
     async fn hear_out(&self, socket: TcpStream) {
         let is_stranger = self.place().is_some();
-        let most_bytes = if is_stranger { MOST_REQUEST_BYTES as u64 } else { MOST_FILE_BYTES };
+        let most_bytes = if is_stranger { MAX_REQUEST_BYTES as u64 } else { MAX_FILE_BYTES };
         let (mut rest, mut unwanted) = (socket.take(most_bytes), vec![0; BUFFER_BYTES]);
         while let Ok(Ok(1..)) = timeout(LINGER, rest.read(&mut unwanted)).await {}
         if rest.limit() == 0 {

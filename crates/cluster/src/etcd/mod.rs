@@ -19,7 +19,7 @@ use crate::error::{Error, Kind, Result};
 /// Long enough for an election, and short enough that a lost request does not hold up work.
 const DEADLINE: Duration = Duration::from_secs(4);
 /// etcd takes 128 operations at one level of a transaction, less those of the levels above.
-const MOST_OPS_IN_A_GROUP: usize = 64;
+const MAX_OPS_IN_A_GROUP: usize = 64;
 
 /// Every read is linearizable. Keys are relative to the cluster's prefix.
 pub(crate) struct Etcd {
@@ -63,7 +63,7 @@ impl Etcd {
     /// The first entry in each range, if it has one.
     pub async fn first_of_each(&self, ranges: Vec<Range>) -> Result<Vec<Option<Entry>>> {
         let mut found = Vec::new();
-        for ranges in ranges.chunks(MOST_OPS_IN_A_GROUP) {
+        for ranges in ranges.chunks(MAX_OPS_IN_A_GROUP) {
             let reads = ranges.iter().map(|it| json!({"request_range": it.request(&self.prefix)}));
             let request = json!({"success": reads.collect::<Vec<_>>()});
             let reply: wire::Reads = self.post("kv/txn", &request).await?;
@@ -81,8 +81,8 @@ impl Etcd {
     pub async fn transact(&self, guards: &[Guard], ops: &[Op]) -> Result<bool> {
         let guards: Vec<_> = guards.iter().map(|guard| guard.request(&self.prefix)).collect();
         let mut ops: Vec<_> = ops.iter().map(|op| op.request(&self.prefix)).collect();
-        if ops.len() > MOST_OPS_IN_A_GROUP {
-            let groups = ops.chunks(MOST_OPS_IN_A_GROUP);
+        if ops.len() > MAX_OPS_IN_A_GROUP {
+            let groups = ops.chunks(MAX_OPS_IN_A_GROUP);
             ops = groups.map(|group| json!({"request_txn": {"success": group}})).collect();
         }
         let request = json!({"compare": guards, "success": ops});

@@ -26,7 +26,7 @@ use crate::{AttemptId, ClusterFile};
 const NAME: &str = "fabric-bench-worker";
 const LOOK_AGAIN: Duration = Duration::from_millis(5);
 /// Each ties up a thread.
-const MOST_STRANGERS: usize = 256;
+const MAX_STRANGERS: usize = 256;
 
 pub(super) type Called = StreamOwned<ClientConnection, TcpStream>;
 pub(super) type Answered = StreamOwned<ServerConnection, TcpStream>;
@@ -54,7 +54,7 @@ impl<Greeting: Serialize + DeserializeOwned + Send + 'static> Door<Greeting> {
         let (client, server) = configure(keys).map_err(io::Error::other)?;
         let password = blake3::hash(&serde_json::to_vec(&(&cluster.token, attempt))?);
         let (client, server, (let_in, arrivals)) = (client.into(), server.into(), channel());
-        let strangers = Strangers::up_to(MOST_STRANGERS);
+        let strangers = Strangers::up_to(MAX_STRANGERS);
         Ok(Self { listener, client, server, password, strangers, let_in, arrivals })
     }
 
@@ -80,7 +80,7 @@ impl<Greeting: Serialize + DeserializeOwned + Send + 'static> Door<Greeting> {
     /// The next caller who has shown the token, unless none has by `deadline`.
     pub fn answer(&self, deadline: Instant) -> Option<(Greeting, Answered)> {
         while Instant::now() < deadline {
-            let calls = std::iter::from_fn(|| self.listener.accept().ok()).take(MOST_STRANGERS);
+            let calls = std::iter::from_fn(|| self.listener.accept().ok()).take(MAX_STRANGERS);
             calls.for_each(|(socket, from)| _ = self.start_greeting(socket, from.ip()));
             if let Ok(arrival) = self.arrivals.recv_timeout(LOOK_AGAIN) {
                 return Some(arrival);
@@ -191,7 +191,7 @@ mod tests {
         let address = host.address().unwrap();
         assert!(address.ip().is_loopback());
         let callers = thread::spawn(move || {
-            let _silent = [(); MOST_STRANGERS + 1].map(|()| TcpStream::connect(address).unwrap());
+            let _silent = [(); MAX_STRANGERS + 1].map(|()| TcpStream::connect(address).unwrap());
             TcpStream::connect(address).unwrap().write_all(&[0xff; 1000]).unwrap();
             assert!(door("token", &other_keys).dialler()(address, &"misled".into()).is_err());
             let stranger = door("guess", &keys).dialler()(address, &"stranger".into());

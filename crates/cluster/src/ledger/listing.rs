@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Ledger, keys};
-use crate::api::{ListRuns, MOST_RUNS, RunPage};
+use crate::api::{ListRuns, MAX_RUNS, RunPage};
 use crate::error::Result;
 use crate::etcd::Range;
 use crate::{RunRecord, State};
@@ -26,7 +26,7 @@ impl Listing {
 
 impl Ledger {
     pub async fn list(&self, query: &ListRuns) -> Result<RunPage> {
-        let limit = query.limit.clamp(1, MOST_RUNS);
+        let limit = query.limit.clamp(1, MAX_RUNS);
         let index = query.sweep.map_or(keys::LISTINGS.to_owned(), keys::members);
         let mut range = Range::under(&index);
         if let Some(after) = &query.after {

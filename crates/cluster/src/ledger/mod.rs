@@ -23,9 +23,9 @@ use crate::{AttemptId, Hash, RunRecord, RunResult, Want, WorkerId};
 use listing::Listing;
 
 /// With its fences, a change may have 64 guards.
-const MOST_RUNS_IN_A_CHANGE: usize = 50;
+const MAX_RUNS_IN_A_CHANGE: usize = 50;
 const WORKERS_AT_ONCE: usize = 32;
-const MOST_TRIES: usize = 20;
+const MAX_TRIES: usize = 20;
 
 pub(crate) struct Ledger {
     pub etcd: Etcd,
@@ -110,7 +110,7 @@ impl Ledger {
     /// Gives the records that there were.
     pub async fn delete(&self, runs: &[Hash]) -> Result<Vec<RunRecord>> {
         let (runs, mut deleted) = (Vec::from_iter(BTreeSet::from_iter(runs.to_vec())), Vec::new());
-        for runs in runs.chunks(MOST_RUNS_IN_A_CHANGE) {
+        for runs in runs.chunks(MAX_RUNS_IN_A_CHANGE) {
             let delete = |records: &mut [Option<RunRecord>], _: &mut Vec<Op>| {
                 if let Some(record) = records.iter().flatten().find(|it| it.state.is_pending()) {
                     let (run, state) = (record.key.short(), record.state);
@@ -151,7 +151,7 @@ impl Ledger {
         fences: &[Fence],
         edit: impl Fn(&mut [Option<RunRecord>], &mut Vec<Op>) -> Result<T>,
     ) -> Result<T> {
-        for _ in 0..MOST_TRIES {
+        for _ in 0..MAX_TRIES {
             let (mut before, mut guards) = (Vec::new(), Vec::new());
             for (&run, entry) in runs.iter().zip(self.entries(runs).await?) {
                 let revision = entry.as_ref().map_or(0, |entry| entry.revision);

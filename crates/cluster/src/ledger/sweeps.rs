@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 
 use futures_util::future::try_join_all;
 
-use super::{Collection, Fence, Ledger, MOST_RUNS_IN_A_CHANGE, json_bytes, keys};
-use crate::api::{JobSpec, MOST_TEXT_BYTES, Sweep};
+use super::{Collection, Fence, Ledger, MAX_RUNS_IN_A_CHANGE, json_bytes, keys};
+use crate::api::{JobSpec, MAX_TEXT_BYTES, Sweep};
 use crate::error::{Kind, Result};
 use crate::etcd::{Guard, Op, Range};
 use crate::{Hash, RunRecord, State, Want};
 
 /// A value can be a whole table, and a listing has no use for that.
-const MOST_VARIED_CHARS: usize = 400;
+const MAX_VARIED_CHARS: usize = 400;
 
 impl Ledger {
     /// A sweep that is there already keeps its owner, and its place in the queue.
@@ -56,7 +56,7 @@ impl Ledger {
         let mut runs: Vec<_> = jobs.keys().copied().collect();
         runs.sort_by_key(|run| jobs[run].0);
         let longest = jobs.values().map(|(_, job)| json_bytes(job)).max().unwrap_or(0);
-        let at_once = (MOST_TEXT_BYTES / longest.max(1)).clamp(1, MOST_RUNS_IN_A_CHANGE);
+        let at_once = (MAX_TEXT_BYTES / longest.max(1)).clamp(1, MAX_RUNS_IN_A_CHANGE);
         let mut reused = 0;
         for runs in runs.chunks(at_once) {
             let add_all = |records: &mut [Option<RunRecord>], ops: &mut Vec<Op>| {
@@ -87,8 +87,8 @@ impl Ledger {
             records.iter_mut().flatten().for_each(|record| record.stop_wanting(id));
             Ok(())
         };
-        for wave in self.pending(id).await?.chunks(4 * MOST_RUNS_IN_A_CHANGE) {
-            let changes = wave.chunks(MOST_RUNS_IN_A_CHANGE).map(|it| self.change(it, &[], stop));
+        for wave in self.pending(id).await?.chunks(4 * MAX_RUNS_IN_A_CHANGE) {
+            let changes = wave.chunks(MAX_RUNS_IN_A_CHANGE).map(|it| self.change(it, &[], stop));
             try_join_all(changes.collect::<Vec<_>>()).await?;
         }
         Ok(())
@@ -124,7 +124,7 @@ fn add(
     let had_job = record.as_ref().is_some_and(|record| record.state.is_pending());
     let record = record.get_or_insert_with(|| RunRecord {
         inputs: job.inputs.clone(),
-        varied: job.varied.chars().take(MOST_VARIED_CHARS).collect(),
+        varied: job.varied.chars().take(MAX_VARIED_CHARS).collect(),
         ..RunRecord::new(run, &sweep.name, &job.label, job.seed, &sweep.owner)
     });
     record.want(Want { sweep: sweep.id, owner: sweep.owner.clone(), position });

@@ -11,12 +11,12 @@ use crate::Hash;
 use crate::error::{Kind, Result};
 
 /// A run is given up on after this many crashes.
-const MOST_CRASHES: usize = 3;
+const MAX_CRASHES: usize = 3;
 /// Or after this many crashes and lost workers. Most workers are lost through no fault of the run.
 /// A worker that is unfit counts as lost once, however often it takes the run.
-const MOST_CRASHES_AND_LOSSES: usize = 6;
+const MAX_CRASHES_AND_LOSSES: usize = 6;
 /// A run that is too large for the disks of a few workers must not be tried for ever.
-const MOST_ATTEMPTS_BY_THE_UNFIT: usize = 50;
+const MAX_ATTEMPTS_BY_THE_UNFIT: usize = 50;
 
 /// One run.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -262,9 +262,9 @@ impl RunRecord {
         let [crashes, losses, unfit] = [Cause::Crashed, Cause::Lost, Cause::Unfit].map(count);
         let by_the_unfit = counted.iter().filter(|it| it.cause() == Some(Cause::Unfit));
         let unfit_workers = BTreeSet::from_iter(by_the_unfit.map(|it| it.id.worker)).len();
-        let is_hopeless = crashes >= MOST_CRASHES
-            || crashes + losses + unfit_workers >= MOST_CRASHES_AND_LOSSES
-            || unfit >= MOST_ATTEMPTS_BY_THE_UNFIT;
+        let is_hopeless = crashes >= MAX_CRASHES
+            || crashes + losses + unfit_workers >= MAX_CRASHES_AND_LOSSES
+            || unfit >= MAX_ATTEMPTS_BY_THE_UNFIT;
         is_hopeless.then_some(crashes + losses + unfit)
     }
 

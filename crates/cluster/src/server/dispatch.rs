@@ -19,13 +19,13 @@ const LONG_POLL: Duration = Duration::from_secs(5);
 const LOOK_AGAIN: Duration = Duration::from_millis(250);
 /// A run is repeated only once it has taken this long, and by at most two more workers.
 const REPEAT_AFTER: Duration = Duration::from_secs(3);
-const MOST_OPEN_ATTEMPTS: usize = 3;
+const MAX_OPEN_ATTEMPTS: usize = 3;
 /// Machines differ threefold, so nobody can overtake a run that is this many tenths done.
 const TOO_FAR_TO_OVERTAKE: u8 = 7;
 /// Repeats give way once new runs have waited this long for a worker.
 const GIVE_WAY_AFTER: Duration = Duration::from_secs(1);
-const MOST_REASON_CHARS: usize = 2_000;
-const MOST_THREADS: usize = 4096;
+const MAX_REASON_CHARS: usize = 2_000;
+const MAX_THREADS: usize = 4096;
 /// It may hold a path.
 const LONGEST_TROUBLE: usize = 8 << 10;
 
@@ -34,7 +34,7 @@ impl Server {
         check_build(&join.build)?;
         let WorkerStatus { name, machine, threads, progress, trouble, .. } = &join.status;
         check_name(name).and(check_name(machine))?;
-        check_limit("threads", *threads, MOST_THREADS)?;
+        check_limit("threads", *threads, MAX_THREADS)?;
         check_report(progress, trouble.as_deref())?;
         self.ledger.enrol(&join.status).await
     }
@@ -124,7 +124,7 @@ impl Server {
         if interrupt.cause == Cause::Committed {
             return Err(Kind::Invalid.because("only a commit commits"));
         }
-        let reason: String = interrupt.reason.chars().take(MOST_REASON_CHARS).collect();
+        let reason: String = interrupt.reason.chars().take(MAX_REASON_CHARS).collect();
         self.ledger.close_muster(interrupt.attempt).await?;
         self.ledger.interrupt(interrupt.attempt, interrupt.cause, &reason).await
     }
@@ -163,7 +163,7 @@ impl Server {
 /// What a worker says goes into etcd, and from there into every server's memory. It holds at most
 /// two attempts for each thread.
 fn check_report(attempts: &[(AttemptId, u8)], trouble: Option<&str>) -> Result<()> {
-    check_limit("attempts", attempts.len(), 2 * MOST_THREADS)?;
+    check_limit("attempts", attempts.len(), 2 * MAX_THREADS)?;
     check_limit("bytes in a complaint", trouble.map_or(0, str::len), LONGEST_TROUBLE)
 }
 
@@ -186,7 +186,7 @@ impl Mirror {
     fn run_to_repeat(&self, idle: &WorkerStatus) -> Option<(Hash, usize)> {
         let candidates = self.queue.under_way().filter_map(|(open, taken)| {
             if taken < REPEAT_AFTER
-                || open.len() >= MOST_OPEN_ATTEMPTS
+                || open.len() >= MAX_OPEN_ATTEMPTS
                 || !self.suits(open[0].run, idle)
             {
                 return None;

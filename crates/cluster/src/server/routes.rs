@@ -12,7 +12,7 @@ use futures_util::TryStreamExt;
 
 use super::Server;
 use crate::Hash;
-use crate::api::{Call, FILES, GetLog, GetStanding, HEALTH, MOST_REQUEST_BYTES, OWN_FILES};
+use crate::api::{Call, FILES, GetLog, GetStanding, HEALTH, MAX_REQUEST_BYTES, OWN_FILES};
 use crate::error::{Error, Kind, Result};
 use crate::transfer::chunks_of;
 
@@ -57,7 +57,7 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
         .answer(|server, _: GetLog| async move { server.member.log().await })
         .with_state(server.clone())
         .merge(pages)
-        .layer(DefaultBodyLimit::max(MOST_REQUEST_BYTES))
+        .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
 }
 
 trait Answer {

@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use super::Server;
 use crate::api::{
-    DeleteRuns, FindRun, ListRuns, MOST_RUNS, MOST_TEXT_BYTES, ReadRuns, RunPage, SaveRun,
-    VerifyRun,
+    DeleteRuns, FindRun, ListRuns, MAX_RUNS, MAX_TEXT_BYTES, ReadRuns, RunPage, SaveRun, VerifyRun,
 };
 use crate::bundle::is_plain_name;
 use crate::error::{Kind, Result};
@@ -31,7 +30,7 @@ impl Server {
         self: Arc<Self>,
         read: ReadRuns,
     ) -> Result<Vec<Option<RunRecord>>> {
-        check_limit("runs", read.runs.len(), MOST_RUNS)?;
+        check_limit("runs", read.runs.len(), MAX_RUNS)?;
         self.ledger.read(&read.runs).await
     }
 
@@ -58,7 +57,7 @@ impl Server {
     }
 
     pub(super) async fn delete_runs(self: Arc<Self>, delete: DeleteRuns) -> Result<usize> {
-        check_limit("runs", delete.runs.len(), MOST_RUNS)?;
+        check_limit("runs", delete.runs.len(), MAX_RUNS)?;
         let deleted = self.ledger.delete(&delete.runs).await?;
         self.collect_everywhere(deleted.iter().flat_map(RunRecord::files).collect()).await;
         Ok(deleted.len())
@@ -71,7 +70,7 @@ pub(super) fn check_result(result: &RunResult) -> Result<()> {
     }
     check_plain(&result.measured.summary.scheme)?;
     check_name(&result.measured.summary.scenario)?;
-    check_limit("bytes in a summary", json_bytes(result), MOST_TEXT_BYTES)
+    check_limit("bytes in a summary", json_bytes(result), MAX_TEXT_BYTES)
 }
 
 /// Schemes and inputs give their names to folders and files on other people's machines.

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use super::runs::{check_limit, check_name, check_plain};
 use super::{Server, check_build};
 use crate::api::{
-    CancelSweep, FindSweep, Follow, ForgetSweep, JobSpec, ListSweeps, MOST_INPUTS, MOST_RUNS,
-    MOST_TEXT_BYTES, OpenSweep, Submit, Submitted, Sweep, SweepNews, SweepStatus,
+    CancelSweep, FindSweep, Follow, ForgetSweep, JobSpec, ListSweeps, MAX_INPUTS, MAX_RUNS,
+    MAX_TEXT_BYTES, OpenSweep, Submit, Submitted, Sweep, SweepNews, SweepStatus,
 };
 use crate::error::Result;
 use crate::ledger::{json_bytes, keys};
@@ -23,7 +23,7 @@ impl Server {
 
     pub(super) async fn submit(self: Arc<Self>, submit: Submit) -> Result<Submitted> {
         check_build(&submit.build)?;
-        check_limit("jobs", submit.jobs.len(), MOST_RUNS)?;
+        check_limit("jobs", submit.jobs.len(), MAX_RUNS)?;
         let (mut jobs, mut inputs) = (BTreeMap::new(), BTreeSet::new());
         for (offset, job) in submit.jobs.iter().enumerate() {
             check_job(job)?;
@@ -75,9 +75,9 @@ impl Server {
 
 /// A server never reads a scenario. The worker's loader can reach only the job's inputs.
 fn check_job(job: &JobSpec) -> Result<()> {
-    check_limit("bytes in a scenario, files aside", job.scenario.len(), MOST_TEXT_BYTES)?;
-    check_limit("bytes in a job", json_bytes(job), 2 * MOST_TEXT_BYTES)?;
-    check_limit("more workers for one run", job.manner.guests, crate::api::MOST_GUESTS)?;
-    check_limit("input files", job.inputs.len(), MOST_INPUTS)?;
+    check_limit("bytes in a scenario, files aside", job.scenario.len(), MAX_TEXT_BYTES)?;
+    check_limit("bytes in a job", json_bytes(job), 2 * MAX_TEXT_BYTES)?;
+    check_limit("more workers for one run", job.manner.guests, crate::api::MAX_GUESTS)?;
+    check_limit("input files", job.inputs.len(), MAX_INPUTS)?;
     job.inputs.keys().chain([&job.label]).try_for_each(|name| check_plain(name))
 }

@@ -30,9 +30,9 @@ const HEARTBEAT_EVERY: Duration = Duration::from_secs(2);
 const TIME_TO_LEAVE: Duration = Duration::from_secs(2);
 /// A worker whose runs keep crashing may be at fault, and must not work through the whole queue.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
-const MOST_DOUBLINGS: u32 = 8;
+const MAX_DOUBLINGS: u32 = 8;
 /// Enough to begin a run. What one will need in all is not known.
-const LEAST_ROOM_BYTES: u64 = 16 << 20;
+const MIN_ROOM_BYTES: u64 = 16 << 20;
 const CHECK_DISK_EVERY: Duration = Duration::from_millis(500);
 /// It holds the whole team's inputs, usually in a folder that all users share.
 const SCRATCH_MODE: u32 = 0o700;
@@ -145,7 +145,7 @@ impl Worker {
             let room = self.room.clone().acquire_owned().await.expect("it is never closed");
             let mut cores = self.cores.clone().acquire_owned().await.expect("it is never closed");
             if let Some(doublings) = self.crashes_in_a_row.load(Relaxed).checked_sub(1) {
-                sleep(FIRST_PAUSE * (1 << doublings.min(MOST_DOUBLINGS))).await;
+                sleep(FIRST_PAUSE * (1 << doublings.min(MAX_DOUBLINGS))).await;
             }
             self.wait_for_disk().await;
             let assignment = self.client.on_any_server(|link| async move {
@@ -195,7 +195,7 @@ impl Worker {
         DirBuilder::new().recursive(true).mode(SCRATCH_MODE).create(dir).at(dir)?;
         let disk = rustix::fs::statvfs(dir).at(dir)?;
         // Some file systems do not say how large they are.
-        if disk.f_blocks > 0 && disk.f_bavail * disk.f_frsize < LEAST_ROOM_BYTES {
+        if disk.f_blocks > 0 && disk.f_bavail * disk.f_frsize < MIN_ROOM_BYTES {
             let problem = format!("the disk is full under {}", dir.display());
             return Err(Kind::DiskFull.because(problem));
         }

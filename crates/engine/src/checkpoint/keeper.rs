@@ -16,7 +16,7 @@ use crate::origin::Snapshot;
 use crate::stop::Stop;
 
 /// The run waits for the store only once this many pieces of the log are waiting for it.
-const MOST_TASKS: usize = 8;
+const MAX_TASKS: usize = 8;
 /// Entries of the log are encoded side by side.
 const RECORDS_PER_ENTRY: usize = 1 << 12;
 /// A run goes on for this many times as long as it last stood still.
@@ -52,7 +52,7 @@ impl Keeper {
         checkpoints: Checkpoints<'scope>,
         last: Option<Checkpoint>,
     ) -> Self {
-        let ((tasks, to_do), (done, next_due)) = (sync_channel(MOST_TASKS), channel());
+        let ((tasks, to_do), (done, next_due)) = (sync_channel(MAX_TASKS), channel());
         let (log, earlier_wall_time) = match &last {
             Some(last) => (last.manifest.log.clone(), last.manifest.wall_time),
             None => Default::default(),

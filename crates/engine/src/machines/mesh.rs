@@ -16,7 +16,7 @@ use crate::wire;
 
 const PULSE_EVERY: Duration = Duration::from_millis(500);
 /// A peer waits for an answer after three messages at most.
-const MOST_UNREAD: usize = 4;
+const MAX_UNREAD: usize = 4;
 
 /// The way to one other machine. Reads and writes must fail after [`Link::LONGEST_SILENCE`].
 pub struct Link {
@@ -52,7 +52,7 @@ impl Mesh {
     /// For machine number `part`, given its links in order of the others' numbers. Number 0 leads.
     pub fn new(part: usize, links: Vec<Link>) -> io::Result<Self> {
         let peers = links.into_iter().map(|Link { name, incoming, outgoing }| {
-            let (messages, received) = sync_channel(MOST_UNREAD);
+            let (messages, received) = sync_channel(MAX_UNREAD);
             thread::Builder::new().spawn(move || listen(incoming, &messages))?;
             Ok(Peer { name, incoming: received, outgoing: Arc::new(Mutex::new(outgoing)) })
         });

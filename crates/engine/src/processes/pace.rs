@@ -13,7 +13,7 @@ const SOCKETS_PER_TRANSMISSION: usize = 32;
 
 /// The launcher hears nothing during a stride, and takes a long silence for a lost process. Over
 /// short cables, the way to the next stop can be a hundred thousand windows.
-const MOST_WINDOWS_IN_A_STRIDE: u64 = 256;
+const MAX_WINDOWS_IN_A_STRIDE: u64 = 256;
 
 pub(super) struct Pace {
     window: Duration,
@@ -55,7 +55,7 @@ impl Pace {
         let is_busy = self.recent_transmissions as f64 >= enough;
         match *self.route.get_or_insert(if is_busy { Route::Links } else { Route::Tree }) {
             Route::Links if until <= self.may_stride_until => {
-                let until = until.min(from + self.window * MOST_WINDOWS_IN_A_STRIDE);
+                let until = until.min(from + self.window * MAX_WINDOWS_IN_A_STRIDE);
                 Order::Stride { from, until }
             }
             route => Order::Run { until: until.min(from + self.window), route },

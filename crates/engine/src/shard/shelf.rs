@@ -8,7 +8,7 @@ use fabric_model::units::Time;
 use super::sorter::Sorter;
 
 /// More arrivals than this are not looked at and put back, window after window.
-const MOST_LEFT_OVER: usize = 256;
+const MAX_LEFT_OVER: usize = 256;
 /// Those of them that are due within so many windows stay in the tray.
 const WINDOWS_AT_HAND: u64 = 16;
 
@@ -31,7 +31,7 @@ impl Shelf {
     ) -> (&'a mut [Option<Arrival>], Time) {
         let next_here = if self.0.is_empty() { Time::NEVER } else { self.put_back(tray, end) };
         let (due, next_in_tray) = sorter.take(tray, window);
-        if tray.len() > MOST_LEFT_OVER {
+        if tray.len() > MAX_LEFT_OVER {
             self.put_away(tray, end + (end - start) * WINDOWS_AT_HAND);
         }
         (due, next_in_tray.min(next_here))

@@ -11,7 +11,7 @@ const WORTH_COUNTING: usize = 96;
 /// A window is cut into at most so many buckets.
 const BUCKETS: usize = 4096;
 /// Insertion is given up if it takes more steps than this for each arrival.
-const MOST_STEPS: usize = 6;
+const MAX_STEPS: usize = 6;
 
 /// Room for sorting, shared by the nodes of a shard so that it stays in the cache.
 pub(super) struct Sorter {
@@ -105,7 +105,7 @@ fn finish_sorting(slots: &mut [Option<Arrival>]) {
             place -= 1;
         }
         steps += next - place;
-        if steps > slots.len() * MOST_STEPS {
+        if steps > slots.len() * MAX_STEPS {
             // Senders that start together do this.
             return slots.sort_unstable_by_key(order);
         }

@@ -15,7 +15,7 @@ use crate::partition::Partition;
 
 /// Enough for most windows. More would only push other things out of the cache.
 const ROOM_PER_LINK: usize = 16;
-const LEAST_ROOM: usize = 64;
+const MIN_ROOM: usize = 64;
 
 type Clocks = [CachePadded<AtomicCell<Time>>; BANDS.len()];
 
@@ -49,7 +49,7 @@ impl Post {
         };
         let mut posts: Vec<_> = (0..parts).map(post).collect();
         for (to, links) in links.iter().enumerate() {
-            let room = |from| if from == to { 1 } else { LEAST_ROOM + links[from] * ROOM_PER_LINK };
+            let room = |from| if from == to { 1 } else { MIN_ROOM + links[from] * ROOM_PER_LINK };
             let rings = rings(&Vec::from_iter((0..parts).map(room)));
             for (from, (writer, reader)) in rings.into_iter().enumerate() {
                 posts[from].outgoing.push(writer);

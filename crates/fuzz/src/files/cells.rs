@@ -21,7 +21,7 @@ pub const TARGET: Target = Target {
     words: Vec::new,
 };
 
-const MOST_EDITS: usize = 12;
+const MAX_EDITS: usize = 12;
 const WORDS: &str = "delivered failed unfinished overflow watchdog ttl host leaf core link_down \
     crash freeze deadlock storm bystander finished incomplete interrupted é";
 
@@ -31,7 +31,7 @@ type Edit = [u8; 5];
 fn run(input: &[u8]) {
     let dir = folder::good_folder();
     let run = Run::open(dir.path()).unwrap();
-    for &edit in input.as_chunks().0.iter().take(MOST_EDITS) {
+    for &edit in input.as_chunks().0.iter().take(MAX_EDITS) {
         match TABLES.get(usize::from(edit[0]) % (TABLES.len() + 3)) {
             Some(table) => edit_table(&run, table, edit),
             None if edit[1] < 240 => edit_summary(&run.dir.join("summary.json"), edit),

@@ -16,7 +16,7 @@ pub const TARGET: Target = Target {
     words: Vec::new,
 };
 
-const MOST_SETTINGS: usize = 12;
+const MAX_SETTINGS: usize = 12;
 
 pub struct Key {
     pub path: String,
@@ -72,7 +72,7 @@ fn run(input: &[u8]) {
         format!("{path}={}", values[usize::from(value) % values.len()])
     };
     let is_large = |set: &String| set.starts_with("topology.") && set.ends_with("=65535");
-    let sets = rest.as_chunks().0.iter().take(MOST_SETTINGS).map(assign);
+    let sets = rest.as_chunks().0.iter().take(MAX_SETTINGS).map(assign);
 
     // Keeping those that are accepted lets the extremes pile up.
     let mut request = Request { schemes: vec![scheme.into()], ..trial::request("busy.toml") };

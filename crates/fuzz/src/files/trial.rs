@@ -85,7 +85,7 @@ pub fn report(it: &Comparison) {
 
 /// Whether it honestly has little to do before its first chance to stop, at 100 µs.
 fn is_small(experiment: &Experiment) -> bool {
-    const MOST_PACKETS: f64 = 100_000.0;
+    const MAX_PACKETS: f64 = 100_000.0;
     let fabric = &experiment.fabric;
     let sizes = &fabric.settings.packet;
     let carried = fabric.topology.cables().map(|it| it.rate.bytes_in(Duration::from_micros(100)));
@@ -95,5 +95,5 @@ fn is_small(experiment: &Experiment) -> bool {
         && fabric.topology.node_count() <= 100
         && experiment.planned_messages() <= 20_000
         && fabric.faults.len() <= 1000
-        && packets.min(offered * 10.0) <= MOST_PACKETS
+        && packets.min(offered * 10.0) <= MAX_PACKETS
 }

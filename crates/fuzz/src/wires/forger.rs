@@ -5,7 +5,7 @@
 
 /// A change takes so many bytes of the input.
 const EDIT_BYTES: usize = 12;
-const MOST_EDITS: usize = 16;
+const MAX_EDITS: usize = 16;
 
 /// Changes the messages that go one way on one link, or the pieces of one file.
 #[derive(Clone, Default)]
@@ -29,7 +29,7 @@ struct Edit {
 pub fn forgers(input: &[u8], lanes: usize) -> (usize, Vec<Forger>) {
     let (&choice, edits) = input.split_first().unwrap_or((&0, &[]));
     let mut forgers = vec![Forger::default(); lanes];
-    for edit in edits.as_chunks().0.iter().take(MOST_EDITS).map(Edit::read) {
+    for edit in edits.as_chunks().0.iter().take(MAX_EDITS).map(Edit::read) {
         forgers[edit.lane % lanes].edits.push(edit);
     }
     (choice.into(), forgers)

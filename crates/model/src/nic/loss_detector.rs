@@ -14,7 +14,7 @@ use crate::units::{Duration, Time};
 /// Each round trip leaves this much of the reordering seen, so that one bad moment soon wears off.
 const FADING: f64 = 7.0 / 8.0;
 /// By then the retransmission timeout has long taken over.
-const MOST_DOUBLINGS: u32 = 16;
+const MAX_DOUBLINGS: u32 = 16;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct LossDetector {
@@ -97,7 +97,7 @@ impl LossDetector {
             return Time::NEVER;
         };
         let silence = self.newest_rtt.max(fabric.base_rtt) * 2 + window;
-        self.active_at + silence * (1 << self.unanswered_probes.min(MOST_DOUBLINGS))
+        self.active_at + silence * (1 << self.unanswered_probes.min(MAX_DOUBLINGS))
     }
 
     /// How far a packet may fall behind a later one. A pause can hold one path for any time, so

@@ -107,7 +107,7 @@ pub struct Topology {
 
 impl Topology {
     /// The most ports that a node may have.
-    pub const MOST_PORTS: usize = 32_768;
+    pub const MAX_PORTS: usize = 32_768;
 
     /// Joins the nodes for which `is_switch` has an entry.
     ///
@@ -117,7 +117,7 @@ impl Topology {
         let mut ports = vec![Vec::new(); is_switch.len()];
         for &Link { a, b, cable } in links {
             let [at_a, at_b] = [a, b].map(|end| ports[end.index()].len());
-            assert!(a != b && at_a.max(at_b) < Self::MOST_PORTS, "link {a}-{b} cannot be made");
+            assert!(a != b && at_a.max(at_b) < Self::MAX_PORTS, "link {a}-{b} cannot be made");
             ports[a.index()].push(Attachment { peer: b, peer_port: PortId(at_b as u16), cable });
             ports[b.index()].push(Attachment { peer: a, peer_port: PortId(at_a as u16), cable });
         }

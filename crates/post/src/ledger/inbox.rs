@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Chain, Letter, MOST_COUNTED, StreamId};
+use super::{Chain, Letter, MAX_COUNTED, StreamId};
 use crate::limits::{self, INBOX_BYTES};
 
 /// How far a receiver has got in a stream.
@@ -56,7 +56,7 @@ impl Inbox {
 
     pub(super) fn is_sound(&self) -> bool {
         let letters = || self.letters.iter().map(|(_, letter)| letter);
-        self.acknowledged < MOST_COUNTED
+        self.acknowledged < MAX_COUNTED
             && letters().all(Letter::is_sound)
             && self.weight == letters().map(|it| limits::weight(&it.payload)).sum()
     }

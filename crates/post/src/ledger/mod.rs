@@ -23,7 +23,7 @@ const MARKS_PER_EPOCH: u64 = 1_000_000_000;
 const NOTE_BYTES: usize = 32;
 
 /// No office counts so far, and one that goes on from here does not overflow.
-const MOST_COUNTED: u64 = u64::MAX / 2;
+const MAX_COUNTED: u64 = u64::MAX / 2;
 
 /// The host at a stream's other end, and its priority.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,7 +53,7 @@ impl Letter {
     /// Whether a client could have sent it. Its key goes into a line of its receiver's protocol.
     pub fn is_sound(&self) -> bool {
         check_key(&self.key).is_ok()
-            && self.sequence < MOST_COUNTED
+            && self.sequence < MAX_COUNTED
             && self.payload.len() <= MESSAGE_BYTES
     }
 
@@ -82,7 +82,7 @@ impl Progress {
     }
 
     pub(crate) fn is_sound(&self) -> bool {
-        self.epoch < MOST_COUNTED / MARKS_PER_EPOCH && self.mark / MARKS_PER_EPOCH <= self.epoch
+        self.epoch < MAX_COUNTED / MARKS_PER_EPOCH && self.mark / MARKS_PER_EPOCH <= self.epoch
     }
 }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Chain, Letter, MOST_COUNTED, Receipt, StreamId};
+use super::{Chain, Letter, MAX_COUNTED, Receipt, StreamId};
 use crate::limits::{self, ENDED_KEYS, KEY_BYTES, OUTBOX_BYTES, STREAM_BYTES};
 use crate::protocol::Outcome;
 
@@ -44,7 +44,7 @@ impl Stream {
 
     fn is_sound(&self) -> bool {
         let letters = || self.pending.iter().map(|posted| &posted.letter);
-        (self.pending.len() as u64..MOST_COUNTED).contains(&self.next)
+        (self.pending.len() as u64..MAX_COUNTED).contains(&self.next)
             && letters().map(|it| it.sequence).eq(self.floor()..self.next)
             && letters().all(Letter::is_sound)
             && self.weight == letters().map(|it| limits::weight(&it.payload)).sum()
@@ -121,7 +121,7 @@ impl Outbox {
         let pending = streams().flat_map(|it| &it.pending).map(|posted| &posted.letter.key);
         let mut keys = Vec::from_iter(pending.chain(&self.ended_keys));
         keys.sort_unstable();
-        self.posted < MOST_COUNTED
+        self.posted < MAX_COUNTED
             && streams().all(Stream::is_sound)
             && self.pending_weight == streams().map(|it| it.weight).sum()
             && keys.into_iter().eq(self.stubs.keys())

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use super::scene::{End, Lane, Span};
 
 /// Each thread takes some of the switches, but reads all the rows, so more would gain little.
-const THREADS_MAX: u32 = 8;
+const MAX_THREADS: u32 = 8;
 
 pub(super) struct Depths<'a> {
     samples: FxHashMap<Lane, Vec<Sample>>,
@@ -24,7 +24,7 @@ struct Sample {
 
 impl<'a> Depths<'a> {
     pub fn of(rows: &'a Table<QueueRow>, interval_ns: u64) -> Self {
-        let shares = THREADS_MAX.min(rayon::current_num_threads() as u32);
+        let shares = MAX_THREADS.min(rayon::current_num_threads() as u32);
         let of_share = |share| rows.iter().filter(move |row| row.node % shares == share);
         let shares = || (0..shares).into_par_iter().map(of_share);
         let (samples, deepest) = rayon::join(

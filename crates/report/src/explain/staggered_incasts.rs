@@ -12,7 +12,7 @@ use itertools::Itertools;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::scene::Span;
-use crate::measure::INCAST_SOURCES_MIN;
+use crate::measure::MIN_INCAST_SOURCES;
 
 /// About one round trip. Senders that start within it have had no feedback about each other.
 const WINDOW_NS: u64 = 10_000;
@@ -40,7 +40,7 @@ impl StaggeredIncasts {
         for port in &records.ports {
             let in_window = port.rate_bps as f64 / 8e9 * WINDOW_NS as f64;
             *min_bytes.entry(port.node).or_default() +=
-                (2.0 * in_window) as u64 / INCAST_SOURCES_MIN as u64;
+                (2.0 * in_window) as u64 / MIN_INCAST_SOURCES as u64;
         }
         let mut all = Self { min_bytes, by_receiver: FxHashMap::default() };
         let mut large = records.messages.pile();
@@ -94,7 +94,7 @@ fn bursts(messages: impl Iterator<Item = (u64, u64)>) -> Vec<StaggeredIncast> {
                 counts.remove(&old);
             }
         }
-        if counts.len() < INCAST_SOURCES_MIN {
+        if counts.len() < MIN_INCAST_SOURCES {
             continue;
         }
         let first_ns = window[0].0;

@@ -11,7 +11,7 @@ use crate::Samples;
 use crate::units::Fairness;
 
 /// The fewest different senders that make an incast out of messages that no read ties together.
-pub const INCAST_SOURCES_MIN: usize = 8;
+pub const MIN_INCAST_SOURCES: usize = 8;
 
 /// The sums from which Jain's index of some throughputs follows.
 #[derive(Clone, Copy, Default)]
@@ -43,7 +43,7 @@ pub fn throughput(message: &MessageRow) -> f64 {
 
 /// The most counters that [`for_each_listed_incast`] takes. With fewer than messages it only sifts
 /// less well.
-const COUNTERS_MAX: usize = 1 << 22;
+const MAX_COUNTERS: usize = 1 << 22;
 
 /// An incast that the load does not declare: messages that start together, for one host.
 pub struct ListedIncast {
@@ -70,7 +70,7 @@ pub fn for_each_listed_incast(
     mut visit: impl FnMut(ListedIncast),
 ) -> Result<(), Error> {
     // Most messages start alone. Counting them by a hash rules those out, for a byte each.
-    let counters = messages.len().min(COUNTERS_MAX).next_power_of_two();
+    let counters = messages.len().min(MAX_COUNTERS).next_power_of_two();
     let counter_of = |message: &MessageRow| {
         let start_ns = message.start_ns.filter(|_| is_loose(message))?;
         Some((FxBuildHasher.hash_one((message.dst, start_ns)) as usize % counters, start_ns))
@@ -84,7 +84,7 @@ pub fn for_each_listed_incast(
     let mut place = 0;
     messages.for_each(|message @ &MessageRow { dst, src, .. }| {
         if let Some((counter, start_ns)) = counter_of(message)
-            && usize::from(counts[counter]) >= INCAST_SOURCES_MIN
+            && usize::from(counts[counter]) >= MIN_INCAST_SOURCES
         {
             place += 1;
             let bits = throughput(message).to_bits();
@@ -99,7 +99,7 @@ pub fn for_each_listed_incast(
             sources += usize::from(last_src.replace(src) != Some(src));
             shares.add(f64::from_bits(bits));
         }
-        if sources >= INCAST_SOURCES_MIN {
+        if sources >= MIN_INCAST_SOURCES {
             visit(ListedIncast { receiver: dst as u32, start_ns, senders: sources as u64, shares });
         }
     }

@@ -74,10 +74,10 @@ pub struct Operations<'a> {
 impl<'a> Operations<'a> {
     /// Refuses a summary that would have it make room for far more than there are `messages`.
     pub fn of(summary: &'a Summary, messages: &LongTable<MessageRow>) -> Result<Self, Error> {
-        const MOST_WITHOUT_MESSAGES: u64 = 1 << 20;
+        const MAX_WITHOUT_MESSAGES: u64 = 1 << 20;
         let loads = Loads::of(summary);
         let count = loads.0.iter().map(|it| it.operations).fold(0, u64::saturating_add);
-        if count.saturating_sub(messages.len() as u64) > MOST_WITHOUT_MESSAGES {
+        if count.saturating_sub(messages.len() as u64) > MAX_WITHOUT_MESSAGES {
             let problem = format!("it has too few rows for {count} reads and iterations");
             return Err(messages.at_odds(problem));
         }

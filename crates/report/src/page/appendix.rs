@@ -14,13 +14,13 @@ use crate::render::scorecard::Scorecard;
 use crate::{Column, Comparison};
 
 /// More than this would not fit on paper.
-const COLUMNS_MAX: usize = 6;
+const MAX_COLUMNS: usize = 6;
 
 pub fn figures(comparison: &Comparison) -> Option<Section> {
     let scorecard = Scorecard::of(comparison);
     let count = scorecard.headings.len();
     let content = html! {
-        @for shown in (0..count).step_by(COLUMNS_MAX).map(|it| it..count.min(it + COLUMNS_MAX)) {
+        @for shown in (0..count).step_by(MAX_COLUMNS).map(|it| it..count.min(it + MAX_COLUMNS)) {
             div.scrolls { table {
                 thead { tr { td {} @for place in shown.clone() {
                     th scope="col" {

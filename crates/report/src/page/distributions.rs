@@ -6,7 +6,7 @@ use crate::measure::{Collective, Traffic};
 use crate::timeline::rounded;
 use crate::{Figure, Samples};
 
-const STEPS_MAX: usize = 300;
+const MAX_STEPS: usize = 300;
 /// The slowest reads decide a verdict, so each of them keeps a step of its own.
 const TAIL_STEPS: usize = 100;
 
@@ -70,7 +70,7 @@ impl Reads {
     fn of(traffic: &Traffic) -> Self {
         let count = traffic.read_time.iter().len();
         let finished = count - traffic.read_time.infinite_count();
-        let stride = finished.div_ceil(STEPS_MAX).max(1);
+        let stride = finished.div_ceil(MAX_STEPS).max(1);
         let ranked = traffic.read_time.iter().take(finished).enumerate();
         let kept = ranked.filter(|(rank, _)| rank % stride == 0 || rank + TAIL_STEPS >= finished);
         Self { count, steps: kept.map(|(rank, time)| (rounded(time.0), rank + 1)).collect() }

@@ -22,7 +22,7 @@ const HEADLINES: [Metric; 5] = [
     Metric::PausedShare,
 ];
 
-const COLUMNS_MAX: usize = 4;
+const MAX_COLUMNS: usize = 4;
 
 /// A scheme's place among the columns, which gives its colour; its figures; and its standing.
 type Entry<'a> = (usize, &'a Column, &'a Standing);
@@ -112,8 +112,8 @@ fn groups(verdict: &Verdict, entries: &[Entry]) -> Vec<Group> {
 fn scorecard(verdict: &Verdict, entries: &[Entry]) -> Markup {
     let groups = groups(verdict, entries);
     let in_columns = html! {
-        @for first in (0..entries.len()).step_by(COLUMNS_MAX) {
-            (columns(&groups, entries, first..entries.len().min(first + COLUMNS_MAX)))
+        @for first in (0..entries.len()).step_by(MAX_COLUMNS) {
+            (columns(&groups, entries, first..entries.len().min(first + MAX_COLUMNS)))
         }
         @if entries.iter().any(|(.., standing)| !standing.gaps.is_empty()) {
             p.caption {
@@ -126,7 +126,7 @@ fn scorecard(verdict: &Verdict, entries: &[Entry]) -> Markup {
         }
     };
     html! {
-        @if entries.len() <= COLUMNS_MAX {
+        @if entries.len() <= MAX_COLUMNS {
             (in_columns)
         } @else {
             (rows(&groups, entries))

@@ -13,7 +13,7 @@ use crate::timeline::Timeline;
 use crate::units::{Bytes, Nanos};
 
 /// With more schemes than this, a plot of them all needs the whole width.
-const SCHEMES_IN_HALF_MAX: usize = 6;
+const MAX_SCHEMES_IN_HALF: usize = 6;
 
 fn any_timeline(comparison: &Comparison, test: impl Fn(&Timeline) -> bool) -> bool {
     comparison.columns.iter().filter_map(|column| column.featured()).any(|(_, it)| test(it))
@@ -39,7 +39,7 @@ fn plot(heading: &str, id: &str, caption: &str) -> Markup {
 pub fn speed(comparison: &Comparison) -> Option<Section> {
     let any = |test: fn(&Traffic) -> bool| comparison.columns.iter().any(|it| test(&it.traffic));
     let content = html! {
-        div class=(if comparison.columns.len() > SCHEMES_IN_HALF_MAX { "crowded" } else { "panels" }) {
+        div class=(if comparison.columns.len() > MAX_SCHEMES_IN_HALF { "crowded" } else { "panels" }) {
             @if any(|traffic| traffic.read_time.max().is_some()) {
                 (plot("Read times", "read-times",
                     "Whole reads of all seeds, from their start until the last server's answer has \

@@ -11,7 +11,7 @@ use crate::render::why_incomplete;
 use crate::{Column, Comparison, Unit, show};
 
 /// With more schemes than this, even each one's worst episode starts folded away.
-const SCHEMES_UNFOLDED_MAX: usize = 4;
+const MAX_SCHEMES_UNFOLDED: usize = 4;
 
 pub fn section(comparison: &Comparison) -> Option<Section> {
     let content = html! {
@@ -26,7 +26,7 @@ pub fn section(comparison: &Comparison) -> Option<Section> {
             @if !standing.why.is_empty() { ul { @for reason in &standing.why { li { (prose(reason)) } } } }
             p { (answer(column)) }
             (troubles(column))
-            (explanation(place, column, &standing.why, comparison.columns.len() <= SCHEMES_UNFOLDED_MAX))
+            (explanation(place, column, &standing.why, comparison.columns.len() <= MAX_SCHEMES_UNFOLDED))
         }
     };
     Some(Section { link: "Why", heading: "Why", content })

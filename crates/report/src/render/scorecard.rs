@@ -13,7 +13,7 @@ use crate::units::{Bytes, Moment, Nanos};
 use crate::{Column, Comparison, Metric, show};
 
 /// A flow file may have a tag for every message, so only the tags with the most bytes get a row.
-const TAGS_SHOWN_MAX: usize = 6;
+const MAX_TAGS_SHOWN: usize = 6;
 const DIGEST_CHARS_SHOWN: usize = 12;
 const NO_FIGURE: &str = "-";
 
@@ -188,12 +188,12 @@ fn messages(section: &mut Section) {
     };
     let mut tags = Vec::from_iter(section.keys(|column| &column.traffic.throughput));
     tags.sort_by_cached_key(|tag| std::cmp::Reverse(offered(tag) as u64));
-    for &tag in tags.iter().take(TAGS_SHOWN_MAX) {
+    for &tag in tags.iter().take(MAX_TAGS_SHOWN) {
         let name = if tag.is_empty() { "untagged" } else { tag };
         section
             .row(format!("Throughput of {name}"), |c| Some(c.traffic.throughput.get(tag)?.rate()));
     }
-    let hidden = tags.len().saturating_sub(TAGS_SHOWN_MAX) as u64;
+    let hidden = tags.len().saturating_sub(MAX_TAGS_SHOWN) as u64;
     section.row(format!("Throughput of {}", counted(hidden, "more tag")), |_| {
         (hidden > 0).then_some("not shown")
     });

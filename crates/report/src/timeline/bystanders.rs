@@ -9,7 +9,7 @@ use crate::samples::Sampler;
 
 const TAGS_SHOWN: usize = 3;
 /// More messages than this are summed up in stretches.
-const MARKS_MAX: usize = 300;
+const MAX_MARKS: usize = 300;
 const STRETCHES: usize = 60;
 
 #[derive(Clone, Debug, Serialize)]
@@ -71,7 +71,7 @@ pub fn of(summary: &Summary, records: &Records) -> Result<Vec<Bystanders>, Error
 impl Bystanders {
     fn of(tag: &str, started: &Sorted<3>) -> Self {
         let per_stretch =
-            if started.len() > MARKS_MAX { started.len().div_ceil(STRETCHES) } else { 1 };
+            if started.len() > MAX_MARKS { started.len().div_ceil(STRETCHES) } else { 1 };
         let marks = || started.iter().map(Mark::from_words);
         let mut left = marks();
         let stretches = std::iter::from_fn(|| stretch(left.by_ref().take(per_stretch)));
@@ -81,7 +81,7 @@ impl Bystanders {
             tag: tag.to_owned(),
             per_stretch,
             stretches: stretches.collect(),
-            undelivered: Series::keeping_peaks(undelivered, MARKS_MAX),
+            undelivered: Series::keeping_peaks(undelivered, MAX_MARKS),
             undelivered_count: undelivered().count(),
         }
     }

@@ -14,7 +14,7 @@ use super::map::Map;
 const EVEN_FRAMES: u64 = 50;
 /// Pauses climb a tier in microseconds, so each step from tier to tier gets frames of its own.
 const FRAMES_PER_STEP: usize = 8;
-const FRAMES_MIN: usize = 16;
+const MIN_FRAMES: usize = 16;
 /// Shares are written as one digit, and rounded up so that the briefest pause shows.
 const TOP_LEVEL: u64 = 9;
 
@@ -48,7 +48,7 @@ impl Film {
     ) -> Result<Self, Error> {
         let pauses = records.pauses.by_queue()?;
         let (links, spans) = survey(&pauses, records, map);
-        let frames_max = (bytes_max / links.len().max(1)).max(FRAMES_MIN);
+        let frames_max = (bytes_max / links.len().max(1)).max(MIN_FRAMES);
         let shown_ns = start_ns..summary.fabric_time_ns;
         let cuts = Cuts::choose(shown_ns, &links, &spans, map, incidents, frames_max);
         let of_switches =

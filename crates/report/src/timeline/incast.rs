@@ -12,8 +12,8 @@ use crate::measure::Shares;
 use crate::units::GigabitsPerSecond;
 
 /// In a window too short for each sender to get this many packets through, rates would be noise.
-const PACKETS_PER_SENDER_MIN: f64 = 4.0;
-const WINDOWS_MAX: usize = 240;
+const MIN_PACKETS_PER_SENDER: f64 = 4.0;
+const MAX_WINDOWS: usize = 240;
 const SENDERS_SHOWN: usize = 8;
 
 #[derive(Clone, Debug, Serialize)]
@@ -108,7 +108,7 @@ fn edges(summary: &Summary, records: &Records) -> Result<Vec<u64>, Error> {
     let distinct = || readings.iter().dedup().map(|[at_ns]| at_ns);
     Ok([0]
         .into_iter()
-        .chain(distinct().step_by(distinct().count().div_ceil(WINDOWS_MAX)))
+        .chain(distinct().step_by(distinct().count().div_ceil(MAX_WINDOWS)))
         .collect())
 }
 
@@ -149,7 +149,7 @@ fn cuts(edges: &[u64], busy: &Busy, packet_ns: f64) -> Vec<u64> {
     let mut from_ns = 0;
     for &at_ns in edges {
         let senders = busy_throughout(busy, from_ns, from_ns).count() as f64;
-        if (at_ns - from_ns) as f64 > PACKETS_PER_SENDER_MIN * senders * packet_ns {
+        if (at_ns - from_ns) as f64 > MIN_PACKETS_PER_SENDER * senders * packet_ns {
             from_ns = at_ns;
             cuts.push(at_ns);
         }

@@ -7,7 +7,7 @@ use super::map::Map;
 use crate::units::Moment;
 
 /// Of faults, and again of watchdogs' reports, only the first are drawn.
-const SHOWN_MAX: usize = 24;
+const MAX_SHOWN: usize = 24;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Incident {
@@ -31,12 +31,12 @@ enum Kind {
 pub fn of(summary: &Summary, records: &Records, map: &Map) -> Result<Vec<Incident>, Error> {
     let end_ns = summary.fabric_time_ns;
     let begun = records.faults.iter().filter(|fault| fault.from_ns < end_ns);
-    let faults = begun.map(|row| fault(row, end_ns, map)).take(SHOWN_MAX);
+    let faults = begun.map(|row| fault(row, end_ns, map)).take(MAX_SHOWN);
     let mut rows = Vec::from_iter(records.watchdog.iter().filter(|row| row.incident.is_finding()));
     rows.sort_by_key(|row| row.report);
     let reports = rows.chunk_by(|a, b| a.report == b.report).map(|ports| report(ports, map));
     let frozen = last_deadlock(summary, records, map)?;
-    let mut incidents = Vec::from_iter(faults.chain(reports.take(SHOWN_MAX)).chain(frozen));
+    let mut incidents = Vec::from_iter(faults.chain(reports.take(MAX_SHOWN)).chain(frozen));
     incidents.sort_by_key(|incident| incident.from_ns);
     Ok(incidents)
 }

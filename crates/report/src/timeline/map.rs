@@ -6,8 +6,8 @@ use fabric_records::{Records, Tier};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
-const SWITCH_PLACES_PER_TIER_MAX: usize = 64;
-const HOST_PLACES_MAX: usize = 2_048;
+const MAX_SWITCH_PLACES_PER_TIER: usize = 64;
+const MAX_HOST_PLACES: usize = 2_048;
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Map {
@@ -33,13 +33,13 @@ impl Map {
         records.nodes.iter().for_each(|row| tiers.entry(row.tier).or_default().push(row.node));
         let hosts = tiers.remove(&Tier::Host).unwrap_or_default();
         for (tier, switches) in tiers {
-            let per_place = switches.len().div_ceil(SWITCH_PLACES_PER_TIER_MAX);
+            let per_place = switches.len().div_ceil(MAX_SWITCH_PLACES_PER_TIER);
             map.add(tier, switches, per_place, None);
         }
         let ends = |(&(node, _), &peer)| Some((map.place(node)?, map.place(peer)?));
         map.links = map.peer_of.iter().filter_map(ends).filter(|(a, b)| a < b).collect();
 
-        let per_place = hosts.len().div_ceil(HOST_PLACES_MAX);
+        let per_place = hosts.len().div_ceil(MAX_HOST_PLACES);
         let mut racks = BTreeMap::<_, Vec<u32>>::new();
         for host in hosts {
             let leaf = map.peer(host, 1).and_then(|leaf| map.place(leaf));

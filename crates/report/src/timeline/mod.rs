@@ -24,7 +24,7 @@ use queues::Queues;
 pub(crate) use series::{Series, rounded};
 
 /// What the films of all schemes may take of a page, which is to stay under 10 MB.
-const FILMS_BYTES_MAX: usize = 2_400_000;
+const MAX_FILMS_BYTES: usize = 2_400_000;
 
 #[derive(Clone, Debug, Serialize)]
 pub(crate) struct Timeline {
@@ -46,7 +46,7 @@ impl Timeline {
         let map = Map::of(records);
         let incidents = incidents::of(summary, records, &map)?;
         let (start_ns, end_ns) = (start_ns(summary, records, &incidents)?, summary.fabric_time_ns);
-        let bytes_max = FILMS_BYTES_MAX / schemes;
+        let bytes_max = MAX_FILMS_BYTES / schemes;
         let shoot = || Film::of(summary, records, &map, &incidents, start_ns, bytes_max);
         let queues = || Queues::of(summary, records, &map);
         let fabric = || rayon::join(|| pauses::by_tier(records, &map), queues);

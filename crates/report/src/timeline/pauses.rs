@@ -6,7 +6,7 @@ use itertools::Itertools;
 use super::Series;
 use super::map::Map;
 
-const POINTS_MAX: usize = 800;
+const MAX_POINTS: usize = 800;
 const BEGINS: u64 = 0;
 const ENDS: u64 = 1;
 
@@ -14,7 +14,7 @@ const ENDS: u64 = 1;
 pub fn by_tier(records: &Records, map: &Map) -> Result<Vec<(&'static str, Series)>, Error> {
     let mut tiers = Vec::new();
     for &tier in Tier::ALL {
-        let series = holding(records, |row| map.tier(row.node) == Some(tier), POINTS_MAX)?;
+        let series = holding(records, |row| map.tier(row.node) == Some(tier), MAX_POINTS)?;
         tiers.extend((series != Series::default()).then_some((tier.name(), series)));
     }
     Ok(tiers)

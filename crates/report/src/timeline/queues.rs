@@ -10,7 +10,7 @@ use super::map::Map;
 use super::{Series, pauses};
 
 const QUEUES_SHOWN: usize = 3;
-const POINTS_MAX: usize = 1_600;
+const MAX_POINTS: usize = 1_600;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Queues {
@@ -60,7 +60,7 @@ impl Queues {
             ecn_bytes: ecn.map(|(kmin, kmax)| [kmin as f64, kmax as f64]),
             limit_bytes: summary.queue_limit_bytes,
             floor_bytes: summary.queue_floor_bytes,
-            pausing: pauses::holding(records, is_by_deepest, POINTS_MAX / 2)?,
+            pausing: pauses::holding(records, is_by_deepest, MAX_POINTS / 2)?,
         })
     }
 }
@@ -79,5 +79,5 @@ fn depth(samples: Pile<2>, summary: &Summary) -> Series {
         let deepest = all.coalesce(|a, b| if a[0] == b[0] { Ok(b) } else { Err((a, b)) });
         deepest.map(|[at_ns, bytes]| (at_ns, bytes as f64))
     };
-    Series::keeping_peaks(points, POINTS_MAX)
+    Series::keeping_peaks(points, MAX_POINTS)
 }

@@ -275,11 +275,11 @@ fn sameness(verdict: &Verdict, trials: &[Trial]) -> Option<String> {
 
 /// "seed 3", "seeds 1, 2 and 5", or a count if there are many.
 fn name_seeds(seeds: impl Iterator<Item = u64>) -> Option<String> {
-    const MOST_NAMED: usize = 8;
+    const MAX_NAMED: usize = 8;
     let seeds: Vec<_> = seeds.collect();
     match seeds[..] {
         [only] => Some(format!("seed {only}")),
-        _ if seeds.len() > MOST_NAMED => Some(counted(seeds.len() as u64, "seed")),
+        _ if seeds.len() > MAX_NAMED => Some(counted(seeds.len() as u64, "seed")),
         _ => Some(format!("seeds {}", listed(seeds)?)),
     }
 }

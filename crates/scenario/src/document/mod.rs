@@ -57,8 +57,8 @@ impl Node {
     /// Parses a whole file.
     pub fn parse(source: &Arc<Source>) -> Result<Self, Error> {
         // Parsed TOML takes up to a hundred times the memory of its text.
-        const MOST_BYTES: usize = 16 << 20;
-        if source.text().len() > MOST_BYTES {
+        const MAX_BYTES: usize = 16 << 20;
+        if source.text().len() > MAX_BYTES {
             let remedy = "move messages to a flow file, and faults to a `fault_file`";
             return Err(Error::new("this is over 16 MiB of TOML", remedy).at(&source.place(0..0)));
         }

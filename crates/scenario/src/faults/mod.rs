@@ -23,7 +23,7 @@ pub(crate) const FAULT_KEYS: [&str; 3] = ["faults", "fault_file", "random_faults
 /// The most faults that one table may make.
 const MOST: u32 = 100_000;
 /// The most in a scenario, since every node looks through all of them.
-const MOST_IN_ALL: usize = 1_000_000;
+const MAX_IN_ALL: usize = 1_000_000;
 
 /// What goes wrong in a scenario.
 #[derive(Debug, Clone, Default, Serialize, Deserialize, JsonSchema)]
@@ -113,10 +113,10 @@ impl Faults {
 }
 
 fn require_few(faults: usize) -> Result<(), Error> {
-    if faults <= MOST_IN_ALL {
+    if faults <= MAX_IN_ALL {
         return Ok(());
     }
-    Err(Error::new(format!("by here there are over {MOST_IN_ALL} faults"), "use fewer"))
+    Err(Error::new(format!("by here there are over {MAX_IN_ALL} faults"), "use fewer"))
 }
 
 impl Kind {

@@ -8,7 +8,7 @@ use fabric_model::workload::{Flow, Message};
 
 use super::{FlowFile, Listing, priority, start};
 use crate::error::Error;
-use crate::source::{MOST_WORDS, Source, Word};
+use crate::source::{MAX_WORDS, Source, Word};
 
 const RECORD: &str = "<src> <dst> <priority> <port> <bytes> <start in seconds>";
 
@@ -28,7 +28,7 @@ pub(super) fn read(
     let (mut found, mut usual_length, mut fields) = (0, None, Vec::new());
     for line in lines.take(declared) {
         fields.clear();
-        fields.extend(line.words().take(MOST_WORDS));
+        fields.extend(line.words().take(MAX_WORDS));
         // A record cut off after its fifth field must not pass for one of conweave's.
         let usual_length = *usual_length.get_or_insert(fields.len().clamp(5, 6));
         line.read(|_| {

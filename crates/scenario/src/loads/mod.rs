@@ -35,7 +35,7 @@ pub(crate) const LOAD_KEYS: [&str; 4] = ["training", "reads", "background", "flo
 
 /// Of jobs and reads, each of which gets a row even if it is never sent. It is twice those of a ring
 /// all-reduce over 32,768 hosts.
-const MOST_MESSAGES: u64 = 1 << 32;
+const MAX_MESSAGES: u64 = 1 << 32;
 
 /// The loads that make their own messages.
 #[derive(Debug, Clone, Default, Serialize, Deserialize, JsonSchema)]
@@ -113,7 +113,7 @@ impl Draft<'_> {
         let (operations, ids_each) = load.operations().unwrap_or((1, load.hosts.len() as u64));
         let messages = operations.saturating_mul(ids_each);
         self.messages = self.messages.saturating_add(messages);
-        if self.messages > MOST_MESSAGES {
+        if self.messages > MAX_MESSAGES {
             let problem = format!("by here the run has up to {} messages", self.messages);
             return Err(Error::new(
                 problem,

@@ -19,7 +19,7 @@ use crate::keys::one;
 use crate::topology::reach;
 
 /// In all tables together. Every read is planned before the run starts.
-const MOST_READS: u64 = 10_000_000;
+const MAX_READS: u64 = 10_000_000;
 
 /// Storage reads, in each of which many servers answer one client at the same instant.
 #[derive(Debug, Clone, Serialize, Deserialize, JsonSchema)]
@@ -129,11 +129,7 @@ impl Reads {
     /// `total` counts its reads and those of earlier tables.
     fn check(&self, servers: usize, total: u64) -> Result<(), Invalid> {
         require_positive(self.count, "count")?;
-        require(
-            total <= MOST_READS,
-            "count",
-            &format!("at most {MOST_READS}, over all [[reads]]"),
-        )?;
+        require(total <= MAX_READS, "count", &format!("at most {MAX_READS}, over all [[reads]]"))?;
         let fits = self.fan_in.is_none_or(|fan_in| (1..=servers).contains(&(fan_in as usize)));
         require(fits, "fan_in", &format!("1 to {servers}, the number of servers"))?;
         require_positive(self.bytes, "bytes")?;

@@ -12,7 +12,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::document::Node;
 use crate::error::Error;
 use crate::inputs::Inputs;
-use crate::source::{MOST_WORDS, Place, Word};
+use crate::source::{MAX_WORDS, Place, Word};
 
 const FORMS: &str = "the path of a file, or points such as [[\"1kB\", 0], [\"1MB\", 100]]";
 
@@ -46,7 +46,7 @@ impl Distribution {
 }
 
 fn point(line: Word) -> Result<Point, Error> {
-    let [size, percent] = line.words().take(MOST_WORDS).collect::<Vec<_>>()[..] else {
+    let [size, percent] = line.words().take(MAX_WORDS).collect::<Vec<_>>()[..] else {
         let remedy = "write <bytes> <cumulative percent>";
         return Err(Error::not_a(line.text, "a point of a distribution", remedy).at(&line.place()));
     };

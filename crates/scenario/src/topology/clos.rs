@@ -185,9 +185,9 @@ fn check_spread(count: u32, key: &str, among: u32, what: &str) -> Result<(), Inv
 }
 
 fn check_ports(ports: u64, switch: &str, keys: &[&str]) -> Result<(), Invalid> {
-    if ports <= Topology::MOST_PORTS as u64 {
+    if ports <= Topology::MAX_PORTS as u64 {
         return Ok(());
     }
-    let remedy = format!("use more switches or fewer links, for at most {}", Topology::MOST_PORTS);
+    let remedy = format!("use more switches or fewer links, for at most {}", Topology::MAX_PORTS);
     Err(Invalid::new(keys, format!("{switch} would have {ports} ports"), remedy))
 }

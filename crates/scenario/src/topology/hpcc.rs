@@ -46,8 +46,8 @@ pub(super) fn read(source: &Arc<Source>, change: CableChange) -> Result<Topology
         link.cable = change.applied_to(link.cable);
         for end in [link.a, link.b] {
             ports[end.index()] += 1;
-            if ports[end.index()] > Topology::MOST_PORTS {
-                let remedy = format!("give it at most {} links", Topology::MOST_PORTS);
+            if ports[end.index()] > Topology::MAX_PORTS {
+                let remedy = format!("give it at most {} links", Topology::MAX_PORTS);
                 let error = Error::new(format!("node {end} has too many ports"), remedy);
                 return Err(error.at(&record[0].place()));
             }

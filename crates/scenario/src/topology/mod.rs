@@ -112,7 +112,7 @@ impl Shape {
 
 impl Star {
     fn build(&self) -> Result<Topology, Invalid> {
-        let (hosts, most) = (self.hosts as usize, Topology::MOST_PORTS);
+        let (hosts, most) = (self.hosts as usize, Topology::MAX_PORTS);
         let expected = format!("2 to {most}, the most ports that a switch may have");
         require((2..=most).contains(&hosts), "hosts", &expected)?;
         let cable = checked_cable(self.rate, self.delay, self.loss)?;

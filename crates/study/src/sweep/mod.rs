@@ -21,7 +21,7 @@ use crate::lanes::side_by_side;
 use crate::{Axis, Batch, Changes, Error, Job, Planner, Seeds, Values};
 
 /// More would not fit in memory, and is most likely a slip.
-const MOST_RUNS: usize = 1_000_000;
+const MAX_RUNS: usize = 1_000_000;
 
 /// What to vary, and how.
 #[derive(Debug, Clone)]
@@ -153,8 +153,8 @@ impl Plan {
 }
 
 fn require_few(runs: usize) -> Result<(), Error> {
-    if runs <= MOST_RUNS {
+    if runs <= MAX_RUNS {
         return Ok(());
     }
-    Err(Error::Refused(format!("that is over {MOST_RUNS} runs; use fewer values, or --samples")))
+    Err(Error::Refused(format!("that is over {MAX_RUNS} runs; use fewer values, or --samples")))
 }

@@ -12,7 +12,7 @@ const PARENTS: usize = 3;
 const CHANGED: f64 = 0.4;
 
 /// Draws can repeat each other or be invalid. After this many in a row, the space is used up.
-const MOST_DRAWS: usize = 200;
+const MAX_DRAWS: usize = 200;
 
 /// One scheme's search. It is the same on every machine, so a second go finds its runs done.
 pub(super) struct Search {
@@ -37,7 +37,7 @@ impl Search {
     /// A new candidate that `prepare` accepts, if one can be found. `reach` is how far along an axis
     /// it may lie from its parent.
     pub fn propose<T>(&mut self, reach: f64, prepare: impl Fn(Changes) -> Option<T>) -> Option<T> {
-        (0..MOST_DRAWS).find_map(|_| {
+        (0..MAX_DRAWS).find_map(|_| {
             let position = self.draw(reach);
             let changes = self.space.changes(&position);
             let is_new = self.candidates.iter().all(|it| self.space.changes(it) != changes);

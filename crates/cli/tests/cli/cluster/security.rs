@@ -7,8 +7,8 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use fabric_cluster::api::{
-    FindRun, FindSweep, Follow, GetStatus, Heartbeat, JobSpec, Join, ListRuns, MOST_REQUEST_BYTES,
-    MOST_TEXT_BYTES, Submit, WorkerStatus,
+    FindRun, FindSweep, Follow, GetStatus, Heartbeat, JobSpec, Join, ListRuns, MAX_REQUEST_BYTES,
+    MAX_TEXT_BYTES, Submit, WorkerStatus,
 };
 use fabric_cluster::{Client, ClusterFile, Hash, Kind, Remote, State};
 use fabric_study::BUILD;
@@ -109,7 +109,7 @@ fn hostile_requests_reach_no_file_and_other_builds_are_refused() {
     assert_eq!(refusal(JobSpec { inputs, ..job.clone() }), Kind::Invalid);
     assert_eq!(refusal(JobSpec { label: "/tmp".into(), ..job.clone() }), Kind::Invalid);
     assert_eq!(
-        refusal(JobSpec { scenario: "#".repeat(MOST_TEXT_BYTES + 1), ..job.clone() }),
+        refusal(JobSpec { scenario: "#".repeat(MAX_TEXT_BYTES + 1), ..job.clone() }),
         Kind::TooLarge
     );
     let varied = "x".repeat(3 << 20);
@@ -128,7 +128,7 @@ fn hostile_requests_reach_no_file_and_other_builds_are_refused() {
     };
     assert_eq!(status_of("GET /api/files/..%2F..%2F..%2Fserver-1.toml", ""), "400");
     assert_eq!(status_of(&format!("PUT /api/files/{}", Hash::of(b"promised")), "sent"), "424");
-    assert_eq!(status_of("POST /api/runs/list", &" ".repeat(MOST_REQUEST_BYTES + 1)), "413");
+    assert_eq!(status_of("POST /api/runs/list", &" ".repeat(MAX_REQUEST_BYTES + 1)), "413");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
 
-use fabric_cluster::api::{MOST_FILE_BYTES, MOST_REQUEST_BYTES};
+use fabric_cluster::api::{MAX_FILE_BYTES, MAX_REQUEST_BYTES};
 use fabric_cluster::{ClusterFile, Hash};
 
 use super::Finally;
@@ -82,10 +82,10 @@ fn a_caller_that_is_refused_half_way_is_told_why_but_a_stranger_is_not_heard_for
     for is_chunked in [false, true] {
         assert_eq!(friend.status_after("POST /api/runs/list", LARGE, is_chunked), "413");
         assert_eq!(friend.status_after("PUT /api/files/nonsense", LARGE, is_chunked), "400");
-        let bytes = MOST_REQUEST_BYTES as u64 - 100;
+        let bytes = MAX_REQUEST_BYTES as u64 - 100;
         assert_eq!(stranger.status_after(&upload(), bytes, is_chunked), "401");
     }
-    let too_large = format!("Content-Length: {}", MOST_FILE_BYTES + 1);
+    let too_large = format!("Content-Length: {}", MAX_FILE_BYTES + 1);
     assert_eq!(status(friend.begin(&upload(), &too_large)), "413");
 
     let mut endless = stranger.begin(&upload(), &too_large);

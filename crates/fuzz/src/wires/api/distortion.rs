@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 /// Its step, two bytes for its place, its kind, and a seed.
 type Edit = [u8; 8];
 
-const MOST_EDITS: usize = 256;
+const MAX_EDITS: usize = 256;
 const KINDS: u8 = 16;
 const STEPS: u8 = 64;
 
@@ -34,7 +34,7 @@ pub struct Distortions<'a> {
 impl<'a> Distortions<'a> {
     pub fn new(input: &'a [u8]) -> Self {
         let edits = input.as_chunks().0;
-        Self { edits: &edits[..edits.len().min(MOST_EDITS)], step: 0 }
+        Self { edits: &edits[..edits.len().min(MAX_EDITS)], step: 0 }
     }
 
     pub fn is_heads(&self) -> bool {

@@ -22,7 +22,7 @@ use crate::units::{Bytes, Duration, Time};
 use crate::workload::Due;
 
 /// A sender that keeps losing one packet waits up to 2 to this power round trips.
-const MOST_DOUBLINGS: u32 = 8;
+const MAX_DOUBLINGS: u32 = 8;
 
 /// What stays the same for all of a connection's packets.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -381,7 +381,7 @@ impl Connection {
         // Resending at once can meet a full queue at the same point of its cycle for ever. A
         // second loss of the same packet therefore waits a random time, doubling as Ethernet did.
         if self.setbacks > 0 {
-            let mut longest = cx.fabric.base_rtt * (1 << self.setbacks.min(MOST_DOUBLINGS));
+            let mut longest = cx.fabric.base_rtt * (1 << self.setbacks.min(MAX_DOUBLINGS));
             let oldest = self.stream.oldest();
             if oldest.is_some_and(|it| Parcel::ticket_of(it.message.id).is_some()) {
                 // Hundreds of round trips would be a minute of a live client's time.

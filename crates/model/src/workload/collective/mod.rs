@@ -24,11 +24,11 @@ use crate::units::{Bytes, Duration, Time};
 use pattern::{Channels, Pattern};
 
 /// As in NCCL.
-const MOST_CHANNELS: u8 = 64;
+const MAX_CHANNELS: u8 = 64;
 /// The most QPs that Meta used. With the other bounds, it keeps a count of transfers in its type.
-const MOST_STRIPES: u16 = 16;
+const MAX_STRIPES: u16 = 16;
 /// A tree's leaves post all their chunks at once, so their number must be bounded.
-const MOST_CHUNKS: u64 = 1 << 20;
+const MAX_CHUNKS: u64 = 1 << 20;
 
 /// A training job: the same collective, again and again, on two ranks or more.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -111,8 +111,8 @@ impl Collective {
         require_positive(self.iterations_per_size, "iterations")?;
         let iterations = self.sizes.len() as u64 * u64::from(self.iterations_per_size);
         require(iterations <= u32::MAX.into(), "iterations", "under 2^32 for all sizes together")?;
-        let channels = format!("from 1 to {MOST_CHANNELS}");
-        require((1..=MOST_CHANNELS).contains(&self.channels), "channels", &channels)?;
+        let channels = format!("from 1 to {MAX_CHANNELS}");
+        require((1..=MAX_CHANNELS).contains(&self.channels), "channels", &channels)?;
         let Self { operation, algorithm, .. } = *self;
         if !operation.algorithms().contains(&algorithm) {
             let names: Vec<_> = operation.algorithms().iter().map(|a| format!("\"{a}\"")).collect();
@@ -129,7 +129,7 @@ impl Collective {
                 format!("give each job {} ranks, or use another algorithm", 1 << ranks.ilog2()),
             )),
             Algorithm::Tree => {
-                let least = Bytes(self.largest().0.div_ceil(MOST_CHUNKS));
+                let least = Bytes(self.largest().0.div_ceil(MAX_CHUNKS));
                 require(self.chunk >= least, "chunk", &format!("at least {least}"))
             }
             _ => Ok(()),
@@ -181,7 +181,7 @@ impl Collective {
             }
             Algorithm::Direct => Box::new(direct::Direct { ranks }),
         };
-        let stripes = self.connections.min(MOST_STRIPES).into();
+        let stripes = self.connections.min(MAX_STRIPES).into();
         let pattern = Box::new(striped::Striped { whole: pattern, stripes });
         Channels { pattern, count: channels.into(), bytes }
     }

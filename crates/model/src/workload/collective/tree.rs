@@ -15,7 +15,7 @@ use crate::units::Bytes;
 
 const TREES: usize = 2;
 /// A parent in each tree, and two children in one.
-const MOST_EDGES: usize = 4;
+const MAX_EDGES: usize = 4;
 
 pub(super) struct DoubleTree {
     ranks: usize,
@@ -58,7 +58,7 @@ impl DoubleTree {
         }
     }
 
-    fn edges(&self, rank: usize) -> SmallVec<[Edge; MOST_EDGES]> {
+    fn edges(&self, rank: usize) -> SmallVec<[Edge; MAX_EDGES]> {
         let places = self.first_place()..self.first_place() + self.ranks;
         let mut edges = SmallVec::new();
         for tree in 0..TREES {
@@ -103,7 +103,7 @@ fn children(place: usize, end: usize) -> impl Iterator<Item = usize> {
 
 impl Pattern for DoubleTree {
     fn most_sends(&self) -> u32 {
-        MOST_EDGES as u32 * self.chunks
+        MAX_EDGES as u32 * self.chunks
     }
 
     fn sends(&self, rank: usize) -> u32 {

@@ -6,7 +6,7 @@ use fabric_model::units::{Bytes, Duration};
 
 use crate::error::Error;
 use crate::flows::fields::{self, truncated};
-use crate::source::{MOST_WORDS, Source, Word, whole};
+use crate::source::{MAX_WORDS, Source, Word, whole};
 
 /// What a receive writes for any source or tag.
 pub(super) const ANY: &str = "-1";
@@ -66,7 +66,7 @@ pub(super) fn statements(source: &Arc<Source>) -> impl Iterator<Item = Vec<Word<
             let (piece, after) = rest.split_at(length);
             rest = after;
             words.extend(is_word.then_some(piece));
-            if "\n{}".contains(first) && !words.is_empty() || words.len() == MOST_WORDS {
+            if "\n{}".contains(first) && !words.is_empty() || words.len() == MAX_WORDS {
                 break;
             }
         }

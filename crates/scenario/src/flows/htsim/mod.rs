@@ -14,7 +14,7 @@ use super::fields::{self, truncated};
 use super::ranks::Ranks;
 use super::{FlowFile, Listing, start};
 use crate::error::Error;
-use crate::source::{MOST_WORDS, Source, Word};
+use crate::source::{MAX_WORDS, Source, Word};
 use triggers::Triggers;
 
 const HEADER: [&str; 4] = ["Nodes", "Connections", "Triggers", "Failures"];
@@ -92,7 +92,7 @@ pub(super) fn read(
 
 impl<'a> Matrix<'a> {
     fn add(&mut self, line: Word<'a>) -> Result<(), Error> {
-        let words: Vec<_> = line.words().take(MOST_WORDS).collect();
+        let words: Vec<_> = line.words().take(MAX_WORDS).collect();
         let Some((first, rest)) = words.split_first() else { return Ok(()) };
         if let Some(ends) = first.split_once("->") {
             let values = fields::read(rest, ATTRIBUTES)?;
