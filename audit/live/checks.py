@@ -229,7 +229,7 @@ def _(history):
 
 @Check
 def never_ahead_of_the_clock(history):
-    """Fabric time is never ahead of the wall clock times the pace."""
+    """Simulated time is never ahead of the wall clock times the pace."""
     for row in history["healed"]:
         if row.fabric_time_ns > (row.at - history["began"][0].at) * row.pace_ns:
             yield str(row)

@@ -86,7 +86,7 @@ def check_record(fabric, history):
     summary = json.loads((fabric.record / "summary.json").read_text())
     rows = [it for it in fabric.table("messages") if it["tag"] == "client" and it["acked_ns"]]
     waits = [(int(it["acked_ns"]) - int(it["start_ns"])) / 1000 for it in rows]
-    print(f"wait in fabric time: {judge.percentiles(waits, 'us')}")
+    print(f"wait in simulated time: {judge.percentiles(waits, 'us')}")
     print(f"{len(fabric.table('faults'))} times a node saw a link go down")
     claims = {
         "`check` finds it incomplete and nothing worse": checked.returncode == EXIT_INCOMPLETE,

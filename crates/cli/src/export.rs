@@ -33,10 +33,10 @@ struct FileArgs {
     /// The file to write
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
-    /// Leave out all before this fabric time, such as 2ms
+    /// Leave out all before this simulated time, such as 2ms
     #[arg(long, value_name = "TIME")]
     from: Option<Duration>,
-    /// Leave out all from this fabric time on
+    /// Leave out all from this simulated time on
     #[arg(long, value_name = "TIME")]
     until: Option<Duration>,
     /// pcap: the port to capture, in both directions; a host's needs no number

@@ -60,7 +60,7 @@ struct UpArgs {
     /// Divide rates and buffers by K. Delays stay as they are
     #[arg(long, value_name = "K")]
     scale: Option<NonZeroU32>,
-    /// The most fabric time in a second, such as 100us (default: what the cores can afford)
+    /// The most simulated time in a second, such as 100us (default: what the cores can afford)
     #[arg(long, value_name = "TIME")]
     pace: Option<Duration>,
     /// A neighbour that is silent for this much wall time is gone (default: 2s, more if crowded)
@@ -164,7 +164,7 @@ fn status(nodes: &[NodeStatus], json: bool) -> Outcome {
     }
     let mut table = Table::new();
     let header =
-        ["node", "kind", "state", "pid", "link", "client", "neighbours", "fabric time", "error"];
+        ["node", "kind", "state", "pid", "link", "client", "neighbours", "simulated time", "error"];
     table.load_style(NOTHING).set_header(header);
     table.add_rows(nodes.iter().map(|node| {
         [

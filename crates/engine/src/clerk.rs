@@ -27,7 +27,7 @@ impl<'a> Clerk<'a> {
         Self { recorder, keeper, helpers, pile: Vec::new(), piled: 0 }
     }
 
-    /// Takes all the records of one stretch of fabric time.
+    /// Takes all the records of one stretch of simulated time.
     pub fn add(&mut self, pieces: Stretch) -> Result<(), Error> {
         self.piled += pieces.iter().map(Vec::len).sum::<usize>();
         self.pile.extend((!pieces.is_empty()).then_some(pieces));

@@ -1,4 +1,4 @@
-//! The fabric times at which all nodes stand still, and whether a run ends at one.
+//! The simulated times at which all nodes stand still, and whether a run ends at one.
 
 use fabric_model::pause_bound::SafeBound;
 use fabric_model::units::{Bytes, Duration, Time};

@@ -29,7 +29,7 @@ pub struct Options {
     pub request: Request,
     /// What to divide rates and buffers by.
     pub scale: Option<u32>,
-    /// The fabric time in a second.
+    /// The simulated time in a second.
     pub pace: Option<Duration>,
     /// How long a neighbour may say nothing.
     pub silence: Option<WallTime>,
@@ -122,7 +122,7 @@ impl Plan {
         let mut lines = vec![
             format!("{hosts} hosts and {switches} switches, {here} of them on this machine"),
             format!("scheme: {}", fabric.scheme.name()),
-            format!("pace: {} of fabric time a second", timing.pace),
+            format!("pace: {} of simulated time a second", timing.pace),
             format!("longest round trip: {:.2} s", seconds(fabric.base_rtt)),
             format!("a silent neighbour is gone after {:.1} s", timing.silence.as_secs_f64()),
         ];

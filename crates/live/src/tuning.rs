@@ -24,12 +24,12 @@ const TIMEOUTS: [(&str, WallTime, u64); 4] = [
     ("nic.give_up_after", WallTime::from_secs(120), 400),
 ];
 
-/// How fabric time stands to the wall clock.
+/// How simulated time stands to the wall clock.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Timing {
     /// Clocks move by this much at a time: as far as any node may be ahead of a neighbour.
     pub step: Duration,
-    /// The fabric time in a second.
+    /// The simulated time in a second.
     pub pace: Duration,
     /// A neighbour that says nothing for this long is gone.
     pub silence: WallTime,
@@ -56,7 +56,7 @@ impl Timing {
         }
     }
 
-    pub fn in_fabric_time(&self, wall: WallTime) -> Duration {
+    pub fn in_simulated_time(&self, wall: WallTime) -> Duration {
         self.pace.scaled(wall.as_secs_f64())
     }
 
@@ -69,7 +69,7 @@ impl Timing {
     pub fn timeouts(&self, fabric: &Fabric) -> Vec<String> {
         let base_rtt = fabric.base_rtt;
         let assign = |&(key, wall, round_trips): &(&str, _, _)| {
-            format!("{key}={}", rounded(self.in_fabric_time(wall).max(base_rtt * round_trips)))
+            format!("{key}={}", rounded(self.in_simulated_time(wall).max(base_rtt * round_trips)))
         };
         let mut assignments: Vec<_> = TIMEOUTS.iter().map(assign).collect();
         // A real NIC's timeout outlasts any queue. Ours is hundreds of times shorter, so that a loss

@@ -16,7 +16,7 @@ pub(crate) enum Control {
     /// The sender is forwarding, and pauses only when it must.
     Alive,
     /// Stands for the keepalives between switches that stop when one freezes. Simulating each of
-    /// them instead would leave no fabric time idle.
+    /// them instead would leave no simulated time idle.
     Silence,
     /// Goes round a cycle that a probe has found. The trail holds the ports still to be told.
     Cycle(Probe),

@@ -56,9 +56,9 @@ pub struct Config {
     pub leaf: Option<u32>,
     /// Tells this fabric's journals from another's.
     pub fabric_id: u128,
-    /// How long, in fabric time, a receipt may lag behind the transport's acknowledgement.
+    /// How long, in simulated time, a receipt may lag behind the transport's acknowledgement.
     pub resend_after_ns: u64,
-    /// How long, in fabric time, a message waits on a stream that gets nowhere before it fails.
+    /// How long, in simulated time, a message waits on a stream that gets nowhere before it fails.
     pub give_up_after_ns: u64,
     /// What a client must say to be served.
     pub token: Option<String>,

@@ -47,7 +47,7 @@ impl Office {
         self.journal.damage.as_ref()
     }
 
-    /// The latest fabric time in the journal.
+    /// The latest simulated time in the journal.
     pub fn latest_ns(&self) -> u64 {
         self.clerk.ledger().latest_ns
     }

@@ -38,17 +38,17 @@ pub struct Summary {
     pub seed: u64,
     /// The version of the program that made the run.
     pub version: String,
-    /// How much fabric time was simulated.
+    /// How much simulated time was simulated.
     pub fabric_time_ns: u64,
     /// How long that took.
     pub wall_seconds: f64,
-    /// When the last attempt had made its nodes, and fabric time began to pass.
+    /// When the last attempt had made its nodes, and simulated time began to pass.
     pub began_unix_seconds: Option<f64>,
     /// How the nodes were spread over processes and threads.
     pub placement: String,
     /// How many times the run was started.
     pub attempts: u32,
-    /// The fabric time of the checkpoint that the last attempt started from, if it did.
+    /// The simulated time of the checkpoint that the last attempt started from, if it did.
     pub resumed_from_ns: Option<u64>,
     /// What waits on what in an incomplete run, a line each.
     pub diagnosis: Vec<String>,

@@ -1,6 +1,6 @@
 //! Every table of a run folder. To add one, add it here and to `docs/records.md`.
 //!
-//! Times are whole nanoseconds of fabric time. Ports are numbered from 1.
+//! Times are whole nanoseconds of simulated time. Ports are numbered from 1.
 
 use std::sync::Arc;
 

@@ -82,7 +82,7 @@ fn warn_of_short_windows(args: &Args, first: &Planned<'_>) -> Result<(), Failure
     if window.as_nanos() < SHORT_WINDOW_NS && count != Some(NonZeroUsize::MIN) {
         mention(format_args!(
             "warning: a short cable or `dependencies.notice_delay` makes the processes wait for \
-             each other every {window} of fabric time, which is very slow; without --processes \
+             each other every {window} of simulated time, which is very slow; without --processes \
              the result is the same"
         ));
     }

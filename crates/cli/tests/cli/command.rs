@@ -151,7 +151,7 @@ fn a_gzipped_scenario_runs_and_a_truncated_one_does_not() {
 }
 
 #[test]
-fn days_of_idle_fabric_time_are_skipped() {
+fn days_of_idle_simulated_time_are_skipped() {
     let desk = Desk::with_scenario(INCAST);
     for (out, placement) in [("a", "--threads 2"), ("b", "--processes per-node")] {
         let sets = "--set reads.count=2 --set reads.every=500000s";

@@ -24,7 +24,7 @@ use digest::Digest;
 use messages::Messages;
 use totals::Totals;
 
-/// The records of one stretch of fabric time, in a piece from each shard that wrote any.
+/// The records of one stretch of simulated time, in a piece from each shard that wrote any.
 pub(crate) type Stretch = Vec<Vec<Record>>;
 
 /// A thread takes so many records at a time, which fit in its cache.

@@ -25,7 +25,7 @@ const BUSY: f64 = 0.45;
 /// and half its size next.
 const SPEED_OF_ONE: f64 = 2e7;
 
-/// What a team has done in some stretches of fabric time.
+/// What a team has done in some stretches of simulated time.
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Shift {
     pub stretches: u64,

@@ -69,7 +69,7 @@ impl Counter {
         })
     }
 
-    /// The latest fabric time in the journal.
+    /// The latest simulated time in the journal.
     pub fn latest_time(&self) -> Time {
         client_rows::time(self.office.latest_ns())
     }

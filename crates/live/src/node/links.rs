@@ -223,7 +223,7 @@ impl<'a> Links<'a> {
     }
 
     fn join(&mut self, place: usize, socket: Socket, at: Time, now: Time) {
-        let far_behind = at - self.plan.timing.in_fabric_time(LONGEST_CHASE);
+        let far_behind = at - self.plan.timing.in_simulated_time(LONGEST_CHASE);
         if now < far_behind {
             let laggards = self.neighbours.iter_mut().filter(|it| it.horizon() < far_behind);
             laggards.for_each(Neighbour::hang_up);

@@ -1,6 +1,6 @@
 //! One node's process: a single thread that polls its sockets and moves its clock.
 //!
-//! A node lives through a step of fabric time once the wall clock allows that (`pacer`) and every
+//! A node lives through a step of simulated time once the wall clock allows that (`pacer`) and every
 //! connected `neighbour` has promised that no more frames will arrive within it. So the model runs
 //! exactly as in a measuring run, whatever the machines and their network do. A neighbour that
 //! hangs up or falls silent is no longer waited for, and its cables are cut (`links`, `device`).

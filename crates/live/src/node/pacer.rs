@@ -1,6 +1,6 @@
-//! Keeps fabric time from running ahead of the scaled wall clock.
+//! Keeps simulated time from running ahead of the scaled wall clock.
 //!
-//! Machines share no clock. Each node earns fabric time at the pace, and may also hurry to any time
+//! Machines share no clock. Each node earns simulated time at the pace, and may also hurry to any time
 //! that some other node has reached, which that node had earned.
 
 use std::time::Duration as WallTime;
@@ -25,7 +25,7 @@ impl Pacer {
     /// Counts the wall time that has `passed` for a node whose clock says `now`.
     pub fn earn(&mut self, passed: WallTime, now: Time, frontier: Time) {
         let most = now + self.timing.step * STEPS_IN_HAND;
-        self.earned = (self.earned + self.timing.in_fabric_time(passed)).min(most).max(frontier);
+        self.earned = (self.earned + self.timing.in_simulated_time(passed)).min(most).max(frontier);
     }
 
     pub fn limit(&self) -> Time {

@@ -1,4 +1,4 @@
-//! Fabric time, in whole picoseconds: a byte takes 80 ps at 100 Gb/s.
+//! Simulated time, in whole picoseconds: a byte takes 80 ps at 100 Gb/s.
 
 use std::ops;
 
@@ -7,11 +7,11 @@ use serde::{Deserialize, Serialize};
 use super::checked::checked_arithmetic;
 use super::text::{Units, counted_in};
 
-/// An instant of fabric time, counted from the start of the run.
+/// An instant of simulated time, counted from the start of the run.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Time(u64);
 
-/// A span of fabric time.
+/// A span of simulated time.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Duration(u64);

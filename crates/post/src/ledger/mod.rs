@@ -129,7 +129,7 @@ pub struct Ledger {
     /// The mark at which a letter last entered the inbox.
     pub last_received_mark: u64,
     pub found_behind: Option<String>,
-    /// The latest fabric time in any entry.
+    /// The latest simulated time in any entry.
     pub latest_ns: u64,
     /// A note for each letter that has been received or has ended.
     history: Vec<Note>,

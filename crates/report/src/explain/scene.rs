@@ -31,7 +31,7 @@ pub struct Port {
     pub peer_tier: Tier,
 }
 
-/// A stretch of fabric time.
+/// A stretch of simulated time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Span {
     pub from_ns: u64,

@@ -266,7 +266,8 @@ fn losses(section: &mut Section) {
 }
 
 fn cost(section: &mut Section) {
-    section.row("Fabric time", |column| Some(Moment::from(column.total(|run| run.fabric_time_ns))));
+    section
+        .row("Simulated time", |column| Some(Moment::from(column.total(|run| run.fabric_time_ns))));
     section.total("Link transmissions", |run| run.link_transmissions);
     section.row("Wall time", |c| Some(Nanos::from(c.total(|run| (run.wall_seconds * 1e9) as u64))));
     section.row("Digest", |column| {

@@ -19,7 +19,7 @@ fn an_incast_completes_without_resending_what_was_never_lost() {
     };
     // The last senders' first packets join a queue that takes several timeouts to drain.
     let mut clients = Vec::from_iter(nics[..8].iter().map(send));
-    live.wait_for_fabric_time(live.node(0)["fabric_time_ns"].as_u64().unwrap() / 1000 + 100);
+    live.wait_for_simulated_time(live.node(0)["fabric_time_ns"].as_u64().unwrap() / 1000 + 100);
     clients.extend(nics[8..].iter().map(send));
     for mut client in clients {
         let reply = client.reply().unwrap();

@@ -88,7 +88,7 @@ impl Live {
         wait_for("its links", || (self.node(id)["neighbours_up"] == count).then_some(()));
     }
 
-    fn wait_for_fabric_time(&self, micros: u64) {
+    fn wait_for_simulated_time(&self, micros: u64) {
         let has_passed = |node: &Value| node["fabric_time_ns"].as_u64().unwrap() > micros * 1000;
         wait_for("time to pass", || self.nodes().iter().all(has_passed).then_some(()));
     }
@@ -193,7 +193,7 @@ fn every_scheme_carries_payloads_across_a_restart() {
 fn a_rack_that_comes_back_far_behind_leaps_to_the_fabrics_time() {
     let live = Live::up(TWO_RACKS, "");
     let clock = |id| live.node(id)["fabric_time_ns"].as_u64().unwrap();
-    live.wait_for_fabric_time(10);
+    live.wait_for_simulated_time(10);
     live.kill(5);
     wait_for("the others to run ahead", || (clock(0) > clock(2) + 1_200_000).then_some(()));
     // The leaf finds its hosts first, and starts from their time.
@@ -209,7 +209,7 @@ fn a_rack_that_comes_back_far_behind_leaps_to_the_fabrics_time() {
 fn the_scenarios_load_runs_exactly_as_in_a_measuring_run() {
     let load = "[[reads]]\nservers = 3\nclients = 1\nwithin = \"1us\"\nbytes = \"200kB\"\n";
     let live = Live::up(&format!("{TWO_RACKS}{load}"), "");
-    live.wait_for_fabric_time(150);
+    live.wait_for_simulated_time(150);
     live.down_and_check();
     live.desk.call("run scenario.toml --out out").exits(0);
     for table in ["messages", "pauses"] {
@@ -294,10 +294,10 @@ fn a_restarted_nic_neither_sends_nor_takes_the_scenarios_load_again() {
     let load = "[[background]]\nhosts = 4\nbytes = \"50kB\"\nload = 0.5\nduration = \"400us\"\n";
     let live = Live::up(&format!("{TWO_RACKS}{load}"), "");
     for (micros, victim) in [(50, 0), (100, 2), (150, 0)] {
-        live.wait_for_fabric_time(micros);
+        live.wait_for_simulated_time(micros);
         live.call(&format!("restart {victim}")).exits(0);
     }
-    live.wait_for_fabric_time(1000);
+    live.wait_for_simulated_time(1000);
     live.down_and_check();
 }
 
@@ -316,7 +316,7 @@ fn a_leaf_with_a_corrupt_mark_says_so_and_does_not_blame_its_host() {
 #[test]
 fn a_node_does_not_believe_a_corrupt_clock() {
     let live = Live::up(TWO_RACKS, "");
-    live.wait_for_fabric_time(10);
+    live.wait_for_simulated_time(10);
     live.kill(6);
     let last = live.node(6)["fabric_time_ns"].as_u64().unwrap();
     live.spoil(6, "pulse", |pulse| {
@@ -390,7 +390,7 @@ fn garbage_closes_its_own_connection_and_nothing_else() {
 #[test]
 fn a_switch_that_forgot_the_time_does_not_record_outages_that_never_were() {
     let live = Live::up(&TWO_RACKS.replace("aggregation = 2", "aggregation = 8"), "");
-    live.wait_for_fabric_time(50);
+    live.wait_for_simulated_time(50);
     for leaf in [4, 5] {
         live.kill(leaf);
         std::fs::remove_dir_all(live.desk.path(&format!("machine-0/nodes/{leaf}"))).unwrap();
