@@ -136,7 +136,7 @@ def out_of_reach(fabric, scheme):
     if not unmet(fabric):
         return
     asked = figures.listed(map(figures.asked, unmet(fabric)))
-    yield f"Out of every scheme's reach, even on the healthy fabric: {asked}. For that, look beyond rate control."
+    yield f"Out of every scheme's reach, even on the healthy fabric: {asked}. For that, look beyond congestion control."
     if remedies := [f"- {line}" for it in unmet(fabric) if (line := remedy(fabric, scheme, it))]:
         yield "\n".join(remedies)
 

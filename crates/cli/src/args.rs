@@ -12,7 +12,7 @@ static VERSION: LazyLock<String> = LazyLock::new(|| {
     format!("{version} ({}build {build})", commit.unwrap_or_default())
 });
 
-/// Compare rate-control schemes on a simulated lossless fabric, packet by packet.
+/// Compare congestion-control schemes on a simulated lossless fabric, packet by packet.
 #[derive(Parser)]
 #[command(
     version = VERSION.as_str(),
@@ -67,7 +67,7 @@ pub enum Command {
     Sweeps(crate::cluster::sweeps::Args),
     /// Save results from this machine to a cluster
     Save(crate::cluster::runs::SaveArgs),
-    /// List the rate-control schemes
+    /// List the congestion-control schemes
     Schemes {
         /// Print JSON, with each scheme's default parameters
         #[arg(long)]

@@ -51,7 +51,7 @@ enum Command {
 struct UpArgs {
     /// A scenario file, which needs no load (default: the fabric in DIR, or 64 hosts in two tiers)
     scenario: Option<PathBuf>,
-    /// The rate-control scheme (default: the scenario's first)
+    /// The congestion-control scheme (default: the scenario's first)
     #[arg(long)]
     scheme: Option<String>,
     /// Change one setting, as in switch.buffer=16MB

@@ -18,7 +18,7 @@ pub struct Fabric {
     pub topology: Topology,
     /// How they are configured.
     pub settings: Settings,
-    /// The rate control on every connection.
+    /// The congestion control on every connection.
     pub scheme: AnyScheme,
     /// The loads that generate messages.
     pub loads: Vec<Load>,

@@ -1,4 +1,4 @@
-//! Switches, NICs, rate-control schemes and workloads, as state machines.
+//! Switches, NICs, congestion-control schemes and workloads, as state machines.
 //!
 //! This crate opens no file or socket, reads no clock and shares nothing that changes. A node is
 //! given what arrived on its ports and how far to run, and answers with what it sent and what it

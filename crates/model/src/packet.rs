@@ -76,7 +76,7 @@ pub enum Kind {
 }
 
 impl Kind {
-    /// Whether it only serves rate control, and so does not count as a link transmission.
+    /// Whether it only serves congestion control, and so does not count as a link transmission.
     pub fn is_control(self) -> bool {
         matches!(self, Self::Cnp | Self::Request | Self::Grant)
     }

@@ -1,4 +1,4 @@
-//! Sender rate control. A scheme is one file with a [`Scheme`], and one line at the foot of this.
+//! Sender congestion control. A scheme is one file with a [`Scheme`], and one line at the foot of this.
 //!
 //! The scheme's own struct holds its parameters and is shared by all connections. Each connection
 //! holds a [`Scheme::State`]. The NIC says what happened, then asks what the connection may send.

@@ -1,18 +1,18 @@
-//! No rate control: every connection sends at line rate, and only pauses hold it back.
+//! No congestion control: every connection sends at line rate, and only pauses hold it back.
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{Allowance, Path, Scheme, Tunable};
 
-/// No rate control. It has no parameters.
+/// No congestion control. It has no parameters.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PfcOnly {}
 
 impl Scheme for PfcOnly {
     const NAME: &'static str = "pfc-only";
-    const SUMMARY: &'static str = "No rate control: line rate, held back only by pauses";
+    const SUMMARY: &'static str = "No congestion control: line rate, held back only by pauses";
     const TUNABLE: Tunable = &[];
     type State = ();
 

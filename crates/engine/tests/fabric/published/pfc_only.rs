@@ -1,4 +1,4 @@
-//! What the DCQCN paper (SIGCOMM 2015) measured without any rate control.
+//! What the DCQCN paper (SIGCOMM 2015) measured without any congestion control.
 
 use super::dcqcn_testbed::{incast_shares, victim_gbps};
 use crate::harness::assert_within;
