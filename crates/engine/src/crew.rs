@@ -5,7 +5,7 @@ use std::io;
 
 use fabric_model::record::Record;
 use fabric_model::units::Time;
-use fabric_model::{Census, Experiment, Fabric};
+use fabric_model::{Experiment, Fabric, ProgressCounters};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -34,7 +34,7 @@ pub(crate) fn counted(count: usize, one: &str, several: &str) -> String {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Survey {
     pub next_event: Time,
-    pub census: Census,
+    pub census: ProgressCounters,
     /// All that they wrote down since the last survey, in a piece for each shard that wrote any.
     /// Joining the pieces here would keep everyone waiting.
     pub records: Vec<Vec<Record>>,
@@ -49,7 +49,7 @@ impl Survey {
     pub fn empty() -> Self {
         Self {
             next_event: Time::NEVER,
-            census: Census::default(),
+            census: ProgressCounters::default(),
             records: Vec::new(),
             snapshots: Vec::new(),
             violation: None,

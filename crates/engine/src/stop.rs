@@ -2,7 +2,7 @@
 
 use fabric_model::pause_bound::SafeBound;
 use fabric_model::units::{Bytes, Duration, Time};
-use fabric_model::{Census, Fabric};
+use fabric_model::{Fabric, ProgressCounters};
 use serde::{Deserialize, Serialize};
 
 use crate::crew::Survey;
@@ -82,16 +82,16 @@ impl Stop {
 /// Notices a fabric in which packets wait and nothing moves.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Stillness {
-    last_census: Census,
+    last_census: ProgressCounters,
     /// The first stop at which the census was as it is.
     since: Time,
 }
 
 impl Stillness {
     /// If packets wait and nobody expects a change, since when nothing has moved.
-    fn since(&mut self, census: Census, now: Time) -> Option<Time> {
+    fn since(&mut self, census: ProgressCounters, now: Time) -> Option<Time> {
         // What hosts tell each other moves no packet.
-        let census = Census { waiting_hosts: 0, notices: 0, ..census };
+        let census = ProgressCounters { waiting_hosts: 0, notices: 0, ..census };
         let may_change = census.draining_hosts + census.expectant_nodes > 0;
         if census != self.last_census || may_change {
             (self.last_census, self.since) = (census, now);
@@ -110,7 +110,7 @@ struct Idleness {
 
 impl Idleness {
     /// If every busy host waits and no fault is to come, since when none has had any news.
-    fn since(&mut self, census: Census, now: Time) -> Option<Time> {
+    fn since(&mut self, census: ProgressCounters, now: Time) -> Option<Time> {
         let is_idle = census.waiting_hosts == census.busy_hosts && census.expectant_nodes == 0;
         let had_news = std::mem::replace(&mut self.notices, census.notices) != census.notices;
         self.since = is_idle.then(|| self.since.filter(|_| !had_news).unwrap_or(now));

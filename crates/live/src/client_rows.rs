@@ -4,7 +4,7 @@
 //! a row even if it never ends, or its NIC is killed or loses its disk.
 
 use anyhow::{Result, anyhow};
-use fabric_model::ids::{ConnectionId, MessageId, NodeId, Priority, TagId};
+use fabric_model::ids::{MessageId, NodeId, Priority, QpId, TagId};
 use fabric_model::record::{Ending, Event, Posting, Record, Waiting};
 use fabric_model::units::{Bytes, Duration, Time};
 use fabric_model::workload::Message;
@@ -63,6 +63,6 @@ pub(crate) fn priority(priority: u8) -> Result<Priority> {
 
 /// In the record, clients' messages to one host at one priority are one connection, through all
 /// restarts. No connection of a NIC has such a number.
-fn stream(dst: NodeId, priority: u8) -> ConnectionId {
-    ConnectionId(1 << 31 | dst.0 << 3 | u32::from(priority))
+fn stream(dst: NodeId, priority: u8) -> QpId {
+    QpId(1 << 31 | dst.0 << 3 | u32::from(priority))
 }

@@ -20,7 +20,7 @@ pub(crate) trait Device {
     /// Does at least one thing that is due at `cx.now`, which is `next_timer`.
     fn on_timer(&mut self, cx: &mut Context<'_>);
     fn schedule(&mut self, at: Time, change: Change);
-    fn census(&self, fabric: &Fabric) -> Census;
+    fn census(&self, fabric: &Fabric) -> ProgressCounters;
     /// Writes down its totals, and whatever is left undone.
     fn finish(self, cx: &mut Context<'_>);
 }
@@ -34,7 +34,7 @@ pub(crate) enum Timers {
 
 /// How far some nodes have got. Censuses add up.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Add, Sub, Sum, Serialize, Deserialize)]
-pub struct Census {
+pub struct ProgressCounters {
     /// Hosts with a message still to start or to finish.
     pub busy_hosts: u64,
     /// Those of them that will do nothing until another host does something.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ecn::EcnTable;
 use crate::fault::Fault;
-use crate::ids::{ConnectionId, NodeId, PortId};
+use crate::ids::{NodeId, PortId, QpId};
 use crate::schemes::{AnyScheme, Needs};
 use crate::settings::{Settings, WindowCounts};
 use crate::topology::{Cable, Topology};
@@ -179,7 +179,7 @@ impl Fabric {
     }
 
     /// The number in the tables of one of `src`'s connections. It is unique in the run.
-    pub fn connection_number(&self, src: NodeId, connection: ConnectionId) -> u64 {
+    pub fn connection_number(&self, src: NodeId, connection: QpId) -> u64 {
         u64::from(connection.0) * self.topology.node_count() as u64 + u64::from(src.0)
     }
 }

@@ -205,9 +205,9 @@ impl fmt::Debug for PrioritySet {
 
 /// A connection, counted from 0 at the host that sends on it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct ConnectionId(pub u32);
+pub struct QpId(pub u32);
 
-impl ConnectionId {
+impl QpId {
     /// Its position in a list of connections that are numbered from `first`.
     pub(crate) fn place(self, first: u32) -> usize {
         self.0.wrapping_sub(first) as usize

@@ -60,7 +60,7 @@ pub mod units;
 pub mod workload;
 
 pub use context::Outbox;
-pub use device::Census;
+pub use device::ProgressCounters;
 pub use experiment::Experiment;
 pub use fabric::Fabric;
 pub use invariants::CheckDepth;

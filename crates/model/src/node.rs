@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::context::{Context, Outbox};
-use crate::device::{Census, Device, Timers};
+use crate::device::{Device, ProgressCounters, Timers};
 use crate::fabric::Fabric;
 use crate::fault::Change;
 use crate::ids::{NodeId, PortId};
@@ -128,7 +128,7 @@ impl Node {
     }
 
     /// How far it has got.
-    pub fn census(&self, fabric: &Fabric) -> Census {
+    pub fn census(&self, fabric: &Fabric) -> ProgressCounters {
         match &self.device {
             AnyDevice::Nic(nic) => nic.census(fabric),
             AnyDevice::Switch(switch) => switch.census(fabric),

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::control::Control;
-use crate::ids::{ConnectionId, MessageId, NodeId, PortId, Priority, PrioritySet};
+use crate::ids::{MessageId, NodeId, PortId, Priority, PrioritySet, QpId};
 use crate::parcel::Cargo;
 use crate::prefetch::{prefetch, prefetch_if};
 pub use crate::telemetry::{Hop, Telemetry};
@@ -40,7 +40,7 @@ pub(crate) struct Packet {
     pub src: NodeId,
     pub dst: NodeId,
     /// Numbered by the host that sends the data.
-    pub connection: ConnectionId,
+    pub connection: QpId,
     /// The UDP source port, which switches hash to choose a path.
     pub entropy: u16,
     /// Data: where it starts in the connection's stream. ACK or NAK: what the receiver wants next.
@@ -140,7 +140,7 @@ pub(crate) enum Notice {
     Settled(Cue, Fate),
     /// From a message's source to its destination, which alone knows whether it arrived after all.
     /// A message that was never sent has no connection.
-    Abandoned(Envelope, Option<(NodeId, ConnectionId)>),
+    Abandoned(Envelope, Option<(NodeId, QpId)>),
 }
 
 impl Arrival {

@@ -8,7 +8,7 @@ use crate::packet::{Annex, Arrival, Envelope, Frame, Kind, Notice, Packet};
 use crate::parcel::Cargo;
 use crate::record::{Ending, Event, Record, Waiting};
 use crate::units::{Bytes, Time};
-use crate::{Census, Experiment};
+use crate::{Experiment, ProgressCounters};
 
 /// No run counts so far, and hundreds of such counts can be added up.
 const MAX_COUNTED: u64 = u64::MAX >> 8;
@@ -143,7 +143,7 @@ impl Record {
     }
 }
 
-impl Census {
+impl ProgressCounters {
     /// Whether it can be added to others.
     pub fn is_plausible(&self) -> bool {
         let nodes =

@@ -3,7 +3,7 @@
 //! A busy fabric *strides*: its processes wait only for their neighbours, and skip no time. A quiet
 //! one agrees on each window through the tree, which skips idle time and lets idle processes sleep.
 
-use fabric_model::Census;
+use fabric_model::ProgressCounters;
 use fabric_model::units::{Duration, Time};
 
 use super::protocol::{Order, Plan, Route};
@@ -42,7 +42,7 @@ impl Pace {
     }
 
     /// Takes note of the stop at `now`.
-    pub fn observe(&mut self, census: Census, now: Time) {
+    pub fn observe(&mut self, census: ProgressCounters, now: Time) {
         if now > Time::ZERO {
             self.recent_transmissions = census.transmissions.saturating_sub(self.transmissions);
         }

@@ -6,7 +6,7 @@ use std::os::fd::AsFd;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::Path;
 
-use fabric_model::Census;
+use fabric_model::ProgressCounters;
 use fabric_model::ids::PortId;
 use fabric_model::packet::Arrival;
 use fabric_model::units::Time;
@@ -38,7 +38,7 @@ pub(super) struct Neighbour {
     /// For a child: whether it owes a report.
     pub is_asked: bool,
     /// For a child: its census at the last stop, unless it has had an order since.
-    pub census: Option<Census>,
+    pub census: Option<ProgressCounters>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

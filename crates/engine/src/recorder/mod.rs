@@ -11,7 +11,7 @@ mod totals;
 use fabric_model::pause_bound::SafeBound;
 use fabric_model::record::Record;
 use fabric_model::units::Time;
-use fabric_model::{Census, Experiment};
+use fabric_model::{Experiment, ProgressCounters};
 use fabric_records::{Error, RunWriter, Status, Summary};
 use rayon::prelude::*;
 
@@ -83,7 +83,7 @@ impl<'a> Recorder<'a> {
         self.totals.summary
     }
 
-    pub fn conclude(self, end: End, census: Census, now: Time) -> Summary {
+    pub fn conclude(self, end: End, census: ProgressCounters, now: Time) -> Summary {
         let Totals { fabric, mut summary, diagnosis, .. } = self.totals;
         // If other traffic never lets the fabric fall still, a cycle shows only once its senders
         // have given up.

@@ -11,7 +11,7 @@ use std::ops::Range;
 use fabric_model::ids::NodeId;
 use fabric_model::packet::Arrival;
 use fabric_model::units::Time;
-use fabric_model::{Census, CheckDepth, Fabric, Node, Outbox, Trays};
+use fabric_model::{CheckDepth, Fabric, Node, Outbox, ProgressCounters, Trays};
 
 use crate::crew::Survey;
 use crate::lookahead::{BANDS, HOSTS, Source, band_of, sources};
@@ -30,8 +30,8 @@ pub(crate) struct Shard<'a> {
     /// Band after band. A node's *place* is its position here.
     stations: Vec<Station>,
     /// Each node's last census, their sum, and the places of the nodes that have run since.
-    censuses: Vec<Census>,
-    census: Census,
+    censuses: Vec<ProgressCounters>,
+    census: ProgressCounters,
     uncounted: Vec<usize>,
     bands: [Band; BANDS.len()],
     calendar: Calendar,
@@ -88,8 +88,8 @@ impl<'a> Shard<'a> {
         let mut shard = Self {
             fabric,
             stations: Vec::with_capacity(nodes.len()),
-            censuses: vec![Census::default(); nodes.len()],
-            census: Census::default(),
+            censuses: vec![ProgressCounters::default(); nodes.len()],
+            census: ProgressCounters::default(),
             uncounted: (0..nodes.len()).collect(),
             bands,
             calendar: Calendar::new(nodes.len()),

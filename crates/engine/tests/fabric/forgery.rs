@@ -12,7 +12,7 @@ use fabric_model::packet::{Arrival, Hop, Telemetry};
 use fabric_model::record::{Event, Record};
 use fabric_model::units::{Bytes, Duration, Time};
 use fabric_model::workload::Workload;
-use fabric_model::{Census, Node, Outbox};
+use fabric_model::{Node, Outbox, ProgressCounters};
 use fabric_records::{RunWriter, Summary};
 use serde::Serialize;
 
@@ -62,7 +62,7 @@ fn a_guest_that_talks_nonsense_is_lost_and_the_reason_is_given() {
     let survey = |busy_hosts, records: &[Record]| {
         bytes((
             Time::ZERO,
-            Census { busy_hosts, ..Census::default() },
+            ProgressCounters { busy_hosts, ..ProgressCounters::default() },
             vec![records],
             vec![(); 0],
             None::<()>,
@@ -128,7 +128,7 @@ fn a_checkpoint_that_cannot_be_true_is_passed_over_though_its_hashes_are_right()
         let (log, nodes) =
             (Vec::from_iter(log.into_iter().map(&mut put)), vec![put(&bytes(nodes))]);
         let from = if until == at(300) { at(200) } else { Time::ZERO };
-        let stop = (from, until, Census::default(), Time::ZERO, 0_u64, None::<()>);
+        let stop = (from, until, ProgressCounters::default(), Time::ZERO, 0_u64, None::<()>);
         let manifest = put(&bytes(("key", stop, std::time::Duration::MAX, log, nodes)));
         store.publish(&[manifest], &blobs).unwrap();
 

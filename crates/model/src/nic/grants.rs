@@ -11,11 +11,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::fabric::Fabric;
-use crate::ids::{ConnectionId, NodeId, PortId};
+use crate::ids::{NodeId, PortId, QpId};
 use crate::packet::{Demand, Kind, Packet};
 use crate::units::{ByteTime, Bytes, Duration, Rate, Time};
 
-type Peer = (NodeId, ConnectionId);
+type Peer = (NodeId, QpId);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Grants {
@@ -161,7 +161,7 @@ mod tests {
     fn ask(grants: &mut Grants, micros: u64, (host, port): (u32, u16), held: u64, wanted: u64) {
         let demand = Demand { held: Bytes(held), wanted: Bytes(wanted) };
         let now = Time::ZERO + Duration::from_micros(micros);
-        grants.note((NodeId(host), ConnectionId(0)), (PortId(port), 0), demand, now);
+        grants.note((NodeId(host), QpId(0)), (PortId(port), 0), demand, now);
     }
 
     /// Every grant that follows: when in µs, to which host, and up to where.

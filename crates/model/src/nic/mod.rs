@@ -38,7 +38,7 @@ use smallvec::SmallVec;
 use crate::agenda::Agenda;
 use crate::context::Context;
 use crate::control::Control;
-use crate::device::{Census, Device, Timers};
+use crate::device::{Device, ProgressCounters, Timers};
 use crate::fabric::Fabric;
 use crate::fault::{self, Change};
 use crate::ids::{NodeId, PortId};
@@ -371,11 +371,11 @@ impl Device for Nic {
         self.plan_chores();
     }
 
-    fn census(&self, fabric: &Fabric) -> Census {
+    fn census(&self, fabric: &Fabric) -> ProgressCounters {
         let is_draining = self.intake.as_ref().is_some_and(|i| i.next_done() != Time::NEVER);
         let (is_sending, has_more) = (self.sender.is_busy(), !self.workload.is_done(&fabric.loads));
         let is_waiting = has_more && !is_sending && self.workload.next_start() == Time::NEVER;
-        Census {
+        ProgressCounters {
             busy_hosts: u64::from(is_sending || has_more),
             waiting_hosts: u64::from(is_waiting),
             notices: self.notices_read,

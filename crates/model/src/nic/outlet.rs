@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
-use crate::ids::{ConnectionId, Priority, PrioritySet};
+use crate::ids::{Priority, PrioritySet, QpId};
 use crate::packet::Packet;
 use crate::port::Port;
 use crate::prefetch::{prefetch, prefetch_start};
@@ -24,13 +24,13 @@ pub(super) struct Outlet {
 #[repr(align(64))]
 struct Line {
     replies: VecDeque<Box<Packet>>,
-    connections: VecDeque<ConnectionId>,
+    connections: VecDeque<QpId>,
 }
 
 /// What is to leave next.
 pub(super) enum Turn {
     Reply(Box<Packet>),
-    Connection(ConnectionId),
+    Connection(QpId),
 }
 
 impl Outlet {
@@ -75,7 +75,7 @@ impl Outlet {
         self.lines[probe.priority.index()].replies.push_back(probe);
     }
 
-    pub fn add_connection(&mut self, priority: Priority, id: ConnectionId) {
+    pub fn add_connection(&mut self, priority: Priority, id: QpId) {
         self.link.backlog.insert(priority);
         self.lines[priority.index()].connections.push_back(id);
     }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::recent_map::RecentMap;
 use super::reorder_buffer::ReorderBuffer;
 use crate::context::Context;
-use crate::ids::{ConnectionId, MessageId, NodeId};
+use crate::ids::{MessageId, NodeId, QpId};
 use crate::packet::{Envelope, Kind, Packet, Probe};
 use crate::record::Event;
 use crate::schemes::Needs;
@@ -17,12 +17,12 @@ use crate::units::{Bytes, Time};
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[repr(C)]
 pub(super) struct Receiver {
-    inbound: RecentMap<(NodeId, ConnectionId), Inbound>,
+    inbound: RecentMap<(NodeId, QpId), Inbound>,
     /// Messages announced as failed, of which a packet could still turn up.
     written_off: BTreeSet<MessageId>,
     /// The places of messages that a later one has passed. News of their failure may be slower.
     /// By the first place of each gap: where it ends.
-    skipped: BTreeMap<((NodeId, ConnectionId), u64), u64>,
+    skipped: BTreeMap<((NodeId, QpId), u64), u64>,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -150,7 +150,7 @@ impl Receiver {
     }
 
     /// Everything before this has arrived on a connection.
-    pub fn expected(&self, connection: (NodeId, ConnectionId)) -> Bytes {
+    pub fn expected(&self, connection: (NodeId, QpId)) -> Bytes {
         self.inbound.get(&connection).map_or(Bytes::ZERO, |inbound| inbound.expected)
     }
 
@@ -172,7 +172,7 @@ impl Receiver {
     }
 
     /// Accepts that a message has failed, unless it was in fact handed over.
-    pub fn write_off(&mut self, envelope: &Envelope, connection: (NodeId, ConnectionId)) -> bool {
+    pub fn write_off(&mut self, envelope: &Envelope, connection: (NodeId, QpId)) -> bool {
         let next = self.inbound.get(&connection).map_or(0, |inbound| inbound.next_sequence);
         let gap = self.skipped.range((connection, 0)..=(connection, envelope.sequence)).next_back();
         gap.is_some_and(|(_, &end)| envelope.sequence < end)

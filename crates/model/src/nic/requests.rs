@@ -9,7 +9,7 @@ use super::stream::Stream;
 use super::throttle::BACKED_OFF;
 use crate::context::Context;
 use crate::fabric::Fabric;
-use crate::ids::{ConnectionId, NodeId};
+use crate::ids::{NodeId, QpId};
 use crate::packet::{Demand, Kind, Packet};
 use crate::units::{Bytes, Duration, Rate, Time};
 
@@ -113,7 +113,7 @@ impl Requests {
 /// A request or a grant with nothing in it yet. They travel as CNPs do.
 pub(super) fn control(
     kind: Kind,
-    (dst, connection): (NodeId, ConnectionId),
+    (dst, connection): (NodeId, QpId),
     entropy: u16,
     cx: &Context<'_>,
 ) -> Packet {

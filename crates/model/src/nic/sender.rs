@@ -16,7 +16,7 @@ use crate::agenda::Agenda;
 use crate::context::Context;
 use crate::ecmp::{Opener, Purpose};
 use crate::fabric::Fabric;
-use crate::ids::{ConnectionId, NodeId, PortId, Priority};
+use crate::ids::{NodeId, PortId, Priority, QpId};
 use crate::packet::Packet;
 use crate::prefetch;
 use crate::random::mix;
@@ -38,14 +38,14 @@ pub(super) struct Sender {
     recent_place: u32,
     pub recent_priority: Priority,
     pub packer: Option<Box<Packer>>,
-    alarms: Agenda<ConnectionId>,
+    alarms: Agenda<QpId>,
     /// One for each connection that has messages: when to check on its ACKs.
-    checks: Agenda<ConnectionId>,
+    checks: Agenda<QpId>,
     /// How many connections have messages.
     busy: usize,
     pub tally: Tally,
     /// The connections that have changed since the invariants were last checked.
-    unchecked: SmallVec<[ConnectionId; 4]>,
+    unchecked: SmallVec<[QpId; 4]>,
     pools: FxHashMap<(NodeId, Priority, u8), Pool>,
     opener: Opener,
     /// Only a host with several links has a choice.
@@ -67,7 +67,7 @@ struct Entry {
 /// The connections that share the messages of one destination, priority and channel.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 struct Pool {
-    connections: SmallVec<[ConnectionId; 2]>,
+    connections: SmallVec<[QpId; 2]>,
     messages: u64,
 }
 
@@ -174,7 +174,7 @@ impl Sender {
     }
 
     /// Sends a packet of connection `id`, whose turn has come at its idle port, if it still may.
-    pub fn take_turn(&mut self, id: ConnectionId, outlets: &mut [Outlet], cx: &mut Context<'_>) {
+    pub fn take_turn(&mut self, id: QpId, outlets: &mut [Outlet], cx: &mut Context<'_>) {
         let Some(entry) = &mut self.entries[id.place(self.first_id)] else { return };
         entry.note_change(&mut self.unchecked);
         entry.is_in_line = false;
@@ -223,7 +223,7 @@ impl Sender {
     /// Makes a `change` that may end messages, if the connection is still open.
     fn update(
         &mut self,
-        id: ConnectionId,
+        id: QpId,
         outlets: &mut [Outlet],
         cx: &mut Context<'_>,
         change: impl FnOnce(&mut Entry, &mut [Outlet], &mut Context<'_>),
@@ -242,8 +242,8 @@ impl Sender {
         }
     }
 
-    fn connection_for(&mut self, message: &Message, channel: u8, cx: &Context<'_>) -> ConnectionId {
-        let id = ConnectionId(self.first_id + self.entries.len() as u32);
+    fn connection_for(&mut self, message: &Message, channel: u8, cx: &Context<'_>) -> QpId {
+        let id = QpId(self.first_id + self.entries.len() as u32);
         let (dst, priority) = (message.dst, message.priority);
         let mut purpose = Purpose::Message(message.id);
         if let Connections::PerPair(count) = cx.fabric.settings.nic.connections {
@@ -295,12 +295,7 @@ impl Entry {
     }
 
     /// Puts the connection in line if it may send once its port is free, or else sets its alarm.
-    fn line_up(
-        &mut self,
-        outlets: &mut [Outlet],
-        alarms: &mut Agenda<ConnectionId>,
-        cx: &Context<'_>,
-    ) {
+    fn line_up(&mut self, outlets: &mut [Outlet], alarms: &mut Agenda<QpId>, cx: &Context<'_>) {
         if self.is_in_line {
             return;
         }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::Nic;
 use super::receiver::{Receiver, Reception};
 use crate::context::Context;
-use crate::ids::{ConnectionId, NodeId};
+use crate::ids::{NodeId, QpId};
 use crate::packet::Packet;
 use crate::parcel::{Cargo, Restart, Slice};
 use crate::units::Time;
@@ -21,7 +21,7 @@ pub(super) struct Unpacker {
 }
 
 /// A connection, and a place among its messages.
-type Place = ((NodeId, ConnectionId), u64);
+type Place = ((NodeId, QpId), u64);
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 struct Partial {
@@ -60,7 +60,7 @@ impl Unpacker {
         reception
     }
 
-    fn keep(&mut self, connection: (NodeId, ConnectionId), slice: Slice, cx: &Context<'_>) {
+    fn keep(&mut self, connection: (NodeId, QpId), slice: Slice, cx: &Context<'_>) {
         // The rest of a parcel never comes if its sender has died or given up.
         if cx.now >= self.next_sweep {
             let patience = cx.fabric.settings.nic.give_up_after * 2;

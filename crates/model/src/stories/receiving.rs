@@ -3,7 +3,7 @@
 use super::link_credits::credit_return;
 use super::stage::{FRAME, SPAN, Stage, packet};
 use crate::fault::Change;
-use crate::ids::{ConnectionId, MessageId, NodeId, PortId, Priority};
+use crate::ids::{MessageId, NodeId, PortId, Priority, QpId};
 use crate::packet::{Annex, Envelope, Frame, Kind, Notice, Packet};
 use crate::record::{DropCause, Event};
 use crate::settings::{HostList, Recovery, SlowReceivers};
@@ -94,7 +94,7 @@ fn a_crash_forgets_half_a_message_and_none_that_was_handed_over() {
 #[test]
 fn those_who_wait_for_a_message_hear_of_it_once_whether_it_or_its_failure_comes_first() {
     let give_up = |host: &mut Stage| {
-        let news = Notice::Abandoned(envelope(0), Some((NodeId(1), ConnectionId(0))));
+        let news = Notice::Abandoned(envelope(0), Some((NodeId(1), QpId(0))));
         host.hears(PortId::OUTSIDE.0, Frame::Notice(Box::new(news)));
     };
     let told = |host: &mut Stage| {

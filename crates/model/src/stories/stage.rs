@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use crate::control::{Advert, Control, Probe};
 use crate::fault::Change;
-use crate::ids::{ConnectionId, MessageId, NodeId, PortId, Priority, PrioritySet, TagId};
+use crate::ids::{MessageId, NodeId, PortId, Priority, PrioritySet, QpId, TagId};
 use crate::packet::{Arrival, Frame, Kind, Packet, PfcFrame};
 use crate::record::{DropCause, Event, Incident};
 use crate::schemes::AnyScheme;
@@ -208,7 +208,7 @@ pub fn packet(kind: Kind, (src, dst): (u32, u32), number: u64) -> Packet {
         kind,
         src: NodeId(src),
         dst: NodeId(dst),
-        connection: ConnectionId(0),
+        connection: QpId(0),
         entropy: 0,
         offset: SPAN * number,
         stamp: 0,

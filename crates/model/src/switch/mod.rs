@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::agenda::Agenda;
 use crate::context::Context;
-use crate::device::{Census, Device, Timers};
+use crate::device::{Device, ProgressCounters, Timers};
 use crate::fabric::Fabric;
 use crate::fault::{self, Change};
 use crate::ids::{NodeId, PortId, Priority};
@@ -366,15 +366,15 @@ impl Device for Switch {
         self.changes.add(at, change);
     }
 
-    fn census(&self, _: &Fabric) -> Census {
+    fn census(&self, _: &Fabric) -> ProgressCounters {
         let is_frozen = self.ports.first().is_some_and(|port| port.link.is_frozen());
-        Census {
+        ProgressCounters {
             expectant_nodes: u64::from(
                 self.changes.next_time() != Time::NEVER || self.router.install_at() != Time::NEVER,
             ),
             buffered: if is_frozen { Bytes::ZERO } else { self.buffer.held() },
             transmissions: self.transmissions,
-            ..Census::default()
+            ..ProgressCounters::default()
         }
     }
 

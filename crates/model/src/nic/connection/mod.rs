@@ -10,7 +10,7 @@ use super::scoreboard::Scoreboard;
 use super::stream::{Posted, Segment, Stream};
 use super::throttle::Throttle;
 use crate::context::Context;
-use crate::ids::{ConnectionId, NodeId, PortId, Priority};
+use crate::ids::{NodeId, PortId, Priority, QpId};
 use crate::invariants::{CheckDepth, Checked};
 use crate::packet::{Annex, Kind, Notice, Packet, Probe};
 use crate::parcel::Parcel;
@@ -27,7 +27,7 @@ const MAX_DOUBLINGS: u32 = 8;
 /// What stays the same for all of a connection's packets.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Heading {
-    pub id: ConnectionId,
+    pub id: QpId,
     pub dst: NodeId,
     pub priority: Priority,
     pub port: PortId,

@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use super::{Entry, Sender};
-use crate::ids::ConnectionId;
+use crate::ids::QpId;
 use crate::invariants::{CheckDepth, Checked, invariant};
 
 impl Sender {
@@ -52,7 +52,7 @@ impl Sender {
 impl Entry {
     /// Makes sure that the next check of the invariants looks at this connection.
     #[inline(always)]
-    pub(super) fn note_change(&mut self, unchecked: &mut SmallVec<[ConnectionId; 4]>) {
+    pub(super) fn note_change(&mut self, unchecked: &mut SmallVec<[QpId; 4]>) {
         if !self.is_unchecked {
             self.is_unchecked = true;
             unchecked.push(self.connection.heading.id);
