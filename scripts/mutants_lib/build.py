@@ -15,9 +15,9 @@ JUDGES = {
         "cli/cli": "campaign::",
     },
     "crates/check": {"check/doctored": "", "cli/cli": "campaign::|check::"},
-    "crates/post": {"post/fabric_post": "", "post/sockets": ""},
+    "crates/messaging": {"post/fabric_messaging": "", "post/sockets": ""},
 }
-PACKAGES = ["fabric-model", "fabric-engine", "fabric-check", "fabric-post", "fabric-bench"]
+PACKAGES = ["fabric-model", "fabric-engine", "fabric-check", "fabric-messaging", "fabric-bench"]
 
 
 def build(root, tree, viable):

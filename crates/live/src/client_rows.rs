@@ -4,12 +4,12 @@
 //! a row even if it never ends, or its NIC is killed or loses its disk.
 
 use anyhow::{Result, anyhow};
+use fabric_messaging::protocol::Outcome;
+use fabric_messaging::{BackupStore, Note, Office, Role, read_notes};
 use fabric_model::ids::{MessageId, NodeId, Priority, QpId, TagId};
 use fabric_model::record::{Ending, Event, Posting, Record, Waiting};
 use fabric_model::units::{Bytes, Duration, Time};
 use fabric_model::workload::Message;
-use fabric_post::protocol::Outcome;
-use fabric_post::{BackupStore, Note, Office, Role, read_notes};
 
 use crate::folder::Folder;
 use crate::plan::Plan;

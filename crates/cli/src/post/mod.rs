@@ -9,7 +9,7 @@ use std::net::ToSocketAddrs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use fabric_post::client::Nic;
+use fabric_messaging::client::Nic;
 use serde_json::Value;
 
 use crate::exit::Failure;

@@ -4,8 +4,8 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::PathBuf;
 
-use fabric_post::client::Receiver;
-use fabric_post::protocol::Incoming;
+use fabric_messaging::client::Receiver;
+use fabric_messaging::protocol::Incoming;
 
 use super::{NicArgs, nic_failure};
 use crate::exit::{Exit, Failure, Outcome};

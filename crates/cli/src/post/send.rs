@@ -5,10 +5,10 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
+use fabric_messaging::client::{Ending, Sender};
+use fabric_messaging::limits::MESSAGE_BYTES;
+use fabric_messaging::protocol::{self, Outgoing, check_key};
 use fabric_model::units::Bytes;
-use fabric_post::client::{Ending, Sender};
-use fabric_post::limits::MESSAGE_BYTES;
-use fabric_post::protocol::{self, Outgoing, check_key};
 
 use super::{NicArgs, bad_file, nic_failure};
 use crate::exit::{Exit, Failure, Outcome, say};

@@ -1,7 +1,7 @@
 //! `send` and `recv`, against offices that run in this process.
 
 #[expect(dead_code, reason = "these tests do nothing to backups")]
-#[path = "../../../post/tests/sockets/harness.rs"]
+#[path = "../../../messaging/tests/sockets/harness.rs"]
 mod offices;
 
 use std::fs;

@@ -6,9 +6,9 @@ use std::sync::{LazyLock, Mutex};
 use std::thread;
 use std::time::Duration;
 
-use fabric_post::client::{Nic, Receiver, Sender};
-use fabric_post::fuzzing::{read_hello, read_reply, read_request, write_reply};
-use fabric_post::protocol::{Outgoing, Reply};
+use fabric_messaging::client::{Nic, Receiver, Sender};
+use fabric_messaging::fuzzing::{read_hello, read_reply, read_request, write_reply};
+use fabric_messaging::protocol::{Outgoing, Reply};
 
 use super::forger::Forger;
 use super::offices::Pair;

@@ -3,9 +3,9 @@
 use std::fs;
 use std::path::Path;
 
-use fabric_post::fuzzing::{Clerk, Effect, Ledger, open_journal};
-use fabric_post::protocol::{Outgoing, Reply, Request};
-use fabric_post::{Config, Error, Witnessed};
+use fabric_messaging::fuzzing::{Clerk, Effect, Ledger, open_journal};
+use fabric_messaging::protocol::{Outgoing, Reply, Request};
+use fabric_messaging::{Config, Error, Witnessed};
 
 use super::forger::{Forger, forgers, seeds};
 use crate::Target;

@@ -10,8 +10,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration as WallTime, Instant};
 
+use fabric_messaging::{BackupStore, Dialer};
 use fabric_model::ids::NodeId;
-use fabric_post::{BackupStore, Dialer};
 use rustix::event::{Timespec, poll};
 
 use super::credentials::Key;

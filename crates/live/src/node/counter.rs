@@ -3,11 +3,11 @@
 use std::path::Path;
 
 use anyhow::Result;
+use fabric_messaging::{Config, Office, Progress};
 use fabric_model::ids::NodeId;
 use fabric_model::parcel::Parcel;
 use fabric_model::record::{Ending, Event};
 use fabric_model::units::Time;
-use fabric_post::{Config, Office, Progress};
 
 use super::backups::dialer;
 use super::device::Device;
@@ -117,7 +117,7 @@ impl Counter {
                 self.office.sent(ticket, now.as_nanos(), ending == Ending::Acked);
             }
         }
-        for fabric_post::Parcel { ticket, dst, priority, bytes } in
+        for fabric_messaging::Parcel { ticket, dst, priority, bytes } in
             self.office.poll(now.as_nanos())?
         {
             let priority = client_rows::priority(priority)?;

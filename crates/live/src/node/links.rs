@@ -5,9 +5,9 @@ use std::net::TcpStream;
 use std::time::Duration as WallTime;
 
 use anyhow::Result;
+use fabric_messaging::{Progress, Witnessed};
 use fabric_model::ids::NodeId;
 use fabric_model::units::{Duration, Time};
-use fabric_post::{Progress, Witnessed};
 use rustix::event::{Timespec, poll};
 
 use super::credentials::Key;

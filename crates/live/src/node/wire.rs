@@ -4,10 +4,10 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::Duration as WallTime;
 
+use fabric_messaging::{Progress, Witnessed};
 use fabric_model::ids::NodeId;
 use fabric_model::packet::Arrival;
 use fabric_model::units::Time;
-use fabric_post::{Progress, Witnessed};
 use rustix::event::{PollFd, PollFlags};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
@@ -49,7 +49,7 @@ pub(super) enum Message {
     /// What the sender has on its disk for this host.
     Witnessed(Witnessed),
     /// Takes the place of `Join` when a NIC calls one of its backups. The backup echoes it, and
-    /// from then on the connection carries the replication protocol of `fabric_post`.
+    /// from then on the connection carries the replication protocol of `fabric_messaging`.
     Replicate {
         proof: Proof,
     },

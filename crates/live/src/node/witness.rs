@@ -8,9 +8,9 @@ use std::fs::File;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use fabric_messaging::{Progress, Witnessed};
 use fabric_model::Fabric;
 use fabric_model::ids::NodeId;
-use fabric_post::{Progress, Witnessed};
 
 use super::links::Links;
 use super::wire::Message;

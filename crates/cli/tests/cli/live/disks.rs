@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs;
 
-use fabric_post::protocol::State;
+use fabric_messaging::protocol::State;
 
 use super::*;
 

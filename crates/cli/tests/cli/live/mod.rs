@@ -7,8 +7,8 @@ use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::time::Duration;
 
-use fabric_post::client::{Client, Nic, Receiver};
-use fabric_post::protocol::{Outcome, Outgoing, Reply, Request};
+use fabric_messaging::client::{Client, Nic, Receiver};
+use fabric_messaging::protocol::{Outcome, Outgoing, Reply, Request};
 use rustix::process::Signal;
 use serde_json::Value;
 

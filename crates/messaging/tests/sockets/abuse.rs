@@ -2,9 +2,9 @@
 
 use std::thread;
 
-use fabric_post::client::{Receiver, Sender};
-use fabric_post::limits::{CLIENTS, MESSAGE_BYTES};
-use fabric_post::protocol::Outgoing;
+use fabric_messaging::client::{Receiver, Sender};
+use fabric_messaging::limits::{CLIENTS, MESSAGE_BYTES};
+use fabric_messaging::protocol::Outgoing;
 
 use super::*;
 

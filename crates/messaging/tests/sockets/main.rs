@@ -9,7 +9,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
-use fabric_post::client::Nic;
+use fabric_messaging::client::Nic;
 use harness::{TOKEN, Town};
 
 /// Only a hang takes this long, however slow the machine.

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use fabric_post::{BackupStore, Witnessed};
+use fabric_messaging::{BackupStore, Witnessed};
 
 use super::*;
 
@@ -76,7 +76,7 @@ fn a_backup_that_loses_its_disk_gets_a_new_copy_though_the_nic_is_idle() {
     town.hosts()[1].stop_backup();
     fs::remove_file(&copy[0]).unwrap();
     town.hosts()[1].start_backup();
-    wait_until(|| fabric_post::read_notes(&copy, 1, 1).is_ok_and(|notes| notes.len() == 2));
+    wait_until(|| fabric_messaging::read_notes(&copy, 1, 1).is_ok_and(|notes| notes.len() == 2));
 }
 
 #[test]

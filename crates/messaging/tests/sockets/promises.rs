@@ -3,10 +3,10 @@
 use std::process::Command;
 use std::thread;
 
-use fabric_post::client::{Ending, Receiver, Sender};
-use fabric_post::limits::{ENDED_KEYS, MESSAGE_BYTES};
-use fabric_post::protocol::{Outcome, Outgoing};
-use fabric_post::{Note, Role};
+use fabric_messaging::client::{Ending, Receiver, Sender};
+use fabric_messaging::limits::{ENDED_KEYS, MESSAGE_BYTES};
+use fabric_messaging::protocol::{Outcome, Outgoing};
+use fabric_messaging::{Note, Role};
 
 use super::*;
 

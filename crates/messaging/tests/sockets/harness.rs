@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use fabric_post::{BackupStore, Config, Dialer, Error, Note, Office, Witnessed, read_notes};
+use fabric_messaging::{BackupStore, Config, Dialer, Error, Note, Office, Witnessed, read_notes};
 use tempfile::TempDir;
 
 pub const TOKEN: &str = "sesame";
