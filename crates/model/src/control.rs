@@ -12,16 +12,16 @@ pub(crate) enum Control {
     /// The link has come up at the sender's end. It is answered once, as the ends may not agree.
     Hello { is_answer: bool },
     /// Asks a peer that has paused us for long whether it is well, and follows what it waits for.
-    Probe(Probe),
+    Probe(PfcProbe),
     /// The sender is forwarding, and pauses only when it must.
     Alive,
     /// Stands for the keepalives between switches that stop when one freezes. Simulating each of
     /// them instead would leave no simulated time idle.
-    Silence,
+    KeepalivesStopped,
     /// Goes round a cycle that a probe has found. The trail holds the ports still to be told.
-    Cycle(Probe),
+    Cycle(PfcProbe),
     /// Passed on by every switch to every other.
-    Advert(Advert),
+    Lsa(Lsa),
     /// Asks a peer that has paused `priority` for credit for the packets that are expedited. Like
     /// the next two, it counts bytes on the wire, and is described in `port/link_credit.rs`.
     CreditRequest { priority: Priority, bytes: Bytes },
@@ -33,16 +33,16 @@ pub(crate) enum Control {
 
 /// A chain of paused queues, each of which waits for the next (Chandy, Misra and Haas, 1983).
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Probe {
+pub(crate) struct PfcProbe {
     pub priority: Priority,
     /// When the first of them sent it.
     pub sent_at: Time,
-    pub trail: Vec<PausedPort>,
+    pub path: Vec<PausedPort>,
 }
 
 /// One switch's word on which of its neighbours it cannot reach.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Advert {
+pub(crate) struct Lsa {
     pub origin: NodeId,
     /// Time comes first, so that a switch that has restarted outbids what it said before.
     pub version: (Time, u64),

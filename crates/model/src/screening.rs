@@ -1,7 +1,7 @@
 //! Checks on frames and records that come from another program. Nodes and recorders trust the ids
 //! in them, and use them as indexes.
 
-use crate::control::{Control, Probe};
+use crate::control::{Control, PfcProbe};
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId, Priority};
 use crate::packet::{Annex, Arrival, Envelope, Frame, Kind, Notice, Packet};
@@ -19,9 +19,9 @@ impl Arrival {
         let topology = &fabric.topology;
         let exists = |node: NodeId| node.index() < topology.node_count();
         let has_port = |node, port: usize| exists(node) && port < topology.ports(node).len();
-        let is_trail = |probe: &Probe| {
-            !probe.trail.is_empty()
-                && probe.trail.iter().all(|paused| has_port(paused.node, paused.port.index()))
+        let is_path = |probe: &PfcProbe| {
+            !probe.path.is_empty()
+                && probe.path.iter().all(|paused| has_port(paused.node, paused.port.index()))
         };
         let is_notice = matches!(self.frame, Frame::Notice(_));
         (if is_notice {
@@ -34,7 +34,7 @@ impl Arrival {
             }
             Frame::Pfc(_) => true,
             Frame::Control(control) => match &**control {
-                Control::Hello { .. } | Control::Alive | Control::Silence => true,
+                Control::Hello { .. } | Control::Alive | Control::KeepalivesStopped => true,
                 Control::CreditRequest { priority, bytes }
                 | Control::Credit { priority, bytes }
                 | Control::CreditReturn { priority, still_wanted: bytes } => {
@@ -42,9 +42,9 @@ impl Arrival {
                     let is_escape = *priority == Priority::ESCAPE && !topology.is_host(self.node);
                     (is_lossless || is_escape) && *bytes <= Bytes::LARGEST
                 }
-                Control::Probe(probe) => is_trail(probe),
-                Control::Cycle(cycle) => is_trail(cycle) && cycle.trail[0].node == self.node,
-                Control::Advert(advert) => (advert.lost.iter().chain([&advert.origin]))
+                Control::Probe(probe) => is_path(probe),
+                Control::Cycle(cycle) => is_path(cycle) && cycle.path[0].node == self.node,
+                Control::Lsa(advert) => (advert.lost.iter().chain([&advert.origin]))
                     .all(|&node| exists(node) && topology.is_anchor(node)),
             },
             Frame::Notice(notice) => {

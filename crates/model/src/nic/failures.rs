@@ -10,14 +10,14 @@ use super::intake::Intake;
 use crate::context::Context;
 use crate::fault::Change;
 use crate::ids::PortId;
-use crate::port::{Alarm, PfcTimer};
+use crate::port::{PfcTimer, WatchdogRequest};
 use crate::record::DropCause;
 
 impl Nic {
     pub(super) fn undergo(&mut self, change: Change, cx: &mut Context<'_>) {
         match change {
             Change::Cut(port) | Change::Mend(port) => {
-                self.outlets[port.index()].link.undergo(change, &mut self.pfc_timers, cx);
+                self.outlets[port.index()].link.apply_change(change, &mut self.pfc_timers, cx);
                 self.leave_dead_ports(cx);
                 self.settle_credits(port, cx);
             }
@@ -25,7 +25,7 @@ impl Nic {
             _ => self
                 .outlets
                 .iter_mut()
-                .for_each(|outlet| outlet.link.undergo(change, &mut self.pfc_timers, cx)),
+                .for_each(|outlet| outlet.link.apply_change(change, &mut self.pfc_timers, cx)),
         }
         if matches!(change, Change::Freeze | Change::Thaw) {
             let is_frozen = self.outlets.iter().any(|outlet| outlet.link.is_frozen());
@@ -38,12 +38,12 @@ impl Nic {
     pub(super) fn on_pfc_timer(&mut self, timer: PfcTimer, cx: &mut Context<'_>) {
         let link = &mut self.outlets[timer.port.index()].link;
         match link.on_pfc_timer(timer, &mut self.pfc_timers, cx) {
-            Some(Alarm::CutOff) => self.leave_dead_ports(cx),
-            Some(Alarm::PausingTooLong) => self.relieve(timer.port, timer.priority, cx),
-            Some(Alarm::CreditRequested) => {
+            Some(WatchdogRequest::CutOff) => self.leave_dead_ports(cx),
+            Some(WatchdogRequest::ReleasePeer) => self.relieve(timer.port, timer.priority, cx),
+            Some(WatchdogRequest::AnswerCreditRequest) => {
                 self.answer_credit_request(timer.port, timer.priority, cx)
             }
-            Some(Alarm::Flush) | None => {}
+            Some(WatchdogRequest::Flush) | None => {}
         }
     }
 

@@ -275,7 +275,7 @@ impl Nic {
                 && outlet.link.is_idle(cx.now)
                 && outlet.has_work()
             {
-                if outlet.link.send_signal(&mut self.pfc_timers, cx) {
+                if outlet.link.send_control_frame(&mut self.pfc_timers, cx) {
                     has_signalled = true;
                     break;
                 }
@@ -304,7 +304,7 @@ impl Device for Nic {
             }
             Frame::Control(control) => {
                 let link = &mut self.outlets[port.index()].link;
-                if link.hears(cx.now) {
+                if link.is_arrival_intact(cx.now) {
                     let was_usable = link.is_usable();
                     link.receive_control(&control, &mut self.pfc_timers, cx);
                     if !was_usable {
@@ -329,7 +329,7 @@ impl Device for Nic {
         cx: &mut Context<'_>,
     ) -> Timers {
         let (link, first_record) = (&mut self.outlets[port.index()].link, cx.out.records.len());
-        if link.take_in(&packet, cx) {
+        if link.accept_packet(&packet, cx) {
             match &mut self.intake {
                 Some(intake) if intake.delays(packet.kind == Kind::Data) => {
                     intake.add(port, link, packet, cx);

@@ -17,13 +17,13 @@ pub(super) struct Health {
     freezes: u32,
     storms: u32,
     /// Whether the node has ever frozen or stormed.
-    pub has_been_ill: bool,
+    pub has_ever_hung: bool,
     /// How often the link has gone down.
     pub outages: u32,
     /// The watchdog has given up on the peer. Only PFC and control frames still pass.
     pub is_cut_off: bool,
     /// The peer may have no room for these, and has not said since the link came up.
-    pub unheard: PrioritySet,
+    pub awaiting_first_pfc: PrioritySet,
 }
 
 impl Health {
@@ -34,7 +34,7 @@ impl Health {
 
 impl Port {
     pub(super) fn is_up(&self) -> bool {
-        self.seldom.health.cuts == 0
+        self.cold.health.cuts == 0
     }
 
     /// Whether packets can cross its link: it is up, and the peer has not been cut off.
@@ -48,24 +48,29 @@ impl Port {
     }
 
     /// Whether a frame that ends now has come whole, over a link that stayed up.
-    pub fn hears(&self, now: Time) -> bool {
-        now >= self.deaf_until
+    pub fn is_arrival_intact(&self, now: Time) -> bool {
+        now >= self.intact_from
     }
 
     /// Whether its own node forwards, and pauses only when it must.
-    pub fn is_well(&self) -> bool {
-        self.seldom.health.freezes + self.seldom.health.storms == 0
+    pub fn is_healthy(&self) -> bool {
+        self.cold.health.freezes + self.cold.health.storms == 0
     }
 
     /// Whether its own node has stopped forwarding.
     pub fn is_frozen(&self) -> bool {
-        self.seldom.health.freezes > 0
+        self.cold.health.freezes > 0
     }
 
     /// Applies a change to its link, or to the whole of its node.
-    pub fn undergo(&mut self, change: Change, timers: &mut Agenda<PfcTimer>, cx: &mut Context<'_>) {
-        let (was_up, was_well) = (self.is_up(), self.is_well());
-        let health = &mut self.seldom.health;
+    pub fn apply_change(
+        &mut self,
+        change: Change,
+        timers: &mut Agenda<PfcTimer>,
+        cx: &mut Context<'_>,
+    ) {
+        let (was_up, was_healthy) = (self.is_up(), self.is_healthy());
+        let health = &mut self.cold.health;
         match change {
             Change::Cut(_) => health.cuts += 1,
             Change::Mend(_) => health.cuts = health.cuts.saturating_sub(1),
@@ -75,28 +80,28 @@ impl Port {
             Change::EndStorm => health.storms -= 1,
             Change::Crash => {}
         }
-        health.has_been_ill |= matches!(change, Change::Freeze | Change::StartStorm);
+        health.has_ever_hung |= matches!(change, Change::Freeze | Change::StartStorm);
         if change == Change::Freeze {
-            self.fall_silent(cx);
+            self.stop_keepalives_if_frozen(cx);
         }
         if matches!(change, Change::StartStorm | Change::EndStorm) {
-            self.owe(self.pausable(cx));
+            self.queue_pfc_frame(self.pausable(cx));
         }
         match (was_up, self.is_up()) {
             (true, false) => self.go_down(cx),
             (false, true) => {
-                self.deaf_until = cx.now + self.delay;
-                self.seldom.health.unheard = self.pausable(cx);
+                self.intact_from = cx.now + self.delay;
+                self.cold.health.awaiting_first_pfc = self.pausable(cx);
                 self.send_control(Control::Hello { is_answer: false });
             }
             // This goes ahead of any packet, so a peer that had cut it off loses none.
-            _ if self.is_well() && !was_well => {
+            _ if self.is_healthy() && !was_healthy => {
                 self.send_control(Control::Alive);
-                self.make_up_for_fault(timers, cx);
+                self.release_peer_after_hang(timers, cx);
             }
             _ => {}
         }
-        self.reblock();
+        self.update_blocked();
     }
 
     /// Does the port's own part about a control frame from its peer.
@@ -108,20 +113,20 @@ impl Port {
     ) {
         match *control {
             Control::Hello { is_answer } => {
-                self.owe(self.pausable(cx));
+                self.queue_pfc_frame(self.pausable(cx));
                 if !is_answer {
                     // In a live fabric the link may have been down only at the peer's end.
-                    self.seldom.credits.forget_exchanges();
-                    self.reblock();
+                    self.cold.credits.forget_exchanges();
+                    self.update_blocked();
                     self.send_control(Control::Hello { is_answer: true });
                 }
-                self.fall_silent(cx);
+                self.stop_keepalives_if_frozen(cx);
             }
-            Control::Probe(ref probe) if probe.trail.len() == 1 && self.is_well() => {
+            Control::Probe(ref probe) if probe.path.len() == 1 && self.is_healthy() => {
                 self.send_control(Control::Alive);
             }
-            Control::Silence => self.hear_silence(timers, cx),
-            Control::Alive => self.hear_alive(timers, cx),
+            Control::KeepalivesStopped => self.on_keepalives_stopped(timers, cx),
+            Control::Alive => self.on_alive(timers, cx),
             Control::CreditRequest { priority, bytes } => {
                 self.receive_credit_request(priority, bytes, timers, cx);
             }
@@ -133,9 +138,9 @@ impl Port {
         }
     }
 
-    fn fall_silent(&mut self, cx: &Context<'_>) {
+    fn stop_keepalives_if_frozen(&mut self, cx: &Context<'_>) {
         if self.is_frozen() && self.joins_switches() && cx.fabric.settings.watchdog.is_lossless() {
-            self.send_control(Control::Silence);
+            self.send_control(Control::KeepalivesStopped);
         }
     }
 
@@ -144,33 +149,37 @@ impl Port {
         if !self.is_up() {
             return;
         }
-        self.has_signals = true;
+        self.has_control_frames = true;
         // A flood of adverts or probes must not make a healthy node seem dead.
         match control {
             Control::Alive => {
-                self.seldom.controls.retain(|waiting| *waiting != Control::Silence);
-                self.seldom.controls.push_front(control);
+                self.cold.controls.retain(|waiting| *waiting != Control::KeepalivesStopped);
+                self.cold.controls.push_front(control);
             }
-            Control::Probe(ref probe) if probe.trail.len() == 1 => {
-                self.seldom.controls.push_front(control);
+            Control::Probe(ref probe) if probe.path.len() == 1 => {
+                self.cold.controls.push_front(control);
             }
-            Control::Credit { .. } => self.seldom.controls.push_front(control),
-            _ => self.seldom.controls.push_back(control),
+            Control::Credit { .. } => self.cold.controls.push_front(control),
+            _ => self.cold.controls.push_back(control),
         }
     }
 
     /// Works out again which priorities may not be sent, and which may not even be queued.
-    pub(super) fn reblock(&mut self) {
+    pub(super) fn update_blocked(&mut self) {
         self.urgent = self.urgent_priorities();
-        let super::Seldom { health, pfc, watch, credits, .. } = &*self.seldom;
+        let super::ColdState { health, pfc, watchdog, credits, .. } = &*self.cold;
         let is_dead = health.cuts > 0 || health.is_cut_off;
-        self.refused = if is_dead { PrioritySet::ALL } else { watch.discarding };
-        self.blocked = pfc.held.without(credits.spendable()).or(health.unheard).or(self.refused);
+        self.refused = if is_dead { PrioritySet::ALL } else { watchdog.discarding };
+        self.blocked = pfc
+            .paused_by_peer
+            .without(credits.spendable())
+            .or(health.awaiting_first_pfc)
+            .or(self.refused);
         if health.freezes > 0 {
             self.blocked = PrioritySet::ALL;
         }
         // A host knows no escape class, so any pause of its must hold that too.
-        if self.seldom.has_host && !pfc.held.or(health.unheard).is_empty() {
+        if self.cold.has_host && !pfc.paused_by_peer.or(health.awaiting_first_pfc).is_empty() {
             self.blocked.insert(Priority::ESCAPE);
         }
     }
@@ -178,19 +187,19 @@ impl Port {
     /// The priorities that one end of this link can ask the other to stop.
     fn pausable(&self, cx: &Context<'_>) -> PrioritySet {
         let mut pausable = cx.fabric.settings.priorities.lossless;
-        pausable.set(Priority::ESCAPE, cx.fabric.has_escape_class() && !self.seldom.has_host);
+        pausable.set(Priority::ESCAPE, cx.fabric.has_escape_class() && !self.cold.has_host);
         pausable
     }
 
     fn go_down(&mut self, cx: &mut Context<'_>) {
         PrioritySet::ALL.iter().for_each(|priority| self.end_pause(priority, cx));
-        (self.deaf_until, self.has_signals) = (Time::NEVER, false);
-        let seldom = &mut *self.seldom;
-        seldom.health.outages += 1;
-        seldom.health.is_cut_off = false;
-        (seldom.pfc.held, seldom.owed) = (PrioritySet::EMPTY, PrioritySet::EMPTY);
-        seldom.controls.clear();
-        seldom.watch = Default::default();
-        seldom.credits.forget_exchanges();
+        (self.intact_from, self.has_control_frames) = (Time::NEVER, false);
+        let cold = &mut *self.cold;
+        cold.health.outages += 1;
+        cold.health.is_cut_off = false;
+        (cold.pfc.paused_by_peer, cold.pfc_to_send) = (PrioritySet::EMPTY, PrioritySet::EMPTY);
+        cold.controls.clear();
+        cold.watchdog = Default::default();
+        cold.credits.forget_exchanges();
     }
 }

@@ -105,37 +105,38 @@ impl LinkCredits {
 impl Port {
     /// How much is expedited at the front of the queue of `priority`.
     pub fn expedited(&self, priority: Priority) -> Bytes {
-        self.seldom.credits.get(priority).expedited
+        self.cold.credits.get(priority).expedited
     }
 
     /// Counts `bytes` more as expedited, and requests credit for them if the peer has paused them.
     pub fn add_expedited(&mut self, priority: Priority, bytes: Bytes) {
-        self.seldom.credits.get_mut(priority).expedited += bytes;
-        self.reblock();
+        self.cold.credits.get_mut(priority).expedited += bytes;
+        self.update_blocked();
         self.request_credit(priority);
     }
 
     /// Counts `bytes` of expedited packets as having left their queue.
     pub fn remove_expedited(&mut self, priority: Priority, bytes: Bytes) {
-        self.seldom.credits.get_mut(priority).expedited -= bytes;
-        self.reblock();
+        self.cold.credits.get_mut(priority).expedited -= bytes;
+        self.update_blocked();
     }
 
     /// The priorities that go before all others: those with credit or with expedited packets.
     pub(super) fn urgent_priorities(&self) -> PrioritySet {
-        self.seldom.credits.matching(|state| state.unspent + state.expedited > Bytes::ZERO)
+        self.cold.credits.matching(|state| state.unspent + state.expedited > Bytes::ZERO)
     }
 
     /// Asks for credit if expedited packets are paused. A port that holds a credit asks when it
     /// returns that instead.
     pub(super) fn request_credit(&mut self, priority: Priority) {
         let bytes = self.expedited(priority);
-        let is_paused = self.seldom.pfc.held.without(self.seldom.credits.held).contains(priority);
+        let is_paused =
+            self.cold.pfc.paused_by_peer.without(self.cold.credits.held).contains(priority);
         if bytes == Bytes::ZERO || !is_paused {
             return;
         }
         // A request states the whole need, so it replaces one that has not left yet.
-        self.seldom.controls.retain(
+        self.cold.controls.retain(
             |it| !matches!(it, Control::CreditRequest { priority: other, .. } if *other == priority),
         );
         self.send_control(Control::CreditRequest { priority, bytes });
@@ -149,18 +150,18 @@ impl Port {
         timers: &mut Agenda<PfcTimer>,
         cx: &mut Context<'_>,
     ) {
-        self.seldom.credits.held.insert(priority);
-        self.seldom.credits.get_mut(priority).unspent = bytes;
-        self.reblock();
+        self.cold.credits.held.insert(priority);
+        self.cold.credits.get_mut(priority).unspent = bytes;
+        self.update_blocked();
         self.end_pause(priority, cx);
         self.check_credit_later(priority, timers, cx);
     }
 
     #[cold]
     pub(super) fn spend_credit(&mut self, priority: Priority, bytes: Bytes) {
-        let state = self.seldom.credits.get_mut(priority);
+        let state = self.cold.credits.get_mut(priority);
         state.unspent = state.unspent.saturating_sub(bytes);
-        self.reblock();
+        self.update_blocked();
     }
 
     /// Returns the credit once it is spent, or if there is nothing that could spend it.
@@ -170,20 +171,20 @@ impl Port {
         timers: &mut Agenda<PfcTimer>,
         cx: &Context<'_>,
     ) {
-        if !self.seldom.credits.held.contains(priority) {
+        if !self.cold.credits.held.contains(priority) {
             return;
         }
         let can_send = self.backlog.without(self.blocked).contains(priority);
-        if can_send && self.seldom.credits.spendable().contains(priority) {
+        if can_send && self.cold.credits.spendable().contains(priority) {
             return self.check_credit_later(priority, timers, cx);
         }
-        self.seldom.credits.held.remove(priority);
-        let state = self.seldom.credits.get_mut(priority);
+        self.cold.credits.held.remove(priority);
+        let state = self.cold.credits.get_mut(priority);
         state.unspent = Bytes::ZERO;
         let still_wanted = state.expedited;
-        self.reblock();
+        self.update_blocked();
         self.send_control(Control::CreditReturn { priority, still_wanted });
-        if self.seldom.pfc.held.contains(priority) {
+        if self.cold.pfc.paused_by_peer.contains(priority) {
             self.begin_pause(priority, timers, cx);
         }
     }
@@ -211,27 +212,27 @@ impl Port {
     /// Whether the peer may still send on a credit. Until it has returned that, an XON could let in
     /// more than the headroom holds.
     pub fn has_credit_outstanding(&self, priority: Priority) -> bool {
-        self.seldom.credits.get(priority).is_outstanding
+        self.cold.credits.get(priority).is_outstanding
     }
 
     /// The bytes of buffer that the peer's packets may take without being expedited, if the peer
     /// has had a credit during this pause.
     pub fn credit_baseline(&self, priority: Priority) -> Option<Bytes> {
-        self.seldom.credits.get(priority).baseline
+        self.cold.credits.get(priority).baseline
     }
 
     /// How much credit the peer has asked for, if it can be given any now.
     #[inline(always)]
     pub fn requested_credit(&self, priority: Priority, cx: &Context<'_>) -> Option<Bytes> {
-        let requested = self.seldom.credits.get(priority).requested;
+        let requested = self.cold.credits.get(priority).requested;
         (requested > Bytes::ZERO && self.can_give_credit(priority, cx)).then_some(requested)
     }
 
     /// Whether the peer is stopped and none of its packets is on the link. Only then is the room
     /// that is free in the headroom really free.
     pub fn can_give_credit(&self, priority: Priority, cx: &Context<'_>) -> bool {
-        self.is_well()
-            && self.stopping().contains(priority)
+        self.is_healthy()
+            && self.xoff_wanted().contains(priority)
             && !self.has_credit_outstanding(priority)
             && self.quiet_from(priority, cx).is_some_and(|quiet_from| quiet_from <= cx.now)
     }
@@ -246,7 +247,7 @@ impl Port {
         cx: &mut Context<'_>,
     ) {
         self.record_release(WatchdogStep::LinkCredit, priority, cx);
-        let state = self.seldom.credits.get_mut(priority);
+        let state = self.cold.credits.get_mut(priority);
         state.is_outstanding = true;
         state.requested = Bytes::ZERO;
         state.baseline = Some(state.baseline.map_or(unexpedited, |old| old.min(unexpedited)));
@@ -262,14 +263,14 @@ impl Port {
         cx: &Context<'_>,
     ) {
         // Without an XOFF in force the request has crossed an XON, which has answered it.
-        if self.stopped_at(priority).is_some() {
-            self.seldom.credits.get_mut(priority).requested = bytes;
+        if self.xoff_sent_at(priority).is_some() {
+            self.cold.credits.get_mut(priority).requested = bytes;
             self.answer_request_later(priority, timers, cx);
         }
     }
 
     pub(super) fn receive_credit_return(&mut self, priority: Priority, still_wanted: Bytes) {
-        let state = self.seldom.credits.get_mut(priority);
+        let state = self.cold.credits.get_mut(priority);
         state.is_outstanding = false;
         state.requested = still_wanted;
     }
@@ -281,7 +282,7 @@ impl Port {
         timers: &mut Agenda<PfcTimer>,
         cx: &Context<'_>,
     ) {
-        if self.seldom.credits.get(priority).requested > Bytes::ZERO
+        if self.cold.credits.get(priority).requested > Bytes::ZERO
             && let Some(quiet_from) = self.quiet_from(priority, cx)
         {
             self.set_timer(quiet_from.max(cx.now), priority, Action::AnswerRequest, timers);
@@ -292,6 +293,6 @@ impl Port {
     fn quiet_from(&self, priority: Priority, cx: &Context<'_>) -> Option<Time> {
         let cable = cx.fabric.topology.ports(cx.node)[self.id.index()].cable;
         let round_trip = round_trip_of_pause(cable, &cx.fabric.settings, cx.fabric.largest_frame());
-        self.stopped_at(priority).map(|stopped_at| stopped_at + round_trip)
+        self.xoff_sent_at(priority).map(|xoff_sent_at| xoff_sent_at + round_trip)
     }
 }

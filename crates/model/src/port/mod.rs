@@ -4,8 +4,8 @@
 mod health;
 mod link_credit;
 mod pfc;
-mod shares;
-mod watch;
+mod watchdog;
+mod wfq;
 
 use std::collections::VecDeque;
 use std::num::NonZeroU16;
@@ -13,7 +13,7 @@ use std::num::NonZeroU16;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use pfc::PfcTimer;
-pub(crate) use watch::Alarm;
+pub(crate) use watchdog::WatchdogRequest;
 
 use crate::agenda::Agenda;
 use crate::context::Context;
@@ -49,27 +49,27 @@ pub(crate) struct Port {
     /// The priorities that go before all others, because they have a link credit or expedited packets.
     urgent: PrioritySet,
     /// Whether a PFC or control frame waits.
-    has_signals: bool,
+    has_control_frames: bool,
     /// Frames that end before this were on the link while it was down.
-    deaf_until: Time,
+    intact_from: Time,
     /// Whether the packet about to go won against another weighted priority.
     is_contended: bool,
     traffic: PortTraffic,
     /// Most packets need none of this, so it is kept out of their cache lines.
-    seldom: Box<Seldom>,
+    cold: Box<ColdState>,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-struct Seldom {
+struct ColdState {
     has_host: bool,
     /// The priorities of which the peer has yet to be told whether it may send them.
-    owed: PrioritySet,
+    pfc_to_send: PrioritySet,
     controls: VecDeque<Control>,
     pfc: pfc::State,
     health: health::Health,
-    watch: watch::Watch,
+    watchdog: watchdog::WatchdogState,
     credits: link_credit::LinkCredits,
-    shares: shares::Shares,
+    wfq: wfq::WfqScheduler,
 }
 
 impl Port {
@@ -92,11 +92,11 @@ impl Port {
             refused: PrioritySet::EMPTY,
             pausing: PrioritySet::EMPTY,
             urgent: PrioritySet::EMPTY,
-            has_signals: false,
-            deaf_until: Time::ZERO,
+            has_control_frames: false,
+            intact_from: Time::ZERO,
             is_contended: false,
             traffic: PortTraffic::default(),
-            seldom: Box::new(Seldom { has_host, ..Seldom::default() }),
+            cold: Box::new(ColdState { has_host, ..ColdState::default() }),
         }
     }
 
@@ -119,7 +119,7 @@ impl Port {
 
     /// Whether it has a frame that it is allowed to send.
     pub fn has_work(&self) -> bool {
-        self.has_signals || !self.backlog.without(self.blocked).is_empty()
+        self.has_control_frames || !self.backlog.without(self.blocked).is_empty()
     }
 
     /// Whether `priority` must wait, or be dropped, even if the port is idle.
@@ -128,27 +128,35 @@ impl Port {
     }
 
     pub fn joins_switches(&self) -> bool {
-        !self.seldom.has_host
+        !self.cold.has_host
     }
 
     /// Sends a PFC or control frame if one waits, and says whether it did. The port must be idle.
     #[inline(always)]
-    pub fn send_signal(&mut self, timers: &mut Agenda<PfcTimer>, cx: &mut Context<'_>) -> bool {
-        self.has_signals && self.send_waiting_signal(timers, cx)
+    pub fn send_control_frame(
+        &mut self,
+        timers: &mut Agenda<PfcTimer>,
+        cx: &mut Context<'_>,
+    ) -> bool {
+        self.has_control_frames && self.send_waiting_control_frame(timers, cx)
     }
 
     #[cold]
-    fn send_waiting_signal(&mut self, timers: &mut Agenda<PfcTimer>, cx: &mut Context<'_>) -> bool {
-        if !self.seldom.owed.is_empty() {
+    fn send_waiting_control_frame(
+        &mut self,
+        timers: &mut Agenda<PfcTimer>,
+        cx: &mut Context<'_>,
+    ) -> bool {
+        if !self.cold.pfc_to_send.is_empty() {
             self.send_pfc(timers, cx);
-        } else if let Some(control) = self.seldom.controls.pop_front() {
+        } else if let Some(control) = self.cold.controls.pop_front() {
             self.put_on_link(
                 cx.fabric.settings.packet.pause,
                 Frame::Control(Box::new(control)),
                 cx,
             );
         }
-        self.has_signals = !self.seldom.controls.is_empty();
+        self.has_control_frames = !self.cold.controls.is_empty();
         true
     }
 
@@ -177,7 +185,7 @@ impl Port {
         let strict = cx.fabric.settings.priorities.strict.or(PrioritySet::only(Priority::ESCAPE));
         let strict = ready.and(self.urgent).highest().or(ready.and(strict).highest());
         self.is_contended = strict.is_none();
-        strict.or_else(|| self.seldom.shares.choose(ready))
+        strict.or_else(|| self.cold.wfq.choose(ready))
     }
 
     /// How long `frame` takes on this link.
@@ -198,7 +206,7 @@ impl Port {
         // At 800 Gb/s a count of traffic would overflow after five years, so it is not checked.
         self.traffic.sent_bytes.0 += on_wire.0;
         if std::mem::take(&mut self.is_contended) {
-            self.seldom.shares.charge(packet.priority, on_wire, &cx.fabric.settings.priorities);
+            self.cold.wfq.charge(packet.priority, on_wire, &cx.fabric.settings.priorities);
         }
         if self.urgent.contains(packet.priority) {
             self.spend_credit(packet.priority, on_wire);
@@ -208,8 +216,8 @@ impl Port {
 
     /// Counts a packet that has arrived, or drops it if its link failed or its sender is cut off.
     #[inline(always)]
-    pub fn take_in(&mut self, packet: &Packet, cx: &mut Context<'_>) -> bool {
-        if !self.hears(cx.now) || !self.is_usable() {
+    pub fn accept_packet(&mut self, packet: &Packet, cx: &mut Context<'_>) -> bool {
+        if !self.is_arrival_intact(cx.now) || !self.is_usable() {
             cx.record_drop(self.id, packet, DropCause::CrashedOrCut);
             return false;
         }
@@ -223,8 +231,8 @@ impl Port {
         PrioritySet::ALL.iter().for_each(|priority| self.end_pause(priority, cx));
         PortTotals {
             traffic: self.traffic,
-            pause_frames_sent: self.seldom.pfc.pause_frames_sent,
-            paused: self.seldom.pfc.total_paused,
+            pause_frames_sent: self.cold.pfc.pause_frames_sent,
+            paused: self.cold.pfc.total_paused,
             ..PortTotals::default()
         }
     }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Port;
-use super::watch::Alarm;
+use super::watchdog::WatchdogRequest;
 use crate::agenda::Agenda;
 use crate::context::Context;
 use crate::ids::{PortId, Priority, PrioritySet};
@@ -14,15 +14,15 @@ use crate::units::{Duration, Time};
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct State {
     /// The priorities that the peer has paused.
-    pub held: PrioritySet,
+    pub paused_by_peer: PrioritySet,
     /// Those of them that keep packets waiting, and since when. A pause that the watchdog has
     /// answered by discarding the traffic does not.
     pub paused_since: [Option<Time>; Priority::CLASSES],
     /// Timers are never taken back. These two tell the current one from those it replaced.
-    held_until: [Time; Priority::CLASSES],
-    repeat_at: [Time; Priority::CLASSES],
+    expires_at: [Time; Priority::CLASSES],
+    refresh_at: [Time; Priority::CLASSES],
     /// When the peer last ended a pause.
-    pub released_at: [Time; Priority::CLASSES],
+    pub xon_received_at: [Time; Priority::CLASSES],
     pub total_paused: Duration,
     pub pause_frames_sent: u64,
 }
@@ -37,23 +37,23 @@ pub(crate) struct PfcTimer {
     outages: u32,
 }
 
-/// `Hold` comes before `Expire`, so that a repeat that lands at the last instant is in time.
+/// `Xoff` comes before `Expire`, so that a repeat that lands at the last instant is in time.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Action {
-    Hold,
-    Release,
+    Xoff,
+    Xon,
     Expire,
-    Repeat,
+    Refresh,
     /// See [`Port::check_pause`].
     CheckPause,
     /// See [`Port::check_pausing`].
     CheckPausing,
-    /// See [`Port::make_up_for_fault`].
-    CatchUp,
-    /// See [`Port::check_silence`].
-    CheckSilence,
-    /// See [`Port::let_some_in`].
-    EndPass,
+    /// See [`Port::release_peer_after_hang`].
+    ReleaseAfterHang,
+    /// See [`Port::check_keepalives`].
+    CheckKeepalives,
+    /// See [`Port::hold_xon_for`].
+    EndTimedXon,
     /// See [`Port::check_credit`].
     CheckCredit,
     /// See [`Port::answer_request_later`].
@@ -68,56 +68,60 @@ impl Port {
 
     /// Since when the peer has kept `priority` waiting, if it does.
     pub fn paused_since(&self, priority: Priority) -> Option<Time> {
-        self.seldom.pfc.paused_since[priority.index()]
+        self.cold.pfc.paused_since[priority.index()]
     }
 
     /// Decides to pause the peer or to let it go on. The frame goes when the port is next served.
     pub fn set_pausing(&mut self, priority: Priority, is_pausing: bool) {
         if is_pausing != self.is_pausing(priority) {
             self.pausing.set(priority, is_pausing);
-            self.seldom.watch.passing.remove(priority);
-            self.seldom.watch.forget_timed_xons(priority);
-            self.seldom.credits.forget_baseline(priority);
-            self.owe(PrioritySet::only(priority));
+            self.cold.watchdog.xon_held.remove(priority);
+            self.cold.watchdog.forget_timed_xons(priority);
+            self.cold.credits.forget_baseline(priority);
+            self.queue_pfc_frame(PrioritySet::only(priority));
         }
     }
 
     /// Arranges to tell the peer where `priorities` stand.
-    pub(super) fn owe(&mut self, priorities: PrioritySet) {
+    pub(super) fn queue_pfc_frame(&mut self, priorities: PrioritySet) {
         if self.is_up() && !priorities.is_empty() {
-            self.seldom.owed = self.seldom.owed.or(priorities);
-            self.has_signals = true;
+            self.cold.pfc_to_send = self.cold.pfc_to_send.or(priorities);
+            self.has_control_frames = true;
         }
     }
 
     /// The priorities that the peer is to be told to stop.
-    pub(super) fn stopping(&self) -> PrioritySet {
-        let wanted = if self.seldom.health.is_storming() { PrioritySet::ALL } else { self.pausing };
-        wanted.without(self.seldom.watch.passing)
+    pub(super) fn xoff_wanted(&self) -> PrioritySet {
+        let wanted = if self.cold.health.is_storming() { PrioritySet::ALL } else { self.pausing };
+        wanted.without(self.cold.watchdog.xon_held)
     }
 
     pub(super) fn send_pfc(&mut self, timers: &mut Agenda<PfcTimer>, cx: &mut Context<'_>) {
-        let (owed, stopping) = (std::mem::take(&mut self.seldom.owed), self.stopping());
-        let frame = PfcFrame { pause: owed.and(stopping), resume: owed.without(stopping) };
-        self.seldom.pfc.pause_frames_sent += u64::from(!frame.pause.is_empty());
+        let (pfc_to_send, xoff_wanted) =
+            (std::mem::take(&mut self.cold.pfc_to_send), self.xoff_wanted());
+        let frame = PfcFrame {
+            pause: pfc_to_send.and(xoff_wanted),
+            resume: pfc_to_send.without(xoff_wanted),
+        };
+        self.cold.pfc.pause_frames_sent += u64::from(!frame.pause.is_empty());
         if let Some(hold) = cx.fabric.settings.pfc.hold_time(self.byte_time) {
             for priority in frame.pause.iter() {
                 let at = cx.now + hold.scaled(0.5);
-                self.seldom.pfc.repeat_at[priority.index()] = at;
-                self.set_timer(at, priority, Action::Repeat, timers);
+                self.cold.pfc.refresh_at[priority.index()] = at;
+                self.set_timer(at, priority, Action::Refresh, timers);
             }
         }
-        self.watch_pfc_sent(frame, timers, cx);
+        self.note_pfc_sent(frame, timers, cx);
         self.put_on_link(cx.fabric.settings.packet.pause, Frame::Pfc(Box::new(frame)), cx);
     }
 
     /// Takes in the peer's PFC frame, to be obeyed after the reaction time.
     pub fn receive_pfc(&self, frame: PfcFrame, timers: &mut Agenda<PfcTimer>, cx: &Context<'_>) {
-        if !self.hears(cx.now) {
+        if !self.is_arrival_intact(cx.now) {
             return;
         }
         let at = cx.now + cx.fabric.settings.pfc.reaction;
-        for (priorities, action) in [(frame.pause, Action::Hold), (frame.resume, Action::Release)] {
+        for (priorities, action) in [(frame.pause, Action::Xoff), (frame.resume, Action::Xon)] {
             priorities.iter().for_each(|priority| self.set_timer(at, priority, action, timers));
         }
     }
@@ -128,29 +132,33 @@ impl Port {
         PfcTimer { priority, action, outages, .. }: PfcTimer,
         timers: &mut Agenda<PfcTimer>,
         cx: &mut Context<'_>,
-    ) -> Option<Alarm> {
-        let state = &self.seldom.pfc;
+    ) -> Option<WatchdogRequest> {
+        let state = &self.cold.pfc;
         match action {
-            _ if outages != self.seldom.health.outages => {}
-            Action::Hold => self.hold(priority, timers, cx),
-            Action::Release => self.release(priority, cx),
-            Action::Expire if state.held_until[priority.index()] == cx.now => {
-                self.release(priority, cx);
+            _ if outages != self.cold.health.outages => {}
+            Action::Xoff => self.obey_xoff(priority, timers, cx),
+            Action::Xon => self.obey_xon(priority, cx),
+            Action::Expire if state.expires_at[priority.index()] == cx.now => {
+                self.obey_xon(priority, cx);
             }
-            Action::Repeat if state.repeat_at[priority.index()] == cx.now => {
-                self.owe(self.stopping().and(PrioritySet::only(priority)));
+            Action::Refresh if state.refresh_at[priority.index()] == cx.now => {
+                self.queue_pfc_frame(self.xoff_wanted().and(PrioritySet::only(priority)));
             }
-            Action::Expire | Action::Repeat => {}
+            Action::Expire | Action::Refresh => {}
             Action::CheckPause => return self.check_pause(priority, timers, cx),
             Action::CheckPausing => return self.check_pausing(priority, timers, cx),
             // The peer may have cut this node off, and then counts the pause from when it returned.
-            Action::CatchUp => {
-                return self.alarm_after(cx.fabric.settings.watchdog.probe_period(), priority, cx);
+            Action::ReleaseAfterHang => {
+                return self.request_release_after(
+                    cx.fabric.settings.watchdog.probe_period(),
+                    priority,
+                    cx,
+                );
             }
-            Action::CheckSilence => return self.check_silence(priority, cx),
-            Action::EndPass => self.end_pass(priority),
+            Action::CheckKeepalives => return self.check_keepalives(priority, cx),
+            Action::EndTimedXon => self.end_timed_xon(priority),
             Action::CheckCredit => self.check_credit(priority, timers, cx),
-            Action::AnswerRequest => return Some(Alarm::CreditRequested),
+            Action::AnswerRequest => return Some(WatchdogRequest::AnswerCreditRequest),
         }
         None
     }
@@ -162,32 +170,32 @@ impl Port {
         action: Action,
         timers: &mut Agenda<PfcTimer>,
     ) {
-        let outages = self.seldom.health.outages;
+        let outages = self.cold.health.outages;
         timers.add(at, PfcTimer { port: self.id, priority, action, outages });
     }
 
-    fn hold(&mut self, priority: Priority, timers: &mut Agenda<PfcTimer>, cx: &Context<'_>) {
-        let is_repeat = self.seldom.pfc.held.contains(priority);
-        self.seldom.pfc.held.insert(priority);
-        self.seldom.health.unheard.remove(priority);
-        self.reblock();
-        if !is_repeat {
+    fn obey_xoff(&mut self, priority: Priority, timers: &mut Agenda<PfcTimer>, cx: &Context<'_>) {
+        let is_refresh = self.cold.pfc.paused_by_peer.contains(priority);
+        self.cold.pfc.paused_by_peer.insert(priority);
+        self.cold.health.awaiting_first_pfc.remove(priority);
+        self.update_blocked();
+        if !is_refresh {
             self.request_credit(priority);
         }
         self.begin_pause(priority, timers, cx);
         if let Some(hold) = cx.fabric.settings.pfc.hold_time(self.byte_time) {
-            self.seldom.pfc.held_until[priority.index()] = cx.now + hold;
+            self.cold.pfc.expires_at[priority.index()] = cx.now + hold;
             self.set_timer(cx.now + hold, priority, Action::Expire, timers);
         }
     }
 
-    fn release(&mut self, priority: Priority, cx: &mut Context<'_>) {
-        if self.seldom.pfc.held.contains(priority) {
-            self.seldom.pfc.released_at[priority.index()] = cx.now;
+    fn obey_xon(&mut self, priority: Priority, cx: &mut Context<'_>) {
+        if self.cold.pfc.paused_by_peer.contains(priority) {
+            self.cold.pfc.xon_received_at[priority.index()] = cx.now;
         }
-        self.seldom.pfc.held.remove(priority);
-        self.seldom.health.unheard.remove(priority);
-        self.reblock();
+        self.cold.pfc.paused_by_peer.remove(priority);
+        self.cold.health.awaiting_first_pfc.remove(priority);
+        self.update_blocked();
         self.end_pause(priority, cx);
     }
 
@@ -199,18 +207,18 @@ impl Port {
         timers: &mut Agenda<PfcTimer>,
         cx: &Context<'_>,
     ) {
-        let is_waiting = self.accepts(priority) && !self.seldom.credits.held.contains(priority);
+        let is_waiting = self.accepts(priority) && !self.cold.credits.held.contains(priority);
         if is_waiting && self.paused_since(priority).is_none() {
-            self.seldom.pfc.paused_since[priority.index()] = Some(cx.now);
-            self.watch_pause_begin(priority, cx);
-            self.watch_pause(priority, timers, cx);
+            self.cold.pfc.paused_since[priority.index()] = Some(cx.now);
+            self.note_pause_begin(priority, cx);
+            self.arm_pause_check(priority, timers, cx);
         }
     }
 
     pub(super) fn end_pause(&mut self, priority: Priority, cx: &mut Context<'_>) {
-        if let Some(since) = self.seldom.pfc.paused_since[priority.index()].take() {
-            self.watch_pause_end(priority, since, cx);
-            self.seldom.pfc.total_paused += cx.now - since;
+        if let Some(since) = self.cold.pfc.paused_since[priority.index()].take() {
+            self.note_pause_end(priority, since, cx);
+            self.cold.pfc.total_paused += cx.now - since;
             cx.record(Event::PauseEnded { port: self.id, priority, since });
         }
     }

@@ -1,7 +1,7 @@
 //! Probes that follow a chain of pauses, and what a switch does when one has gone round.
 
 use super::stage::{FRAME, Stage, control, lost, pause, pfc, resume, time};
-use crate::control::{Control, Probe};
+use crate::control::{Control, PfcProbe};
 use crate::fault::Change;
 use crate::ids::{NodeId, PortId, Priority};
 use crate::packet::Frame;
@@ -18,21 +18,21 @@ const NEIGHBOUR: Paused = (5, 0, 0);
 /// From port 3, round the triangle.
 const ROUND: [Paused; 3] = [(4, 3, 0), (6, 1, 0), (5, 0, 0)];
 
-fn chain(sent_at: u64, trail: &[Paused]) -> Probe {
+fn chain(sent_at: u64, path: &[Paused]) -> PfcProbe {
     let port = |&(node, port, since)| PausedPort {
         node: NodeId(node),
         port: PortId(port),
         since: time(since),
     };
-    Probe {
+    PfcProbe {
         priority: Priority::ROCE,
         sent_at: time(sent_at),
-        trail: trail.iter().map(port).collect(),
+        path: path.iter().map(port).collect(),
     }
 }
 
-fn probe(sent_at: u64, trail: &[Paused]) -> Frame {
-    control(Control::Probe(chain(sent_at, trail)))
+fn probe(sent_at: u64, path: &[Paused]) -> Frame {
+    control(Control::Probe(chain(sent_at, path)))
 }
 
 /// Port 3 is paused from the start, and holds so many packets of port 2. Two make that pause.

@@ -1,7 +1,7 @@
 //! The watchdog at both ends of a long pause, and when each of its steps comes.
 
 use super::stage::{FRAME, Stage, control, pause, pfc, resume, time};
-use crate::control::{Control, Probe};
+use crate::control::{Control, PfcProbe};
 use crate::fault::Change;
 use crate::ids::{NodeId, PortId, Priority};
 use crate::packet::Frame;
@@ -15,8 +15,8 @@ fn alive() -> Frame {
 }
 
 fn probe_from(node: u32) -> Frame {
-    let trail = vec![PausedPort { node: NodeId(node), port: PortId(0), since: time(0) }];
-    control(Control::Probe(Probe { priority: Priority::ROCE, sent_at: time(0), trail }))
+    let path = vec![PausedPort { node: NodeId(node), port: PortId(0), since: time(0) }];
+    control(Control::Probe(PfcProbe { priority: Priority::ROCE, sent_at: time(0), path }))
 }
 
 /// When port 0 has first paused its peer since it was last asked.
@@ -102,7 +102,7 @@ fn only_switches_miss_a_frozen_switchs_keepalives_and_only_under_the_lossless_wa
 
 #[test]
 fn a_switch_is_cut_off_once_its_keepalives_have_been_missing_for_half_the_bound() {
-    let silence = || control(Control::Silence);
+    let silence = || control(Control::KeepalivesStopped);
     let mut switch = Stage::switch(|_| {});
     switch.hears(2, silence()).at(100).hears(2, alive());
     switch.at(200).hears(2, silence()).at(300).hears(2, silence()).at(2000);
@@ -112,7 +112,7 @@ fn a_switch_is_cut_off_once_its_keepalives_have_been_missing_for_half_the_bound(
 #[test]
 fn a_switch_that_has_been_cut_off_for_its_pause_is_not_cut_off_again_for_its_silence() {
     let mut switch = Stage::switch(|_| {});
-    switch.hears(2, pause()).hears(2, control(Control::Silence)).at(2000);
+    switch.hears(2, pause()).hears(2, control(Control::KeepalivesStopped)).at(2000);
     assert_eq!(switch.incidents(), [(370, Storm)]);
 }
 

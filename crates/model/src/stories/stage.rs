@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use crate::control::{Advert, Control, Probe};
+use crate::control::{Control, Lsa, PfcProbe};
 use crate::fault::Change;
 use crate::ids::{MessageId, NodeId, PortId, Priority, PrioritySet, QpId, TagId};
 use crate::packet::{Arrival, Frame, Kind, Packet, PfcFrame};
@@ -240,7 +240,7 @@ pub fn control(control: Control) -> Frame {
 /// The switch `origin` says that it cannot reach these neighbours.
 pub fn lost(origin: u32, neighbours: &[u32]) -> Frame {
     let lost = neighbours.iter().copied().map(NodeId).collect();
-    control(Control::Advert(Advert { origin: NodeId(origin), version: (Time::ZERO, 1), lost }))
+    control(Control::Lsa(Lsa { origin: NodeId(origin), version: (Time::ZERO, 1), lost }))
 }
 
 /// Priorities are named only if they are not the usual one.
@@ -251,7 +251,7 @@ fn describe(frame: &Frame) -> String {
         other => format!("{word}/{}", other.index()),
     };
     let all = |word, set: PrioritySet| set.iter().map(move |priority| naming(word, priority));
-    let nodes = |probe: &Probe| Vec::from_iter(probe.trail.iter().map(|port| port.node.0));
+    let nodes = |probe: &PfcProbe| Vec::from_iter(probe.path.iter().map(|port| port.node.0));
     match frame {
         Frame::Packet(it) => {
             naming(&format!("{:?}#{}", it.kind, it.offset.0 / SPAN.0).to_lowercase(), it.priority)
@@ -274,8 +274,8 @@ fn describe(frame: &Frame) -> String {
             Control::CreditReturn { priority, still_wanted } => {
                 naming(&format!("return({})", still_wanted.0 / SPAN.0), *priority)
             }
-            Control::Silence => "silence".to_owned(),
-            Control::Advert(it) => {
+            Control::KeepalivesStopped => "silence".to_owned(),
+            Control::Lsa(it) => {
                 format!("lost{:?}", Vec::from_iter(it.lost.iter().map(|it| it.0)))
             }
         },

@@ -3,10 +3,10 @@
 use smallvec::SmallVec;
 
 use super::Switch;
-use super::grid::Lane;
-use super::queues::Queued;
+use super::port_priority_table::QueueId;
+use super::queues::QueuedPacket;
 use crate::context::Context;
-use crate::control::{Advert, Control};
+use crate::control::{Control, Lsa};
 use crate::fault::Change;
 use crate::ids::{NodeId, PortId, Priority, PrioritySet};
 use crate::packet::Packet;
@@ -16,51 +16,51 @@ use crate::units::Bytes;
 
 impl Switch {
     /// Applies all the changes of this instant, and then tells the other switches.
-    pub(super) fn undergo_changes(&mut self, cx: &mut Context<'_>) {
+    pub(super) fn apply_changes(&mut self, cx: &mut Context<'_>) {
         while let Some(change) = self.changes.take_due(cx.now) {
             match change {
                 Change::Cut(port) | Change::Mend(port) => {
-                    self.ports[port.index()].link.undergo(change, &mut self.pfc_timers, cx)
+                    self.ports[port.index()].link.apply_change(change, &mut self.pfc_timers, cx)
                 }
                 // Its links have just gone down, and that empties every queue.
                 Change::Crash => self.router.crash(),
                 _ => self
                     .ports
                     .iter_mut()
-                    .for_each(|port| port.link.undergo(change, &mut self.pfc_timers, cx)),
+                    .for_each(|port| port.link.apply_change(change, &mut self.pfc_timers, cx)),
             }
             if let Change::Cut(port) = change {
                 self.flush_port(port, cx);
                 self.settle_lost_credits(port, cx);
             }
         }
-        self.announce(cx);
+        self.originate_lsa(cx);
         self.port_ids().for_each(|port| self.serve(port, cx));
     }
 
     pub(super) fn receive_control(&mut self, port: PortId, control: Control, cx: &mut Context<'_>) {
         let link = &mut self.ports[port.index()].link;
-        if !link.hears(cx.now) {
+        if !link.is_arrival_intact(cx.now) {
             return;
         }
         let was_usable = link.is_usable();
         link.receive_control(&control, &mut self.pfc_timers, cx);
         match control {
             Control::Hello { .. } => {
-                for advert in self.router.adverts() {
+                for lsa in self.router.lsas() {
                     if link.joins_switches() {
-                        link.send_control(Control::Advert(advert.clone()));
+                        link.send_control(Control::Lsa(lsa.clone()));
                     }
                 }
                 self.settle_lost_credits(port, cx);
             }
             Control::CreditReturn { priority, .. } => self.settle_credit((port, priority), cx),
-            Control::Alive if !was_usable => self.announce(cx),
-            Control::Advert(advert) => self.spread(&advert, cx),
+            Control::Alive if !was_usable => self.originate_lsa(cx),
+            Control::Lsa(lsa) => self.flood(&lsa, cx),
             Control::Probe(probe) => self.follow_probe(port, &probe, cx),
             Control::Cycle(cycle) => self.break_cycle(cycle, cx),
             Control::Alive
-            | Control::Silence
+            | Control::KeepalivesStopped
             | Control::CreditRequest { .. }
             | Control::Credit { .. } => {}
         }
@@ -75,7 +75,7 @@ impl Switch {
     }
 
     /// Tells the other switches which neighbours this one has lost, if that has changed.
-    pub(super) fn announce(&mut self, cx: &mut Context<'_>) {
+    pub(super) fn originate_lsa(&mut self, cx: &mut Context<'_>) {
         let topology = &cx.fabric.topology;
         let peers = |is_usable| {
             let links = topology.ports(cx.node).iter().zip(&self.ports);
@@ -85,21 +85,21 @@ impl Switch {
         lost.sort_unstable();
         lost.dedup();
         lost.retain(|&peer| peers(true).all(|reached| reached != peer));
-        if let Some(advert) = self.router.announce(lost, cx) {
-            self.spread(&advert, cx);
+        if let Some(lsa) = self.router.originate_lsa(lost, cx) {
+            self.flood(&lsa, cx);
         }
     }
 
     /// Passes an advert that is news to the neighbouring switches. It goes on every parallel link,
     /// as any one of them may fail while it is on the way.
-    fn spread(&mut self, advert: &Advert, cx: &mut Context<'_>) {
-        if !self.router.learn(advert, cx) {
+    fn flood(&mut self, lsa: &Lsa, cx: &mut Context<'_>) {
+        if !self.router.learn(lsa, cx) {
             return;
         }
         for port in self.port_ids() {
             let link = &mut self.ports[port.index()].link;
             if link.joins_switches() {
-                link.send_control(Control::Advert(advert.clone()));
+                link.send_control(Control::Lsa(lsa.clone()));
                 self.serve(port, cx);
             }
         }
@@ -108,7 +108,7 @@ impl Switch {
 
     /// Chooses a port for a packet that is in the escape class, or whose usual port refuses it. If
     /// there is none, says at which port it is dropped and why.
-    pub(super) fn route_carefully(
+    pub(super) fn route_slow_path(
         &mut self,
         packet: &Packet,
         cx: &Context<'_>,
@@ -132,9 +132,9 @@ impl Switch {
         if usable.is_empty() {
             return Err((listed[0], DropCause::CrashedOrCut));
         }
-        let egress = self.balancer.pick(packet, &usable, cx);
-        let is_shipping = cx.fabric.settings.watchdog.action == WatchdogAction::Drop;
-        if is_shipping && packet.ttl == 0 {
+        let egress = self.load_balancer.pick(packet, &usable, cx);
+        let drops_expired = cx.fabric.settings.watchdog.action == WatchdogAction::Drop;
+        if drops_expired && packet.ttl == 0 {
             Err((egress, DropCause::Ttl))
         } else if !link(&egress).accepts(packet.priority) {
             Err((egress, DropCause::Watchdog))
@@ -144,7 +144,7 @@ impl Switch {
     }
 
     /// Throws away everything in a queue.
-    pub(super) fn flush(&mut self, queue: Lane, cause: DropCause, cx: &mut Context<'_>) {
+    pub(super) fn flush(&mut self, queue: QueueId, cause: DropCause, cx: &mut Context<'_>) {
         for queued in self.take_all(queue, cx) {
             self.discard(queue.0, queued, cause, cx);
         }
@@ -153,7 +153,7 @@ impl Switch {
     pub(super) fn discard(
         &mut self,
         port: PortId,
-        Queued { packet, ingress, charged_to, size, .. }: Queued,
+        QueuedPacket { packet, ingress, charged_to, size, .. }: QueuedPacket,
         cause: DropCause,
         cx: &mut Context<'_>,
     ) {
@@ -162,11 +162,11 @@ impl Switch {
     }
 
     /// Empties a queue. Its packets stay charged to their accounts, but none as parked.
-    pub(super) fn take_all(&mut self, queue: Lane, cx: &mut Context<'_>) -> Vec<Queued> {
+    pub(super) fn take_all(&mut self, queue: QueueId, cx: &mut Context<'_>) -> Vec<QueuedPacket> {
         let (port, priority) = queue;
         self.ports[port.index()].link.backlog.remove(priority);
-        while let Some((ingress, size)) = self.queues.unpark(queue, Bytes::LARGEST) {
-            self.buffer.unpark((ingress, priority), size, &cx.fabric.settings.switch);
+        while let Some((ingress, size)) = self.queues.move_within_limit(queue, Bytes::LARGEST) {
+            self.buffer.move_within_limit((ingress, priority), size, &cx.fabric.settings.switch);
         }
         let mut all = Vec::new();
         while self.queues.bytes(queue) > Bytes::ZERO {

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use super::Switch;
-use super::grid::Lane;
+use super::port_priority_table::{PortPriority, QueueId};
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, Priority, PrioritySet};
 use crate::invariants::{CheckDepth, Checked, invariant};
@@ -16,7 +16,7 @@ pub(super) struct QueueTotals {
     pub lossless: Bytes,
     pub lossy: Bytes,
     /// The part of `lossless` that is beyond its queue's limit.
-    pub parked: Bytes,
+    pub over_limit_bytes: Bytes,
 }
 
 /// The priorities whose packets are charged to an ingress account.
@@ -25,7 +25,7 @@ pub(super) fn lossless_classes(fabric: &Fabric) -> PrioritySet {
 }
 
 /// Names a queue or an account in a message.
-pub(super) fn named((port, priority): Lane) -> String {
+pub(super) fn named((port, priority): PortPriority) -> String {
     format!("port {}, priority {priority}", port.number())
 }
 
@@ -43,10 +43,10 @@ impl Switch {
 
     #[inline(never)]
     fn check_counters(&mut self, fabric: &Fabric) -> Checked {
-        let link = |(port, _): Lane| &self.ports[port.index()].link;
-        let has_backlog = |queue: Lane| link(queue).backlog.contains(queue.1);
+        let link = |(port, _): PortPriority| &self.ports[port.index()].link;
+        let has_backlog = |queue: QueueId| link(queue).backlog.contains(queue.1);
         let queued = self.queues.check_counters(fabric, has_backlog)?;
-        self.buffer.check_accounts(fabric, &queued, |port| &self.ports[port.index()].link)
+        self.buffer.check_pgs(fabric, &queued, |port| &self.ports[port.index()].link)
     }
 
     /// Checks the sizes of its tables, and its timers.
@@ -73,11 +73,11 @@ impl Switch {
 
     /// Checks that each ingress account is charged for exactly the packets that came in by it.
     fn check_packets(&self, fabric: &Fabric) -> Checked {
-        let lanes =
+        let cell_ids =
             || self.port_ids().flat_map(|port| PrioritySet::ALL.iter().map(move |it| (port, it)));
-        let mut by_ingress = BTreeMap::<Lane, Bytes>::new();
-        let mut unexpedited = BTreeMap::<Lane, Bytes>::new();
-        for queue in lanes() {
+        let mut by_ingress = BTreeMap::<PortPriority, Bytes>::new();
+        let mut unexpedited = BTreeMap::<PortPriority, Bytes>::new();
+        for queue in cell_ids() {
             let mut expedited_on_wire = Bytes::ZERO;
             for queued in self.queues.iter(queue) {
                 if queued.is_expedited {
@@ -104,19 +104,19 @@ impl Switch {
                 named(queue)
             );
         }
-        for account in lanes() {
-            let charged = self.buffer.charged_to(account).0;
-            let queued = by_ingress.get(&account).map_or(0, |bytes| bytes.0);
+        for pg in cell_ids() {
+            let charged = self.buffer.charged_to(pg).0;
+            let queued = by_ingress.get(&pg).map_or(0, |bytes| bytes.0);
             invariant!(
                 charged == queued,
                 "{} is charged for {charged} B, but its packets in the queues take {queued} B",
-                named(account)
+                named(pg)
             );
-            let rest = unexpedited.get(&account).map_or(0, |bytes| bytes.0);
+            let rest = unexpedited.get(&pg).map_or(0, |bytes| bytes.0);
             invariant!(
-                self.buffer.expedited(account).0 == queued - rest,
+                self.buffer.expedited(pg).0 == queued - rest,
                 "the account of {} is wrong about how much of it is expedited",
-                named(account)
+                named(pg)
             );
         }
         Ok(())
@@ -127,14 +127,14 @@ impl Switch {
 pub(super) mod fixture {
     use crate::ids::{PortId, Priority};
     use crate::stories::stage::{FRAME, Stage};
-    use crate::switch::grid::Lane;
+    use crate::switch::port_priority_table::PortPriority;
 
     /// The account of [`congested`] that has paused its peer.
-    pub const PAUSING: Lane = (PortId(0), Priority::ROCE);
+    pub const PAUSING: PortPriority = (PortId(0), Priority::ROCE);
     /// Its queue that is over the limit.
-    pub const FULL: Lane = (PortId(1), Priority::ROCE);
+    pub const FULL: PortPriority = (PortId(1), Priority::ROCE);
     /// An account and a queue that it has never used.
-    pub const UNUSED: Lane = (PortId(3), Priority::ROCE);
+    pub const UNUSED: PortPriority = (PortId(3), Priority::ROCE);
 
     /// A switch with packets in its pool, in its headroom and in a lossy queue.
     pub fn congested() -> Stage {

@@ -3,18 +3,18 @@
 //! A packet is routed and admitted when its last bit arrives. It leaves all accounts when its
 //! first bit departs.
 
-mod balancer;
 mod buffer;
+mod ecn_and_int;
 mod failures;
-mod gauges;
-mod grid;
 mod invariants;
+mod load_balancer;
 mod load_meter;
+mod pause_release;
+mod port_priority_table;
+mod queue_monitor;
 mod queues;
-mod relief;
 mod router;
-mod signals;
-mod tracked_grid;
+mod tracked_table;
 mod watchdog;
 
 use std::collections::BTreeSet;
@@ -32,27 +32,27 @@ use crate::port::{PfcTimer, Port};
 use crate::random::Random;
 use crate::record::Event;
 use crate::units::{Bytes, Time};
-use balancer::Balancer;
-use buffer::Buffer;
-use gauges::Gauges;
-use grid::Lane;
-use queues::{Queued, Queues};
+use buffer::SharedBuffer;
+use ecn_and_int::EcnAndInt;
+use load_balancer::LoadBalancer;
+use port_priority_table::{PgId, QueueId};
+use queue_monitor::QueueMonitor;
+use queues::{QueuedPacket, Queues};
 use router::Router;
-use signals::Signals;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Switch {
     ports: Vec<SwitchPort>,
     router: Router,
-    balancer: Balancer,
-    buffer: Buffer,
+    load_balancer: LoadBalancer,
+    buffer: SharedBuffer,
     queues: Queues,
-    gauges: Gauges,
+    queue_monitor: QueueMonitor,
     random: Random,
     wakes: Agenda<PortId>,
     pfc_timers: Agenda<PfcTimer>,
     changes: Agenda<Change>,
-    memory: watchdog::Memory,
+    probe_cache: watchdog::ProbeCache,
     /// Whether link credits have ever been in use here. Until then a departure need not look for them.
     has_used_credits: bool,
     transmissions: u64,
@@ -65,7 +65,7 @@ pub(crate) struct Switch {
 #[repr(align(64))]
 struct SwitchPort {
     link: Port,
-    signals: Signals,
+    ecn_and_int: EcnAndInt,
     /// When the first bit came in of the packet that last found this port with nothing to do.
     busy_since: Time,
 }
@@ -75,22 +75,22 @@ impl Switch {
         let attachments = fabric.topology.ports(id);
         let ports = (0..).map(PortId).zip(attachments).map(|(port, attachment)| SwitchPort {
             link: Port::new(port, attachment, fabric),
-            signals: Signals::new(attachment.cable.rate, fabric),
+            ecn_and_int: EcnAndInt::new(attachment.cable.rate, fabric),
             busy_since: Time::ZERO,
         });
         let (key, random) = crate::ecmp::key_of(id, fabric.seed);
         Self {
             ports: ports.collect(),
             router: Router::new(id, &fabric.topology, fabric.seed),
-            balancer: Balancer::new(fabric, id, key),
-            buffer: Buffer::new(fabric, id),
+            load_balancer: LoadBalancer::new(fabric, id, key),
+            buffer: SharedBuffer::new(fabric, id),
             queues: Queues::new(attachments.len()),
-            gauges: Gauges::new(attachments.len()),
+            queue_monitor: QueueMonitor::new(attachments.len()),
             random,
             wakes: Agenda::default(),
             pfc_timers: Agenda::default(),
             changes: fault::changes(&fabric.faults, id, &fabric.topology),
-            memory: watchdog::Memory::default(),
+            probe_cache: watchdog::ProbeCache::default(),
             has_used_credits: false,
             transmissions: 0,
             recent_priority: Priority::ROCE,
@@ -111,7 +111,7 @@ impl Switch {
         self.wakes.iter().for_each(|&port| self.queues.warm_head((port, self.recent_priority)));
         if arrivals > self.ports.len() {
             self.buffer.warm(self.recent_priority);
-            self.gauges.warm(self.recent_priority);
+            self.queue_monitor.warm(self.recent_priority);
         }
     }
 
@@ -125,46 +125,52 @@ impl Switch {
     ) {
         let settings = &cx.fabric.settings.switch;
         let priority = packet.priority;
-        let (account, queue) = ((ingress, priority), (egress, priority));
+        let (pg, queue) = ((ingress, priority), (egress, priority));
         let (size, depth) = (settings.in_cells(packet.frame()), self.queues.bytes(queue));
         let is_full = settings.queue_limit.is_some_and(|limit| depth + size > limit)
             && priority != Priority::ESCAPE;
         if is_full {
-            self.gauges.observe_full(egress, self.ports[egress.index()].busy_since, cx.now);
+            self.queue_monitor.observe_full(egress, self.ports[egress.index()].busy_since, cx.now);
         }
 
         let is_lossless = cx.is_lossless(priority);
         let is_admitted = match (is_lossless, is_full) {
-            (true, false) => self.buffer.admit(account, size, settings),
-            (true, true) => self.buffer.park(account, size),
+            (true, false) => self.buffer.admit(pg, size, settings),
+            (true, true) => self.buffer.admit_over_limit(pg, size),
             (false, false) => self.buffer.admit_lossy(depth, size, settings),
             (false, true) => false,
         };
         if is_admitted {
             let queued =
-                Queued { packet, ingress, charged_to: priority, size, is_expedited: false };
+                QueuedPacket { packet, ingress, charged_to: priority, size, is_expedited: false };
             self.push(queue, queued, is_full, cx);
             self.wake_for_work(egress);
         } else {
             cx.drop_for_room(if is_lossless { ingress } else { egress }, &packet);
         }
         // After a drop the port may hold nothing, and then no departure would ever resume it.
-        if is_lossless && self.buffer.must_pause(account, settings) {
+        if is_lossless && self.buffer.must_pause(pg, settings) {
             self.ports[ingress.index()].link.set_pausing(priority, true);
             self.serve(ingress, cx);
         }
     }
 
     #[inline(always)]
-    fn push(&mut self, queue: Lane, queued: Queued, is_parked: bool, cx: &Context<'_>) {
-        self.queues.push(queue, queued, is_parked);
+    fn push(
+        &mut self,
+        queue: QueueId,
+        queued: QueuedPacket,
+        is_over_limit: bool,
+        cx: &Context<'_>,
+    ) {
+        self.queues.push(queue, queued, is_over_limit);
         self.recent_priority = queue.1;
-        self.gauges.observe(queue, self.queues.bytes(queue), cx);
+        self.queue_monitor.observe(queue, self.queues.bytes(queue), cx);
         self.ports[queue.0.index()].link.backlog.insert(queue.1);
     }
 
     #[inline(always)]
-    fn pop(&mut self, queue: Lane, cx: &Context<'_>) -> Queued {
+    fn pop(&mut self, queue: QueueId, cx: &Context<'_>) -> QueuedPacket {
         let queued = self.queues.pop(queue);
         if queued.is_expedited {
             let on_wire = queued.packet.frame() + cx.fabric.settings.packet.gap;
@@ -177,7 +183,7 @@ impl Switch {
     fn serve(&mut self, port: PortId, cx: &mut Context<'_>) {
         let link = &mut self.ports[port.index()].link;
         if link.is_idle(cx.now)
-            && !link.send_signal(&mut self.pfc_timers, cx)
+            && !link.send_control_frame(&mut self.pfc_timers, cx)
             && let Some(priority) = link.choose(cx)
         {
             self.dequeue((port, priority), cx);
@@ -196,9 +202,9 @@ impl Switch {
     }
 
     #[inline(always)]
-    fn dequeue(&mut self, queue @ (egress, priority): Lane, cx: &mut Context<'_>) {
+    fn dequeue(&mut self, queue @ (egress, priority): QueueId, cx: &mut Context<'_>) {
         let settings = &cx.fabric.settings.switch;
-        let Queued { packet, ingress, charged_to, size, .. } = self.pop(queue, cx);
+        let QueuedPacket { packet, ingress, charged_to, size, .. } = self.pop(queue, cx);
         let depth = self.queues.bytes(queue);
         if depth == Bytes::ZERO {
             self.ports[egress.index()].link.backlog.remove(priority);
@@ -208,20 +214,20 @@ impl Switch {
         self.transmit(egress, packet, depth, cx);
         self.release((ingress, charged_to), size, cx);
         let Some(limit) = settings.queue_limit else { return };
-        while let Some((ingress, size)) = self.queues.unpark(queue, limit) {
-            self.buffer.unpark((ingress, priority), size, settings);
+        while let Some((ingress, size)) = self.queues.move_within_limit(queue, limit) {
+            self.buffer.move_within_limit((ingress, priority), size, settings);
             self.resume_if_drained((ingress, priority), cx);
         }
     }
 
     /// Frees the room of a packet that has left its queue.
     #[inline(always)]
-    fn release(&mut self, account: Lane, size: Bytes, cx: &mut Context<'_>) {
-        if !cx.is_lossless(account.1) {
+    fn release(&mut self, pg: PgId, size: Bytes, cx: &mut Context<'_>) {
+        if !cx.is_lossless(pg.1) {
             return self.buffer.release_lossy(size);
         }
-        self.buffer.release(account, size, &cx.fabric.settings.switch);
-        self.resume_if_drained(account, cx);
+        self.buffer.release(pg, size, &cx.fabric.settings.switch);
+        self.resume_if_drained(pg, cx);
     }
 
     /// Sends `packet`, which leaves `depth` behind it in its queue.
@@ -233,11 +239,11 @@ impl Switch {
         depth: Bytes,
         cx: &mut Context<'_>,
     ) {
-        let SwitchPort { link, signals, .. } = &mut self.ports[egress.index()];
-        signals.mark(&mut packet, depth, &mut self.random, cx);
+        let SwitchPort { link, ecn_and_int, .. } = &mut self.ports[egress.index()];
+        ecn_and_int.mark(&mut packet, depth, &mut self.random, cx);
         if cx.fabric.needs.telemetry && packet.kind == Kind::Data {
             let counters = (link.traffic().sent_bytes, depth);
-            signals.stamp(&mut packet, egress, counters, &mut self.random, cx);
+            ecn_and_int.stamp(&mut packet, egress, counters, &mut self.random, cx);
         }
         self.transmissions += u64::from(!packet.kind.is_control());
         if packet.priority == Priority::ESCAPE && !link.joins_switches() {
@@ -247,19 +253,19 @@ impl Switch {
     }
 
     #[inline(always)]
-    fn resume_if_drained(&mut self, account @ (port, priority): Lane, cx: &mut Context<'_>) {
+    fn resume_if_drained(&mut self, pg @ (port, priority): PgId, cx: &mut Context<'_>) {
         let link = &mut self.ports[port.index()].link;
         if !link.is_pausing(priority) {
             return;
         }
-        if self.buffer.may_resume(account, &cx.fabric.settings.switch)
+        if self.buffer.may_resume(pg, &cx.fabric.settings.switch)
             && !link.has_credit_outstanding(priority)
         {
-            self.buffer.repay(account);
+            self.buffer.return_borrowed(pg);
             link.set_pausing(priority, false);
             self.serve(port, cx);
         } else if self.has_used_credits {
-            self.answer_credit_request(account, cx);
+            self.answer_credit_request(pg, cx);
         }
     }
 
@@ -299,7 +305,7 @@ impl Device for Switch {
         cx: &mut Context<'_>,
     ) -> Timers {
         let link = &mut self.ports[ingress.index()].link;
-        if !link.take_in(&packet, cx) {
+        if !link.accept_packet(&packet, cx) {
             return Timers::Unchanged;
         }
         // Only the time that a queue takes to reach its limit is counted from this.
@@ -308,10 +314,10 @@ impl Device for Switch {
         packet.ttl = packet.ttl.saturating_sub(1);
 
         let candidates = self.router.ports_to(packet.dst, &cx.fabric.topology);
-        let mut egress = self.balancer.pick(&packet, candidates, cx);
+        let mut egress = self.load_balancer.pick(&packet, candidates, cx);
         let is_refused = !self.ports[egress.index()].link.accepts(packet.priority);
         if is_refused || packet.priority == Priority::ESCAPE || packet.ttl == 0 {
-            match self.route_carefully(&packet, cx) {
+            match self.route_slow_path(&packet, cx) {
                 Ok(port) => egress = port,
                 Err((port, cause)) => {
                     cx.record_drop(port, &packet, cause);
@@ -333,19 +339,19 @@ impl Device for Switch {
     }
 
     fn next_timer(&self) -> Time {
-        let seldom = self.changes.next_time().min(self.router.install_at());
+        let cold = self.changes.next_time().min(self.router.install_at());
         let often = self.wakes.next_time().min(self.pfc_timers.next_time());
-        often.min(self.gauges.next_sample()).min(seldom)
+        often.min(self.queue_monitor.next_sample()).min(cold)
     }
 
     #[inline(always)]
     fn on_timer(&mut self, cx: &mut Context<'_>) {
         if self.changes.next_time() <= cx.now {
-            self.undergo_changes(cx);
+            self.apply_changes(cx);
         } else if let Some(timer) = self.pfc_timers.take_due(cx.now) {
             let link = &mut self.ports[timer.port.index()].link;
-            if let Some(alarm) = link.on_pfc_timer(timer, &mut self.pfc_timers, cx) {
-                self.on_alarm(alarm, (timer.port, timer.priority), cx);
+            if let Some(request) = link.on_pfc_timer(timer, &mut self.pfc_timers, cx) {
+                self.on_watchdog_request(request, (timer.port, timer.priority), cx);
             }
             // A dynamic threshold rises as other queues drain, so think again before repeating.
             if cx.fabric.settings.pfc.expires {
@@ -358,7 +364,7 @@ impl Device for Switch {
         } else if self.router.install_at() <= cx.now {
             self.router.install(cx);
         } else {
-            self.gauges.sample(&self.queues, cx);
+            self.queue_monitor.sample(&self.queues, cx);
         }
     }
 
@@ -379,13 +385,13 @@ impl Device for Switch {
     }
 
     fn finish(mut self, cx: &mut Context<'_>) {
-        self.gauges.sample(&self.queues, cx);
+        self.queue_monitor.sample(&self.queues, cx);
         for port in self.port_ids() {
             self.record_blockages(port, cx);
-            let SwitchPort { link, signals, .. } = &mut self.ports[port.index()];
+            let SwitchPort { link, ecn_and_int, .. } = &mut self.ports[port.index()];
             let mut totals = Box::new(link.finish(cx));
-            totals.marked_packets = signals.marked_packets();
-            self.gauges.complete(port, &mut totals);
+            totals.marked_packets = ecn_and_int.marked_packets();
+            self.queue_monitor.complete(port, &mut totals);
             cx.record(Event::PortTotals { port, totals });
         }
         let (buffer, peak_buffer) = (cx.fabric.settings.switch.buffer, self.buffer.peak());

@@ -6,8 +6,8 @@ mod invariants;
 
 use serde::{Deserialize, Serialize};
 
-use super::grid::Lane;
-use super::tracked_grid::TrackedGrid;
+use super::port_priority_table::{PgId, QueueId};
+use super::tracked_table::TrackedTable;
 use crate::ids::{PortId, Priority};
 use crate::packet::Packet;
 use crate::prefetch;
@@ -18,14 +18,14 @@ const NONE: u32 = u32::MAX;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Queues {
-    queues: TrackedGrid<Queue>,
+    queues: TrackedTable<Queue>,
     slots: Vec<Slot>,
     first_free: u32,
 }
 
 /// A packet in a queue.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) struct Queued {
+pub(super) struct QueuedPacket {
     pub packet: Box<Packet>,
     pub ingress: PortId,
     /// The priority that it came in on.
@@ -39,7 +39,7 @@ pub(super) struct Queued {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(align(32))]
 struct Slot {
-    queued: Option<Queued>,
+    queued: Option<QueuedPacket>,
     next: u32,
 }
 
@@ -50,24 +50,25 @@ struct Queue {
     tail: u32,
     bytes: Bytes,
     /// The packets from here to the tail are beyond the queue's limit.
-    first_parked: u32,
-    parked: Bytes,
+    first_over_limit: u32,
+    over_limit_bytes: Bytes,
 }
 
 impl Queues {
     pub fn new(ports: usize) -> Self {
-        let (bytes, parked) = (Bytes::ZERO, Bytes::ZERO);
-        let empty = Queue { head: NONE, tail: NONE, bytes, first_parked: NONE, parked };
-        Self { queues: TrackedGrid::new(vec![empty; ports]), slots: Vec::new(), first_free: NONE }
+        let (bytes, over_limit_bytes) = (Bytes::ZERO, Bytes::ZERO);
+        let empty =
+            Queue { head: NONE, tail: NONE, bytes, first_over_limit: NONE, over_limit_bytes };
+        Self { queues: TrackedTable::new(vec![empty; ports]), slots: Vec::new(), first_free: NONE }
     }
 
-    pub fn bytes(&self, egress: Lane) -> Bytes {
+    pub fn bytes(&self, egress: QueueId) -> Bytes {
         self.queues[egress].bytes
     }
 
     /// Adds a packet at the tail. Once one is parked, all behind it must be.
     #[inline(always)]
-    pub fn push(&mut self, egress: Lane, queued: Queued, is_parked: bool) {
+    pub fn push(&mut self, egress: QueueId, queued: QueuedPacket, is_over_limit: bool) {
         let size = queued.size;
         let slot = self.fill_slot(queued, NONE);
         let queue = &mut self.queues[egress];
@@ -77,18 +78,18 @@ impl Queues {
         }
         queue.tail = slot;
         queue.bytes += size;
-        if is_parked {
-            queue.parked += size;
-            if queue.first_parked == NONE {
-                queue.first_parked = slot;
+        if is_over_limit {
+            queue.over_limit_bytes += size;
+            if queue.first_over_limit == NONE {
+                queue.first_over_limit = slot;
             }
         }
     }
 
     /// Adds a packet at the front, behind those that are expedited already.
-    pub fn push_expedited(&mut self, egress: Lane, mut queued: Queued) {
+    pub fn push_expedited(&mut self, egress: QueueId, mut queued: QueuedPacket) {
         let (mut before, mut after) = (NONE, self.queues[egress].head);
-        while let Some(Slot { queued: Some(Queued { is_expedited: true, .. }), next }) =
+        while let Some(Slot { queued: Some(QueuedPacket { is_expedited: true, .. }), next }) =
             self.slots.get(after as usize)
         {
             before = std::mem::replace(&mut after, *next);
@@ -102,23 +103,23 @@ impl Queues {
         }
     }
 
-    /// Removes the oldest packets of an ingress `account` that are not expedited, until they come
+    /// Removes the oldest packets of an ingress `pg` that are not expedited, until they come
     /// to `bytes` or there are no more. Each comes with whether it was parked.
     pub fn remove_oldest(
         &mut self,
-        egress: Lane,
-        account: Lane,
+        egress: QueueId,
+        pg: PgId,
         bytes: Bytes,
-    ) -> Vec<(Queued, bool)> {
+    ) -> Vec<(QueuedPacket, bool)> {
         let (mut removed, mut total) = (Vec::new(), Bytes::ZERO);
         let (mut before, mut at) = (NONE, self.queues[egress].head);
-        let mut is_parked = false;
+        let mut is_over_limit = false;
         while at != NONE && total < bytes {
-            is_parked |= at == self.queues[egress].first_parked;
+            is_over_limit |= at == self.queues[egress].first_over_limit;
             let slot = &mut self.slots[at as usize];
             let next = slot.next;
             let is_wanted =
-                |it: &mut Queued| (it.ingress, it.charged_to) == account && !it.is_expedited;
+                |it: &mut QueuedPacket| (it.ingress, it.charged_to) == pg && !it.is_expedited;
             let Some(queued) = slot.queued.take_if(is_wanted) else {
                 before = std::mem::replace(&mut at, next);
                 continue;
@@ -129,22 +130,22 @@ impl Queues {
             if queue.tail == at {
                 queue.tail = before;
             }
-            if queue.first_parked == at {
-                queue.first_parked = next;
+            if queue.first_over_limit == at {
+                queue.first_over_limit = next;
             }
-            if is_parked {
-                queue.parked -= queued.size;
+            if is_over_limit {
+                queue.over_limit_bytes -= queued.size;
             }
             queue.bytes -= queued.size;
             total += queued.size;
-            removed.push((queued, is_parked));
+            removed.push((queued, is_over_limit));
             at = next;
         }
         removed
     }
 
     /// Makes `slot` follow `before`, or makes it the head if nothing is before it.
-    fn link(&mut self, egress: Lane, before: u32, slot: u32) {
+    fn link(&mut self, egress: QueueId, before: u32, slot: u32) {
         match before {
             NONE => self.queues[egress].head = slot,
             _ => self.slots[before as usize].next = slot,
@@ -152,7 +153,7 @@ impl Queues {
     }
 
     #[inline(always)]
-    fn fill_slot(&mut self, queued: Queued, next: u32) -> u32 {
+    fn fill_slot(&mut self, queued: QueuedPacket, next: u32) -> u32 {
         let filled = Slot { queued: Some(queued), next };
         if self.first_free == NONE {
             self.slots.push(filled);
@@ -165,7 +166,7 @@ impl Queues {
 
     /// Takes the packet at the head, which is never parked.
     #[inline(always)]
-    pub fn pop(&mut self, egress: Lane) -> Queued {
+    pub fn pop(&mut self, egress: QueueId) -> QueuedPacket {
         let queue = self.queues.occupied(egress);
         let slot = &mut self.slots[queue.head as usize];
         let queued = slot.queued.take().expect("a list holds only filled slots");
@@ -181,7 +182,7 @@ impl Queues {
 
     /// Starts loading the packet at the head into the cache, and the slot after it.
     #[inline(always)]
-    pub fn warm_head(&self, egress: Lane) {
+    pub fn warm_head(&self, egress: QueueId) {
         if let Some(Slot { queued: Some(head), next }) =
             self.slots.get(self.queues[egress].head as usize)
         {
@@ -192,20 +193,20 @@ impl Queues {
 
     /// Counts the first parked packet as within `limit` if it now is, and says whose it is.
     #[inline(always)]
-    pub fn unpark(&mut self, egress: Lane, limit: Bytes) -> Option<(PortId, Bytes)> {
+    pub fn move_within_limit(&mut self, egress: QueueId, limit: Bytes) -> Option<(PortId, Bytes)> {
         // It changes nothing unless the queue has a parked packet.
         let queue = self.queues.occupied(egress);
-        let slot = self.slots.get(queue.first_parked as usize)?;
-        let Queued { ingress, size, .. } = *slot.queued.as_ref()?;
-        (queue.bytes - queue.parked + size <= limit).then(|| {
-            queue.parked -= size;
-            queue.first_parked = slot.next;
+        let slot = self.slots.get(queue.first_over_limit as usize)?;
+        let QueuedPacket { ingress, size, .. } = *slot.queued.as_ref()?;
+        (queue.bytes - queue.over_limit_bytes + size <= limit).then(|| {
+            queue.over_limit_bytes -= size;
+            queue.first_over_limit = slot.next;
             (ingress, size)
         })
     }
 
     /// A queue's packets, from the head.
-    pub fn iter(&self, egress: Lane) -> impl Iterator<Item = &Queued> {
+    pub fn iter(&self, egress: QueueId) -> impl Iterator<Item = &QueuedPacket> {
         let slot = |at: u32| self.slots.get(at as usize);
         std::iter::successors(slot(self.queues[egress].head), move |before| slot(before.next))
             .filter_map(|slot| slot.queued.as_ref())

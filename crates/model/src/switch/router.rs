@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
-use crate::control::Advert;
+use crate::control::Lsa;
 use crate::ids::{NodeId, PortId};
 use crate::random::Random;
 use crate::topology::{Outages, Routes, Topology};
@@ -22,27 +22,27 @@ pub(super) struct Router {
     /// When `installed` is next to catch up with the adverts.
     install_at: Time,
     /// For the fabric as it was built.
-    pristine: Routes,
+    configured: Routes,
     /// The newest from each switch, this one included.
-    adverts: BTreeMap<NodeId, Advert>,
+    lsas: BTreeMap<NodeId, Lsa>,
     /// For the fabric as the adverts have it, worked out when first needed.
     current: Option<Routes>,
     escape: Option<Routes>,
-    adverts_made: u64,
+    lsas_made: u64,
     random: Random,
 }
 
 impl Router {
     pub fn new(id: NodeId, topology: &Topology, seed: u64) -> Self {
-        let pristine = Routes::of(id, topology);
+        let configured = Routes::of(id, topology);
         Self {
-            installed: pristine.clone(),
+            installed: configured.clone(),
             install_at: Time::NEVER,
-            pristine,
-            adverts: BTreeMap::new(),
+            configured,
+            lsas: BTreeMap::new(),
             current: None,
             escape: None,
-            adverts_made: 0,
+            lsas_made: 0,
             random: Random::new(seed, "router", id.0.into()),
         }
     }
@@ -54,7 +54,7 @@ impl Router {
     #[inline(always)]
     pub fn ports_to<'a>(&'a self, host: NodeId, topology: &'a Topology) -> &'a [PortId] {
         match self.installed.ports_to(host, topology) {
-            [] => self.pristine.ports_to(host, topology),
+            [] => self.configured.ports_to(host, topology),
             ports => ports,
         }
     }
@@ -63,9 +63,9 @@ impl Router {
     pub fn escape_ports_to<'a>(&'a mut self, host: NodeId, cx: &Context<'a>) -> &'a [PortId] {
         let topology = &cx.fabric.topology;
         if !self.can_reach(host, cx) {
-            return self.pristine.ports_to(host, topology);
+            return self.configured.ports_to(host, topology);
         }
-        let build = || Routes::up_then_down(cx.node, topology, &outages(&self.adverts, topology));
+        let build = || Routes::up_then_down(cx.node, topology, &outages(&self.lsas, topology));
         self.escape.get_or_insert_with(build).ports_to(host, topology)
     }
 
@@ -74,33 +74,33 @@ impl Router {
         !self.current(cx).ports_to(host, &cx.fabric.topology).is_empty()
     }
 
-    pub fn adverts(&self) -> impl Iterator<Item = &Advert> {
-        self.adverts.values()
+    pub fn lsas(&self) -> impl Iterator<Item = &Lsa> {
+        self.lsas.values()
     }
 
     /// Makes this switch's advert, unless it would only repeat the last. One that has restarted
     /// does not know what it last said, and so always speaks.
-    pub fn announce(&mut self, lost: Vec<NodeId>, cx: &Context<'_>) -> Option<Advert> {
-        if self.adverts.get(&cx.node).is_some_and(|last| last.lost == lost) {
+    pub fn originate_lsa(&mut self, lost: Vec<NodeId>, cx: &Context<'_>) -> Option<Lsa> {
+        if self.lsas.get(&cx.node).is_some_and(|last| last.lost == lost) {
             return None;
         }
-        self.adverts_made += 1;
-        Some(Advert { origin: cx.node, version: (cx.now, self.adverts_made), lost })
+        self.lsas_made += 1;
+        Some(Lsa { origin: cx.node, version: (cx.now, self.lsas_made), lost })
     }
 
     /// Takes in an advert, and says whether it is news that should be passed on.
-    pub fn learn(&mut self, advert: &Advert, cx: &Context<'_>) -> bool {
-        if self.adverts.get(&advert.origin).is_some_and(|known| known.version >= advert.version) {
+    pub fn learn(&mut self, lsa: &Lsa, cx: &Context<'_>) -> bool {
+        if self.lsas.get(&lsa.origin).is_some_and(|known| known.version >= lsa.version) {
             return false;
         }
-        if self.lost_by(advert.origin) != advert.lost {
+        if self.lost_by(lsa.origin) != lsa.lost {
             (self.current, self.escape) = (None, None);
             if self.install_at == Time::NEVER {
                 let share = 0.5 + self.random.unit() / 2.0;
                 self.install_at = cx.now + cx.fabric.settings.routing.reconvergence.scaled(share);
             }
         }
-        self.adverts.insert(advert.origin, advert.clone());
+        self.lsas.insert(lsa.origin, lsa.clone());
         true
     }
 
@@ -115,23 +115,23 @@ impl Router {
 
     /// A switch starts again from the routes of its configuration.
     pub fn crash(&mut self) {
-        self.adverts.clear();
+        self.lsas.clear();
         (self.current, self.escape, self.install_at) = (None, None, Time::NEVER);
-        self.installed = self.pristine.clone();
+        self.installed = self.configured.clone();
     }
 
     fn lost_by(&self, switch: NodeId) -> &[NodeId] {
-        self.adverts.get(&switch).map_or(&[], |advert| &advert.lost)
+        self.lsas.get(&switch).map_or(&[], |lsa| &lsa.lost)
     }
 
     fn current(&mut self, cx: &Context<'_>) -> &Routes {
         let topology = &cx.fabric.topology;
-        let build = || Routes::around(cx.node, topology, &outages(&self.adverts, topology));
+        let build = || Routes::around(cx.node, topology, &outages(&self.lsas, topology));
         self.current.get_or_insert_with(build)
     }
 }
 
-fn outages(adverts: &BTreeMap<NodeId, Advert>, topology: &Topology) -> Outages {
-    let pairs = adverts.values().flat_map(|ad| ad.lost.iter().map(|&peer| (ad.origin, peer)));
+fn outages(lsas: &BTreeMap<NodeId, Lsa>, topology: &Topology) -> Outages {
+    let pairs = lsas.values().flat_map(|lsa| lsa.lost.iter().map(|&peer| (lsa.origin, peer)));
     Outages::between(pairs, topology)
 }

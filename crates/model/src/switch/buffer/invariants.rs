@@ -1,7 +1,7 @@
 //! The invariants of the shared buffer: its accounts add up, none is over its limit, and a port
 //! pauses its peer when its account says that it must.
 
-use super::{Account, Buffer, lookup};
+use super::{IngressPg, SharedBuffer, lookup};
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId, Priority};
 use crate::invariants::{Checked, invariant};
@@ -11,48 +11,48 @@ use crate::units::Bytes;
 
 /// Where the bytes of all ingress accounts are.
 #[derive(Default)]
-struct AccountTotals {
+struct PgTotals {
     in_reserves: Bytes,
     in_pool: Bytes,
     in_headroom: Bytes,
-    parked: Bytes,
+    over_limit_bytes: Bytes,
     borrowed: Bytes,
 }
 
-impl Buffer {
+impl SharedBuffer {
     /// Checks each account, and their sums against the pool and against what is `queued`.
     #[inline(always)]
-    pub fn check_accounts<'a>(
+    pub fn check_pgs<'a>(
         &mut self,
         fabric: &Fabric,
         queued: &QueueTotals,
         port: impl Fn(PortId) -> &'a Port,
     ) -> Checked {
-        let mut totals = AccountTotals::default();
-        self.accounts.check_in_use(|lane, account| {
-            let amounts = [account.ordinary, account.spilled, account.parked, account.borrowed, account.excused];
+        let mut totals = PgTotals::default();
+        self.pgs.check_in_use(|cell_id, pg| {
+            let amounts = [pg.shared_bytes, pg.headroom_bytes, pg.over_limit_bytes, pg.borrowed, pg.escape_exempt_bytes];
             if amounts.iter().all(|&amount| amount == Bytes::ZERO) {
                 invariant!(
-                    !port(lane.0).is_pausing(lane.1) || port(lane.0).has_credit_outstanding(lane.1),
+                    !port(cell_id.0).is_pausing(cell_id.1) || port(cell_id.0).has_credit_outstanding(cell_id.1),
                     "the account of {} is empty, so no departure will resume the peer that it has paused",
-                    named(lane)
+                    named(cell_id)
                 );
                 return Ok(false);
             }
-            let watchdog_memory = || lookup(&self.watchdog_memory, lane);
-            let checked = account.check(lane.1, port(lane.0), watchdog_memory, fabric);
-            checked.map_err(|problem| format!("the account of {} {problem}", named(lane)))?;
-            let in_pool = account.in_pool(&fabric.settings.switch);
+            let watchdog_memory = || lookup(&self.watchdog_memory, cell_id);
+            let checked = pg.check(cell_id.1, port(cell_id.0), watchdog_memory, fabric);
+            checked.map_err(|problem| format!("the account of {} {problem}", named(cell_id)))?;
+            let in_pool = pg.in_pool(&fabric.settings.switch);
             totals.in_pool += in_pool;
-            totals.in_reserves += account.ordinary - in_pool;
-            totals.in_headroom += account.spilled + account.parked;
-            totals.parked += account.parked;
-            totals.borrowed += account.borrowed;
+            totals.in_reserves += pg.shared_bytes - in_pool;
+            totals.in_headroom += pg.headroom_bytes + pg.over_limit_bytes;
+            totals.over_limit_bytes += pg.over_limit_bytes;
+            totals.borrowed += pg.borrowed;
             Ok(true)
         })?;
 
-        let AccountTotals { in_reserves, in_pool, in_headroom, parked, borrowed } = totals;
-        let parked = parked + self.unparked_early;
+        let PgTotals { in_reserves, in_pool, in_headroom, over_limit_bytes, borrowed } = totals;
+        let over_limit_bytes = over_limit_bytes + self.reclassified_bytes;
         let in_queues = queued.lossless + queued.lossy;
         invariant!(
             self.held == in_queues,
@@ -62,8 +62,8 @@ impl Buffer {
         );
         invariant!(
             in_reserves + in_pool + in_headroom + queued.lossy == self.held,
-            "its buffer holds {} B, but its accounts have {} B in reserves, {} B in the pool and \
-             {} B in headroom, beside {} B of lossy packets",
+            "its buffer holds {} B, but its pgs have {} B in reserves, {} B in the pool and \
+             {} B in headroom_size, beside {} B of lossy packets",
             self.held.0,
             in_reserves.0,
             in_pool.0,
@@ -71,10 +71,10 @@ impl Buffer {
             queued.lossy.0
         );
         invariant!(
-            parked == queued.parked,
+            over_limit_bytes == queued.over_limit_bytes,
             "its accounts have {} B beyond the limits of queues, but its queues have {} B",
-            parked.0,
-            queued.parked.0
+            over_limit_bytes.0,
+            queued.over_limit_bytes.0
         );
         let used = in_pool + queued.lossy;
         invariant!(
@@ -89,13 +89,13 @@ impl Buffer {
     }
 
     pub fn include_idle_in_next_check(&mut self) {
-        self.accounts.list_all();
+        self.pgs.list_all();
     }
 
     /// Checks what never changes against the configuration.
     pub fn check_structure(&self, fabric: &Fabric, id: NodeId) -> Checked {
         invariant!(
-            self.accounts.is_for(fabric.topology.ports(id).len())
+            self.pgs.is_for(fabric.topology.ports(id).len())
                 && self.pool + fabric.set_aside(id) == fabric.settings.switch.buffer,
             "its buffer is not the one that is configured"
         );
@@ -103,7 +103,7 @@ impl Buffer {
     }
 }
 
-impl Account {
+impl IngressPg {
     /// An `Err` goes on from "the account of port 1, priority 3".
     #[inline]
     fn check(
@@ -115,20 +115,21 @@ impl Account {
     ) -> Checked {
         let is_pausing = port.is_pausing(priority);
         let settings = &fabric.settings.switch;
-        let in_headroom = self.spilled + self.parked;
-        let charged = self.ordinary + in_headroom;
+        let in_headroom = self.headroom_bytes + self.over_limit_bytes;
+        let charged = self.shared_bytes + in_headroom;
         invariant!(
             charged == Bytes::ZERO || lossless_classes(fabric).contains(priority),
             "is charged for {} B, though that priority is lossy",
             charged.0
         );
         invariant!(
-            self.has_headroom_for(Bytes::ZERO, watchdog_memory) && self.excused <= self.spilled,
+            self.has_headroom_for(Bytes::ZERO, watchdog_memory)
+                && self.escape_exempt_bytes <= self.headroom_bytes,
             "has {} B in a headroom of {} B, with {} B borrowed and {} B exempt",
             in_headroom.0,
-            self.headroom.0,
+            self.headroom_size.0,
             self.borrowed.0,
-            self.excused.0
+            self.escape_exempt_bytes.0
         );
         // A dynamic threshold falls as other ports fill the pool, so an account may be above it.
         invariant!(
@@ -173,21 +174,25 @@ mod tests {
         let (depth, byte) = (CheckDepth::Counters, Bytes(1));
         is_caught(depth, "its shared pool has", |it| it.buffer.free += byte);
         is_caught(depth, "but its queues hold", |it| it.buffer.held += byte);
-        for lane in [PAUSING, UNUSED] {
+        for cell_id in [PAUSING, UNUSED] {
             is_caught(depth, "but its accounts have", |it| {
-                it.buffer.accounts[lane].ordinary += byte
+                it.buffer.pgs[cell_id].shared_bytes += byte
             });
         }
-        is_caught(depth, "but its accounts have", |it| it.buffer.accounts[PAUSING].spilled += byte);
-        is_caught(depth, "but its accounts have", |it| it.buffer.accounts[PAUSING].parked += byte);
-        is_caught(depth, "1 B lent", |it| it.buffer.accounts[PAUSING].borrowed += byte);
-        is_caught(depth, "1 B exempt", |it| it.buffer.accounts[UNUSED].excused += byte);
+        is_caught(depth, "but its accounts have", |it| {
+            it.buffer.pgs[PAUSING].headroom_bytes += byte
+        });
+        is_caught(depth, "but its accounts have", |it| {
+            it.buffer.pgs[PAUSING].over_limit_bytes += byte
+        });
+        is_caught(depth, "1 B lent", |it| it.buffer.pgs[PAUSING].borrowed += byte);
+        is_caught(depth, "1 B exempt", |it| it.buffer.pgs[UNUSED].escape_exempt_bytes += byte);
     }
 
     #[test]
     fn an_account_over_its_limit_is_caught() {
         is_caught(CheckDepth::Counters, "in a headroom of 1 B", |it| {
-            it.buffer.accounts[PAUSING].headroom = Bytes(1);
+            it.buffer.pgs[PAUSING].headroom_size = Bytes(1);
         });
         let mut stage = congested();
         stage.fabric.settings.switch.pause_threshold = Some(Bytes(1));
@@ -211,8 +216,8 @@ mod tests {
     #[test]
     fn a_byte_that_is_charged_to_the_wrong_port_is_caught_by_the_full_check() {
         is_caught(CheckDepth::Full, "but its packets in the queues take", |it| {
-            it.buffer.accounts[PAUSING].ordinary -= Bytes(1);
-            it.buffer.accounts[(PortId(2), Priority::ROCE)].ordinary += Bytes(1);
+            it.buffer.pgs[PAUSING].shared_bytes -= Bytes(1);
+            it.buffer.pgs[(PortId(2), Priority::ROCE)].shared_bytes += Bytes(1);
         });
     }
 }

@@ -4,8 +4,8 @@ use super::{NONE, Queues};
 use crate::fabric::Fabric;
 use crate::ids::{PortId, PrioritySet};
 use crate::invariants::{Checked, invariant};
-use crate::switch::grid::Lane;
 use crate::switch::invariants::{QueueTotals, lossless_classes, named};
+use crate::switch::port_priority_table::PortPriority;
 use crate::units::Bytes;
 
 impl Queues {
@@ -14,35 +14,39 @@ impl Queues {
     pub fn check_counters(
         &mut self,
         fabric: &Fabric,
-        has_backlog: impl Fn(Lane) -> bool,
+        has_backlog: impl Fn(PortPriority) -> bool,
     ) -> Result<QueueTotals, String> {
         let lossless = lossless_classes(fabric);
         let mut totals = QueueTotals::default();
-        self.queues.check_in_use(|lane, queue| {
-            let (bytes, parked) = (queue.bytes.0, queue.parked.0);
+        self.queues.check_in_use(|cell_id, queue| {
+            let (bytes, over_limit_bytes) = (queue.bytes.0, queue.over_limit_bytes.0);
             let has_packets = queue.head != NONE;
             invariant!(
                 has_packets == (bytes > 0),
                 "the queue of {} counts {bytes} B, which its packets do not take",
-                named(lane)
+                named(cell_id)
             );
             invariant!(
-                has_packets == has_backlog(lane),
+                has_packets == has_backlog(cell_id),
                 "the scheduler of {} is wrong about whether its queue of {bytes} B is empty",
-                named(lane)
+                named(cell_id)
             );
             // The packet at the head is always within the limit.
             invariant!(
-                if queue.first_parked == NONE { parked == 0 } else { (1..bytes).contains(&parked) },
-                "the queue of {} counts {parked} of its {bytes} B as beyond its limit",
-                named(lane)
+                if queue.first_over_limit == NONE {
+                    over_limit_bytes == 0
+                } else {
+                    (1..bytes).contains(&over_limit_bytes)
+                },
+                "the queue of {} counts {over_limit_bytes} of its {bytes} B as beyond its limit",
+                named(cell_id)
             );
-            if lossless.contains(lane.1) {
+            if lossless.contains(cell_id.1) {
                 totals.lossless += queue.bytes;
             } else {
                 totals.lossy += queue.bytes;
             }
-            totals.parked += queue.parked;
+            totals.over_limit_bytes += queue.over_limit_bytes;
             Ok(has_packets)
         })?;
         Ok(totals)
@@ -65,33 +69,33 @@ impl Queues {
             _ => Err("the lists of its queues are cross-linked".to_owned()),
         };
         for port in (0..ports as u16).map(PortId) {
-            for lane in PrioritySet::ALL.iter().map(|priority| (port, priority)) {
-                let queue = &self.queues[lane];
-                let (mut bytes, mut parked) = (Bytes::ZERO, Bytes::ZERO);
+            for cell_id in PrioritySet::ALL.iter().map(|priority| (port, priority)) {
+                let queue = &self.queues[cell_id];
+                let (mut bytes, mut over_limit_bytes) = (Bytes::ZERO, Bytes::ZERO);
                 let mut at = queue.head;
                 while at != NONE {
                     let slot = visit(at)?;
                     let queued = slot.queued.as_ref().ok_or("a queue's list has an empty slot")?;
                     bytes += queued.size;
-                    if at == queue.first_parked || parked > Bytes::ZERO {
-                        parked += queued.size;
+                    if at == queue.first_over_limit || over_limit_bytes > Bytes::ZERO {
+                        over_limit_bytes += queued.size;
                     }
                     invariant!(
                         (slot.next == NONE) == (at == queue.tail),
                         "the queue of {} does not end at its tail",
-                        named(lane)
+                        named(cell_id)
                     );
                     at = slot.next;
                 }
                 invariant!(
-                    (bytes, parked) == (queue.bytes, queue.parked),
+                    (bytes, over_limit_bytes) == (queue.bytes, queue.over_limit_bytes),
                     "the queue of {} counts {} B with {} B beyond its limit, but its packets take \
                      {} B and {} B",
-                    named(lane),
+                    named(cell_id),
                     queue.bytes.0,
-                    queue.parked.0,
+                    queue.over_limit_bytes.0,
                     bytes.0,
-                    parked.0
+                    over_limit_bytes.0
                 );
             }
         }
@@ -123,7 +127,9 @@ mod tests {
     fn one_byte_too_many_in_any_counter_of_a_queue_is_caught_at_the_next_barrier() {
         let (depth, byte) = (CheckDepth::Counters, Bytes(1));
         is_caught(depth, "but its queues hold", |it| it.queues[FULL].bytes += byte);
-        is_caught(depth, "beyond the limits of queues", |it| it.queues[FULL].parked += byte);
+        is_caught(depth, "beyond the limits of queues", |it| {
+            it.queues[FULL].over_limit_bytes += byte
+        });
         is_caught(depth, "port 4, priority 3 counts 1 B", |it| it.queues[UNUSED].bytes += byte);
     }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::grid::{Grid, Lane};
+use super::port_priority_table::{PortPriority, PortPriorityTable, QueueId};
 use super::queues::Queues;
 use crate::context::Context;
 use crate::ids::{PortId, Priority, PrioritySet};
@@ -10,35 +10,35 @@ use crate::record::{Event, PortTotals};
 use crate::units::{Bytes, Duration, Time};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) struct Gauges {
+pub(super) struct QueueMonitor {
     next_sample: Time,
-    gauges: Grid<Gauge>,
+    peaks: PortPriorityTable<QueuePeaks>,
     /// The queues that the next sample is to cover.
-    watched: Vec<Lane>,
+    sampled: Vec<PortPriority>,
     filled: Vec<Option<(Time, Duration)>>,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-struct Gauge {
+struct QueuePeaks {
     /// Since the last sample.
     recent_peak: Bytes,
     /// Before it.
     earlier_peak: Bytes,
-    is_watched: bool,
+    is_sampled: bool,
 }
 
-impl Gauges {
+impl QueueMonitor {
     pub fn new(ports: usize) -> Self {
         Self {
             next_sample: Time::NEVER,
-            gauges: Grid::new(vec![Gauge::default(); ports]),
-            watched: Vec::new(),
+            peaks: PortPriorityTable::new(vec![QueuePeaks::default(); ports]),
+            sampled: Vec::new(),
             filled: vec![None; ports],
         }
     }
 
     pub fn warm(&self, priority: Priority) {
-        self.gauges.warm(priority);
+        self.peaks.warm(priority);
     }
 
     pub fn next_sample(&self) -> Time {
@@ -46,13 +46,13 @@ impl Gauges {
     }
 
     /// Notes that a queue has grown to `depth`.
-    pub fn observe(&mut self, queue: Lane, depth: Bytes, cx: &Context<'_>) {
+    pub fn observe(&mut self, queue: QueueId, depth: Bytes, cx: &Context<'_>) {
         let settings = &cx.fabric.settings.records;
-        let gauge = &mut self.gauges[queue];
-        gauge.recent_peak = gauge.recent_peak.max(depth);
-        if depth >= settings.queue_floor && !gauge.is_watched {
-            gauge.is_watched = true;
-            self.watched.push(queue);
+        let peaks = &mut self.peaks[queue];
+        peaks.recent_peak = peaks.recent_peak.max(depth);
+        if depth >= settings.queue_floor && !peaks.is_sampled {
+            peaks.is_sampled = true;
+            self.sampled.push(queue);
             self.next_sample = self.next_sample.min(cx.now.next_multiple(settings.queue_interval));
         }
     }
@@ -65,22 +65,22 @@ impl Gauges {
     /// Writes down every watched queue, and stops watching those that have drained.
     pub fn sample(&mut self, queues: &Queues, cx: &mut Context<'_>) {
         let settings = &cx.fabric.settings.records;
-        self.watched.retain(|&queue @ (port, priority)| {
-            let (gauge, bytes) = (&mut self.gauges[queue], queues.bytes(queue));
-            let peak = std::mem::replace(&mut gauge.recent_peak, bytes);
-            gauge.earlier_peak = gauge.earlier_peak.max(peak);
+        self.sampled.retain(|&queue @ (port, priority)| {
+            let (peaks, bytes) = (&mut self.peaks[queue], queues.bytes(queue));
+            let peak = std::mem::replace(&mut peaks.recent_peak, bytes);
+            peaks.earlier_peak = peaks.earlier_peak.max(peak);
             cx.record(Event::QueueSampled { port, priority, bytes, peak });
-            gauge.is_watched = bytes >= settings.queue_floor && bytes > Bytes::ZERO;
-            gauge.is_watched
+            peaks.is_sampled = bytes >= settings.queue_floor && bytes > Bytes::ZERO;
+            peaks.is_sampled
         });
         self.next_sample =
-            if self.watched.is_empty() { Time::NEVER } else { cx.now + settings.queue_interval };
+            if self.sampled.is_empty() { Time::NEVER } else { cx.now + settings.queue_interval };
     }
 
     /// Adds what it knows of `port` to its totals.
     pub fn complete(&self, port: PortId, totals: &mut PortTotals) {
-        let gauges = PrioritySet::ALL.iter().map(|priority| &self.gauges[(port, priority)]);
-        let peaks = gauges.map(|gauge| gauge.recent_peak.max(gauge.earlier_peak));
+        let queues = PrioritySet::ALL.iter().map(|priority| &self.peaks[(port, priority)]);
+        let peaks = queues.map(|peaks| peaks.recent_peak.max(peaks.earlier_peak));
         totals.peak_queue = peaks.max().unwrap_or_default();
         totals.filled = self.filled[port.index()];
     }

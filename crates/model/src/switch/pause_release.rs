@@ -6,8 +6,8 @@
 //! credits, which `port/link_credit.rs` describes.
 
 use super::Switch;
-use super::grid::Lane;
-use super::queues::Queued;
+use super::port_priority_table::{PgId, PortPriority, QueueId};
+use super::queues::QueuedPacket;
 use crate::context::Context;
 use crate::ids::{PortId, Priority, PrioritySet};
 use crate::settings::{arrivals_within, round_trip_of_pause};
@@ -20,12 +20,12 @@ const MAX_TIMED_XONS: u8 = 2;
 const LONG_XONS_PER_PORT: u64 = 2;
 
 impl Switch {
-    /// Lets the peer of `account` send a little, if there is room for that.
-    pub(super) fn relieve(&mut self, account @ (port, priority): Lane, cx: &mut Context<'_>) {
+    /// Lets the peer of `pg` send a little, if there is room for that.
+    pub(super) fn release_peer(&mut self, pg @ (port, priority): PgId, cx: &mut Context<'_>) {
         let link = &self.ports[port.index()].link;
         let may_send_xon =
             link.credit_baseline(priority).is_none() && link.timed_xons(priority) < MAX_TIMED_XONS;
-        if may_send_xon && self.send_timed_xon(account, cx) {
+        if may_send_xon && self.send_timed_xon(pg, cx) {
             return;
         }
         let link = &self.ports[port.index()].link;
@@ -33,17 +33,17 @@ impl Switch {
             return;
         }
         let sizes = link.credit_sizes(cx);
-        self.buffer.begin_credits(account, sizes.watchdog_memory());
+        self.buffer.begin_credits(pg, sizes.watchdog_memory());
         let needed = sizes.room_for(sizes.frame);
-        if self.buffer.free_headroom(account) >= needed || self.buffer.lend(account, needed, 1) {
-            self.give_credit(account, sizes.frame, cx);
+        if self.buffer.free_headroom(pg) >= needed || self.buffer.borrow_from_pool(pg, needed, 1) {
+            self.give_credit(pg, sizes.frame, cx);
         } else {
-            self.expedite(account, cx);
+            self.expedite(pg, cx);
         }
     }
 
     /// Resumes the peer for a moment if the pool can lend the room, and says whether it could.
-    fn send_timed_xon(&mut self, account @ (port, priority): Lane, cx: &mut Context<'_>) -> bool {
+    fn send_timed_xon(&mut self, pg @ (port, priority): PgId, cx: &mut Context<'_>) -> bool {
         let (settings, frame) = (&cx.fabric.settings, cx.fabric.largest_frame());
         let cable = cx.fabric.topology.ports(cx.node)[port.index()].cable;
         let shares = self.ports.len() as u64 * LONG_XONS_PER_PORT;
@@ -52,11 +52,15 @@ impl Switch {
         // A long XON lasts as long as an ordinary release. A short one lets two frames through, and
         // is all that a port gets while it still has room on loan.
         let long = (round_trip_of_pause(cable, settings, frame), shares);
-        let long = (!self.buffer.is_in_debt(account)).then_some(long);
+        let long = (!self.buffer.has_borrowed(pg)).then_some(long);
         for (time, shares) in long.into_iter().chain([(frame_time * 2, 1)]) {
             // The XOFF that ends the release may wait for a frame, as may the peer's last frame.
             let exposed = time + frame_time * 2 + link.time_for(settings.packet.pause, cx);
-            if self.buffer.lend(account, arrivals_within(exposed, cable, settings, frame), shares) {
+            if self.buffer.borrow_from_pool(
+                pg,
+                arrivals_within(exposed, cable, settings, frame),
+                shares,
+            ) {
                 link.send_timed_xon(priority, time, cx);
                 return true;
             }
@@ -67,43 +71,38 @@ impl Switch {
     /// Grants as much of the peer's request for credit as there is room for. It borrows nothing,
     /// so that the pool is left for the ports that would otherwise overrun the bound.
     #[cold]
-    pub(super) fn answer_credit_request(&mut self, account: Lane, cx: &mut Context<'_>) {
+    pub(super) fn answer_credit_request(&mut self, pg: PgId, cx: &mut Context<'_>) {
         self.has_used_credits = true;
-        let (port, priority) = account;
+        let (port, priority) = pg;
         let link = &self.ports[port.index()].link;
         let Some(requested) = link.requested_credit(priority, cx) else { return };
         let sizes = link.credit_sizes(cx);
-        self.buffer.begin_credits(account, sizes.watchdog_memory());
-        if let Some(credit) = sizes.answer(requested, self.buffer.free_headroom(account)) {
-            self.give_credit(account, credit, cx);
+        self.buffer.begin_credits(pg, sizes.watchdog_memory());
+        if let Some(credit) = sizes.answer(requested, self.buffer.free_headroom(pg)) {
+            self.give_credit(pg, credit, cx);
             self.serve(port, cx);
         }
     }
 
-    fn give_credit(
-        &mut self,
-        account @ (port, priority): Lane,
-        bytes: Bytes,
-        cx: &mut Context<'_>,
-    ) {
+    fn give_credit(&mut self, pg @ (port, priority): PgId, bytes: Bytes, cx: &mut Context<'_>) {
         self.has_used_credits = true;
-        let unexpedited = self.buffer.unexpedited(account);
+        let unexpedited = self.buffer.unexpedited(pg);
         self.ports[port.index()].link.give_credit(priority, bytes, unexpedited, cx);
     }
 
-    /// Expedites as much as the peer of `account` has sent on credit and has not left yet.
-    pub(super) fn expedite(&mut self, account @ (port, priority): Lane, cx: &mut Context<'_>) {
+    /// Expedites as much as the peer of `pg` has sent on credit and has not left yet.
+    pub(super) fn expedite(&mut self, pg @ (port, priority): PgId, cx: &mut Context<'_>) {
         let Some(baseline) = self.ports[port.index()].link.credit_baseline(priority) else {
             return;
         };
-        let excess = |switch: &Self| switch.buffer.unexpedited(account).saturating_sub(baseline);
-        self.buffer.unpark_early(account);
+        let excess = |switch: &Self| switch.buffer.unexpedited(pg).saturating_sub(baseline);
+        self.buffer.reclassify_over_limit(pg);
         if excess(self) == Bytes::ZERO {
             return;
         }
         // Packets that have escaped are the older ones, and a queue that is not paused frees room
         // sooner than one that is.
-        let mut queues: Vec<Lane> = (self.port_ids())
+        let mut queues: Vec<PortPriority> = (self.port_ids())
             .flat_map(|egress| [(egress, Priority::ESCAPE), (egress, priority)])
             .filter(|&queue| self.queues.bytes(queue) > Bytes::ZERO)
             .collect();
@@ -114,9 +113,9 @@ impl Switch {
             if excess(self) == Bytes::ZERO {
                 break;
             }
-            for (queued, was_parked) in self.queues.remove_oldest(queue, account, excess(self)) {
-                if was_parked {
-                    self.buffer.unpark(account, queued.size, &cx.fabric.settings.switch);
+            for (queued, was_over_limit) in self.queues.remove_oldest(queue, pg, excess(self)) {
+                if was_over_limit {
+                    self.buffer.move_within_limit(pg, queued.size, &cx.fabric.settings.switch);
                 }
                 self.push_expedited(queue.0, queued, cx);
             }
@@ -128,7 +127,7 @@ impl Switch {
     }
 
     /// Puts a packet at the front of its queue at `egress`, behind those that are expedited already.
-    fn push_expedited(&mut self, egress: PortId, mut queued: Queued, cx: &mut Context<'_>) {
+    fn push_expedited(&mut self, egress: PortId, mut queued: QueuedPacket, cx: &mut Context<'_>) {
         let link = &mut self.ports[egress.index()].link;
         // A host gives credit only for its own priorities, and knows no escape class.
         if queued.packet.priority == Priority::ESCAPE && !link.joins_switches() {
@@ -139,20 +138,20 @@ impl Switch {
         link.add_expedited(priority, queued.packet.frame() + cx.fabric.settings.packet.gap);
         self.buffer.add_expedited((queued.ingress, queued.charged_to), queued.size);
         self.queues.push_expedited(queue, queued);
-        self.gauges.observe(queue, self.queues.bytes(queue), cx);
+        self.queue_monitor.observe(queue, self.queues.bytes(queue), cx);
     }
 
-    /// Stops counting a packet of `account` as expedited, because it has left `queue`.
+    /// Stops counting a packet of `pg` as expedited, because it has left `queue`.
     #[cold]
-    pub(super) fn unexpedite(&mut self, queue: Lane, account: Lane, size: Bytes, on_wire: Bytes) {
+    pub(super) fn unexpedite(&mut self, queue: QueueId, pg: PgId, size: Bytes, on_wire: Bytes) {
         self.ports[queue.0.index()].link.remove_expedited(queue.1, on_wire);
-        self.buffer.remove_expedited(account, size);
+        self.buffer.remove_expedited(pg, size);
     }
 
     /// Goes on with an account whose credit has come back, or was lost with its link.
-    pub(super) fn settle_credit(&mut self, account: Lane, cx: &mut Context<'_>) {
-        self.expedite(account, cx);
-        self.resume_if_drained(account, cx);
+    pub(super) fn settle_credit(&mut self, pg: PgId, cx: &mut Context<'_>) {
+        self.expedite(pg, cx);
+        self.resume_if_drained(pg, cx);
     }
 
     /// Does the same for every priority of `port` that is served by credit.

@@ -11,7 +11,7 @@ use crate::settings::Balance;
 use crate::units::Time;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) struct Balancer {
+pub(super) struct LoadBalancer {
     /// Differs between switches, or every tier would make the same choice.
     hash_seed: u64,
     /// By hash. Empty unless the switch balances flowlets.
@@ -27,7 +27,7 @@ struct Flowlet {
     draw: u32,
 }
 
-impl Balancer {
+impl LoadBalancer {
     pub fn new(fabric: &Fabric, id: NodeId, hash_seed: u64) -> Self {
         let routing = &fabric.settings.routing;
         let entries = if routing.balance == Balance::Flowlet { routing.flowlet_entries } else { 0 };

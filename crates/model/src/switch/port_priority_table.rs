@@ -6,17 +6,23 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{PortId, Priority, PrioritySet};
 
-/// A port and a priority: an egress queue, or an ingress account.
-pub(super) type Lane = (PortId, Priority);
+/// A port and a priority, which identify an egress queue or an ingress priority group.
+pub(super) type PortPriority = (PortId, Priority);
+
+/// An egress queue.
+pub(super) type QueueId = PortPriority;
+
+/// An ingress priority group (PG): the packets that came in at one port with one priority.
+pub(super) type PgId = PortPriority;
 
 /// Stored priority by priority, so that the one or two in use lie close together.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) struct Grid<T> {
+pub(super) struct PortPriorityTable<T> {
     ports: usize,
     cells: Vec<T>,
 }
 
-impl<T: Clone> Grid<T> {
+impl<T: Clone> PortPriorityTable<T> {
     /// Gives every priority of each port that port's value.
     pub fn new(by_port: Vec<T>) -> Self {
         let ports = by_port.len();
@@ -24,7 +30,7 @@ impl<T: Clone> Grid<T> {
     }
 }
 
-impl<T> Grid<T> {
+impl<T> PortPriorityTable<T> {
     /// Starts loading every port's value for `priority` into the cache.
     pub fn warm(&self, priority: Priority) {
         crate::prefetch(&self.cells[priority.index() * self.ports..][..self.ports]);
@@ -36,7 +42,7 @@ impl<T> Grid<T> {
     }
 
     /// Every port and priority.
-    pub fn lanes(&self) -> impl Iterator<Item = Lane> + use<T> {
+    pub fn cell_ids(&self) -> impl Iterator<Item = PortPriority> + use<T> {
         let ports = (0..self.ports as u16).map(PortId);
         PrioritySet::ALL
             .iter()
@@ -45,22 +51,22 @@ impl<T> Grid<T> {
 
     /// Where the value of a port and priority is among all the values.
     #[inline(always)]
-    pub fn position(&self, (port, priority): Lane) -> usize {
+    pub fn position(&self, (port, priority): PortPriority) -> usize {
         priority.index() * self.ports + port.index()
     }
 }
 
-impl<T> Index<Lane> for Grid<T> {
+impl<T> Index<PortPriority> for PortPriorityTable<T> {
     type Output = T;
 
-    fn index(&self, lane: Lane) -> &T {
-        &self.cells[self.position(lane)]
+    fn index(&self, cell_id: PortPriority) -> &T {
+        &self.cells[self.position(cell_id)]
     }
 }
 
-impl<T> IndexMut<Lane> for Grid<T> {
-    fn index_mut(&mut self, lane: Lane) -> &mut T {
-        let position = self.position(lane);
+impl<T> IndexMut<PortPriority> for PortPriorityTable<T> {
+    fn index_mut(&mut self, cell_id: PortPriority) -> &mut T {
+        let position = self.position(cell_id);
         &mut self.cells[position]
     }
 }

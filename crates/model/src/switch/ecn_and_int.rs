@@ -13,28 +13,28 @@ use crate::units::{Bytes, Rate};
 
 /// One port's share of that work.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) struct Signals {
+pub(super) struct EcnAndInt {
     rate: Rate,
-    seldom: Box<Seldom>,
+    cold: Box<ColdState>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-struct Seldom {
+struct ColdState {
     /// The thresholds for this port's rate, if the scheme uses ECN.
     ecn: Option<PortEcn>,
     marked_packets: u64,
     meter: Option<LoadMeter>,
 }
 
-impl Signals {
+impl EcnAndInt {
     pub fn new(rate: Rate, fabric: &Fabric) -> Self {
         let meter = fabric.needs.load_code.map(LoadMeter::new);
-        let seldom = Seldom { ecn: fabric.ecn.at(rate), marked_packets: 0, meter };
-        Self { rate, seldom: Box::new(seldom) }
+        let cold = ColdState { ecn: fabric.ecn.at(rate), marked_packets: 0, meter };
+        Self { rate, cold: Box::new(cold) }
     }
 
     pub fn marked_packets(&self) -> u64 {
-        self.seldom.marked_packets
+        self.cold.marked_packets
     }
 
     /// RED, on the depth that the packet leaves behind. Marking it on arrival instead would add
@@ -50,7 +50,7 @@ impl Signals {
         if depth <= cx.fabric.ecn.lowest_kmin {
             return;
         }
-        let Seldom { ecn: Some(ecn), marked_packets, .. } = &mut *self.seldom else { return };
+        let ColdState { ecn: Some(ecn), marked_packets, .. } = &mut *self.cold else { return };
         if depth <= ecn.kmin || packet.kind != Kind::Data {
             return;
         }
@@ -74,7 +74,7 @@ impl Signals {
     ) {
         let Some(telemetry) = packet.telemetry.as_mut().filter(|it| !it.is_full()) else { return };
         if cx.fabric.needs.load_code.is_some()
-            && let Some(meter) = &mut self.seldom.meter
+            && let Some(meter) = &mut self.cold.meter
         {
             let hop = Hop { at: cx.now, sent, queued: depth, rate: self.rate };
             return meter.stamp(telemetry, &hop, cx.fabric.base_rtt, random);
