@@ -65,9 +65,9 @@ fn main() -> ExitCode {
         Command::Settings => reference::settings(),
         Command::Schema => reference::schema(),
         Command::Completions { shell } => reference::completions(shell),
-        Command::Node { dir } => {
-            fabric_engine::serve_as_worker(&dir).map(|()| Exit::Done).map_err(Failure::incomplete)
-        }
+        Command::Node { dir } => fabric_engine::serve_as_subprocess(&dir)
+            .map(|()| Exit::Done)
+            .map_err(Failure::incomplete),
     };
     outcome.unwrap_or_else(Failure::print).into()
 }

@@ -17,7 +17,7 @@ use crate::processes::Launcher;
 use crate::recorder::Recorder;
 use crate::stop::Stop;
 use crate::threads::{self, Staffing};
-use crate::{Error, Placement, Watch};
+use crate::{Error, Placement, RunControl};
 
 /// How many times a run is started before lost processes leave it incomplete.
 const MAX_ATTEMPTS: u32 = 3;
@@ -29,7 +29,7 @@ pub(crate) struct Attempts<'a> {
     pub experiment: &'a Experiment,
     pub placement: &'a Placement,
     pub checkpoints: Option<Checkpoints<'a>>,
-    pub watch: &'a Watch<'a>,
+    pub control: &'a RunControl<'a>,
 }
 
 impl Attempts<'_> {
@@ -41,7 +41,9 @@ impl Attempts<'_> {
         let (earlier_attempts, mut attempts) = (outline.attempts, 1);
         let mut summary = loop {
             let lost = match self.attempt(&mut writer, &outline, helpers) {
-                Err(error @ (Error::ProcessLost(_) | Error::Unlisted)) => error.to_string(),
+                Err(error @ (Error::ProcessLost(_) | Error::TooManyUnsentMessages)) => {
+                    error.to_string()
+                }
                 Err(Error::InvariantViolated(problem)) => {
                     writer.restart()?;
                     let reason = Some(Summary::INVARIANT_VIOLATED.to_owned());
@@ -50,7 +52,7 @@ impl Attempts<'_> {
                 outcome => break outcome?,
             };
             writer.restart()?;
-            let is_stopped = self.watch.should_stop.load(Ordering::Relaxed);
+            let is_stopped = self.control.should_stop.load(Ordering::Relaxed);
             if attempts == MAX_ATTEMPTS || is_stopped {
                 let reason = if is_stopped { Summary::INTERRUPTED } else { Summary::PROCESS_LOST };
                 let reason = Some(reason.to_owned());
@@ -71,7 +73,7 @@ impl Attempts<'_> {
             | Placement::Growing { threads: count, .. }
             | Placement::Processes { count: Some(count), .. } => count,
             Placement::Processes { count: None, .. } => MAX_HELPERS,
-            Placement::Rota(_) | Placement::Machines(_) => 1,
+            Placement::ScriptedThreadCounts(_) | Placement::Machines(_) => 1,
         };
         let count = wanted.min(threads::cores()).clamp(1, MAX_HELPERS);
         ThreadPoolBuilder::new().num_threads(count).build().expect("threads can be started")
@@ -109,30 +111,30 @@ impl Attempts<'_> {
         recorder: Recorder<'_>,
         helpers: &ThreadPool,
     ) -> Result<Summary, Error> {
-        let Self { experiment, watch, .. } = *self;
+        let Self { experiment, control, .. } = *self;
         let stop = from.as_ref().map_or_else(Stop::default, |from| from.manifest.stop);
         std::thread::scope(|scope| {
             let keeper = self.checkpoints.map(|these| Keeper::start(scope, these, from));
             let clerk = Clerk::new(recorder, keeper, helpers);
-            self.place(origins, Conductor { experiment, clerk, watch, stop })
+            self.place(origins, Conductor { experiment, clerk, control, stop })
         })
     }
 
     fn place(&self, origins: Vec<Origin>, conductor: Conductor<'_>) -> Result<Summary, Error> {
-        let Self { experiment, watch, .. } = *self;
+        let Self { experiment, control, .. } = *self;
         let fabric = &experiment.fabric;
         let staffing = match self.placement {
             &Placement::Threads(threads) => Staffing { threads, ..Staffing::default() },
-            &Placement::Growing { threads, most, ref spare } => {
+            &Placement::Growing { threads, max_threads: most, ref spare } => {
                 Staffing { threads, growth: Some((most, spare)), rota: &[] }
             }
-            Placement::Rota(rota) => {
+            Placement::ScriptedThreadCounts(rota) => {
                 let threads = *rota.iter().max().expect("a rota has a team");
                 Staffing { threads, growth: None, rota }
             }
             Placement::Processes { count, command, dir } => {
                 let partition = Partition::exactly(&fabric.topology, count.unwrap_or(usize::MAX));
-                let stop = watch.should_stop;
+                let stop = control.should_stop;
                 let mut crew =
                     Launcher::launch(experiment, &partition, origins, command, dir, stop)?;
                 return conductor.conduct(&mut crew);

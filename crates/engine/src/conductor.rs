@@ -10,7 +10,7 @@ use crate::clerk::Clerk;
 use crate::crew::Crew;
 use crate::refusal::Refusal;
 use crate::stop::{End, Stop, Waits};
-use crate::{Error, Watch};
+use crate::{Error, RunControl};
 
 /// At its end a run lists every message that it has yet to send. For a long one that is stopped
 /// early, that would take minutes and all the memory there is.
@@ -19,13 +19,13 @@ const MAX_LISTED_WHEN_STOPPED: u64 = 1 << 24;
 pub(crate) struct Conductor<'a> {
     pub experiment: &'a Experiment,
     pub clerk: Clerk<'a>,
-    pub watch: &'a Watch<'a>,
+    pub control: &'a RunControl<'a>,
     pub stop: Stop,
 }
 
 impl Conductor<'_> {
     pub fn conduct(self, crew: &mut dyn Crew) -> Result<Summary, Error> {
-        let Self { experiment, mut clerk, watch, mut stop } = self;
+        let Self { experiment, mut clerk, control, mut stop } = self;
         let payload = experiment.expected_payload().max(1.0);
         let waits = Waits::of(&experiment.fabric);
         let refusal = Refusal::new(experiment);
@@ -39,11 +39,11 @@ impl Conductor<'_> {
             let end = refused.or(stop.pass(&survey, waits));
             let census = survey.census;
             clerk.add(survey.records)?;
-            (watch.on_progress)((census.payload_sent.as_f64() / payload).min(1.0));
+            (control.on_progress)((census.payload_sent.as_f64() / payload).min(1.0));
             if let Some(end) = end {
                 break (end, census, now);
             }
-            let should_stop = watch.should_stop.load(Ordering::Relaxed);
+            let should_stop = control.should_stop.load(Ordering::Relaxed);
             if clerk.keeper.as_mut().is_some_and(|keeper| should_stop || keeper.is_due()) {
                 clerk.catch_up()?;
                 clerk.keeper.iter_mut().try_for_each(|keeper| keeper.take(crew, stop))?;
@@ -53,7 +53,7 @@ impl Conductor<'_> {
             }
         };
         if end == End::Interrupted && experiment.planned_messages() > MAX_LISTED_WHEN_STOPPED {
-            return Err(Error::Unlisted);
+            return Err(Error::TooManyUnsentMessages);
         }
         // No checkpoint follows, so the log can end here.
         clerk.keeper = None;

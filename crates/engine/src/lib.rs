@@ -44,11 +44,11 @@ use fabric_model::record::Record;
 use fabric_records::{RunWriter, Summary};
 
 pub use checkpoint::{CheckpointFolder, CheckpointStore, Checkpoints};
-pub use machines::{Link, Mesh, serve_as_guest};
-pub use partition::{useful_threads, window_between_processes};
+pub use machines::{Mesh, PeerConnection, serve_as_follower};
+pub use partition::{lookahead_between_processes, useful_threads};
 pub use placement::Placement;
-pub use processes::{rehearse, serve_as_worker};
-pub use recorder::describe;
+pub use processes::{run_subprocesses_as_threads, serve_as_subprocess};
+pub use recorder::initial_summary;
 pub use replay::replay;
 pub use spare::SpareCores;
 
@@ -56,11 +56,19 @@ use attempt::Attempts;
 use recorder::Recorder;
 
 /// How a caller follows a run and stops it.
-pub struct Watch<'a> {
+pub struct RunControl<'a> {
     /// Told from time to time what share of the payload has been sent.
     pub on_progress: &'a dyn Fn(f64),
     /// Once set, the run ends soon, as incomplete.
     pub should_stop: &'a AtomicBool,
+}
+
+/// The run folder that a run writes into.
+pub struct RunOutput {
+    /// Writes the folder's tables.
+    pub writer: RunWriter,
+    /// The summary that the folder was created with; see [`initial_summary`].
+    pub summary: Summary,
 }
 
 /// Why a run could not be carried through. Its folder says `incomplete`.
@@ -74,7 +82,7 @@ pub enum Error {
     ProcessLost(String),
     /// It was stopped with too much still to do. Callers see only its summary.
     #[error("it has too many messages to list the unsent ones, so its tables are empty")]
-    Unlisted,
+    TooManyUnsentMessages,
     /// Another machine hung up or fell silent. The run can go on from a checkpoint, on a new mesh.
     #[error("{0}")]
     MachineLost(String),
@@ -87,28 +95,28 @@ pub enum Error {
 pub fn run(
     experiment: &Experiment,
     placement: &Placement,
-    (writer, outline): (RunWriter, Summary),
-    watch: &Watch<'_>,
+    RunOutput { writer, summary: outline }: RunOutput,
+    control: &RunControl<'_>,
 ) -> Result<Summary, Error> {
-    Attempts { experiment, placement, checkpoints: None, watch }.run(writer, outline)
+    Attempts { experiment, placement, checkpoints: None, control }.run(writer, outline)
 }
 
 /// As [`run`], but starts from the last of `checkpoints`, if there is one, and takes more.
 pub fn run_with_checkpoints(
     experiment: &Experiment,
     placement: &Placement,
-    (writer, outline): (RunWriter, Summary),
-    watch: &Watch<'_>,
+    RunOutput { writer, summary: outline }: RunOutput,
+    control: &RunControl<'_>,
     checkpoints: Checkpoints<'_>,
 ) -> Result<Summary, Error> {
-    Attempts { experiment, placement, checkpoints: Some(checkpoints), watch }.run(writer, outline)
+    Attempts { experiment, placement, checkpoints: Some(checkpoints), control }.run(writer, outline)
 }
 
 /// Fills a run folder with what nodes wrote down elsewhere. `summary` says all but the totals.
-pub fn transcribe(
+pub fn write_records(
     experiment: &Experiment,
     records: Vec<Record>,
-    (writer, summary): (RunWriter, Summary),
+    RunOutput { writer, summary }: RunOutput,
 ) -> Result<(), Error> {
     let mut recorder = Recorder::new(experiment, &writer, summary)?;
     recorder.write(&Recorder::sort(&[vec![records]]))?;

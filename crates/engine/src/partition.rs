@@ -26,7 +26,7 @@ pub fn useful_threads(topology: &Topology) -> usize {
 
 /// How far `count` processes or machines can run without hearing from each other. `None` is one for
 /// each node.
-pub fn window_between_processes(fabric: &Fabric, count: Option<usize>) -> Duration {
+pub fn lookahead_between_processes(fabric: &Fabric, count: Option<usize>) -> Duration {
     Partition::exactly(&fabric.topology, count.unwrap_or(usize::MAX)).window_between_parts(fabric)
 }
 

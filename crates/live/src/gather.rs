@@ -52,7 +52,7 @@ pub fn gather(folder: &Folder, plan: &Plan) -> Result<PathBuf> {
         fabric_time_ns: end.as_nanos(),
         placement: format!("live, with the records of {diaries} of its {nodes} processes"),
         attempts: 1,
-        ..fabric_engine::describe(&experiment, &name, &label)
+        ..fabric_engine::initial_summary(&experiment, &name, &label)
     };
     let dir = folder.path("record");
     if dir.exists() {
@@ -60,7 +60,11 @@ pub fn gather(folder: &Folder, plan: &Plan) -> Result<PathBuf> {
     }
     let mut writer = RunWriter::create(&dir, &summary, &toml)?;
     files.iter().try_for_each(|(name, bytes)| writer.attach(name, bytes.clone().into()))?;
-    fabric_engine::transcribe(&experiment, records, (writer, summary))?;
+    fabric_engine::write_records(
+        &experiment,
+        records,
+        fabric_engine::RunOutput { writer, summary },
+    )?;
     Ok(dir)
 }
 

@@ -20,7 +20,7 @@ pub(crate) trait Device {
     /// Does at least one thing that is due at `cx.now`, which is `next_timer`.
     fn on_timer(&mut self, cx: &mut Context<'_>);
     fn schedule(&mut self, at: Time, change: Change);
-    fn census(&self, fabric: &Fabric) -> ProgressCounters;
+    fn progress(&self, fabric: &Fabric) -> ProgressCounters;
     /// Writes down its totals, and whatever is left undone.
     fn finish(self, cx: &mut Context<'_>);
 }

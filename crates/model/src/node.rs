@@ -128,10 +128,10 @@ impl Node {
     }
 
     /// How far it has got.
-    pub fn census(&self, fabric: &Fabric) -> ProgressCounters {
+    pub fn progress(&self, fabric: &Fabric) -> ProgressCounters {
         match &self.device {
-            AnyDevice::Nic(nic) => nic.census(fabric),
-            AnyDevice::Switch(switch) => switch.census(fabric),
+            AnyDevice::Nic(nic) => nic.progress(fabric),
+            AnyDevice::Switch(switch) => switch.progress(fabric),
         }
     }
 

@@ -3,7 +3,9 @@
 use std::path::Path;
 
 use fabric_check::check_records;
-use fabric_engine::{CheckpointFolder, Checkpoints, Placement, Watch, run_with_checkpoints};
+use fabric_engine::{
+    CheckpointFolder, Checkpoints, Placement, RunControl, RunOutput, run_with_checkpoints,
+};
 use fabric_model::Experiment;
 use fabric_records::{Records, Run, Summary};
 use fabric_report::explain::diagnose;
@@ -64,12 +66,17 @@ impl<'a> Ready<'a> {
     }
 
     /// Runs it into `dir`, which must not exist yet unless its [`Recovery`] says so.
-    pub fn run(self, dir: &Path, placement: &Placement, watch: &Watch<'_>) -> Result<Run, Error> {
+    pub fn run(
+        self,
+        dir: &Path,
+        placement: &Placement,
+        control: &RunControl<'_>,
+    ) -> Result<Run, Error> {
         let Self { scenario, label, seed, experiment, recovery } = self;
-        let outline = fabric_engine::describe(&experiment, scenario.name(), label);
+        let outline = fabric_engine::initial_summary(&experiment, scenario.name(), label);
         let job = JobMaker::default().job(scenario, label, seed);
         let begun = match recovery.open(dir, &job, outline)? {
-            Opened::Begun(writer, outline) => (*writer, outline),
+            Opened::Begun(writer, outline) => RunOutput { writer: *writer, summary: outline },
             Opened::Ended(run) => return Ok(run),
         };
         let (folder, key) = (CheckpointFolder::of(dir), job.key().to_hex());
@@ -78,12 +85,12 @@ impl<'a> Ready<'a> {
         let gauge = Gauge::start(dir);
         let on_progress = |share| {
             gauge.iter().for_each(|gauge| gauge.set(share));
-            (watch.on_progress)(share);
+            (control.on_progress)(share);
         };
-        let watch = &Watch { on_progress: &on_progress, ..*watch };
+        let control = &RunControl { on_progress: &on_progress, ..*control };
         let summary = match recovery.interval {
-            Some(Recovery::NEVER) => fabric_engine::run(&experiment, placement, begun, watch),
-            _ => run_with_checkpoints(&experiment, placement, begun, watch, checkpoints),
+            Some(Recovery::NEVER) => fabric_engine::run(&experiment, placement, begun, control),
+            _ => run_with_checkpoints(&experiment, placement, begun, control, checkpoints),
         }?;
         if !summary.can_resume() {
             folder.remove();
@@ -99,13 +106,13 @@ impl Job {
         &self,
         dir: &Path,
         place: impl FnOnce(usize) -> Placement,
-        watch: &Watch<'_>,
+        control: &RunControl<'_>,
     ) -> Result<Measured, Error> {
         let scenario = self.load()?;
         let ready = Ready::new(&scenario, &self.label, self.seed)?;
         let ready = ready.with(Recovery { may_resume: true, ..Recovery::default() });
         let placement = place(ready.useful_threads());
-        Measured::of(&ready.run(dir, &placement, watch)?)
+        Measured::of(&ready.run(dir, &placement, control)?)
     }
 }
 

@@ -31,7 +31,11 @@ impl Pool {
 impl Lane<'_> {
     /// Where a run goes that can use at `most` so many threads.
     pub fn placement(&mut self, most: usize) -> Placement {
-        Placement::Growing { threads: self.keep(most), most, spare: self.pool.spare.clone() }
+        Placement::Growing {
+            threads: self.keep(most),
+            max_threads: most,
+            spare: self.pool.spare.clone(),
+        }
     }
 
     /// Gives back all but `most` of its cores, and says how many it still has.

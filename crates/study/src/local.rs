@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
-use fabric_engine::Watch;
+use fabric_engine::RunControl;
 use fabric_records::{FolderLock, Run};
 
 use crate::error::Error;
@@ -68,7 +68,12 @@ impl Local {
         measured.filter(|_| self.keep == Keep::Metrics || Run::open(&folder).is_ok())
     }
 
-    fn run_one(&self, job: &Job, lane: &mut Lane<'_>, watch: &Watch<'_>) -> Result<Outcome, Error> {
+    fn run_one(
+        &self,
+        job: &Job,
+        lane: &mut Lane<'_>,
+        watch: &RunControl<'_>,
+    ) -> Result<Outcome, Error> {
         let folder = self.folder(job.key());
         let result = folder.with_extension("json");
         files::remove(&result)?;
@@ -132,7 +137,7 @@ impl Runner for Local {
                 self.note_varied(key, &batch.describe(values));
                 tell(&|progress| progress.running += 1);
                 let outcome =
-                    self.run_one(job, lane, &Watch { on_progress: &|_| (), should_stop })?;
+                    self.run_one(job, lane, &RunControl { on_progress: &|_| (), should_stop })?;
                 tell(&|progress| {
                     progress.running -= 1;
                     match outcome {

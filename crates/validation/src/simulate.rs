@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-use fabric_engine::{Placement, Watch};
+use fabric_engine::{Placement, RunControl, RunOutput};
 use fabric_records::{MessageRow, Run, RunWriter};
 use rayon::iter::{ParallelBridge, ParallelIterator};
 
@@ -86,11 +86,16 @@ impl<'a> Trial<'a> {
             tempfile::tempdir().map_err(|error| Error::Write(std::env::temp_dir(), error))?;
         let dir = scratch.path().join("run");
         let experiment = self.case.scenario.build(self.scheme, seed)?;
-        let outline = fabric_engine::describe(&experiment, &self.case.name, self.scheme);
+        let outline = fabric_engine::initial_summary(&experiment, &self.case.name, self.scheme);
         let resolved = self.case.scenario.resolved(self.scheme, seed);
         let writer = RunWriter::create(&dir, &outline, &resolved.toml)?;
-        let watch = Watch { on_progress: &|_| {}, should_stop: &AtomicBool::new(false) };
-        fabric_engine::run(&experiment, &Placement::Threads(1), (writer, outline), &watch)?;
+        let control = RunControl { on_progress: &|_| {}, should_stop: &AtomicBool::new(false) };
+        fabric_engine::run(
+            &experiment,
+            &Placement::Threads(1),
+            RunOutput { writer, summary: outline },
+            &control,
+        )?;
 
         let run = Run::open(&dir)?;
         let unfinished = |theirs: &Completion| Completion { took_ns: f64::INFINITY, ..*theirs };

@@ -9,7 +9,7 @@ use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use fabric_engine::{Placement, Watch};
+use fabric_engine::{Placement, RunControl};
 use fabric_records::{Run, RunWriter, Status, run_dir};
 use fabric_report::Setup;
 use fabric_report::units::Nanos;
@@ -78,7 +78,7 @@ pub fn run(args: &Args) -> Outcome {
 fn warn_of_short_windows(args: &Args, first: &Planned<'_>) -> Result<(), Failure> {
     let Some(Processes(count)) = args.processes else { return Ok(()) };
     let fabric = first.scenario.build(first.label, first.seed)?.fabric;
-    let window = fabric_engine::window_between_processes(&fabric, count.map(NonZeroUsize::get));
+    let window = fabric_engine::lookahead_between_processes(&fabric, count.map(NonZeroUsize::get));
     if window.as_nanos() < SHORT_WINDOW_NS && count != Some(NonZeroUsize::MIN) {
         mention(format_args!(
             "warning: a short cable or `dependencies.notice_delay` makes the processes wait for \
@@ -120,8 +120,8 @@ fn carry_out(args: &Args, jobs: &[Planned<'_>]) -> Result<Vec<Run>, Failure> {
         let ready = ready.with(args.recovery.recovery());
         let threads = lane.placement(if is_exact { cores } else { ready.useful_threads() });
         let placement = placement(args, &planned.dir, threads).map_err(Failure::incomplete)?;
-        let watch = Watch { on_progress: &|share| bar.set(share), should_stop };
-        Ok(ready.run(&planned.dir, &placement, &watch)?)
+        let control = RunControl { on_progress: &|share| bar.set(share), should_stop };
+        Ok(ready.run(&planned.dir, &placement, &control)?)
     });
     crate::memory::release_freed();
     runs

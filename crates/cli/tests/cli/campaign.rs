@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use fabric_check::{Outages, Verdict, Wiring};
-use fabric_engine::{Placement, Watch};
+use fabric_engine::{Placement, RunControl, RunOutput};
 use fabric_model::Experiment;
 use fabric_records::{
     FaultKind, FaultRow, MessageRow, NodeRow, Outcome, Row, Run, RunWriter, Tier,
@@ -123,12 +123,18 @@ pub fn run_scenario(
     name: &str,
 ) -> (Experiment, Run) {
     let experiment = scenario.build(scheme, scenario.seed()).unwrap();
-    let outline = fabric_engine::describe(&experiment, scenario.name(), scheme);
+    let outline = fabric_engine::initial_summary(&experiment, scenario.name(), scheme);
     let writer = RunWriter::create(&desk.path(name), &outline, "").unwrap();
     let (started, should_stop) = (Instant::now(), AtomicBool::new(false));
     let stop_a_hang = |_| should_stop.store(started.elapsed() > PATIENCE, Ordering::Relaxed);
-    let watch = Watch { on_progress: &stop_a_hang, should_stop: &should_stop };
-    fabric_engine::run(&experiment, &Placement::Threads(1), (writer, outline), &watch).unwrap();
+    let control = RunControl { on_progress: &stop_a_hang, should_stop: &should_stop };
+    fabric_engine::run(
+        &experiment,
+        &Placement::Threads(1),
+        RunOutput { writer, summary: outline },
+        &control,
+    )
+    .unwrap();
     (experiment, Run::open(&desk.path(name)).unwrap())
 }
 

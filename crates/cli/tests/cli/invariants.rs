@@ -8,7 +8,7 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::atomic::AtomicBool;
 
-use fabric_engine::{Link, Mesh, Placement, Watch};
+use fabric_engine::{Mesh, PeerConnection, Placement, RunControl, RunOutput};
 use fabric_model::units::Bytes;
 use fabric_records::{Run, RunWriter, Status, Summary};
 use fabric_scenario::{Request, Scenario};
@@ -30,19 +30,20 @@ fn run_broken(rate: &str, dir: &Path, placement: &Placement) -> Summary {
     let mut experiment = Scenario::load(&request).unwrap().build("pfc-only", 1).unwrap();
     experiment.fabric.settings.switch.queue_limit = Some(Bytes(1));
 
-    let outline = fabric_engine::describe(&experiment, "test", "pfc-only");
+    let outline = fabric_engine::initial_summary(&experiment, "test", "pfc-only");
     let writer = RunWriter::create(&dir.join("run"), &outline, "").unwrap();
-    let watch = Watch { on_progress: &|_| {}, should_stop: &AtomicBool::new(false) };
-    fabric_engine::run(&experiment, placement, (writer, outline), &watch).unwrap();
+    let control = RunControl { on_progress: &|_| {}, should_stop: &AtomicBool::new(false) };
+    fabric_engine::run(&experiment, placement, RunOutput { writer, summary: outline }, &control)
+        .unwrap();
 
     let run = Run::open(&dir.join("run")).unwrap();
     assert!(Measured::of(&run).unwrap().is_result(), "a sweep or a cluster would try it again");
     run.summary
 }
 
-fn link(socket: UnixStream) -> Link {
+fn link(socket: UnixStream) -> PeerConnection {
     let incoming = Box::new(socket.try_clone().unwrap());
-    Link { name: "peer".into(), incoming, outgoing: Box::new(socket) }
+    PeerConnection { name: "peer".into(), incoming, outgoing: Box::new(socket) }
 }
 
 /// The one line of diagnosis that all placements give.
@@ -59,7 +60,7 @@ fn diagnosis_in_every_placement(rate: &str) -> String {
     let on_machines = |_: &Path| {
         let (near, far) = UnixStream::pair().unwrap();
         // The guest ends when the leader hangs up.
-        std::thread::spawn(|| fabric_engine::serve_as_guest(&Mesh::new(1, vec![link(far)])?));
+        std::thread::spawn(|| fabric_engine::serve_as_follower(&Mesh::new(1, vec![link(far)])?));
         Placement::Machines(Mesh::new(0, vec![link(near)]).unwrap())
     };
     let summaries = [

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use fabric_engine::{Placement, Watch};
+use fabric_engine::{Placement, RunControl};
 use fabric_study::{Ready, Recovery};
 use rustix::process::Signal;
 
@@ -95,11 +95,11 @@ fn a_run_can_be_interrupted_again_and_again() {
             let (passed, should_stop) = (Cell::new(0), AtomicBool::new(false));
             let count =
                 |_| should_stop.store(passed.replace(passed.get() + 1) >= stops, Ordering::Relaxed);
-            let watch = Watch { on_progress: &count, should_stop: &should_stop };
+            let control = RunControl { on_progress: &count, should_stop: &should_stop };
             let ready = Ready::new(&scenario, scheme, seed + 1).unwrap();
             let ready = ready.with(Recovery { may_resume: true, ..Recovery::default() });
             let dir = desk.run_folder(out, scheme, seed + 1).path("");
-            ready.run(&dir, &Placement::Threads(threads as usize), &watch).unwrap().summary
+            ready.run(&dir, &Placement::Threads(threads as usize), &control).unwrap().summary
         };
         go_on("calm", u64::MAX, 1);
         let mut stops = 0;

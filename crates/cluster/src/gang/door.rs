@@ -8,7 +8,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use fabric_engine::Link;
+use fabric_engine::PeerConnection;
 use reqwest::Url;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -68,7 +68,8 @@ impl<Greeting: Serialize + DeserializeOwned + Send + 'static> Door<Greeting> {
     ) -> impl Fn(SocketAddr, &Greeting) -> io::Result<Called> + Send + use<Greeting> {
         let (client, password) = (self.client.clone(), self.password);
         move |address, greeting| {
-            let socket = prepare(TcpStream::connect_timeout(&address, Link::LONGEST_SILENCE)?)?;
+            let socket =
+                prepare(TcpStream::connect_timeout(&address, PeerConnection::IDLE_TIMEOUT)?)?;
             let name = NAME.try_into().expect("it is a valid name");
             let tls = ClientConnection::new(client.clone(), name).map_err(io::Error::other)?;
             let mut stream = StreamOwned::new(tls, socket);
@@ -135,8 +136,8 @@ pub(super) fn receive<T: DeserializeOwned>(stream: &mut impl Read) -> io::Result
 fn prepare(socket: TcpStream) -> io::Result<TcpStream> {
     socket.set_nonblocking(false)?;
     socket.set_nodelay(true)?;
-    socket.set_read_timeout(Some(Link::LONGEST_SILENCE))?;
-    socket.set_write_timeout(Some(Link::LONGEST_SILENCE))?;
+    socket.set_read_timeout(Some(PeerConnection::IDLE_TIMEOUT))?;
+    socket.set_write_timeout(Some(PeerConnection::IDLE_TIMEOUT))?;
     Ok(socket)
 }
 

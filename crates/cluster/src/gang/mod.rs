@@ -11,7 +11,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use fabric_engine::{Link, Mesh};
+use fabric_engine::{Mesh, PeerConnection};
 use serde::{Deserialize, Serialize};
 
 use crate::api::{CloseMuster, Invitation, Invite, Muster, Role};
@@ -109,7 +109,7 @@ impl Gang<'_> {
 /// Calls every other member while it answers their calls.
 fn connect(door: &Door<Greeting>, own: usize, members: &[Member]) -> io::Result<Mesh> {
     let others = || members.iter().enumerate().filter(|&(part, _)| part != own);
-    let (dial, deadline) = (door.dialler(), Instant::now() + Link::LONGEST_SILENCE);
+    let (dial, deadline) = (door.dialler(), Instant::now() + PeerConnection::IDLE_TIMEOUT);
     let mut incoming = BTreeMap::new();
     let outgoing = std::thread::scope(|scope| {
         let calls = scope.spawn(move || {
@@ -131,7 +131,7 @@ fn connect(door: &Door<Greeting>, own: usize, members: &[Member]) -> io::Result<
     let links = others().zip(outgoing).map(|((part, Member { name, .. }), outgoing)| {
         let silent = || io::Error::other(format!("{name} did not call"));
         let incoming = Box::new(incoming.remove(&part).ok_or_else(silent)?);
-        Ok(Link { name: name.clone(), incoming, outgoing: Box::new(outgoing) })
+        Ok(PeerConnection { name: name.clone(), incoming, outgoing: Box::new(outgoing) })
     });
     Mesh::new(own, links.collect::<io::Result<_>>()?)
 }

@@ -116,8 +116,8 @@ impl CheckpointStore for ServerCheckpoints<'_> {
         self.found().iter().flat_map(|(_, list)| list).map(|&hash| hash.into()).collect()
     }
 
-    fn shortest_interval(&self) -> Duration {
+    fn min_interval(&self) -> Duration {
         let is_split = self.task.job.manner.guests > 0;
-        if is_split { self.here.shortest_interval() } else { SHORTEST_INTERVAL_OF_A_WHOLE_RUN }
+        if is_split { self.here.min_interval() } else { SHORTEST_INTERVAL_OF_A_WHOLE_RUN }
     }
 }

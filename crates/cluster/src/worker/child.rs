@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::{fs, io};
 
-use fabric_engine::{Mesh, Placement, Watch, serve_as_guest};
+use fabric_engine::{Mesh, Placement, RunControl, serve_as_follower};
 use fabric_records::Run;
 use fabric_study::{Attachment, Job, Measured, Ready, Recovery};
 
@@ -32,7 +32,7 @@ pub fn run_attempt(dir: &Path) -> Result<()> {
     if let Role::Guest(invitation) = &task.role {
         let mesh = gang.join(invitation).map_err(local)?;
         report(&Report::MostlyWaiting);
-        return serve_as_guest(&mesh).map_err(local);
+        return serve_as_follower(&mesh).map_err(local);
     }
     // This comes first, because the cluster hands out no run while a host gathers its guests.
     let guests = task.job.manner.guests;
@@ -85,7 +85,8 @@ impl Task {
                 report(&Report::Tenths(tenths));
             }
         };
-        let watch = Watch { on_progress: &on_progress, should_stop: &AtomicBool::new(false) };
+        let control =
+            RunControl { on_progress: &on_progress, should_stop: &AtomicBool::new(false) };
         let (scenario, store) = (job.load()?, ServerCheckpoints::new(self, dir));
         let interval = self.job.manner.checkpoint_every;
         let recovery = Recovery { store: Some(&store), interval, may_resume: false };
@@ -95,7 +96,7 @@ impl Task {
         let is_split = mesh.as_ref().is_some_and(|mesh| mesh.size() > 1);
         report(&if is_split { Report::MostlyWaiting } else { Report::Threads(threads) });
         let placement = mesh.map_or(Placement::Threads(threads), Placement::Machines);
-        let run = ready.run(&dir.join("run"), &placement, &watch)?;
+        let run = ready.run(&dir.join("run"), &placement, &control)?;
         Measured::of(&run).map(|measured| (run, measured))
     }
 

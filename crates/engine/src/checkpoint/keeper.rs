@@ -59,7 +59,7 @@ impl Keeper {
         };
         scope.spawn(move || Scribe { checkpoints, log, tail: Vec::new(), last }.work(to_do, &done));
         let (began, interval) = (Instant::now(), checkpoints.interval);
-        let due = began.checked_add(interval.unwrap_or(checkpoints.store.shortest_interval()));
+        let due = began.checked_add(interval.unwrap_or(checkpoints.store.min_interval()));
         Self { interval, due, began, earlier_wall_time, tasks, next_due }
     }
 
@@ -118,8 +118,7 @@ impl Scribe<'_> {
                     _ = self.store(stop, snapshots, wall_time);
                     let rest =
                         (stood * REST_AFTER_STANDING).max(started.elapsed() * REST_AFTER_STORING);
-                    _ = next_due
-                        .send(started + rest.max(self.checkpoints.store.shortest_interval()));
+                    _ = next_due.send(started + rest.max(self.checkpoints.store.min_interval()));
                 }
             }
         }

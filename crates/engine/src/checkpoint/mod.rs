@@ -38,7 +38,7 @@ pub trait CheckpointStore: Sync {
     /// The checkpoints that were last published, in any order.
     fn published(&self) -> Vec<Hash>;
     /// A run that is shorter than this is cheaper to do again than to keep here.
-    fn shortest_interval(&self) -> Duration {
+    fn min_interval(&self) -> Duration {
         Duration::from_secs(10)
     }
 }

@@ -18,8 +18,8 @@ const PULSE_EVERY: Duration = Duration::from_millis(500);
 /// A peer waits for an answer after three messages at most.
 const MAX_UNREAD: usize = 4;
 
-/// The way to one other machine. Reads and writes must fail after [`Link::LONGEST_SILENCE`].
-pub struct Link {
+/// The way to one other machine. Reads and writes must fail after [`PeerConnection::IDLE_TIMEOUT`].
+pub struct PeerConnection {
     /// What people call the machine.
     pub name: String,
     /// From it.
@@ -28,9 +28,9 @@ pub struct Link {
     pub outgoing: Box<dyn Write + Send>,
 }
 
-impl Link {
+impl PeerConnection {
     /// A peer that sends nothing for this long is lost.
-    pub const LONGEST_SILENCE: Duration = Duration::from_secs(5);
+    pub const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 }
 
 /// One machine's links to all the others. Dropping it hangs up.
@@ -50,8 +50,8 @@ type Outgoing = Mutex<Box<dyn Write + Send>>;
 
 impl Mesh {
     /// For machine number `part`, given its links in order of the others' numbers. Number 0 leads.
-    pub fn new(part: usize, links: Vec<Link>) -> io::Result<Self> {
-        let peers = links.into_iter().map(|Link { name, incoming, outgoing }| {
+    pub fn new(part: usize, links: Vec<PeerConnection>) -> io::Result<Self> {
+        let peers = links.into_iter().map(|PeerConnection { name, incoming, outgoing }| {
             let (messages, received) = sync_channel(MAX_UNREAD);
             thread::Builder::new().spawn(move || listen(incoming, &messages))?;
             Ok(Peer { name, incoming: received, outgoing: Arc::new(Mutex::new(outgoing)) })

@@ -16,7 +16,7 @@ use fabric_model::units::{Duration, Time};
 use fabric_model::{Experiment, Fabric};
 use serde::{Deserialize, Serialize};
 
-pub use mesh::{Link, Mesh};
+pub use mesh::{Mesh, PeerConnection};
 
 use crate::Error;
 use crate::crew::{Crew, Survey, counted};
@@ -65,7 +65,7 @@ struct Member<'a> {
 }
 
 /// Runs the nodes that the leader of `mesh` sends, until the run ends or a machine is lost.
-pub fn serve_as_guest(mesh: &Mesh) -> io::Result<()> {
+pub fn serve_as_follower(mesh: &Mesh) -> io::Result<()> {
     expect((1..mesh.size()).contains(&mesh.part()), "a guest has no such number")?;
     let Some(Share { fabric, partition, origins }) = mesh.leader().receive()? else {
         return Ok(());

@@ -30,8 +30,8 @@ use fabric_model::Experiment;
 use fabric_model::packet::Arrival;
 use fabric_model::units::Time;
 
-pub use rehearsal::rehearse;
-pub use worker::serve_as_worker;
+pub use rehearsal::run_subprocesses_as_threads;
+pub use worker::serve_as_subprocess;
 
 use crate::Error;
 use crate::crew::{Crew, Survey, counted};

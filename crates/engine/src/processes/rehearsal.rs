@@ -5,7 +5,7 @@ use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 
 use fabric_model::Experiment;
-use fabric_records::{RunWriter, Summary};
+use fabric_records::Summary;
 
 use super::Launcher;
 use super::channel::Channel;
@@ -19,15 +19,16 @@ use crate::origin::Origin;
 use crate::partition::Partition;
 use crate::recorder::Recorder;
 use crate::stop::Stop;
-use crate::{Error, Watch};
+use crate::{Error, RunControl, RunOutput};
 
 /// Runs `experiment` in so many `parts`. `pipe` makes each socket: its reading end, and its
 /// writing end.
 #[doc(hidden)]
-pub fn rehearse(
-    (experiment, parts): (&Experiment, usize),
-    (writer, outline): (RunWriter, Summary),
-    watch: &Watch<'_>,
+pub fn run_subprocesses_as_threads(
+    experiment: &Experiment,
+    parts: usize,
+    RunOutput { writer, summary: outline }: RunOutput,
+    control: &RunControl<'_>,
     mut pipe: impl FnMut() -> (UnixStream, UnixStream),
 ) -> Result<Summary, Error> {
     let partition = Partition::exactly(&experiment.fabric.topology, parts);
@@ -62,8 +63,8 @@ pub fn rehearse(
             pace,
             workers: Vec::new(),
             dir,
-            should_stop: watch.should_stop,
+            should_stop: control.should_stop,
         };
-        Conductor { experiment, clerk, watch, stop: Stop::default() }.conduct(&mut crew)
+        Conductor { experiment, clerk, control, stop: Stop::default() }.conduct(&mut crew)
     })
 }

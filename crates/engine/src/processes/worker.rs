@@ -26,7 +26,7 @@ struct Worker<'a> {
 }
 
 /// Runs the nodes that the launcher has described in `dir`, until the run ends.
-pub fn serve_as_worker(dir: &Path) -> io::Result<()> {
+pub fn serve_as_subprocess(dir: &Path) -> io::Result<()> {
     // A socket's address is limited to about 100 bytes, so sockets are named relative to here.
     std::env::set_current_dir(dir)?;
     let plan: Plan<'_> = read_file(&Path::new("..").join(PLAN_FILE))?;

@@ -15,7 +15,7 @@ use fabric_model::{Experiment, ProgressCounters};
 use fabric_records::{Error, RunWriter, Status, Summary};
 use rayon::prelude::*;
 
-pub use outline::describe;
+pub use outline::initial_summary;
 pub(crate) use totals::port_row;
 
 use crate::stop::End;

@@ -8,7 +8,7 @@ use fabric_model::workload::{self, Load};
 use fabric_records::{EcnThresholds, LoadKind, PauseTotals, Summary};
 
 /// The summary of a run that has not begun, under the scenario's name and the scheme's label.
-pub fn describe(experiment: &Experiment, scenario: &str, label: &str) -> Summary {
+pub fn initial_summary(experiment: &Experiment, scenario: &str, label: &str) -> Summary {
     let fabric = &experiment.fabric;
     let numbered = (0..).zip(&fabric.loads);
     let mut loads: Vec<_> =

@@ -320,7 +320,7 @@ impl<'a> Shard<'a> {
             let place = places[turn];
             let (station, last) = (&mut shard.stations[place], &mut shard.censuses[place]);
             station.node.check_invariants(shard.fabric, CheckDepth::Counters)?;
-            let census = station.node.census(shard.fabric);
+            let census = station.node.progress(shard.fabric);
             shard.census = shard.census + census - std::mem::replace(last, census);
             station.is_counted = true;
             Ok(())

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use fabric_engine::{Placement, Watch, describe, run};
+use fabric_engine::{Placement, RunControl, RunOutput, initial_summary, run};
 use fabric_records::{Load, LoadKind, MessageRow, PortRow, RunWriter};
 
 use crate::harness::{Results, Setup, assert_within};
@@ -142,11 +142,14 @@ fn a_sweep_runs_each_size_as_a_load_of_its_own() {
 fn a_job_of_billions_of_messages_can_be_stopped_without_listing_them() {
     let job = "ranks = 2, bytes = '1kB', iterations = 1000000000";
     let experiment = Setup::star(2).load("training", job).experiment();
-    let (out, outline) = (tempfile::tempdir().unwrap(), describe(&experiment, "long", "pfc-only"));
+    let (out, outline) =
+        (tempfile::tempdir().unwrap(), initial_summary(&experiment, "long", "pfc-only"));
     let writer = RunWriter::create(&out.path().join("run"), &outline, "").unwrap();
-    let watch = Watch { on_progress: &|_| {}, should_stop: &true.into() };
+    let control = RunControl { on_progress: &|_| {}, should_stop: &true.into() };
 
-    let summary = run(&experiment, &Placement::Threads(1), (writer, outline), &watch).unwrap();
+    let summary =
+        run(&experiment, &Placement::Threads(1), RunOutput { writer, summary: outline }, &control)
+            .unwrap();
 
     assert!(summary.can_resume() && summary.diagnosis[0].contains("too many messages"));
 }

@@ -5,7 +5,8 @@ use std::io::{self, Cursor};
 use std::sync::atomic::AtomicBool;
 
 use fabric_engine::{
-    CheckpointFolder, CheckpointStore, Checkpoints, Error, Link, Mesh, Placement, Watch,
+    CheckpointFolder, CheckpointStore, Checkpoints, Error, Mesh, PeerConnection, Placement,
+    RunControl, RunOutput,
 };
 use fabric_model::ids::{NodeId, PortId};
 use fabric_model::packet::{Arrival, Hop, Telemetry};
@@ -33,23 +34,23 @@ fn two_messages() -> Setup {
 
 fn run(placement: &Placement, store: &dyn CheckpointStore) -> Result<Summary, Error> {
     let (experiment, dir) = (two_messages().experiment(), tempfile::tempdir().unwrap());
-    let outline = fabric_engine::describe(&experiment, "test", "test");
+    let outline = fabric_engine::initial_summary(&experiment, "test", "test");
     let writer = RunWriter::create(&dir.path().join("run"), &outline, "").unwrap();
-    let watch = Watch { on_progress: &|_| {}, should_stop: &AtomicBool::new(false) };
+    let control = RunControl { on_progress: &|_| {}, should_stop: &AtomicBool::new(false) };
     let checkpoints = Checkpoints { store, key: "key", interval: None };
     fabric_engine::run_with_checkpoints(
         &experiment,
         placement,
-        (writer, outline),
-        &watch,
+        RunOutput { writer, summary: outline },
+        &control,
         checkpoints,
     )
 }
 
-fn link_to_one_who_says(said: &[Vec<u8>]) -> Link {
+fn link_to_one_who_says(said: &[Vec<u8>]) -> PeerConnection {
     let framed = said.iter().map(|it| [&(it.len() as u32).to_le_bytes()[..], it].concat());
     let incoming = Box::new(Cursor::new(Vec::from_iter(framed.flatten())));
-    Link { name: "peer".into(), incoming, outgoing: Box::new(io::sink()) }
+    PeerConnection { name: "peer".into(), incoming, outgoing: Box::new(io::sink()) }
 }
 
 fn wild_record() -> Record {
@@ -197,7 +198,7 @@ fn a_guest_refuses_a_number_or_a_share_that_it_cannot_have() {
     for (part, reason) in [(2, "a guest has no such number"), (1, "a share is malformed")] {
         let mesh =
             Mesh::new(part, vec![link_to_one_who_says(std::slice::from_ref(&share))]).unwrap();
-        assert_eq!(fabric_engine::serve_as_guest(&mesh).unwrap_err().to_string(), reason);
+        assert_eq!(fabric_engine::serve_as_follower(&mesh).unwrap_err().to_string(), reason);
     }
 }
 

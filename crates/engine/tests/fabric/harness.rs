@@ -8,7 +8,7 @@ use std::ops::RangeBounds;
 use std::path::Path;
 use std::sync::atomic::AtomicBool;
 
-use fabric_engine::{Placement, Watch};
+use fabric_engine::{Placement, RunControl, RunOutput};
 use fabric_model::Experiment;
 use fabric_records::{DeliveryRow, MessageRow, PortRow, Row, Run, RunWriter, Status, Summary};
 use fabric_scenario::{Request, Scenario};
@@ -122,10 +122,16 @@ impl Setup {
 
     fn run_into(&self, dir: &Path, placement: &Placement) {
         let experiment = self.experiment();
-        let outline = fabric_engine::describe(&experiment, "test", &self.scheme);
+        let outline = fabric_engine::initial_summary(&experiment, "test", &self.scheme);
         let writer = RunWriter::create(dir, &outline, &self.toml).unwrap();
-        let watch = Watch { on_progress: &|_| {}, should_stop: &AtomicBool::new(false) };
-        fabric_engine::run(&experiment, placement, (writer, outline), &watch).unwrap();
+        let control = RunControl { on_progress: &|_| {}, should_stop: &AtomicBool::new(false) };
+        fabric_engine::run(
+            &experiment,
+            placement,
+            RunOutput { writer, summary: outline },
+            &control,
+        )
+        .unwrap();
     }
 }
 

@@ -21,7 +21,7 @@ fn same_on_every_team(setup: &Setup) -> Results {
     let alone = setup.run();
     assert!(alone.summary().digest.is_some());
     for rota in [vec![4], vec![3, 2, 4, 1]] {
-        let together = setup.run_on(&Placement::Rota(rota.clone()));
+        let together = setup.run_on(&Placement::ScriptedThreadCounts(rota.clone()));
         assert_eq!(together.summary().placement, "4 threads");
         assert_eq!(together.summary().digest, alone.summary().digest, "on teams of {rota:?}");
     }
@@ -115,7 +115,8 @@ fn a_run_that_takes_on_spare_cores_gives_the_same_records_and_leaves_them_again(
     let (setup, spare) = (troubled_scenario(1), SpareCores::default());
     spare.give(5);
 
-    let grown = setup.run_on(&Placement::Growing { threads: 1, most: 4, spare: spare.clone() });
+    let grown =
+        setup.run_on(&Placement::Growing { threads: 1, max_threads: 4, spare: spare.clone() });
     assert_eq!(grown.summary().digest, setup.run().summary().digest);
     assert_eq!(spare.take(usize::MAX), 5);
     let cores = std::thread::available_parallelism().unwrap().get();

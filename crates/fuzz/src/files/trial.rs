@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration as WallTime, Instant};
 
 use bytes::Bytes;
-use fabric_engine::{Placement, Watch};
+use fabric_engine::{Placement, RunControl};
 use fabric_model::Experiment;
 use fabric_model::units::Duration;
 use fabric_records::Run;
@@ -75,7 +75,7 @@ pub fn run_for(scenario: &Scenario, dir: &Path, patience: WallTime) -> Run {
     let on_progress = &|_| should_stop.store(began.elapsed() > patience, Ordering::Relaxed);
     let ready = Ready::new(scenario, &scenario.labels()[0], scenario.seed()).unwrap();
     let ready = ready.with(Recovery { interval: Some(Recovery::NEVER), ..Recovery::default() });
-    ready.run(dir, &Placement::Threads(1), &Watch { on_progress, should_stop }).unwrap()
+    ready.run(dir, &Placement::Threads(1), &RunControl { on_progress, should_stop }).unwrap()
 }
 
 pub fn report(it: &Comparison) {

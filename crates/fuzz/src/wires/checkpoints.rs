@@ -74,8 +74,8 @@ fn checkpoint(input: &[u8]) {
 
 fn run(experiment: &Experiment, store: &Store, stops: usize) -> Summary {
     let checkpoints = Checkpoints { store, key: "key", interval: None };
-    stage::perform(experiment, stops, |folder, watch| {
-        run_with_checkpoints(experiment, &Placement::Threads(1), folder, watch, checkpoints)
+    stage::perform(experiment, stops, |folder, control| {
+        run_with_checkpoints(experiment, &Placement::Threads(1), folder, control, checkpoints)
             .unwrap()
     })
 }

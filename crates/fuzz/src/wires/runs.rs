@@ -5,7 +5,9 @@ use std::os::unix::net::UnixStream;
 use std::thread;
 use std::time::Duration;
 
-use fabric_engine::{Error, Link, Mesh, Placement, rehearse, serve_as_guest};
+use fabric_engine::{
+    Error, Mesh, PeerConnection, Placement, run_subprocesses_as_threads, serve_as_follower,
+};
 use fabric_model::Experiment;
 use fabric_records::Summary;
 
@@ -39,8 +41,8 @@ fn processes(input: &[u8]) {
             scope.spawn(move || io::copy(&mut middle, &mut Forging::new(forger, writer, 0)));
             (reader, start)
         };
-        _ = stage::perform(experiment, STOPS, |folder, watch| {
-            rehearse((experiment, parts), folder, watch, pipe)
+        _ = stage::perform(experiment, STOPS, |folder, control| {
+            run_subprocesses_as_threads(experiment, parts, folder, control, pipe)
         });
     });
 }
@@ -68,15 +70,23 @@ fn run_split(
             (Box::new(reader) as Box<dyn Read + Send>, Box::new(forging))
         };
         let (up, down) = (way(if low == 0 { spared } else { 0 }), way(0));
-        links[low].push(Link { name: high.to_string(), incoming: down.0, outgoing: up.1 });
-        links[high].push(Link { name: low.to_string(), incoming: up.0, outgoing: down.1 });
+        links[low].push(PeerConnection {
+            name: high.to_string(),
+            incoming: down.0,
+            outgoing: up.1,
+        });
+        links[high].push(PeerConnection {
+            name: low.to_string(),
+            incoming: up.0,
+            outgoing: down.1,
+        });
     }
     let mut meshes = links.into_iter().enumerate().map(|(part, it)| Mesh::new(part, it).unwrap());
     thread::scope(|scope| {
         let leader = Placement::Machines(meshes.next().unwrap());
-        meshes.for_each(|mesh| _ = scope.spawn(move || serve_as_guest(&mesh)));
-        stage::perform(experiment, STOPS, |folder, watch| {
-            fabric_engine::run(experiment, &leader, folder, watch)
+        meshes.for_each(|mesh| _ = scope.spawn(move || serve_as_follower(&mesh)));
+        stage::perform(experiment, STOPS, |folder, control| {
+            fabric_engine::run(experiment, &leader, folder, control)
         })
     })
 }

@@ -5,10 +5,10 @@ use std::path::Path;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use fabric_engine::Watch;
+use fabric_engine::{RunControl, RunOutput};
 use fabric_model::Experiment;
 use fabric_model::schemes::AnyScheme;
-use fabric_records::{RunWriter, Summary};
+use fabric_records::RunWriter;
 use fabric_scenario::{Request, Scenario};
 
 const FABRIC: &str = "
@@ -72,12 +72,13 @@ fn load(toml: &str, scheme: &str, dir: &Path) -> Scenario {
 pub fn perform<T>(
     experiment: &Experiment,
     stops: usize,
-    run: impl FnOnce((RunWriter, Summary), &Watch<'_>) -> T,
+    run: impl FnOnce(RunOutput, &RunControl<'_>) -> T,
 ) -> T {
     fabric_records::treat_folders_as_scratch();
-    let (dir, outline) = (super::scratch(), fabric_engine::describe(experiment, "fuzz", "fuzz"));
+    let (dir, outline) =
+        (super::scratch(), fabric_engine::initial_summary(experiment, "fuzz", "fuzz"));
     let writer = RunWriter::create(&dir.path().join("run"), &outline, "").unwrap();
     let (seen, should_stop) = (Cell::new(0), &AtomicBool::new(false));
     let on_progress = &|_| should_stop.store(seen.replace(seen.get() + 1) >= stops, Relaxed);
-    run((writer, outline), &Watch { on_progress, should_stop })
+    run(RunOutput { writer, summary: outline }, &RunControl { on_progress, should_stop })
 }

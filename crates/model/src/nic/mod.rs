@@ -371,7 +371,7 @@ impl Device for Nic {
         self.plan_chores();
     }
 
-    fn census(&self, fabric: &Fabric) -> ProgressCounters {
+    fn progress(&self, fabric: &Fabric) -> ProgressCounters {
         let is_draining = self.intake.as_ref().is_some_and(|i| i.next_done() != Time::NEVER);
         let (is_sending, has_more) = (self.sender.is_busy(), !self.workload.is_done(&fabric.loads));
         let is_waiting = has_more && !is_sending && self.workload.next_start() == Time::NEVER;

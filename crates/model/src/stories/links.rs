@@ -93,7 +93,7 @@ fn a_switch_that_has_crashed_has_only_the_routes_of_its_configuration() {
 #[test]
 fn a_switch_has_something_to_come_until_its_last_change_and_its_last_new_routes() {
     let mut switch = Stage::switch(|it| it.routing.reconvergence = Duration::from_micros(50));
-    let is_expectant = |it: &mut Stage| it.node.census(&it.fabric).expectant_nodes == 1;
+    let is_expectant = |it: &mut Stage| it.node.progress(&it.fabric).expectant_nodes == 1;
     assert!(is_expectant(switch.undergoes(Cut(PortId(2)))));
     assert!(is_expectant(switch.at(24)) && !is_expectant(switch.at(51)));
 }

@@ -372,7 +372,7 @@ impl Device for Switch {
         self.changes.add(at, change);
     }
 
-    fn census(&self, _: &Fabric) -> ProgressCounters {
+    fn progress(&self, _: &Fabric) -> ProgressCounters {
         let is_frozen = self.ports.first().is_some_and(|port| port.link.is_frozen());
         ProgressCounters {
             expectant_nodes: u64::from(

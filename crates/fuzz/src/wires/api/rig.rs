@@ -13,7 +13,7 @@ use fabric_cluster::api::JobSpec;
 use fabric_cluster::server::{Disk, Options, serve};
 use fabric_cluster::setup::{Setup, TeamEtcd};
 use fabric_cluster::{Hash, RunResult, ServerFile};
-use fabric_engine::{Placement, Watch};
+use fabric_engine::{Placement, RunControl};
 use fabric_study::JobMaker;
 use serde_json::{Value, json};
 
@@ -52,10 +52,10 @@ impl Rig {
             keeper.args(["-c", &script]).current_dir(&dir).stdin(Stdio::piped()).spawn().unwrap();
 
         let job = JobMaker::default().job(&stage::scenario(&dir), "hpcc", 1);
-        let watch = Watch { on_progress: &|_| {}, should_stop: &AtomicBool::new(false) };
+        let control = RunControl { on_progress: &|_| {}, should_stop: &AtomicBool::new(false) };
         fs::create_dir(dir.join("results")).unwrap();
         let measured =
-            job.run(&dir.join("results/run"), |_| Placement::Threads(1), &watch).unwrap();
+            job.run(&dir.join("results/run"), |_| Placement::Threads(1), &control).unwrap();
         let files = fs::read_dir(dir.join("results/run")).unwrap().map(|it| it.unwrap());
         let files: Vec<_> =
             files.map(|it| (it.file_name(), fs::read(it.path()).unwrap())).collect();
