@@ -33,8 +33,8 @@ pub(crate) fn read(folder: &Folder, plan: &Plan) -> Result<Vec<(NodeId, Note)>> 
 pub(crate) fn record(host: NodeId, note: &Note, tag: TagId, end: Time) -> Result<Record> {
     let (id, peer, sequence) = (MessageId(CLIENT_IDS | note.id), NodeId(note.peer), note.sequence);
     let Role::Sender { started_ns, outcome } = note.role else {
-        let connection = stream(host, note.priority);
-        let event = Event::Delivered { id, src: peer, connection, sequence };
+        let qp = stream(host, note.priority);
+        let event = Event::Delivered { id, src: peer, qp, sequence };
         return Ok(Record { at: time(note.at_ns), node: host, event });
     };
     let (ending, at) = match outcome {
@@ -43,10 +43,10 @@ pub(crate) fn record(host: NodeId, note: &Note, tag: TagId, end: Time) -> Result
         None => (Ending::Unfinished(Waiting::ForAck), end + Duration::from_picos(1)),
     };
     let (bytes, priority) = (Bytes(note.bytes), priority(note.priority)?);
-    let (start, connection) = (time(started_ns), stream(peer, note.priority));
+    let (start, qp) = (time(started_ns), stream(peer, note.priority));
     let event = Event::Ended {
         message: Message { id, dst: peer, bytes, priority, tag },
-        posting: Some(Posting { start, connection, sequence }),
+        posting: Some(Posting { start, qp, sequence }),
         ending,
     };
     Ok(Record { at, node: host, event })

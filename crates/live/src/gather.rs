@@ -118,18 +118,18 @@ fn unconfirmed(records: &[Record], tag: TagId, end: Time) -> Vec<Record> {
     for record in records {
         if let Event::Ended { message, posting, .. } = record.event {
             known.insert(message.id);
-            starts.extend(posting.map(|it| ((record.node, it.connection, it.sequence), it.start)));
+            starts.extend(posting.map(|it| ((record.node, it.qp, it.sequence), it.start)));
         }
     }
     let row = |record: &Record| {
-        let Event::Delivered { id, src, connection, sequence } = record.event else { return None };
+        let Event::Delivered { id, src, qp, sequence } = record.event else { return None };
         known.insert(id).then(|| {
-            let before = starts.range((src, connection, 0)..(src, connection, sequence));
+            let before = starts.range((src, qp, 0)..(src, qp, sequence));
             let start = before.map(|(_, &start)| start).next_back().unwrap_or_default();
             let (dst, bytes, priority) = (record.node, Bytes::ZERO, Priority::default());
             let event = Event::Ended {
                 message: Message { id, dst, bytes, priority, tag },
-                posting: Some(Posting { start, connection, sequence }),
+                posting: Some(Posting { start, qp, sequence }),
                 ending: Ending::Unfinished(Waiting::ForAck),
             };
             Record { at: end + Duration::from_picos(1), node: src, event }

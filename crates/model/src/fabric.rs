@@ -179,7 +179,7 @@ impl Fabric {
     }
 
     /// The number in the tables of one of `src`'s connections. It is unique in the run.
-    pub fn connection_number(&self, src: NodeId, connection: QpId) -> u64 {
-        u64::from(connection.0) * self.topology.node_count() as u64 + u64::from(src.0)
+    pub fn qp_number(&self, src: NodeId, qp: QpId) -> u64 {
+        u64::from(qp.0) * self.topology.node_count() as u64 + u64::from(src.0)
     }
 }

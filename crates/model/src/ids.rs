@@ -209,7 +209,7 @@ pub struct QpId(pub u32);
 
 impl QpId {
     /// Its position in a list of connections that are numbered from `first`.
-    pub(crate) fn place(self, first: u32) -> usize {
+    pub(crate) fn index_from(self, first: u32) -> usize {
         self.0.wrapping_sub(first) as usize
     }
 }

@@ -55,7 +55,7 @@ fn sight(arrival: &Arrival, fabric: &Fabric) -> Option<Sighting> {
         kind: packet.kind,
         src: packet.src,
         dst: packet.dst,
-        connection: fabric.connection_number(sender, packet.connection),
+        connection: fabric.qp_number(sender, packet.qp),
         entropy: packet.entropy,
         offset: packet.offset,
         frame: packet.frame(),

@@ -40,7 +40,7 @@ pub(crate) struct Packet {
     pub src: NodeId,
     pub dst: NodeId,
     /// Numbered by the host that sends the data.
-    pub connection: QpId,
+    pub qp: QpId,
     /// The UDP source port, which switches hash to choose a path.
     pub entropy: u16,
     /// Data: where it starts in the connection's stream. ACK or NAK: what the receiver wants next.
@@ -97,12 +97,12 @@ pub(crate) struct Annex {
     /// On every data packet of a live fabric.
     pub cargo: Option<Box<Cargo>>,
     /// On a probe, which carries no data, and on the answer to one unless that is a plain ACK.
-    pub probe: Option<Probe>,
+    pub probe: Option<QpProbe>,
 }
 
-/// What a sender asks with an empty packet after a timeout. See `nic/connection/probe.rs`.
+/// What a sender asks with an empty packet after a timeout. See `nic/qp/probe.rs`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Probe {
+pub(crate) enum QpProbe {
     /// Whether all that it has sent has arrived. This probe waits in the same queues as the data.
     Loss,
     /// Whether the path and the receiver still work. This probe passes the data's queues.
@@ -185,7 +185,7 @@ impl Arrival {
 impl Packet {
     /// What it asks or answers, if it is a probe or the answer to one.
     #[inline(always)]
-    pub(crate) fn probe(&self) -> Option<Probe> {
+    pub(crate) fn probe(&self) -> Option<QpProbe> {
         self.annex.as_ref()?.probe
     }
 

@@ -25,10 +25,10 @@ pub enum Event {
     /// A sender is done with a message, or the run has ended without it.
     Ended { message: Message, posting: Option<Posting>, ending: Ending },
     /// A receiver handed a message over.
-    Delivered { id: MessageId, src: NodeId, connection: QpId, sequence: u64 },
+    Delivered { id: MessageId, src: NodeId, qp: QpId, sequence: u64 },
     /// For the first time since a message was posted, its connection is held to about half the line
     /// rate or less. If the connection was already that slow, this is recorded as it is posted.
-    BackedOff { id: MessageId, connection: QpId },
+    BackedOff { id: MessageId, qp: QpId },
     /// A packet was thrown away. For a full buffer, the port is the one whose allowance ran out.
     Dropped { port: PortId, priority: Priority, src: NodeId, dst: NodeId, cause: DropCause },
     /// A port that was paused may send again, or the run has ended.
@@ -57,7 +57,7 @@ pub struct Posting {
     /// When.
     pub start: Time,
     /// On which of its source's connections.
-    pub connection: QpId,
+    pub qp: QpId,
     /// Its place there, from 0.
     pub sequence: u64,
 }

@@ -31,7 +31,7 @@ pub struct Headers {
     pub src: NodeId,
     /// The host that it is for.
     pub dst: NodeId,
-    /// As [`crate::Fabric::connection_number`] gives it, the same in both directions.
+    /// As [`crate::Fabric::qp_number`] gives it, the same in both directions.
     pub connection: u64,
     /// The UDP source port.
     pub entropy: u16,

@@ -68,7 +68,7 @@ impl<'a> Messages<'a> {
             bytes: bytes.0,
             priority: priority.into(),
             tag: tags.entry(tag.0).or_insert_with(|| names[tag.0 as usize].as_str().into()).clone(),
-            connection: posting.map(|posting| fabric.connection_number(src, posting.connection)),
+            connection: posting.map(|posting| fabric.qp_number(src, posting.qp)),
             sequence: posting.map(|posting| posting.sequence),
             start_ns: posting.map(|posting| posting.start.as_nanos()),
             delivered_ns: delivered.map(Time::as_nanos),

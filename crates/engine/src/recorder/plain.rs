@@ -33,14 +33,14 @@ pub(super) fn write(records: &[&Record], fabric: &Fabric, writer: &RunWriter) ->
 }
 
 fn delivery(Record { at, node, event }: &Record, fabric: &Fabric) -> Option<DeliveryRow> {
-    let &Event::Delivered { id, src, connection, sequence } = event else { return None };
-    let connection = fabric.connection_number(src, connection);
+    let &Event::Delivered { id, src, qp, sequence } = event else { return None };
+    let connection = fabric.qp_number(src, qp);
     Some(DeliveryRow { at_ns: at.as_nanos(), host: node.0, id: id.0, connection, sequence })
 }
 
 fn backoff(Record { at, node, event }: &Record, fabric: &Fabric) -> Option<BackoffRow> {
-    let &Event::BackedOff { id, connection } = event else { return None };
-    let connection = fabric.connection_number(*node, connection);
+    let &Event::BackedOff { id, qp } = event else { return None };
+    let connection = fabric.qp_number(*node, qp);
     Some(BackoffRow { at_ns: at.as_nanos(), host: node.0, connection, id: id.0 })
 }
 

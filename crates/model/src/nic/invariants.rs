@@ -11,10 +11,10 @@ impl Nic {
         if depth == CheckDepth::Full {
             self.check_structure(fabric, id)?;
         }
-        if let Some(intake) = &self.intake {
-            intake.check_invariants(&self.outlets, fabric, depth)?;
+        if let Some(rx_buffer) = &self.rx_buffer {
+            rx_buffer.check_invariants(&self.tx_ports, fabric, depth)?;
         }
-        self.sender.check_invariants(self.outlets.len(), depth)
+        self.sender.check_invariants(self.tx_ports.len(), depth)
     }
 
     /// Checks the number of its ports, and its timers.
@@ -22,7 +22,7 @@ impl Nic {
     fn check_structure(&self, fabric: &Fabric, id: NodeId) -> Checked {
         let ports = fabric.topology.ports(id).len();
         invariant!(
-            fabric.topology.is_host(id) && self.outlets.len() == ports,
+            fabric.topology.is_host(id) && self.tx_ports.len() == ports,
             "its ports are not those of the topology"
         );
         invariant!(

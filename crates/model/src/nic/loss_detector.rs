@@ -12,7 +12,7 @@ use crate::settings::Balance;
 use crate::units::{Duration, Time};
 
 /// Each round trip leaves this much of the reordering seen, so that one bad moment soon wears off.
-const FADING: f64 = 7.0 / 8.0;
+const REORDERING_DECAY: f64 = 7.0 / 8.0;
 /// By then the retransmission timeout has long taken over.
 const MAX_DOUBLINGS: u32 = 16;
 
@@ -21,14 +21,14 @@ pub(super) struct LossDetector {
     /// If not, a missing packet is far likelier to be paused than lost.
     expects_loss: bool,
     /// Of the packets acknowledged, when the last to leave left, and its round trip.
-    newest_left_at: Time,
+    newest_sent_at: Time,
     newest_rtt: Duration,
     /// How much longer an overtaken packet has been seen to take.
     reordering: Duration,
     /// The present round trip ends with the ACK of a packet that left at this time or later.
-    round_began: Time,
+    round_started_at: Time,
     /// The last time that a packet left or an ACK came.
-    active_at: Time,
+    last_activity_at: Time,
     unanswered_probes: u32,
     /// Losses among the packets that left before this have been reported.
     reported_until: Time,
@@ -41,38 +41,39 @@ impl LossDetector {
             lossless.contains(priority) && lossless.contains(nic.ack_priority.unwrap_or(priority));
         Self {
             expects_loss: !is_lossless || fabric.has_link_loss || nic.reorder_window.is_some(),
-            newest_left_at: Time::ZERO,
+            newest_sent_at: Time::ZERO,
             newest_rtt: Duration::ZERO,
             reordering: Duration::ZERO,
-            round_began: Time::ZERO,
-            active_at: Time::ZERO,
+            round_started_at: Time::ZERO,
+            last_activity_at: Time::ZERO,
             unanswered_probes: 0,
             reported_until: Time::ZERO,
         }
     }
 
     pub fn on_sent(&mut self, now: Time) {
-        self.active_at = now;
+        self.last_activity_at = now;
     }
 
     /// `rtt` is in whole nanoseconds, as packets carry it.
     pub fn on_ack(&mut self, now: Time, rtt: Duration) {
-        (self.active_at, self.unanswered_probes) = (now, 0);
-        let left_at = Time::ZERO + Duration::from_nanos(now.as_nanos() - rtt.as_nanos());
-        let rtt = now - left_at;
-        if left_at >= self.round_began {
-            (self.round_began, self.reordering) = (now, self.reordering.scaled(FADING));
+        (self.last_activity_at, self.unanswered_probes) = (now, 0);
+        let sent_at = Time::ZERO + Duration::from_nanos(now.as_nanos() - rtt.as_nanos());
+        let rtt = now - sent_at;
+        if sent_at >= self.round_started_at {
+            (self.round_started_at, self.reordering) =
+                (now, self.reordering.scaled(REORDERING_DECAY));
         }
-        if left_at >= self.newest_left_at {
-            (self.newest_left_at, self.newest_rtt) = (left_at, rtt);
+        if sent_at >= self.newest_sent_at {
+            (self.newest_sent_at, self.newest_rtt) = (sent_at, rtt);
         } else {
             self.reordering = self.reordering.max(rtt - self.newest_rtt);
         }
     }
 
     /// Returns whether this loss starts a round. Schemes hear of one in each, as under go-back-N.
-    pub fn on_loss(&mut self, left_at: Time, now: Time) -> bool {
-        let starts_round = left_at >= self.reported_until;
+    pub fn on_loss(&mut self, sent_at: Time, now: Time) -> bool {
+        let starts_round = sent_at >= self.reported_until;
         if starts_round {
             self.reported_until = now;
         }
@@ -84,9 +85,9 @@ impl LossDetector {
     }
 
     /// When a packet that is still in flight is lost, as things stand.
-    pub fn lost_at(&self, left_at: Time, fabric: &Fabric) -> Time {
+    pub fn lost_at(&self, sent_at: Time, fabric: &Fabric) -> Time {
         match self.reorder_window(fabric) {
-            Some(window) if left_at < self.newest_left_at => left_at + self.newest_rtt + window,
+            Some(window) if sent_at < self.newest_sent_at => sent_at + self.newest_rtt + window,
             _ => Time::NEVER,
         }
     }
@@ -96,8 +97,8 @@ impl LossDetector {
         let Some(window) = self.reorder_window(fabric).filter(|_| self.expects_loss) else {
             return Time::NEVER;
         };
-        let silence = self.newest_rtt.max(fabric.base_rtt) * 2 + window;
-        self.active_at + silence * (1 << self.unanswered_probes.min(MAX_DOUBLINGS))
+        let probe_timeout = self.newest_rtt.max(fabric.base_rtt) * 2 + window;
+        self.last_activity_at + probe_timeout * (1 << self.unanswered_probes.min(MAX_DOUBLINGS))
     }
 
     /// How far a packet may fall behind a later one. A pause can hold one path for any time, so

@@ -10,25 +10,25 @@
 //! - a slow or frozen receiver: `intake` and `relief`;
 //! - a live fabric: `packer` and `unpacker`.
 
-mod connection;
-mod failures;
-mod grants;
-mod intake;
+mod credit_requester;
+mod faults;
+mod grant_scheduler;
 mod invariants;
 mod loss_detector;
-mod meter;
-mod outlet;
 mod packer;
+mod qp;
+mod rate_limiter;
 mod receiver;
 mod recent_map;
-mod relief;
 mod reorder_buffer;
-mod requests;
+mod rx_buffer;
 mod scoreboard;
+mod send_queue;
 mod sender;
-mod stream;
-mod throttle;
+mod throughput_meter;
+mod tx_port;
 mod unpacker;
+mod xon;
 
 use std::collections::VecDeque;
 
@@ -47,24 +47,24 @@ use crate::port::{PfcTimer, Port};
 use crate::record::{Ending, Event};
 use crate::units::{Bytes, Time};
 use crate::workload::{Cue, Due, Fate, Workload};
-use grants::Grants;
-use intake::Intake;
-use meter::Meter;
-use outlet::{Outlet, Turn};
-use receiver::{Receiver, Reception};
+use grant_scheduler::GrantScheduler;
+use receiver::{ReceiveOutcome, Receiver};
+use rx_buffer::RxBuffer;
 use sender::Sender;
+use throughput_meter::ThroughputMeter;
+use tx_port::{NextToSend, TxPort};
 use unpacker::Unpacker;
 
 /// In the order written, with what every packet touches first.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(C, align(64))]
 pub(crate) struct Nic {
-    outlets: SmallVec<[Outlet; 1]>,
+    tx_ports: SmallVec<[TxPort; 1]>,
     /// The earliest time in `changes`, `pfc_timers`, `notices`, `workload`, `intake`, `grants` and
     /// `delayed`, which few packets touch.
-    next_chore: Time,
-    intake: Option<Box<Intake>>,
-    grants: Option<Box<Grants>>,
+    next_slow_path_timer: Time,
+    rx_buffer: Option<Box<RxBuffer>>,
+    grant_scheduler: Option<Box<GrantScheduler>>,
     unpacker: Option<Box<Unpacker>>,
     receiver: Receiver,
     sender: Sender,
@@ -73,9 +73,9 @@ pub(crate) struct Nic {
     /// Notices from different hosts can arrive together, and this puts them in order.
     notices: Agenda<Box<Notice>>,
     workload: Workload,
-    meter: Option<Box<Meter>>,
+    meter: Option<Box<ThroughputMeter>>,
     /// Replies that wait out the reaction time or a CNP interval, soonest first.
-    delayed: VecDeque<(Time, PortId, Box<Packet>)>,
+    delayed_replies: VecDeque<(Time, PortId, Box<Packet>)>,
     notices_read: u64,
 }
 
@@ -85,19 +85,21 @@ impl Nic {
         let is_slow = fabric.settings.nic.receive_rate(id).is_some();
         let changes = fault::changes(&fabric.faults, id, &fabric.topology);
         Self {
-            next_chore: workload.next_start().min(changes.next_time()),
+            next_slow_path_timer: workload.next_start().min(changes.next_time()),
             sender: Sender::new(fabric, id),
             receiver: Receiver::default(),
-            outlets: ports.map(|(port, link)| Outlet::new(Port::new(port, link, fabric))).collect(),
+            tx_ports: ports
+                .map(|(port, link)| TxPort::new(Port::new(port, link, fabric)))
+                .collect(),
             changes,
             pfc_timers: Agenda::default(),
             notices: Agenda::default(),
             workload,
-            intake: is_slow.then(|| Box::new(Intake::new(fabric, id))),
-            grants: Grants::new(fabric, id).map(Box::new),
+            rx_buffer: is_slow.then(|| Box::new(RxBuffer::new(fabric, id))),
+            grant_scheduler: GrantScheduler::new(fabric, id).map(Box::new),
             unpacker: fabric.is_live.then(Box::default),
             meter: (fabric.metered_host == Some(id)).then(Box::default),
-            delayed: VecDeque::new(),
+            delayed_replies: VecDeque::new(),
             notices_read: 0,
         }
     }
@@ -110,91 +112,91 @@ impl Nic {
     #[inline(always)]
     pub fn warm(&self, step: usize) {
         if step == 0 {
-            crate::prefetch(&self.outlets);
+            crate::prefetch(&self.tx_ports);
             crate::prefetch(&self.unpacker);
         } else {
-            self.outlets[0].warm(step, self.sender.recent_priority);
+            self.tx_ports[0].warm(step, self.sender.recent_priority);
         }
         self.receiver.warm(step);
         self.sender.warm(step);
     }
 
     #[inline(always)]
-    fn process(&mut self, port: PortId, mut packet: Box<Packet>, cx: &mut Context<'_>) {
-        if let Some(grants) = &mut self.grants {
-            let answer = grants.hear(port, &packet, cx.now);
-            self.next_chore = self.next_chore.min(grants.next_due());
-            if let Some(answer) = answer {
-                return self.reply(cx.now, port, Box::new(answer.into_packet(cx)), cx);
+    fn handle_packet(&mut self, port: PortId, mut packet: Box<Packet>, cx: &mut Context<'_>) {
+        if let Some(grant_scheduler) = &mut self.grant_scheduler {
+            let response = grant_scheduler.on_demand(port, &packet, cx.now);
+            self.next_slow_path_timer = self.next_slow_path_timer.min(grant_scheduler.next_due());
+            if let Some(response) = response {
+                return self.queue_reply(cx.now, port, Box::new(response.into_packet(cx)), cx);
             }
         }
         if packet.kind != Kind::Data {
-            self.sender.on_reply(&packet, &mut self.outlets, cx);
+            self.sender.on_reply(&packet, &mut self.tx_ports, cx);
             cx.out.spares.keep(packet);
-        } else if self.unpacker.is_none() && self.receiver.receive_plain(&mut packet, cx) {
-            self.reply(cx.now, port, packet, cx);
+        } else if self.unpacker.is_none() && self.receiver.try_fast_path(&mut packet, cx) {
+            self.queue_reply(cx.now, port, packet, cx);
         } else {
-            self.take_in(port, packet, cx);
+            self.receive_data(port, packet, cx);
         }
     }
 
     #[inline(never)]
-    fn take_in(&mut self, port: PortId, data: Box<Packet>, cx: &mut Context<'_>) {
-        let Reception { cnp, answer, delivered } = match &mut self.unpacker {
+    fn receive_data(&mut self, port: PortId, data: Box<Packet>, cx: &mut Context<'_>) {
+        let ReceiveOutcome { cnp, response, delivered } = match &mut self.unpacker {
             None => self.receiver.receive(data, cx),
             Some(unpacker) => unpacker.receive(data, &mut self.receiver, cx),
         };
-        cnp.into_iter().for_each(|(at, cnp)| self.reply(at, port, cnp, cx));
-        answer.into_iter().for_each(|answer| self.reply(cx.now, port, answer, cx));
+        cnp.into_iter().for_each(|(at, cnp)| self.queue_reply(at, port, cnp, cx));
+        response.into_iter().for_each(|response| self.queue_reply(cx.now, port, response, cx));
         for envelope in delivered {
-            self.settle(&envelope, Fate::Delivered, cx);
-            self.plan_chores();
+            self.resolve_incoming_message(&envelope, Fate::Delivered, cx);
+            self.update_slow_path_timer();
         }
     }
 
     #[inline(always)]
-    fn reply(&mut self, due: Time, port: PortId, reply: Box<Packet>, cx: &Context<'_>) {
+    fn queue_reply(&mut self, due: Time, port: PortId, reply: Box<Packet>, cx: &Context<'_>) {
         let at = due + cx.fabric.settings.nic.reaction;
         if at == cx.now {
-            self.outlets[port.index()].add_reply(reply, cx);
+            self.tx_ports[port.index()].add_reply(reply, cx);
         } else {
-            self.delay(at, port, reply);
+            self.delay_reply(at, port, reply);
         }
     }
 
     #[inline(never)]
-    fn delay(&mut self, at: Time, port: PortId, reply: Box<Packet>) {
-        let place = self.delayed.partition_point(|&(other, ..)| other <= at);
-        self.delayed.insert(place, (at, port, reply));
-        self.next_chore = self.next_chore.min(at);
+    fn delay_reply(&mut self, at: Time, port: PortId, reply: Box<Packet>) {
+        let index = self.delayed_replies.partition_point(|&(other, ..)| other <= at);
+        self.delayed_replies.insert(index, (at, port, reply));
+        self.next_slow_path_timer = self.next_slow_path_timer.min(at);
     }
 
     /// Tells everyone who waits for a message to this host what became of it.
-    fn settle(&mut self, envelope: &Envelope, fate: Fate, cx: &mut Context<'_>) {
+    fn resolve_incoming_message(&mut self, envelope: &Envelope, fate: Fate, cx: &mut Context<'_>) {
         for &host in &envelope.watchers {
             cx.notify(host, Notice::Settled(Cue::Delivered(envelope.id), fate));
         }
         let mut due = Vec::new();
         self.workload.learn(cx.now, (envelope.id, fate), &cx.fabric.loads, &mut due);
-        self.start(due, cx);
+        self.post_due_messages(due, cx);
     }
 
     fn read_notice(&mut self, notice: Notice, cx: &mut Context<'_>) {
         self.notices_read += 1;
         match notice {
             Notice::Settled(cue, fate) => self.workload.learn_of_cue(cx.now, cue, fate),
-            Notice::Abandoned(envelope, connection) => {
-                if connection.is_none_or(|sent_on| self.receiver.write_off(&envelope, sent_on)) {
-                    self.settle(&envelope, Fate::Failed, cx);
+            Notice::Abandoned(envelope, qp) => {
+                if qp.is_none_or(|sent_on| self.receiver.accept_failure(&envelope, sent_on)) {
+                    self.resolve_incoming_message(&envelope, Fate::Failed, cx);
                 }
             }
         }
     }
 
-    fn start(&mut self, messages: Vec<Due>, cx: &mut Context<'_>) {
+    fn post_due_messages(&mut self, messages: Vec<Due>, cx: &mut Context<'_>) {
         for due in messages {
             if due.fate == Fate::Delivered {
-                self.sender.post(due, &mut self.outlets, cx);
+                self.sender.post(due, &mut self.tx_ports, cx);
                 continue;
             }
             let Due { message, watchers, .. } = due;
@@ -205,24 +207,29 @@ impl Nic {
     }
 
     #[inline(never)]
-    fn do_chores(&mut self, cx: &mut Context<'_>) {
+    fn run_slow_path_timers(&mut self, cx: &mut Context<'_>) {
         while let Some(change) = self.changes.take_due(cx.now) {
             self.undergo(change, cx);
         }
         while let Some(timer) = self.pfc_timers.take_due(cx.now) {
             self.on_pfc_timer(timer, cx);
         }
-        while let Some(intake) = self.intake.as_mut().filter(|intake| intake.next_done() <= cx.now)
-            && let Some((port, packet)) = intake.take(cx)
+        while let Some(rx_buffer) =
+            self.rx_buffer.as_mut().filter(|rx_buffer| rx_buffer.next_done() <= cx.now)
+            && let Some((port, packet)) = rx_buffer.take(cx)
         {
-            self.resume_or_give_credit(port, packet.priority, cx);
-            self.process(port, packet, cx);
+            self.resume_or_give_link_credit(port, packet.priority, cx);
+            self.handle_packet(port, packet, cx);
         }
-        while let Some(grant) = self.grants.as_mut().and_then(|grants| grants.take_due(cx.now)) {
-            self.reply(cx.now, grant.port, Box::new(grant.into_packet(cx)), cx);
+        while let Some(grant) =
+            self.grant_scheduler.as_mut().and_then(|scheduler| scheduler.take_due(cx.now))
+        {
+            self.queue_reply(cx.now, grant.port, Box::new(grant.into_packet(cx)), cx);
         }
-        while let Some((_, port, reply)) = self.delayed.pop_front_if(|(at, ..)| *at <= cx.now) {
-            self.outlets[port.index()].add_reply(reply, cx);
+        while let Some((_, port, reply)) =
+            self.delayed_replies.pop_front_if(|(at, ..)| *at <= cx.now)
+        {
+            self.tx_ports[port.index()].add_reply(reply, cx);
         }
         while let Some(notice) = self.notices.take_due(cx.now) {
             self.read_notice(*notice, cx);
@@ -232,8 +239,8 @@ impl Nic {
         for (host, step, fate) in self.workload.take_news() {
             cx.notify(host, Notice::Settled(Cue::Done(step), fate));
         }
-        self.start(due, cx);
-        self.plan_chores();
+        self.post_due_messages(due, cx);
+        self.update_slow_path_timer();
     }
 
     /// Tells the workload of the endings among the records from position `first` on. However one
@@ -245,52 +252,54 @@ impl Nic {
                 let fate = if ending == Ending::Acked { Fate::Delivered } else { Fate::Failed };
                 self.workload.learn_of_cue(cx.now, Cue::Acked(message.id), fate);
                 self.sender.packer.iter_mut().for_each(|packer| packer.release(message.id));
-                self.plan_chores();
+                self.update_slow_path_timer();
             }
         }
     }
 
-    fn plan_chores(&mut self) {
-        self.next_chore = (self.pfc_timers.next_time())
+    fn update_slow_path_timer(&mut self) {
+        self.next_slow_path_timer = (self.pfc_timers.next_time())
             .min(self.changes.next_time())
             .min(self.notices.next_time())
             .min(self.workload.next_start())
-            .min(self.intake.as_ref().map_or(Time::NEVER, |intake| intake.next_done()))
-            .min(self.grants.as_ref().map_or(Time::NEVER, |grants| grants.next_due()))
-            .min(self.delayed.front().map_or(Time::NEVER, |&(at, ..)| at));
+            .min(self.rx_buffer.as_ref().map_or(Time::NEVER, |rx_buffer| rx_buffer.next_done()))
+            .min(
+                self.grant_scheduler.as_ref().map_or(Time::NEVER, |scheduler| scheduler.next_due()),
+            )
+            .min(self.delayed_replies.front().map_or(Time::NEVER, |&(at, ..)| at));
     }
 
     /// Starts a frame on every idle port that has one, and arranges to come back for the rest.
     #[inline(always)]
-    fn serve(&mut self, cx: &mut Context<'_>) {
-        if self.outlets.iter().any(Outlet::needs_serving) {
-            self.serve_outlets(cx);
+    fn schedule_tx(&mut self, cx: &mut Context<'_>) {
+        if self.tx_ports.iter().any(TxPort::needs_scheduling) {
+            self.transmit_on_idle_ports(cx);
         }
     }
 
-    fn serve_outlets(&mut self, cx: &mut Context<'_>) {
-        let (outlets, mut has_signalled) = (&mut self.outlets[..], false);
-        for port in 0..outlets.len() {
-            while let outlet = &mut outlets[port]
-                && outlet.link.is_idle(cx.now)
-                && outlet.has_work()
+    fn transmit_on_idle_ports(&mut self, cx: &mut Context<'_>) {
+        let (tx_ports, mut has_sent_pfc) = (&mut self.tx_ports[..], false);
+        for port in 0..tx_ports.len() {
+            while let tx_port = &mut tx_ports[port]
+                && tx_port.link.is_idle(cx.now)
+                && tx_port.has_work()
             {
-                if outlet.link.send_control_frame(&mut self.pfc_timers, cx) {
-                    has_signalled = true;
+                if tx_port.link.send_control_frame(&mut self.pfc_timers, cx) {
+                    has_sent_pfc = true;
                     break;
                 }
-                match outlet.next_turn(cx) {
-                    Some(Turn::Reply(reply)) => outlet.send_reply(reply, cx),
-                    Some(Turn::Connection(id)) => self.sender.take_turn(id, outlets, cx),
+                match tx_port.dequeue(cx) {
+                    Some(NextToSend::Reply(reply)) => tx_port.send_reply(reply, cx),
+                    Some(NextToSend::QueuePair(id)) => self.sender.send_from(id, tx_ports, cx),
                     None => break,
                 }
             }
-            if outlets[port].has_work() {
-                outlets[port].link.set_wake();
+            if tx_ports[port].has_work() {
+                tx_ports[port].link.set_wake();
             }
         }
-        if has_signalled {
-            self.plan_chores();
+        if has_sent_pfc {
+            self.update_slow_path_timer();
         }
     }
 }
@@ -300,10 +309,10 @@ impl Device for Nic {
         match frame {
             Frame::Packet(packet) => _ = self.receive_packet(port, packet, cx),
             Frame::Pfc(frame) => {
-                self.outlets[port.index()].link.receive_pfc(*frame, &mut self.pfc_timers, cx);
+                self.tx_ports[port.index()].link.receive_pfc(*frame, &mut self.pfc_timers, cx);
             }
             Frame::Control(control) => {
-                let link = &mut self.outlets[port.index()].link;
+                let link = &mut self.tx_ports[port.index()].link;
                 if link.is_arrival_intact(cx.now) {
                     let was_usable = link.is_usable();
                     link.receive_control(&control, &mut self.pfc_timers, cx);
@@ -311,14 +320,14 @@ impl Device for Nic {
                         self.leave_dead_ports(cx);
                     }
                     if matches!(*control, Control::CreditReturn { .. } | Control::Hello { .. }) {
-                        self.settle_credits(port, cx);
+                        self.on_link_credits_settled(port, cx);
                     }
-                    self.serve(cx);
+                    self.schedule_tx(cx);
                 }
             }
             Frame::Notice(notice) => self.notices.add(cx.now, notice),
         }
-        self.plan_chores();
+        self.update_slow_path_timer();
     }
 
     #[inline(always)]
@@ -328,51 +337,52 @@ impl Device for Nic {
         packet: Box<Packet>,
         cx: &mut Context<'_>,
     ) -> Timers {
-        let (link, first_record) = (&mut self.outlets[port.index()].link, cx.out.records.len());
+        let (link, first_record) = (&mut self.tx_ports[port.index()].link, cx.out.records.len());
         if link.accept_packet(&packet, cx) {
-            match &mut self.intake {
-                Some(intake) if intake.delays(packet.kind == Kind::Data) => {
-                    intake.add(port, link, packet, cx);
-                    self.plan_chores();
+            match &mut self.rx_buffer {
+                Some(rx_buffer) if rx_buffer.delays(packet.kind == Kind::Data) => {
+                    rx_buffer.add(port, link, packet, cx);
+                    self.update_slow_path_timer();
                 }
-                _ => self.process(port, packet, cx),
+                _ => self.handle_packet(port, packet, cx),
             }
         }
         self.pass_on_endings(first_record, cx);
-        self.serve(cx);
+        self.schedule_tx(cx);
         Timers::MayHaveChanged
     }
 
     #[inline(always)]
     fn next_timer(&self) -> Time {
-        let others = self.next_chore.min(self.sender.next_timer());
-        match &self.outlets[..] {
+        let others = self.next_slow_path_timer.min(self.sender.next_timer());
+        match &self.tx_ports[..] {
             [only] => others.min(only.link.wake_time()),
-            all => all.iter().map(|outlet| outlet.link.wake_time()).fold(others, Time::min),
+            all => all.iter().map(|tx_port| tx_port.link.wake_time()).fold(others, Time::min),
         }
     }
 
     #[inline(always)]
     fn on_timer(&mut self, cx: &mut Context<'_>) {
         let first_record = cx.out.records.len();
-        if self.next_chore <= cx.now {
-            self.do_chores(cx);
+        if self.next_slow_path_timer <= cx.now {
+            self.run_slow_path_timers(cx);
         }
-        self.sender.on_timer(&mut self.outlets, cx);
+        self.sender.on_timer(&mut self.tx_ports, cx);
         self.pass_on_endings(first_record, cx);
-        for outlet in self.outlets.iter_mut().filter(|outlet| outlet.link.wake_time() <= cx.now) {
-            outlet.link.wake();
+        for tx_port in self.tx_ports.iter_mut().filter(|tx_port| tx_port.link.wake_time() <= cx.now)
+        {
+            tx_port.link.wake();
         }
-        self.serve(cx);
+        self.schedule_tx(cx);
     }
 
     fn schedule(&mut self, at: Time, change: Change) {
         self.changes.add(at, change);
-        self.plan_chores();
+        self.update_slow_path_timer();
     }
 
     fn progress(&self, fabric: &Fabric) -> ProgressCounters {
-        let is_draining = self.intake.as_ref().is_some_and(|i| i.next_done() != Time::NEVER);
+        let is_draining = self.rx_buffer.as_ref().is_some_and(|i| i.next_done() != Time::NEVER);
         let (is_sending, has_more) = (self.sender.is_busy(), !self.workload.is_done(&fabric.loads));
         let is_waiting = has_more && !is_sending && self.workload.next_start() == Time::NEVER;
         ProgressCounters {
@@ -382,24 +392,24 @@ impl Device for Nic {
             draining_hosts: u64::from(is_draining),
             expectant_nodes: u64::from(self.changes.next_time() != Time::NEVER),
             buffered: Bytes::ZERO,
-            transmissions: self.outlets.iter().map(Outlet::transmissions).sum(),
-            payload_sent: self.sender.tally.fresh_payload,
+            transmissions: self.tx_ports.iter().map(TxPort::transmissions).sum(),
+            payload_sent: self.sender.counters.new_payload,
         }
     }
 
     fn finish(mut self, cx: &mut Context<'_>) {
         self.meter.iter_mut().for_each(|meter| meter.read(&self.receiver, cx));
-        let resent_packets = self.sender.tally.resent_packets;
-        self.sender.finish(&self.outlets, cx);
+        let resent_packets = self.sender.counters.resent_packets;
+        self.sender.finish(&self.tx_ports, cx);
         for (message, waiting) in self.workload.into_remaining(&cx.fabric.loads) {
             cx.record(Event::Ended { message, posting: None, ending: Ending::Unfinished(waiting) });
         }
-        for (port, outlet) in (0..).map(PortId).zip(&mut self.outlets) {
-            let totals = Box::new(outlet.link.finish(cx));
+        for (port, tx_port) in (0..).map(PortId).zip(&mut self.tx_ports) {
+            let totals = Box::new(tx_port.link.finish(cx));
             cx.record(Event::PortTotals { port, totals });
         }
-        let (buffer, peak_buffer) = match self.intake {
-            Some(intake) => (cx.fabric.settings.nic.receive_buffer, intake.peak()),
+        let (buffer, peak_buffer) = match self.rx_buffer {
+            Some(rx_buffer) => (cx.fabric.settings.nic.receive_buffer, rx_buffer.peak()),
             None => (Bytes::ZERO, Bytes::ZERO),
         };
         cx.record(Event::NodeTotals { buffer, peak_buffer, resent_packets });

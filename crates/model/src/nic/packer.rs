@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::Nic;
-use super::stream::Stream;
+use super::send_queue::SendQueue;
 use crate::context::Context;
 use crate::fabric::Fabric;
 use crate::ids::{MessageId, TagId};
@@ -22,21 +22,21 @@ pub(super) struct Packer(BTreeMap<MessageId, Vec<u8>>);
 
 impl Packer {
     /// Fills a data packet that has just been cut from `stream`.
-    pub fn load(&self, packet: &mut Packet, stream: &Stream, fabric: &Fabric) {
-        let (posted, within) = stream.locate(packet.offset);
+    pub fn load(&self, packet: &mut Packet, send_queue: &SendQueue, fabric: &Fabric) {
+        let (wqe, within) = send_queue.locate(packet.offset);
         let slice = |parcel: &Vec<u8>| {
             let payload = fabric.settings.packet.payload;
             let number = within.0 / (payload + fabric.stream_overhead()).0;
             let mut slices = parcel.chunks(payload.0 as usize);
             let count = slices.len().max(1) as u64;
             let bytes = slices.nth(number as usize).unwrap_or_default().to_vec();
-            Cargo::Slice(Slice { sequence: posted.sequence, number, count, bytes })
+            Cargo::Slice(Slice { sequence: wqe.sequence, number, count, bytes })
         };
-        let cargo = self.0.get(&posted.message.id).map_or(Cargo::Load(posted.start), slice);
+        let cargo = self.0.get(&wqe.message.id).map_or(Cargo::Load(wqe.posted_at), slice);
         let annex = packet.annex.get_or_insert_default();
         annex.cargo = Some(Box::new(cargo));
         // A receiver that has restarted would otherwise wait for the start of the stream.
-        annex.skip_to = stream.begin();
+        annex.skip_to = send_queue.head_offset();
     }
 
     /// Lets go of a message that has ended.
@@ -53,7 +53,7 @@ impl Nic {
         self.sender.packer.as_mut().expect("the fabric is live").0.insert(id, bytes);
         let due =
             Due { message, watchers: Watchers::new(), fate: Fate::Delivered, channel: CHANNEL };
-        self.sender.post(due, &mut self.outlets, cx);
-        self.serve(cx);
+        self.sender.post(due, &mut self.tx_ports, cx);
+        self.schedule_tx(cx);
     }
 }

@@ -8,7 +8,7 @@ use super::recent_map::RecentMap;
 use super::reorder_buffer::ReorderBuffer;
 use crate::context::Context;
 use crate::ids::{MessageId, NodeId, QpId};
-use crate::packet::{Envelope, Kind, Packet, Probe};
+use crate::packet::{Envelope, Kind, Packet, QpProbe};
 use crate::record::Event;
 use crate::schemes::Needs;
 use crate::settings::Recovery;
@@ -17,37 +17,37 @@ use crate::units::{Bytes, Time};
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[repr(C)]
 pub(super) struct Receiver {
-    inbound: RecentMap<(NodeId, QpId), Inbound>,
+    qps: RecentMap<(NodeId, QpId), ReceiveState>,
     /// Messages announced as failed, of which a packet could still turn up.
-    written_off: BTreeSet<MessageId>,
+    known_failed: BTreeSet<MessageId>,
     /// The places of messages that a later one has passed. News of their failure may be slower.
     /// By the first place of each gap: where it ends.
     skipped: BTreeMap<((NodeId, QpId), u64), u64>,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-struct Inbound {
+struct ReceiveState {
     /// Everything before this has arrived in order.
-    expected: Bytes,
+    rcv_nxt: Bytes,
     /// Where the last message ended that was handed over or skipped. This survives a crash.
-    settled: Bytes,
+    last_message_end: Bytes,
     /// The last packet beyond the present gap, or zero if there is no gap.
-    last_stray: Bytes,
+    last_out_of_order: Bytes,
     /// Every message before this one has been handed over or skipped.
     next_sequence: u64,
-    next_cnp: Time,
+    next_cnp_at: Time,
     /// Only under selective repeat, once a packet has come early.
-    early: Option<Box<ReorderBuffer>>,
+    reorder_buffer: Option<Box<ReorderBuffer>>,
 }
 
-impl Inbound {
+impl ReceiveState {
     /// When to send a CNP for a packet that has just arrived marked, if at all.
-    fn book_cnp(&mut self, now: Time, needs: &Needs) -> Option<Time> {
+    fn schedule_cnp(&mut self, now: Time, needs: &Needs) -> Option<Time> {
         let interval = needs.cnp_interval?;
         let latest = if needs.remembers_marks { now + interval } else { now };
-        let at = self.next_cnp.max(now);
+        let at = self.next_cnp_at.max(now);
         (at <= latest).then(|| {
-            self.next_cnp = at + interval;
+            self.next_cnp_at = at + interval;
             at
         })
     }
@@ -55,11 +55,11 @@ impl Inbound {
 
 /// What a data packet leads to.
 #[derive(Default)]
-pub(super) struct Reception {
+pub(super) struct ReceiveOutcome {
     /// A CNP, and when it is due.
     pub cnp: Option<(Time, Box<Packet>)>,
     /// An ACK or a NAK.
-    pub answer: Option<Box<Packet>>,
+    pub response: Option<Box<Packet>>,
     /// The messages that it completed, and whose fate is news.
     pub delivered: Vec<Envelope>,
 }
@@ -67,146 +67,152 @@ pub(super) struct Reception {
 impl Receiver {
     /// Turns `packet` into its ACK and says so, if it is the next of a message and nothing more.
     #[inline(always)]
-    pub fn receive_plain(&mut self, packet: &mut Packet, cx: &Context<'_>) -> bool {
-        let inbound = self.inbound.get_or_default((packet.src, packet.connection));
-        let is_plain = packet.offset == inbound.expected
+    pub fn try_fast_path(&mut self, packet: &mut Packet, cx: &Context<'_>) -> bool {
+        let state = self.qps.get_or_default((packet.src, packet.qp));
+        let is_fast_path = packet.offset == state.rcv_nxt
             && packet.annex.is_none()
             && !packet.is_marked
-            && inbound.early.is_none();
-        if is_plain {
-            inbound.advance(span(packet, cx));
-            turn_round(packet, inbound.expected, cx);
+            && state.reorder_buffer.is_none();
+        if is_fast_path {
+            state.advance(span(packet, cx));
+            turn_into_ack(packet, state.rcv_nxt, cx);
         }
-        is_plain
+        is_fast_path
     }
 
-    pub fn receive(&mut self, mut packet: Box<Packet>, cx: &mut Context<'_>) -> Reception {
-        let inbound = self.inbound.get_or_default((packet.src, packet.connection));
+    pub fn receive(&mut self, mut packet: Box<Packet>, cx: &mut Context<'_>) -> ReceiveOutcome {
+        let state = self.qps.get_or_default((packet.src, packet.qp));
         if packet.probe().is_some() {
-            return Reception {
-                answer: Some(inbound.answer_probe(packet, cx)),
-                ..Reception::default()
+            return ReceiveOutcome {
+                response: Some(state.answer_probe(packet, cx)),
+                ..ReceiveOutcome::default()
             };
         }
         let mut cnp = None;
         if packet.is_marked
-            && let Some(at) = inbound.book_cnp(cx.now, &cx.fabric.needs)
+            && let Some(at) = state.schedule_cnp(cx.now, &cx.fabric.needs)
         {
             cnp = Some((at, Box::new(reply(Kind::Cnp, &packet, Bytes::ZERO, cx))));
         }
         let mut envelope = None;
         if let Some(annex) = &mut packet.annex {
-            inbound.expected = inbound.expected.max(annex.skip_to);
-            inbound.settled = inbound.settled.max(annex.skip_to);
+            state.rcv_nxt = state.rcv_nxt.max(annex.skip_to);
+            state.last_message_end = state.last_message_end.max(annex.skip_to);
             envelope = annex.envelope.take();
         }
 
         let span = span(&packet, cx);
         let mut delivered = Vec::new();
-        if packet.offset == inbound.expected {
-            inbound.advance(span);
-            delivered.extend(envelope.map(|envelope| (envelope, inbound.expected)));
-        } else if packet.offset > inbound.expected {
+        if packet.offset == state.rcv_nxt {
+            state.advance(span);
+            delivered.extend(envelope.map(|envelope| (envelope, state.rcv_nxt)));
+        } else if packet.offset > state.rcv_nxt {
             if cx.fabric.settings.nic.recovery == Recovery::GoBackN {
-                return Reception {
+                return ReceiveOutcome {
                     cnp,
-                    answer: inbound.discard(&packet, cx),
+                    response: state.discard(&packet, cx),
                     delivered: Vec::new(),
                 };
             }
-            let early = inbound.early.get_or_insert_default();
-            early.keep(packet.offset, packet.offset + span, envelope);
+            let buffer = state.reorder_buffer.get_or_insert_default();
+            buffer.insert(packet.offset, packet.offset + span, envelope);
         }
-        if let Some(early) = &mut inbound.early {
-            early.release(&mut inbound.expected, &mut delivered);
+        if let Some(buffer) = &mut state.reorder_buffer {
+            buffer.release(&mut state.rcv_nxt, &mut delivered);
         }
 
-        let mut news = Vec::new();
-        let (src, connection) = (packet.src, packet.connection);
+        let mut to_report = Vec::new();
+        let (src, qp) = (packet.src, packet.qp);
         for (envelope @ Envelope { id, sequence, .. }, end) in delivered {
-            if sequence > inbound.next_sequence && !cx.fabric.is_live {
-                self.skipped.insert(((src, connection), inbound.next_sequence), sequence);
+            if sequence > state.next_sequence && !cx.fabric.is_live {
+                self.skipped.insert(((src, qp), state.next_sequence), sequence);
             }
-            (inbound.next_sequence, inbound.settled) = (sequence + 1, end);
-            cx.record(Event::Delivered { id, src, connection, sequence });
-            news.extend((!self.written_off.remove(&id)).then_some(envelope));
+            (state.next_sequence, state.last_message_end) = (sequence + 1, end);
+            cx.record(Event::Delivered { id, src, qp, sequence });
+            to_report.extend((!self.known_failed.remove(&id)).then_some(envelope));
         }
-        let early = Some(packet.offset).filter(|&offset| offset > inbound.expected);
-        turn_round(&mut packet, inbound.expected, cx);
+        let early = Some(packet.offset).filter(|&offset| offset > state.rcv_nxt);
+        turn_into_ack(&mut packet, state.rcv_nxt, cx);
         if early.is_some() {
             packet.annex.get_or_insert_default().early = early;
         }
-        Reception { cnp, answer: Some(packet), delivered: news }
+        ReceiveOutcome { cnp, response: Some(packet), delivered: to_report }
     }
 
     /// See [`crate::Node::warm`].
     #[inline(always)]
     pub fn warm(&self, step: usize) {
         match step {
-            0 => crate::prefetch(&self.inbound),
-            1 => self.inbound.warm(),
+            0 => crate::prefetch(&self.qps),
+            1 => self.qps.warm(),
             _ => {}
         }
     }
 
     /// Everything before this has arrived on a connection.
-    pub fn expected(&self, connection: (NodeId, QpId)) -> Bytes {
-        self.inbound.get(&connection).map_or(Bytes::ZERO, |inbound| inbound.expected)
+    pub fn rcv_nxt(&self, qp: (NodeId, QpId)) -> Bytes {
+        self.qps.get(&qp).map_or(Bytes::ZERO, |state| state.rcv_nxt)
     }
 
     /// How much has arrived in order from each sender, over all its connections.
     pub fn arrived_by_sender(&self) -> BTreeMap<NodeId, Bytes> {
         let mut arrived = BTreeMap::new();
-        for ((src, _), inbound) in self.inbound.iter() {
-            *arrived.entry(src).or_default() += inbound.expected;
+        for ((src, _), state) in self.qps.iter() {
+            *arrived.entry(src).or_default() += state.rcv_nxt;
         }
         arrived
     }
 
     /// Forgets every message that was only partly received.
     pub fn crash(&mut self) {
-        for inbound in self.inbound.values_mut() {
-            let Inbound { settled, next_sequence, .. } = *inbound;
-            *inbound = Inbound { expected: settled, settled, next_sequence, ..Inbound::default() };
+        for state in self.qps.values_mut() {
+            let ReceiveState { last_message_end, next_sequence, .. } = *state;
+            *state = ReceiveState {
+                rcv_nxt: last_message_end,
+                last_message_end,
+                next_sequence,
+                ..ReceiveState::default()
+            };
         }
     }
 
     /// Accepts that a message has failed, unless it was in fact handed over.
-    pub fn write_off(&mut self, envelope: &Envelope, connection: (NodeId, QpId)) -> bool {
-        let next = self.inbound.get(&connection).map_or(0, |inbound| inbound.next_sequence);
-        let gap = self.skipped.range((connection, 0)..=(connection, envelope.sequence)).next_back();
+    pub fn accept_failure(&mut self, envelope: &Envelope, qp: (NodeId, QpId)) -> bool {
+        let next = self.qps.get(&qp).map_or(0, |state| state.next_sequence);
+        let gap = self.skipped.range((qp, 0)..=(qp, envelope.sequence)).next_back();
         gap.is_some_and(|(_, &end)| envelope.sequence < end)
-            || (envelope.sequence >= next && self.written_off.insert(envelope.id))
+            || (envelope.sequence >= next && self.known_failed.insert(envelope.id))
     }
 }
 
-impl Inbound {
+impl ReceiveState {
     /// Notes that the next `span` of the stream has come.
     #[inline(always)]
     fn advance(&mut self, span: Bytes) {
-        (self.expected, self.last_stray) = (self.expected + span, Bytes::ZERO);
+        (self.rcv_nxt, self.last_out_of_order) = (self.rcv_nxt + span, Bytes::ZERO);
     }
 
     /// A loss probe gets an ACK if everything that was sent before it has arrived, and else a NAK.
     #[cold]
     fn answer_probe(&self, mut probe: Box<Packet>, cx: &Context<'_>) -> Box<Packet> {
-        if probe.probe() == Some(Probe::Keepalive) {
+        if probe.probe() == Some(QpProbe::Keepalive) {
             let (annex, priority) = (probe.annex.take(), probe.priority);
-            *probe = Packet { annex, priority, ..reply(Kind::Ack, &probe, self.expected, cx) };
-        } else if probe.offset > self.expected {
+            *probe = Packet { annex, priority, ..reply(Kind::Ack, &probe, self.rcv_nxt, cx) };
+        } else if probe.offset > self.rcv_nxt {
             let annex = probe.annex.take();
-            *probe = Packet { annex, ..reply(Kind::Nak, &probe, self.expected, cx) };
+            *probe = Packet { annex, ..reply(Kind::Nak, &probe, self.rcv_nxt, cx) };
         } else {
-            turn_round(&mut probe, self.expected, cx);
+            turn_into_ack(&mut probe, self.rcv_nxt, cx);
         }
         probe
     }
 
     /// One NAK for a gap, and another each time the sender goes back and loses it again.
-    fn discard(&mut self, stray: &Packet, cx: &Context<'_>) -> Option<Box<Packet>> {
-        let is_news = self.last_stray <= self.expected || stray.offset <= self.last_stray;
-        self.last_stray = stray.offset;
-        is_news.then(|| Box::new(reply(Kind::Nak, stray, self.expected, cx)))
+    fn discard(&mut self, packet: &Packet, cx: &Context<'_>) -> Option<Box<Packet>> {
+        let needs_nak =
+            self.last_out_of_order <= self.rcv_nxt || packet.offset <= self.last_out_of_order;
+        self.last_out_of_order = packet.offset;
+        needs_nak.then(|| Box::new(reply(Kind::Nak, packet, self.rcv_nxt, cx)))
     }
 }
 
@@ -218,9 +224,9 @@ fn span(data: &Packet, cx: &Context<'_>) -> Bytes {
 
 /// Makes a data packet into its ACK.
 #[inline(always)]
-fn turn_round(packet: &mut Packet, expected: Bytes, cx: &Context<'_>) {
+fn turn_into_ack(packet: &mut Packet, rcv_nxt: Bytes, cx: &Context<'_>) {
     let telemetry = packet.telemetry.take();
-    *packet = Packet { telemetry, ..reply(Kind::Ack, packet, expected, cx) };
+    *packet = Packet { telemetry, ..reply(Kind::Ack, packet, rcv_nxt, cx) };
 }
 
 #[inline(always)]
@@ -252,9 +258,12 @@ mod tests {
     fn cnps_for_marks_at(micros: &[u64], remembers_marks: bool) -> Vec<u64> {
         let cnp_interval = Some(Duration::from_micros(50));
         let needs = Needs { cnp_interval, remembers_marks, ..Needs::default() };
-        let mut inbound = Inbound::default();
+        let mut state = ReceiveState::default();
         let marks = micros.iter().map(|&at| Time::ZERO + Duration::from_micros(at));
-        marks.filter_map(|at| inbound.book_cnp(at, &needs)).map(|at| at.as_nanos() / 1000).collect()
+        marks
+            .filter_map(|at| state.schedule_cnp(at, &needs))
+            .map(|at| at.as_nanos() / 1000)
+            .collect()
     }
 
     #[test]

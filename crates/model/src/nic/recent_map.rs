@@ -10,12 +10,12 @@ pub(super) struct RecentMap<K: Eq + Hash, V> {
     /// In the order in which they were added.
     entries: Vec<(K, V)>,
     recent: usize,
-    places: FxHashMap<K, usize>,
+    indexes: FxHashMap<K, usize>,
 }
 
 impl<K: Eq + Hash, V> Default for RecentMap<K, V> {
     fn default() -> Self {
-        Self { entries: Vec::new(), recent: 0, places: FxHashMap::default() }
+        Self { entries: Vec::new(), recent: 0, indexes: FxHashMap::default() }
     }
 }
 
@@ -30,14 +30,14 @@ impl<K: Copy + Eq + Hash, V: Default> RecentMap<K, V> {
 
     #[inline(never)]
     fn look_up(&mut self, key: K) {
-        self.recent = *self.places.entry(key).or_insert_with(|| {
+        self.recent = *self.indexes.entry(key).or_insert_with(|| {
             self.entries.push((key, V::default()));
             self.entries.len() - 1
         });
     }
 
     pub fn get(&self, key: &K) -> Option<&V> {
-        self.places.get(key).map(|&place| &self.entries[place].1)
+        self.indexes.get(key).map(|&index| &self.entries[index].1)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (K, &V)> {

@@ -12,17 +12,17 @@ use crate::units::Bytes;
 pub(super) struct ReorderBuffer(BTreeMap<Bytes, (Bytes, Option<Envelope>)>);
 
 impl ReorderBuffer {
-    pub fn keep(&mut self, offset: Bytes, end: Bytes, envelope: Option<Envelope>) {
+    pub fn insert(&mut self, offset: Bytes, end: Bytes, envelope: Option<Envelope>) {
         self.0.insert(offset, (end, envelope));
     }
 
     /// Moves `expected` over the packets whose turn has come, and adds the messages that they
     /// complete to `completed`, with where each ends. Packets before `expected` were given up.
-    pub fn release(&mut self, expected: &mut Bytes, completed: &mut Vec<(Envelope, Bytes)>) {
-        while let Some(first) = self.0.first_entry().filter(|first| first.key() <= expected) {
+    pub fn release(&mut self, rcv_nxt: &mut Bytes, completed: &mut Vec<(Envelope, Bytes)>) {
+        while let Some(first) = self.0.first_entry().filter(|first| first.key() <= rcv_nxt) {
             let (offset, (end, envelope)) = first.remove_entry();
-            if offset == *expected {
-                *expected = end;
+            if offset == *rcv_nxt {
+                *rcv_nxt = end;
                 completed.extend(envelope.map(|envelope| (envelope, end)));
             }
         }

@@ -16,10 +16,10 @@ use crate::units::{Bytes, Duration, Time};
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Scoreboard {
     /// By offset.
-    packets: VecDeque<Sent>,
+    packets: VecDeque<SentPacket>,
     /// When the packets in flight left, and their offsets, oldest first. Those that have arrived
     /// go when they reach the front.
-    departures: VecDeque<(Time, Bytes)>,
+    send_order: VecDeque<(Time, Bytes)>,
     /// The offsets of the packets to send again.
     lost: BTreeSet<Bytes>,
     in_flight: Bytes,
@@ -29,7 +29,7 @@ pub(super) struct Scoreboard {
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-struct Sent {
+struct SentPacket {
     offset: Bytes,
     span: Bytes,
     has_arrived: bool,
@@ -39,7 +39,7 @@ impl Scoreboard {
     pub fn new(priority: Priority, fabric: &Fabric) -> Self {
         Self {
             packets: VecDeque::new(),
-            departures: VecDeque::new(),
+            send_order: VecDeque::new(),
             lost: BTreeSet::new(),
             in_flight: Bytes::ZERO,
             is_probing: false,
@@ -63,9 +63,9 @@ impl Scoreboard {
 
     pub fn on_sent(&mut self, now: Time, offset: Bytes, span: Bytes) {
         if self.packets.back().is_none_or(|last| last.offset < offset) {
-            self.packets.push_back(Sent { offset, span, has_arrived: false });
+            self.packets.push_back(SentPacket { offset, span, has_arrived: false });
         }
-        self.departures.push_back((now, offset));
+        self.send_order.push_back((now, offset));
         self.in_flight += span;
         self.is_probing = false;
         self.detector.on_sent(now);
@@ -82,47 +82,47 @@ impl Scoreboard {
     ) -> Bytes {
         self.detector.on_ack(now, rtt);
         self.is_probing = false;
-        let mut news = Bytes::ZERO;
+        let mut newly_acked = Bytes::ZERO;
         while let Some(packet) = self.packets.pop_front_if(|packet| packet.offset < acked) {
-            news += self.count_arrival(packet);
+            newly_acked += self.count_arrival(packet);
         }
-        if let Some(place) = early.and_then(|offset| self.place_of(offset)) {
-            news += self.count_arrival(self.packets[place]);
-            self.packets[place].has_arrived = true;
+        if let Some(index) = early.and_then(|offset| self.index_of(offset)) {
+            newly_acked += self.count_arrival(self.packets[index]);
+            self.packets[index].has_arrived = true;
         }
-        news
+        newly_acked
     }
 
     /// Takes overdue packets for lost. Returns whether the scheme should hear of it.
     pub fn find_losses(&mut self, now: Time, fabric: &Fabric) -> bool {
-        let mut is_news = false;
-        while let Some((left_at, packet)) = self.oldest_in_flight() {
-            if self.detector.lost_at(left_at, fabric) <= now {
-                is_news |= self.detector.on_loss(left_at, now);
+        let mut starts_round = false;
+        while let Some((sent_at, packet)) = self.oldest_in_flight() {
+            if self.detector.lost_at(sent_at, fabric) <= now {
+                starts_round |= self.detector.on_loss(sent_at, now);
             } else if !self.is_probing && self.detector.probe_at(fabric) <= now {
                 self.detector.on_probe();
                 self.is_probing = true;
             } else {
                 break;
             }
-            self.departures.pop_front();
+            self.send_order.pop_front();
             self.in_flight -= packet.span;
             self.lost.insert(packet.offset);
         }
-        is_news
+        starts_round
     }
 
     /// When to call [`Self::find_losses`] again, if nothing happens before.
     pub fn next_deadline(&self, fabric: &Fabric) -> Time {
-        let Some(&(left_at, _)) = self.departures.front() else { return Time::NEVER };
+        let Some(&(sent_at, _)) = self.send_order.front() else { return Time::NEVER };
         let probe_at = if self.is_probing { Time::NEVER } else { self.detector.probe_at(fabric) };
-        self.detector.lost_at(left_at, fabric).min(probe_at)
+        self.detector.lost_at(sent_at, fabric).min(probe_at)
     }
 
     /// Starts afresh, because the connection goes back to its cumulative ACK.
-    pub fn forget(&mut self) {
+    pub fn reset(&mut self) {
         self.packets.clear();
-        self.departures.clear();
+        self.send_order.clear();
         self.lost.clear();
         (self.in_flight, self.is_probing) = (Bytes::ZERO, false);
     }
@@ -136,7 +136,8 @@ impl Scoreboard {
             unacknowledged.0
         );
         if depth == CheckDepth::Full {
-            let is_in_flight = |it: &&Sent| !it.has_arrived && !self.lost.contains(&it.offset);
+            let is_in_flight =
+                |it: &&SentPacket| !it.has_arrived && !self.lost.contains(&it.offset);
             let spans: Bytes = self.packets.iter().filter(is_in_flight).map(|it| it.span).sum();
             invariant!(
                 self.in_flight == spans,
@@ -148,7 +149,7 @@ impl Scoreboard {
         Ok(())
     }
 
-    fn count_arrival(&mut self, packet: Sent) -> Bytes {
+    fn count_arrival(&mut self, packet: SentPacket) -> Bytes {
         if packet.has_arrived {
             return Bytes::ZERO;
         }
@@ -158,17 +159,17 @@ impl Scoreboard {
         packet.span
     }
 
-    fn oldest_in_flight(&mut self) -> Option<(Time, Sent)> {
+    fn oldest_in_flight(&mut self) -> Option<(Time, SentPacket)> {
         loop {
-            let &(left_at, offset) = self.departures.front()?;
-            match self.place_of(offset).map(|place| self.packets[place]) {
-                Some(packet) if !packet.has_arrived => return Some((left_at, packet)),
-                _ => _ = self.departures.pop_front(),
+            let &(sent_at, offset) = self.send_order.front()?;
+            match self.index_of(offset).map(|index| self.packets[index]) {
+                Some(packet) if !packet.has_arrived => return Some((sent_at, packet)),
+                _ => _ = self.send_order.pop_front(),
             }
         }
     }
 
-    fn place_of(&self, offset: Bytes) -> Option<usize> {
+    fn index_of(&self, offset: Bytes) -> Option<usize> {
         self.packets.binary_search_by_key(&offset, |packet| packet.offset).ok()
     }
 }
@@ -181,27 +182,27 @@ mod tests {
     #[test]
     fn a_window_counts_only_what_may_be_on_its_way_and_a_scheme_hears_of_one_loss_a_round() {
         let fabric = Stage::host(&[], |_| {}).fabric;
-        let mut board = Scoreboard::new(Priority::ROCE, &fabric);
-        (0..5).for_each(|number| board.on_sent(time(number), SPAN * number, SPAN));
-        let is_news = |board: &mut Scoreboard, number: u64, left: u64| {
+        let mut scoreboard = Scoreboard::new(Priority::ROCE, &fabric);
+        (0..5).for_each(|number| scoreboard.on_sent(time(number), SPAN * number, SPAN));
+        let starts_round = |scoreboard: &mut Scoreboard, number: u64, left: u64| {
             let (rtt, early) = (Duration::from_micros(10), Some(SPAN * number));
-            assert_eq!(board.on_ack(time(left + 10), rtt, Bytes::ZERO, early), SPAN);
-            board.find_losses(time(left + 10), &fabric)
+            assert_eq!(scoreboard.on_ack(time(left + 10), rtt, Bytes::ZERO, early), SPAN);
+            scoreboard.find_losses(time(left + 10), &fabric)
         };
-        assert!(is_news(&mut board, 1, 1));
-        assert_eq!(board.in_flight(), SPAN * 3);
-        assert!(!is_news(&mut board, 3, 3));
-        assert_eq!(board.in_flight(), SPAN);
-        assert_eq!(board.check_invariants(SPAN * 5, CheckDepth::Full), Ok(()));
-        let corrupt = Scoreboard { in_flight: SPAN * 2, ..board.clone() };
+        assert!(starts_round(&mut scoreboard, 1, 1));
+        assert_eq!(scoreboard.in_flight(), SPAN * 3);
+        assert!(!starts_round(&mut scoreboard, 3, 3));
+        assert_eq!(scoreboard.in_flight(), SPAN);
+        assert_eq!(scoreboard.check_invariants(SPAN * 5, CheckDepth::Full), Ok(()));
+        let corrupt = Scoreboard { in_flight: SPAN * 2, ..scoreboard.clone() };
         assert!(corrupt.check_invariants(SPAN * 5, CheckDepth::Full).is_err());
         assert!(corrupt.check_invariants(SPAN, CheckDepth::Counters).is_err());
 
         // The copies leave after the scheme has heard, and the first is lost too.
         for at in [20, 21] {
-            let offset = board.take_lost().unwrap();
-            board.on_sent(time(at), offset, SPAN);
+            let offset = scoreboard.take_lost().unwrap();
+            scoreboard.on_sent(time(at), offset, SPAN);
         }
-        assert!(is_news(&mut board, 2, 21));
+        assert!(starts_round(&mut scoreboard, 2, 21));
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::Nic;
-use super::receiver::{Receiver, Reception};
+use super::receiver::{ReceiveOutcome, Receiver};
 use crate::context::Context;
 use crate::ids::{NodeId, QpId};
 use crate::packet::Packet;
@@ -37,37 +37,37 @@ impl Unpacker {
         mut packet: Box<Packet>,
         receiver: &mut Receiver,
         cx: &mut Context<'_>,
-    ) -> Reception {
-        let connection = (packet.src, packet.connection);
+    ) -> ReceiveOutcome {
+        let qp = (packet.src, packet.qp);
         match packet.annex.as_mut().and_then(|annex| annex.cargo.take()).map(|cargo| *cargo) {
             // Delivering might be the second time, and acknowledging might be a lie. It will fail.
             Some(Cargo::Load(posted_at)) if posted_at < self.started_at => {
-                return Reception::default();
+                return ReceiveOutcome::default();
             }
-            Some(Cargo::Slice(slice)) if packet.offset >= receiver.expected(connection) => {
-                self.keep(connection, slice, cx);
+            Some(Cargo::Slice(slice)) if packet.offset >= receiver.rcv_nxt(qp) => {
+                self.keep(qp, slice, cx);
             }
             _ => {}
         }
         let reception = receiver.receive(packet, cx);
         for envelope in &reception.delivered {
-            let partial = self.partial.remove(&(connection, envelope.sequence));
+            let partial = self.partial.remove(&(qp, envelope.sequence));
             if let Some(whole) = partial.filter(|it| it.slices.len() as u64 == it.count) {
                 let bytes = whole.slices.into_values().collect::<Vec<_>>().concat();
-                cx.out.parcels.push((connection.0, bytes));
+                cx.out.parcels.push((qp.0, bytes));
             }
         }
         reception
     }
 
-    fn keep(&mut self, connection: (NodeId, QpId), slice: Slice, cx: &Context<'_>) {
+    fn keep(&mut self, qp: (NodeId, QpId), slice: Slice, cx: &Context<'_>) {
         // The rest of a parcel never comes if its sender has died or given up.
         if cx.now >= self.next_sweep {
             let patience = cx.fabric.settings.nic.give_up_after * 2;
             self.partial.retain(|_, partial| cx.now - partial.heard_at < patience);
             self.next_sweep = cx.now + patience;
         }
-        let partial = self.partial.entry((connection, slice.sequence)).or_default();
+        let partial = self.partial.entry((qp, slice.sequence)).or_default();
         (partial.count, partial.heard_at) = (slice.count, cx.now);
         partial.slices.insert(slice.number, slice.bytes);
     }

@@ -5,7 +5,7 @@
 //! every difference that we know of.
 //!
 //! A sender goes at line rate as far as it has been granted. The NIC does the asking and the
-//! granting (`nic/requests.rs` and `nic/grants.rs`).
+//! granting (`nic/credit_requester.rs` and `nic/grant_scheduler.rs`).
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};

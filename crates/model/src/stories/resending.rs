@@ -3,7 +3,7 @@
 use super::stage::{SPAN, Stage, packet, pause, resume};
 use crate::fault::Change;
 use crate::ids::Priority;
-use crate::packet::{Frame, Kind, Packet, Probe};
+use crate::packet::{Frame, Kind, Packet, QpProbe};
 use crate::record::{Ending, Event};
 use crate::settings::{Balance, Recovery, Settings, TimeoutAction};
 use crate::units::Duration;
@@ -251,7 +251,7 @@ fn the_timeout_forgets_what_was_acknowledged_out_of_order() {
 /// The NAK that answers a probe.
 fn gap(next: u64, left: u32) -> Frame {
     let mut nak = reply(Kind::Nak, next, left);
-    nak.annex.get_or_insert_default().probe = Some(Probe::Loss);
+    nak.annex.get_or_insert_default().probe = Some(QpProbe::Loss);
     Frame::Packet(Box::new(nak))
 }
 
@@ -293,7 +293,7 @@ fn a_sender_that_probes_waits_while_keepalives_are_answered_and_else_resends_and
         for micros in (500..10_000).step_by(500) {
             for (_, sent) in host.at(micros).packets(0) {
                 copies += u32::from(sent.probe().is_none());
-                if is_answered && sent.probe() == Some(Probe::Keepalive) {
+                if is_answered && sent.probe() == Some(QpProbe::Keepalive) {
                     let answer = Packet { annex: sent.annex, ..reply(Kind::Ack, 0, 0) };
                     host.hears(0, Frame::Packet(Box::new(answer)));
                 }

@@ -208,7 +208,7 @@ pub fn packet(kind: Kind, (src, dst): (u32, u32), number: u64) -> Packet {
         kind,
         src: NodeId(src),
         dst: NodeId(dst),
-        connection: QpId(0),
+        qp: QpId(0),
         entropy: 0,
         offset: SPAN * number,
         stamp: 0,

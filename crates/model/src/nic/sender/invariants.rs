@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use super::{Entry, Sender};
+use super::{QpEntry, Sender};
 use crate::ids::QpId;
 use crate::invariants::{CheckDepth, Checked, invariant};
 
@@ -11,7 +11,7 @@ impl Sender {
     #[inline]
     pub fn check_invariants(&mut self, ports: usize, depth: CheckDepth) -> Checked {
         while let Some(id) = self.unchecked.pop() {
-            if let Some(Some(entry)) = self.entries.get_mut(id.place(self.first_id)) {
+            if let Some(Some(entry)) = self.entries.get_mut(id.index_from(self.first_id)) {
                 entry.is_unchecked = false;
                 entry.check_invariants(CheckDepth::Counters)?;
             }
@@ -21,50 +21,50 @@ impl Sender {
 
     #[inline(never)]
     fn check_all(&self, ports: usize) -> Checked {
-        let mut busy = 0;
-        for (place, entry) in self.entries.iter().enumerate() {
+        let mut busy_qps = 0;
+        for (index, entry) in self.entries.iter().enumerate() {
             let Some(entry) = entry else { continue };
-            let heading = entry.connection.heading;
+            let attrs = entry.qp.attrs;
             invariant!(
-                heading.id.place(self.first_id) == place && heading.port.index() < ports,
+                attrs.id.index_from(self.first_id) == index && attrs.port.index() < ports,
                 "connection {} is wrongly labelled",
-                heading.id.0
+                attrs.id.0
             );
             entry.check_invariants(CheckDepth::Full)?;
-            busy += usize::from(!entry.connection.is_idle());
+            busy_qps += usize::from(!entry.qp.is_idle());
         }
         invariant!(
-            busy == self.busy,
-            "it counts {} connections with messages, but has {busy}",
-            self.busy
+            busy_qps == self.busy_qps,
+            "it counts {} connections with messages, but has {busy_qps}",
+            self.busy_qps
         );
-        let mut timed = self.alarms.iter().chain(self.checks.iter());
+        let mut timed = self.pacing_timers.iter().chain(self.rto_timers.iter());
         invariant!(
-            self.alarms.is_consistent()
-                && self.checks.is_consistent()
-                && timed.all(|id| id.place(self.first_id) < self.entries.len()),
+            self.pacing_timers.is_consistent()
+                && self.rto_timers.is_consistent()
+                && timed.all(|id| id.index_from(self.first_id) < self.entries.len()),
             "the timers of its connections are out of order"
         );
         Ok(())
     }
 }
 
-impl Entry {
+impl QpEntry {
     /// Makes sure that the next check of the invariants looks at this connection.
     #[inline(always)]
     pub(super) fn note_change(&mut self, unchecked: &mut SmallVec<[QpId; 4]>) {
         if !self.is_unchecked {
             self.is_unchecked = true;
-            unchecked.push(self.connection.heading.id);
+            unchecked.push(self.qp.attrs.id);
         }
     }
 
     #[inline]
     fn check_invariants(&self, depth: CheckDepth) -> Checked {
-        let checked = self.connection.check_invariants(depth);
+        let checked = self.qp.check_invariants(depth);
         checked.map_err(|problem| {
-            let heading = self.connection.heading;
-            format!("connection {} to host {} {problem}", heading.id.0, heading.dst)
+            let attrs = self.qp.attrs;
+            format!("connection {} to host {} {problem}", attrs.id.0, attrs.dst)
         })
     }
 }
@@ -80,14 +80,14 @@ mod tests {
         stage.at(2);
         stage.node.advance(&stage.fabric, std::iter::empty(), time(4), &mut stage.out);
         let entry = stage.node.as_nic().sender.entries[0].as_mut().unwrap();
-        entry.connection.corrupt_bytes_in_flight();
+        entry.qp.corrupt_bytes_in_flight();
         stage.violates(CheckDepth::Counters, "connection 0 to host 1 has offsets out of order");
     }
 
     #[test]
     fn a_wrong_count_of_busy_connections_is_caught_by_the_full_check() {
         let mut stage = Stage::host(&[(0, 10)], |_| {});
-        stage.at(2).node.as_nic().sender.busy = 0;
+        stage.at(2).node.as_nic().sender.busy_qps = 0;
         stage.violates(CheckDepth::Full, "counts 0 connections with messages, but has 1");
     }
 }

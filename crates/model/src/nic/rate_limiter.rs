@@ -7,10 +7,10 @@ use crate::schemes::{Allowance, AnyState, Path, Signal};
 use crate::units::{Bytes, Duration, Rate, Time};
 
 /// DCQCN's first cut leaves a hair over half the line rate, and that counts as backing off.
-pub(super) const BACKED_OFF: f64 = 0.55;
+pub(super) const BACKED_OFF_SHARE: f64 = 0.55;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) struct Throttle {
+pub(super) struct RateLimiter {
     allowance: Allowance,
     /// When the last packet started, and its frame. Waiting beyond the pace earns no credit.
     last_sent: Option<(Time, Bytes)>,
@@ -20,7 +20,7 @@ pub(super) struct Throttle {
     state: AnyState,
 }
 
-impl Throttle {
+impl RateLimiter {
     pub fn new(line_rate: Rate, fabric: &Fabric) -> Self {
         let packet = fabric.settings.packet.payload + fabric.stream_overhead();
         let path = Path { line_rate, base_rtt: fabric.base_rtt, packet };
@@ -56,7 +56,7 @@ impl Throttle {
     }
 
     /// Lets the next packet start without waiting for the pacer.
-    pub fn skip_wait(&mut self) {
+    pub fn skip_pacing_delay(&mut self) {
         (self.last_sent, self.paced_until) = (None, Time::ZERO);
     }
 
@@ -79,7 +79,7 @@ impl Throttle {
 
     /// A window that fills a path whose `rtt` is under the fabric's longest holds nothing back.
     pub fn is_backed_off(&self, rtt: Duration) -> bool {
-        let slow = self.path.line_rate * BACKED_OFF;
+        let slow = self.path.line_rate * BACKED_OFF_SHARE;
         let small = slow.bytes_in(rtt.min(self.path.base_rtt));
         self.allowance.rate <= slow || self.allowance.window <= small
     }

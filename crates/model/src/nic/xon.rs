@@ -11,16 +11,16 @@ const XON_SHARE: f64 = 0.5;
 impl Nic {
     /// Sends an XON if the receive buffer has drained far enough, or else answers the peer's
     /// request for a link credit, if it has made one.
-    pub(super) fn resume_or_give_credit(
+    pub(super) fn resume_or_give_link_credit(
         &mut self,
         port: PortId,
         priority: Priority,
         cx: &mut Context<'_>,
     ) {
         if self.may_resume(XON_SHARE, port, priority, cx) {
-            self.outlets[port.index()].link.set_pausing(priority, false);
+            self.tx_ports[port.index()].link.set_pausing(priority, false);
         } else {
-            self.answer_credit_request(port, priority, cx);
+            self.answer_link_credit_request(port, priority, cx);
         }
     }
 
@@ -28,47 +28,52 @@ impl Nic {
     ///
     /// Once the headroom is free an XON is safe. But a slow receiver on a long cable may need
     /// longer than the bound to drain its headroom, and until then it gives credit for one frame.
-    pub(super) fn relieve(&mut self, port: PortId, priority: Priority, cx: &mut Context<'_>) {
+    pub(super) fn release_before_bound(
+        &mut self,
+        port: PortId,
+        priority: Priority,
+        cx: &mut Context<'_>,
+    ) {
         let is_headroom_free = self.may_resume(1.0, port, priority, cx);
-        let link = &mut self.outlets[port.index()].link;
-        let Some(intake) = &self.intake else { return };
+        let link = &mut self.tx_ports[port.index()].link;
+        let Some(rx_buffer) = &self.rx_buffer else { return };
         if is_headroom_free {
             link.record_release(WatchdogStep::EarlyXon, priority, cx);
             return link.set_pausing(priority, false);
         }
         let sizes = link.credit_sizes(cx);
         if link.can_give_credit(priority, cx)
-            && intake.room_for_credit(port, priority, cx) >= sizes.room_for(sizes.frame)
+            && rx_buffer.room_for_link_credit(port, priority, cx) >= sizes.room_for(sizes.frame)
         {
-            link.give_credit(priority, sizes.frame, intake.unexpedited(port, priority), cx);
+            link.give_credit(priority, sizes.frame, rx_buffer.unexpedited(port, priority), cx);
         }
     }
 
     /// Grants as much of the peer's request for credit as there is room for.
-    pub(super) fn answer_credit_request(
+    pub(super) fn answer_link_credit_request(
         &mut self,
         port: PortId,
         priority: Priority,
         cx: &mut Context<'_>,
     ) {
-        let link = &mut self.outlets[port.index()].link;
-        if let Some(intake) = &self.intake
+        let link = &mut self.tx_ports[port.index()].link;
+        if let Some(rx_buffer) = &self.rx_buffer
             && let Some(requested) = link.requested_credit(priority, cx)
-            && let room = intake.room_for_credit(port, priority, cx)
+            && let room = rx_buffer.room_for_link_credit(port, priority, cx)
             && let Some(credit) = link.credit_sizes(cx).answer(requested, room)
         {
-            link.give_credit(priority, credit, intake.unexpedited(port, priority), cx);
+            link.give_credit(priority, credit, rx_buffer.unexpedited(port, priority), cx);
         }
     }
 
     /// Goes on with the priorities of `port` whose credits have come back, or were lost with the link.
-    pub(super) fn settle_credits(&mut self, port: PortId, cx: &mut Context<'_>) {
+    pub(super) fn on_link_credits_settled(&mut self, port: PortId, cx: &mut Context<'_>) {
         for priority in cx.fabric.settings.priorities.lossless.iter() {
-            if let Some(intake) = &mut self.intake
-                && let Some(baseline) = self.outlets[port.index()].link.credit_baseline(priority)
+            if let Some(rx_buffer) = &mut self.rx_buffer
+                && let Some(baseline) = self.tx_ports[port.index()].link.credit_baseline(priority)
             {
-                intake.expedite(port, priority, baseline);
-                self.resume_or_give_credit(port, priority, cx);
+                rx_buffer.expedite(port, priority, baseline);
+                self.resume_or_give_link_credit(port, priority, cx);
             }
         }
     }
@@ -76,7 +81,9 @@ impl Nic {
     /// Whether what waits from `port` is within this `share` of the receive buffer, and no credit
     /// could add to what an XON lets in.
     fn may_resume(&self, share: f64, port: PortId, priority: Priority, cx: &Context<'_>) -> bool {
-        self.intake.as_ref().is_some_and(|intake| intake.is_within(share, port, priority, cx))
-            && !self.outlets[port.index()].link.has_credit_outstanding(priority)
+        self.rx_buffer
+            .as_ref()
+            .is_some_and(|rx_buffer| rx_buffer.is_within(share, port, priority, cx))
+            && !self.tx_ports[port.index()].link.has_credit_outstanding(priority)
     }
 }

@@ -14,20 +14,22 @@ use crate::record::Event;
 use crate::units::{Bytes, Time};
 
 /// Readings are at least this share of the meter's age apart, so a long run has few more of them.
-const SPACING: f64 = 0.02;
+const MIN_INTERVAL_SHARE: f64 = 0.02;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(super) struct Meter {
+pub(super) struct ThroughputMeter {
     /// The first reading at which anything had arrived.
-    began: Option<Time>,
+    started_at: Option<Time>,
     last_reading: Time,
     arrived: BTreeMap<NodeId, Bytes>,
 }
 
-impl Meter {
+impl ThroughputMeter {
     pub fn read_if_due(&mut self, receiver: &Receiver, cx: &mut Context<'_>) {
-        let is_due = |began: Time| cx.now - self.last_reading >= (cx.now - began).scaled(SPACING);
-        if self.began.is_none_or(is_due) {
+        let is_due = |started_at: Time| {
+            cx.now - self.last_reading >= (cx.now - started_at).scaled(MIN_INTERVAL_SHARE)
+        };
+        if self.started_at.is_none_or(is_due) {
             self.read(receiver, cx);
         }
     }
@@ -39,7 +41,7 @@ impl Meter {
             // A crash forgets part of what had arrived.
             let bytes = total.saturating_sub(self.arrived.get(&src).copied().unwrap_or_default());
             if bytes > Bytes::ZERO {
-                self.began.get_or_insert(cx.now);
+                self.started_at.get_or_insert(cx.now);
                 cx.record(Event::Metered { src, since, bytes });
             }
         }

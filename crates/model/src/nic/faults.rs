@@ -5,8 +5,8 @@
 //! messages of a host that never returns end as failed, like those addressed to it.
 
 use super::Nic;
-use super::grants::Grants;
-use super::intake::Intake;
+use super::grant_scheduler::GrantScheduler;
+use super::rx_buffer::RxBuffer;
 use crate::context::Context;
 use crate::fault::Change;
 use crate::ids::PortId;
@@ -17,31 +17,33 @@ impl Nic {
     pub(super) fn undergo(&mut self, change: Change, cx: &mut Context<'_>) {
         match change {
             Change::Cut(port) | Change::Mend(port) => {
-                self.outlets[port.index()].link.apply_change(change, &mut self.pfc_timers, cx);
+                self.tx_ports[port.index()].link.apply_change(change, &mut self.pfc_timers, cx);
                 self.leave_dead_ports(cx);
-                self.settle_credits(port, cx);
+                self.on_link_credits_settled(port, cx);
             }
             Change::Crash => self.crash(cx),
             _ => self
-                .outlets
+                .tx_ports
                 .iter_mut()
-                .for_each(|outlet| outlet.link.apply_change(change, &mut self.pfc_timers, cx)),
+                .for_each(|tx_port| tx_port.link.apply_change(change, &mut self.pfc_timers, cx)),
         }
         if matches!(change, Change::Freeze | Change::Thaw) {
-            let is_frozen = self.outlets.iter().any(|outlet| outlet.link.is_frozen());
-            let intake =
-                self.intake.get_or_insert_with(|| Box::new(Intake::new(cx.fabric, cx.node)));
-            intake.set_frozen(is_frozen, cx);
+            let is_frozen = self.tx_ports.iter().any(|tx_port| tx_port.link.is_frozen());
+            let rx_buffer =
+                self.rx_buffer.get_or_insert_with(|| Box::new(RxBuffer::new(cx.fabric, cx.node)));
+            rx_buffer.set_frozen(is_frozen, cx);
         }
     }
 
     pub(super) fn on_pfc_timer(&mut self, timer: PfcTimer, cx: &mut Context<'_>) {
-        let link = &mut self.outlets[timer.port.index()].link;
+        let link = &mut self.tx_ports[timer.port.index()].link;
         match link.on_pfc_timer(timer, &mut self.pfc_timers, cx) {
             Some(WatchdogRequest::CutOff) => self.leave_dead_ports(cx),
-            Some(WatchdogRequest::ReleasePeer) => self.relieve(timer.port, timer.priority, cx),
+            Some(WatchdogRequest::ReleasePeer) => {
+                self.release_before_bound(timer.port, timer.priority, cx)
+            }
             Some(WatchdogRequest::AnswerCreditRequest) => {
-                self.answer_credit_request(timer.port, timer.priority, cx)
+                self.answer_link_credit_request(timer.port, timer.priority, cx)
             }
             Some(WatchdogRequest::Flush) | None => {}
         }
@@ -49,24 +51,26 @@ impl Nic {
 
     /// Drops the replies that wait for ports that are not usable, and moves connections off them.
     pub(super) fn leave_dead_ports(&mut self, cx: &mut Context<'_>) {
-        for (port, outlet) in (0..).map(PortId).zip(&mut self.outlets) {
-            if !outlet.link.is_usable() {
-                for reply in outlet.clear() {
+        for (port, tx_port) in (0..).map(PortId).zip(&mut self.tx_ports) {
+            if !tx_port.link.is_usable() {
+                for reply in tx_port.clear() {
                     cx.record_drop(port, &reply, DropCause::CrashedOrCut);
                 }
             }
         }
-        self.sender.leave_dead_ports(&mut self.outlets, cx);
+        self.sender.leave_dead_ports(&mut self.tx_ports, cx);
     }
 
     fn crash(&mut self, cx: &mut Context<'_>) {
-        while let Some((port, packet)) = self.intake.as_mut().and_then(|intake| intake.take(cx)) {
-            self.outlets[port.index()].link.set_pausing(packet.priority, false);
+        while let Some((port, packet)) =
+            self.rx_buffer.as_mut().and_then(|rx_buffer| rx_buffer.take(cx))
+        {
+            self.tx_ports[port.index()].link.set_pausing(packet.priority, false);
             cx.record_drop(port, &packet, DropCause::CrashedOrCut);
         }
-        self.delayed.clear();
-        self.grants = Grants::new(cx.fabric, cx.node).map(Box::new);
+        self.delayed_replies.clear();
+        self.grant_scheduler = GrantScheduler::new(cx.fabric, cx.node).map(Box::new);
         self.receiver.crash();
-        self.sender.crash(&mut self.outlets, cx);
+        self.sender.crash(&mut self.tx_ports, cx);
     }
 }

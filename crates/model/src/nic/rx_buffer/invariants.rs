@@ -1,29 +1,29 @@
 //! The invariants of a NIC's receive buffer.
 
-use super::Intake;
+use super::RxBuffer;
 use crate::fabric::Fabric;
 use crate::ids::{Priority, PrioritySet};
 use crate::invariants::{CheckDepth, Checked, invariant};
-use crate::nic::outlet::Outlet;
+use crate::nic::tx_port::TxPort;
 use crate::units::Bytes;
 
-impl Intake {
+impl RxBuffer {
     /// Checks that no count is over its limit, and that each agrees with its port's pauses.
     #[inline(never)]
     pub fn check_invariants(
         &self,
-        outlets: &[Outlet],
+        tx_ports: &[TxPort],
         fabric: &Fabric,
         depth: CheckDepth,
     ) -> Checked {
-        let room = fabric.settings.nic.receive_buffer;
+        let capacity = fabric.settings.nic.receive_buffer;
         let mut total = Bytes::ZERO;
-        for (inlet, Outlet { link, .. }) in self.inlets.iter().zip(outlets) {
-            for (priority, &held) in PrioritySet::ALL.iter().zip(&inlet.held) {
+        for (occupancy, TxPort { link, .. }) in self.ports.iter().zip(tx_ports) {
+            for (priority, &held) in PrioritySet::ALL.iter().zip(&occupancy.held) {
                 let is_pausing = link.is_pausing(priority);
-                let problem = if held > room + inlet.headroom + inlet.watchdog_memory {
+                let problem = if held > capacity + occupancy.headroom + occupancy.watchdog_memory {
                     "which is more than it has room for"
-                } else if held > room && !is_pausing {
+                } else if held > capacity && !is_pausing {
                     "but has not paused its peer"
                 } else if held == Bytes::ZERO
                     && is_pausing
@@ -42,33 +42,33 @@ impl Intake {
             }
         }
         invariant!(
-            self.waiting.is_empty() == (total == Bytes::ZERO),
+            self.packets.is_empty() == (total == Bytes::ZERO),
             "its receive buffer counts {} B, but holds {} packets",
             total.0,
-            self.waiting.len()
+            self.packets.len()
         );
-        if depth == CheckDepth::Full { self.check_packets(outlets.len()) } else { Ok(()) }
+        if depth == CheckDepth::Full { self.check_packets(tx_ports.len()) } else { Ok(()) }
     }
 
     fn check_packets(&self, ports: usize) -> Checked {
         let mut by_port = vec![[Bytes::ZERO; Priority::COUNT]; ports];
-        for (port, packet) in &self.waiting {
+        for (port, packet) in &self.packets {
             let counts = by_port.get_mut(port.index());
             let held = counts.and_then(|counts| counts.get_mut(packet.priority.index()));
             *held.ok_or("its receive buffer holds a packet that is wrongly labelled")? +=
                 packet.frame();
         }
         let mut expedited = vec![[Bytes::ZERO; Priority::COUNT]; ports];
-        for (port, packet) in self.waiting.iter().take(self.expedited_count) {
+        for (port, packet) in self.packets.iter().take(self.expedited_count) {
             expedited[port.index()][packet.priority.index()] += packet.frame();
         }
         invariant!(
-            self.expedited_count <= self.waiting.len()
-                && self.inlets.iter().map(|inlet| inlet.expedited).eq(expedited),
+            self.expedited_count <= self.packets.len()
+                && self.ports.iter().map(|occupancy| occupancy.expedited).eq(expedited),
             "it is wrong about how much of its receive buffer is expedited"
         );
         invariant!(
-            self.inlets.iter().map(|inlet| inlet.held).eq(by_port),
+            self.ports.iter().map(|occupancy| occupancy.held).eq(by_port),
             "the counts of its receive buffer are not those of the packets in it"
         );
         Ok(())
@@ -85,8 +85,8 @@ mod tests {
     fn counting(held: Bytes) -> Stage {
         let mut stage = Stage::host(&[], |it| it.nic.receive_buffer = FRAME * 10);
         stage.undergoes(Change::Freeze).at(1).takes(2, 0, 0);
-        let intake = stage.node.as_nic().intake.as_mut().unwrap();
-        intake.inlets[0].held[Priority::ROCE.index()] = held;
+        let rx_buffer = stage.node.as_nic().rx_buffer.as_mut().unwrap();
+        rx_buffer.ports[0].held[Priority::ROCE.index()] = held;
         stage
     }
 

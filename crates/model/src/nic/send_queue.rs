@@ -15,32 +15,32 @@ use crate::units::{Bytes, Time};
 use crate::workload::{Message, Watchers};
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(super) struct Stream {
+pub(super) struct SendQueue {
     /// The messages that are not yet acknowledged.
-    posted: VecDeque<Posted>,
+    wqes: VecDeque<Wqe>,
     /// Which of them holds `next`; their number if all have been sent.
     cursor: usize,
     /// Where the oldest of them begins.
-    begin: Bytes,
-    acked: Bytes,
-    next: Bytes,
+    head_offset: Bytes,
+    snd_una: Bytes,
+    snd_nxt: Bytes,
     /// The furthest that `next` has been.
-    furthest: Bytes,
-    end: Bytes,
+    snd_max: Bytes,
+    tail_offset: Bytes,
     /// Everything before this has been given up, and the receiver should not wait for it.
-    abandoned: Bytes,
+    abandoned_until: Bytes,
     next_sequence: u64,
 }
 
 /// A message on a connection.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) struct Posted {
+pub(super) struct Wqe {
     pub message: Message,
     pub watchers: Watchers,
-    pub start: Time,
+    pub posted_at: Time,
     pub sequence: u64,
     has_backed_off: bool,
-    ends_at: Bytes,
+    end_offset: Bytes,
 }
 
 /// One packet's worth of the stream.
@@ -56,161 +56,162 @@ pub(super) struct Segment {
     pub skip_to: Option<Bytes>,
 }
 
-impl Posted {
+impl Wqe {
     pub fn envelope(&self) -> Envelope {
         Envelope { id: self.message.id, sequence: self.sequence, watchers: self.watchers.clone() }
     }
 }
 
-impl Stream {
-    pub fn post(&mut self, message: Message, watchers: Watchers, start: Time, fabric: &Fabric) {
-        self.end += fabric.stream_span(message.bytes);
-        let (sequence, ends_at, has_backed_off) = (self.next_sequence, self.end, false);
-        if self.posted.capacity() == 0 {
+impl SendQueue {
+    pub fn post(&mut self, message: Message, watchers: Watchers, posted_at: Time, fabric: &Fabric) {
+        self.tail_offset += fabric.stream_span(message.bytes);
+        let (sequence, end_offset, has_backed_off) = (self.next_sequence, self.tail_offset, false);
+        if self.wqes.capacity() == 0 {
             // Most of a flow file's connections never have two messages at once.
-            self.posted.reserve_exact(1);
+            self.wqes.reserve_exact(1);
         }
-        self.posted.push_back(Posted {
+        self.wqes.push_back(Wqe {
             message,
             watchers,
-            start,
+            posted_at,
             sequence,
             has_backed_off,
-            ends_at,
+            end_offset,
         });
         self.next_sequence += 1;
     }
 
     /// Starts loading the oldest message into the cache. It is usually the only one.
     pub fn warm(&self) {
-        self.posted.front().map(|oldest| &oldest.ends_at).map(crate::prefetch);
+        self.wqes.front().map(|oldest| &oldest.end_offset).map(crate::prefetch);
     }
 
     /// Marks the messages that have not yet seen a back-off, and returns their ids. They are always
     /// the newest ones.
     pub fn mark_backed_off(&mut self) -> impl Iterator<Item = MessageId> {
-        let unmarked = self.posted.iter().rev().take_while(|it| !it.has_backed_off).count();
-        self.posted.range_mut(self.posted.len() - unmarked..).map(|posted| {
-            posted.has_backed_off = true;
-            posted.message.id
+        let unmarked = self.wqes.iter().rev().take_while(|it| !it.has_backed_off).count();
+        self.wqes.range_mut(self.wqes.len() - unmarked..).map(|wqe| {
+            wqe.has_backed_off = true;
+            wqe.message.id
         })
     }
 
-    pub fn oldest(&mut self) -> Option<&mut Posted> {
-        self.posted.front_mut()
+    pub fn oldest(&mut self) -> Option<&mut Wqe> {
+        self.wqes.front_mut()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.posted.is_empty()
+        self.wqes.is_empty()
     }
 
     pub fn has_unsent(&self) -> bool {
-        self.next < self.end
+        self.snd_nxt < self.tail_offset
     }
 
     /// Whether anything has been sent, at any time, that is not acknowledged.
     pub fn awaits_ack(&self) -> bool {
-        self.acked < self.furthest
+        self.snd_una < self.snd_max
     }
 
-    pub fn acked(&self) -> Bytes {
-        self.acked
+    pub fn snd_una(&self) -> Bytes {
+        self.snd_una
     }
 
-    pub fn sent(&self) -> Bytes {
-        self.next
+    pub fn snd_nxt(&self) -> Bytes {
+        self.snd_nxt
     }
 
-    pub fn end(&self) -> Bytes {
-        self.end
+    pub fn tail_offset(&self) -> Bytes {
+        self.tail_offset
     }
 
     pub fn in_flight(&self) -> Bytes {
-        self.next - self.acked
+        self.snd_nxt - self.snd_una
     }
 
     /// Cuts off the next packet. There must be something unsent.
     #[inline(always)]
     pub fn take_segment(&mut self, fabric: &Fabric) -> Segment {
-        let segment = self.cut(&self.posted[self.cursor], self.next, fabric);
-        self.next += segment.span;
+        let segment = self.segment_at(&self.wqes[self.cursor], self.snd_nxt, fabric);
+        self.snd_nxt += segment.span;
         self.cursor += usize::from(segment.envelope.is_some());
-        self.furthest = self.furthest.max(self.next);
+        self.snd_max = self.snd_max.max(self.snd_nxt);
         segment
     }
 
     /// The packet at `offset` once more. It must not have been acknowledged.
-    pub fn repeat_segment(&self, offset: Bytes, fabric: &Fabric) -> Segment {
-        let place = self.posted.partition_point(|posted| posted.ends_at <= offset);
-        self.cut(&self.posted[place], offset, fabric)
+    pub fn resend_segment(&self, offset: Bytes, fabric: &Fabric) -> Segment {
+        let index = self.wqes.partition_point(|wqe| wqe.end_offset <= offset);
+        self.segment_at(&self.wqes[index], offset, fabric)
     }
 
     /// Where the oldest message begins that is not wholly acknowledged.
-    pub fn begin(&self) -> Bytes {
-        self.begin
+    pub fn head_offset(&self) -> Bytes {
+        self.head_offset
     }
 
     /// The message that holds `offset`, and how far into it that is.
-    pub fn locate(&self, offset: Bytes) -> (&Posted, Bytes) {
-        let place = self.posted.partition_point(|posted| posted.ends_at <= offset);
-        let begin = place.checked_sub(1).map_or(self.begin, |before| self.posted[before].ends_at);
-        (&self.posted[place], offset - begin)
+    pub fn locate(&self, offset: Bytes) -> (&Wqe, Bytes) {
+        let index = self.wqes.partition_point(|wqe| wqe.end_offset <= offset);
+        let head_offset =
+            index.checked_sub(1).map_or(self.head_offset, |before| self.wqes[before].end_offset);
+        (&self.wqes[index], offset - head_offset)
     }
 
     #[inline(always)]
-    fn cut(&self, posted: &Posted, offset: Bytes, fabric: &Fabric) -> Segment {
+    fn segment_at(&self, wqe: &Wqe, offset: Bytes, fabric: &Fabric) -> Segment {
         let overhead = fabric.stream_overhead();
-        let span = (posted.ends_at - offset).min(fabric.settings.packet.payload + overhead);
-        let envelope = (offset + span == posted.ends_at).then(|| posted.envelope());
-        let is_resent = offset < self.furthest;
-        let skip_to = (self.abandoned == self.acked).then_some(self.abandoned);
-        let skip_to = skip_to.filter(|&place| place > Bytes::ZERO);
+        let span = (wqe.end_offset - offset).min(fabric.settings.packet.payload + overhead);
+        let envelope = (offset + span == wqe.end_offset).then(|| wqe.envelope());
+        let is_resent = offset < self.snd_max;
+        let skip_to = (self.abandoned_until == self.snd_una).then_some(self.abandoned_until);
+        let skip_to = skip_to.filter(|&offset| offset > Bytes::ZERO);
         Segment { offset, payload: span - overhead, span, is_resent, envelope, skip_to }
     }
 
     /// Notes that the receiver has everything before `offset`, and returns how much of it is news.
     pub fn acknowledge(&mut self, offset: Bytes, fabric: &Fabric) -> Bytes {
-        let news = offset.saturating_sub(self.acked);
-        self.acked += news;
-        if self.next < self.acked {
+        let newly_acked = offset.saturating_sub(self.snd_una);
+        self.snd_una += newly_acked;
+        if self.snd_nxt < self.snd_una {
             self.go_back(fabric);
         }
-        news
+        newly_acked
     }
 
     /// Removes the oldest message if all of it has been acknowledged.
-    pub fn take_acked(&mut self) -> Option<Posted> {
-        let posted = self.posted.pop_front_if(|oldest| oldest.ends_at <= self.acked)?;
+    pub fn take_acked(&mut self) -> Option<Wqe> {
+        let wqe = self.wqes.pop_front_if(|oldest| oldest.end_offset <= self.snd_una)?;
         self.cursor -= 1;
-        self.begin = posted.ends_at;
-        Some(posted)
+        self.head_offset = wqe.end_offset;
+        Some(wqe)
     }
 
     /// Sends again from the first byte that is not acknowledged.
     #[cold]
     pub fn go_back(&mut self, fabric: &Fabric) {
         // Only a forged ACK is beyond what was sent, or in the middle of a packet.
-        self.acked = self.acked.min(self.furthest);
-        self.cursor = self.posted.partition_point(|posted| posted.ends_at <= self.acked);
-        if self.cursor < self.posted.len() {
-            let into = self.locate(self.acked).1;
-            self.acked -=
+        self.snd_una = self.snd_una.min(self.snd_max);
+        self.cursor = self.wqes.partition_point(|wqe| wqe.end_offset <= self.snd_una);
+        if self.cursor < self.wqes.len() {
+            let into = self.locate(self.snd_una).1;
+            self.snd_una -=
                 into - into.rounded_down(fabric.settings.packet.payload + fabric.stream_overhead());
         }
-        self.next = self.acked;
+        self.snd_nxt = self.snd_una;
     }
 
     /// Takes back the ACKs beyond `offset`, because one end has crashed and forgotten that data.
     /// Those for whole messages stand.
     pub fn forget_acks_beyond(&mut self, offset: Bytes) {
-        self.acked = self.acked.min(offset).max(self.begin);
+        self.snd_una = self.snd_una.min(offset).max(self.head_offset);
     }
 
     /// Gives up the oldest message. Those behind it stay, so none is ever sent under two numbers.
-    pub fn abandon_oldest(&mut self, fabric: &Fabric) -> Option<Posted> {
-        self.abandoned = self.posted.front()?.ends_at;
-        self.furthest = self.furthest.max(self.abandoned);
-        self.acknowledge(self.abandoned, fabric);
+    pub fn abandon_oldest(&mut self, fabric: &Fabric) -> Option<Wqe> {
+        self.abandoned_until = self.wqes.front()?.end_offset;
+        self.snd_max = self.snd_max.max(self.abandoned_until);
+        self.acknowledge(self.abandoned_until, fabric);
         self.go_back(fabric);
         self.take_acked()
     }
@@ -218,25 +219,28 @@ impl Stream {
     /// Checks that its offsets are in order, and that they agree with its messages.
     #[inline]
     pub fn check_invariants(&self, depth: CheckDepth) -> Checked {
-        let Self { begin, acked, next, furthest, end, .. } = *self;
+        let Self { head_offset, snd_una, snd_nxt, snd_max, tail_offset, .. } = *self;
         invariant!(
-            [begin, acked, next, furthest, end].is_sorted()
-                && self.posted.is_empty() == (begin == end),
+            [head_offset, snd_una, snd_nxt, snd_max, tail_offset].is_sorted()
+                && self.wqes.is_empty() == (head_offset == tail_offset),
             "has offsets out of order: its {} messages take {}..{}, of which it has sent up to {}, \
              will send {} next, and has ACKs up to {}",
-            self.posted.len(),
-            begin.0,
-            end.0,
-            furthest.0,
-            next.0,
-            acked.0
+            self.wqes.len(),
+            head_offset.0,
+            tail_offset.0,
+            snd_max.0,
+            snd_nxt.0,
+            snd_una.0
         );
         if depth == CheckDepth::Full {
-            let ends = || self.posted.iter().map(|posted| posted.ends_at);
+            let ends = || self.wqes.iter().map(|wqe| wqe.end_offset);
             invariant!(
-                [begin].into_iter().chain(ends()).is_sorted_by(|before, after| before < after)
-                    && ends().next_back().unwrap_or(begin) == end
-                    && ends().filter(|&ends_at| ends_at <= next).count() == self.cursor,
+                [head_offset]
+                    .into_iter()
+                    .chain(ends())
+                    .is_sorted_by(|before, after| before < after)
+                    && ends().next_back().unwrap_or(head_offset) == tail_offset
+                    && ends().filter(|&end_offset| end_offset <= snd_nxt).count() == self.cursor,
                 "has offsets that are not those of its messages"
             );
         }
@@ -245,10 +249,10 @@ impl Stream {
 
     #[cfg(test)]
     pub fn corrupt_bytes_in_flight(&mut self) {
-        self.acked = self.next + Bytes(1);
+        self.snd_una = self.snd_nxt + Bytes(1);
     }
 
-    pub fn into_posted(self) -> impl Iterator<Item = Posted> {
-        self.posted.into_iter()
+    pub fn into_wqes(self) -> impl Iterator<Item = Wqe> {
+        self.wqes.into_iter()
     }
 }

@@ -10,10 +10,10 @@
 //! - A keepalive takes the same path at the priority of CNPs, and so passes the queues. Its answer
 //!   shows that the data is only waiting, so that the message should not be given up.
 
-use super::Connection;
+use super::QueuePair;
 use crate::context::Context;
-use crate::nic::outlet::Outlet;
-use crate::packet::{Annex, Kind, Packet, Probe};
+use crate::nic::tx_port::TxPort;
+use crate::packet::{Annex, Kind, Packet, QpProbe};
 use crate::settings::{Balance, TimeoutAction, WatchdogAction};
 use crate::units::{Bytes, Duration};
 
@@ -25,29 +25,30 @@ const RESEND_AFTER: f64 = 0.5;
 /// probe's round trips before it counts as a loss.
 const ROUND_TRIPS_FOR_REORDERING: u64 = 4;
 
-impl Connection {
+impl QueuePair {
     /// Sends the probes that are due at a timeout. Returns whether a loss probe takes the place of
     /// resending.
     #[cold]
-    pub(super) fn probe(&self, outlet: &mut Outlet, cx: &mut Context<'_>) -> bool {
+    pub(super) fn send_probes(&self, tx_port: &mut TxPort, cx: &mut Context<'_>) -> bool {
         let settings = &cx.fabric.settings;
         if settings.nic.timeout_action != TimeoutAction::Probe {
             return false;
         }
-        let (stalled_for, patience) = (cx.now - self.progress_at, settings.nic.give_up_after);
+        let (stalled_for, give_up_after) =
+            (cx.now - self.last_progress_at, settings.nic.give_up_after);
         // Only the lossless watchdog ensures that queued data moves on in the end. Without it,
         // keepalives could keep a deadlocked message alive for ever.
         if settings.watchdog.action == WatchdogAction::Lossless
-            && stalled_for >= patience.scaled(KEEPALIVE_AFTER)
+            && stalled_for >= give_up_after.scaled(KEEPALIVE_AFTER)
         {
-            outlet.add_probe(self.make_probe(Probe::Keepalive, cx));
+            tx_port.add_probe(self.make_probe(QpProbe::Keepalive, cx));
         }
         // A frozen switch swallows probes too. So a sender that hears nothing at all resends in
         // the end, which also makes it try another path.
-        let is_probing =
-            self.stream.in_flight() > Bytes::ZERO && stalled_for < patience.scaled(RESEND_AFTER);
+        let is_probing = self.send_queue.in_flight() > Bytes::ZERO
+            && stalled_for < give_up_after.scaled(RESEND_AFTER);
         if is_probing {
-            outlet.add_probe(self.make_probe(Probe::Loss, cx));
+            tx_port.add_probe(self.make_probe(QpProbe::Loss, cx));
         }
         is_probing
     }
@@ -56,10 +57,10 @@ impl Connection {
     /// waiting in a queue, which is no reason for a message to fail.
     #[cold]
     pub(super) fn on_keepalive(&mut self, cx: &mut Context<'_>) {
-        if self.setbacks == 0 {
-            self.progress_at = cx.now;
+        if self.retry_count == 0 {
+            self.last_progress_at = cx.now;
             if cx.fabric.is_live {
-                cx.out.moving.extend(self.stream.oldest().map(|oldest| oldest.message.id));
+                cx.out.moving.extend(self.send_queue.oldest().map(|oldest| oldest.message.id));
             }
         }
     }
@@ -69,23 +70,23 @@ impl Connection {
     pub(super) fn shows_loss(&self, nak: &Packet, rtt: Duration, cx: &Context<'_>) -> bool {
         let is_stale = rtt >= cx.now - self.went_back_at;
         let may_have_overtaken = cx.fabric.settings.routing.balance != Balance::Ecmp
-            && cx.now - self.progress_at < rtt * ROUND_TRIPS_FOR_REORDERING;
+            && cx.now - self.last_progress_at < rtt * ROUND_TRIPS_FOR_REORDERING;
         nak.probe().is_none() || !(is_stale || may_have_overtaken)
     }
 
-    fn make_probe(&self, probe: Probe, cx: &mut Context<'_>) -> Box<Packet> {
+    fn make_probe(&self, probe: QpProbe, cx: &mut Context<'_>) -> Box<Packet> {
         let packet = Packet {
             kind: Kind::Data,
             src: cx.node,
-            dst: self.heading.dst,
-            connection: self.heading.id,
-            entropy: self.heading.entropy,
-            offset: self.stream.sent(),
+            dst: self.attrs.dst,
+            qp: self.attrs.id,
+            entropy: self.attrs.entropy,
+            offset: self.send_queue.snd_nxt(),
             stamp: cx.now.as_nanos() as u32,
             frame_bytes: cx.fabric.data_header.0 as u16,
             priority: match probe {
-                Probe::Loss => self.heading.priority,
-                Probe::Keepalive => cx.fabric.settings.nic.cnp_priority,
+                QpProbe::Loss => self.attrs.priority,
+                QpProbe::Keepalive => cx.fabric.settings.nic.cnp_priority,
             },
             ttl: Packet::FULL_TTL,
             is_marked: false,

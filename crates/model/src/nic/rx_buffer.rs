@@ -16,21 +16,21 @@ use crate::settings::{Headroom, LinkCreditSizes};
 use crate::units::{ByteTime, Bytes, Duration, Time};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) struct Intake {
+pub(super) struct RxBuffer {
     /// None for a NIC that takes packets in at once when it is not frozen.
     byte_time: Option<ByteTime>,
     is_frozen: bool,
-    waiting: VecDeque<(PortId, Box<Packet>)>,
+    packets: VecDeque<(PortId, Box<Packet>)>,
     /// How many of them, from the front, are expedited or were being taken in when others were.
     expedited_count: usize,
     /// When the first of them will have been taken in.
     next_done: Time,
-    inlets: Vec<Inlet>,
+    ports: Vec<PortOccupancy>,
     peak: Bytes,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-struct Inlet {
+struct PortOccupancy {
     headroom: Bytes,
     /// What a priority may hold beyond its headroom while it is served by link credits.
     watchdog_memory: Bytes,
@@ -39,21 +39,22 @@ struct Inlet {
     expedited: [Bytes; Priority::COUNT],
 }
 
-impl Intake {
+impl RxBuffer {
     pub fn new(fabric: &Fabric, id: NodeId) -> Self {
-        let inlets = (0..).map(PortId).zip(fabric.topology.ports(id)).map(|(port, link)| Inlet {
-            headroom: Headroom::Auto.on(link.cable, &fabric.settings, fabric.largest_frame()),
-            watchdog_memory: LinkCreditSizes::at(id, port, fabric).watchdog_memory(),
-            held: Default::default(),
-            expedited: Default::default(),
-        });
+        let ports =
+            (0..).map(PortId).zip(fabric.topology.ports(id)).map(|(port, link)| PortOccupancy {
+                headroom: Headroom::Auto.on(link.cable, &fabric.settings, fabric.largest_frame()),
+                watchdog_memory: LinkCreditSizes::at(id, port, fabric).watchdog_memory(),
+                held: Default::default(),
+                expedited: Default::default(),
+            });
         Self {
             byte_time: fabric.settings.nic.receive_rate(id).map(|rate| rate.byte_time()),
             is_frozen: false,
-            waiting: VecDeque::new(),
+            packets: VecDeque::new(),
             expedited_count: 0,
             next_done: Time::NEVER,
-            inlets: inlets.collect(),
+            ports: ports.collect(),
             peak: Bytes::ZERO,
         }
     }
@@ -73,7 +74,7 @@ impl Intake {
 
     pub fn set_frozen(&mut self, is_frozen: bool, cx: &Context<'_>) {
         if std::mem::replace(&mut self.is_frozen, is_frozen) != is_frozen {
-            self.time_next(cx);
+            self.schedule_next(cx);
         }
     }
 
@@ -84,23 +85,24 @@ impl Intake {
         packet: Box<Packet>,
         cx: &mut Context<'_>,
     ) {
-        let room = cx.fabric.settings.nic.receive_buffer;
-        let inlet = &mut self.inlets[port.index()];
-        let held = &mut inlet.held[packet.priority.index()];
-        let headroom = if cx.is_lossless(packet.priority) { inlet.headroom } else { Bytes::ZERO };
+        let capacity = cx.fabric.settings.nic.receive_buffer;
+        let occupancy = &mut self.ports[port.index()];
+        let held = &mut occupancy.held[packet.priority.index()];
+        let headroom =
+            if cx.is_lossless(packet.priority) { occupancy.headroom } else { Bytes::ZERO };
         let is_on_credit = link.credit_baseline(packet.priority).is_some();
-        let on_top = if is_on_credit { inlet.watchdog_memory } else { Bytes::ZERO };
-        if *held + packet.frame() > room + headroom + on_top {
+        let extra = if is_on_credit { occupancy.watchdog_memory } else { Bytes::ZERO };
+        if *held + packet.frame() > capacity + headroom + extra {
             return cx.drop_for_room(port, &packet);
         }
         *held += packet.frame();
         self.peak = self.peak.max(*held);
-        if *held > room {
+        if *held > capacity {
             link.set_pausing(packet.priority, true);
         }
-        self.waiting.push_back((port, packet));
-        if self.waiting.len() == 1 {
-            self.time_next(cx);
+        self.packets.push_back((port, packet));
+        if self.packets.len() == 1 {
+            self.schedule_next(cx);
         }
     }
 
@@ -113,33 +115,39 @@ impl Intake {
         priority: Priority,
         cx: &Context<'_>,
     ) -> bool {
-        let room = cx.fabric.settings.nic.receive_buffer;
-        self.inlets[port.index()].held[priority.index()] <= room.scaled(share)
+        let capacity = cx.fabric.settings.nic.receive_buffer;
+        self.ports[port.index()].held[priority.index()] <= capacity.scaled(share)
     }
 
     /// How much more may come from `port` on link credits.
-    pub fn room_for_credit(&self, port: PortId, priority: Priority, cx: &Context<'_>) -> Bytes {
-        let inlet = &self.inlets[port.index()];
-        let most = cx.fabric.settings.nic.receive_buffer + inlet.headroom + inlet.watchdog_memory;
-        most - inlet.held[priority.index()]
+    pub fn room_for_link_credit(
+        &self,
+        port: PortId,
+        priority: Priority,
+        cx: &Context<'_>,
+    ) -> Bytes {
+        let occupancy = &self.ports[port.index()];
+        let limit =
+            cx.fabric.settings.nic.receive_buffer + occupancy.headroom + occupancy.watchdog_memory;
+        limit - occupancy.held[priority.index()]
     }
 
     /// What waits from `port` and is not expedited.
     pub fn unexpedited(&self, port: PortId, priority: Priority) -> Bytes {
-        let inlet = &self.inlets[port.index()];
-        inlet.held[priority.index()] - inlet.expedited[priority.index()]
+        let occupancy = &self.ports[port.index()];
+        occupancy.held[priority.index()] - occupancy.expedited[priority.index()]
     }
 
     /// Moves the oldest packets from `port` forward, until no more than `baseline` is left behind.
     pub fn expedite(&mut self, port: PortId, priority: Priority, baseline: Bytes) {
         let mut at = self.expedited_count;
         while self.unexpedited(port, priority) > baseline {
-            let (from, packet) = &self.waiting[at];
+            let (from, packet) = &self.packets[at];
             // The first packet is being taken in, so it keeps its place whoever sent it.
             if at == 0 || (*from, packet.priority) == (port, priority) {
-                self.inlets[from.index()].expedited[packet.priority.index()] += packet.frame();
-                let entry = self.waiting.remove(at).expect("it was just looked at");
-                self.waiting.insert(self.expedited_count, entry);
+                self.ports[from.index()].expedited[packet.priority.index()] += packet.frame();
+                let entry = self.packets.remove(at).expect("it was just looked at");
+                self.packets.insert(self.expedited_count, entry);
                 self.expedited_count += 1;
             }
             at += 1;
@@ -148,19 +156,19 @@ impl Intake {
 
     /// Removes the first packet, whether or not its time has come.
     pub fn take(&mut self, cx: &Context<'_>) -> Option<(PortId, Box<Packet>)> {
-        let (port, packet) = self.waiting.pop_front()?;
-        let inlet = &mut self.inlets[port.index()];
-        inlet.held[packet.priority.index()] -= packet.frame();
+        let (port, packet) = self.packets.pop_front()?;
+        let occupancy = &mut self.ports[port.index()];
+        occupancy.held[packet.priority.index()] -= packet.frame();
         if self.expedited_count > 0 {
             self.expedited_count -= 1;
-            inlet.expedited[packet.priority.index()] -= packet.frame();
+            occupancy.expedited[packet.priority.index()] -= packet.frame();
         }
-        self.time_next(cx);
+        self.schedule_next(cx);
         Some((port, packet))
     }
 
-    fn time_next(&mut self, cx: &Context<'_>) {
-        self.next_done = match self.waiting.front().filter(|_| !self.is_frozen) {
+    fn schedule_next(&mut self, cx: &Context<'_>) {
+        self.next_done = match self.packets.front().filter(|_| !self.is_frozen) {
             None => Time::NEVER,
             Some((_, packet)) => {
                 let time =

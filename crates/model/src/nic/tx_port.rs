@@ -12,41 +12,41 @@ use crate::prefetch::{prefetch, prefetch_start};
 use crate::units::Time;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) struct Outlet {
+pub(super) struct TxPort {
     pub link: Port,
     /// ACKs that go first and ignore pauses, if the settings ask for that.
-    unstoppable: VecDeque<Box<Packet>>,
+    unpausable_acks: VecDeque<Box<Packet>>,
     control_sent: u64,
-    lines: Box<[Line; Priority::COUNT]>,
+    queues: Box<[TxQueue; Priority::COUNT]>,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[repr(align(64))]
-struct Line {
+struct TxQueue {
     replies: VecDeque<Box<Packet>>,
-    connections: VecDeque<QpId>,
+    qps: VecDeque<QpId>,
 }
 
 /// What is to leave next.
-pub(super) enum Turn {
+pub(super) enum NextToSend {
     Reply(Box<Packet>),
-    Connection(QpId),
+    QueuePair(QpId),
 }
 
-impl Outlet {
+impl TxPort {
     pub fn new(link: Port) -> Self {
-        Self { link, unstoppable: VecDeque::new(), control_sent: 0, lines: Default::default() }
+        Self { link, unpausable_acks: VecDeque::new(), control_sent: 0, queues: Default::default() }
     }
 
     /// See [`crate::Node::warm`].
     #[inline(always)]
     pub fn warm(&self, step: usize, priority: Priority) {
-        let line = &self.lines[priority.index()];
+        let queue = &self.queues[priority.index()];
         match step {
-            1 => prefetch(line),
+            1 => prefetch(queue),
             2 => {
-                prefetch_start(line.replies.as_slices().0);
-                prefetch_start(line.connections.as_slices().0);
+                prefetch_start(queue.replies.as_slices().0);
+                prefetch_start(queue.qps.as_slices().0);
             }
             _ => {}
         }
@@ -59,10 +59,10 @@ impl Outlet {
             return;
         }
         if cx.fabric.settings.nic.acks_ignore_pause && !reply.kind.is_control() {
-            return self.unstoppable.push_back(reply);
+            return self.unpausable_acks.push_back(reply);
         }
         self.link.backlog.insert(reply.priority);
-        self.lines[reply.priority.index()].replies.push_back(reply);
+        self.queues[reply.priority.index()].replies.push_back(reply);
     }
 
     /// Queues a probe, unless its priority is blocked: the next timeout will bring another. Unlike
@@ -72,12 +72,12 @@ impl Outlet {
             return;
         }
         self.link.backlog.insert(probe.priority);
-        self.lines[probe.priority.index()].replies.push_back(probe);
+        self.queues[probe.priority.index()].replies.push_back(probe);
     }
 
-    pub fn add_connection(&mut self, priority: Priority, id: QpId) {
+    pub fn enqueue_qp(&mut self, priority: Priority, id: QpId) {
         self.link.backlog.insert(priority);
-        self.lines[priority.index()].connections.push_back(id);
+        self.queues[priority.index()].qps.push_back(id);
     }
 
     #[inline(always)]
@@ -92,42 +92,42 @@ impl Outlet {
     }
 
     pub fn has_work(&self) -> bool {
-        self.link.has_work() || self.has_unstoppable()
+        self.link.has_work() || self.has_unpausable_ack()
     }
 
     /// Whether it has work, and nobody is coming back for it.
     #[inline(always)]
-    pub fn needs_serving(&self) -> bool {
+    pub fn needs_scheduling(&self) -> bool {
         self.link.wake_time() == Time::NEVER && self.has_work()
     }
 
-    fn has_unstoppable(&self) -> bool {
-        !self.unstoppable.is_empty() && !self.link.is_frozen()
+    fn has_unpausable_ack(&self) -> bool {
+        !self.unpausable_acks.is_empty() && !self.link.is_frozen()
     }
 
     /// Empties every line, and returns the replies that waited.
     pub fn clear(&mut self) -> Vec<Packet> {
         self.link.backlog = PrioritySet::EMPTY;
-        let lines = std::mem::take(&mut *self.lines).into_iter();
-        self.unstoppable
+        let queues = std::mem::take(&mut *self.queues).into_iter();
+        self.unpausable_acks
             .drain(..)
-            .chain(lines.flat_map(|line| line.replies))
+            .chain(queues.flat_map(|queue| queue.replies))
             .map(|it| *it)
             .collect()
     }
 
     #[inline(always)]
-    pub fn next_turn(&mut self, cx: &Context<'_>) -> Option<Turn> {
-        if self.has_unstoppable() {
-            return self.unstoppable.pop_front().map(Turn::Reply);
+    pub fn dequeue(&mut self, cx: &Context<'_>) -> Option<NextToSend> {
+        if self.has_unpausable_ack() {
+            return self.unpausable_acks.pop_front().map(NextToSend::Reply);
         }
         let priority = self.link.choose(cx)?;
-        let line = &mut self.lines[priority.index()];
-        let reply = line.replies.pop_front().map(Turn::Reply);
-        let turn = reply.or_else(|| line.connections.pop_front().map(Turn::Connection));
-        if line.replies.is_empty() && line.connections.is_empty() {
+        let queue = &mut self.queues[priority.index()];
+        let reply = queue.replies.pop_front().map(NextToSend::Reply);
+        let next = reply.or_else(|| queue.qps.pop_front().map(NextToSend::QueuePair));
+        if queue.replies.is_empty() && queue.qps.is_empty() {
             self.link.backlog.remove(priority);
         }
-        turn
+        next
     }
 }

@@ -1,0 +1,409 @@
+//! The sending end of one reliable connection.
+
+mod probe;
+
+use serde::{Deserialize, Serialize};
+
+use super::credit_requester::{self, CreditRequester};
+use super::rate_limiter::RateLimiter;
+use super::scoreboard::Scoreboard;
+use super::send_queue::{Segment, SendQueue, Wqe};
+use super::tx_port::TxPort;
+use crate::context::Context;
+use crate::ids::{NodeId, PortId, Priority, QpId};
+use crate::invariants::{CheckDepth, Checked};
+use crate::packet::{Annex, Kind, Notice, Packet, QpProbe};
+use crate::parcel::Parcel;
+use crate::random::Random;
+use crate::record::{Ending, Event, Posting};
+use crate::schemes::{Ack, Signal};
+use crate::settings::Recovery;
+use crate::units::{Bytes, Duration, Time};
+use crate::workload::Due;
+
+/// A sender that keeps losing one packet waits up to 2 to this power round trips.
+const MAX_BACKOFF_DOUBLINGS: u32 = 8;
+
+/// What stays the same for all of a connection's packets.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(super) struct QpAttrs {
+    pub id: QpId,
+    pub dst: NodeId,
+    pub priority: Priority,
+    pub port: PortId,
+    pub entropy: u16,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct QueuePair {
+    pub attrs: QpAttrs,
+    send_queue: SendQueue,
+    rate_limiter: RateLimiter,
+    /// Only under selective repeat.
+    scoreboard: Option<Box<Scoreboard>>,
+    credit_requester: Option<Box<CreditRequester>>,
+    /// The retransmission timer runs from here.
+    rto_started_at: Time,
+    /// The last time that the receiver was heard to have got further, or that nothing was amiss.
+    last_progress_at: Time,
+    /// When the stream's acknowledged place last moved.
+    snd_una_moved_at: Time,
+    /// How many times it has gone back since it last got further.
+    retry_count: u32,
+    /// When it last went back. A probe that left before then asked about packets since resent.
+    went_back_at: Time,
+    /// Whether its retransmission timer has ever run out, so that duplicates may be in flight.
+    has_timed_out: bool,
+    /// After repeated setbacks it sends nothing until this.
+    backoff_until: Time,
+    /// The round trip of the latest reply, or zero before the first.
+    last_rtt: Duration,
+    /// Whether the latest grant held it to about half its line rate or less. It is cleared when a
+    /// message finds the connection idle, because the receiver has forgotten it by then.
+    is_grant_limited: bool,
+}
+
+/// What a NIC's connections have sent.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct SendCounters {
+    pub new_payload: Bytes,
+    pub resent_packets: u64,
+}
+
+impl QueuePair {
+    pub fn new(attrs: QpAttrs, cx: &Context<'_>) -> Self {
+        let line_rate = cx.fabric.topology.ports(cx.node)[attrs.port.index()].cable.rate;
+        let is_selective = cx.fabric.settings.nic.recovery == Recovery::SelectiveRepeat;
+        Self {
+            attrs,
+            send_queue: SendQueue::default(),
+            rate_limiter: RateLimiter::new(line_rate, cx.fabric),
+            scoreboard: is_selective.then(|| Box::new(Scoreboard::new(attrs.priority, cx.fabric))),
+            credit_requester: CreditRequester::new(line_rate, cx.fabric).map(Box::new),
+            rto_started_at: cx.now,
+            last_progress_at: cx.now,
+            snd_una_moved_at: cx.now,
+            retry_count: 0,
+            went_back_at: Time::ZERO,
+            has_timed_out: false,
+            backoff_until: Time::ZERO,
+            last_rtt: Duration::ZERO,
+            is_grant_limited: false,
+        }
+    }
+
+    pub fn post(&mut self, due: Due, cx: &mut Context<'_>) {
+        if let Some(credit_requester) = self.credit_requester.as_ref().filter(|_| self.is_idle()) {
+            let up_to = self.send_queue.snd_nxt() + credit_requester.speculative_bytes;
+            self.rate_limiter.signal(cx.now, Signal::Grant(up_to), cx.fabric);
+        }
+        self.is_grant_limited &= !self.is_idle();
+        self.send_queue.post(due.message, due.watchers, cx.now, cx.fabric);
+        // A connection keeps its rate between messages, so this one may start out slow.
+        self.rate_limiter.catch_up(cx.now, cx.fabric);
+        if self.is_grant_limited || self.rate_limiter.is_backed_off(self.last_rtt) {
+            self.record_backoff(cx);
+        }
+    }
+
+    pub fn send_queue(&self) -> &SendQueue {
+        &self.send_queue
+    }
+
+    /// Whether every message on it has ended.
+    pub fn is_idle(&self) -> bool {
+        self.send_queue.is_empty()
+    }
+
+    /// When it may next send if nothing changes, and when something may change by itself.
+    #[inline(always)]
+    pub fn next_send_time(&mut self, cx: &Context<'_>) -> (Time, Time) {
+        let mut has_work = self.send_queue.has_unsent() && !self.lacks_credit();
+        let mut in_flight = self.send_queue.in_flight();
+        let mut deadline = Time::NEVER;
+        if let Some(scoreboard) = &mut self.scoreboard {
+            if scoreboard.find_losses(cx.now, cx.fabric) {
+                self.rate_limiter.signal(cx.now, Signal::Loss, cx.fabric);
+            }
+            has_work |= scoreboard.has_lost();
+            (in_flight, deadline) = (scoreboard.in_flight(), scoreboard.next_deadline(cx.fabric));
+        }
+        if !has_work {
+            return (Time::NEVER, deadline);
+        }
+        self.rate_limiter.catch_up(cx.now, cx.fabric);
+        let ready_at = self.rate_limiter.ready_at(in_flight);
+        (ready_at.max(self.backoff_until), self.rate_limiter.next_tick().min(deadline))
+    }
+
+    /// Sends a request if it lacks credit and one is due, and says when to look again.
+    pub fn request_credit_if_due(&mut self, tx_port: &mut TxPort, cx: &Context<'_>) -> Time {
+        let lacks_credit = self.credit_requester.is_some() && self.lacks_credit();
+        let Some(credit_requester) = self.credit_requester.as_mut().filter(|_| lacks_credit) else {
+            return Time::NEVER;
+        };
+        if let Some(demand) =
+            credit_requester.request_if_due(&self.send_queue, self.rate_limiter.up_to(), cx.now)
+        {
+            let QpAttrs { id, dst, entropy, .. } = self.attrs;
+            let request = credit_requester::control_packet(Kind::Request, (dst, id), entropy, cx);
+            let annex = Some(Box::new(Annex { demand, ..Annex::default() }));
+            tx_port.add_reply(Box::new(Packet { annex, ..request }), cx);
+        }
+        credit_requester.next_retry()
+    }
+
+    /// Makes the next packet, which [`Self::outlook`] has allowed.
+    pub fn send(&mut self, counters: &mut SendCounters, cx: &mut Context<'_>) -> Box<Packet> {
+        if self.send_queue.in_flight() == Bytes::ZERO {
+            self.rto_started_at = cx.now;
+        }
+        if !self.send_queue.awaits_ack() {
+            self.last_progress_at = cx.now;
+        }
+        let segment = self.take_segment(cx);
+        if segment.is_resent {
+            counters.resent_packets += 1;
+        } else {
+            counters.new_payload += segment.payload;
+        }
+        let frame = segment.payload + cx.fabric.data_header;
+        self.rate_limiter.on_sent(cx.now, frame, segment.span, cx.fabric);
+        let has_annex = segment.envelope.is_some() || segment.skip_to.is_some();
+        let credit_requester = self.credit_requester.as_mut();
+        let demand = credit_requester
+            .map(|it| it.make_demand(&self.send_queue, self.rate_limiter.up_to(), cx.now));
+        let annex = (has_annex || demand.is_some()).then(|| {
+            let (envelope, skip_to) = (segment.envelope, segment.skip_to.unwrap_or_default());
+            Box::new(Annex {
+                envelope,
+                skip_to,
+                demand: demand.unwrap_or_default(),
+                ..Annex::default()
+            })
+        });
+        let packet = Packet {
+            kind: Kind::Data,
+            src: cx.node,
+            dst: self.attrs.dst,
+            qp: self.attrs.id,
+            entropy: self.attrs.entropy,
+            offset: segment.offset,
+            stamp: cx.now.as_nanos() as u32,
+            frame_bytes: frame.0 as u16,
+            priority: self.attrs.priority,
+            ttl: Packet::FULL_TTL,
+            is_marked: false,
+            telemetry: None,
+            annex,
+        };
+        cx.out.spares.pack(packet, cx.fabric.needs.telemetry)
+    }
+
+    /// Takes in an ACK, a NAK, a CNP or a grant.
+    pub fn on_reply(&mut self, reply: &Packet, cx: &mut Context<'_>) {
+        if reply.kind == Kind::Grant {
+            return self.on_grant(reply, cx);
+        }
+        if reply.probe() == Some(QpProbe::Keepalive) {
+            return self.on_keepalive(cx);
+        }
+        let rtt = Duration::from_nanos((cx.now.as_nanos() as u32).wrapping_sub(reply.stamp).into());
+        let mut newly_acked = self.send_queue.acknowledge(reply.offset, cx.fabric);
+        if newly_acked > Bytes::ZERO {
+            (self.rto_started_at, self.last_progress_at, self.retry_count) = (cx.now, cx.now, 0);
+            self.snd_una_moved_at = cx.now;
+        }
+        // An answer to a packet that left after the last news can only say less if the receiver
+        // has restarted. Any other that says less has been overtaken.
+        let is_below_snd_una = reply.offset < self.send_queue.snd_una();
+        match reply.kind {
+            Kind::Ack | Kind::Nak if is_below_snd_una && cx.now - rtt > self.snd_una_moved_at => {
+                self.send_queue.forget_acks_beyond(reply.offset);
+                self.go_back(cx);
+                self.snd_una_moved_at = cx.now;
+            }
+            Kind::Ack => {
+                if let Some(scoreboard) = &mut self.scoreboard {
+                    let early = reply.annex.as_ref().and_then(|annex| annex.early);
+                    newly_acked = scoreboard.on_ack(cx.now, rtt, reply.offset, early);
+                }
+                // Where queues hold packets for longer than the timeout, senders resend what was
+                // never lost, and then wait behind their own duplicates. The ACK of a packet that
+                // left before the last progress shows that the path still drains. There are only so
+                // many such packets, so a message that is truly stuck still fails.
+                if self.has_timed_out && cx.now - rtt <= self.snd_una_moved_at {
+                    self.last_progress_at = cx.now;
+                }
+                let ack = Ack {
+                    acked: self.send_queue.snd_una(),
+                    newly_acked,
+                    sent: self.send_queue.snd_nxt(),
+                    is_marked: reply.is_marked,
+                    rtt,
+                    hops: Packet::FULL_TTL - reply.ttl,
+                    telemetry: reply.telemetry.as_deref(),
+                };
+                self.rate_limiter.signal(cx.now, Signal::Ack(&ack), cx.fabric);
+            }
+            Kind::Nak if !is_below_snd_una && self.shows_loss(reply, rtt, cx) => self.go_back(cx),
+            Kind::Cnp => self.rate_limiter.signal(cx.now, Signal::Cnp, cx.fabric),
+            Kind::Nak | Kind::Data | Kind::Request | Kind::Grant => {}
+        }
+        self.last_rtt = rtt;
+        if self.rate_limiter.is_backed_off(rtt) {
+            self.record_backoff(cx);
+        }
+        let mut is_partway = cx.fabric.is_live && newly_acked > Bytes::ZERO;
+        while let Some(wqe) = self.send_queue.take_acked() {
+            record_ending(self.attrs, &wqe, Ending::Acked, cx);
+            is_partway = false;
+        }
+        if is_partway {
+            cx.out.moving.extend(self.send_queue.oldest().map(|oldest| oldest.message.id));
+        }
+    }
+
+    /// Probes, resends or gives up if ACKs are overdue, and says when to ask again.
+    pub fn on_rto_timer(&mut self, tx_port: &mut TxPort, cx: &mut Context<'_>) -> Time {
+        let is_port_blocked = tx_port.link.is_blocked(self.attrs.priority);
+        let settings = &cx.fabric.settings.nic;
+        // Waiting for its turn at a working port is no reason for a message to fail.
+        if !self.send_queue.awaits_ack() && !is_port_blocked && !self.lacks_credit() {
+            self.last_progress_at = cx.now;
+        }
+        if self.rto_started_at + settings.retransmit_timeout <= cx.now {
+            self.rto_started_at = cx.now;
+            if !self.send_probes(tx_port, cx) {
+                if self.send_queue.in_flight() > Bytes::ZERO {
+                    self.has_timed_out = true;
+                    self.go_back(cx);
+                }
+                // A scheme may pace packets so far apart that the message would fail between two
+                // tries.
+                if self.send_queue.awaits_ack() {
+                    self.rate_limiter.skip_pacing_delay();
+                }
+            }
+        }
+        while let Some(oldest) = self.send_queue.oldest() {
+            let deadline = oldest.posted_at.max(self.last_progress_at) + settings.give_up_after;
+            if deadline > cx.now {
+                return deadline.min(self.rto_started_at + settings.retransmit_timeout);
+            }
+            let wqe = self.send_queue.abandon_oldest(cx.fabric).expect("there is an oldest");
+            self.scoreboard.iter_mut().for_each(|scoreboard| scoreboard.reset());
+            self.snd_una_moved_at = cx.now;
+            record_ending(self.attrs, &wqe, Ending::Failed, cx);
+            let notice = Notice::Abandoned(wqe.envelope(), Some((cx.node, self.attrs.id)));
+            cx.notify(self.attrs.dst, notice);
+        }
+        Time::NEVER
+    }
+
+    /// Whether it has timed out on the same packet, or the same request, more than once.
+    pub fn has_retried_repeatedly(&self) -> bool {
+        self.retry_count > 1
+            || self
+                .credit_requester
+                .as_ref()
+                .is_some_and(|credit_requester| credit_requester.retry_count > 1)
+    }
+
+    /// Loses its rate state, and its place within the messages that are not yet acknowledged.
+    pub fn crash(&mut self, cx: &Context<'_>) {
+        self.send_queue.forget_acks_beyond(Bytes::ZERO);
+        self.send_queue.go_back(cx.fabric);
+        let (send_queue, last_progress_at) =
+            (std::mem::take(&mut self.send_queue), self.last_progress_at);
+        *self = Self { send_queue, last_progress_at, ..Self::new(self.attrs, cx) };
+    }
+
+    /// Checks its counts of bytes in flight. An `Err` goes on from "connection 0 to host 1".
+    #[inline]
+    pub fn check_invariants(&self, depth: CheckDepth) -> Checked {
+        self.send_queue.check_invariants(depth)?;
+        match &self.scoreboard {
+            Some(scoreboard) => scoreboard.check_invariants(self.send_queue.in_flight(), depth),
+            None => Ok(()),
+        }
+    }
+
+    #[cfg(test)]
+    pub fn corrupt_bytes_in_flight(&mut self) {
+        self.send_queue.corrupt_bytes_in_flight();
+    }
+
+    /// Ends the run: writes down the messages that are still on it.
+    pub fn finish(self, ending: Ending, cx: &mut Context<'_>) {
+        let attrs = self.attrs;
+        self.send_queue.into_wqes().for_each(|wqe| record_ending(attrs, &wqe, ending, cx));
+    }
+
+    /// Lost packets go before new ones.
+    fn take_segment(&mut self, cx: &Context<'_>) -> Segment {
+        let segment = match self.scoreboard.as_mut().and_then(|scoreboard| scoreboard.take_lost()) {
+            Some(offset) => self.send_queue.resend_segment(offset, cx.fabric),
+            None => self.send_queue.take_segment(cx.fabric),
+        };
+        if let Some(scoreboard) = &mut self.scoreboard {
+            scoreboard.on_sent(cx.now, segment.offset, segment.span);
+        }
+        segment
+    }
+
+    fn lacks_credit(&self) -> bool {
+        (self.rate_limiter.up_to()..self.send_queue.tail_offset())
+            .contains(&self.send_queue.snd_nxt())
+    }
+
+    fn on_grant(&mut self, grant: &Packet, cx: &mut Context<'_>) {
+        // Waiting in line at a receiver that answers is no reason for a message to fail.
+        if !self.send_queue.awaits_ack() {
+            self.last_progress_at = cx.now;
+        }
+        if let Some(credit_requester) = &mut self.credit_requester {
+            let next_within = Duration::from_nanos(grant.stamp.into());
+            credit_requester.on_grant(next_within, cx);
+            self.is_grant_limited = credit_requester.is_grant_limited(next_within);
+            if self.is_grant_limited {
+                self.record_backoff(cx);
+            }
+        }
+        self.rate_limiter.signal(cx.now, Signal::Grant(grant.offset), cx.fabric);
+    }
+
+    /// Records a back-off for each message on the connection that does not have one yet, because
+    /// those that wait their turn are held back as much as the one being sent.
+    fn record_backoff(&mut self, cx: &mut Context<'_>) {
+        for id in self.send_queue.mark_backed_off() {
+            cx.record(Event::BackedOff { id, qp: self.attrs.id });
+        }
+    }
+
+    fn go_back(&mut self, cx: &Context<'_>) {
+        self.went_back_at = cx.now;
+        self.send_queue.go_back(cx.fabric);
+        self.scoreboard.iter_mut().for_each(|scoreboard| scoreboard.reset());
+        self.rate_limiter.signal(cx.now, Signal::Loss, cx.fabric);
+        // Resending at once can meet a full queue at the same point of its cycle for ever. A
+        // second loss of the same packet therefore waits a random time, doubling as Ethernet did.
+        if self.retry_count > 0 {
+            let mut max_backoff =
+                cx.fabric.base_rtt * (1 << self.retry_count.min(MAX_BACKOFF_DOUBLINGS));
+            let oldest = self.send_queue.oldest();
+            if oldest.is_some_and(|it| Parcel::ticket_of(it.message.id).is_some()) {
+                // Hundreds of round trips would be a minute of a live client's time.
+                max_backoff = max_backoff.min(cx.fabric.settings.nic.retransmit_timeout);
+            }
+            let mut random = Random::new(cx.now.as_nanos(), "setback", self.attrs.entropy.into());
+            self.backoff_until = cx.now + max_backoff.scaled(random.unit());
+        }
+        self.retry_count += 1;
+    }
+}
+
+fn record_ending(attrs: QpAttrs, wqe: &Wqe, ending: Ending, cx: &mut Context<'_>) {
+    let posting = Posting { start: wqe.posted_at, qp: attrs.id, sequence: wqe.sequence };
+    cx.record(Event::Ended { message: wqe.message, posting: Some(posting), ending });
+}
