@@ -1,6 +1,6 @@
 //! A progress bar for each run under way, on a terminal only.
 
-use fabric_study::Progress;
+use fabric_study::RunCounts;
 use indicatif::{MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
 
 const STEPS: u64 = 10_000;
@@ -30,9 +30,9 @@ impl Bar {
 }
 
 /// One bar for a whole batch of runs. It goes from the screen when it is dropped.
-pub struct Tally(ProgressBar);
+pub struct BatchBar(ProgressBar);
 
-impl Tally {
+impl BatchBar {
     pub fn new() -> Self {
         let style = ProgressStyle::with_template("{wide_bar} {msg}, {eta:>4} left");
         let bar = ProgressBar::no_length().with_style(style.expect("the template is valid"));
@@ -40,8 +40,8 @@ impl Tally {
     }
 
     /// Runs that were done before took no time, so they are left out of the bar and its estimate.
-    pub fn show(&self, progress: Progress) {
-        let Progress { total, done, reused, failed, .. } = progress;
+    pub fn show(&self, progress: RunCounts) {
+        let RunCounts { total, done, reused, failed, .. } = progress;
         self.0.set_length(total.saturating_sub(reused) as u64);
         self.0.set_position((done + failed).saturating_sub(reused) as u64);
         self.0.set_message(progress.to_string());

@@ -16,10 +16,10 @@ use fabric_scenario::Scenario;
 use serde::{Deserialize, Serialize};
 
 use crate::recovery::Opened;
-use crate::{Error, Gauge, Job, JobMaker, Recovery};
+use crate::{Error, Job, JobFactory, ProgressFile, Recovery};
 
 /// A run that is built and has not begun.
-pub struct Ready<'a> {
+pub struct PreparedRun<'a> {
     scenario: &'a Scenario,
     label: &'a str,
     seed: u64,
@@ -29,7 +29,7 @@ pub struct Ready<'a> {
 
 /// What a run came to.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub struct Measured {
+pub struct MeasuredRun {
     /// Its status and totals.
     pub summary: Summary,
     /// Its figures.
@@ -48,7 +48,7 @@ pub struct Measured {
     pub broken_promises: Vec<String>,
 }
 
-impl<'a> Ready<'a> {
+impl<'a> PreparedRun<'a> {
     /// Builds the run for one of the `scenario`'s labels.
     pub fn new(scenario: &'a Scenario, label: &'a str, seed: u64) -> Result<Self, Error> {
         let experiment = scenario.build(label, seed)?;
@@ -74,7 +74,7 @@ impl<'a> Ready<'a> {
     ) -> Result<Run, Error> {
         let Self { scenario, label, seed, experiment, recovery } = self;
         let outline = fabric_engine::initial_summary(&experiment, scenario.name(), label);
-        let job = JobMaker::default().job(scenario, label, seed);
+        let job = JobFactory::default().job(scenario, label, seed);
         let begun = match recovery.open(dir, &job, outline)? {
             Opened::Begun(writer, outline) => RunOutput { writer: *writer, summary: outline },
             Opened::Ended(run) => return Ok(run),
@@ -82,7 +82,7 @@ impl<'a> Ready<'a> {
         let (folder, key) = (CheckpointFolder::of(dir), job.key().to_hex());
         let store = recovery.store.unwrap_or(&folder);
         let checkpoints = Checkpoints { store, key: &key, interval: recovery.interval };
-        let gauge = Gauge::start(dir);
+        let gauge = ProgressFile::start(dir);
         let on_progress = |share| {
             gauge.iter().for_each(|gauge| gauge.set(share));
             (control.on_progress)(share);
@@ -107,16 +107,16 @@ impl Job {
         dir: &Path,
         place: impl FnOnce(usize) -> Placement,
         control: &RunControl<'_>,
-    ) -> Result<Measured, Error> {
+    ) -> Result<MeasuredRun, Error> {
         let scenario = self.load()?;
-        let ready = Ready::new(&scenario, &self.label, self.seed)?;
+        let ready = PreparedRun::new(&scenario, &self.label, self.seed)?;
         let ready = ready.with(Recovery { may_resume: true, ..Recovery::default() });
         let placement = place(ready.useful_threads());
-        Measured::of(&ready.run(dir, &placement, control)?)
+        MeasuredRun::of(&ready.run(dir, &placement, control)?)
     }
 }
 
-impl Measured {
+impl MeasuredRun {
     /// Measures and checks a run folder.
     pub fn of(run: &Run) -> Result<Self, Error> {
         let records = has_records(run)?.then(|| Records::read(run)).transpose()?;

@@ -26,19 +26,19 @@ pub struct Job {
     /// The resolved scenario, as TOML.
     pub scenario: String,
     /// The files that the scenario names. It can reach no others.
-    pub files: BTreeMap<String, Attachment>,
+    pub files: BTreeMap<String, InputFile>,
 }
 
 /// The contents of an input file, which are hashed at most once however many jobs share them.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(transparent)]
-pub struct Attachment {
+pub struct InputFile {
     contents: Bytes,
     #[serde(skip)]
     hash: Arc<OnceLock<Key>>,
 }
 
-impl Attachment {
+impl InputFile {
     /// A file that holds `contents`.
     pub fn new(contents: Bytes) -> Self {
         Self { contents, hash: Arc::default() }
@@ -61,16 +61,16 @@ impl Attachment {
 
 /// Makes jobs that share their files.
 #[derive(Debug, Default)]
-pub struct JobMaker(std::sync::Mutex<Vec<Attachment>>);
+pub struct JobFactory(std::sync::Mutex<Vec<InputFile>>);
 
-impl JobMaker {
+impl JobFactory {
     /// The job for one of the `scenario`'s labels.
     pub fn job(&self, scenario: &Scenario, label: &str, seed: u64) -> Job {
         let resolved = scenario.resolved(label, seed);
         let mut known = self.0.lock().expect("nothing panics while it is locked");
         let files = resolved.files.into_iter().map(|(name, contents)| {
             let same = known.iter().find(|it| std::ptr::eq(it.contents(), &*contents)).cloned();
-            (name, same.unwrap_or_else(|| known.push_mut(Attachment::new(contents)).clone()))
+            (name, same.unwrap_or_else(|| known.push_mut(InputFile::new(contents)).clone()))
         });
         Job { label: label.to_owned(), seed, scenario: resolved.toml, files: files.collect() }
     }

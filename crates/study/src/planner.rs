@@ -2,18 +2,18 @@
 
 use fabric_scenario::{Loader, Request, Scenario};
 
-use crate::{Error, Job, JobMaker};
+use crate::{Error, Job, JobFactory};
 
 /// What is to be run, before a study changes it. Its files are read once and shared by all jobs.
 #[derive(Debug)]
 pub struct Planner {
     request: Request,
     loader: Loader,
-    maker: JobMaker,
+    maker: JobFactory,
 }
 
 /// Keys and their values, as `--set` takes them.
-pub type Changes = Vec<(String, String)>;
+pub type Overrides = Vec<(String, String)>;
 
 /// Consecutive seeds.
 #[derive(Debug, Clone, Copy)]
@@ -37,7 +37,7 @@ impl Seeds {
 impl Planner {
     /// Nothing is read yet.
     pub fn new(request: Request) -> Self {
-        Self { request, loader: Loader::default(), maker: JobMaker::default() }
+        Self { request, loader: Loader::default(), maker: JobFactory::default() }
     }
 
     /// The scenario with `changes`, checked under all of its schemes or else `only` one.

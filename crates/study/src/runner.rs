@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicBool;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Job, Key, Measured};
+use crate::{Error, Job, Key, MeasuredRun};
 
 /// Somewhere that runs jobs and remembers their results.
 pub trait Runner {
@@ -13,7 +13,7 @@ pub trait Runner {
     ///
     /// A runner that outlives this process goes on without it, even after `should_stop`. Running
     /// the same batch again, which has the same [`Batch::id`], then attaches to it.
-    fn run(&self, batch: &Batch, watch: &BatchWatch<'_>) -> Result<Vec<Outcome>, Error>;
+    fn run(&self, batch: &Batch, watch: &BatchControl<'_>) -> Result<Vec<Outcome>, Error>;
 
     /// Ends whatever of a batch would go on without this process. Results so far are kept.
     fn cancel(&self, batch: Key) -> Result<(), Error>;
@@ -32,18 +32,18 @@ pub struct Batch {
 
 /// A batch without its scenarios: what it takes to lay out its table, on any machine.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Outline {
+pub struct BatchManifest {
     /// The batch's name.
     pub name: String,
     /// The keys that differ between its jobs.
     pub varied: Vec<String>,
     /// Its jobs, in order.
-    pub jobs: Vec<JobOutline>,
+    pub jobs: Vec<JobEntry>,
 }
 
-/// One job of an [`Outline`].
+/// One job of an [`BatchManifest`].
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct JobOutline {
+pub struct JobEntry {
     /// Its key.
     pub key: Key,
     /// The scheme's label.
@@ -56,14 +56,14 @@ pub struct JobOutline {
 
 impl Batch {
     /// Leaves out the scenarios and their files.
-    pub fn outline(&self) -> Outline {
-        let jobs = self.jobs.iter().map(|(job, values)| JobOutline {
+    pub fn outline(&self) -> BatchManifest {
+        let jobs = self.jobs.iter().map(|(job, values)| JobEntry {
             key: job.key(),
             label: job.label.clone(),
             seed: job.seed,
             values: values.clone(),
         });
-        Outline { name: self.name.clone(), varied: self.varied.clone(), jobs: jobs.collect() }
+        BatchManifest { name: self.name.clone(), varied: self.varied.clone(), jobs: jobs.collect() }
     }
 
     /// One job's values, as in `switch.buffer=8MB nic.connections=2`.
@@ -84,16 +84,16 @@ impl Batch {
 }
 
 /// How a caller follows a batch and stops waiting for it.
-pub struct BatchWatch<'a> {
+pub struct BatchControl<'a> {
     /// Told once the runner has taken the whole batch, and then from time to time.
-    pub on_progress: &'a (dyn Fn(Progress) + Sync),
+    pub on_progress: &'a (dyn Fn(RunCounts) + Sync),
     /// Once set, [`Runner::run`] returns soon with the outcomes so far.
     pub should_stop: &'a AtomicBool,
 }
 
 /// A batch's jobs, counted.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Progress {
+pub struct RunCounts {
     /// All of them.
     pub total: usize,
     /// Those that have a result.
@@ -106,7 +106,7 @@ pub struct Progress {
     pub running: usize,
 }
 
-impl Progress {
+impl RunCounts {
     /// Counts the outcomes of a batch that is no longer being waited for.
     pub fn of(outcomes: &[Outcome]) -> Self {
         let done = outcomes.iter().filter_map(Outcome::measured).count();
@@ -115,7 +115,7 @@ impl Progress {
     }
 }
 
-impl std::fmt::Display for Progress {
+impl std::fmt::Display for RunCounts {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "{} of {} runs done", self.done, self.total)?;
         let rest =
@@ -130,7 +130,7 @@ impl std::fmt::Display for Progress {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Outcome {
     /// It has a result, which may be a deadlock.
-    Done(Box<Measured>),
+    Done(Box<MeasuredRun>),
     /// It could not be carried through, for this reason.
     Failed(String),
     /// It had not ended when the batch was cancelled or the wait was given up.
@@ -139,7 +139,7 @@ pub enum Outcome {
 
 impl Outcome {
     /// Its result, if it has one.
-    pub fn measured(&self) -> Option<&Measured> {
+    pub fn measured(&self) -> Option<&MeasuredRun> {
         match self {
             Self::Done(measured) => Some(measured),
             Self::Failed(_) | Self::Pending => None,

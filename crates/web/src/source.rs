@@ -6,7 +6,7 @@ use std::fmt::Display;
 use fabric_cluster::api::ClusterStatus;
 use fabric_cluster::{Attempt, State};
 use fabric_records::Summary;
-use fabric_study::Measured;
+use fabric_study::MeasuredRun;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -128,7 +128,7 @@ impl Keeping {
 pub struct RunDetails {
     pub entry: RunEntry,
     /// Absent unless it has a result.
-    pub result: Option<Measured>,
+    pub result: Option<MeasuredRun>,
     /// Whether its tables are there to make a report from.
     pub has_report: bool,
     pub attempts: Vec<Attempt>,

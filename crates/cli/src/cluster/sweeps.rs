@@ -6,11 +6,11 @@ use clap::Subcommand;
 use fabric_cluster::Remote;
 use fabric_cluster::api::{CancelSweep, FindSweep, ListSweeps, SweepStatus};
 use fabric_study::sweep::Table;
-use fabric_study::{BatchWatch, Progress};
+use fabric_study::{BatchControl, RunCounts};
 
 use super::{ClusterArg, local_time, say_json, table};
 use crate::exit::{Exit, Failure, Outcome, say};
-use crate::progress::Tally;
+use crate::progress::BatchBar;
 use crate::signals::stop_on_signals;
 
 #[derive(clap::Args)]
@@ -66,16 +66,16 @@ pub fn sweeps(args: &Args) -> Outcome {
 
 fn attach(remote: &Remote, id: &str, out: Option<&Path>) -> Outcome {
     let sweep = remote.call(&FindSweep { id: id.to_owned() })?;
-    let (tally, should_stop) = (Tally::new(), &*stop_on_signals().map_err(Failure::incomplete)?);
-    let watch = BatchWatch { on_progress: &|progress| tally.show(progress), should_stop };
+    let (bar, should_stop) = (BatchBar::new(), &*stop_on_signals().map_err(Failure::incomplete)?);
+    let watch = BatchControl { on_progress: &|progress| bar.show(progress), should_stop };
     let (outline, outcomes) = remote.attach(&sweep, &watch)?;
-    drop(tally);
+    drop(bar);
     let table = Table { outline: &outline, outcomes: &outcomes };
     if let Some(out) = out {
         std::fs::create_dir_all(out).map_err(|error| Failure::cannot_write(out, &error))?;
         table.write(out)?;
     }
-    let progress = Progress::of(&outcomes);
+    let progress = RunCounts::of(&outcomes);
     say(format_args!("{}\n\n{progress}.", table.text(&[]) + &table.ecn_text()))?;
     Ok(if progress.done == progress.total { Exit::Done } else { Exit::Incomplete })
 }

@@ -14,8 +14,8 @@ use fabric_records::{Run, RunWriter, Status, run_dir};
 use fabric_report::Setup;
 use fabric_report::units::Nanos;
 use fabric_scenario::Scenario;
-use fabric_study::lanes::side_by_side;
-use fabric_study::{Planner, Ready};
+use fabric_study::cores::run_on_cores;
+use fabric_study::{Planner, PreparedRun};
 
 pub use args::Args;
 
@@ -114,11 +114,11 @@ fn carry_out(args: &Args, jobs: &[Planned<'_>]) -> Result<Vec<Run>, Failure> {
     let cores = if args.processes.is_some() { 1 } else { cores(args.threads) };
     // Threads that the user asked for are used, even on a fabric too small to gain from them.
     let (is_exact, bars) = (args.threads.is_some() && jobs.len() <= cores, Bars::default());
-    let runs = side_by_side(jobs, cores, should_stop, |planned, lane| {
+    let runs = run_on_cores(jobs, cores, should_stop, |planned, allocation| {
         let bar = bars.add(format!("{}, seed {}", planned.label, planned.seed));
-        let ready = Ready::new(planned.scenario, planned.label, planned.seed)?;
+        let ready = PreparedRun::new(planned.scenario, planned.label, planned.seed)?;
         let ready = ready.with(args.recovery.recovery());
-        let threads = lane.placement(if is_exact { cores } else { ready.useful_threads() });
+        let threads = allocation.placement(if is_exact { cores } else { ready.useful_threads() });
         let placement = placement(args, &planned.dir, threads).map_err(Failure::incomplete)?;
         let control = RunControl { on_progress: &|share| bar.set(share), should_stop };
         Ok(ready.run(&planned.dir, &placement, &control)?)

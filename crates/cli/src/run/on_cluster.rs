@@ -7,11 +7,11 @@ use fabric_cluster::Hash;
 use fabric_cluster::api::{MAX_GUESTS, Manner};
 use fabric_records::{Status, run_dir};
 use fabric_scenario::Scenario;
-use fabric_study::{Batch, BatchWatch, JobMaker, Outcome, Runner};
+use fabric_study::{Batch, BatchControl, JobFactory, Outcome, Runner};
 
 use super::args::{Args, Processes};
 use crate::exit::{self, Exit, Failure, mention};
-use crate::progress::Tally;
+use crate::progress::BatchBar;
 use crate::report::after_run;
 use crate::signals::stop_on_signals;
 
@@ -23,18 +23,18 @@ pub fn run(
     out: &Path,
 ) -> exit::Outcome {
     let manner = Manner { guests: guests(args)?, checkpoint_every: args.recovery.checkpoint_every };
-    let (mut remote, maker) = (crate::cluster::open(cluster)?, JobMaker::default());
+    let (mut remote, maker) = (crate::cluster::open(cluster)?, JobFactory::default());
     remote.client.manner = manner;
     let runs = seeds.flat_map(|seed| scenario.labels().iter().map(move |label| (label, seed)));
     let jobs = runs.map(|(label, seed)| (maker.job(scenario, label, seed), Vec::new()));
     let batch = Batch { name: scenario.name().into(), varied: Vec::new(), jobs: jobs.collect() };
 
     let should_stop = stop_on_signals().map_err(Failure::incomplete)?;
-    let tally = Tally::new();
-    let on_progress = |progress| tally.show(progress);
-    let outcomes =
-        remote.run(&batch, &BatchWatch { on_progress: &on_progress, should_stop: &should_stop })?;
-    drop(tally);
+    let bar = BatchBar::new();
+    let on_progress = |progress| bar.show(progress);
+    let outcomes = remote
+        .run(&batch, &BatchControl { on_progress: &on_progress, should_stop: &should_stop })?;
+    drop(bar);
     if should_stop.load(std::sync::atomic::Ordering::Relaxed) {
         return Err(Failure::incomplete(format!(
             "the runs go on without this command; repeat it, or end them with `sweeps cancel {}`",

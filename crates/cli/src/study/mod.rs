@@ -8,14 +8,14 @@ use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
 use fabric_scenario::{Request, Scenario};
-use fabric_study::{BatchWatch, Keep, Local, Planner, Rounds, Runner, Seeds};
+use fabric_study::{BatchControl, LocalRunner, Planner, Retention, Runner, SearchRuns, Seeds};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::choice::choose_for_runs;
 use crate::cores::cores;
 use crate::exit::{Failure, mention};
 use crate::folders::folder_name;
-use crate::progress::Tally;
+use crate::progress::BatchBar;
 use crate::signals::stop_on_signals;
 
 /// What to run.
@@ -101,26 +101,26 @@ impl RunnerArgs {
         &self,
         scenario: &str,
         command: &str,
-        search: impl FnOnce(&mut Rounds<'_>) -> Result<Found, fabric_study::Error>,
+        search: impl FnOnce(&mut SearchRuns<'_>) -> Result<Found, fabric_study::Error>,
     ) -> Result<(Found, PathBuf), Failure> {
         let dir = self.dir(scenario, command);
         let refuse = |error| Failure::cannot_write(&dir, &error);
         std::fs::create_dir_all(&dir).map_err(refuse)?;
-        let runner = self.located().open(&dir, Keep::Metrics)?;
-        let (tally, should_stop) = (Tally::new(), stop_on_signals().map_err(Failure::incomplete)?);
-        let watch = BatchWatch { on_progress: &|it| tally.show(it), should_stop: &should_stop };
-        let mut rounds = Rounds::new(format!("{scenario} ({command})"), &*runner, &watch);
+        let runner = self.located().open(&dir, Retention::Metrics)?;
+        let (bar, should_stop) = (BatchBar::new(), stop_on_signals().map_err(Failure::incomplete)?);
+        let watch = BatchControl { on_progress: &|it| bar.show(it), should_stop: &should_stop };
+        let mut rounds = SearchRuns::new(format!("{scenario} ({command})"), &*runner, &watch);
         let found = search(&mut rounds);
         let written = rounds.write_table(&dir);
         Ok((found.and_then(|found| written.map(|()| found))?, dir))
     }
 
     /// The runner for a study whose folder is `dir`.
-    fn open(&self, dir: &Path, keep: Keep) -> Result<Box<dyn Runner>, Failure> {
+    fn open(&self, dir: &Path, keep: Retention) -> Result<Box<dyn Runner>, Failure> {
         if let Some(cluster) = &self.cluster {
             return Ok(Box::new(crate::cluster::open(cluster)?));
         }
-        Ok(Box::new(Local::open(&dir.join("runs"), self.cores(), keep)?))
+        Ok(Box::new(LocalRunner::open(&dir.join("runs"), self.cores(), keep)?))
     }
 }
 

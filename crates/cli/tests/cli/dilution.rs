@@ -2,7 +2,7 @@
 
 use fabric_records::Run;
 use fabric_report::{Metric, MetricKey, Metrics};
-use fabric_study::Measured;
+use fabric_study::MeasuredRun;
 
 use crate::harness::Desk;
 
@@ -67,7 +67,7 @@ fn measure(extra_load: &str, flags: &str) -> Metrics {
     desk.write("flows.csv", FLOWS);
     desk.call(&format!("run scenario.toml --out out --threads 1 {flags}")).exits(0);
     let run = Run::open(&desk.path("out/pfc-only/seed-1")).unwrap();
-    Measured::of(&run).unwrap().metrics
+    MeasuredRun::of(&run).unwrap().metrics
 }
 
 fn assert_nothing_is_diluted(flags: &str) {

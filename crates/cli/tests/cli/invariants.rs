@@ -12,7 +12,7 @@ use fabric_engine::{Mesh, PeerConnection, Placement, RunControl, RunOutput};
 use fabric_model::units::Bytes;
 use fabric_records::{Run, RunWriter, Status, Summary};
 use fabric_scenario::{Request, Scenario};
-use fabric_study::Measured;
+use fabric_study::MeasuredRun;
 
 /// Hosts 0 and 1 send to host 2, whose link has this `rate`.
 fn run_broken(rate: &str, dir: &Path, placement: &Placement) -> Summary {
@@ -37,7 +37,7 @@ fn run_broken(rate: &str, dir: &Path, placement: &Placement) -> Summary {
         .unwrap();
 
     let run = Run::open(&dir.join("run")).unwrap();
-    assert!(Measured::of(&run).unwrap().is_result(), "a sweep or a cluster would try it again");
+    assert!(MeasuredRun::of(&run).unwrap().is_result(), "a sweep or a cluster would try it again");
     run.summary
 }
 

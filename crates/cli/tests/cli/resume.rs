@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use fabric_engine::{Placement, RunControl};
-use fabric_study::{Ready, Recovery};
+use fabric_study::{PreparedRun, Recovery};
 use rustix::process::Signal;
 
 use crate::harness::{Desk, INCAST, RunFolder, Running, names_in, signal, wait_for};
@@ -96,7 +96,7 @@ fn a_run_can_be_interrupted_again_and_again() {
             let count =
                 |_| should_stop.store(passed.replace(passed.get() + 1) >= stops, Ordering::Relaxed);
             let control = RunControl { on_progress: &count, should_stop: &should_stop };
-            let ready = Ready::new(&scenario, scheme, seed + 1).unwrap();
+            let ready = PreparedRun::new(&scenario, scheme, seed + 1).unwrap();
             let ready = ready.with(Recovery { may_resume: true, ..Recovery::default() });
             let dir = desk.run_folder(out, scheme, seed + 1).path("");
             ready.run(&dir, &Placement::Threads(threads as usize), &control).unwrap().summary

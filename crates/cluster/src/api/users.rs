@@ -74,7 +74,7 @@ pub struct Sweep {
     pub submitted: Timestamp,
     /// How many different runs it has.
     pub runs: usize,
-    /// Its [`fabric_study::Outline`], as JSON in the store.
+    /// Its [`fabric_study::BatchManifest`], as JSON in the store.
     pub outline: Hash,
     /// Whether it was cancelled, and has not been submitted again.
     pub is_cancelled: bool,

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use fabric_study::{
-    BUILD, Batch, BatchWatch, Job, JobOutline, Key, Outcome, Outline, Progress, Runner,
+    BUILD, Batch, BatchControl, BatchManifest, Job, JobEntry, Key, Outcome, RunCounts, Runner,
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
@@ -56,7 +56,11 @@ impl Remote {
     }
 
     /// Waits for a sweep that was submitted from anywhere. Gives an outcome for each of its jobs.
-    pub fn attach(&self, sweep: &Sweep, watch: &BatchWatch<'_>) -> Result<(Outline, Vec<Outcome>)> {
+    pub fn attach(
+        &self,
+        sweep: &Sweep,
+        watch: &BatchControl<'_>,
+    ) -> Result<(BatchManifest, Vec<Outcome>)> {
         let outline = self.wait(self.client.outline(sweep))?;
         let outcomes = self.wait(self.client.follow(sweep.id, &outline, 0, watch))?;
         Ok((outline, outcomes))
@@ -67,7 +71,7 @@ impl Runner for Remote {
     fn run(
         &self,
         batch: &Batch,
-        watch: &BatchWatch<'_>,
+        watch: &BatchControl<'_>,
     ) -> Result<Vec<Outcome>, fabric_study::Error> {
         let outline = batch.outline();
         Ok(self.wait(async {
@@ -99,14 +103,14 @@ impl From<crate::Error> for fabric_study::Error {
 
 impl Client {
     /// What a sweep is made of.
-    pub async fn outline(&self, sweep: &Sweep) -> Result<Outline> {
+    pub async fn outline(&self, sweep: &Sweep) -> Result<BatchManifest> {
         let path = tempfile::NamedTempFile::new().map_err(local)?.into_temp_path();
         self.download(sweep.outline, &path).await?;
         serde_json::from_slice(&std::fs::read(&path).at(&path)?).at(&path)
     }
 
     /// What has become of each of a sweep's jobs, without waiting for any.
-    pub async fn outcomes_so_far(&self, outline: &Outline) -> Result<Vec<Outcome>> {
+    pub async fn outcomes_so_far(&self, outline: &BatchManifest) -> Result<Vec<Outcome>> {
         let runs: Vec<_> = outline.jobs.iter().map(|job| job.key.into()).collect();
         let so_far = |record: Option<RunRecord>| match record.as_ref().map(|it| it.state) {
             Some(state) if state.is_pending() => Outcome::Pending,
@@ -125,7 +129,7 @@ impl Client {
     }
 
     /// Gives how many of the runs had a result already.
-    async fn submit(&self, batch: &Batch, outline: &Outline, owner: &str) -> Result<usize> {
+    async fn submit(&self, batch: &Batch, outline: &BatchManifest, owner: &str) -> Result<usize> {
         let mut seen = HashSet::new();
         let distinct =
             batch.jobs.iter().zip(&outline.jobs).filter(|(_, entry)| seen.insert(entry.key));
@@ -197,9 +201,9 @@ impl Client {
     async fn follow(
         &self,
         sweep: Hash,
-        outline: &Outline,
+        outline: &BatchManifest,
         reused: usize,
-        watch: &BatchWatch<'_>,
+        watch: &BatchControl<'_>,
     ) -> Result<Vec<Outcome>> {
         let (patient, mut ended) = (self.with_patience(Duration::MAX), HashMap::new());
         let follow = async {
@@ -224,7 +228,7 @@ impl Client {
                     ended.insert(run, outcome(state, record));
                 }
                 let running = news.status.running;
-                (watch.on_progress)(Progress { reused, running, ..tally(outline, &ended) });
+                (watch.on_progress)(RunCounts { reused, running, ..tally(outline, &ended) });
                 if pending.is_empty() {
                     return Ok(());
                 }
@@ -243,7 +247,7 @@ impl Client {
             tracing::warn!("not saved: all of this cluster's servers are on one machine");
         }
         let outcome =
-            |entry: &JobOutline| ended.get(&entry.key.into()).cloned().unwrap_or(Outcome::Pending);
+            |entry: &JobEntry| ended.get(&entry.key.into()).cloned().unwrap_or(Outcome::Pending);
         Ok(outline.jobs.iter().map(outcome).collect())
     }
 }
@@ -257,8 +261,8 @@ fn outcome(state: State, record: Option<RunRecord>) -> Outcome {
     }
 }
 
-fn tally(outline: &Outline, ended: &HashMap<Hash, Outcome>) -> Progress {
-    let mut progress = Progress { total: outline.jobs.len(), ..Progress::default() };
+fn tally(outline: &BatchManifest, ended: &HashMap<Hash, Outcome>) -> RunCounts {
+    let mut progress = RunCounts { total: outline.jobs.len(), ..RunCounts::default() };
     for entry in &outline.jobs {
         match ended.get(&entry.key.into()) {
             Some(Outcome::Done(_)) => progress.done += 1,
@@ -269,7 +273,7 @@ fn tally(outline: &Outline, ended: &HashMap<Hash, Outcome>) -> Progress {
     progress
 }
 
-async fn stopped(watch: &BatchWatch<'_>) {
+async fn stopped(watch: &BatchControl<'_>) {
     while !watch.should_stop.load(Relaxed) {
         sleep(SHORTEST_POLL).await;
     }

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use fabric_records::Run;
-use fabric_study::Measured;
+use fabric_study::MeasuredRun;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::Client;
@@ -68,7 +68,7 @@ impl Client {
 
     /// Keeps a run that was made elsewhere, and then says so in its summary.
     pub async fn save(&self, run: &Run, owner: &str) -> Result<RunRecord> {
-        let measured = Measured::of(run).map_err(|error| Kind::Invalid.because(error))?;
+        let measured = MeasuredRun::of(run).map_err(|error| Kind::Invalid.because(error))?;
         if !measured.is_result() {
             let problem = format!("{} was interrupted, so it is no result", run.dir.display());
             return Err(Kind::Invalid.because(problem));

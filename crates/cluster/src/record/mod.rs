@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use fabric_records::Status;
-use fabric_study::Measured;
+use fabric_study::MeasuredRun;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -88,7 +88,7 @@ pub struct RunResult {
     pub bundle: Hash,
     /// The summary has `saved` and `copies` as they were at the commit.
     #[serde(flatten)]
-    pub measured: Measured,
+    pub measured: MeasuredRun,
 }
 
 /// A worker, from when it joins until its lease runs out. It is the lease's id.

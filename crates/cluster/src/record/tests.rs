@@ -27,7 +27,7 @@ fn end_an_attempt(record: &mut RunRecord, cause: Cause) -> State {
 
 fn result(bundle: &str) -> RunResult {
     let summary = Summary { status: Status::Finished, ..Summary::default() };
-    let measured = Measured {
+    let measured = MeasuredRun {
         summary,
         metrics: Default::default(),
         sources: Default::default(),

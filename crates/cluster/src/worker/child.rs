@@ -7,7 +7,7 @@ use std::{fs, io};
 
 use fabric_engine::{Mesh, Placement, RunControl, serve_as_follower};
 use fabric_records::Run;
-use fabric_study::{Attachment, Job, Measured, Ready, Recovery};
+use fabric_study::{InputFile, Job, MeasuredRun, PreparedRun, Recovery};
 
 use super::checkpoints::ServerCheckpoints;
 use super::task::{BUNDLE, Report, TASK, Task};
@@ -77,7 +77,7 @@ impl Task {
         job: &Job,
         mesh: Option<Mesh>,
         dir: &Path,
-    ) -> Result<(Run, Measured), fabric_study::Error> {
+    ) -> Result<(Run, MeasuredRun), fabric_study::Error> {
         let told = AtomicU8::new(0);
         let on_progress = |share: f64| {
             let tenths = (share * 10.0) as u8;
@@ -90,21 +90,21 @@ impl Task {
         let (scenario, store) = (job.load()?, ServerCheckpoints::new(self, dir));
         let interval = self.job.manner.checkpoint_every;
         let recovery = Recovery { store: Some(&store), interval, may_resume: false };
-        let ready = Ready::new(&scenario, &job.label, job.seed)?.with(recovery);
+        let ready = PreparedRun::new(&scenario, &job.label, job.seed)?.with(recovery);
         let threads =
             if mesh.is_some() { 1 } else { ready.useful_threads().clamp(1, self.threads) };
         let is_split = mesh.as_ref().is_some_and(|mesh| mesh.size() > 1);
         report(&if is_split { Report::MostlyWaiting } else { Report::Threads(threads) });
         let placement = mesh.map_or(Placement::Threads(threads), Placement::Machines);
         let run = ready.run(&dir.join("run"), &placement, &control)?;
-        Measured::of(&run).map(|measured| (run, measured))
+        MeasuredRun::of(&run).map(|measured| (run, measured))
     }
 
     fn load(&self) -> Result<Job> {
         let JobSpec { label, seed, scenario, inputs, .. } = self.job.clone();
         let files = inputs.into_iter().map(|(name, hash)| {
             let path = self.inputs.join(hash.to_string());
-            Ok((name, Attachment::new(fs::read(&path).at(&path)?.into())))
+            Ok((name, InputFile::new(fs::read(&path).at(&path)?.into())))
         });
         Ok(Job { label, seed, scenario, files: files.collect::<Result<_>>()? })
     }

@@ -11,7 +11,7 @@ use fabric_model::units::Duration;
 use fabric_records::Run;
 use fabric_report::{Comparison, Setup};
 use fabric_scenario::{Error, Loader, Request, Scenario};
-use fabric_study::{Ready, Recovery};
+use fabric_study::{PreparedRun, Recovery};
 use include_dir::{Dir, include_dir};
 
 /// Small files of every kind, which fit together.
@@ -73,7 +73,7 @@ pub fn run_for(scenario: &Scenario, dir: &Path, patience: WallTime) -> Run {
     fabric_records::treat_folders_as_scratch();
     let (began, should_stop) = (Instant::now(), &AtomicBool::new(false));
     let on_progress = &|_| should_stop.store(began.elapsed() > patience, Ordering::Relaxed);
-    let ready = Ready::new(scenario, &scenario.labels()[0], scenario.seed()).unwrap();
+    let ready = PreparedRun::new(scenario, &scenario.labels()[0], scenario.seed()).unwrap();
     let ready = ready.with(Recovery { interval: Some(Recovery::NEVER), ..Recovery::default() });
     ready.run(dir, &Placement::Threads(1), &RunControl { on_progress, should_stop }).unwrap()
 }

@@ -1,7 +1,7 @@
 //! The smallest buffer with which each scheme meets the requirements. `docs/tuning.md` describes it.
 
-mod ladder;
-mod words;
+mod output;
+mod size_search;
 
 use std::ops::Range;
 
@@ -11,11 +11,11 @@ use fabric_report::verdict::Grade;
 use fabric_report::{Metric, Requirement, Verdict};
 use fabric_scenario::Scenario;
 
-pub use ladder::Ladder;
+pub use size_search::SizeSearch;
 
-use crate::rounds::Choice;
+use crate::search_runs::Candidate;
 use crate::tune::for_label;
-use crate::{Changes, Error, Measured, Planner, Rounds, Seeds};
+use crate::{Error, MeasuredRun, Overrides, Planner, SearchRuns, Seeds};
 
 /// Where to look.
 #[derive(Debug, Clone, Copy)]
@@ -48,7 +48,7 @@ pub struct SizedScheme {
     /// Its label.
     pub scheme: String,
     /// The sizes that were tried.
-    pub ladder: Ladder,
+    pub search: SizeSearch,
     /// Why the size that was found will not do on the fresh seeds, if it will not.
     fresh_fault: Option<String>,
     /// As the scenario has them.
@@ -78,7 +78,7 @@ impl Sizing {
             }
             schemes.push(SizedScheme {
                 scheme: label.clone(),
-                ladder: Ladder::default(),
+                search: SizeSearch::default(),
                 fresh_fault: None,
                 switch,
                 most,
@@ -90,16 +90,16 @@ impl Sizing {
 
 impl Sizer<'_> {
     /// Finds each scheme's size, and checks it on the fresh seeds.
-    pub fn run(&mut self, rounds: &mut Rounds<'_>) -> Result<(), Error> {
+    pub fn run(&mut self, rounds: &mut SearchRuns<'_>) -> Result<(), Error> {
         self.search(rounds)?;
         self.confirm(rounds)
     }
 
     /// The search stops at the very edge of what its own seeds need, so another seed may need more.
-    fn confirm(&mut self, rounds: &mut Rounds<'_>) -> Result<(), Error> {
+    fn confirm(&mut self, rounds: &mut SearchRuns<'_>) -> Result<(), Error> {
         let (mut owners, mut choices) = (Vec::new(), Vec::new());
         for (owner, sized) in self.schemes.iter().enumerate() {
-            if let Some((least, _)) = sized.ladder.passing() {
+            if let Some((least, _)) = sized.search.passing() {
                 owners.push(owner);
                 choices.push(self.choice(sized, least, &self.fresh_seeds)?);
             }
@@ -111,10 +111,10 @@ impl Sizer<'_> {
     }
 
     /// Tries sizes, a round at a time, until every scheme has its answer.
-    fn search(&mut self, rounds: &mut Rounds<'_>) -> Result<(), Error> {
+    fn search(&mut self, rounds: &mut SearchRuns<'_>) -> Result<(), Error> {
         loop {
             let next = self.schemes.iter().enumerate().flat_map(|(owner, it)| {
-                it.ladder
+                it.search
                     .next(self.sizing.least, it.most)
                     .into_iter()
                     .map(move |size| (owner, size))
@@ -132,7 +132,7 @@ impl Sizer<'_> {
                     }
                     Err(why) => drop(
                         self.schemes[owner]
-                            .ladder
+                            .search
                             .0
                             .insert(size, Some(format!("cannot be built: {}", why.problem()))),
                     ),
@@ -140,7 +140,7 @@ impl Sizer<'_> {
             }
             for ((owner, size), runs) in tried.into_iter().zip(rounds.run(&choices)?) {
                 let fault = self.fault(&runs);
-                self.schemes[owner].ladder.0.insert(size, fault);
+                self.schemes[owner].search.0.insert(size, fault);
             }
         }
     }
@@ -151,7 +151,7 @@ impl Sizer<'_> {
         sized: &SizedScheme,
         size: Bytes,
         seeds: &Range<u64>,
-    ) -> Result<Choice, fabric_scenario::Error> {
+    ) -> Result<Candidate, fabric_scenario::Error> {
         let SizedScheme { scheme, switch, .. } = sized;
         let share = size.as_f64() / switch.buffer.as_f64();
         let limits =
@@ -159,18 +159,18 @@ impl Sizer<'_> {
         let limits = limits.into_iter().filter(|_| self.sizing.scales_limits);
         let limits = limits.filter_map(|(key, limit)| Some((key, limit?.scaled(share))));
         let sizes = [("buffer", size)].into_iter().chain(limits);
-        let changes: Changes =
+        let changes: Overrides =
             sizes.map(|(key, size)| (format!("switch.{key}"), size.to_string())).collect();
         // The scheme's own table wins over whatever else the scenario says.
         let own = changes.iter().map(|(key, value)| (format!("set.{key}"), value.clone()));
         let scenario = self.planner.load(Some(scheme), &for_label(scheme, &own.collect()))?;
         let jobs = seeds.clone().map(|seed| self.planner.job(&scenario, scheme, seed));
-        Ok(Choice { changes, jobs: jobs.collect() })
+        Ok(Candidate { changes, jobs: jobs.collect() })
     }
 
     /// Why these runs will not do, if they will not.
-    fn fault(&self, runs: &[Measured]) -> Option<String> {
-        let trials: Vec<_> = runs.iter().map(Measured::trial).collect();
+    fn fault(&self, runs: &[MeasuredRun]) -> Option<String> {
+        let trials: Vec<_> = runs.iter().map(MeasuredRun::trial).collect();
         let standing = Verdict::of(&trials, &self.requirements).standings.swap_remove(0);
         let missed =
             standing.shortfalls().map(|it| format!("fails \"{}\" ({})", it.title(), it.finding()));

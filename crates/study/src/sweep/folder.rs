@@ -21,20 +21,20 @@ const CANCEL: &str = "cancel";
 pub struct SweepFolder(pub PathBuf);
 
 /// The right to drive the sweep in a folder, until this is dropped.
-pub struct Driver<'a> {
+pub struct SweepLock<'a> {
     dir: &'a Path,
     _lock: FolderLock,
 }
 
 impl SweepFolder {
     /// Makes the folder if need be, and refuses one whose sweep is under way.
-    pub fn drive(&self) -> Result<Driver<'_>, Error> {
+    pub fn drive(&self) -> Result<SweepLock<'_>, Error> {
         let dir = &self.0;
         // A watcher holds the lock for an instant each time that it looks.
         for _ in 0..50 {
             if let Some(lock) = files::lock(dir)? {
                 files::remove(&dir.join(CANCEL))?;
-                return Ok(Driver { dir, _lock: lock });
+                return Ok(SweepLock { dir, _lock: lock });
             }
             std::thread::sleep(Duration::from_millis(10));
         }
@@ -58,7 +58,7 @@ impl SweepFolder {
     }
 }
 
-impl Driver<'_> {
+impl SweepLock<'_> {
     /// Tells watchers how things stand.
     pub fn publish(&self, state: &impl Serialize) -> Result<(), Error> {
         files::write_json(&self.dir.join(STATE), state)

@@ -13,12 +13,12 @@ use std::sync::atomic::AtomicBool;
 use fabric_report::Requirement;
 
 pub use file::SweepFile;
-pub use folder::{Driver, SweepFolder};
+pub use folder::{SweepFolder, SweepLock};
 pub use table::Table;
 pub use verdicts::Verdicts;
 
-use crate::lanes::side_by_side;
-use crate::{Axis, Batch, Changes, Error, Job, Planner, Seeds, Values};
+use crate::cores::run_on_cores;
+use crate::{Axis, Batch, Error, Job, Overrides, Planner, Seeds, Values};
 
 /// More would not fit in memory, and is most likely a slip.
 const MAX_RUNS: usize = 1_000_000;
@@ -62,7 +62,7 @@ impl Sweep {
         // Alone first, or every core would parse the same flow files. Any error comes again below.
         _ = planner.load(None, &points[0]);
         let checked =
-            side_by_side(&points, cores, &AtomicBool::new(false), |changes, _| {
+            run_on_cores(&points, cores, &AtomicBool::new(false), |changes, _| {
                 match self.check(planner, changes, points.len()) {
                     Err(error @ Error::Point(..)) if self.skips_invalid => Ok(Err(error)),
                     checked => checked.map(Ok),
@@ -87,7 +87,7 @@ impl Sweep {
         Ok(plan)
     }
 
-    fn check(&self, planner: &Planner, changes: &Changes, points: usize) -> Result<Point, Error> {
+    fn check(&self, planner: &Planner, changes: &Overrides, points: usize) -> Result<Point, Error> {
         let scenario = planner.load(None, changes).map_err(|error| Error::at(changes, error))?;
         let (labels, seeds) = (scenario.labels(), self.seeds.of(&scenario)?);
         require_few((points * labels.len()).saturating_mul(self.seeds.count as usize))?;
@@ -100,7 +100,7 @@ impl Sweep {
         })
     }
 
-    fn points(&self) -> Result<Vec<Changes>, Error> {
+    fn points(&self) -> Result<Vec<Overrides>, Error> {
         for (position, Axis { key, .. }) in self.axes.iter().enumerate() {
             let problem = match key.as_str() {
                 "seed" => "is varied by --seed and --seeds",
@@ -113,15 +113,15 @@ impl Sweep {
         self.samples.map_or_else(|| self.grid(), |samples| self.sample(samples))
     }
 
-    fn grid(&self) -> Result<Vec<Changes>, Error> {
-        self.axes.iter().try_fold(vec![Changes::new()], |points, Axis { key, values }| {
+    fn grid(&self) -> Result<Vec<Overrides>, Error> {
+        self.axes.iter().try_fold(vec![Overrides::new()], |points, Axis { key, values }| {
             let Values::List(values) = values else {
                 return Err(Error::Refused(format!(
                     "the range of `{key}` needs a number of steps, as in 1MB..8MB:4, or --samples"
                 )));
             };
             require_few(points.len() * values.len())?;
-            let extend = |point: &Changes, value: &String| {
+            let extend = |point: &Overrides, value: &String| {
                 point.iter().cloned().chain([(key.clone(), value.clone())]).collect()
             };
             Ok(points.iter().flat_map(|point| values.iter().map(|it| extend(point, it))).collect())
@@ -129,7 +129,7 @@ impl Sweep {
     }
 
     /// The draws are always the same, so a larger sample starts with the runs of a smaller one.
-    fn sample(&self, samples: usize) -> Result<Vec<Changes>, Error> {
+    fn sample(&self, samples: usize) -> Result<Vec<Overrides>, Error> {
         require_few(samples)?;
         let mut random = fastrand::Rng::with_seed(1);
         let mut draw = |axis: &Axis| (axis.key.clone(), axis.values.at(random.f64()));
@@ -138,7 +138,7 @@ impl Sweep {
 }
 
 impl Plan {
-    fn add(&mut self, changes: &Changes, point: Point) {
+    fn add(&mut self, changes: &Overrides, point: Point) {
         let values: Vec<_> = changes.iter().map(|(_, value)| value.clone()).collect();
         let first = self.batch.jobs.len();
         self.points.push((first..first + point.jobs.len(), point.requirements));

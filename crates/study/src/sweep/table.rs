@@ -8,7 +8,7 @@ use fabric_report::{Metric, MetricKey, Requirement, SweepRun, maximum_note, show
 use super::parquet;
 use crate::error::{At, Error};
 use crate::text::describe_ecn;
-use crate::{JobOutline, Outcome, Outline, files, text_table};
+use crate::{BatchManifest, JobEntry, Outcome, files, text_table};
 
 /// What the terminal shows unless it is told otherwise, if the runs have them.
 const HEADLINE: [Metric; 7] = [
@@ -27,7 +27,7 @@ const MAX_ROWS_ON_SCREEN: usize = 24;
 /// A row for each job of a batch.
 pub struct Table<'a> {
     /// What was asked for.
-    pub outline: &'a Outline,
+    pub outline: &'a BatchManifest,
     /// What became of each of its jobs.
     pub outcomes: &'a [Outcome],
 }
@@ -40,7 +40,7 @@ pub(super) enum Cells {
 }
 
 struct Row<'a> {
-    job: &'a JobOutline,
+    job: &'a JobEntry,
     outcome: &'a Outcome,
 }
 
@@ -222,7 +222,7 @@ impl Table<'_> {
             sources: row.outcome.measured().map(|it| it.sources.clone()).unwrap_or_default(),
             requirements: row.requirements().to_vec(),
         });
-        let Outline { name, varied, .. } = self.outline;
+        let BatchManifest { name, varied, .. } = self.outline;
         fabric_report::Sweep { title: name.clone(), settings: varied.clone(), runs: runs.collect() }
     }
 }
@@ -247,8 +247,8 @@ mod tests {
     #[test]
     fn an_outline_with_too_few_values_gives_empty_cells() {
         let (key, label) = (blake3::hash(b""), "hpcc".to_owned());
-        let jobs = vec![JobOutline { key, label, seed: 1, values: Vec::new() }];
-        let outline = Outline { name: "forged".into(), varied: vec!["a.b".into()], jobs };
+        let jobs = vec![JobEntry { key, label, seed: 1, values: Vec::new() }];
+        let outline = BatchManifest { name: "forged".into(), varied: vec!["a.b".into()], jobs };
         let table = Table { outline: &outline, outcomes: &[Outcome::Pending] };
         assert!(
             matches!(&table.columns()[0], (name, Cells::Text(cells)) if name == "a.b" && *cells == [None])

@@ -7,7 +7,7 @@ use fabric_report::Verdict;
 use serde::Serialize;
 
 use super::Plan;
-use crate::{Error, Measured, Outcome, files};
+use crate::{Error, MeasuredRun, Outcome, files};
 
 const FILE: &str = "verdicts.json";
 
@@ -25,7 +25,8 @@ impl Verdicts {
     /// Judges the `outcomes` of the `plan`'s batch.
     pub fn of(plan: &Plan, outcomes: &[Outcome]) -> Self {
         let verdicts = plan.points.iter().filter_map(|(jobs, requirements)| {
-            let trials = outcomes[jobs.clone()].iter().map(|it| it.measured().map(Measured::trial));
+            let trials =
+                outcomes[jobs.clone()].iter().map(|it| it.measured().map(MeasuredRun::trial));
             let verdict = Verdict::of(&trials.collect::<Option<Vec<_>>>()?, requirements);
             let (_, values) = &plan.batch.jobs[jobs.start];
             let settings = plan.batch.varied.iter().cloned().zip(values.clone()).collect();

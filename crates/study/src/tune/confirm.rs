@@ -7,7 +7,7 @@ use fabric_report::{MetricKey, Trial, Verdict, maximum_note};
 use serde::Serialize;
 
 use super::Objective;
-use crate::Measured;
+use crate::MeasuredRun;
 
 /// The winner against the defaults, on fresh seeds.
 #[derive(Debug, Clone, Serialize)]
@@ -42,10 +42,10 @@ impl Confirmation {
     /// The runs are paired by seed. There is no `winner` if the defaults won the search.
     pub(super) fn of(
         objective: &Objective,
-        defaults: &[Measured],
-        winner: Option<&[Measured]>,
+        defaults: &[MeasuredRun],
+        winner: Option<&[MeasuredRun]>,
     ) -> Self {
-        let keeping = |runs: &[Measured], gain, gaps| Self {
+        let keeping = |runs: &[MeasuredRun], gain, gaps| Self {
             gain,
             gaps,
             requirements: assess(objective, runs),
@@ -57,7 +57,7 @@ impl Confirmation {
         };
         let metrics = objective.metrics();
         let gap = |key: &MetricKey| {
-            let figures = |runs: &[Measured]| -> Option<Vec<_>> {
+            let figures = |runs: &[MeasuredRun]| -> Option<Vec<_>> {
                 runs.iter().map(|run| run.metrics.get(key)).collect()
             };
             let gap = Gap::paired(key, &figures(winner)?, &figures(defaults)?, metrics.len());
@@ -78,8 +78,8 @@ impl Confirmation {
     }
 }
 
-fn assess(objective: &Objective, runs: &[Measured]) -> Vec<Assessment> {
-    let trials: Vec<Trial> = runs.iter().map(Measured::trial).collect();
+fn assess(objective: &Objective, runs: &[MeasuredRun]) -> Vec<Assessment> {
+    let trials: Vec<Trial> = runs.iter().map(MeasuredRun::trial).collect();
     Verdict::of(&trials, objective.requirements()).standings.swap_remove(0).requirements
 }
 
@@ -91,7 +91,7 @@ mod tests {
     use super::*;
 
     fn gain(defaults_ms: [f64; 4], winner_ms: [f64; 4]) -> Gain {
-        let run = |(seed, read_ms): (u64, f64)| Measured {
+        let run = |(seed, read_ms): (u64, f64)| MeasuredRun {
             summary: Summary { seed, status: Status::Finished, ..Summary::default() },
             metrics: [(Metric::ReadP99, read_ms * 1e6)].into_iter().collect(),
             sources: Sources::new(),

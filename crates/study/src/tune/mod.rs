@@ -4,10 +4,10 @@
 mod confirm;
 mod nvidia;
 mod objective;
+mod output;
 mod scenario;
 mod search;
 mod space;
-mod words;
 
 use std::ops::Range;
 
@@ -20,8 +20,8 @@ pub use confirm::{Confirmation, Gain};
 pub use objective::Objective;
 pub use space::{Space, for_label};
 
-use crate::rounds::Choice;
-use crate::{Axis, Changes, Error, Measured, Planner, Rounds, Seeds};
+use crate::search_runs::Candidate;
+use crate::{Axis, Error, MeasuredRun, Overrides, Planner, SearchRuns, Seeds};
 use search::Search;
 
 /// A round for each: how far along an axis its candidates may lie from their parents. The rounds do
@@ -77,7 +77,7 @@ pub struct TunedScheme {
     /// How many choices of settings were run, the defaults included.
     pub candidates: usize,
     /// What to change in its table, `[scheme.<label>]`. Empty if the defaults are kept.
-    pub changes: Changes,
+    pub changes: Overrides,
     /// For DCQCN, what is kept as a table under NVIDIA's names.
     pub nvidia: Option<String>,
     /// The ECN thresholds that were simulated with what is kept, for each port speed.
@@ -127,7 +127,7 @@ impl Tuning {
 
 impl Tuner<'_> {
     /// Searches, and confirms the winners. All schemes share each round, which fills more cores.
-    pub fn run(mut self, rounds: &mut Rounds<'_>) -> Result<Tuned, Error> {
+    pub fn run(mut self, rounds: &mut SearchRuns<'_>) -> Result<Tuned, Error> {
         for (round, reach) in (1..).zip(REACHES) {
             self.search(rounds, (self.candidates * round).div_ceil(REACHES.len()), reach)?;
         }
@@ -137,7 +137,7 @@ impl Tuner<'_> {
     /// Brings every search up to this many `candidates`.
     fn search(
         &mut self,
-        rounds: &mut Rounds<'_>,
+        rounds: &mut SearchRuns<'_>,
         candidates: usize,
         reach: f64,
     ) -> Result<(), Error> {
@@ -169,11 +169,11 @@ impl Tuner<'_> {
         Ok(())
     }
 
-    fn confirm(self, rounds: &mut Rounds<'_>) -> Result<Tuned, Error> {
+    fn confirm(self, rounds: &mut SearchRuns<'_>) -> Result<Tuned, Error> {
         let mut choices = Vec::new();
         for (label, search) in &self.searches {
             let winner = Some(search.winner()).filter(|changes| !changes.is_empty());
-            for changes in [Changes::new()].into_iter().chain(winner) {
+            for changes in [Overrides::new()].into_iter().chain(winner) {
                 choices.push(choice(self.planner, label, changes, &self.fresh_seeds)?);
             }
         }
@@ -186,10 +186,10 @@ impl Tuner<'_> {
             let confirmation = Confirmation::of(&self.objective, &defaults, winner.as_deref());
             let (changes, runs) = match winner {
                 Some(winner) if confirmation.gain != Gain::Lost => (changes, winner),
-                _ => (Changes::new(), defaults),
+                _ => (Overrides::new(), defaults),
             };
             let ecn = runs.first().map(|run| run.summary.ecn.clone()).unwrap_or_default();
-            kept.extend(runs.iter().map(Measured::trial));
+            kept.extend(runs.iter().map(MeasuredRun::trial));
             let scenario = self.planner.load(Some(&label), &for_label(&label, &changes))?;
             let nvidia = nvidia::settings(&scenario.build(&label, self.seeds.start)?.fabric);
             scenarios.push(scenario);
@@ -210,11 +210,11 @@ impl Tuner<'_> {
 fn choice(
     planner: &Planner,
     label: &str,
-    changes: Changes,
+    changes: Overrides,
     seeds: &Range<u64>,
-) -> Result<Choice, Error> {
+) -> Result<Candidate, Error> {
     let scenario = planner.load(Some(label), &for_label(label, &changes))?;
-    Ok(Choice {
+    Ok(Candidate {
         changes,
         jobs: seeds.clone().map(|seed| planner.job(&scenario, label, seed)).collect(),
     })

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use fabric_report::{Better, MetricKey, Metrics, Requirement};
 
-use crate::Measured;
+use crate::MeasuredRun;
 
 /// What a search aims for.
 #[derive(Debug, Clone)]
@@ -26,9 +26,9 @@ pub(super) struct Score {
 }
 
 impl Objective {
-    pub(super) fn score(&self, runs: &[Measured]) -> Score {
+    pub(super) fn score(&self, runs: &[MeasuredRun]) -> Score {
         let deadlocked_runs = runs.iter().filter(|run| run.trial().has_deadlocked()).count();
-        let score = |run: &Measured| match self {
+        let score = |run: &MeasuredRun| match self {
             Self::Requirements(requirements) => room(requirements, &run.metrics),
             Self::Metric(key) => run
                 .metrics

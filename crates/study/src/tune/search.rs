@@ -3,7 +3,7 @@
 
 use super::objective::Score;
 use super::space::{Position, Space};
-use crate::Changes;
+use crate::Overrides;
 
 /// New candidates descend from this many of the best so far.
 const PARENTS: usize = 3;
@@ -36,7 +36,11 @@ impl Search {
 
     /// A new candidate that `prepare` accepts, if one can be found. `reach` is how far along an axis
     /// it may lie from its parent.
-    pub fn propose<T>(&mut self, reach: f64, prepare: impl Fn(Changes) -> Option<T>) -> Option<T> {
+    pub fn propose<T>(
+        &mut self,
+        reach: f64,
+        prepare: impl Fn(Overrides) -> Option<T>,
+    ) -> Option<T> {
         (0..MAX_DRAWS).find_map(|_| {
             let position = self.draw(reach);
             let changes = self.space.changes(&position);
@@ -53,7 +57,7 @@ impl Search {
     }
 
     /// The best so far. A tie goes to the earlier, and so to the defaults.
-    pub fn winner(&self) -> Changes {
+    pub fn winner(&self) -> Overrides {
         self.space.changes(&self.candidates[self.best_first()[0]])
     }
 

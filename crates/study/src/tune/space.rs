@@ -6,7 +6,7 @@ use fabric_model::settings::EcnSettings;
 use fabric_model::units::{Bytes, Rate};
 
 use crate::values::Values;
-use crate::{Axis, Changes, Error, Planner};
+use crate::{Axis, Error, Overrides, Planner};
 
 /// The ranges of Kmin and Kmax on a 100 Gb/s port. Other ports' are in proportion to their speed.
 const KMIN_RANGE: [Bytes; 2] = [Bytes(10_000), Bytes(1_000_000)];
@@ -45,7 +45,7 @@ impl Space {
     /// Refuses an axis that is wrong wherever it is tried, such as one with a misspelt key. A search
     /// skips invalid candidates, so it would find nothing and not say why.
     pub(super) fn check(&self, planner: &Planner, label: &str) -> Result<(), Error> {
-        let load = |changes: Changes| {
+        let load = |changes: Overrides| {
             let changes = for_label(label, &changes);
             planner
                 .load(Some(label), &changes)
@@ -60,7 +60,7 @@ impl Space {
         })
     }
 
-    pub(super) fn changes(&self, position: &Position) -> Changes {
+    pub(super) fn changes(&self, position: &Position) -> Overrides {
         let change = |(axis, share): (&Axis, &Option<f64>)| {
             Some((axis.key.clone(), axis.values.at((*share)?)))
         };
@@ -119,7 +119,7 @@ fn replaces(key: &str, own: &str) -> bool {
 }
 
 /// The same changes, as `--set` takes them.
-pub fn for_label(label: &str, changes: &Changes) -> Changes {
+pub fn for_label(label: &str, changes: &Overrides) -> Overrides {
     changes.iter().map(|(key, value)| (format!("scheme.{label}.{key}"), value.clone())).collect()
 }
 

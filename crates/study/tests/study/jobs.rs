@@ -2,7 +2,7 @@
 
 use fabric_records::Run;
 use fabric_scenario::Loader;
-use fabric_study::{Job, JobMaker};
+use fabric_study::{Job, JobFactory};
 
 use super::*;
 
@@ -18,7 +18,7 @@ fn desk_with_flows(bytes: u64) -> Desk {
 }
 
 fn job(desk: &Desk, sets: &[&str], seed: u64) -> Job {
-    JobMaker::default().job(&desk.scenario(sets), "dcqcn", seed)
+    JobFactory::default().job(&desk.scenario(sets), "dcqcn", seed)
 }
 
 fn batch(jobs: impl IntoIterator<Item = Job>) -> Batch {
@@ -40,8 +40,10 @@ fn a_key_follows_the_inputs_and_not_where_or_how_they_were_written() {
 #[test]
 fn a_job_runs_where_its_files_never_were() {
     let sent = serde_json::to_string(&job(&desk_with_flows(5000), &[], 1)).unwrap();
-    let (outcomes, _) =
-        run(&Desk::with("").runner(Keep::Metrics), &batch([serde_json::from_str(&sent).unwrap()]));
+    let (outcomes, _) = run(
+        &Desk::with("").runner(Retention::Metrics),
+        &batch([serde_json::from_str(&sent).unwrap()]),
+    );
     assert_eq!(outcomes[0].measured().unwrap().summary.messages.delivered_bytes, 5000);
 }
 
@@ -59,7 +61,7 @@ fn a_job_cannot_name_a_file_on_the_machine_that_runs_it() {
 
 #[test]
 fn jobs_from_one_loader_share_their_files() {
-    let (desk, loader, maker) = (desk_with_flows(5000), Loader::default(), JobMaker::default());
+    let (desk, loader, maker) = (desk_with_flows(5000), Loader::default(), JobFactory::default());
     let [a, b] = ["topology.hosts=3", "topology.hosts=4"]
         .map(|set| maker.job(&loader.load(&desk.request(&[set])).unwrap(), "hpcc", 1));
     assert_ne!(a.key(), b.key());
@@ -70,11 +72,11 @@ fn jobs_from_one_loader_share_their_files() {
 fn a_run_is_done_once_however_often_it_is_asked_for() {
     let desk = Desk::with(INCAST);
     let (first, _) =
-        run(&desk.runner(Keep::Metrics), &batch([1, 2, 1].map(|it| job(&desk, &[], it))));
+        run(&desk.runner(Retention::Metrics), &batch([1, 2, 1].map(|it| job(&desk, &[], it))));
     assert_eq!(first[0], first[2]);
 
     let (second, progress) =
-        run(&desk.runner(Keep::Metrics), &batch([1, 2, 3].map(|it| job(&desk, &[], it))));
+        run(&desk.runner(Retention::Metrics), &batch([1, 2, 3].map(|it| job(&desk, &[], it))));
     assert_eq!(first[..2], second[..2]);
     assert_eq!((progress.done, progress.reused), (3, 2));
 }
@@ -82,7 +84,7 @@ fn a_run_is_done_once_however_often_it_is_asked_for() {
 #[test]
 fn an_interrupted_run_is_not_remembered_as_done() {
     let desk = Desk::with(INCAST);
-    let (runner, batch) = (desk.runner(Keep::Records), batch([job(&desk, &[], 1)]));
+    let (runner, batch) = (desk.runner(Retention::Records), batch([job(&desk, &[], 1)]));
     let (outcomes, _) = run_until(&runner, &batch, |progress| progress.running == 1);
     assert_eq!(outcomes, [Outcome::Pending]);
 
@@ -95,7 +97,7 @@ fn an_interrupted_run_is_not_remembered_as_done() {
 #[test]
 fn a_run_that_ended_as_its_command_was_lost_is_done_again_only_if_it_is_damaged() {
     let desk = Desk::with(INCAST);
-    let (runner, batch) = (desk.runner(Keep::Records), batch([job(&desk, &[], 1)]));
+    let (runner, batch) = (desk.runner(Retention::Records), batch([job(&desk, &[], 1)]));
     let (first, _) = run(&runner, &batch);
     let folder = runner.folder(batch.jobs[0].0.key());
     let lose = |path| std::fs::remove_file(path).unwrap();
@@ -112,6 +114,6 @@ fn a_run_that_ended_as_its_command_was_lost_is_done_again_only_if_it_is_damaged(
 #[test]
 fn two_commands_cannot_use_one_store() {
     let desk = Desk::with(INCAST);
-    let _first = desk.runner(Keep::Metrics);
-    assert!(Local::open(&desk.0.path().join("runs"), 1, Keep::Metrics).is_err());
+    let _first = desk.runner(Retention::Metrics);
+    assert!(LocalRunner::open(&desk.0.path().join("runs"), 1, Retention::Metrics).is_err());
 }

@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use std::sync::atomic::AtomicBool;
 
 use fabric_scenario::{Request, Scenario};
-use fabric_study::{Batch, BatchWatch, Keep, Local, Outcome, Progress, Runner};
+use fabric_study::{Batch, BatchControl, LocalRunner, Outcome, Retention, RunCounts, Runner};
 use tempfile::TempDir;
 
 const INCAST: &str = r#"
@@ -38,8 +38,8 @@ impl Desk {
         Scenario::load(&self.request(sets)).unwrap()
     }
 
-    fn runner(&self, keep: Keep) -> Local {
-        Local::open(&self.0.path().join("runs"), 2, keep).unwrap()
+    fn runner(&self, keep: Retention) -> LocalRunner {
+        LocalRunner::open(&self.0.path().join("runs"), 2, keep).unwrap()
     }
 }
 
@@ -47,17 +47,17 @@ impl Desk {
 fn run_until(
     runner: &dyn Runner,
     batch: &Batch,
-    stops_at: impl Fn(Progress) -> bool + Sync,
-) -> (Vec<Outcome>, Progress) {
+    stops_at: impl Fn(RunCounts) -> bool + Sync,
+) -> (Vec<Outcome>, RunCounts) {
     let (last, should_stop) = (Mutex::default(), AtomicBool::new(false));
     let on_progress = |progress| {
         *last.lock().unwrap() = progress;
         should_stop.fetch_or(stops_at(progress), std::sync::atomic::Ordering::Relaxed);
     };
-    let watch = BatchWatch { on_progress: &on_progress, should_stop: &should_stop };
+    let watch = BatchControl { on_progress: &on_progress, should_stop: &should_stop };
     (runner.run(batch, &watch).unwrap(), last.into_inner().unwrap())
 }
 
-fn run(runner: &dyn Runner, batch: &Batch) -> (Vec<Outcome>, Progress) {
+fn run(runner: &dyn Runner, batch: &Batch) -> (Vec<Outcome>, RunCounts) {
     run_until(runner, batch, |_| false)
 }

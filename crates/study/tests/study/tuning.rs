@@ -5,15 +5,15 @@ use std::collections::BTreeSet;
 use fabric_model::schemes::AnyScheme;
 use fabric_report::Metric;
 use fabric_study::tune::{Gain, Space, Tuned, Tuning, for_label};
-use fabric_study::{Error, Key, Planner, Rounds, Seeds};
+use fabric_study::{Error, Key, Planner, SearchRuns, Seeds};
 
 use super::*;
 
 /// Notes the scheme and seed of each job that it is asked for.
-struct Counting(Local, Mutex<Vec<(String, u64)>>);
+struct Counting(LocalRunner, Mutex<Vec<(String, u64)>>);
 
 impl Runner for Counting {
-    fn run(&self, batch: &Batch, watch: &BatchWatch<'_>) -> Result<Vec<Outcome>, Error> {
+    fn run(&self, batch: &Batch, watch: &BatchControl<'_>) -> Result<Vec<Outcome>, Error> {
         let asked = batch.jobs.iter().map(|(job, _)| (job.label.clone(), job.seed));
         self.1.lock().unwrap().extend(asked);
         self.0.run(batch, watch)
@@ -33,9 +33,9 @@ fn tune(planner: &Planner, runner: &dyn Runner) -> Tuned {
         objective: Some(Metric::PeakQueue.into()),
         axes: Vec::new(),
     };
-    let watch = BatchWatch { on_progress: &|_| (), should_stop: &AtomicBool::new(false) };
+    let watch = BatchControl { on_progress: &|_| (), should_stop: &AtomicBool::new(false) };
     let tuner = tuning.plan(planner, &planner.load(None, &[]).unwrap()).unwrap();
-    tuner.run(&mut Rounds::new("test".into(), runner, &watch)).unwrap()
+    tuner.run(&mut SearchRuns::new("test".into(), runner, &watch)).unwrap()
 }
 
 #[test]
@@ -63,7 +63,7 @@ fn every_scheme_accepts_both_ends_of_its_space_and_the_docs_list_it() {
 #[test]
 fn each_scheme_gets_the_same_budget_and_winners_are_confirmed_on_other_seeds() {
     let desk = Desk::with(INCAST);
-    let runner = Counting(desk.runner(Keep::Metrics), Mutex::default());
+    let runner = Counting(desk.runner(Retention::Metrics), Mutex::default());
     let planner = Planner::new(desk.request(&[r#"schemes=["dcqcn", "credit", "pfc-only"]"#]));
     let tuned = tune(&planner, &runner);
 
@@ -89,7 +89,7 @@ fn the_tuned_scenario_builds_exactly_the_runs_that_were_confirmed() {
         scheme.eager = {{ base = "dcqcn", clamp_target = true, set.switch.buffer = "9MB" }}"#
     ));
     let planner = Planner::new(desk.request(&[]));
-    let tuned = tune(&planner, &desk.runner(Keep::Metrics));
+    let tuned = tune(&planner, &desk.runner(Retention::Metrics));
     assert!(!tuned.schemes[0].changes.is_empty());
 
     let written = Desk::with(&tuned.scenario()).scenario(&[]);

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use fabric_cluster::State;
 use fabric_records::{Status, Summary};
 use fabric_study::sweep::SweepFolder;
-use fabric_study::{Gauge, Local, Measured, Progress};
+use fabric_study::{LocalRunner, MeasuredRun, ProgressFile, RunCounts};
 use jiff::Timestamp;
 use serde::Deserialize;
 
@@ -97,7 +97,7 @@ impl Found {
     /// `None` if the file has gone.
     pub fn read(root: &Path, file: PathBuf) -> Option<Self> {
         // First, so that a run that ends meanwhile is not taken for dead.
-        let percent = run_folder(&file).and_then(Gauge::read);
+        let percent = run_folder(&file).and_then(ProgressFile::read);
         let (when, home) = (changed(&file)?, run_folder(&file).unwrap_or(&file));
         let summary = read_summary(&file).unwrap_or_else(|why| Summary {
             reason: Some(format!("its summary cannot be read: {why}")),
@@ -110,7 +110,7 @@ impl Found {
         };
         let id = id_of(home, root)?;
         let sweep = home.ancestors().nth(2).and_then(|dir| id_of(dir, root));
-        let varied = Local::varied(home).unwrap_or_default();
+        let varied = LocalRunner::varied(home).unwrap_or_default();
         let text = format!("{} {varied} {} {id}", summary.scenario, summary.scheme).to_lowercase();
         let entry = RunEntry {
             keeping: Keeping::of(&summary),
@@ -146,7 +146,7 @@ fn read_summary(file: &Path) -> std::io::Result<Summary> {
     }
 }
 
-pub fn read_measured(file: &Path) -> std::io::Result<Measured> {
+pub fn read_measured(file: &Path) -> std::io::Result<MeasuredRun> {
     Ok(serde_json::from_slice(&fs::read(file)?)?)
 }
 
@@ -164,7 +164,7 @@ fn sweeps(root: &Path, dirs: Vec<PathBuf>, runs: &[Arc<Found>]) -> Vec<(SweepEnt
 /// What a sweep's driver publishes, of which only this matters here.
 #[derive(Deserialize)]
 struct Published {
-    progress: Option<Progress>,
+    progress: Option<RunCounts>,
 }
 
 /// `runs` are those in the folder, newest first. A sweep's driver knows of those still to come too.
@@ -172,11 +172,11 @@ fn sweep(id: String, dir: &Path, runs: &[&RunEntry]) -> SweepEntry {
     let (folder, published_at) = (SweepFolder(dir.to_owned()), changed(&dir.join("state.json")));
     let is_driven = published_at.is_some() && folder.is_driven();
     let published = published_at.and_then(|_| folder.state::<Published>().ok()??.progress);
-    let progress = published.unwrap_or_else(|| Progress {
+    let progress = published.unwrap_or_else(|| RunCounts {
         total: runs.len(),
         done: runs.iter().filter(|run| run.keeping.is_some()).count(),
         running: runs.iter().filter(|run| run.state == State::Running).count(),
-        ..Progress::default()
+        ..RunCounts::default()
     });
     let (ended, reported_at) = (progress.done + progress.failed, changed(&dir.join(REPORT)));
     let standing = if is_driven || published.is_none() && progress.running > 0 {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use fabric_cluster::api::ClusterStatus;
 use fabric_records::Run;
 use fabric_report::Comparison;
-use fabric_study::Measured;
+use fabric_study::MeasuredRun;
 
 use crate::source::{
     Error, PAGE, Page, Query, Result, RunDetails, RunEntry, Source, SweepEntry, Tally,
@@ -110,7 +110,7 @@ impl Source for Folder {
     fn run(&self, id: &str) -> Result<RunDetails> {
         let Found { entry, file, .. } = self.find(id)?;
         let measured = entry.keeping.map(|_| match run_folder(&file) {
-            Some(dir) => Measured::of(&open(dir)?).map_err(Error::unavailable),
+            Some(dir) => MeasuredRun::of(&open(dir)?).map_err(Error::unavailable),
             None => read_measured(&file).map_err(Error::unavailable),
         });
         let warning = measured.as_ref().and_then(|it| it.as_ref().err()).map(Error::to_string);

@@ -3,7 +3,7 @@
 use fabric_cluster::{Attempt, State};
 use fabric_records::Summary;
 use fabric_report::show;
-use fabric_study::Measured;
+use fabric_study::MeasuredRun;
 use maud::{Markup, html};
 
 use super::{Content, STATES, count, pager, run_address, search, table, time};
@@ -109,7 +109,7 @@ fn facts(summary: &Summary) -> Markup {
     }
 }
 
-fn figures(run: &RunEntry, Measured { summary, metrics, sources, .. }: &Measured) -> Markup {
+fn figures(run: &RunEntry, MeasuredRun { summary, metrics, sources, .. }: &MeasuredRun) -> Markup {
     let rows = metrics.iter().map(|(key, figure)| {
         let remark = sources.get(key).map(|source| source.remark(key.metric)).unwrap_or_default();
         html! { td { (key.title()) } td { (show(key.metric.unit(), figure)) (remark) } }

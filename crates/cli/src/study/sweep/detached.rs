@@ -5,11 +5,11 @@ use std::process::{Command, Stdio};
 use std::thread::sleep;
 
 use fabric_study::sweep::SweepFolder;
-use fabric_study::{Keep, Progress};
+use fabric_study::{Retention, RunCounts};
 
-use super::drive::{GLANCE, State};
+use super::drive::{POLL_INTERVAL, State};
 use crate::exit::{Failure, Outcome, say};
-use crate::progress::Tally;
+use crate::progress::BatchBar;
 
 /// Gives this same command to a new process, and returns once its runner has taken the sweep.
 pub fn start(folder: &SweepFolder) -> Outcome {
@@ -41,7 +41,7 @@ pub fn start(folder: &SweepFolder) -> Outcome {
             let why = if why.is_empty() { "its log is empty; is the disk full?" } else { &why };
             return Err(Failure::incomplete(format!("the sweep did not start:\n{why}")));
         }
-        sleep(GLANCE);
+        sleep(POLL_INTERVAL);
     }
 }
 
@@ -51,28 +51,28 @@ pub fn leave_terminal() -> Result<(), Failure> {
 }
 
 pub fn watch(folder: &SweepFolder) -> Outcome {
-    let tally = Tally::new();
+    let bar = BatchBar::new();
     while folder.is_driven() {
         if let Some(progress) = folder.state::<State>()?.and_then(|state| state.progress) {
-            tally.show(progress);
+            bar.show(progress);
         }
-        sleep(GLANCE);
+        sleep(POLL_INTERVAL);
     }
-    drop(tally);
+    drop(bar);
     state_of(folder)?.conclude()
 }
 
 pub fn cancel(folder: &SweepFolder) -> Outcome {
     while folder.is_driven() {
         folder.ask_to_cancel()?;
-        sleep(GLANCE);
+        sleep(POLL_INTERVAL);
     }
     // A cluster goes on with a sweep whose process has been lost.
     let state = state_of(folder)?;
     let dir = std::path::absolute(&folder.0).map_err(Failure::incomplete)?;
     _ = std::env::set_current_dir(&state.working_dir);
-    state.runner.open(&dir, Keep::Metrics)?.cancel(state.batch)?;
-    let progress = Progress { running: 0, ..state.progress.unwrap_or_default() };
+    state.runner.open(&dir, Retention::Metrics)?.cancel(state.batch)?;
+    let progress = RunCounts { running: 0, ..state.progress.unwrap_or_default() };
     say(format_args!("The sweep has ended: {progress}."))
 }
 

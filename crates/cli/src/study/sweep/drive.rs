@@ -6,18 +6,18 @@ use std::sync::atomic::Ordering;
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::Duration;
 
-use fabric_study::sweep::{Driver, Plan, SweepFolder, Table, Verdicts};
-use fabric_study::{Batch, BatchWatch, Keep, Key, Outcome as RunOutcome, Progress, Runner};
+use fabric_study::sweep::{Plan, SweepFolder, SweepLock, Table, Verdicts};
+use fabric_study::{Batch, BatchControl, Key, Outcome as RunOutcome, Retention, RunCounts, Runner};
 use serde::{Deserialize, Serialize};
 
 use super::Args;
 use crate::exit::{Exit, Failure, Outcome, say};
-use crate::progress::Tally;
+use crate::progress::BatchBar;
 use crate::signals::stop_on_signals;
 use crate::study::RunnerArgs;
 
 /// How often the driver and its watchers look at the folder.
-pub const GLANCE: Duration = Duration::from_millis(100);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What the driver tells other processes.
 #[derive(Clone, Serialize, Deserialize)]
@@ -28,7 +28,7 @@ pub struct State {
     /// What the paths in `runner` are relative to.
     pub working_dir: PathBuf,
     /// Unset until the runner has taken the batch.
-    pub progress: Option<Progress>,
+    pub progress: Option<RunCounts>,
     /// The table and the last words, once there are any.
     pub ending: Option<String>,
 }
@@ -45,7 +45,7 @@ impl State {
 
 pub fn drive(args: &Args, runner_args: RunnerArgs, folder: &SweepFolder, plan: &Plan) -> Outcome {
     let (driver, batch) = (folder.drive()?, &plan.batch);
-    let keep = if args.metrics_only { Keep::Metrics } else { Keep::Records };
+    let keep = if args.metrics_only { Retention::Metrics } else { Retention::Records };
     let runner = runner_args.open(&folder.0, keep)?;
     let mut state = State {
         process: std::process::id(),
@@ -68,7 +68,7 @@ pub fn drive(args: &Args, runner_args: RunnerArgs, folder: &SweepFolder, plan: &
         None => Verdicts::remove(&folder.0)?,
     }
     let verdicts = verdicts.map(|verdicts| verdicts.text()).unwrap_or_default();
-    let progress = Progress { reused, ..Progress::of(&outcomes) };
+    let progress = RunCounts { reused, ..RunCounts::of(&outcomes) };
     let advice = match outcomes.contains(&RunOutcome::Pending) {
         true => "\nThe sweep is not complete. Give the same command again to go on.",
         false => "",
@@ -85,20 +85,20 @@ pub fn drive(args: &Args, runner_args: RunnerArgs, folder: &SweepFolder, plan: &
 fn run_and_publish(
     runner: &dyn Runner,
     batch: &Batch,
-    driver: &Driver<'_>,
+    driver: &SweepLock<'_>,
     mut state: State,
 ) -> Result<(Vec<RunOutcome>, usize), Failure> {
     let should_stop = &*stop_on_signals().map_err(Failure::incomplete)?;
-    let (tally, latest) = (Tally::new(), Mutex::new(None));
+    let (bar, latest) = (BatchBar::new(), Mutex::new(None));
     let latest = || latest.lock().expect("nothing panics while it is locked");
     let on_progress = |progress| {
-        tally.show(progress);
+        bar.show(progress);
         *latest() = Some(progress);
     };
     let outcomes = std::thread::scope(|scope| {
         let (_running, ended) = channel::<()>();
         scope.spawn(move || {
-            while ended.recv_timeout(GLANCE) == Err(RecvTimeoutError::Timeout) {
+            while ended.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
                 should_stop.fetch_or(driver.is_cancelled(), Ordering::Relaxed);
                 let progress = *latest();
                 if std::mem::replace(&mut state.progress, progress) != progress {
@@ -107,7 +107,7 @@ fn run_and_publish(
                 }
             }
         });
-        runner.run(batch, &BatchWatch { on_progress: &on_progress, should_stop })
+        runner.run(batch, &BatchControl { on_progress: &on_progress, should_stop })
     })?;
     Ok((outcomes, latest().map_or(0, |progress| progress.reused)))
 }

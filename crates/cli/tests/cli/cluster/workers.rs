@@ -3,7 +3,7 @@
 use fabric_cluster::api::{Assignment, Claim, Commit, GetStatus, Heartbeat, Join, WorkerStatus};
 use fabric_cluster::{Error, Kind, RunRecord, RunResult, State, WorkerId};
 use fabric_records::Run;
-use fabric_study::{BUILD, Measured};
+use fabric_study::{BUILD, MeasuredRun};
 use rustix::process::Signal;
 
 use super::{Cluster, ENDLESS, THERE, reasons, signal};
@@ -42,7 +42,7 @@ fn a_worker_that_wakes_after_its_lease_has_run_out_can_commit_nothing() {
     let other = Run::open(&cluster.desk.path("other/dcqcn/seed-1")).unwrap();
     let stored =
         cluster.remote.call(&fabric_cluster::api::FindSweep { id: sweep.short() }).unwrap().outline;
-    let result = RunResult { bundle: stored, measured: Measured::of(&other).unwrap() };
+    let result = RunResult { bundle: stored, measured: MeasuredRun::of(&other).unwrap() };
     let wake =
         || cluster.remote.call(&Commit { attempt, result: result.clone() }).unwrap_err().kind;
 

@@ -14,7 +14,7 @@ use fabric_cluster::server::{Disk, Options, serve};
 use fabric_cluster::setup::{Setup, TeamEtcd};
 use fabric_cluster::{Hash, RunResult, ServerFile};
 use fabric_engine::{Placement, RunControl};
-use fabric_study::JobMaker;
+use fabric_study::JobFactory;
 use serde_json::{Value, json};
 
 use crate::wires::{cluster_files, scratch, stage};
@@ -51,7 +51,7 @@ impl Rig {
         let keeper =
             keeper.args(["-c", &script]).current_dir(&dir).stdin(Stdio::piped()).spawn().unwrap();
 
-        let job = JobMaker::default().job(&stage::scenario(&dir), "hpcc", 1);
+        let job = JobFactory::default().job(&stage::scenario(&dir), "hpcc", 1);
         let control = RunControl { on_progress: &|_| {}, should_stop: &AtomicBool::new(false) };
         fs::create_dir(dir.join("results")).unwrap();
         let measured =

@@ -9,13 +9,13 @@ const NAME: &str = ".progress";
 
 /// A file in a run's folder that holds a percentage. It is locked for as long as the run is alive,
 /// so one that a killed run has left says nothing.
-pub struct Gauge {
+pub struct ProgressFile {
     path: PathBuf,
     file: File,
     percent: Cell<u8>,
 }
 
-impl Gauge {
+impl ProgressFile {
     /// A run goes on without a gauge if it cannot have one.
     pub(crate) fn start(dir: &Path) -> Option<Self> {
         let path = dir.join(NAME);
@@ -42,7 +42,7 @@ impl Gauge {
     }
 }
 
-impl Drop for Gauge {
+impl Drop for ProgressFile {
     fn drop(&mut self) {
         _ = fs::remove_file(&self.path);
     }

@@ -3,27 +3,27 @@
 use std::path::Path;
 
 use crate::sweep::Table;
-use crate::{Batch, BatchWatch, Changes, Error, Job, Measured, Outcome, Progress, Runner};
+use crate::{Batch, BatchControl, Error, Job, MeasuredRun, Outcome, Overrides, RunCounts, Runner};
 
 /// All the runs of one search.
-pub struct Rounds<'a> {
+pub struct SearchRuns<'a> {
     runner: &'a dyn Runner,
-    watch: &'a BatchWatch<'a>,
+    watch: &'a BatchControl<'a>,
     /// The jobs of all rounds so far, and what became of them.
     all: Batch,
     outcomes: Vec<Outcome>,
 }
 
 /// One scheme with one choice of settings, on several seeds.
-pub(crate) struct Choice {
+pub(crate) struct Candidate {
     /// What sets it apart, for tables.
-    pub changes: Changes,
+    pub changes: Overrides,
     pub jobs: Vec<Job>,
 }
 
-impl<'a> Rounds<'a> {
+impl<'a> SearchRuns<'a> {
     /// `watch` is told of each round's progress in turn.
-    pub fn new(name: String, runner: &'a dyn Runner, watch: &'a BatchWatch<'a>) -> Self {
+    pub fn new(name: String, runner: &'a dyn Runner, watch: &'a BatchControl<'a>) -> Self {
         Self { runner, watch, all: Batch { name, ..Batch::default() }, outcomes: Vec::new() }
     }
 
@@ -34,7 +34,7 @@ impl<'a> Rounds<'a> {
 
     /// Runs the choices as one batch, and gives each one's results. A search cannot go on without
     /// all of them: a run that was lost says nothing about its settings.
-    pub(crate) fn run(&mut self, choices: &[Choice]) -> Result<Vec<Vec<Measured>>, Error> {
+    pub(crate) fn run(&mut self, choices: &[Candidate]) -> Result<Vec<Vec<MeasuredRun>>, Error> {
         let first = self.all.jobs.len();
         choices.iter().for_each(|choice| self.add(choice));
         if self.all.jobs.len() > first {
@@ -45,16 +45,16 @@ impl<'a> Rounds<'a> {
         }
         let mut outcomes = self.outcomes[first..].iter();
         let mut result = |job: &Job| match outcomes.next() {
-            Some(Outcome::Done(measured)) => Ok(Measured::clone(measured)),
+            Some(Outcome::Done(measured)) => Ok(MeasuredRun::clone(measured)),
             Some(Outcome::Failed(why)) => Err(Error::Runner(
                 format!("{} failed on seed {}: {why}", job.label, job.seed).into(),
             )),
-            _ => Err(Error::Stopped(Progress::of(&self.outcomes).done)),
+            _ => Err(Error::Stopped(RunCounts::of(&self.outcomes).done)),
         };
         choices.iter().map(|choice| choice.jobs.iter().map(&mut result).collect()).collect()
     }
 
-    fn add(&mut self, Choice { changes, jobs }: &Choice) {
+    fn add(&mut self, Candidate { changes, jobs }: &Candidate) {
         for (key, _) in changes {
             if !self.all.varied.contains(key) {
                 self.all.varied.push(key.clone());

@@ -17,9 +17,9 @@ const PARTS: u32 = 4;
 
 /// Each size, and why it will not do, if it will not.
 #[derive(Debug, Default)]
-pub struct Ladder(pub BTreeMap<Bytes, Option<String>>);
+pub struct SizeSearch(pub BTreeMap<Bytes, Option<String>>);
 
-impl Ladder {
+impl SizeSearch {
     /// The ends of the highest unbroken stretch of sizes that pass.
     pub fn passing(&self) -> Option<(Bytes, Bytes)> {
         let from_top = self.0.iter().rev().skip_while(|(_, fault)| fault.is_some());
@@ -66,14 +66,14 @@ mod tests {
 
     /// The ends of what passes, in MB, when searching from 1 to 64 MB.
     fn search(passes: impl Fn(f64) -> bool) -> Option<(f64, f64)> {
-        let (mut ladder, megabytes) = (Ladder::default(), |size: Bytes| size.as_f64() / 1e6);
+        let (mut search, megabytes) = (SizeSearch::default(), |size: Bytes| size.as_f64() / 1e6);
         loop {
-            let sizes = ladder.next(Bytes(1_000_000), Bytes(64_000_000));
+            let sizes = search.next(Bytes(1_000_000), Bytes(64_000_000));
             if sizes.is_empty() {
-                return ladder.passing().map(|(least, most)| (megabytes(least), megabytes(most)));
+                return search.passing().map(|(least, most)| (megabytes(least), megabytes(most)));
             }
             let fault = |size| (size, (!passes(megabytes(size))).then(String::new));
-            ladder.0.extend(sizes.into_iter().map(fault));
+            search.0.extend(sizes.into_iter().map(fault));
         }
     }
 

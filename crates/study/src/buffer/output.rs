@@ -24,10 +24,10 @@ impl Sizer<'_> {
 
     /// Writes `buffer.json`.
     pub fn write(&self, dir: &Path) -> Result<(), Error> {
-        let scheme = |SizedScheme { scheme, ladder, fresh_fault, .. }: &SizedScheme| {
+        let scheme = |SizedScheme { scheme, search, fresh_fault, .. }: &SizedScheme| {
             let tried =
-                ladder.0.iter().map(|(size, fault)| json!({ "bytes": size.0, "fault": fault }));
-            let least = ladder.passing().map(|(least, _)| least.0);
+                search.0.iter().map(|(size, fault)| json!({ "bytes": size.0, "fault": fault }));
+            let least = search.passing().map(|(least, _)| least.0);
             json!({
                 "scheme": scheme,
                 "bytes": least,
@@ -45,17 +45,17 @@ impl Sizer<'_> {
 
 impl SizedScheme {
     fn text(&self, fresh_seeds: &str) -> String {
-        let Self { scheme, ladder, .. } = self;
+        let Self { scheme, search, .. } = self;
         let size = |bytes: Bytes| show(Unit::Bytes, bytes.as_f64());
         let because =
             |(bytes, fault): (Bytes, &str)| format!("\n  With {} it {fault}.", size(bytes));
         let mut faults =
-            ladder.0.iter().filter_map(|(&bytes, fault)| Some((bytes, fault.as_deref()?)));
-        let Some((least, most)) = ladder.passing() else {
+            search.0.iter().filter_map(|(&bytes, fault)| Some((bytes, fault.as_deref()?)));
+        let Some((least, most)) = search.passing() else {
             let largest = faults.next_back().map(because).unwrap_or_default();
             return format!("{scheme}: no size up to {} will do.{largest}", size(self.most));
         };
-        let mut text = match ladder.just_under() {
+        let mut text = match search.just_under() {
             Some(under) => format!("{scheme}: {}.{}", size(least), because(under)),
             None => format!("{scheme}: {} or less; nothing smaller was tried.", size(least)),
         };
@@ -67,7 +67,7 @@ impl SizedScheme {
                 size(least)
             ),
         };
-        let lucky = ladder.0.range(..least).filter(|(_, fault)| fault.is_none());
+        let lucky = search.0.range(..least).filter(|(_, fault)| fault.is_none());
         let lucky: Vec<_> = lucky.map(|(&bytes, _)| size(bytes)).collect();
         if !lucky.is_empty() {
             text +=

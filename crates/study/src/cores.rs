@@ -11,7 +11,7 @@ use std::sync::{Condvar, Mutex, MutexGuard};
 use fabric_engine::{Placement, SpareCores};
 
 /// The cores that one task holds, until it is dropped.
-pub struct Lane<'a> {
+pub struct CoreAllocation<'a> {
     pool: &'a Pool,
     cores: usize,
 }
@@ -28,7 +28,7 @@ impl Pool {
     }
 }
 
-impl Lane<'_> {
+impl CoreAllocation<'_> {
     /// Where a run goes that can use at `most` so many threads.
     pub fn placement(&mut self, most: usize) -> Placement {
         Placement::Growing {
@@ -48,7 +48,7 @@ impl Lane<'_> {
     }
 }
 
-impl Drop for Lane<'_> {
+impl Drop for CoreAllocation<'_> {
     fn drop(&mut self) {
         self.keep(0);
     }
@@ -56,11 +56,11 @@ impl Drop for Lane<'_> {
 
 /// Does `work` for each task, in order, on `cores` in all. No task begins once `should_stop` is
 /// set, so the results may be fewer than the tasks. The first error sets it.
-pub fn side_by_side<Task: Sync, Done: Send, Failure: Send>(
+pub fn run_on_cores<Task: Sync, Done: Send, Failure: Send>(
     tasks: &[Task],
     cores: usize,
     should_stop: &AtomicBool,
-    work: impl Fn(&Task, &mut Lane<'_>) -> Result<Done, Failure> + Sync,
+    work: impl Fn(&Task, &mut CoreAllocation<'_>) -> Result<Done, Failure> + Sync,
 ) -> Result<Vec<Done>, Failure> {
     let pool =
         &Pool { free: Mutex::new(cores), freed: Condvar::new(), spare: SpareCores::default() };
@@ -72,11 +72,12 @@ pub fn side_by_side<Task: Sync, Done: Send, Failure: Send>(
             if should_stop.load(Ordering::Relaxed) {
                 break;
             }
-            let mut lane = Lane { pool, cores: share(position, tasks.len(), *free, cores) };
-            *free -= lane.cores;
+            let mut allocation =
+                CoreAllocation { pool, cores: share(position, tasks.len(), *free, cores) };
+            *free -= allocation.cores;
             drop(free);
             scope.spawn(move || {
-                let result = work(task, &mut lane);
+                let result = work(task, &mut allocation);
                 should_stop.fetch_or(result.is_err(), Ordering::Relaxed);
                 shared.lock().expect("pushing does not panic").push((position, result));
             });
@@ -120,8 +121,8 @@ mod tests {
     fn tasks_never_hold_more_cores_than_there_are_and_results_keep_their_order() {
         let held = Mutex::new(0);
         let tasks: Vec<usize> = (0..50).collect();
-        let results = side_by_side(&tasks, 4, &AtomicBool::new(false), |&task, lane| {
-            let cores = lane.keep(3);
+        let results = run_on_cores(&tasks, 4, &AtomicBool::new(false), |&task, allocation| {
+            let cores = allocation.keep(3);
             *held.lock().unwrap() += cores;
             std::thread::yield_now();
             let mut held = held.lock().unwrap();
@@ -134,8 +135,8 @@ mod tests {
     #[test]
     fn the_last_task_is_offered_the_cores_of_those_that_have_ended() {
         let (all_have_begun, should_stop) = (std::sync::Barrier::new(3), AtomicBool::new(false));
-        let gained = side_by_side(&[0, 0, 4], 6, &should_stop, |&wanted, lane| {
-            let Placement::Growing { threads: 2, spare, .. } = lane.placement(6) else {
+        let gained = run_on_cores(&[0, 0, 4], 6, &should_stop, |&wanted, allocation| {
+            let Placement::Growing { threads: 2, spare, .. } = allocation.placement(6) else {
                 return Err("it has not a third of the cores");
             };
             all_have_begun.wait();
@@ -152,7 +153,7 @@ mod tests {
     #[test]
     fn no_task_begins_after_one_has_failed() {
         let begun = Mutex::new(Vec::new());
-        let results = side_by_side(&[1, 2, 3], 1, &AtomicBool::new(false), |&task, _| {
+        let results = run_on_cores(&[1, 2, 3], 1, &AtomicBool::new(false), |&task, _| {
             begun.lock().unwrap().push(task);
             if task == 2 { Err("broken") } else { Ok(()) }
         });
