@@ -1,0 +1,37 @@
+//! `fabric-bench check`.
+
+use std::path::Path;
+
+use fabric_check::Verdict;
+
+use crate::exit::{Exit, Failure, Outcome, print_line};
+use crate::folders::runs_in;
+
+pub fn check(dir: &Path) -> Outcome {
+    let runs = runs_in(dir)?;
+    let (mut verdicts, mut unreadable) = (Vec::new(), 0);
+    for run in &runs {
+        match fabric_check::check(run) {
+            Ok(judgement) => {
+                print_line(format_args!("{judgement}\n"))?;
+                verdicts.push(judgement.verdict());
+            }
+            Err(error) => {
+                Failure::bad_input(error).print();
+                unreadable += 1;
+            }
+        }
+    }
+    let [kept, broken, incomplete] = [Verdict::Kept, Verdict::Broken, Verdict::Incomplete]
+        .map(|wanted| verdicts.iter().filter(|&&verdict| verdict == wanted).count());
+    print_line(format_args!(
+        "Runs: {kept} kept every promise, {broken} did not, {incomplete} incomplete, \
+         {unreadable} unreadable."
+    ))?;
+    Ok(match (broken, unreadable, incomplete) {
+        (1.., _, _) => Exit::Failed,
+        (_, 1.., _) => Exit::BadInput,
+        (_, _, 1..) => Exit::Incomplete,
+        _ => Exit::Done,
+    })
+}

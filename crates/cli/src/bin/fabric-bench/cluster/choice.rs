@@ -1,0 +1,41 @@
+//! Which cluster a command uses. Every command that has `--cluster` decides that here.
+
+use std::path::{Path, PathBuf};
+
+use crate::exit::eprint_line;
+
+/// The environment variable that stands in for `--cluster`.
+pub const VARIABLE: &str = "FABRIC_BENCH_CLUSTER";
+
+/// The file that the `flag` names, or else the one that the environment does. An empty variable
+/// names none.
+pub fn chosen(flag: Option<&Path>) -> Option<PathBuf> {
+    let from_environment = || std::env::var_os(VARIABLE).filter(|it| !it.is_empty());
+    flag.map(Path::to_owned).or_else(|| from_environment().map(PathBuf::from))
+}
+
+/// The same as [`chosen`], for a command that simulates. It also tells the user where that happens.
+pub fn choose_for_runs(flag: Option<&Path>) -> Option<PathBuf> {
+    let cluster = chosen(flag);
+    match (&cluster, flag) {
+        (None, _) => eprint_line("Running on this machine."),
+        (Some(file), Some(_)) => {
+            eprint_line(format_args!("Running on the cluster of {}.", file.display()))
+        }
+        (Some(file), None) => eprint_line(format_args!(
+            "Running on the cluster of {}, which {VARIABLE} names. Unset it to run on this machine.",
+            file.display()
+        )),
+    }
+    cluster
+}
+
+/// Checkpoints are in the run folders on this machine, so `--resume` cannot use a cluster.
+pub fn note_that_resuming_is_local() {
+    if chosen(None).is_some() {
+        eprint_line(format_args!(
+            "Running on this machine although {VARIABLE} is set, because --resume goes on from the \
+             checkpoints that are here."
+        ));
+    }
+}

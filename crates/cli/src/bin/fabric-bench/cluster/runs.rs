@@ -1,0 +1,237 @@
+//! `fabric-bench runs` and `save`: the results that a cluster keeps.
+
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
+
+use clap::Subcommand;
+use fabric_cluster::api::{
+    DeleteRuns, FindRun, FindSweep, ForgetSweep, ListRuns, MAX_RUNS, VerifyRun,
+};
+use fabric_cluster::{Attempt, Hash, Remote, RunRecord, State};
+use fabric_records::{Summary, run_dir};
+use fabric_report::show;
+use serde::Deserialize;
+
+use super::{ClusterArg, local_time, print_json, table};
+use crate::exit::{Exit, Failure, Outcome, eprint_line, print_line};
+use crate::folders::runs_in;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    cluster: ClusterArg,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// List runs, newest first
+    List(ListArgs),
+    /// Show a run's attempts and figures, and check its copies
+    Show {
+        /// The run's id, or the start of it
+        run: String,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Copy run folders to this machine
+    Fetch {
+        #[command(flatten)]
+        which: Which,
+        /// The folder to put them below
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+    },
+    /// Delete runs, and their files on every server
+    Delete(Which),
+}
+
+#[derive(clap::Args)]
+struct ListArgs {
+    /// Only runs with each of these words in their name, varied values, scheme or owner
+    words: Vec<String>,
+    /// Only those that are queued, running, finished, incomplete, failed or cancelled
+    #[arg(long, value_parser = |text: &str| State::deserialize(serde_json::Value::from(text)))]
+    state: Option<State>,
+    /// Only this sweep's
+    #[arg(long, value_name = "ID")]
+    sweep: Option<String>,
+    /// The most to list
+    #[arg(long, value_name = "N", default_value_t = 40)]
+    limit: usize,
+    /// Go on from where an earlier listing ended
+    #[arg(long, value_name = "PLACE")]
+    after: Option<String>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct Which {
+    /// The runs' ids, or the starts of them
+    runs: Vec<String>,
+    /// All of this sweep's runs
+    #[arg(long, value_name = "ID")]
+    sweep: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct SaveArgs {
+    /// A run folder, or a folder with runs below it
+    dir: PathBuf,
+    #[command(flatten)]
+    cluster: ClusterArg,
+}
+
+pub fn runs(args: &Args) -> Outcome {
+    let remote = args.cluster.open()?;
+    match &args.command {
+        Command::List(args) => list(&remote, args),
+        Command::Show { run, json } => {
+            let mut record = remote.call(&FindRun { key: run.clone() })?;
+            if record.result.is_some() {
+                record = remote.call(&VerifyRun { run: record.key })?;
+            }
+            if *json { print_json(&record) } else { print_line(describe(&record)) }
+        }
+        Command::Fetch { which, out } => fetch(&remote, &which.records(&remote)?, out),
+        Command::Delete(which) => delete(&remote, which),
+    }
+}
+
+pub fn save(args: &SaveArgs) -> Outcome {
+    let (remote, mut exit) = (args.cluster.open()?, Exit::Done);
+    for run in runs_in(&args.dir)? {
+        if run.summary.can_resume() {
+            eprint_line(format_args!(
+                "{} was interrupted, so there is nothing to save",
+                run.dir.display()
+            ));
+            exit = Exit::Incomplete;
+            continue;
+        }
+        let record = remote.wait(remote.client.save(&run, &remote.owner))?;
+        if !summary(&record).is_some_and(|summary| summary.saved) {
+            exit = Exit::Incomplete;
+        }
+        print_line(format_args!(
+            "{}: run {}, {}",
+            run.dir.display(),
+            record.key.short(),
+            copies(&record)
+        ))?;
+    }
+    Ok(exit)
+}
+
+impl Which {
+    fn records(&self, remote: &Remote) -> Result<Vec<RunRecord>, Failure> {
+        let Some(sweep) = find_sweep(remote, &self.sweep)? else {
+            let find = |key: &String| Ok(remote.call(&FindRun { key: key.clone() })?);
+            return self.runs.iter().map(find).collect();
+        };
+        let query = ListRuns { sweep: Some(sweep), limit: usize::MAX, ..ListRuns::default() };
+        Ok(remote.wait(remote.client.list(query))?.runs)
+    }
+}
+
+fn find_sweep(remote: &Remote, id: &Option<String>) -> Result<Option<Hash>, Failure> {
+    id.clone().map(|id| Ok(remote.call(&FindSweep { id })?.id)).transpose()
+}
+
+fn list(remote: &Remote, args: &ListArgs) -> Outcome {
+    let page = remote.wait(remote.client.list(ListRuns {
+        limit: args.limit,
+        after: args.after.clone(),
+        sweep: find_sweep(remote, &args.sweep)?,
+        state: args.state,
+        search: args.words.join(" "),
+    }))?;
+    if args.json {
+        return print_json(&page);
+    }
+    let rows = page.runs.iter().map(|run| {
+        let saved = summary(run).map_or("", |summary| if summary.saved { "yes" } else { "no" });
+        let (id, submitted) = (run.key.short(), local_time(run.submitted));
+        let cells: [&dyn ToString; 8] =
+            [&id, &run.title(), &run.scheme, &run.seed, &run.state, &saved, &run.owner, &submitted];
+        cells.map(ToString::to_string)
+    });
+    print_line(table(
+        ["run", "name", "scheme", "seed", "state", "saved", "owner", "submitted"],
+        rows,
+    ))?;
+    page.next
+        .map_or(Ok(Exit::Done), |next| print_line(format_args!("\nFor more, add --after {next}")))
+}
+
+/// Runs that differ only in their settings would share a folder, so then each gets one of its own.
+fn fetch(remote: &Remote, records: &[RunRecord], out: &Path) -> Outcome {
+    let (done, missing): (Vec<_>, Vec<_>) = records.iter().partition(|it| it.result.is_some());
+    missing.iter().for_each(|run| {
+        eprint_line(format_args!("run {} has no result: it is {}", run.key.short(), run.state))
+    });
+    let mut places = HashSet::new();
+    let is_crowded = !done.iter().all(|run| places.insert((&run.scheme, run.seed)));
+    let place = |run: &&RunRecord| {
+        let parent = if is_crowded { out.join(run.key.short()) } else { out.to_owned() };
+        (run.key, run_dir(&parent, &run.scheme, run.seed))
+    };
+    let fetched = remote.wait(remote.client.fetch_all(&Vec::from_iter(done.iter().map(place))))?;
+    fetched.iter().try_for_each(|run| print_line(run.dir.display()).map(drop))?;
+    Ok(if missing.is_empty() { Exit::Done } else { Exit::Incomplete })
+}
+
+fn delete(remote: &Remote, which: &Which) -> Outcome {
+    let keys: Vec<_> = which.records(remote)?.iter().map(|record| record.key).collect();
+    for runs in keys.chunks(MAX_RUNS) {
+        remote.call(&DeleteRuns { runs: runs.to_vec() })?;
+    }
+    if let Some(sweep) = find_sweep(remote, &which.sweep)? {
+        remote.call(&ForgetSweep { sweep })?;
+    }
+    print_line(format_args!("Deleted {} runs.", keys.len()))
+}
+
+fn summary(record: &RunRecord) -> Option<&Summary> {
+    record.result.as_ref().map(|result| &result.measured.summary)
+}
+
+fn copies(record: &RunRecord) -> String {
+    match summary(record) {
+        Some(summary) if summary.saved => format!("saved on {} machines", summary.copies),
+        Some(_) => "not saved: the servers that have it are all one machine".into(),
+        None => "no result".into(),
+    }
+}
+
+fn describe(run: &RunRecord) -> String {
+    let RunRecord { key, scheme, seed, owner, state, .. } = run;
+    let reason = run.reason.as_ref().map(|reason| format!(" ({reason})")).unwrap_or_default();
+    let (title, submitted, copies) = (run.title(), local_time(run.submitted), copies(run));
+    let mut parts = vec![format!(
+        "run {key}\n{title}, {scheme}, seed {seed}, from {owner} at {submitted}\n{state}{reason}; {copies}"
+    )];
+    if !run.attempts.is_empty() {
+        parts.push(table(["worker", "started", "outcome"], run.attempts.iter().map(attempt_row)));
+    }
+    if let Some(result) = &run.result {
+        let figures = result.measured.metrics.iter();
+        let rows = figures.map(|(key, figure)| {
+            let remark = result.measured.sources.get(key).map(|source| source.remark(key.metric));
+            [key.to_string(), show(key.metric.unit(), figure) + &remark.unwrap_or_default()]
+        });
+        parts.push(table(["metric", "figure"], rows));
+        parts
+            .extend(result.measured.summary.digest.iter().map(|digest| format!("digest {digest}")));
+    }
+    parts.join("\n\n")
+}
+
+fn attempt_row(attempt: &Attempt) -> [String; 3] {
+    [attempt.worker.clone(), local_time(attempt.started), attempt.outcome()]
+}

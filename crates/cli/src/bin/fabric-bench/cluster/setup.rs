@@ -1,0 +1,67 @@
+//! `fabric-bench cluster setup`.
+
+use std::path::{Path, PathBuf};
+
+use fabric_cluster::setup::{DEFAULT_PORT, KeyPair, Setup, TeamEtcd, cluster_file};
+
+use super::USUAL_DIR;
+use crate::exit::{Failure, Outcome, print_line};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The names or addresses of the servers' machines: 3 or 5
+    #[arg(long, value_name = "A,B,C", value_delimiter = ',', required = true)]
+    servers: Vec<String>,
+    /// Where to write the files
+    #[arg(long, value_name = "DIR", default_value = USUAL_DIR)]
+    dir: PathBuf,
+    /// The API's port. etcd takes the next two
+    #[arg(long, default_value_t = DEFAULT_PORT)]
+    port: u16,
+    /// The client URLs of an etcd that you have, instead of a member on each server
+    #[arg(long, value_name = "URL,URL", value_delimiter = ',')]
+    etcd: Vec<String>,
+    /// The authority that signs that etcd's certificates, as PEM
+    #[arg(long, value_name = "FILE", requires = "etcd")]
+    etcd_ca: Option<PathBuf>,
+    /// A client certificate for it, as PEM
+    #[arg(long, value_name = "FILE", requires = "etcd_ca", requires = "etcd_key")]
+    etcd_cert: Option<PathBuf>,
+    /// That certificate's key, as PEM
+    #[arg(long, value_name = "FILE", requires = "etcd_cert")]
+    etcd_key: Option<PathBuf>,
+    /// For tests: count each server as a machine, so that results are called saved
+    #[arg(long)]
+    as_separate_machines: bool,
+}
+
+pub fn setup(args: Args) -> Outcome {
+    let [authority, certificate, key] = [&args.etcd_ca, &args.etcd_cert, &args.etcd_key]
+        .map(|it| it.as_deref().map(read).transpose());
+    let client = certificate?.zip(key?).map(|(certificate, key)| KeyPair { certificate, key });
+    let team_etcd = TeamEtcd { endpoints: args.etcd, authority: authority?, client };
+    let setup = Setup {
+        hosts: args.servers,
+        port: args.port,
+        has_tls: true,
+        as_separate_machines: args.as_separate_machines,
+        team_etcd: Some(team_etcd).filter(|etcd| !etcd.endpoints.is_empty()),
+    };
+    setup.write(&args.dir)?;
+    print_line(format_args!(
+        "The files in {} are secrets. Copy each to its machine.\n",
+        args.dir.display()
+    ))?;
+    for (number, host) in (1..).zip(&setup.hosts) {
+        let command = format!("fabric-bench cluster server server-{number}.toml --dir DATA");
+        print_line(format_args!("On {host}:\n    {command}"))?;
+    }
+    print_line("On each worker:\n    fabric-bench cluster worker --cluster cluster.toml")?;
+    let file = cluster_file(&args.dir);
+    print_line(format_args!("Then:\n    fabric-bench cluster status --cluster {}", file.display()))
+}
+
+fn read(path: &Path) -> Result<String, Failure> {
+    fabric_study::read_small_text(path)
+        .map_err(|error| Failure::bad_input(format!("cannot read {}: {error}", path.display())))
+}

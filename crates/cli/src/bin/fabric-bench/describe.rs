@@ -1,0 +1,113 @@
+//! `fabric-bench describe`: the fabric that a scenario builds, before any time is spent on it.
+
+use std::cmp::Ordering::{Equal, Greater, Less};
+use std::collections::BTreeMap;
+
+use fabric_model::Fabric;
+use fabric_model::ids::NodeId;
+use fabric_model::pause_bound::SafeBound;
+use fabric_model::topology::{Tier, Topology};
+use fabric_model::units::Rate;
+use fabric_report::counted;
+use fabric_report::units::{Bytes, Nanos, Plain};
+use fabric_study::Planner;
+
+use crate::exit::{Exit, Outcome, print_line};
+use crate::study::{self, ScenarioArgs};
+use crate::table::table;
+
+const TIERS: [(Tier, &str); 4] = [
+    (Tier::Host, "host"),
+    (Tier::Leaf, "leaf"),
+    (Tier::Aggregation, "aggregation"),
+    (Tier::Core, "core"),
+];
+
+/// An irregular graph may have thousands.
+const MAX_RANGES_SHOWN: usize = 6;
+
+pub fn describe(args: &ScenarioArgs) -> Outcome {
+    let scenario = study::load(&Planner::new(args.request()))?;
+    let (label, seed) = (&scenario.labels()[0], args.seeds(1).of(&scenario)?.start);
+    let experiment = scenario.build(label, seed)?;
+    let fabric = &experiment.fabric;
+
+    let mut alike = BTreeMap::<_, Vec<NodeId>>::new();
+    for node in fabric.topology.nodes() {
+        let key = (height(&fabric.topology, node), links(&fabric.topology, node));
+        alike.entry(key).or_default().push(node);
+    }
+    let rows = alike.into_iter().map(|((height, [down, across, up, ratio]), nodes)| {
+        [TIERS[height].1.into(), nodes.len().to_string(), ranges(&nodes), down, across, up, ratio]
+    });
+    print_line(table(["tier", "nodes", "ids", "links down", "across", "up", "down:up"], rows))?;
+    print_line(format_args!(
+        "\nEach switch has {} of buffer. Under {label}, the longest unloaded round trip is {}.\n\
+         The load is about {} of payload, and there {} {}.",
+        Bytes(fabric.settings.switch.buffer.as_f64()),
+        Nanos(fabric.base_rtt.as_picos() as f64 / 1e3),
+        Bytes(experiment.expected_payload()),
+        if fabric.faults.len() == 1 { "is" } else { "are" },
+        counted(fabric.faults.len() as u64, "fault"),
+    ))?;
+    for label in scenario.labels() {
+        print_line(thresholds(label, &scenario.build(label, seed)?.fabric))?;
+    }
+    match SafeBound::if_above_requested(&experiment) {
+        Some(SafeBound { bound, limit }) => print_line(format_args!(
+            "The lossless watchdog is sure to keep a pause bound of {bound} or more, because \
+             {limit}.\nWith a bound of {}, the run is refused if a pause does exceed that.",
+            fabric.promised_bound
+        )),
+        None => Ok(Exit::Done),
+    }
+}
+
+/// The thresholds in force that may depend on a port's speed.
+fn thresholds(label: &str, fabric: &Fabric) -> String {
+    let mut lines = match fabric.ecn.by_rate() {
+        [] => vec![format!("Under {label}, no switch marks ECN.")],
+        all => all.iter().map(|ecn| format!("Under {label}, ECN has {ecn}.")).collect(),
+    };
+    lines.extend(
+        fabric.scaled_alphas().map(|it| format!("Under {label}, the buffer's alpha is {it}.")),
+    );
+    lines.join("\n")
+}
+
+fn height(topology: &Topology, node: NodeId) -> usize {
+    TIERS.iter().position(|&(tier, _)| tier == topology.tier(node)).expect("all tiers are listed")
+}
+
+/// A node's links down, across and up, and by how much the first oversubscribe the last.
+fn links(topology: &Topology, node: NodeId) -> [String; 4] {
+    let [down, across, up] = [Less, Equal, Greater].map(|side| {
+        let ports = topology.ports(node).iter();
+        let ports =
+            ports.filter(|port| height(topology, port.peer).cmp(&height(topology, node)) == side);
+        Vec::from_iter(ports.map(|port| port.cable.rate))
+    });
+    let total = |rates: &[Rate]| rates.iter().map(|rate| rate.as_bps()).sum::<f64>();
+    let ratio = match down.is_empty() || up.is_empty() {
+        true => String::new(),
+        false => format!("{}:1", Plain(total(&down) / total(&up))),
+    };
+    [by_rate(down), by_rate(across), by_rate(up), ratio]
+}
+
+/// "32 × 100Gbps + 2 × 400Gbps".
+fn by_rate(mut rates: Vec<Rate>) -> String {
+    rates.sort_by(|a, b| a.as_bps().total_cmp(&b.as_bps()));
+    let groups = rates.chunk_by(|a, b| a == b).map(|same| format!("{} × {}", same.len(), same[0]));
+    Vec::from_iter(groups).join(" + ")
+}
+
+/// "0-63,100", as a scenario lists hosts.
+fn ranges(nodes: &[NodeId]) -> String {
+    let mut ranges = nodes.chunk_by(|a, b| a.0 + 1 == b.0).map(|range| match range {
+        [first, .., last] => format!("{first}-{last}"),
+        one => one[0].to_string(),
+    });
+    let shown = Vec::from_iter(ranges.by_ref().take(MAX_RANGES_SHOWN)).join(",");
+    if ranges.next().is_some() { shown + ",..." } else { shown }
+}

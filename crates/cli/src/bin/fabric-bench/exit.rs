@@ -1,0 +1,109 @@
+//! How the command ends. Scripts depend on these codes.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::path::Path;
+use std::process::ExitCode;
+
+use miette::{MietteHandlerOpts, Report};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Exit {
+    Done = 0,
+    /// What was judged fell short.
+    Failed = 1,
+    BadInput = 2,
+    Incomplete = 3,
+}
+
+impl From<Exit> for ExitCode {
+    fn from(exit: Exit) -> Self {
+        (exit as u8).into()
+    }
+}
+
+/// Something to tell the user before ending.
+pub struct Failure {
+    exit: Exit,
+    report: Box<dyn FnOnce() -> Report + Send>,
+}
+
+pub type Outcome = Result<Exit, Failure>;
+
+impl Failure {
+    pub fn bad_input(problem: impl Display) -> Self {
+        Self::plain(Exit::BadInput, problem.to_string())
+    }
+
+    pub fn incomplete(problem: impl Display) -> Self {
+        Self::plain(Exit::Incomplete, problem.to_string())
+    }
+
+    /// A wrong place to write is bad input. A full disk is not: the same command will do later.
+    pub fn bad_input_or_full_disk(problem: impl Display, cause: Option<&io::Error>) -> Self {
+        match cause.map(io::Error::kind) {
+            Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => {
+                Self::incomplete(problem)
+            }
+            _ => Self::bad_input(problem),
+        }
+    }
+
+    pub fn cannot_write(path: &Path, error: &io::Error) -> Self {
+        Self::bad_input_or_full_disk(
+            format!("cannot write {}: {error}", path.display()),
+            Some(error),
+        )
+    }
+
+    fn plain(exit: Exit, problem: String) -> Self {
+        Self { exit, report: Box::new(|| Report::msg(problem)) }
+    }
+
+    pub fn print(self) -> Exit {
+        // A path that is wrapped cannot be clicked on or searched for. The hook must be in place
+        // before a report is made.
+        _ = miette::set_hook(Box::new(|_| {
+            Box::new(MietteHandlerOpts::new().wrap_lines(false).build())
+        }));
+        eprint_line(format_args!("{:?}", (self.report)()));
+        self.exit
+    }
+}
+
+impl From<fabric_scenario::Error> for Failure {
+    fn from(error: fabric_scenario::Error) -> Self {
+        Self { exit: Exit::BadInput, report: Box::new(|| Report::new(error)) }
+    }
+}
+
+impl From<fabric_study::Error> for Failure {
+    fn from(error: fabric_study::Error) -> Self {
+        use fabric_study::Error::{Folder, Point, Refused, Scenario};
+        match error {
+            Scenario(error) => error.into(),
+            Point(changes, error) => Self {
+                exit: Exit::BadInput,
+                report: Box::new(move || Report::new(error).wrap_err(format!("with {changes}"))),
+            },
+            Refused(_) => Self::bad_input(error),
+            Folder(error) => Self::bad_input_or_full_disk(&error, error.failed_write()),
+            _ => Self::incomplete(error),
+        }
+    }
+}
+
+/// Prints a line. A reader that has seen enough, as `head` does, is no error.
+pub fn print_line(text: impl Display) -> Outcome {
+    match writeln!(io::stdout(), "{text}") {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => {
+            Err(Failure::incomplete(format!("cannot write to standard output: {error}")))
+        }
+        _ => Ok(Exit::Done),
+    }
+}
+
+/// Prints a line on standard error. If that is full or closed, there is nobody left to tell.
+pub fn eprint_line(text: impl Display) {
+    _ = writeln!(io::stderr(), "{text}");
+}

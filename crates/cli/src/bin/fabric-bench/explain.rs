@@ -1,0 +1,66 @@
+//! `fabric-bench explain`.
+
+use std::path::PathBuf;
+
+use fabric_records::{Run, run_dir};
+use fabric_report::explain::Journey;
+use fabric_report::{Comparison, comparable_groups, measure};
+
+use crate::exit::{Exit, Failure, Outcome, print_line};
+use crate::folders::runs_in;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A run folder, or a folder with runs below it
+    run: PathBuf,
+    /// Follow the message with this id instead: its path, and the queues and pauses that it met
+    #[arg(long, value_name = "ID")]
+    message: Option<u64>,
+}
+
+pub fn explain(args: &Args) -> Outcome {
+    let runs = runs_in(&args.run)?;
+    let mut is_any_readable = false;
+    for run in &runs {
+        is_any_readable |= measure::has_records(run).map_err(Failure::bad_input)?;
+    }
+    if !is_any_readable {
+        let dir = args.run.display();
+        return Err(Failure::incomplete(format!("{dir} was interrupted, and left no records")));
+    }
+    match args.message {
+        Some(id) => follow(id, &runs),
+        None => explain_runs(runs),
+    }
+}
+
+/// Runs share a verdict only if they would share a report: if they are in the same `--out`, and
+/// comparable. A sweep's runs are named otherwise, and each is explained alone.
+fn explain_runs(mut runs: Vec<Run>) -> Outcome {
+    let home = |Run { dir, summary }: &Run| {
+        let out = dir.ancestors().nth(2);
+        let out = out.filter(|out| run_dir(out, &summary.scheme, summary.seed) == *dir);
+        out.unwrap_or(dir).to_owned()
+    };
+    runs.sort_by_key(home);
+    let together = runs.chunk_by(|a, b| home(a) == home(b));
+    for runs in together.flat_map(|runs| comparable_groups(runs.to_vec())) {
+        print_line(Comparison::of(&runs).map_err(Failure::bad_input)?.explanations() + "\n")?;
+    }
+    Ok(Exit::Done)
+}
+
+fn follow(id: u64, runs: &[Run]) -> Outcome {
+    let mut is_found = false;
+    for run in runs {
+        if measure::has_records(run).map_err(Failure::bad_input)?
+            && let Some(journey) = Journey::of_message(run, id).map_err(Failure::bad_input)?
+        {
+            is_found = true;
+            print_line(journey.text(&run.dir.display().to_string()) + "\n")?;
+        }
+    }
+    let remedy = "`fabric-bench export RUN messages` lists the ids";
+    let missing = || Failure::bad_input(format!("there is no message {id}; {remedy}"));
+    is_found.then_some(Exit::Done).ok_or_else(missing)
+}

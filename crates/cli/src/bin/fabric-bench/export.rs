@@ -1,0 +1,147 @@
+//! `fabric-bench export`.
+
+use std::fs::File;
+use std::io::{self, BufWriter};
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use fabric_export::{Capture, Span, Timeline};
+use fabric_model::units::Duration;
+use fabric_records::{Error, Run};
+use fabric_report::measure::Traffic;
+use fabric_validation::{Error::Records, Export};
+
+use crate::cores::cores;
+use crate::exit::{Exit, Failure, Outcome, print_line};
+use crate::whole;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A run folder, such as results/kestrel-1/hpcc/seed-1
+    run: PathBuf,
+    /// A table of docs/records.md, such as messages or pauses; hpcc-fct or hpcc-pfc, for the text
+    /// that HPCC's simulator writes; nccl-tests, for the collectives in that layout; pcap, for a
+    /// port's traffic; or perfetto, for a timeline
+    table: String,
+    #[command(flatten)]
+    file: FileArgs,
+}
+
+#[derive(clap::Args, Default, PartialEq)]
+#[command(next_help_heading = "For pcap and perfetto")]
+struct FileArgs {
+    /// The file to write
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// Leave out all before this simulated time, such as 2ms
+    #[arg(long, value_name = "TIME")]
+    from: Option<Duration>,
+    /// Leave out all from this simulated time on
+    #[arg(long, value_name = "TIME")]
+    until: Option<Duration>,
+    /// pcap: the port to capture, in both directions; a host's needs no number
+    #[arg(long, value_name = "NODE[:PORT]", value_parser = parse_port, conflicts_with = "nodes")]
+    port: Option<(u32, Option<u16>)>,
+    /// pcap: keep only this much of each frame; 64 keeps every header
+    #[arg(long, value_name = "BYTES", requires = "port")]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..))]
+    snap: Option<u16>,
+    /// pcap: the most threads for replaying the run (default: every core)
+    #[arg(long, value_name = "N", requires = "port")]
+    threads: Option<NonZeroUsize>,
+    /// perfetto: show the pauses and queues of only these nodes
+    #[arg(long, value_name = "A,B", value_delimiter = ',')]
+    nodes: Vec<u32>,
+}
+
+fn parse_port(text: &str) -> Result<(u32, Option<u16>), std::num::ParseIntError> {
+    let (node, port) = text.split_once(':').map_or((text, None), |(node, port)| (node, Some(port)));
+    Ok((node.parse()?, port.map(str::parse).transpose()?))
+}
+
+pub fn export(Args { run, table, file }: &Args) -> Outcome {
+    let run = crate::folders::one_run(run)?;
+    match table.as_str() {
+        "pcap" => file.capture(&run),
+        "perfetto" => file.timeline(&run),
+        _ if *file != FileArgs::default() => {
+            Err(Failure::bad_input("only pcap and perfetto take flags; tables are printed whole"))
+        }
+        "nccl-tests" => nccl_tests(&run),
+        table => print_table(&run, table),
+    }
+}
+
+impl FileArgs {
+    fn capture(&self, run: &Run) -> Outcome {
+        let missing = || Failure::bad_input("say which port to capture, as in --port 2048:1");
+        let (node, port) = self.port.ok_or_else(missing)?;
+        let snap_length = self.snap.unwrap_or(u16::MAX).into();
+        let threads = cores(self.threads);
+        let capture = Capture { node, port, span: self.span()?, snap_length, threads };
+        self.write_whole(|out| capture.write(run, out))
+    }
+
+    fn timeline(&self, run: &Run) -> Outcome {
+        if self.port.is_some() {
+            return Err(Failure::bad_input("a timeline takes --nodes, not --port"));
+        }
+        let timeline = Timeline { span: self.span()?, nodes: self.nodes.clone() };
+        self.write_whole(|out| timeline.write(run, out))
+    }
+
+    fn span(&self) -> Result<Span, Failure> {
+        let from = self.from.map_or(0, Duration::as_nanos);
+        let span = from..self.until.map_or(u64::MAX, Duration::as_nanos);
+        if span.is_empty() {
+            Err(Failure::bad_input("--until must come after --from"))
+        } else {
+            Ok(span)
+        }
+    }
+
+    fn write_whole(
+        &self,
+        write: impl FnOnce(BufWriter<&File>) -> Result<(), fabric_export::Error>,
+    ) -> Outcome {
+        let path = self.out.as_ref().ok_or_else(|| Failure::bad_input("name a file with --out"))?;
+        whole::write_with(path, |file| Ok(write(BufWriter::new(file))?))?;
+        Ok(Exit::Done)
+    }
+}
+
+impl From<fabric_export::Error> for Failure {
+    fn from(error: fabric_export::Error) -> Self {
+        use fabric_export::Error::*;
+        match error {
+            Scenario(error) => error.into(),
+            Refused(_) | Records(_) => Self::bad_input(error),
+            Diverged(_) | Engine(_) | Output(_) => Self::incomplete(error),
+        }
+    }
+}
+
+fn print_table(run: &Run, table: &str) -> Outcome {
+    let out = BufWriter::new(io::stdout().lock());
+    let exported = match Export::named(table) {
+        Some(text) => text.write(run, out),
+        None => run.export_csv(table, out).map_err(Records),
+    };
+    match exported {
+        Err(Records(Error::Export(error))) if error.kind() == io::ErrorKind::BrokenPipe => {}
+        exported => exported?,
+    }
+    Ok(Exit::Done)
+}
+
+fn nccl_tests(run: &Run) -> Outcome {
+    let measure = |all: fabric_records::Records| Traffic::of(&run.summary, &all.messages);
+    let traffic =
+        fabric_records::Records::read(run).and_then(measure).map_err(Failure::bad_input)?;
+    let text = fabric_report::nccl_tests(&traffic);
+    print_line(
+        text.ok_or_else(|| {
+            Failure::bad_input(format!("{} has no collectives", run.dir.display()))
+        })?,
+    )
+}

@@ -1,0 +1,207 @@
+//! `fabric-bench live`: a fabric that stays up.
+
+use std::num::NonZeroU32;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration as WallTime;
+
+use clap::Subcommand;
+use comfy_table::{Table, presets::NOTHING};
+use fabric_live::{Folder, Launcher, NodeStatus, Options, Plan, Spread};
+use fabric_model::ids::NodeId;
+use fabric_model::units::Duration;
+use fabric_scenario::Request;
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+use crate::exit::{Exit, Failure, Outcome, eprint_line, print_line};
+
+/// How long `restart` waits for a node whose neighbours do not answer.
+const TIME_TO_REJOIN: WallTime = WallTime::from_secs(15);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+    /// The fabric's folder on this machine
+    #[arg(long, global = true, value_name = "DIR", default_value = "fabric")]
+    dir: PathBuf,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start this machine's nodes that are not running, and return once their links are up
+    Up(Box<UpArgs>),
+    /// List this machine's nodes
+    Status {
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Start a node again, after killing it if it runs
+    Restart { node: u32 },
+    /// End this machine's nodes, and gather their records into DIR/record
+    Down,
+    /// Be one node
+    #[command(hide = true)]
+    Node { folder: PathBuf, id: u32 },
+}
+
+#[derive(clap::Args)]
+struct UpArgs {
+    /// A scenario file, which needs no load (default: the fabric in DIR, or 64 hosts in two tiers)
+    scenario: Option<PathBuf>,
+    /// The congestion-control scheme (default: the scenario's first)
+    #[arg(long)]
+    scheme: Option<String>,
+    /// Change one setting, as in switch.buffer=16MB
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    sets: Vec<String>,
+    /// Divide rates and buffers by K. Delays stay as they are
+    #[arg(long, value_name = "K")]
+    scale: Option<NonZeroU32>,
+    /// The most simulated time in a second, such as 100us (default: what the cores can afford)
+    #[arg(long, value_name = "TIME")]
+    pace: Option<Duration>,
+    /// A neighbour that is silent for this much wall time is gone (default: 2s, more if crowded)
+    #[arg(long, value_name = "TIME", value_parser = silence)]
+    silence: Option<WallTime>,
+    /// The names or addresses of all the machines. Run the same command on each
+    #[arg(long, value_name = "A,B", value_delimiter = ',', requires = "machine")]
+    machines: Vec<String>,
+    /// Which of them this is, from 0
+    #[arg(long, value_name = "INDEX", requires = "machines")]
+    machine: Option<usize>,
+    /// Put some nodes on a machine of your choice, as in 64,70-71=2
+    #[arg(long = "place", value_name = "NODES=INDEX", requires = "machines")]
+    places: Vec<String>,
+    /// The first of two ports for each node (default: 10000 on several machines, else any)
+    #[arg(long, value_name = "PORT")]
+    base_port: Option<u16>,
+    /// A secret that neighbours and clients must know. It is needed to listen beyond loopback.
+    /// Prefer the variable, since other users can see a command's flags
+    #[arg(long, env = "FABRIC_BENCH_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// How long to wait for links
+    #[arg(long, value_name = "TIME", default_value = "180s", value_parser = wall_time)]
+    wait: WallTime,
+}
+
+fn wall_time(text: &str) -> Result<WallTime, String> {
+    let span = text.parse::<Duration>().map_err(|error| error.to_string())?;
+    Ok(WallTime::from_nanos(span.as_nanos()))
+}
+
+fn silence(text: &str) -> Result<WallTime, String> {
+    let span = Some(wall_time(text)?).filter(|&span| span >= WallTime::from_millis(100));
+    span.ok_or_else(|| "give 100ms or more".to_owned())
+}
+
+pub fn live(Args { command, dir }: Args) -> Outcome {
+    let folder = &Folder::at(&dir).map_err(refused)?;
+    let read_plan = || Plan::read(folder).map_err(refused);
+    match command {
+        Command::Up(args) => up(folder, *args),
+        Command::Status { json } => status(&fabric_live::status(folder, &read_plan()?), json),
+        Command::Restart { node } => {
+            let plan = read_plan()?;
+            let id = plan.local_node(node).map_err(refused)?;
+            status(&[launcher(folder, &plan, TIME_TO_REJOIN)?.restart(id).map_err(failed)?], false)
+        }
+        Command::Down => {
+            let plan = read_plan()?;
+            fabric_live::down(folder, &plan).map_err(failed)?;
+            let record = fabric_live::gather(folder, &plan).map_err(failed)?;
+            print_line(format_args!("The fabric is down. Its record is in {}", record.display()))
+        }
+        Command::Node { folder, id } => Ok(be_node(&folder, NodeId(id)).map_or_else(
+            // Plainly, because `status` repeats it.
+            |error| {
+                eprint_line(format_args!("{error:#}"));
+                Exit::Incomplete
+            },
+            |()| Exit::Done,
+        )),
+    }
+}
+
+fn up(folder: &Folder, args: UpArgs) -> Outcome {
+    let UpArgs { scenario, sets, pace, silence, machines, places, base_port, token, .. } = args;
+    let schemes = args.scheme.into_iter().collect();
+    let options = Options {
+        request: Request { scenario, schemes, sets, ..Request::default() },
+        scale: args.scale.map(NonZeroU32::get),
+        pace,
+        silence,
+        token,
+        spread: Spread { machines, machine: args.machine.unwrap_or(0), places, base_port },
+    };
+    let plan = Plan::make(folder, &options).map_err(refused)?;
+    print_line(plan.describe())?;
+    launcher(folder, &plan, args.wait)?.up().map_err(|error| {
+        Failure::incomplete(format!("{error:#}\nThe other nodes run on, until `live down`."))
+    })?;
+    print_line("The fabric is up.")
+}
+
+fn launcher<'a>(
+    folder: &'a Folder,
+    plan: &'a Plan,
+    patience: WallTime,
+) -> Result<Launcher<'a>, Failure> {
+    let program = std::env::current_exe().map_err(Failure::incomplete)?;
+    Ok(Launcher {
+        folder,
+        plan,
+        command: vec![program.into(), "live".into(), "node".into()],
+        patience,
+    })
+}
+
+fn status(nodes: &[NodeStatus], json: bool) -> Outcome {
+    if json {
+        return print_line(format_args!("{:#}", serde_json::json!({ "nodes": nodes })));
+    }
+    let mut table = Table::new();
+    let header =
+        ["node", "kind", "state", "pid", "link", "client", "neighbours", "simulated time", "error"];
+    table.load_style(NOTHING).set_header(header);
+    table.add_rows(nodes.iter().map(|node| {
+        [
+            node.id.to_string(),
+            node.kind.to_owned(),
+            format!("{:?}", node.state).to_lowercase(),
+            node.pid.map_or("-".to_owned(), |pid| pid.to_string()),
+            node.link.to_string(),
+            node.client.map_or("-".to_owned(), |address| address.to_string()),
+            format!("{}/{}", node.neighbours_up, node.neighbours),
+            format!("{}us", node.fabric_time_ns / 1000),
+            match node.awaited_backup {
+                Some(backup) => {
+                    format!("waits for node {backup}, which keeps a copy of its journal")
+                }
+                None => node.error.clone().unwrap_or_default(),
+            },
+        ]
+    }));
+    print_line(table.trim_fmt())
+}
+
+fn be_node(folder: &std::path::Path, id: NodeId) -> anyhow::Result<()> {
+    let should_stop = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register(signal, should_stop.clone())?;
+    }
+    fabric_live::serve(&Folder::at(folder)?, id, &should_stop)
+}
+
+fn refused(error: anyhow::Error) -> Failure {
+    match error.downcast::<fabric_scenario::Error>() {
+        Ok(error) => error.into(),
+        Err(error) => Failure::bad_input_or_full_disk(format!("{error:#}"), error.downcast_ref()),
+    }
+}
+
+fn failed(error: anyhow::Error) -> Failure {
+    Failure::incomplete(format!("{error:#}"))
+}

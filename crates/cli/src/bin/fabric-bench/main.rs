@@ -1,0 +1,73 @@
+//! The `fabric-bench` command: arguments in, progress and tables out.
+
+mod args;
+mod check;
+mod cluster;
+mod cores;
+mod describe;
+mod exit;
+mod explain;
+mod export;
+mod folders;
+mod init;
+mod live;
+mod memory;
+mod messaging;
+mod progress;
+mod reference;
+mod report;
+mod run;
+mod schemes;
+mod serve;
+mod signals;
+mod study;
+mod table;
+mod validate;
+mod whole;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use args::{Args, Command};
+use exit::{Exit, Failure};
+use memory::Pages;
+
+fn main() -> ExitCode {
+    let command = Args::parse().command;
+    memory::give_children(match command {
+        Command::Sweep(_) | Command::Cluster(cluster::Command::Worker(_)) => Pages::Huge,
+        Command::Live(_) => Pages::SmallAndShared,
+        _ => Pages::Small,
+    });
+    let outcome = match command {
+        Command::Init(args) => init::init(&args),
+        Command::Describe(args) => describe::describe(&args),
+        Command::Run(args) => run::run(&args),
+        Command::Sweep(args) => study::sweep::sweep(&args),
+        Command::Explain(args) => explain::explain(&args),
+        Command::Tune(args) => study::tune::tune(&args),
+        Command::Buffer(args) => study::buffer::buffer(&args),
+        Command::Report(args) => report::report(&args),
+        Command::Export(args) => export::export(&args),
+        Command::Check { dir } => check::check(&dir),
+        Command::Validate(args) => validate::validate(args),
+        Command::Send(args) => messaging::send::send(&args),
+        Command::Recv(args) => messaging::recv::recv(&args),
+        Command::Live(args) => live::live(args),
+        Command::Cluster(command) => cluster::cluster(command),
+        Command::Runs(args) => cluster::runs::runs(&args),
+        Command::Sweeps(args) => cluster::sweeps::sweeps(&args),
+        Command::Save(args) => cluster::runs::save(&args),
+        Command::Schemes { json } => schemes::list(json),
+        Command::Serve(args) => serve::serve(&args),
+        Command::Scenarios => init::list(),
+        Command::Settings => reference::settings(),
+        Command::Schema => reference::schema(),
+        Command::Completions { shell } => reference::completions(shell),
+        Command::Node { dir } => fabric_engine::serve_as_subprocess(&dir)
+            .map(|()| Exit::Done)
+            .map_err(Failure::incomplete),
+    };
+    outcome.unwrap_or_else(Failure::print).into()
+}
