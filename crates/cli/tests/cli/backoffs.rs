@@ -5,7 +5,7 @@ use fabric_report::Comparison;
 use fabric_report::explain::{Incast, Timeliness};
 use serde_json::Value;
 
-use crate::harness::Desk;
+use crate::harness::TestDir;
 
 /// Four leaves of 16 hosts each.
 const CLOS: &str = r#"
@@ -29,18 +29,18 @@ fn flows(senders: std::ops::Range<u32>, dst: u32, bytes: u64, start_ns: u64, tag
 }
 
 /// A folder with the scenario, and these rows of a flow file added to its load.
-fn desk(scenario: &str, rows: &str) -> Desk {
+fn test_dir(scenario: &str, rows: &str) -> TestDir {
     let flows = if rows.is_empty() { "" } else { "[[flows]]\nfile = \"flows.csv\"\n" };
-    let desk = Desk::with_scenario(&[scenario, flows].concat());
-    desk.write("flows.csv", [HEADER, rows].concat());
-    desk
+    let test_dir = TestDir::with_scenario(&[scenario, flows].concat());
+    test_dir.write("flows.csv", [HEADER, rows].concat());
+    test_dir
 }
 
 /// Runs the scenario with these rows of a flow file, and gives its incasts and its answer.
 fn run(scenario: &str, rows: &str, args: &str) -> (Vec<Incast>, String) {
-    let desk = desk(scenario, rows);
-    desk.call(&format!("run scenario.toml --out out --threads 2 {args}")).exits(0);
-    let comparison = Comparison::of(&Run::find(&desk.path("out")).unwrap()).unwrap();
+    let test_dir = test_dir(scenario, rows);
+    test_dir.call(&format!("run scenario.toml --out out --threads 2 {args}")).exits(0);
+    let comparison = Comparison::of(&Run::find(&test_dir.path("out")).unwrap()).unwrap();
     (comparison.columns[0].seeds[0].incasts().to_vec(), comparison.answers())
 }
 
@@ -180,9 +180,9 @@ fn an_incast_on_a_lossy_priority_is_too_late_at_its_first_drop() {
 
 #[test]
 fn the_json_and_the_page_have_every_incast_of_reads_and_of_flow_files() {
-    let desk = desk(&[CLOS, READ].concat(), &flows(49..59, 48, 100_000, 5_000, "listed"));
-    desk.call("run scenario.toml --scheme hpcc --seeds 2 --out out").exits(0);
-    let read = |name| std::fs::read_to_string(desk.path(name)).unwrap();
+    let test_dir = test_dir(&[CLOS, READ].concat(), &flows(49..59, 48, 100_000, 5_000, "listed"));
+    test_dir.call("run scenario.toml --scheme hpcc --seeds 2 --out out").exits(0);
+    let read = |name| std::fs::read_to_string(test_dir.path(name)).unwrap();
 
     let verdict: Value = serde_json::from_str(&read("out/verdict.json")).unwrap();
     let figures = |it: &Value| ["seed", "receiver", "senders"].map(|key| it[key].as_u64().unwrap());

@@ -1,16 +1,16 @@
 //! A mistake gets exit 2, its place and a remedy, and changes nothing on disk.
 
-use crate::harness::{Desk, Ended, INCAST};
+use crate::harness::{Ended, INCAST, TestDir};
 
 /// Hosts 0 and 1 on switch 4, and hosts 2 and 3 on switch 5.
 const ISLANDS: &str =
     "6 2 4\n4 5\n0 4 100Gbps 1us 0\n1 4 100Gbps 1us 0\n2 5 100Gbps 1us 0\n3 5 100Gbps 1us 0\n";
 
 #[track_caller]
-fn refused(desk: &Desk, args: &str) -> Ended {
-    let before = desk.contents();
-    let ended = desk.call(args).exits(2);
-    let after = desk.contents();
+fn refused(test_dir: &TestDir, args: &str) -> Ended {
+    let before = test_dir.contents();
+    let ended = test_dir.call(args).exits(2);
+    let after = test_dir.contents();
     assert!(after == before, "{args} changed something among {:#?}", after.keys());
     assert_eq!(ended.stdout, "");
     ended
@@ -18,15 +18,15 @@ fn refused(desk: &Desk, args: &str) -> Ended {
 
 #[track_caller]
 fn refused_scenario(scenario: &str) -> Ended {
-    refused(&Desk::with_scenario(scenario), "run scenario.toml").complains("help:")
+    refused(&TestDir::with_scenario(scenario), "run scenario.toml").complains("help:")
 }
 
 #[track_caller]
 fn refused_files(topology: &str, flows: &str) -> Ended {
-    let desk = Desk::new();
-    desk.write("topology.txt", topology);
-    desk.write("flows.csv", format!("id,src,dst,bytes,start_ns,priority,after,tag\n{flows}"));
-    refused(&desk, "run --topology topology.txt --flows flows.csv").complains("help:")
+    let test_dir = TestDir::new();
+    test_dir.write("topology.txt", topology);
+    test_dir.write("flows.csv", format!("id,src,dst,bytes,start_ns,priority,after,tag\n{flows}"));
+    refused(&test_dir, "run --topology topology.txt --flows flows.csv").complains("help:")
 }
 
 #[test]
@@ -71,20 +71,20 @@ fn truncated_files_are_refused_where_they_end() {
 
 #[test]
 fn a_mistake_that_only_some_seeds_make_is_found_before_any_run() {
-    let desk = Desk::with_scenario(
+    let test_dir = TestDir::with_scenario(
         "topology = { kind = 'file', file = 'topology.txt' }\n\
          reads = [{ servers = 1, clients = 1, bytes = '1kB' }]\n",
     );
-    desk.write("topology.txt", ISLANDS);
+    test_dir.write("topology.txt", ISLANDS);
     for first in 1..=8 {
-        refused(&desk, &format!("run scenario.toml --set seed={first} --seeds 30"))
+        refused(&test_dir, &format!("run scenario.toml --set seed={first} --seeds 30"))
             .complains("unreachable");
     }
 }
 
 #[test]
 fn bad_arguments_are_refused() {
-    let desk = Desk::with_scenario(INCAST);
+    let test_dir = TestDir::with_scenario(INCAST);
     for flags in [
         "--scheme tcp",
         "--seed 0",
@@ -97,55 +97,56 @@ fn bad_arguments_are_refused() {
         "--flows missing.csv",
         "--out scenario.toml",
     ] {
-        refused(&desk, &format!("run scenario.toml {flags}"));
+        refused(&test_dir, &format!("run scenario.toml {flags}"));
     }
-    refused(&desk, "run");
-    refused(&desk, "run missing.toml").complains("missing.toml");
-    refused(&desk, "export missing messages").complains("missing");
+    refused(&test_dir, "run");
+    refused(&test_dir, "run missing.toml").complains("missing.toml");
+    refused(&test_dir, "export missing messages").complains("missing");
 }
 
 #[test]
 fn an_unknown_table_is_answered_with_the_known_ones() {
-    let desk = Desk::with_scenario(INCAST);
-    desk.call("run scenario.toml --out o").exits(0);
-    refused(&desk, "export o/hpcc/seed-1 mesages").complains("deliveries");
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.call("run scenario.toml --out o").exits(0);
+    refused(&test_dir, "export o/hpcc/seed-1 mesages").complains("deliveries");
 }
 
 #[test]
 fn an_earlier_result_is_never_overwritten() {
-    let desk = Desk::with_scenario(INCAST);
-    desk.call("run scenario.toml --seed 2 --scheme hpcc --out o").exits(0);
-    let mut earlier = desk.contents();
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.call("run scenario.toml --seed 2 --scheme hpcc --out o").exits(0);
+    let mut earlier = test_dir.contents();
     earlier.retain(|path, _| path.iter().any(|part| part == "seed-2"));
     assert!(earlier.len() > 1);
 
-    refused(&desk, "run scenario.toml --seeds 2 --out o").complains("o/hpcc/seed-2");
-    desk.call("run scenario.toml --out o").exits(0);
+    refused(&test_dir, "run scenario.toml --seeds 2 --out o").complains("o/hpcc/seed-2");
+    test_dir.call("run scenario.toml --out o").exits(0);
 
-    let now = desk.contents();
+    let now = test_dir.contents();
     assert!(earlier.iter().all(|(path, bytes)| now[path] == *bytes));
 }
 
 #[test]
 fn the_wrong_file_or_folder_is_answered_with_the_right_one() {
-    let desk = Desk::with_scenario(INCAST);
-    desk.call("run scenario.toml --out o").exits(0);
-    refused(&desk, "export o messages").complains("such as o/dcqcn/seed-1");
-    refused(&desk, "check scenario.toml").complains("`describe`");
-    refused(&desk, "run scenario.toml --out o").complains("--resume");
-    refused(&desk, "runs list --cluster o").complains("there is no o/cluster.toml; `cluster up");
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.call("run scenario.toml --out o").exits(0);
+    refused(&test_dir, "export o messages").complains("such as o/dcqcn/seed-1");
+    refused(&test_dir, "check scenario.toml").complains("`describe`");
+    refused(&test_dir, "run scenario.toml --out o").complains("--resume");
+    refused(&test_dir, "runs list --cluster o")
+        .complains("there is no o/cluster.toml; `cluster up");
 }
 
 #[test]
 fn a_million_threads_is_only_a_ceiling() {
-    let desk = Desk::with_scenario(INCAST);
-    desk.call("run scenario.toml --scheme hpcc --threads 1000000").exits(0);
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.call("run scenario.toml --scheme hpcc --threads 1000000").exits(0);
 }
 
 #[test]
 fn an_endless_file_of_settings_is_refused() {
-    let desk = Desk::with_scenario(INCAST);
+    let test_dir = TestDir::with_scenario(INCAST);
     for args in ["sweep --plan /dev/zero", "cluster status --cluster /dev/zero"] {
-        refused(&desk, args).complains("more than 1 MiB");
+        refused(&test_dir, args).complains("more than 1 MiB");
     }
 }

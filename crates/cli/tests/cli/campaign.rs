@@ -18,7 +18,7 @@ use fabric_records::{
 };
 use fabric_scenario::Scenario;
 
-use crate::harness::{Desk, PATIENCE, names_in};
+use crate::harness::{PATIENCE, TestDir, names_in};
 use crate::random_scenario::{seeds, write_with_faults};
 
 /// By now, only permanent faults remain.
@@ -83,14 +83,14 @@ fn the_seeds_that_once_failed_still_pass() {
 pub type Troubles = Vec<(&'static str, bool)>;
 
 fn try_seed(seed: u64) -> Option<Troubles> {
-    try_on_desk("CAMPAIGN_SEEDS", seed, |desk| {
-        let (scenario, scheme) = write_with_faults(desk, seed);
-        let (experiment, run) = run_scenario(desk, &scenario, scheme, "run");
+    try_on_test_dir("CAMPAIGN_SEEDS", seed, |test_dir| {
+        let (scenario, scheme) = write_with_faults(test_dir, seed);
+        let (experiment, run) = run_scenario(test_dir, &scenario, scheme, "run");
         let judgement = fabric_check::check(&run).unwrap();
         if judgement.verdict() != Verdict::Kept {
             return Err(format!("{judgement}\n{}", run.summary.diagnosis.join("\n")));
         }
-        match needless_failures(desk, &experiment, &run).as_slice() {
+        match needless_failures(test_dir, &experiment, &run).as_slice() {
             [] => Ok(troubles(&run)),
             all @ [first, ..] => {
                 Err(format!("{} messages failed needlessly: {first:?}", all.len()))
@@ -101,15 +101,15 @@ fn try_seed(seed: u64) -> Option<Troubles> {
 
 /// Returns `None` if the `trial` fails, and then says why and keeps its files. The `variable` is
 /// the one that repeats this seed.
-pub fn try_on_desk(
+pub fn try_on_test_dir(
     variable: &str,
     seed: u64,
-    trial: impl Fn(&Desk) -> Result<Troubles, String> + RefUnwindSafe,
+    trial: impl Fn(&TestDir) -> Result<Troubles, String> + RefUnwindSafe,
 ) -> Option<Troubles> {
-    let desk = Desk::new();
-    let outcome = std::panic::catch_unwind(|| trial(&desk));
+    let test_dir = TestDir::new();
+    let outcome = std::panic::catch_unwind(|| trial(&test_dir));
     let report = |problem: String| {
-        let (next, kept) = (seed + 1, keep(&desk, variable, seed));
+        let (next, kept) = (seed + 1, keep(&test_dir, variable, seed));
         println!("{variable}={seed}..{next} fails. Its files are in {kept:?}.\n{problem}\n");
     };
     outcome.unwrap_or(Err("It panicked.".to_owned())).map_err(report).ok()
@@ -117,14 +117,14 @@ pub fn try_on_desk(
 
 /// Runs the scenario on one thread, into the folder `name`.
 pub fn run_scenario(
-    desk: &Desk,
+    test_dir: &TestDir,
     scenario: &Scenario,
     scheme: &str,
     name: &str,
 ) -> (Experiment, Run) {
     let experiment = scenario.build(scheme, scenario.seed()).unwrap();
     let outline = fabric_engine::initial_summary(&experiment, scenario.name(), scheme);
-    let writer = RunWriter::create(&desk.path(name), &outline, "").unwrap();
+    let writer = RunWriter::create(&test_dir.path(name), &outline, "").unwrap();
     let (started, should_stop) = (Instant::now(), AtomicBool::new(false));
     let stop_a_hang = |_| should_stop.store(started.elapsed() > PATIENCE, Ordering::Relaxed);
     let control = RunControl { on_progress: &stop_a_hang, should_stop: &should_stop };
@@ -135,15 +135,15 @@ pub fn run_scenario(
         &control,
     )
     .unwrap();
-    (experiment, Run::open(&desk.path(name)).unwrap())
+    (experiment, Run::open(&test_dir.path(name)).unwrap())
 }
 
 /// Copies the scenario and its inputs to where they outlive the test.
-fn keep(desk: &Desk, variable: &str, seed: u64) -> PathBuf {
+fn keep(test_dir: &TestDir, variable: &str, seed: u64) -> PathBuf {
     let dir = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("{variable}/seed-{seed}"));
     std::fs::create_dir_all(&dir).unwrap();
-    for name in names_in(&desk.path("")).iter().filter(|name| desk.path(name).is_file()) {
-        std::fs::copy(desk.path(name), dir.join(name)).unwrap();
+    for name in names_in(&test_dir.path("")).iter().filter(|name| test_dir.path(name).is_file()) {
+        std::fs::copy(test_dir.path(name), dir.join(name)).unwrap();
     }
     dir
 }
@@ -154,7 +154,7 @@ pub fn rows<R: Row>(run: &Run) -> Vec<R> {
 
 /// The messages that failed although their hosts were not parted for good, and they waited for
 /// nothing that failed.
-fn needless_failures(desk: &Desk, experiment: &Experiment, run: &Run) -> Vec<MessageRow> {
+fn needless_failures(test_dir: &TestDir, experiment: &Experiment, run: &Run) -> Vec<MessageRow> {
     let wiring = Wiring::read(run).unwrap();
     let mut outages = Outages::read(run, &wiring).unwrap();
     let failed = rows::<MessageRow>(run).into_iter().filter(|row| row.outcome == Outcome::Failed);
@@ -162,7 +162,7 @@ fn needless_failures(desk: &Desk, experiment: &Experiment, run: &Run) -> Vec<Mes
         failed.partition(|row| outages.are_parted(row.src, row.dst, IN_THE_END_NS));
 
     let failed_ids: BTreeSet<_> = parted.iter().chain(&others).map(|row| row.id).collect();
-    let flows = std::fs::read_to_string(desk.path("flows.csv")).unwrap();
+    let flows = std::fs::read_to_string(test_dir.path("flows.csv")).unwrap();
     let afters: Vec<_> =
         flows.lines().skip(1).map(|line| line.rsplit(',').next().unwrap()).collect();
     let load_of = |id| experiment.fabric.loads.iter().rposition(|load| load.first_id.0 <= id);

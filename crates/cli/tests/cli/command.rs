@@ -5,7 +5,7 @@ use std::io::Write;
 use flate2::Compression;
 use flate2::write::GzEncoder;
 
-use crate::harness::{Desk, INCAST, names_in};
+use crate::harness::{INCAST, TestDir, names_in};
 
 const TOPOLOGY: &str = "3 1 2\n2\n0 2 100Gbps 0.001ms 0\n1 2 100Gbps 0.001ms 0\n";
 const HPCC_FLOWS: &str = "2\n0 1 3 100 50000 0\n1 0 3 100 7 0.001\n";
@@ -18,9 +18,9 @@ fn gzip(text: &str) -> Vec<u8> {
 
 #[test]
 fn tables_have_the_promised_columns() {
-    let desk = Desk::with_scenario(INCAST);
-    desk.call("run scenario.toml --out o").exits(0);
-    let run = desk.run_folder("o", "dcqcn", 1);
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.call("run scenario.toml --out o").exits(0);
+    let run = test_dir.run_folder("o", "dcqcn", 1);
     let header = |table| run.export(table).lines().next().unwrap().to_owned();
 
     assert_eq!(
@@ -36,9 +36,9 @@ fn tables_have_the_promised_columns() {
 
 #[test]
 fn the_summary_has_the_promised_fields_and_agrees_with_the_tables() {
-    let desk = Desk::with_scenario(INCAST);
-    desk.call("run scenario.toml --out o").exits(0);
-    let run = desk.run_folder("o", "dcqcn", 1);
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.call("run scenario.toml --out o").exits(0);
+    let run = test_dir.run_folder("o", "dcqcn", 1);
     let summary = run.summary();
     let (from, until) = (run.column("pauses", "from_ns"), run.column("pauses", "until_ns"));
     let pauses: Vec<_> = until.iter().zip(from).map(|(until, from)| until - from).collect();
@@ -63,12 +63,13 @@ fn the_summary_has_the_promised_fields_and_agrees_with_the_tables() {
 
 #[test]
 fn a_run_prints_a_column_for_each_scheme_and_a_plain_answer() {
-    let desk = Desk::with_scenario(&format!(
+    let test_dir = TestDir::with_scenario(&format!(
         "{}[[training]]\nranks = '0-3'\nbytes = '1MB'\n\
          [[background]]\nhosts = '4-7'\nbytes = '10kB'\nload = 0.1\nduration = '50us'\n",
         INCAST.replace("hosts = 9", "hosts = 17")
     ));
-    let printed = desk.call("run scenario.toml --out o").exits(0).prints("o/report.html").stdout;
+    let printed =
+        test_dir.call("run scenario.toml --out o").exits(0).prints("o/report.html").stdout;
     let (table, answer) = printed.split_once("Did any queue overflow").unwrap();
 
     assert!(table.lines().any(|line| line.contains("dcqcn") && line.contains("hpcc")));
@@ -77,91 +78,98 @@ fn a_run_prints_a_column_for_each_scheme_and_a_plain_answer() {
                 Longest pause|Peak queue|Peak buffer|Drops";
     rows.split('|').for_each(|row| assert!(table.contains(row), "no `{row}` in\n{table}"));
     assert_eq!(answer.matches("No queue overflowed.").count(), 2, "{answer}");
-    assert!(desk.path("o/report.html").exists());
+    assert!(test_dir.path("o/report.html").exists());
 }
 
 #[test]
 fn the_shipped_incast_fills_its_queue_in_under_a_microsecond_and_drops_only_without_headroom() {
-    let desk = Desk::with_scenario(include_str!("../../../../scenarios/incast.toml"));
-    desk.call("run scenario.toml --scheme hpcc --out o").exits(0).prints("No queue overflowed.");
-    let ports = desk.run_folder("o", "hpcc", 1).rows("ports");
+    let test_dir = TestDir::with_scenario(include_str!("../../../../scenarios/incast.toml"));
+    test_dir
+        .call("run scenario.toml --scheme hpcc --out o")
+        .exits(0)
+        .prints("No queue overflowed.");
+    let ports = test_dir.run_folder("o", "hpcc", 1).rows("ports");
     let fills: Vec<u64> = ports.iter().filter_map(|port| port["fill_ns"].parse().ok()).collect();
     assert!(matches!(fills[..], [600..=700]), "{fills:?}");
 
-    desk.call("run scenario.toml --scheme hpcc --out tight --set switch.headroom=10kB")
+    test_dir
+        .call("run scenario.toml --scheme hpcc --out tight --set switch.headroom=10kB")
         .exits(0)
         .prints("Overflow dropped");
-    let run = desk.run_folder("tight", "hpcc", 1);
+    let run = test_dir.run_folder("tight", "hpcc", 1);
     assert_eq!(run.summary()["drops"]["overflow"], run.rows("drops").len());
 }
 
 #[test]
 fn each_run_gets_a_new_folder_by_default() {
-    let desk = Desk::with_scenario(INCAST);
-    desk.call("run scenario.toml").exits(0).prints("results/scenario-1/report.html");
-    desk.call("run scenario.toml").exits(0).prints("results/scenario-2/report.html");
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.call("run scenario.toml").exits(0).prints("results/scenario-1/report.html");
+    test_dir.call("run scenario.toml").exits(0).prints("results/scenario-2/report.html");
 }
 
 #[test]
 fn a_seed_gives_the_same_result_alone_as_among_others() {
-    let desk = Desk::with_scenario(INCAST);
-    desk.call("run scenario.toml --seed 4 --seeds 3 --threads 4 --out many").exits(0);
-    desk.call("run scenario.toml --seed 5 --scheme hpcc --out one").exits(0);
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.call("run scenario.toml --seed 4 --seeds 3 --threads 4 --out many").exits(0);
+    test_dir.call("run scenario.toml --seed 5 --scheme hpcc --out one").exits(0);
 
     for scheme in ["many/dcqcn", "many/hpcc"] {
-        assert_eq!(Vec::from_iter(names_in(&desk.path(scheme))), ["seed-4", "seed-5", "seed-6"]);
+        assert_eq!(
+            Vec::from_iter(names_in(&test_dir.path(scheme))),
+            ["seed-4", "seed-5", "seed-6"]
+        );
     }
-    let among_others = desk.run_folder("many", "hpcc", 5);
-    among_others.assert_same_result_as(&desk.run_folder("one", "hpcc", 5));
-    desk.call("run many/hpcc/seed-5/scenario.toml --out again").exits(0);
-    among_others.assert_same_result_as(&desk.run_folder("again", "hpcc", 5));
+    let among_others = test_dir.run_folder("many", "hpcc", 5);
+    among_others.assert_same_result_as(&test_dir.run_folder("one", "hpcc", 5));
+    test_dir.call("run many/hpcc/seed-5/scenario.toml --out again").exits(0);
+    among_others.assert_same_result_as(&test_dir.run_folder("again", "hpcc", 5));
 }
 
 #[test]
 fn the_largest_seed_runs_and_can_be_repeated() {
-    let (desk, seed) = (Desk::with_scenario(INCAST), i64::MAX);
-    desk.call(&format!("run scenario.toml --seed {seed} --out o")).exits(0);
-    desk.call(&format!("run o/hpcc/seed-{seed}/scenario.toml")).exits(0);
+    let (test_dir, seed) = (TestDir::with_scenario(INCAST), i64::MAX);
+    test_dir.call(&format!("run scenario.toml --seed {seed} --out o")).exits(0);
+    test_dir.call(&format!("run o/hpcc/seed-{seed}/scenario.toml")).exits(0);
 }
 
 #[test]
 fn a_topology_and_flows_need_no_scenario_and_may_be_gzipped() {
-    let desk = Desk::new();
+    let test_dir = TestDir::new();
     for (name, text) in [("topology.txt", TOPOLOGY), ("flows.txt", HPCC_FLOWS)] {
-        desk.write(name, text);
-        desk.write(&format!("{name}.gz"), gzip(text));
+        test_dir.write(name, text);
+        test_dir.write(&format!("{name}.gz"), gzip(text));
     }
-    desk.call("run --topology topology.txt --flows flows.txt --out plain").exits(0);
-    desk.call("run --topology topology.txt.gz --flows flows.txt.gz --out packed").exits(0);
+    test_dir.call("run --topology topology.txt --flows flows.txt --out plain").exits(0);
+    test_dir.call("run --topology topology.txt.gz --flows flows.txt.gz --out packed").exits(0);
 
-    let plain = desk.run_folder("plain", "hpcc", 1);
+    let plain = test_dir.run_folder("plain", "hpcc", 1);
     assert_eq!(plain.column("messages", "id"), [0, 1]);
     assert_eq!(plain.column("messages", "bytes"), [50_000, 7]);
     assert_eq!(plain.column("messages", "start_ns"), [0, 1_000_000]);
-    assert_eq!(desk.run_folder("packed", "hpcc", 1).digest(), plain.digest());
+    assert_eq!(test_dir.run_folder("packed", "hpcc", 1).digest(), plain.digest());
 }
 
 #[test]
 fn a_gzipped_scenario_runs_and_a_truncated_one_does_not() {
-    let (desk, packed) = (Desk::new(), gzip(INCAST));
-    desk.write("whole.toml.gz", &packed);
-    desk.write("cut.toml.gz", &packed[..packed.len() - 4]);
-    desk.call("run whole.toml.gz").exits(0);
-    desk.call("run cut.toml.gz").exits(2).complains("cut.toml.gz");
+    let (test_dir, packed) = (TestDir::new(), gzip(INCAST));
+    test_dir.write("whole.toml.gz", &packed);
+    test_dir.write("cut.toml.gz", &packed[..packed.len() - 4]);
+    test_dir.call("run whole.toml.gz").exits(0);
+    test_dir.call("run cut.toml.gz").exits(2).complains("cut.toml.gz");
 }
 
 #[test]
 fn days_of_idle_simulated_time_are_skipped() {
-    let desk = Desk::with_scenario(INCAST);
+    let test_dir = TestDir::with_scenario(INCAST);
     for (out, placement) in [("a", "--threads 2"), ("b", "--processes per-node")] {
         let sets = "--set reads.count=2 --set reads.every=500000s";
-        desk.call(&format!("run scenario.toml {sets} {placement} --out {out}")).exits(0);
-        let starts = desk.run_folder(out, "dcqcn", 1).column("messages", "start_ns");
+        test_dir.call(&format!("run scenario.toml {sets} {placement} --out {out}")).exits(0);
+        let starts = test_dir.run_folder(out, "dcqcn", 1).column("messages", "start_ns");
         assert_eq!(starts.last(), Some(&500_000_000_000_000));
     }
 }
 
 #[test]
 fn the_version_names_the_build_that_a_cluster_compares() {
-    Desk::new().call("--version").exits(0).prints(&format!("build {})", fabric_study::BUILD));
+    TestDir::new().call("--version").exits(0).prints(&format!("build {})", fabric_study::BUILD));
 }

@@ -1,34 +1,34 @@
 //! `describe` shows what a scenario builds, and runs nothing.
 
-use crate::harness::Desk;
+use crate::harness::TestDir;
 
-fn rows(desk: &Desk, args: &str) -> Vec<String> {
-    let printed = desk.call(args).exits(0).stdout;
+fn rows(test_dir: &TestDir, args: &str) -> Vec<String> {
+    let printed = test_dir.call(args).exits(0).stdout;
     printed.lines().map(|line| Vec::from_iter(line.split_whitespace()).join(" ")).collect()
 }
 
 #[test]
 fn a_clos_is_shown_tier_by_tier_with_its_ids_and_oversubscription() {
-    let desk = Desk::new();
+    let test_dir = TestDir::new();
     let flags = "--set topology.leaf_uplinks=4 --set topology.leaf_aggregation.rate=200Gbps";
     assert_eq!(
-        rows(&desk, &format!("describe starter {flags}"))[1..4],
+        rows(&test_dir, &format!("describe starter {flags}"))[1..4],
         [
             "host 64 0-63 1 × 100Gbps",
             "leaf 4 64-67 16 × 100Gbps 4 × 200Gbps 2:1",
             "aggregation 4 68-71 4 × 200Gbps",
         ]
     );
-    assert_eq!(desk.contents().len(), 1, "it writes nothing");
+    assert_eq!(test_dir.contents().len(), 1, "it writes nothing");
 }
 
 #[test]
 fn the_switches_of_a_graph_get_a_row_for_each_way_that_they_are_wired() {
-    let desk = Desk::new();
+    let test_dir = TestDir::new();
     let links = "0 3 25Gbps 1us 0\n1 3 100Gbps 1us 0\n2 4 25Gbps 1us 0\n3 4 40Gbps 1us 0\n";
-    desk.write("topology.txt", format!("5 2 4\n3 4\n{links}"));
-    desk.write("flows.txt", "1\n0 2 3 100 5000 0\n");
-    let rows = rows(&desk, "describe --topology topology.txt --flows flows.txt");
+    test_dir.write("topology.txt", format!("5 2 4\n3 4\n{links}"));
+    test_dir.write("flows.txt", "1\n0 2 3 100 5000 0\n");
+    let rows = rows(&test_dir, "describe --topology topology.txt --flows flows.txt");
     assert!(rows.contains(&"host 2 0,2 1 × 25Gbps".into()), "{rows:#?}");
     assert!(rows.contains(&"leaf 1 3 1 × 25Gbps + 1 × 100Gbps 1 × 40Gbps".into()), "{rows:#?}");
     assert!(rows.concat().contains("5 kB of payload"), "{rows:#?}");

@@ -4,7 +4,7 @@ use fabric_records::Run;
 use fabric_report::{Metric, MetricKey, Metrics};
 use fabric_study::MeasuredRun;
 
-use crate::harness::Desk;
+use crate::harness::TestDir;
 
 /// Hosts 0 to 31 are under the first leaf, and so on. Every load is congested, and between them they
 /// have every metric. The unrelated loads use hosts 16 to 31, which share the first leaf with the
@@ -63,10 +63,10 @@ const UNRELATED: [(&str, &str); 7] = [
 ];
 
 fn measure(extra_load: &str, flags: &str) -> Metrics {
-    let desk = Desk::with_scenario(&[CONGESTED, extra_load].concat());
-    desk.write("flows.csv", FLOWS);
-    desk.call(&format!("run scenario.toml --out out --threads 1 {flags}")).exits(0);
-    let run = Run::open(&desk.path("out/pfc-only/seed-1")).unwrap();
+    let test_dir = TestDir::with_scenario(&[CONGESTED, extra_load].concat());
+    test_dir.write("flows.csv", FLOWS);
+    test_dir.call(&format!("run scenario.toml --out out --threads 1 {flags}")).exits(0);
+    let run = Run::open(&test_dir.path("out/pfc-only/seed-1")).unwrap();
     MeasuredRun::of(&run).unwrap().metrics
 }
 

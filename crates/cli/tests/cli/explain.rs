@@ -8,7 +8,7 @@ use fabric_report::measure::Traffic;
 use fabric_report::{Comparison, Setup};
 use serde_json::Value;
 
-use crate::harness::{Desk, INCAST};
+use crate::harness::{INCAST, TestDir};
 
 /// 32 hosts in two pods. The leaves are 32 to 35, with eight hosts each.
 const CLOS: &str = r#"schemes = ["pfc-only"]
@@ -25,13 +25,13 @@ queue_limit = "300kB"
 "#;
 
 /// Runs a scenario under one scheme, and opens the run.
-fn run(desk: &Desk, args: &str) -> Run {
-    desk.call(&format!("run scenario.toml --out out {args}"));
-    Run::find(&desk.path("out")).unwrap().remove(0)
+fn run(test_dir: &TestDir, args: &str) -> Run {
+    test_dir.call(&format!("run scenario.toml --out out {args}"));
+    Run::find(&test_dir.path("out")).unwrap().remove(0)
 }
 
-fn explained(desk: &Desk, args: &str) -> Explanation {
-    let mut comparison = Comparison::of(&[run(desk, args)]).unwrap();
+fn explained(test_dir: &TestDir, args: &str) -> Explanation {
+    let mut comparison = Comparison::of(&[run(test_dir, args)]).unwrap();
     comparison.columns.remove(0).seeds.remove(0).explanation.unwrap()
 }
 
@@ -51,9 +51,9 @@ fn read(servers: &str, client: u32, tag: &str) -> String {
 
 #[test]
 fn the_victim_scenario_is_traced_to_host_0_and_only_victims_are_named() {
-    let desk = Desk::with_scenario(include_str!("../../../../scenarios/victim.toml"));
-    desk.write("victim.csv", include_str!("../../../../scenarios/victim.csv"));
-    let explanation = explained(&desk, "--scheme pfc-only");
+    let test_dir = TestDir::with_scenario(include_str!("../../../../scenarios/victim.toml"));
+    test_dir.write("victim.csv", include_str!("../../../../scenarios/victim.csv"));
+    let explanation = explained(&test_dir, "--scheme pfc-only");
     let episode = main_episode(&explanation);
     assert_eq!((episode.cause, episode.origin.peer), (Cause::Overload, 0));
     let [culprit] = &episode.culprits[..] else { panic!("{:?}", episode.culprits) };
@@ -65,8 +65,8 @@ fn the_victim_scenario_is_traced_to_host_0_and_only_victims_are_named() {
     // Each victim is followed by its control.
     let victim = explanation.slowest[&Work::Other].message.id;
     let args = format!("explain out --message {victim}");
-    desk.call(&args).exits(0).prints("`victim`").prints("mostly because of leaf 2048 port");
-    let run = &Run::find(&desk.path("out")).unwrap()[0];
+    test_dir.call(&args).exits(0).prints("`victim`").prints("mostly because of leaf 2048 port");
+    let run = &Run::find(&test_dir.path("out")).unwrap()[0];
     let control = Journey::of_message(run, victim + 1).unwrap().unwrap();
     assert_eq!(Vec::from_iter(control.hops.iter().map(|hop| hop.paused_ns)), [0; 6]);
 }
@@ -74,9 +74,9 @@ fn the_victim_scenario_is_traced_to_host_0_and_only_victims_are_named() {
 #[test]
 fn two_incasts_on_one_switch_are_told_apart_by_their_paths() {
     let star = INCAST[..INCAST.find("[[reads]]").unwrap()].replace("hosts = 9", "hosts = 18");
-    let desk =
-        Desk::with_scenario(&(star + &read("2-13", 0, "wide") + &read("14-17", 1, "narrow")));
-    let episodes = explained(&desk, "--scheme pfc-only").episodes;
+    let test_dir =
+        TestDir::with_scenario(&(star + &read("2-13", 0, "wide") + &read("14-17", 1, "narrow")));
+    let episodes = explained(&test_dir, "--scheme pfc-only").episodes;
     assert_eq!(episodes.len(), 2);
     for (episode, (client, servers)) in episodes.iter().zip([(0, 2..14), (1, 14..18)]) {
         let mut paused: Vec<_> = episode.ports.iter().map(|paused| paused.port.node).collect();
@@ -89,10 +89,10 @@ fn two_incasts_on_one_switch_are_told_apart_by_their_paths() {
 #[test]
 fn a_narrow_uplink_is_blamed_although_no_receiver_is_overloaded() {
     let narrow = CLOS.replace("aggregation = 4", "aggregation = 2\nleaf_uplinks = 1");
-    let desk = Desk::with_scenario(&narrow);
+    let test_dir = TestDir::with_scenario(&narrow);
     let flows = (0..8).map(|host| format!("{host},{},1000000,0\n", host + 8));
-    desk.write("flows.csv", "src,dst,bytes,start_ns\n".to_owned() + &flows.collect::<String>());
-    let explanation = explained(&desk, "--flows flows.csv");
+    test_dir.write("flows.csv", "src,dst,bytes,start_ns\n".to_owned() + &flows.collect::<String>());
+    let explanation = explained(&test_dir, "--flows flows.csv");
     let episode = main_episode(&explanation);
     assert_eq!((episode.origin.node, episode.origin.peer), (32, 36));
     assert_eq!(episode.culprits[0].receivers.len(), 8);
@@ -103,8 +103,8 @@ fn a_slow_receiver_and_a_storm_are_not_blamed_on_the_senders() {
     let slow = "[[nic.slow_receivers]]\nhosts = \"0\"\nrate = \"10Gbps\"\n";
     let storm = "[[faults]]\nkind = \"pause_storm\"\na = 0\nat = \"1us\"\nfor = \"2ms\"\n";
     for (planted, cause) in [(slow, Cause::SlowReceiver), (storm, Cause::Storm)] {
-        let desk = Desk::with_scenario(&[CLOS, planted, &read("16-17", 0, "read")].concat());
-        let explanation = explained(&desk, "--set reads.bytes=4MB");
+        let test_dir = TestDir::with_scenario(&[CLOS, planted, &read("16-17", 0, "read")].concat());
+        let explanation = explained(&test_dir, "--set reads.bytes=4MB");
         let episode = main_episode(&explanation);
         assert_eq!((episode.cause, episode.origin.peer), (cause, 0));
     }
@@ -112,19 +112,19 @@ fn a_slow_receiver_and_a_storm_are_not_blamed_on_the_senders() {
 
 #[test]
 fn the_pause_storm_scenario_is_traced_to_the_hung_nic_and_names_the_bystanders() {
-    let desk = Desk::with_scenario(include_str!("../../../../scenarios/pause-storm.toml"));
-    let explanation = explained(&desk, "--scheme dcqcn");
+    let test_dir = TestDir::with_scenario(include_str!("../../../../scenarios/pause-storm.toml"));
+    let explanation = explained(&test_dir, "--scheme dcqcn");
     let episode = main_episode(&explanation);
     assert_eq!((episode.cause, episode.origin.peer), (Cause::Storm, 0));
     assert_eq!(&*episode.victims[0].tag, "bystander");
-    desk.call("explain out").exits(0).prints("left 16 messages undelivered");
+    test_dir.call("explain out").exits(0).prints("left 16 messages undelivered");
 }
 
 #[test]
 fn a_deadlock_is_blamed_on_its_cycle_and_the_cut_link_and_fails_the_scheme() {
     for action in ["lossless", "off"] {
-        let desk = Desk::with_scenario(include_str!("../../../../scenarios/deadlock.toml"));
-        let explanation = explained(&desk, &format!("--set watchdog.action={action}"));
+        let test_dir = TestDir::with_scenario(include_str!("../../../../scenarios/deadlock.toml"));
+        let explanation = explained(&test_dir, &format!("--set watchdog.action={action}"));
         // The reads are incasts too, but only the deadlock may be said to last.
         let (deadlocks, others): (Vec<_>, Vec<_>) =
             explanation.episodes.iter().partition(|episode| episode.cause == Cause::Deadlock);
@@ -136,18 +136,18 @@ fn a_deadlock_is_blamed_on_its_cycle_and_the_cut_link_and_fails_the_scheme() {
             (episode.is_unended, episode.cycle.is_empty()),
             (action == "off", action == "off")
         );
-        desk.call("explain out").exits(0).prints("dcqcn deadlocked");
+        test_dir.call("explain out").exits(0).prints("dcqcn deadlocked");
     }
 }
 
 #[test]
 fn under_spraying_the_origin_is_still_found_but_paths_are_not_claimed() {
-    let desk = Desk::with_scenario(&[CLOS, &read("16-31", 0, "read")].concat());
+    let test_dir = TestDir::with_scenario(&[CLOS, &read("16-31", 0, "read")].concat());
     let spray = "--set routing.balance=spray --set nic.recovery=selective-repeat";
-    let explanation = explained(&desk, spray);
+    let explanation = explained(&test_dir, spray);
     let episode = main_episode(&explanation);
     assert_eq!((episode.origin.peer, episode.are_paths_certain), (0, false));
-    desk.call("explain out --message 0").exits(0).prints("Only the two ends");
+    test_dir.call("explain out --message 0").exits(0).prints("Only the two ends");
 }
 
 #[test]
@@ -160,8 +160,8 @@ fn recomputed_paths_account_for_every_data_packet_on_every_link() {
         "nic.connections=per-message",
         "routing.hash=murmur3",
     ] {
-        let desk = Desk::with_scenario(&[CLOS, load].concat());
-        let run = run(&desk, &format!("--seed 3 --set {setting} --set packet.payload=1000B"));
+        let test_dir = TestDir::with_scenario(&[CLOS, load].concat());
+        let run = run(&test_dir, &format!("--seed 3 --set {setting} --set packet.payload=1000B"));
         let records = Records::read(&run).unwrap();
         let mut traced = BTreeMap::<_, u64>::new();
         for message in records.messages.held().unwrap() {
@@ -183,8 +183,8 @@ fn a_run_that_is_too_long_to_hold_is_measured_judged_and_explained_all_the_same(
     let load = "[[training]]\njobs = 1\nranks = 12\nplacement = \"random\"\nbytes = \"48kB\"\n\
                 iterations = 300\n[[reads]]\nservers = 16\nclients = 2\ncount = 30\n\
                 within = \"12ms\"\nbytes = \"300kB\"\n";
-    let desk = Desk::with_scenario(&[CLOS, load].concat());
-    let run = run(&desk, "--scheme dcqcn");
+    let test_dir = TestDir::with_scenario(&[CLOS, load].concat());
+    let run = run(&test_dir, "--scheme dcqcn");
     let fabric = Setup::of(&run).unwrap().fabric;
     let [held, on_disk] = [usize::MAX, 500_000].map(|bytes_max| {
         let records = Records::read_within(&run, bytes_max).unwrap();
@@ -205,13 +205,13 @@ fn the_report_is_the_same_when_every_table_is_streamed_and_sorted_on_disk() {
     let load = "[[reads]]\nservers = 16\nclients = 2\ncount = 12\nwithin = \"3ms\"\n\
                 bytes = \"300kB\"\n[[background]]\nhosts = 12\nbytes = \"4kB\"\nload = 0.05\n\
                 duration = \"3ms\"\n";
-    let desk = Desk::with_scenario(&[CLOS, load].concat());
-    let run = run(&desk, "--scheme pfc-only,dcqcn --seeds 2");
+    let test_dir = TestDir::with_scenario(&[CLOS, load].concat());
+    let run = run(&test_dir, "--scheme pfc-only,dcqcn --seeds 2");
     let records = Records::read_within(&run, 8_000).unwrap();
     assert!(records.pauses.held().is_none() && records.pauses.len() > 100);
     assert!(records.incast.held().is_none() && records.incast.len() > 100);
 
-    let runs = Run::find(&desk.path("out")).unwrap();
+    let runs = Run::find(&test_dir.path("out")).unwrap();
     let [held, on_disk] = [usize::MAX, 8_000].map(|it| Comparison::within(&runs, it).unwrap());
     assert_eq!(held.table(), on_disk.table());
     assert_eq!(held.explanations(), on_disk.explanations());
@@ -220,15 +220,15 @@ fn the_report_is_the_same_when_every_table_is_streamed_and_sorted_on_disk() {
 
 #[test]
 fn a_message_that_failed_long_before_is_not_blamed_when_tables_are_streamed() {
-    let desk = Desk::with_scenario(INCAST);
+    let test_dir = TestDir::with_scenario(INCAST);
     let mut flows = "src,dst,bytes,start_ns,tag\n".to_owned();
     flows += "1,0,1000,0,failed\n1,0,1000,0,failed\n1,0,1000,2000000,next\n";
     flows.extend((0..140).map(|k| format!("{},0,100000,3000000,incast\n", 2 + k % 7)));
-    desk.write("flows.csv", flows);
-    desk.write("faults.csv", "at_ns,kind,a,b,for_ns\n0,isolate,1,,1000000\n");
+    test_dir.write("flows.csv", flows);
+    test_dir.write("faults.csv", "at_ns,kind,a,b,for_ns\n0,isolate,1,,1000000\n");
     let impatient = "--set nic.give_up_after=500us --set nic.retransmit_timeout=100us";
     let files = "--flows flows.csv --faults faults.csv";
-    let runs = [run(&desk, &format!("--scheme pfc-only {files} {impatient}"))];
+    let runs = [run(&test_dir, &format!("--scheme pfc-only {files} {impatient}"))];
     assert_eq!(runs[0].summary.messages.failed, 2);
 
     for bytes_max in [usize::MAX, 8_000] {
@@ -241,7 +241,7 @@ fn a_message_that_failed_long_before_is_not_blamed_when_tables_are_streamed() {
 
 #[test]
 fn a_scheme_that_had_nothing_to_act_on_is_said_to() {
-    let inaction = |args| explained(&Desk::with_scenario(INCAST), args).inaction;
+    let inaction = |args| explained(&TestDir::with_scenario(INCAST), args).inaction;
     assert_eq!(inaction("--scheme hpcc --set reads.bytes=4kB"), Some(Inaction::ShortMessages));
     // Pauses hold the queue under the depth at which marking starts.
     let unmarked = "--scheme dcqcn --set switch.ecn.min=5MB --set switch.ecn.max=6MB";
@@ -253,7 +253,7 @@ fn a_scheme_that_had_nothing_to_act_on_is_said_to() {
 fn credit_is_said_to_act_once_a_receiver_shares_its_link() {
     let inaction = |servers| {
         let args = format!("--scheme credit --set reads.servers={servers}");
-        explained(&Desk::with_scenario(INCAST), &args).inaction
+        explained(&TestDir::with_scenario(INCAST), &args).inaction
     };
     assert_eq!([1, 2, 8].map(inaction), [Some(Inaction::NoBackoff), None, None]);
 }
@@ -261,9 +261,9 @@ fn credit_is_said_to_act_once_a_receiver_shares_its_link() {
 #[test]
 fn the_verdict_comes_last_and_is_written_as_json_and_given_again_by_explain() {
     let asked = "[requirements]\nread_p99 = \"under 1ms\"\nbus_bandwidth = \"over 1GB/s\"\n";
-    let desk = Desk::with_scenario(&[INCAST, asked].concat());
-    let printed = desk.call("run scenario.toml --out out").exits(0).stdout;
-    let json = std::fs::read(desk.path("out/verdict.json")).unwrap();
+    let test_dir = TestDir::with_scenario(&[INCAST, asked].concat());
+    let printed = test_dir.call("run scenario.toml --out out").exits(0).stdout;
+    let json = std::fs::read(test_dir.path("out/verdict.json")).unwrap();
     let verdict: Value = serde_json::from_slice(&json).unwrap();
     let [first, second] = [0, 1].map(|index| verdict["sentences"][index].as_str().unwrap());
     assert!(first.contains("bus bandwidth over 1 GB/s (not measured)"), "{first}");
@@ -277,20 +277,20 @@ fn the_verdict_comes_last_and_is_written_as_json_and_given_again_by_explain() {
     {
         assert!(assumed.contains(fact), "{assumed}");
     }
-    desk.call("explain out").exits(0).prints(first).prints("It began at leaf 9 port");
+    test_dir.call("explain out").exits(0).prints(first).prints("It began at leaf 9 port");
 }
 
 #[test]
 fn a_broken_promise_is_in_the_verdict() {
-    let desk = Desk::with_scenario(INCAST);
+    let test_dir = TestDir::with_scenario(INCAST);
     let args = "run scenario.toml --scheme hpcc --set switch.headroom=5kB";
-    desk.call(args).prints("note that it broke promise 1");
+    test_dir.call(args).prints("note that it broke promise 1");
 }
 
 #[test]
 fn explain_refuses_a_folder_without_runs_and_a_message_that_is_not_there() {
-    let desk = Desk::with_scenario(INCAST);
-    desk.call("explain .").exits(2).complains("there are no runs");
-    run(&desk, "--scheme hpcc");
-    desk.call("explain out --message 99").exits(2).complains("there is no message 99");
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.call("explain .").exits(2).complains("there are no runs");
+    run(&test_dir, "--scheme hpcc");
+    test_dir.call("explain out --message 99").exits(2).complains("there is no message 99");
 }

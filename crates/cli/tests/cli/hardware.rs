@@ -1,24 +1,26 @@
 //! The examples of `docs/hardware.md`, from the command line.
 
-use crate::harness::{Desk, INCAST, Row};
+use crate::harness::{INCAST, Row, TestDir};
 
 #[test]
 fn a_preset_sets_the_buffers_and_warns_of_a_switch_with_too_many_ports() {
-    let desk = Desk::with_scenario(INCAST);
-    desk.call("run scenario.toml --out out --set switch.preset=spectrum-2 --set topology.hosts=65")
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir
+        .call("run scenario.toml --out out --set switch.preset=spectrum-2 --set topology.hosts=65")
         .exits(0)
         .complains("add up to 6.5Tbps, but the chip has 6.4Tbps");
-    let buffers = desk.run_folder("out", "hpcc", 1).column("nodes", "buffer_bytes");
+    let buffers = test_dir.run_folder("out", "hpcc", 1).column("nodes", "buffer_bytes");
     assert_eq!(buffers.into_iter().max(), Some(42 << 20));
 }
 
 #[test]
 fn storage_on_its_own_priority_no_longer_stalls_a_server_s_other_traffic() {
-    let desk = Desk::with_scenario(&format!("{INCAST}placement = 'packed'\n[[flows]]\nfile = 'f'"));
-    desk.write("f", "src,dst,bytes,start_ns\n0,1,1000,20000\n");
+    let test_dir =
+        TestDir::with_scenario(&format!("{INCAST}placement = 'packed'\n[[flows]]\nfile = 'f'"));
+    test_dir.write("f", "src,dst,bytes,start_ns\n0,1,1000,20000\n");
     let delivered_ns = |out: &str, sets: &str| {
-        desk.call(&format!("run scenario.toml --scheme pfc-only --out {out} {sets}")).exits(0);
-        let run = desk.run_folder(out, "pfc-only", 1);
+        test_dir.call(&format!("run scenario.toml --scheme pfc-only --out {out} {sets}")).exits(0);
+        let run = test_dir.run_folder(out, "pfc-only", 1);
         assert_eq!(run.rows("drops"), []);
         let other = |message: &Row| message["tag"] == "flow";
         let message = run.rows("messages").into_iter().find(other).unwrap();
@@ -33,10 +35,10 @@ fn storage_on_its_own_priority_no_longer_stalls_a_server_s_other_traffic() {
 
 #[test]
 fn a_slow_receiver_pauses_its_switch_and_sets_the_pace_of_a_read() {
-    let desk = Desk::with_scenario(&format!("{INCAST}placement = 'packed'"));
+    let test_dir = TestDir::with_scenario(&format!("{INCAST}placement = 'packed'"));
     let slow = "--set nic.slow_receivers=[{hosts='7-8',rate='10Gbps'}]";
-    desk.call(&format!("run scenario.toml --scheme pfc-only --out out {slow}")).exits(0);
-    let run = desk.run_folder("out", "pfc-only", 1);
+    test_dir.call(&format!("run scenario.toml --scheme pfc-only --out out {slow}")).exits(0);
+    let run = test_dir.run_folder("out", "pfc-only", 1);
     let ns_at_10_gbps = 8 * (256 << 10) * 8 / 10;
     let last = run.column("deliveries", "at_ns").into_iter().max().unwrap();
     assert!((ns_at_10_gbps..ns_at_10_gbps * 21 / 20).contains(&last), "{last}");

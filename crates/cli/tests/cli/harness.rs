@@ -59,18 +59,18 @@ pub fn names_in(dir: &Path) -> BTreeSet<String> {
 }
 
 /// A temporary folder to run the command in.
-pub struct Desk(TempDir);
+pub struct TestDir(TempDir);
 
-impl Desk {
+impl TestDir {
     pub fn new() -> Self {
         Self(TempDir::new().unwrap())
     }
 
     /// A folder that holds `scenario.toml`.
     pub fn with_scenario(scenario: &str) -> Self {
-        let desk = Self::new();
-        desk.write("scenario.toml", scenario);
-        desk
+        let test_dir = Self::new();
+        test_dir.write("scenario.toml", scenario);
+        test_dir
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -109,7 +109,7 @@ impl Desk {
     }
 
     pub fn run_folder(&self, out: &str, scheme: &str, seed: u64) -> RunFolder<'_> {
-        RunFolder { desk: self, dir: format!("{out}/{scheme}/seed-{seed}") }
+        RunFolder { test_dir: self, dir: format!("{out}/{scheme}/seed-{seed}") }
     }
 
     /// Every scheme that the command offers.
@@ -200,14 +200,14 @@ pub fn number(row: &Row, column: &str) -> u64 {
 }
 
 pub struct RunFolder<'a> {
-    desk: &'a Desk,
-    /// Relative to the desk.
+    test_dir: &'a TestDir,
+    /// Relative to the test folder.
     pub dir: String,
 }
 
 impl RunFolder<'_> {
     pub fn path(&self, name: &str) -> PathBuf {
-        self.desk.path(&self.dir).join(name)
+        self.test_dir.path(&self.dir).join(name)
     }
 
     pub fn summary(&self) -> Value {
@@ -224,7 +224,7 @@ impl RunFolder<'_> {
     }
 
     pub fn export(&self, table: &str) -> String {
-        self.desk.call(&format!("export {} {table}", self.dir)).exits(0).stdout
+        self.test_dir.call(&format!("export {} {table}", self.dir)).exits(0).stdout
     }
 
     pub fn rows(&self, table: &str) -> Vec<Row> {

@@ -1,6 +1,6 @@
 //! Other tools' files, from the command line.
 
-use crate::harness::{Desk, INCAST};
+use crate::harness::{INCAST, TestDir};
 
 const MATRIX: &str = "Nodes 4\nConnections 4\nTriggers 1
 0->1 start 0 size 90000 send_done_trigger 1
@@ -19,24 +19,24 @@ rank 2 {\na: recv 1b from -1\nb: calc 900\nc: send 1b to 1\nb requires a\nc requ
 #[test]
 fn a_matrix_or_a_schedule_gives_one_result_in_processes_and_from_its_run_folder() {
     for text in [MATRIX, GOAL] {
-        let desk = Desk::with_scenario(INCAST);
-        desk.write("f", text);
+        let test_dir = TestDir::with_scenario(INCAST);
+        test_dir.write("f", text);
         let run = "run scenario.toml --flows f --set flows.hosts=5-8 --scheme hpcc";
-        desk.call(&format!("{run} --out a --threads 1")).exits(0);
-        desk.call(&format!("{run} --out b --processes per-node")).exits(0);
-        desk.call("run a/hpcc/seed-1/scenario.toml --out c").exits(0);
-        let [first, others @ ..] = ["a", "b", "c"].map(|out| desk.run_folder(out, "hpcc", 1));
+        test_dir.call(&format!("{run} --out a --threads 1")).exits(0);
+        test_dir.call(&format!("{run} --out b --processes per-node")).exits(0);
+        test_dir.call("run a/hpcc/seed-1/scenario.toml --out c").exits(0);
+        let [first, others @ ..] = ["a", "b", "c"].map(|out| test_dir.run_folder(out, "hpcc", 1));
         others.iter().for_each(|other| first.assert_same_result_as(other));
     }
 }
 
 #[test]
 fn a_truncated_matrix_or_schedule_exits_with_its_file_and_line() {
-    let desk = Desk::with_scenario(INCAST);
+    let test_dir = TestDir::with_scenario(INCAST);
     for (name, text, place) in
         [("f.cm", &MATRIX[..43], "f.cm:4"), ("f.goal", &GOAL[..38], "f.goal:3")]
     {
-        desk.write(name, text);
-        desk.call(&format!("run scenario.toml --flows {name}")).exits(2).complains(place);
+        test_dir.write(name, text);
+        test_dir.call(&format!("run scenario.toml --flows {name}")).exits(2).complains(place);
     }
 }

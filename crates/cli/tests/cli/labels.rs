@@ -1,6 +1,6 @@
 //! Two settings of one scheme, compared under labels as `docs/schemes/README.md` shows.
 
-use crate::harness::Desk;
+use crate::harness::TestDir;
 
 /// The first TOML block on that page.
 fn documented_scenario() -> &'static str {
@@ -10,13 +10,14 @@ fn documented_scenario() -> &'static str {
 
 #[test]
 fn each_label_gets_a_column_and_runs_with_its_own_parameters_and_settings() {
-    let desk = Desk::with_scenario(documented_scenario());
-    desk.call("run scenario.toml --out o").exits(0).prints("eager");
-    let (base, eager) = (desk.run_folder("o", "dcqcn", 1), desk.run_folder("o", "eager", 1));
+    let test_dir = TestDir::with_scenario(documented_scenario());
+    test_dir.call("run scenario.toml --out o").exits(0).prints("eager");
+    let (base, eager) =
+        (test_dir.run_folder("o", "dcqcn", 1), test_dir.run_folder("o", "eager", 1));
     assert_eq!(eager.summary()["scheme"], "eager");
     assert_ne!(eager.digest(), base.digest());
 
     let by_hand = "--set scheme.dcqcn.increase_period=55us --set switch.ecn.min=20kB";
-    desk.call(&format!("run scenario.toml --out p --scheme dcqcn {by_hand}")).exits(0);
-    assert_eq!(desk.run_folder("p", "dcqcn", 1).export("messages"), eager.export("messages"));
+    test_dir.call(&format!("run scenario.toml --out p --scheme dcqcn {by_hand}")).exits(0);
+    assert_eq!(test_dir.run_folder("p", "dcqcn", 1).export("messages"), eager.export("messages"));
 }

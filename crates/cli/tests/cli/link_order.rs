@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::harness::{Desk, number};
+use crate::harness::{TestDir, number};
 
 /// Hosts 0 and 1 have a slow link and a fast one, to different leaves. The leaves are joined by
 /// parallel links that differ in speed and in length.
@@ -20,29 +20,29 @@ const LINKS: [&str; 9] = [
 ];
 
 /// The file as it is above, backwards, and begun at each of two other lines.
-fn desks(load: &str) -> Vec<Desk> {
+fn test_dirs(load: &str) -> Vec<TestDir> {
     let rotated = |by| [&LINKS[by..], &LINKS[..by]].concat();
     let orders = [LINKS.to_vec(), LINKS.into_iter().rev().collect(), rotated(3), rotated(7)];
-    let desk = |links: Vec<&str>| {
+    let test_dir = |links: Vec<&str>| {
         let topology = "topology = { kind = 'file', file = 'topology.txt' }";
-        let desk = Desk::with_scenario(&format!("schemes = ['dcqcn']\n{topology}\n{load}"));
-        desk.write("topology.txt", format!("6 2 9\n4 5\n{}\n", links.join("\n")));
-        desk
+        let test_dir = TestDir::with_scenario(&format!("schemes = ['dcqcn']\n{topology}\n{load}"));
+        test_dir.write("topology.txt", format!("6 2 9\n4 5\n{}\n", links.join("\n")));
+        test_dir
     };
-    orders.map(desk).into()
+    orders.map(test_dir).into()
 }
 
 #[test]
 fn the_load_and_the_ideal_times_do_not_depend_on_the_order_of_links() {
     let load = "background = [{ hosts = 'all', bytes = '20kB', load = 0.1, duration = '4ms' }]";
-    let facts = |desk: &Desk| {
-        desk.call("run scenario.toml --out o").exits(0);
+    let facts = |test_dir: &TestDir| {
+        test_dir.call("run scenario.toml --out o").exits(0);
         let columns = ["id", "src", "dst", "bytes", "start_ns", "ideal_ns"];
-        let rows = desk.run_folder("o", "dcqcn", 1).rows("messages");
+        let rows = test_dir.run_folder("o", "dcqcn", 1).rows("messages");
         let messages = rows.iter().map(|row| columns.map(|column| number(row, column)));
-        (BTreeSet::from_iter(messages), desk.call("describe scenario.toml").exits(0).stdout)
+        (BTreeSet::from_iter(messages), test_dir.call("describe scenario.toml").exits(0).stdout)
     };
-    let all = Vec::from_iter(desks(load).iter().map(facts));
+    let all = Vec::from_iter(test_dirs(load).iter().map(facts));
     assert!(all.iter().all(|facts| *facts == all[0]));
 
     // A tenth of 110 Gb/s for 4 ms is 275 messages.
@@ -60,9 +60,9 @@ fn the_load_and_the_ideal_times_do_not_depend_on_the_order_of_links() {
 fn a_report_gives_the_same_bounds_and_reasons_for_every_order_of_links() {
     let load = "reads = [{ servers = '0', clients = '1', bytes = '30kB' }]
                 requirements.read_p99 = 'under 1us'";
-    let report = |desk: &Desk| {
-        let printed = desk.call("run scenario.toml --out o").exits(0).stdout;
-        let digest = desk.run_folder("o", "dcqcn", 1).digest();
+    let report = |test_dir: &TestDir| {
+        let printed = test_dir.call("run scenario.toml --out o").exits(0).stdout;
+        let digest = test_dir.run_folder("o", "dcqcn", 1).digest();
         // The digest covers each port's counters under its number, and wall time is never the same.
         let is_fixed =
             |line: &&str| !line.contains(&digest[..8]) && !line.to_lowercase().contains("wall");
@@ -72,7 +72,7 @@ fn a_report_gives_the_same_bounds_and_reasons_for_every_order_of_links() {
         let kept = words.windows(2).filter(|pair| pair[0] != "port").map(|pair| pair[1]);
         Vec::from_iter(kept).join(" ")
     };
-    let all = Vec::from_iter(desks(load).iter().map(report));
+    let all = Vec::from_iter(test_dirs(load).iter().map(report));
     assert!(all[0].contains("line rate"), "{}", all[0]);
     for report in &all {
         assert_eq!(*report, all[0]);

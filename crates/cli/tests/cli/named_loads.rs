@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::Value;
 
-use crate::harness::{Desk, INCAST};
+use crate::harness::{INCAST, TestDir};
 
 /// A slow load of reads, a fast one, and a flow file.
 const MIXED: &str = r#"schemes = ["dcqcn", "hpcc"]
@@ -30,34 +30,35 @@ file = "flows.csv"
 "#;
 
 /// The flow file has the tag `checkpoint`, and `more_tags` others.
-fn mixed(more_tags: u32) -> Desk {
-    let desk = Desk::with_scenario(MIXED);
+fn mixed(more_tags: u32) -> TestDir {
+    let test_dir = TestDir::with_scenario(MIXED);
     let others: String =
         (1..=more_tags).map(|id| format!("{id},14,15,1000,0,3,,t{id}\n")).collect();
     let first = "id,src,dst,bytes,start_ns,priority,after,tag\n0,12,13,1000000,0,3,,checkpoint\n";
-    desk.write("flows.csv", [first, &others].concat());
-    desk
+    test_dir.write("flows.csv", [first, &others].concat());
+    test_dir
 }
 
-fn assessments(desk: &Desk) -> Vec<Value> {
+fn assessments(test_dir: &TestDir) -> Vec<Value> {
     let mut verdict: Value =
-        serde_json::from_slice(&fs::read(desk.path("out/verdict.json")).unwrap()).unwrap();
+        serde_json::from_slice(&fs::read(test_dir.path("out/verdict.json")).unwrap()).unwrap();
     serde_json::from_value(verdict["standings"][0]["requirements"].take()).unwrap()
 }
 
 #[test]
 fn a_requirement_that_names_a_load_judges_that_load_alone_however_many_tags_there_are() {
     for more_tags in [0, 100] {
-        let desk = mixed(more_tags);
+        let test_dir = mixed(more_tags);
         let limits = "read_p99=100us lookup.read_p99=100us checkpoint.last_delivery=100us \
                       checkpoint.paused_share=1% restore.paused_share=1%";
         let flags: String =
             limits.split(' ').map(|it| format!(" --set requirements.{it}")).collect();
-        desk.call(&format!("run scenario.toml --scheme pfc-only --out out {flags}"))
+        test_dir
+            .call(&format!("run scenario.toml --scheme pfc-only --out out {flags}"))
             .exits(0)
             .prints("read p99 of lookup at most 100 µs");
 
-        let marks = Vec::from_iter(assessments(&desk).iter().map(|it| {
+        let marks = Vec::from_iter(assessments(&test_dir).iter().map(|it| {
             format!("{} {} {}", it["requirement"]["load"], it["requirement"]["metric"], it["mark"])
                 .replace('"', "")
         }));
@@ -69,56 +70,63 @@ fn a_requirement_that_names_a_load_judges_that_load_alone_however_many_tags_ther
             "restore paused_share fail",
         ];
         assert_eq!(marks, expected);
-        assert_eq!(assessments(&desk)[0]["source"]["part"], "restore");
-        let report = fs::read_to_string(desk.path("out/report.html")).unwrap();
+        assert_eq!(assessments(&test_dir)[0]["source"]["part"], "restore");
+        let report = fs::read_to_string(test_dir.path("out/report.html")).unwrap();
         assert!(report.contains("time to deliver everything of checkpoint at most 100 µs"));
     }
 }
 
 #[test]
 fn sweeps_and_tuning_take_the_metric_of_one_load() {
-    let desk = mixed(0);
-    desk.call("sweep scenario.toml --vary switch.buffer=8MB,9MB --show lookup.read_p99 --out out")
+    let test_dir = mixed(0);
+    test_dir
+        .call("sweep scenario.toml --vary switch.buffer=8MB,9MB --show lookup.read_p99 --out out")
         .exits(0)
         .prints("lookup.read_p99");
-    let table = fs::read_to_string(desk.path("out/sweep.csv")).unwrap();
+    let table = fs::read_to_string(test_dir.path("out/sweep.csv")).unwrap();
     assert!(table.contains(",checkpoint.last_delivery,"), "{table}");
 
     let tune = "tune scenario.toml --scheme hpcc --budget 2 --seeds 1 --fresh-seeds 2";
-    desk.call(&format!("{tune} --set requirements.restore.read_p99=1us --out tuned"))
+    test_dir
+        .call(&format!("{tune} --set requirements.restore.read_p99=1us --out tuned"))
         .exits(0)
         .prints("It fails \"read p99 of restore at most 1 µs\"");
-    desk.call("describe tuned/tuned.toml").exits(0);
-    desk.call(&format!("{tune} --objective restor.read_p99"))
+    test_dir.call("describe tuned/tuned.toml").exits(0);
+    test_dir
+        .call(&format!("{tune} --objective restor.read_p99"))
         .exits(2)
         .complains("no `restor.read_p99`");
 }
 
 #[test]
 fn a_job_that_fails_is_not_hidden_by_the_mean_of_the_others_and_is_named() {
-    let desk = Desk::new();
-    desk.call("run collectives --scheme dcqcn --set requirements.bus_bandwidth=4GB/s --out out")
+    let test_dir = TestDir::new();
+    test_dir
+        .call("run collectives --scheme dcqcn --set requirements.bus_bandwidth=4GB/s --out out")
         .exits(0)
         .prints("dcqcn fails bus bandwidth at least 4 GB/s");
-    let part = assessments(&desk)[0]["source"]["part"].to_string();
+    let part = assessments(&test_dir)[0]["source"]["part"].to_string();
     assert!(part.contains("of training, the ") && part.contains("on 16 ranks"), "{part}");
 }
 
 #[test]
 fn a_p99_of_under_a_hundred_samples_says_that_it_is_their_maximum() {
-    let desk = Desk::with_scenario(INCAST);
+    let test_dir = TestDir::with_scenario(INCAST);
     let flags = "--set requirements.read_p99=1us --set reads.within=1ms --set reads.bytes=4kB";
     let note = "the maximum of 16 reads";
-    desk.call(&format!("run scenario.toml {flags} --set reads.count=16 --out out"))
+    test_dir
+        .call(&format!("run scenario.toml {flags} --set reads.count=16 --out out"))
         .prints("(maximum of 16)")
         .prints(&format!("read p99 ({note})"))
         .prints(&format!("over ({note})"));
-    assert_eq!(assessments(&desk)[0]["source"]["maximum_of"], 16);
-    let report = fs::read_to_string(desk.path("out/report.html")).unwrap();
+    assert_eq!(assessments(&test_dir)[0]["source"]["maximum_of"], 16);
+    let report = fs::read_to_string(test_dir.path("out/report.html")).unwrap();
     assert!(report.contains(&format!("read p99 ({note})")));
-    desk.call(&format!("sweep scenario.toml {flags} --vary reads.count=16 --out sweep"))
+    test_dir
+        .call(&format!("sweep scenario.toml {flags} --vary reads.count=16 --out sweep"))
         .prints(&format!("read_p99 is {note}"));
 
-    let enough = desk.call(&format!("run scenario.toml {flags} --set reads.count=100 --out more"));
+    let enough =
+        test_dir.call(&format!("run scenario.toml {flags} --set reads.count=100 --out more"));
     assert!(!enough.stdout.contains("maximum of"), "{}", enough.stdout);
 }

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
-use crate::harness::{Desk, say_skipped, wait_for};
+use crate::harness::{TestDir, say_skipped, wait_for};
 
 /// Lasts as long as the process in it, which ends when this one does.
 pub struct Namespace {
@@ -22,12 +22,12 @@ impl Namespace {
         Some(hub)
     }
 
-    /// One in which the desk's folder `disk` is a disk of this `size`. It may be skipped likewise.
-    pub fn with_disk(desk: &Desk, size: &str) -> Option<Self> {
-        fs::create_dir(desk.path("disk")).unwrap();
+    /// One in which the test folder `disk` is a disk of this `size`. It may be skipped likewise.
+    pub fn with_disk(test_dir: &TestDir, size: &str) -> Option<Self> {
+        fs::create_dir(test_dir.path("disk")).unwrap();
         let mut unshare = command("unshare --map-root-user --mount sh -c");
         unshare.arg(format!("mount -t tmpfs -o size={size} tmpfs disk && exec cat"));
-        unshare.current_dir(desk.path(""));
+        unshare.current_dir(test_dir.path(""));
         Self::new(unshare, "--mount --wd")
     }
 

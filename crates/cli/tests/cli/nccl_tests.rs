@@ -1,6 +1,6 @@
 //! Collectives in the layout that users' scripts for nccl-tests read.
 
-use crate::harness::{Desk, INCAST};
+use crate::harness::{INCAST, TestDir};
 
 const SWEEP: &str = "topology = { kind = 'star', hosts = 4 }\n\
     [[training]]\nranks = 4\ncollective = 'all-gather'\nbytes = ['1KiB', '1MiB']\n\
@@ -8,10 +8,10 @@ const SWEEP: &str = "topology = { kind = 'star', hosts = 4 }\n\
 
 #[test]
 fn a_sweep_is_exported_with_a_row_for_each_size_and_printed_before_the_answer() {
-    let desk = Desk::with_scenario(SWEEP);
-    let printed = desk.call("run scenario.toml --out o").exits(0).stdout;
+    let test_dir = TestDir::with_scenario(SWEEP);
+    let printed = test_dir.call("run scenario.toml --out o").exits(0).stdout;
     let (before_answer, _) = printed.split_once("Did any queue overflow").unwrap();
-    let run = desk.run_folder("o", "hpcc", 1);
+    let run = test_dir.run_folder("o", "hpcc", 1);
     let exported = run.export("nccl-tests");
     assert_eq!(exported.matches("#  Rank").count(), 4);
 
@@ -28,13 +28,13 @@ fn a_sweep_is_exported_with_a_row_for_each_size_and_printed_before_the_answer() 
     // The wait for the straggler counts, and then three steps of 2 µs.
     assert!((106.0..107.0).contains(&small[5].parse::<f64>().unwrap()), "{exported}");
 
-    desk.call("run o/hpcc/seed-1/scenario.toml --out again").exits(0);
-    desk.run_folder("again", "hpcc", 1).assert_same_result_as(&run);
+    test_dir.call("run o/hpcc/seed-1/scenario.toml --out again").exits(0);
+    test_dir.run_folder("again", "hpcc", 1).assert_same_result_as(&run);
 }
 
 #[test]
 fn a_run_without_collectives_has_none_to_print() {
-    let desk = Desk::with_scenario(INCAST);
-    assert!(!desk.call("run scenario.toml --out o").exits(0).stdout.contains("busbw"));
-    desk.call("export o/hpcc/seed-1 nccl-tests").exits(2).complains("has no collectives");
+    let test_dir = TestDir::with_scenario(INCAST);
+    assert!(!test_dir.call("run scenario.toml --out o").exits(0).stdout.contains("busbw"));
+    test_dir.call("export o/hpcc/seed-1 nccl-tests").exits(2).complains("has no collectives");
 }

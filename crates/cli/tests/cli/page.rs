@@ -2,7 +2,7 @@
 
 use fabric_browser::{Browser, HOSTILE};
 
-use crate::harness::Desk;
+use crate::harness::TestDir;
 
 /// Two pods. The far one answers host 0, whose leaf is node 32.
 const CLOS: &str = r#"schemes = ["pfc-only", "dcqcn"]
@@ -19,22 +19,22 @@ bytes = ["64KiB", "1MiB"]
 file = "flows.csv"
 "#;
 
-fn report(desk: &Desk, flags: &str, code: i32) -> Browser {
-    desk.call(&format!("run scenario.toml --out o {flags}")).exits(code);
-    Browser::showing(&std::fs::read_to_string(desk.path("o/report.html")).unwrap())
+fn report(test_dir: &TestDir, flags: &str, code: i32) -> Browser {
+    test_dir.call(&format!("run scenario.toml --out o {flags}")).exits(code);
+    Browser::showing(&std::fs::read_to_string(test_dir.path("o/report.html")).unwrap())
 }
 
-fn clos() -> (Desk, Browser) {
-    let desk = Desk::with_scenario(CLOS);
+fn clos() -> (TestDir, Browser) {
+    let test_dir = TestDir::with_scenario(CLOS);
     let flows = ["victim", "control", HOSTILE].map(|tag| format!("28,9,100000,50000,{tag}\n"));
-    desk.write("flows.csv", format!("src,dst,bytes,start_ns,tag\n{}", flows.concat()));
-    let browser = report(&desk, "", 0);
-    (desk, browser)
+    test_dir.write("flows.csv", format!("src,dst,bytes,start_ns,tag\n{}", flows.concat()));
+    let browser = report(&test_dir, "", 0);
+    (test_dir, browser)
 }
 
 #[test]
 fn every_plot_is_drawn_offline_in_its_schemes_colour_and_agrees_with_the_records() {
-    let (desk, browser) = clos();
+    let (test_dir, browser) = clos();
     assert_eq!(browser.texts(".verdict p").len(), 2);
     assert_eq!(browser.texts(".promises td"), ["✓ kept"; 8]);
     assert_eq!(
@@ -68,7 +68,8 @@ fn every_plot_is_drawn_offline_in_its_schemes_colour_and_agrees_with_the_records
     assert!(browser.text("#about-speed pre").contains("busbw"));
     assert!(browser.text("#bystanders .legend").contains(HOSTILE));
 
-    let deepest = desk.run_folder("o", "dcqcn", 1).column("queues", "peak_bytes").into_iter().max();
+    let deepest =
+        test_dir.run_folder("o", "dcqcn", 1).column("queues", "peak_bytes").into_iter().max();
     let drawn = browser.eval(&format!("most({}.data[0].y)", plot("queues", 1))).as_f64().unwrap();
     assert!((1e6 * drawn - deepest.unwrap() as f64).abs() < 10.0, "{drawn} MB, {deepest:?}");
     let limits = browser.eval(&format!("{}.layout.shapes.map(line => line.y0)", plot("queues", 1)));
@@ -78,7 +79,7 @@ fn every_plot_is_drawn_offline_in_its_schemes_colour_and_agrees_with_the_records
 
 #[test]
 fn the_slider_shows_pauses_climbing_from_the_leaf_and_the_other_controls_work() {
-    let (_desk, browser) = clos();
+    let (_test_dir, browser) = clos();
     browser.choose("#filmed", "pfc-only");
     browser.type_into("#frame", Browser::HOME);
     // The top of the highest link that is paused from below, on each frame.
@@ -120,15 +121,16 @@ fn the_slider_shows_pauses_climbing_from_the_leaf_and_the_other_controls_work() 
 #[test]
 fn a_deadlock_on_a_ring_is_drawn_as_its_cycle_whether_or_not_a_watchdog_breaks_it() {
     for (action, code, promise) in [("off", 3, "✗ broken"), ("lossless", 0, "✓ kept")] {
-        let desk = Desk::with_scenario("schemes = ['pfc-only']\nswitch.pause_threshold = '50kB'");
+        let test_dir =
+            TestDir::with_scenario("schemes = ['pfc-only']\nswitch.pause_threshold = '50kB'");
         let links = (0..7).flat_map(|host| [(host, 7 + host), (7 + host, 7 + (host + 1) % 7)]);
         let links: String = links.map(|(a, b)| format!("{a} {b} 100Gbps 1us 0\n")).collect();
-        desk.write("ring.txt", format!("14 7 14\n7 8 9 10 11 12 13\n{links}"));
+        test_dir.write("ring.txt", format!("14 7 14\n7 8 9 10 11 12 13\n{links}"));
         let flows: String =
             (0..7).map(|host| format!("{host},{},2000000,0\n", (host + 3) % 7)).collect();
-        desk.write("flows.csv", format!("src,dst,bytes,start_ns\n{flows}"));
+        test_dir.write("flows.csv", format!("src,dst,bytes,start_ns\n{flows}"));
         let flags = format!("--topology ring.txt --flows flows.csv --set watchdog.action={action}");
-        let browser = report(&desk, &flags, code);
+        let browser = report(&test_dir, &flags, code);
 
         assert_eq!(browser.texts(".promises td")[2], promise);
         assert_eq!(browser.texts("#picture .cycle").len(), 7);
@@ -143,13 +145,13 @@ fn a_deadlock_on_a_ring_is_drawn_as_its_cycle_whether_or_not_a_watchdog_breaks_i
 
 #[test]
 fn a_fabric_too_large_to_draw_node_by_node_shares_its_boxes() {
-    let desk = Desk::with_scenario(
+    let test_dir = TestDir::with_scenario(
         "schemes = ['hpcc']
          topology = { kind = 'clos', hosts_per_leaf = 32, leaves = 256, aggregation = 4 }
          switch.buffer = '256MB'
          reads = [{ servers = 8, clients = 1, bytes = '4KiB' }]",
     );
-    let browser = report(&desk, "", 0);
+    let browser = report(&test_dir, "", 0);
 
     let boxes = ["switch", "host"].map(|kind| browser.texts(&format!("#picture .{kind}")).len());
     assert_eq!(boxes, [64 + 4, 2_048]);
@@ -160,9 +162,9 @@ fn a_fabric_too_large_to_draw_node_by_node_shares_its_boxes() {
 
 #[test]
 fn flows_that_start_at_two_seconds_as_hpccs_do_still_fill_the_plots_and_the_film() {
-    let desk = Desk::with_scenario("topology = { kind = 'star', hosts = 3 }");
-    desk.write("flows.txt", "2\n0 2 3 100 2000000 2.0\n1 2 3 100 2000000 2.0\n");
-    let browser = report(&desk, "--flows flows.txt", 0);
+    let test_dir = TestDir::with_scenario("topology = { kind = 'star', hosts = 3 }");
+    test_dir.write("flows.txt", "2\n0 2 3 100 2000000 2.0\n1 2 3 100 2000000 2.0\n");
+    let browser = report(&test_dir, "--flows flows.txt", 0);
 
     for plot in ["#paused-ports", "#queues .plot"] {
         let from = browser.eval(&format!("document.querySelector('{plot}').layout.xaxis.range[0]"));

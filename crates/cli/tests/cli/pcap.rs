@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::process::Command;
 
-use crate::harness::{Desk, INCAST, Row, RunFolder};
+use crate::harness::{INCAST, Row, RunFolder, TestDir};
 
 /// Our short names, and tshark's.
 const FIELDS: [(&str, &str); 18] = [
@@ -31,12 +31,12 @@ const ACKNOWLEDGE: &str = "17";
 const CNP: &str = "129";
 const NAK: &str = "96";
 
-fn decode(desk: &Desk, run: &RunFolder<'_>, flags: &str) -> Vec<Row> {
-    desk.call(&format!("export {} pcap {flags} --out port.pcap", run.dir)).exits(0);
+fn decode(test_dir: &TestDir, run: &RunFolder<'_>, flags: &str) -> Vec<Row> {
+    test_dir.call(&format!("export {} pcap {flags} --out port.pcap", run.dir)).exits(0);
     let mut tshark = Command::new("tshark");
     tshark.args(["-n", "-r", "port.pcap", "-o", "ip.check_checksum:TRUE", "-T", "fields"]);
     tshark.args(FIELDS.iter().flat_map(|(_, field)| ["-e", field]));
-    let output = tshark.current_dir(desk.path("")).output().expect("apt-get install tshark");
+    let output = tshark.current_dir(test_dir.path("")).output().expect("apt-get install tshark");
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     let frame = |line: &str| {
         FIELDS
@@ -62,12 +62,12 @@ fn port_row(run: &RunFolder<'_>, node: &str, port: &str) -> Row {
 
 #[test]
 fn tshark_counts_the_packets_bytes_and_marks_that_the_port_recorded() {
-    let desk = Desk::with_scenario(INCAST);
+    let test_dir = TestDir::with_scenario(INCAST);
     let sets = "--set reads.placement=packed --set switch.ecn.min=20kB";
-    desk.call(&format!("run scenario.toml {sets} --scheme dcqcn --out out")).exits(0);
-    let run = desk.run_folder("out", "dcqcn", 1);
+    test_dir.call(&format!("run scenario.toml {sets} --scheme dcqcn --out out")).exits(0);
+    let run = test_dir.run_folder("out", "dcqcn", 1);
     // The switch's port to the client.
-    let (frames, port) = (decode(&desk, &run, "--port 9:9"), port_row(&run, "9", "9"));
+    let (frames, port) = (decode(&test_dir, &run, "--port 9:9"), port_row(&run, "9", "9"));
 
     for (from, direction) in [("02:00:00:09:00:09", "sent"), ("02:00:00:08:00:01", "received")] {
         let packets = matching(&frames, &[("from", from), ("udp", "4791"), ("checksum", "1")]);
@@ -86,11 +86,13 @@ fn tshark_counts_the_packets_bytes_and_marks_that_the_port_recorded() {
 
 #[test]
 fn pause_frames_are_seen_from_both_ends_when_the_run_says_that_they_took_effect() {
-    let desk = Desk::with_scenario(INCAST);
-    desk.call("run scenario.toml --set reads.placement=packed --scheme pfc-only --out o").exits(0);
-    let run = desk.run_folder("o", "pfc-only", 1);
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir
+        .call("run scenario.toml --set reads.placement=packed --scheme pfc-only --out o")
+        .exits(0);
+    let run = test_dir.run_folder("o", "pfc-only", 1);
     let times = |port: &str, quanta: &str| {
-        let frames = decode(&desk, &run, &format!("--port {port}"));
+        let frames = decode(&test_dir, &run, &format!("--port {port}"));
         let frames = matching(&frames, &[("enabled", "0x0008"), ("quanta", quanta)]);
         frames.iter().map(|frame| number(frame, "time")).collect::<Vec<_>>()
     };
@@ -110,23 +112,26 @@ fn pause_frames_are_seen_from_both_ends_when_the_run_says_that_they_took_effect(
 /// Three messages on one connection, of 1, 3 and 2 packets.
 const MESSAGES: &str = "src,dst,bytes,start_ns\n0,1,100,0\n0,1,9000,0\n0,1,8192,0\n";
 
-fn desk_with_messages(messages: &str) -> Desk {
-    let desk = Desk::with_scenario("topology = { kind = 'star', hosts = 2 }");
-    desk.write("flows.csv", messages);
-    desk
+fn test_dir_with_messages(messages: &str) -> TestDir {
+    let test_dir = TestDir::with_scenario("topology = { kind = 'star', hosts = 2 }");
+    test_dir.write("flows.csv", messages);
+    test_dir
 }
 
 #[test]
 fn packets_have_the_opcodes_and_numbers_of_their_messages_under_any_scheme() {
-    let desk = desk_with_messages(MESSAGES);
-    desk.call("run scenario.toml --flows flows.csv --scheme dcqcn,hpcc,credit --out o").exits(0);
-    desk.call(
-        "run scenario.toml --flows flows.csv --profile hpcc-ns3 --scheme timely --out o \
+    let test_dir = test_dir_with_messages(MESSAGES);
+    test_dir
+        .call("run scenario.toml --flows flows.csv --scheme dcqcn,hpcc,credit --out o")
+        .exits(0);
+    test_dir
+        .call(
+            "run scenario.toml --flows flows.csv --profile hpcc-ns3 --scheme timely --out o \
                --set packet.payload=4096B --set nic.connections=1",
-    )
-    .exits(0);
+        )
+        .exits(0);
     for scheme in ["dcqcn", "hpcc", "credit", "timely"] {
-        let frames = decode(&desk, &desk.run_folder("o", scheme, 1), "--port 0");
+        let frames = decode(&test_dir, &test_dir.run_folder("o", scheme, 1), "--port 0");
         let pairs = |wanted: &[(&str, &str)], first: &str, second: &str| {
             let pair = |frame: &Row| (number(frame, first), number(frame, second));
             matching(&frames, wanted).into_iter().map(pair).collect::<Vec<_>>()
@@ -141,10 +146,10 @@ fn packets_have_the_opcodes_and_numbers_of_their_messages_under_any_scheme() {
 
 #[test]
 fn a_nak_names_the_lost_packet_and_the_sender_goes_back_to_it() {
-    let desk = desk_with_messages("src,dst,bytes,start_ns\n0,1,2000000,0\n");
+    let test_dir = test_dir_with_messages("src,dst,bytes,start_ns\n0,1,2000000,0\n");
     let lossy = "--set topology.loss=0.01 --scheme pfc-only";
-    desk.call(&format!("run scenario.toml --flows flows.csv {lossy} --out o")).exits(0);
-    let frames = decode(&desk, &desk.run_folder("o", "pfc-only", 1), "--port 0");
+    test_dir.call(&format!("run scenario.toml --flows flows.csv {lossy} --out o")).exits(0);
+    let frames = decode(&test_dir, &test_dir.run_folder("o", "pfc-only", 1), "--port 0");
 
     let nak = frames.iter().position(|frame| frame["syndrome"] == NAK).unwrap();
     let (before, after) = frames.split_at(nak);
@@ -157,11 +162,12 @@ fn a_nak_names_the_lost_packet_and_the_sender_goes_back_to_it() {
 
 #[test]
 fn a_time_range_and_a_snap_length_give_a_part_of_the_whole() {
-    let desk = Desk::new();
-    desk.call("run starter --scheme dcqcn --set training=[] --threads 2 --out o").exits(0);
-    let run = desk.run_folder("o", "dcqcn", 1);
-    let whole = decode(&desk, &run, "--port 64:17 --threads 1");
-    let part = decode(&desk, &run, "--port 64:17 --threads 2 --from 0.5ms --until 1.5ms --snap 80");
+    let test_dir = TestDir::new();
+    test_dir.call("run starter --scheme dcqcn --set training=[] --threads 2 --out o").exits(0);
+    let run = test_dir.run_folder("o", "dcqcn", 1);
+    let whole = decode(&test_dir, &run, "--port 64:17 --threads 1");
+    let part =
+        decode(&test_dir, &run, "--port 64:17 --threads 2 --from 0.5ms --until 1.5ms --snap 80");
 
     let essence = |frame: &Row| ["time", "length", "qp", "psn"].map(|key| frame[key].clone());
     let within = whole.iter().filter(|it| (500_000..1_500_000).contains(&number(it, "time")));
@@ -178,17 +184,18 @@ fn a_time_range_and_a_snap_length_give_a_part_of_the_whole() {
 
 #[test]
 fn a_replay_that_is_not_the_run_leaves_no_capture() {
-    let desk = Desk::with_scenario(INCAST);
-    desk.call("run scenario.toml --scheme hpcc --out o").exits(0);
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.call("run scenario.toml --scheme hpcc --out o").exits(0);
     let scenario = "o/hpcc/seed-1/scenario.toml";
-    let resolved = std::fs::read_to_string(desk.path(scenario)).unwrap();
-    desk.write(scenario, resolved.replace("200kB", "210kB"));
+    let resolved = std::fs::read_to_string(test_dir.path(scenario)).unwrap();
+    test_dir.write(scenario, resolved.replace("200kB", "210kB"));
 
-    let before = desk.contents();
-    let export = |port: &str| desk.call(&format!("export o/hpcc/seed-1 pcap {port} --out p.pcap"));
+    let before = test_dir.contents();
+    let export =
+        |port: &str| test_dir.call(&format!("export o/hpcc/seed-1 pcap {port} --out p.pcap"));
     export("--port 0").exits(3).complains("the replay differs from the run");
     export("--port 9").exits(2).complains("node 9 has 9 ports");
     export("--port 10:1").exits(2).complains("there is no node 10");
     export("").exits(2).complains("--port");
-    assert_eq!(desk.contents(), before);
+    assert_eq!(test_dir.contents(), before);
 }

@@ -2,7 +2,7 @@
 
 use serde::de::DeserializeOwned;
 
-use crate::harness::{Desk, RunFolder, number};
+use crate::harness::{RunFolder, TestDir, number};
 use crate::python;
 
 /// Reads overlap and cause pauses, while a job iterates and a host storms until it is cut off.
@@ -19,20 +19,20 @@ reads = [
 ]
 "#;
 
-fn export<'a>(desk: &'a Desk, flags: &str) -> RunFolder<'a> {
-    desk.call("run scenario.toml --out out").exits(0);
-    let run = desk.run_folder("out", "pfc-only", 1);
-    desk.call(&format!("export {} perfetto --out t.pftrace {flags}", run.dir)).exits(0);
+fn export<'a>(test_dir: &'a TestDir, flags: &str) -> RunFolder<'a> {
+    test_dir.call("run scenario.toml --out out").exits(0);
+    let run = test_dir.run_folder("out", "pfc-only", 1);
+    test_dir.call(&format!("export {} perfetto --out t.pftrace {flags}", run.dir)).exits(0);
     let troubles: Vec<(String,)> =
-        select(desk, "name", "from stats where value > 0 and severity != 'info'");
+        select(test_dir, "name", "from stats where value > 0 and severity != 'info'");
     assert_eq!(troubles, []);
     run
 }
 
-fn select<T: DeserializeOwned + Ord>(desk: &Desk, columns: &str, rest: &str) -> Vec<T> {
+fn select<T: DeserializeOwned + Ord>(test_dir: &TestDir, columns: &str, rest: &str) -> Vec<T> {
     let library = include_str!("trace_processor.py");
     let program = format!("{library}\nprint_answer('t.pftrace', {columns:?}, {rest:?})");
-    sorted(serde_json::from_str::<Vec<T>>(&python::run(desk, &program)).unwrap())
+    sorted(serde_json::from_str::<Vec<T>>(&python::run(test_dir, &program)).unwrap())
 }
 
 fn sorted<T: Ord>(items: impl IntoIterator<Item = T>) -> Vec<T> {
@@ -42,22 +42,22 @@ fn sorted<T: Ord>(items: impl IntoIterator<Item = T>) -> Vec<T> {
 }
 
 /// Each pause's node, start and end.
-fn pauses_in_trace(desk: &Desk) -> Vec<(String, u64, u64)> {
+fn pauses_in_trace(test_dir: &TestDir) -> Vec<(String, u64, u64)> {
     let rest = "from slice join track on track.id = track_id join track node on node.id = \
                 track.parent_id where category = 'pause'";
-    select(desk, "node.name, ts, ts + dur", rest)
+    select(test_dir, "node.name, ts, ts + dur", rest)
 }
 
 #[test]
 fn the_trace_has_every_pause_and_queue_sample_to_the_nanosecond() {
-    let desk = Desk::with_scenario(BUSY);
-    let run = export(&desk, "");
+    let test_dir = TestDir::with_scenario(BUSY);
+    let run = export(&test_dir, "");
     let pauses = sorted(run.rows("pauses").iter().map(|row| {
         let tier = if row["node"] == "16" { "leaf" } else { "host" };
         (format!("{tier} {}", row["node"]), number(row, "from_ns"), number(row, "until_ns"))
     }));
     assert!(pauses.len() > 50);
-    assert_eq!(pauses_in_trace(&desk), pauses);
+    assert_eq!(pauses_in_trace(&test_dir), pauses);
 
     let queues = run.rows("queues");
     let to_client = queues.iter().filter(|row| row["node"] == "16" && row["port"] == "9");
@@ -65,15 +65,15 @@ fn the_trace_has_every_pause_and_queue_sample_to_the_nanosecond() {
     let rest = "from counter join track on track.id = track_id \
                 where name = 'port 9 to host 8, priority 3: queue'";
     assert!(samples.len() > 5);
-    assert_eq!(select::<(u64, u64)>(&desk, "ts, cast(value as int)", rest), samples);
+    assert_eq!(select::<(u64, u64)>(&test_dir, "ts, cast(value as int)", rest), samples);
 }
 
 #[test]
 fn the_trace_has_reads_iterations_faults_and_the_watchdogs_reports() {
-    let desk = Desk::with_scenario(BUSY);
-    let run = export(&desk, "");
+    let test_dir = TestDir::with_scenario(BUSY);
+    let run = export(&test_dir, "");
     let slices: Vec<(String, u64, u64)> =
-        select(&desk, "name, ts, ts + dur", "from slice where category != 'pause'");
+        select(&test_dir, "name, ts, ts + dur", "from slice where category != 'pause'");
     let span_of = |name: &str| {
         let found = slices.iter().find(|slice| slice.0 == name);
         found.map(|slice| (slice.1, slice.2)).unwrap_or_else(|| panic!("no {name} in {slices:?}"))
@@ -96,8 +96,8 @@ fn the_trace_has_reads_iterations_faults_and_the_watchdogs_reports() {
 
 #[test]
 fn a_time_range_and_a_list_of_nodes_cut_the_trace_down() {
-    let desk = Desk::with_scenario(BUSY);
-    let run = export(&desk, "--from 200us --until 400us --nodes 3");
+    let test_dir = TestDir::with_scenario(BUSY);
+    let run = export(&test_dir, "--from 200us --until 400us --nodes 3");
     let pauses = run.rows("pauses");
     let clipped = pauses.iter().filter(|row| row["node"] == "3").map(|row| {
         let (from, until) = (number(row, "from_ns"), number(row, "until_ns"));
@@ -105,5 +105,5 @@ fn a_time_range_and_a_list_of_nodes_cut_the_trace_down() {
     });
     let expected = sorted(clipped.filter(|(_, from, until)| from < until));
     assert!(!expected.is_empty());
-    assert_eq!(pauses_in_trace(&desk), expected);
+    assert_eq!(pauses_in_trace(&test_dir), expected);
 }

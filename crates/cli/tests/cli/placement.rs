@@ -4,17 +4,21 @@ use std::collections::BTreeSet;
 
 use fabric_records::{FaultKind, Incident, Run};
 
-use crate::harness::{Desk, INCAST, RunFolder};
+use crate::harness::{INCAST, RunFolder, TestDir};
 use crate::random_scenario;
 
 /// Runs `scenario.toml` on one thread and in each of `placements`, and returns the first run.
-pub fn same_everywhere<'a>(desk: &'a Desk, scheme: &str, placements: &[&str]) -> RunFolder<'a> {
+pub fn same_everywhere<'a>(
+    test_dir: &'a TestDir,
+    scheme: &str,
+    placements: &[&str],
+) -> RunFolder<'a> {
     let run = |placement: &str| {
         let out = placement.replace(['-', ' '], "");
         let ended =
-            desk.call(&format!("run scenario.toml --scheme {scheme} --out {out} {placement}"));
-        let seed = Run::find(&desk.path(&out)).unwrap()[0].summary.seed;
-        let run = desk.run_folder(&out, scheme, seed);
+            test_dir.call(&format!("run scenario.toml --scheme {scheme} --out {out} {placement}"));
+        let seed = Run::find(&test_dir.path(&out)).unwrap()[0].summary.seed;
+        let run = test_dir.run_folder(&out, scheme, seed);
         // A deadlock is a result like any other.
         let is_deadlocked = ended.code == Some(3) && run.summary()["reason"] == "deadlock";
         ended.exits(if is_deadlocked { 3 } else { 0 });
@@ -29,20 +33,21 @@ pub fn same_everywhere<'a>(desk: &'a Desk, scheme: &str, placements: &[&str]) ->
 /// `SCENARIO_SEEDS=100..200` tries other seeds.
 #[test]
 fn random_scenarios_give_the_same_records_in_every_placement() {
-    let schemes = Desk::new().schemes();
+    let schemes = TestDir::new().schemes();
     let mut seen = BTreeSet::new();
     let seeds = random_scenario::seeds("SCENARIO_SEEDS", 0..15);
     for seed in seeds.clone() {
         let scheme = &schemes[seed as usize % schemes.len()];
         println!("SCENARIO_SEEDS={seed}..{} under {scheme}", seed + 1);
-        let desk = Desk::new();
-        random_scenario::write(&desk, seed);
+        let test_dir = TestDir::new();
+        random_scenario::write(&test_dir, seed);
         let threads = format!("--threads {}", 2 + seed % 3);
         let processes = format!("--processes {}", 1 + seed % 7);
-        let run = same_everywhere(&desk, scheme, &[&threads, &processes, "--processes per-node"]);
+        let run =
+            same_everywhere(&test_dir, scheme, &[&threads, &processes, "--processes per-node"]);
 
-        desk.call(&format!("run {}/scenario.toml --out again", run.dir));
-        assert_eq!(desk.run_folder("again", scheme, 1).digest(), run.digest(), "when repeated");
+        test_dir.call(&format!("run {}/scenario.toml --out again", run.dir));
+        assert_eq!(test_dir.run_folder("again", scheme, 1).digest(), run.digest(), "when repeated");
         let summary = run.summary();
         let troubles = ["/pause/frames", "/drops/overflow", "/drops/lossy", "/drops/link_error"];
         seen.extend(troubles.into_iter().filter(|&field| summary.pointer(field).unwrap() != 0));
@@ -58,22 +63,22 @@ fn faults_give_the_same_records_in_every_placement() {
     let seeds = random_scenario::seeds("FAULT_SEEDS", 0..12);
     for seed in seeds.clone() {
         println!("FAULT_SEEDS={seed}..{}", seed + 1);
-        let desk = Desk::new();
-        let (_, scheme) = random_scenario::write_with_faults(&desk, seed);
+        let test_dir = TestDir::new();
+        let (_, scheme) = random_scenario::write_with_faults(&test_dir, seed);
         let threads = format!("--threads {}", 2 + seed % 3);
-        let patient = Desk::new();
+        let patient = TestDir::new();
         random_scenario::write_with_faults(&patient, seed);
         same_everywhere(&patient, scheme, &[&threads]);
 
         // Processes meet for every window, and a node that pauses for ever fills very many of them.
-        let scenario = std::fs::read_to_string(desk.path("scenario.toml")).unwrap();
-        desk.write("scenario.toml", scenario.replace("after = '400ms'", "after = '5ms'"));
+        let scenario = std::fs::read_to_string(test_dir.path("scenario.toml")).unwrap();
+        test_dir.write("scenario.toml", scenario.replace("after = '400ms'", "after = '5ms'"));
         let processes = ["--processes per-node", "--processes 3"][seed as usize % 2];
-        let run = same_everywhere(&desk, scheme, &[&threads, processes]);
+        let run = same_everywhere(&test_dir, scheme, &[&threads, processes]);
 
-        desk.call(&format!("run {}/scenario.toml --out again", run.dir));
+        test_dir.call(&format!("run {}/scenario.toml --out again", run.dir));
         assert_eq!(
-            desk.run_folder("again", scheme, seed + 1).digest(),
+            test_dir.run_folder("again", scheme, seed + 1).digest(),
             run.digest(),
             "when repeated"
         );
@@ -94,14 +99,14 @@ fn neighbours_that_both_send_more_than_a_socket_holds_do_not_block_each_other() 
     let lines: String = links.iter().map(|(a, b)| format!("{a} {b} 800Gbps 16us 0\n")).collect();
     let flows: String =
         (0..32).map(|src| format!("{src},{},512000,0\n", (src + 16) % 32)).collect();
-    let desk = Desk::with_scenario(
+    let test_dir = TestDir::with_scenario(
         "topology = { kind = 'file', file = 'topology.txt' }\nflows = [{ file = 'flows.csv' }]\n\
          packet.payload = '256B'\nswitch.buffer = '2GB'\n",
     );
-    desk.write("topology.txt", format!("35 3 {}\n32 33 34\n{lines}", links.len()));
-    desk.write("flows.csv", format!("src,dst,bytes,start_ns\n{flows}"));
+    test_dir.write("topology.txt", format!("35 3 {}\n32 33 34\n{lines}", links.len()));
+    test_dir.write("flows.csv", format!("src,dst,bytes,start_ns\n{flows}"));
 
-    let run = same_everywhere(&desk, "pfc-only", &["--processes per-node"]);
+    let run = same_everywhere(&test_dir, "pfc-only", &["--processes per-node"]);
 
     // So 32,000 packets went each way within two 16 µs windows, at over 20 bytes of mail each.
     // A Linux socket holds 213 kB.
@@ -114,14 +119,14 @@ fn a_deadlock_is_diagnosed_alike_in_every_placement() {
     let link = |a, b| format!("{a} {b} 100Gbps 1us 0\n");
     let links: String = (0..5).map(|n| link(n, 5 + n) + &link(5 + n, 5 + (n + 1) % 5)).collect();
     let flows: String = (0..5).map(|n| format!("{n},{},10000000,0\n", (n + 2) % 5)).collect();
-    let desk = Desk::with_scenario(
+    let test_dir = TestDir::with_scenario(
         "topology = { kind = 'file', file = 'ring.txt' }\nflows = [{ file = 'flows.csv' }]\n\
          switch.queue_limit = '30kB'\nwatchdog.action = 'off'\n",
     );
-    desk.write("ring.txt", format!("10 5 10\n5 6 7 8 9\n{links}"));
-    desk.write("flows.csv", format!("src,dst,bytes,start_ns\n{flows}"));
+    test_dir.write("ring.txt", format!("10 5 10\n5 6 7 8 9\n{links}"));
+    test_dir.write("flows.csv", format!("src,dst,bytes,start_ns\n{flows}"));
 
-    let run = same_everywhere(&desk, "pfc-only", &["--threads 3", "--processes per-node"]);
+    let run = same_everywhere(&test_dir, "pfc-only", &["--threads 3", "--processes per-node"]);
 
     let summary = run.summary();
     assert_eq!([&summary["status"], &summary["reason"]], ["incomplete", "deadlock"]);
@@ -131,12 +136,13 @@ fn a_deadlock_is_diagnosed_alike_in_every_placement() {
 
 #[test]
 fn every_scheme_and_seed_has_a_digest_of_its_own() {
-    let desk = Desk::with_scenario(INCAST);
+    let test_dir = TestDir::with_scenario(INCAST);
     let sets = "--set reads.count=3 --set reads.within=100us";
-    desk.call(&format!("run scenario.toml --scheme dcqcn,hpcc,pfc-only --seeds 3 --out o {sets}"))
+    test_dir
+        .call(&format!("run scenario.toml --scheme dcqcn,hpcc,pfc-only --seeds 3 --out o {sets}"))
         .exits(0);
 
     let digests = ["dcqcn", "hpcc", "pfc-only"]
-        .map(|scheme| [1, 2, 3].map(|seed| desk.run_folder("o", scheme, seed).digest()));
+        .map(|scheme| [1, 2, 3].map(|seed| test_dir.run_folder("o", scheme, seed).digest()));
     assert_eq!(BTreeSet::from_iter(digests.concat()).len(), 9);
 }

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use fabric_records::{MessageRow, Run};
 
-use crate::harness::Desk;
+use crate::harness::TestDir;
 
 /// The settings of the authors' burst experiment, where they differ from those of HPCC's ns-3.
 const SETTINGS: &str = "--profile hpcc-ns3 --scheme powertcp --set packet.ack=46B \
@@ -13,14 +13,15 @@ const SETTINGS: &str = "--profile hpcc-ns3 --scheme powertcp --set packet.ack=46
 
 /// The time in microseconds of each flow of up to `max_bytes`, in order.
 fn flow_times(case: &str, flows: &str, max_bytes: u64) -> Vec<f64> {
-    let (desk, cases) =
-        (Desk::new(), Path::new(env!("CARGO_MANIFEST_DIR")).join("../../validation"));
+    let (test_dir, cases) =
+        (TestDir::new(), Path::new(env!("CARGO_MANIFEST_DIR")).join("../../validation"));
     for name in ["topology.txt", flows] {
-        desk.write(name, std::fs::read(cases.join(case).join(name)).unwrap());
+        test_dir.write(name, std::fs::read(cases.join(case).join(name)).unwrap());
     }
-    desk.call(&format!("run --topology topology.txt --flows {flows} {SETTINGS} --out out"))
+    test_dir
+        .call(&format!("run --topology topology.txt --flows {flows} {SETTINGS} --out out"))
         .exits(0);
-    let run = Run::find(&desk.path("out")).unwrap().remove(0);
+    let run = Run::find(&test_dir.path("out")).unwrap().remove(0);
     let rows = run.rows::<MessageRow>().unwrap().map(Result::unwrap);
     let time = |it: MessageRow| (it.acked_ns.unwrap() - it.start_ns.unwrap()) as f64 / 1e3;
     let mut times = Vec::from_iter(rows.filter(|it| it.bytes <= max_bytes).map(time));

@@ -5,7 +5,7 @@ use std::fs;
 
 use rustix::process::Signal;
 
-use crate::harness::{Desk, INCAST, RunFolder, Running, names_in, signal, wait_for};
+use crate::harness::{INCAST, RunFolder, Running, TestDir, names_in, signal, wait_for};
 
 /// Eight hosts, two leaves and two spines, busy for thousands of windows.
 const BUSY: &str = r#"schemes = ["dcqcn"]
@@ -53,10 +53,10 @@ struct Launch<'a> {
 }
 
 impl<'a> Launch<'a> {
-    fn new(desk: &'a Desk, flags: &str) -> Self {
+    fn new(test_dir: &'a TestDir, flags: &str) -> Self {
         let command =
-            desk.start(&format!("run scenario.toml --processes per-node --out o {flags}"));
-        Self { command, run: desk.run_folder("o", "dcqcn", 1) }
+            test_dir.start(&format!("run scenario.toml --processes per-node --out o {flags}"));
+        Self { command, run: test_dir.run_folder("o", "dcqcn", 1) }
     }
 
     fn parent(&self) -> Process {
@@ -93,20 +93,20 @@ impl<'a> Launch<'a> {
     }
 }
 
-/// Every live process that works in the run's desk, whether or not a `pid` file admits to it.
+/// Every live process that works in the run's test folder, whether or not a `pid` file admits to it.
 fn workers_of(run: &RunFolder<'_>) -> BTreeSet<Process> {
-    let desk = run.path("").ancestors().nth(3).unwrap().canonicalize().unwrap();
+    let test_dir = run.path("").ancestors().nth(3).unwrap().canonicalize().unwrap();
     let is_here = |pid: &i32| {
-        fs::read_link(format!("/proc/{pid}/cwd")).is_ok_and(|cwd| cwd.starts_with(&desk))
+        fs::read_link(format!("/proc/{pid}/cwd")).is_ok_and(|cwd| cwd.starts_with(&test_dir))
     };
     let pids = names_in("/proc".as_ref()).into_iter().filter_map(|name| name.parse().ok());
     pids.filter(is_here).map(Process).collect()
 }
 
 #[track_caller]
-fn assert_undisturbed(desk: &Desk, run: &RunFolder<'_>, attempts: u32) {
-    desk.call("run scenario.toml --threads 1 --out calm").exits(0);
-    run.assert_same_result_as(&desk.run_folder("calm", "dcqcn", 1));
+fn assert_undisturbed(test_dir: &TestDir, run: &RunFolder<'_>, attempts: u32) {
+    test_dir.call("run scenario.toml --threads 1 --out calm").exits(0);
+    run.assert_same_result_as(&test_dir.run_folder("calm", "dcqcn", 1));
     assert_eq!(run.summary()["attempts"], attempts);
 }
 
@@ -119,8 +119,8 @@ fn assert_incomplete(run: &RunFolder<'_>, reason: &str) {
 
 #[test]
 fn each_node_gets_a_process_and_a_folder_and_ctrl_c_ends_them_all() {
-    let desk = Desk::with_scenario(BUSY);
-    let launch = Launch::new(&desk, ENDLESS);
+    let test_dir = TestDir::with_scenario(BUSY);
+    let launch = Launch::new(&test_dir, ENDLESS);
     launch.busy_worker(SPINE);
 
     let mut expected = BTreeSet::from([launch.parent()]);
@@ -142,8 +142,8 @@ fn each_node_gets_a_process_and_a_folder_and_ctrl_c_ends_them_all() {
 #[test]
 fn ctrl_c_and_sigterm_do_not_wait_for_a_stopped_worker() {
     for signal in [Signal::INT, Signal::TERM] {
-        let desk = Desk::with_scenario(BUSY);
-        let launch = Launch::new(&desk, ENDLESS);
+        let test_dir = TestDir::with_scenario(BUSY);
+        let launch = Launch::new(&test_dir, ENDLESS);
         launch.busy_worker(LEAF).stop();
         launch.parent().signal(signal);
         assert_incomplete(&launch.exits(3), "interrupted");
@@ -152,9 +152,10 @@ fn ctrl_c_and_sigterm_do_not_wait_for_a_stopped_worker() {
 
 #[test]
 fn ctrl_c_on_threads_keeps_the_tables_and_starts_no_further_run() {
-    let desk = Desk::with_scenario(BUSY);
-    let command = desk.start(&format!("run scenario.toml --seeds 2 --threads 1 --out o {ENDLESS}"));
-    let run = desk.run_folder("o", "dcqcn", 1);
+    let test_dir = TestDir::with_scenario(BUSY);
+    let command =
+        test_dir.start(&format!("run scenario.toml --seeds 2 --threads 1 --out o {ENDLESS}"));
+    let run = test_dir.run_folder("o", "dcqcn", 1);
     wait_for("the run to begin", || run.path("summary.json").exists().then_some(()));
 
     Process(command.child.id() as i32).signal(Signal::INT);
@@ -162,28 +163,28 @@ fn ctrl_c_on_threads_keeps_the_tables_and_starts_no_further_run() {
     command.wait().exits(3).prints("INCOMPLETE");
     assert_incomplete(&run, "interrupted");
     assert_eq!(run.rows("nodes").len(), NODES);
-    assert!(!desk.run_folder("o", "dcqcn", 2).path("").exists());
+    assert!(!test_dir.run_folder("o", "dcqcn", 2).path("").exists());
 }
 
 #[test]
 fn a_killed_parent_takes_its_workers_with_it_even_a_stopped_one() {
     for is_one_stopped in [false, true] {
-        let desk = Desk::with_scenario(BUSY);
-        let launch = Launch::new(&desk, ENDLESS);
+        let test_dir = TestDir::with_scenario(BUSY);
+        let launch = Launch::new(&test_dir, ENDLESS);
         let worker = launch.busy_worker(LEAF);
         if is_one_stopped {
             worker.stop();
         }
         let run = launch.kill_and_wait_for_the_workers_to_follow();
         assert_incomplete(&run, "interrupted");
-        desk.call(&format!("export {} messages", run.dir)).exits(2);
+        test_dir.call(&format!("export {} messages", run.dir)).exits(2);
     }
 }
 
 #[test]
 fn a_parent_killed_while_it_starts_workers_leaves_none() {
-    let desk = Desk::with_scenario(BUSY);
-    let launch = Launch::new(&desk, &format!("{ENDLESS} --set topology.hosts_per_leaf=100"));
+    let test_dir = TestDir::with_scenario(BUSY);
+    let launch = Launch::new(&test_dir, &format!("{ENDLESS} --set topology.hosts_per_leaf=100"));
     launch.worker(HOST, None);
     assert_incomplete(&launch.kill_and_wait_for_the_workers_to_follow(), "interrupted");
 }
@@ -191,25 +192,25 @@ fn a_parent_killed_while_it_starts_workers_leaves_none() {
 #[test]
 fn a_worker_killed_under_load_costs_only_time() {
     for node in [HOST, LEAF, SPINE] {
-        let desk = Desk::with_scenario(BUSY);
-        let launch = Launch::new(&desk, "");
+        let test_dir = TestDir::with_scenario(BUSY);
+        let launch = Launch::new(&test_dir, "");
         launch.busy_worker(node).signal(Signal::KILL);
-        assert_undisturbed(&desk, &launch.exits(0), 2);
+        assert_undisturbed(&test_dir, &launch.exits(0), 2);
     }
 }
 
 #[test]
 fn a_worker_killed_as_it_starts_costs_only_time() {
-    let desk = Desk::with_scenario(BUSY);
-    let launch = Launch::new(&desk, "");
+    let test_dir = TestDir::with_scenario(BUSY);
+    let launch = Launch::new(&test_dir, "");
     launch.worker(LEAF, None).signal(Signal::KILL);
-    assert_undisturbed(&desk, &launch.exits(0), 2);
+    assert_undisturbed(&test_dir, &launch.exits(0), 2);
 }
 
 #[test]
 fn processes_that_are_stopped_and_continued_change_nothing() {
-    let desk = Desk::with_scenario(BUSY);
-    let launch = Launch::new(&desk, "");
+    let test_dir = TestDir::with_scenario(BUSY);
+    let launch = Launch::new(&test_dir, "");
     let workers = [launch.busy_worker(HOST), launch.worker(LEAF, None), launch.worker(SPINE, None)];
     for process in workers.into_iter().chain([launch.parent()]) {
         process.stop();
@@ -217,21 +218,21 @@ fn processes_that_are_stopped_and_continued_change_nothing() {
         std::thread::sleep(std::time::Duration::from_millis(1200));
         process.signal(Signal::CONT);
     }
-    assert_undisturbed(&desk, &launch.exits(0), 1);
+    assert_undisturbed(&test_dir, &launch.exits(0), 1);
 }
 
 #[test]
 fn a_worker_that_stays_stopped_is_given_up_on_and_costs_only_time() {
-    let desk = Desk::with_scenario(BUSY);
-    let launch = Launch::new(&desk, "");
+    let test_dir = TestDir::with_scenario(BUSY);
+    let launch = Launch::new(&test_dir, "");
     launch.busy_worker(LEAF).stop();
-    assert_undisturbed(&desk, &launch.exits(0), 2);
+    assert_undisturbed(&test_dir, &launch.exits(0), 2);
 }
 
 #[test]
 fn workers_that_keep_being_killed_leave_the_run_incomplete() {
-    let desk = Desk::with_scenario(BUSY);
-    let launch = Launch::new(&desk, ENDLESS);
+    let test_dir = TestDir::with_scenario(BUSY);
+    let launch = Launch::new(&test_dir, ENDLESS);
     let mut dead = None;
     for _ in 0..3 {
         let worker = launch.worker(LEAF, dead);
@@ -248,19 +249,21 @@ fn workers_that_keep_being_killed_leave_the_run_incomplete() {
 
 #[test]
 fn the_path_of_the_results_may_be_longer_than_a_socket_address() {
-    let desk = Desk::with_scenario(INCAST);
+    let test_dir = TestDir::with_scenario(INCAST);
     let out = vec!["long".repeat(50); 4].join("/");
-    desk.call(&format!("run scenario.toml --processes per-node --out {out}")).exits(0);
-    assert_eq!(desk.run_folder(&out, "hpcc", 1).summary()["placement"], "10 processes");
+    test_dir.call(&format!("run scenario.toml --processes per-node --out {out}")).exits(0);
+    assert_eq!(test_dir.run_folder(&out, "hpcc", 1).summary()["placement"], "10 processes");
 }
 
 #[test]
 fn cables_of_no_length_give_the_same_result_and_a_warning() {
-    let desk = Desk::with_scenario(BUSY);
+    let test_dir = TestDir::with_scenario(BUSY);
     let run = "run scenario.toml --set topology.delay=0ns --set background.duration=20us";
-    desk.call(&format!("{run} --threads 1 --out one")).exits(0);
+    test_dir.call(&format!("{run} --threads 1 --out one")).exits(0);
 
-    let apart = desk.call(&format!("{run} --processes per-node --out apart")).exits(0);
-    desk.run_folder("apart", "dcqcn", 1).assert_same_result_as(&desk.run_folder("one", "dcqcn", 1));
+    let apart = test_dir.call(&format!("{run} --processes per-node --out apart")).exits(0);
+    test_dir
+        .run_folder("apart", "dcqcn", 1)
+        .assert_same_result_as(&test_dir.run_folder("one", "dcqcn", 1));
     apart.complains("warning: a short cable");
 }

@@ -2,11 +2,11 @@
 
 use serde_json::{Value, json};
 
-use crate::harness::{Desk, INCAST, names_in};
+use crate::harness::{INCAST, TestDir, names_in};
 
 /// Each scheme in the verdict, with its seeds.
-fn covered(desk: &Desk) -> Value {
-    let verdict = std::fs::read(desk.path("o/verdict.json")).unwrap();
+fn covered(test_dir: &TestDir) -> Value {
+    let verdict = std::fs::read(test_dir.path("o/verdict.json")).unwrap();
     let verdict: Value = serde_json::from_slice(&verdict).unwrap();
     let standings = verdict["standings"].as_array().unwrap().iter();
     standings.map(|it| (it["scheme"].as_str().unwrap(), it["seeds"].clone())).collect()
@@ -14,90 +14,92 @@ fn covered(desk: &Desk) -> Value {
 
 #[test]
 fn runs_that_are_added_to_a_folder_join_its_one_report() {
-    let desk = Desk::with_scenario(INCAST);
-    desk.call("run scenario.toml --scheme hpcc --out o").exits(0);
-    desk.call("run scenario.toml --scheme hpcc --seed 2 --out o").exits(0);
-    desk.call("run scenario.toml --scheme dctcp --set switch.buffer=9MB --out o").exits(0);
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.call("run scenario.toml --scheme hpcc --out o").exits(0);
+    test_dir.call("run scenario.toml --scheme hpcc --seed 2 --out o").exits(0);
+    test_dir.call("run scenario.toml --scheme dctcp --set switch.buffer=9MB --out o").exits(0);
 
-    assert_eq!(covered(&desk), json!({"hpcc": [1, 2], "dctcp": [1]}));
+    assert_eq!(covered(&test_dir), json!({"hpcc": [1, 2], "dctcp": [1]}));
     assert_eq!(
-        Vec::from_iter(names_in(&desk.path("o"))),
+        Vec::from_iter(names_in(&test_dir.path("o"))),
         ["dctcp", "hpcc", "report.html", "verdict.json"]
     );
-    let page = std::fs::read_to_string(desk.path("o/report.html")).unwrap();
+    let page = std::fs::read_to_string(test_dir.path("o/report.html")).unwrap();
     assert!(page.contains("switch.buffer</th><td>9MB</td>"), "the page owns up to the difference");
 }
 
 #[test]
 fn runs_of_another_load_or_other_settings_are_left_out_until_they_are_asked_for() {
-    let desk = Desk::with_scenario(INCAST);
-    desk.call("run scenario.toml --out o").exits(0);
-    let run = |flags: &str| desk.call(&format!("run scenario.toml --out o {flags}")).exits(0);
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.call("run scenario.toml --out o").exits(0);
+    let run = |flags: &str| test_dir.call(&format!("run scenario.toml --out o {flags}")).exits(0);
 
     run("--scheme hpcc --seed 2 --set switch.buffer=9MB").prints("out: 1.");
-    assert_eq!(covered(&desk), json!({"hpcc": [2], "dcqcn": [1]}));
+    assert_eq!(covered(&test_dir), json!({"hpcc": [2], "dcqcn": [1]}));
     run("--scheme dctcp --set reads.0.bytes=8KiB").prints("out: 3.");
-    assert_eq!(covered(&desk), json!({"dctcp": [1]}));
+    assert_eq!(covered(&test_dir), json!({"dctcp": [1]}));
 
-    desk.call("report o --like o/hpcc/seed-1").exits(0);
-    assert_eq!(covered(&desk), json!({"hpcc": [1], "dcqcn": [1]}));
+    test_dir.call("report o --like o/hpcc/seed-1").exits(0);
+    assert_eq!(covered(&test_dir), json!({"hpcc": [1], "dcqcn": [1]}));
 }
 
 #[test]
 fn flow_files_of_one_name_and_other_contents_are_not_compared() {
-    let desk = Desk::with_scenario(INCAST);
+    let test_dir = TestDir::with_scenario(INCAST);
     for (scheme, bytes) in [("hpcc", 1_000), ("dcqcn", 2_000)] {
-        desk.write("flows.csv", format!("src,dst,bytes,start_ns\n0,1,{bytes},0\n"));
-        desk.call(&format!("run scenario.toml --flows flows.csv --scheme {scheme} --out o"))
+        test_dir.write("flows.csv", format!("src,dst,bytes,start_ns\n0,1,{bytes},0\n"));
+        test_dir
+            .call(&format!("run scenario.toml --flows flows.csv --scheme {scheme} --out o"))
             .exits(0);
     }
-    assert_eq!(covered(&desk), json!({"dcqcn": [1]}));
+    assert_eq!(covered(&test_dir), json!({"dcqcn": [1]}));
 }
 
 #[test]
 fn runs_that_met_other_faults_are_not_compared() {
-    let desk = Desk::with_scenario(INCAST);
+    let test_dir = TestDir::with_scenario(INCAST);
     for (scheme, for_ns) in [("hpcc", 500_000), ("dcqcn", 1)] {
-        desk.write("faults.csv", format!("at_ns,kind,a,b,for_ns\n1000,freeze,9,,{for_ns}\n"));
-        desk.call(&format!("run scenario.toml --faults faults.csv --scheme {scheme} --out o"))
+        test_dir.write("faults.csv", format!("at_ns,kind,a,b,for_ns\n1000,freeze,9,,{for_ns}\n"));
+        test_dir
+            .call(&format!("run scenario.toml --faults faults.csv --scheme {scheme} --out o"))
             .exits(0);
     }
-    assert_eq!(covered(&desk), json!({"dcqcn": [1]}));
+    assert_eq!(covered(&test_dir), json!({"dcqcn": [1]}));
 }
 
 #[test]
 fn neither_explain_nor_resume_ranks_runs_of_different_loads() {
-    let desk = Desk::with_scenario(INCAST);
-    desk.call("run scenario.toml --scheme hpcc --out o").exits(0);
-    desk.call("run scenario.toml --scheme dcqcn --set reads.0.bytes=8KiB --out o").exits(0);
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.call("run scenario.toml --scheme hpcc --out o").exits(0);
+    test_dir.call("run scenario.toml --scheme dcqcn --set reads.0.bytes=8KiB --out o").exits(0);
 
-    let explained = desk.call("explain o").exits(0).stdout;
+    let explained = test_dir.call("explain o").exits(0).stdout;
     assert_eq!(explained.matches("there is no other scheme").count(), 2, "{explained}");
-    desk.call("run --resume o").exits(0).prints("out: 1.");
-    assert_eq!(covered(&desk), json!({"dcqcn": [1]}));
+    test_dir.call("run --resume o").exits(0).prints("out: 1.");
+    assert_eq!(covered(&test_dir), json!({"dcqcn": [1]}));
 }
 
 #[test]
 fn explain_does_not_rank_one_point_of_a_sweep_against_another() {
-    let desk = Desk::with_scenario(INCAST);
-    desk.call("sweep scenario.toml --vary switch.buffer=8MB,16MB --out o").exits(0);
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.call("sweep scenario.toml --vary switch.buffer=8MB,16MB --out o").exits(0);
 
-    let explained = desk.call("explain o").exits(0).stdout;
+    let explained = test_dir.call("explain o").exits(0).stdout;
     assert_eq!(explained.matches("there is no other scheme").count(), 4, "{explained}");
 }
 
 #[test]
 fn the_page_is_made_again_from_the_runs_alone() {
-    let desk = Desk::with_scenario(INCAST);
-    desk.call("run scenario.toml --seeds 2 --out o").exits(0);
-    let page = || std::fs::read(desk.path("o/report.html")).unwrap();
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.call("run scenario.toml --seeds 2 --out o").exits(0);
+    let page = || std::fs::read(test_dir.path("o/report.html")).unwrap();
     let first = page();
-    std::fs::remove_file(desk.path("o/report.html")).unwrap();
-    std::fs::remove_file(desk.path("scenario.toml")).unwrap();
+    std::fs::remove_file(test_dir.path("o/report.html")).unwrap();
+    std::fs::remove_file(test_dir.path("scenario.toml")).unwrap();
 
-    desk.call("report o").exits(0).prints("o/report.html");
+    test_dir.call("report o").exits(0).prints("o/report.html");
     assert!(page() == first);
 
-    std::fs::create_dir(desk.path("empty")).unwrap();
-    desk.call("report empty").exits(2).complains("no runs");
+    std::fs::create_dir(test_dir.path("empty")).unwrap();
+    test_dir.call("report empty").exits(2).complains("no runs");
 }

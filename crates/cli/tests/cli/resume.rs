@@ -9,7 +9,7 @@ use fabric_engine::{Placement, RunControl};
 use fabric_study::{PreparedRun, Recovery};
 use rustix::process::Signal;
 
-use crate::harness::{Desk, INCAST, RunFolder, Running, names_in, signal, wait_for};
+use crate::harness::{INCAST, RunFolder, Running, TestDir, names_in, signal, wait_for};
 use crate::random_scenario;
 
 /// Busy for 400 of the conductor's stops.
@@ -37,17 +37,17 @@ fn wait_for_checkpoints(command: &mut Running, run: &RunFolder<'_>, count: usize
 }
 
 /// `BUSY` in the folder `out`, killed after several checkpoints.
-fn killed_run<'a>(desk: &'a Desk, out: &str) -> RunFolder<'a> {
-    let mut command = desk.start(&format!("run scenario.toml --threads 1 --out {out} {OFTEN}"));
-    let run = desk.run_folder(out, "dcqcn", 1);
+fn killed_run<'a>(test_dir: &'a TestDir, out: &str) -> RunFolder<'a> {
+    let mut command = test_dir.start(&format!("run scenario.toml --threads 1 --out {out} {OFTEN}"));
+    let run = test_dir.run_folder(out, "dcqcn", 1);
     assert!(wait_for_checkpoints(&mut command, &run, 3));
     drop(command);
     run
 }
 
-fn calm_run(desk: &Desk) -> RunFolder<'_> {
-    desk.call("run scenario.toml --threads 1 --out calm").exits(0);
-    desk.run_folder("calm", "dcqcn", 1)
+fn calm_run(test_dir: &TestDir) -> RunFolder<'_> {
+    test_dir.call("run scenario.toml --threads 1 --out calm").exits(0);
+    test_dir.run_folder("calm", "dcqcn", 1)
 }
 
 fn resumed_from(run: &RunFolder<'_>) -> Option<u64> {
@@ -61,23 +61,25 @@ fn random_scenarios_with_faults_survive_kill_9_and_a_change_of_placement() {
     let (seeds, mut resumed) = (random_scenario::seeds("RESUME_SEEDS", 0..12), 0);
     for seed in seeds.clone() {
         println!("RESUME_SEEDS={seed}..{}", seed + 1);
-        let (desk, mut random) = (Desk::new(), fastrand::Rng::with_seed(seed));
-        let (_, scheme) = random_scenario::write_with_faults(&desk, seed);
+        let (test_dir, mut random) = (TestDir::new(), fastrand::Rng::with_seed(seed));
+        let (_, scheme) = random_scenario::write_with_faults(&test_dir, seed);
         let command = format!("run scenario.toml --scheme {scheme}");
-        let calm = desk.call(&format!("{command} --threads 1 --out calm"));
-        let run = desk.run_folder("o", scheme, seed + 1);
+        let calm = test_dir.call(&format!("{command} --threads 1 --out calm"));
+        let run = test_dir.run_folder("o", scheme, seed + 1);
         for _ in 0..4 {
             let placement = random.choice(placements).unwrap();
-            let mut doomed = desk.start(&format!("{command} --resume --out o {placement} {OFTEN}"));
+            let mut doomed =
+                test_dir.start(&format!("{command} --resume --out o {placement} {OFTEN}"));
             wait_for_checkpoints(&mut doomed, &run, random.usize(0..4));
             // So that the blow lands anywhere in the making of a checkpoint.
             std::thread::sleep(std::time::Duration::from_micros(random.u64(0..5_000)));
         }
         let threads = random.usize(1..3);
-        desk.call(&format!("{command} --resume --out o --threads {threads}"))
+        test_dir
+            .call(&format!("{command} --resume --out o --threads {threads}"))
             .exits(calm.code.unwrap());
 
-        run.assert_same_result_as(&desk.run_folder("calm", scheme, seed + 1));
+        run.assert_same_result_as(&test_dir.run_folder("calm", scheme, seed + 1));
         assert!(!run.path("checkpoints").exists());
         resumed += usize::from(resumed_from(&run).is_some());
     }
@@ -89,8 +91,8 @@ fn random_scenarios_with_faults_survive_kill_9_and_a_change_of_placement() {
 fn a_run_can_be_interrupted_again_and_again() {
     for seed in random_scenario::seeds("RESUME_SEEDS", 12..24) {
         println!("RESUME_SEEDS={seed}..{}", seed + 1);
-        let desk = Desk::new();
-        let (scenario, scheme) = random_scenario::write_with_faults(&desk, seed);
+        let test_dir = TestDir::new();
+        let (scenario, scheme) = random_scenario::write_with_faults(&test_dir, seed);
         let go_on = |out: &str, stops: u64, threads: u64| {
             let (passed, should_stop) = (Cell::new(0), AtomicBool::new(false));
             let count =
@@ -98,7 +100,7 @@ fn a_run_can_be_interrupted_again_and_again() {
             let control = RunControl { on_progress: &count, should_stop: &should_stop };
             let ready = PreparedRun::new(&scenario, scheme, seed + 1).unwrap();
             let ready = ready.with(Recovery { may_resume: true, ..Recovery::default() });
-            let dir = desk.run_folder(out, scheme, seed + 1).path("");
+            let dir = test_dir.run_folder(out, scheme, seed + 1).path("");
             ready.run(&dir, &Placement::Threads(threads as usize), &control).unwrap().summary
         };
         go_on("calm", u64::MAX, 1);
@@ -106,7 +108,7 @@ fn a_run_can_be_interrupted_again_and_again() {
         while go_on("o", stops, 1 + stops % 2).can_resume() {
             stops += 1 + stops / 2;
         }
-        let [run, calm] = ["o", "calm"].map(|out| desk.run_folder(out, scheme, seed + 1));
+        let [run, calm] = ["o", "calm"].map(|out| test_dir.run_folder(out, scheme, seed + 1));
         run.assert_same_result_as(&calm);
         assert!(resumed_from(&run).is_some());
     }
@@ -114,17 +116,17 @@ fn a_run_can_be_interrupted_again_and_again() {
 
 #[test]
 fn ctrl_c_takes_a_checkpoint_and_the_folder_is_enough_to_go_on() {
-    let desk = Desk::with_scenario(BUSY);
-    let calm = calm_run(&desk);
-    let command = desk.start("run scenario.toml --processes 2 --out o --checkpoint-every 1h");
-    let run = desk.run_folder("o", "dcqcn", 1);
+    let test_dir = TestDir::with_scenario(BUSY);
+    let calm = calm_run(&test_dir);
+    let command = test_dir.start("run scenario.toml --processes 2 --out o --checkpoint-every 1h");
+    let run = test_dir.run_folder("o", "dcqcn", 1);
     wait_for("the processes", || run.path("processes/0/pid").exists().then_some(()));
     signal(command.child.id(), Signal::INT);
     command.wait().exits(3).complains("--resume");
     let stopped_at = run.summary()["fabric_time_ns"].as_u64();
-    fs::remove_file(desk.path("scenario.toml")).unwrap();
+    fs::remove_file(test_dir.path("scenario.toml")).unwrap();
 
-    desk.call("run --resume o").exits(0).prints("o/report.html");
+    test_dir.call("run --resume o").exits(0).prints("o/report.html");
 
     run.assert_same_result_as(&calm);
     assert!(resumed_from(&run) >= stopped_at);
@@ -133,16 +135,17 @@ fn ctrl_c_takes_a_checkpoint_and_the_folder_is_enough_to_go_on() {
 
 #[test]
 fn a_run_that_is_told_to_take_no_checkpoints_leaves_none_and_starts_again() {
-    let desk = Desk::with_scenario(BUSY);
-    let calm = calm_run(&desk);
-    let command = desk.start("run scenario.toml --processes 2 --out o --checkpoint-every never");
-    let run = desk.run_folder("o", "dcqcn", 1);
+    let test_dir = TestDir::with_scenario(BUSY);
+    let calm = calm_run(&test_dir);
+    let command =
+        test_dir.start("run scenario.toml --processes 2 --out o --checkpoint-every never");
+    let run = test_dir.run_folder("o", "dcqcn", 1);
     wait_for("the processes", || run.path("processes/0/pid").exists().then_some(()));
     signal(command.child.id(), Signal::INT);
     command.wait().exits(3);
     assert!(!run.path("checkpoints").exists());
 
-    desk.call("run --resume o").exits(0);
+    test_dir.call("run --resume o").exits(0);
 
     run.assert_same_result_as(&calm);
     assert_eq!(resumed_from(&run), None);
@@ -150,12 +153,12 @@ fn a_run_that_is_told_to_take_no_checkpoints_leaves_none_and_starts_again() {
 
 #[test]
 fn a_damaged_checkpoint_only_means_starting_earlier() {
-    let desk = Desk::with_scenario(BUSY);
-    let calm = calm_run(&desk);
-    let killed = killed_run(&desk, "killed");
+    let test_dir = TestDir::with_scenario(BUSY);
+    let calm = calm_run(&test_dir);
+    let killed = killed_run(&test_dir, "killed");
     let resume_a_copy = |damage: &dyn Fn(&RunFolder<'_>)| {
-        _ = fs::remove_dir_all(desk.path("o"));
-        let copy = desk.run_folder("o", "dcqcn", 1);
+        _ = fs::remove_dir_all(test_dir.path("o"));
+        let copy = test_dir.run_folder("o", "dcqcn", 1);
         fs::create_dir_all(copy.path("checkpoints")).unwrap();
         let blobs = names_in(&killed.path("checkpoints"));
         let blobs = blobs.iter().map(|name| format!("checkpoints/{name}"));
@@ -163,7 +166,7 @@ fn a_damaged_checkpoint_only_means_starting_earlier() {
             fs::copy(killed.path(&name), copy.path(&name)).unwrap();
         }
         damage(&copy);
-        desk.call("run --resume o --threads 1").exits(0);
+        test_dir.call("run --resume o --threads 1").exits(0);
         assert_eq!(copy.digest(), calm.digest());
         assert_eq!(copy.export("deliveries"), calm.export("deliveries"));
         resumed_from(&copy)
@@ -191,15 +194,15 @@ fn a_damaged_checkpoint_only_means_starting_earlier() {
 
 #[test]
 fn a_checkpoint_of_other_inputs_is_passed_over() {
-    let desk = Desk::with_scenario(BUSY);
-    let (calm, run) = (calm_run(&desk), killed_run(&desk, "o"));
-    desk.write("scenario.toml", BUSY.replace("0.5", "0.4"));
-    let other = killed_run(&desk, "other");
+    let test_dir = TestDir::with_scenario(BUSY);
+    let (calm, run) = (calm_run(&test_dir), killed_run(&test_dir, "o"));
+    test_dir.write("scenario.toml", BUSY.replace("0.5", "0.4"));
+    let other = killed_run(&test_dir, "other");
     fs::remove_dir_all(run.path("checkpoints")).unwrap();
     fs::rename(other.path("checkpoints"), run.path("checkpoints")).unwrap();
 
-    desk.call("run scenario.toml --resume --out o").exits(2).complains("other inputs");
-    desk.call("run --resume o").exits(0);
+    test_dir.call("run scenario.toml --resume --out o").exits(2).complains("other inputs");
+    test_dir.call("run --resume o").exits(0);
 
     run.assert_same_result_as(&calm);
     assert_eq!(resumed_from(&run), None);
@@ -207,54 +210,55 @@ fn a_checkpoint_of_other_inputs_is_passed_over() {
 
 #[test]
 fn a_run_that_is_alive_is_not_taken_over() {
-    let desk = Desk::with_scenario(&BUSY.replace("40ms", "1000s"));
-    let mut command = desk.start(&format!("run scenario.toml --threads 1 --out o {OFTEN}"));
-    let run = desk.run_folder("o", "dcqcn", 1);
+    let test_dir = TestDir::with_scenario(&BUSY.replace("40ms", "1000s"));
+    let mut command = test_dir.start(&format!("run scenario.toml --threads 1 --out o {OFTEN}"));
+    let run = test_dir.run_folder("o", "dcqcn", 1);
     assert!(wait_for_checkpoints(&mut command, &run, 1));
 
-    desk.call("run --resume o").exits(2).complains("still running");
-    desk.call("run scenario.toml --resume --out o").exits(2).complains("still running");
+    test_dir.call("run --resume o").exits(2).complains("still running");
+    test_dir.call("run scenario.toml --resume --out o").exits(2).complains("still running");
 
     assert!(wait_for_checkpoints(&mut command, &run, 1));
 }
 
 #[test]
 fn the_same_command_leaves_finished_runs_alone_and_begins_the_missing_ones() {
-    let desk = Desk::with_scenario(&format!("name = 'incast'\n{INCAST}"));
-    desk.call("run scenario.toml --scheme dcqcn").exits(0);
-    let finished = desk.run_folder("results/incast-1", "dcqcn", 1);
+    let test_dir = TestDir::with_scenario(&format!("name = 'incast'\n{INCAST}"));
+    test_dir.call("run scenario.toml --scheme dcqcn").exits(0);
+    let finished = test_dir.run_folder("results/incast-1", "dcqcn", 1);
     let before = finished.summary();
 
-    desk.call("run scenario.toml --resume").exits(0).prints("dcqcn").prints("hpcc");
+    test_dir.call("run scenario.toml --resume").exits(0).prints("dcqcn").prints("hpcc");
 
     assert_eq!(finished.summary(), before);
-    assert_eq!(desk.run_folder("results/incast-1", "hpcc", 1).summary()["status"], "finished");
+    assert_eq!(test_dir.run_folder("results/incast-1", "hpcc", 1).summary()["status"], "finished");
 }
 
 #[test]
 fn a_lost_process_costs_only_the_time_since_the_last_checkpoint() {
-    let desk = Desk::with_scenario(BUSY);
-    let mut command = desk.start(&format!("run scenario.toml --processes 2 --out o {OFTEN}"));
-    let run = desk.run_folder("o", "dcqcn", 1);
+    let test_dir = TestDir::with_scenario(BUSY);
+    let mut command = test_dir.start(&format!("run scenario.toml --processes 2 --out o {OFTEN}"));
+    let run = test_dir.run_folder("o", "dcqcn", 1);
     assert!(wait_for_checkpoints(&mut command, &run, 3));
     let pid = fs::read_to_string(run.path("processes/1/pid")).unwrap().trim().parse().unwrap();
     signal(pid, Signal::KILL);
     command.wait().exits(0);
 
-    run.assert_same_result_as(&calm_run(&desk));
+    run.assert_same_result_as(&calm_run(&test_dir));
     assert!(resumed_from(&run) > Some(0));
 }
 
 #[test]
 fn a_folder_that_a_killed_command_had_not_put_in_place_is_no_part_of_the_verdict() {
-    let desk = Desk::with_scenario(crate::harness::INCAST);
-    let verdict = || std::fs::read_to_string(desk.path("o/verdict.json")).unwrap();
-    desk.call("run scenario.toml --out o").exits(0);
+    let test_dir = TestDir::with_scenario(crate::harness::INCAST);
+    let verdict = || std::fs::read_to_string(test_dir.path("o/verdict.json")).unwrap();
+    test_dir.call("run scenario.toml --out o").exits(0);
     let undisturbed = verdict();
-    desk.call("run scenario.toml --scheme hpcc --out killed").exits(0);
-    std::fs::rename(desk.path("killed/hpcc/seed-1"), desk.path("o/hpcc/.staging-a")).unwrap();
+    test_dir.call("run scenario.toml --scheme hpcc --out killed").exits(0);
+    std::fs::rename(test_dir.path("killed/hpcc/seed-1"), test_dir.path("o/hpcc/.staging-a"))
+        .unwrap();
 
-    desk.call("run scenario.toml --out o --resume").exits(0);
+    test_dir.call("run scenario.toml --out o --resume").exits(0);
 
     assert_eq!(verdict(), undisturbed);
 }

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::harness::{Desk, wait_for};
+use crate::harness::{TestDir, wait_for};
 use crate::site::{
     HOSTILE, Site, assert_shows_hostile_name_as_text, assert_status, follow, hostile_scenario,
     search, wait_for_text,
@@ -11,17 +11,18 @@ use crate::site::{
 /// Makes a run that no test sees the end of.
 const ENDLESS: &str = "--set reads.bytes=1TB --threads 1";
 
-fn desk() -> Desk {
-    Desk::with_scenario(&hostile_scenario())
+fn test_dir() -> TestDir {
+    TestDir::with_scenario(&hostile_scenario())
 }
 
 #[test]
 fn a_reader_goes_from_a_folders_sweeps_to_its_runs_and_reports() {
-    let desk = desk();
-    desk.call("sweep scenario.toml --vary switch.buffer=8MB,16MB --metrics-only --out results/s")
+    let test_dir = test_dir();
+    test_dir
+        .call("sweep scenario.toml --vary switch.buffer=8MB,16MB --metrics-only --out results/s")
         .exits(0);
-    desk.call("run scenario.toml --out results/a&b").exits(0);
-    let site = Site::serve(&desk, "");
+    test_dir.call("run scenario.toml --out results/a&b").exits(0);
+    let site = Site::serve(&test_dir, "");
     let browser = site.visit();
     assert_eq!(browser.texts("#sweeps td:nth-child(2)"), ["ended 2 runs", "ended 4 runs"]);
     assert_shows_hostile_name_as_text(&browser, "#sweeps a");
@@ -39,7 +40,7 @@ fn a_reader_goes_from_a_folders_sweeps_to_its_runs_and_reports() {
     assert_eq!(browser.texts("#runs .scheme"), ["hpcc"]);
 
     follow(&browser, "#runs a");
-    assert!(browser.text("dl").contains(&desk.run_folder("results/a&b", "hpcc", 1).digest()));
+    assert!(browser.text("dl").contains(&test_dir.run_folder("results/a&b", "hpcc", 1).digest()));
     assert!(browser.text("#figures").contains("p99"));
     assert_shows_hostile_name_as_text(&browser, "h1");
     follow(&browser, "a.button");
@@ -48,9 +49,9 @@ fn a_reader_goes_from_a_folders_sweeps_to_its_runs_and_reports() {
 
 #[test]
 fn a_sweeps_runs_show_their_values_and_are_found_by_them() {
-    let desk = desk();
-    desk.call("sweep scenario.toml --vary switch.buffer=8MB,16MB --out results/s").exits(0);
-    let site = Site::serve(&desk, "");
+    let test_dir = test_dir();
+    test_dir.call("sweep scenario.toml --vary switch.buffer=8MB,16MB --out results/s").exits(0);
+    let site = Site::serve(&test_dir, "");
     let browser = site.visit();
     follow(&browser, "#sweeps a");
 
@@ -60,12 +61,12 @@ fn a_sweeps_runs_show_their_values_and_are_found_by_them() {
 
 #[test]
 fn progress_arrives_by_itself_and_a_killed_run_never_looks_finished() {
-    let desk = desk();
-    fs::create_dir(desk.path("results")).unwrap();
-    let site = Site::serve(&desk, "");
+    let test_dir = test_dir();
+    fs::create_dir(test_dir.path("results")).unwrap();
+    let site = Site::serve(&test_dir, "");
     let browser = site.visit();
     let long = "--vary switch.buffer=8MB,16MB --scheme dcqcn --out results/s";
-    let sweep = desk.start(&format!("sweep scenario.toml {long} {ENDLESS}"));
+    let sweep = test_dir.start(&format!("sweep scenario.toml {long} {ENDLESS}"));
     wait_for_text(&browser, "#sweeps", "0 of 2 ended, 1 running");
     follow(&browser, "#sweeps a");
     wait_for_text(&browser, "#runs .state", "running");
@@ -84,10 +85,11 @@ fn progress_arrives_by_itself_and_a_killed_run_never_looks_finished() {
 
 #[test]
 fn a_run_under_way_says_how_far_it_has_come() {
-    let desk = desk();
-    fs::create_dir(desk.path("results")).unwrap();
-    let site = Site::serve(&desk, "");
-    let _run = desk.start("run scenario.toml --scheme dcqcn --set reads.bytes=50GB --threads 1");
+    let test_dir = test_dir();
+    fs::create_dir(test_dir.path("results")).unwrap();
+    let site = Site::serve(&test_dir, "");
+    let _run =
+        test_dir.start("run scenario.toml --scheme dcqcn --set reads.bytes=50GB --threads 1");
     let is_part_way =
         |page: String| (1..100).any(|percent| page.contains(&format!("> {percent}%")));
     wait_for("progress", || is_part_way(site.get("/runs?state=running")).then_some(()));
@@ -95,20 +97,20 @@ fn a_run_under_way_says_how_far_it_has_come() {
 
 #[test]
 fn many_runs_are_paged_and_searched_and_a_deadlock_is_incomplete() {
-    let desk = desk();
-    desk.call("run scenario.toml --scheme hpcc --out one").exits(0);
-    let mut summary = desk.run_folder("one", "hpcc", 1).summary();
+    let test_dir = test_dir();
+    test_dir.call("run scenario.toml --scheme hpcc --out one").exits(0);
+    let mut summary = test_dir.run_folder("one", "hpcc", 1).summary();
     for seed in 1..=120 {
         summary["seed"] = seed.into();
         if seed == 120 {
             (summary["status"], summary["reason"]) = ("incomplete".into(), "deadlock".into());
         }
         let dir = format!("results/batch-{}/hpcc/seed-{seed}", seed % 2);
-        fs::create_dir_all(desk.path(&dir)).unwrap();
-        desk.write(&format!("{dir}/summary.json"), summary.to_string());
+        fs::create_dir_all(test_dir.path(&dir)).unwrap();
+        test_dir.write(&format!("{dir}/summary.json"), summary.to_string());
     }
-    desk.write("results/batch-1/hpcc/seed-1/summary.json", r#"{"status": "finished""#);
-    let site = Site::serve(&desk, "");
+    test_dir.write("results/batch-1/hpcc/seed-1/summary.json", r#"{"status": "finished""#);
+    let site = Site::serve(&test_dir, "");
     let browser = site.visit();
     follow(&browser, "nav a[href='/runs']");
 
@@ -133,14 +135,17 @@ fn many_runs_are_paged_and_searched_and_a_deadlock_is_incomplete() {
 
 #[test]
 fn nothing_is_served_without_the_token_or_from_outside_the_folder() {
-    let desk = desk();
-    desk.call("run scenario.toml --scheme hpcc --out results/in").exits(0);
-    desk.call("run scenario.toml --scheme hpcc --out secret").exits(0);
-    std::os::unix::fs::symlink("../secret", desk.path("results/link")).unwrap();
-    fs::create_dir(desk.path("results/page")).unwrap();
-    std::os::unix::fs::symlink("../../secret/report.html", desk.path("results/page/report.html"))
-        .unwrap();
-    let site = Site::serve(&desk, "");
+    let test_dir = test_dir();
+    test_dir.call("run scenario.toml --scheme hpcc --out results/in").exits(0);
+    test_dir.call("run scenario.toml --scheme hpcc --out secret").exits(0);
+    std::os::unix::fs::symlink("../secret", test_dir.path("results/link")).unwrap();
+    fs::create_dir(test_dir.path("results/page")).unwrap();
+    std::os::unix::fs::symlink(
+        "../../secret/report.html",
+        test_dir.path("results/page/report.html"),
+    )
+    .unwrap();
+    let site = Site::serve(&test_dir, "");
 
     for path in ["/", "/runs", "/site.js", "/report?sweep=in", "/run?run=in/hpcc/seed-1"] {
         assert_status(&site.get(path), 200);
@@ -149,23 +154,23 @@ fn nothing_is_served_without_the_token_or_from_outside_the_folder() {
         }
         assert_status(&site.ask(&format!("POST {path}"), &site.pass()), 405);
     }
-    let absolute = desk.path("secret").display().to_string();
+    let absolute = test_dir.path("secret").display().to_string();
     for outside in ["../secret", "in/../../secret", "%2e%2e%2fsecret", "link", "page", &absolute] {
         assert_status(&site.get(&format!("/report?sweep={outside}")), 404);
         assert_status(&site.get(&format!("/report?run={outside}/hpcc/seed-1")), 404);
         assert_status(&site.get(&format!("/{outside}/report.html")), 404);
     }
     let [table, secret] = ["results/in", "secret"]
-        .map(|out| desk.run_folder(out, "hpcc", 1).path("messages.parquet"));
+        .map(|out| test_dir.run_folder(out, "hpcc", 1).path("messages.parquet"));
     fs::remove_file(&table).and_then(|()| std::os::unix::fs::symlink(secret, table)).unwrap();
     assert_status(&site.get("/report?run=in/hpcc/seed-1"), 503);
 }
 
 #[test]
 fn with_tls_it_answers_only_those_who_speak_it_and_have_the_token() {
-    let desk = desk();
-    fs::create_dir(desk.path("results")).unwrap();
-    let site = Site::serve(&desk, "--tls");
+    let test_dir = test_dir();
+    fs::create_dir(test_dir.path("results")).unwrap();
+    let site = Site::serve(&test_dir, "--tls");
     assert!(!site.get("/").contains("HTTP"));
     let (token, host) = site.token_and_host();
     let program = format!(
@@ -179,5 +184,5 @@ for token in ['{token}', 'guess']:
     link.request('GET', '/', headers={{'Authorization': 'Bearer ' + token}})
     print(link.getresponse().status)"
     );
-    assert_eq!(crate::python::run(&desk, &program), "200\n401\n");
+    assert_eq!(crate::python::run(&test_dir, &program), "200\n401\n");
 }

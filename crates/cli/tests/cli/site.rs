@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use fabric_browser::Browser;
 use serde_json::json;
 
-use crate::harness::{Desk, INCAST, Running, wait_for};
+use crate::harness::{INCAST, Running, TestDir, wait_for};
 
 pub const HOSTILE: &str = "<img src=x onerror=alert(1)></script>&\"'";
 
@@ -26,8 +26,8 @@ impl Site {
         Self { address: url.replace("//", &format!("//me:{token}@")), _server: None }
     }
 
-    pub fn serve(desk: &Desk, flags: &str) -> Self {
-        Self::of(desk.start(&format!("serve results --listen 127.0.0.1:0 {flags}")))
+    pub fn serve(test_dir: &TestDir, flags: &str) -> Self {
+        Self::of(test_dir.start(&format!("serve results --listen 127.0.0.1:0 {flags}")))
     }
 
     /// A `serve` that has just been started.

@@ -3,7 +3,7 @@
 use parquet::file::reader::SerializedFileReader;
 use rustix::process::Signal;
 
-use crate::harness::{Desk, INCAST, Row, names_in, signal, wait_for};
+use crate::harness::{INCAST, Row, TestDir, names_in, signal, wait_for};
 
 const GRID: &str = "sweep scenario.toml --out out --threads 2 --seeds 2 \
                     --vary switch.buffer=2MB,4MB --vary scheme.dcqcn.increase_period=50us..200us:3:log";
@@ -12,19 +12,19 @@ const GRID: &str = "sweep scenario.toml --out out --threads 2 --seeds 2 \
 const ENDLESS: &str = "sweep scenario.toml --out out --threads 1 --scheme hpcc \
                        --vary reads.bytes=10kB,1TB";
 
-fn table(desk: &Desk) -> Vec<Row> {
-    let reader = csv::Reader::from_path(desk.path("out/sweep.csv")).unwrap();
+fn table(test_dir: &TestDir) -> Vec<Row> {
+    let reader = csv::Reader::from_path(test_dir.path("out/sweep.csv")).unwrap();
     reader.into_deserialize().map(Result::unwrap).collect()
 }
 
-fn column(desk: &Desk, name: &str) -> Vec<String> {
-    table(desk).into_iter().map(|row| row[name].clone()).collect()
+fn column(test_dir: &TestDir, name: &str) -> Vec<String> {
+    table(test_dir).into_iter().map(|row| row[name].clone()).collect()
 }
 
 /// The driver's state, once the quick run of [`ENDLESS`] is done and the other has begun.
-fn halfway(desk: &Desk) -> serde_json::Value {
+fn halfway(test_dir: &TestDir) -> serde_json::Value {
     wait_for("the first run", || {
-        let state = std::fs::read(desk.path("out/state.json")).ok()?;
+        let state = std::fs::read(test_dir.path("out/state.json")).ok()?;
         let state: serde_json::Value = serde_json::from_slice(&state).unwrap();
         (state["progress"]["done"] == 1 && state["progress"]["running"] == 1).then_some(state)
     })
@@ -36,33 +36,34 @@ fn driver(state: &serde_json::Value) -> u32 {
 
 #[test]
 fn a_grid_has_a_row_for_each_run_with_the_digest_that_run_gives() {
-    let desk = Desk::with_scenario(INCAST);
-    desk.call(GRID).exits(0).prints("read_p99").prints("24 of 24 runs done.");
-    let rows = table(&desk);
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.call(GRID).exits(0).prints("read_p99").prints("24 of 24 runs done.");
+    let rows = table(&test_dir);
     assert_eq!(rows.len(), 24);
 
     let row = &rows[17];
     let keys = ["switch.buffer", "scheme.dcqcn.increase_period", "scheme", "seed"];
     assert_eq!(keys.map(|key| &row[key]), ["4MB", "100us", "dcqcn", "2"]);
     let sets = "--set switch.buffer=4MB --set scheme.dcqcn.increase_period=100us";
-    desk.call(&format!("run scenario.toml --out alone --seed 2 {sets}")).exits(0);
-    assert_eq!(row["digest"], desk.run_folder("alone", "dcqcn", 2).digest());
-    desk.call(&format!("check out/runs/{}", row["run"])).exits(0);
+    test_dir.call(&format!("run scenario.toml --out alone --seed 2 {sets}")).exits(0);
+    assert_eq!(row["digest"], test_dir.run_folder("alone", "dcqcn", 2).digest());
+    test_dir.call(&format!("check out/runs/{}", row["run"])).exits(0);
 
     // DCQCN's parameter makes no difference to HPCC, which is run once for all three values.
-    let results = names_in(&desk.path("out/runs"));
+    let results = names_in(&test_dir.path("out/runs"));
     assert_eq!(results.iter().filter(|name| name.ends_with(".json")).count(), 12 + 4);
 
-    let parquet = SerializedFileReader::try_from(desk.path("out/sweep.parquet").as_path()).unwrap();
+    let parquet =
+        SerializedFileReader::try_from(test_dir.path("out/sweep.parquet").as_path()).unwrap();
     let same_row = parquet.into_iter().nth(17).unwrap().unwrap().to_string();
     assert!(same_row.contains(&row["digest"]) && same_row.contains("seed: 2"), "{same_row}");
-    assert!(desk.path("out/report.html").exists());
+    assert!(test_dir.path("out/report.html").exists());
 }
 
 #[test]
 fn a_larger_sample_from_a_file_reuses_the_runs_of_a_smaller_one() {
-    let desk = Desk::with_scenario(INCAST);
-    desk.write(
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.write(
         "plan.toml",
         r#"scenario = "scenario.toml"
            schemes = ["dcqcn"]
@@ -72,17 +73,20 @@ fn a_larger_sample_from_a_file_reuses_the_runs_of_a_smaller_one() {
            "scheme.dcqcn.clamp_target" = [true, false]"#,
     );
     let sweep = "sweep --plan plan.toml --out out --threads 2 --metrics-only";
-    desk.call(sweep).exits(0).prints("3 of 3 runs done.");
-    let first = column(&desk, "switch.ecn.min");
-    desk.call(&format!("{sweep} --samples 5")).exits(0).prints("5 of 5 runs done, 3 from before.");
-    assert_eq!(column(&desk, "switch.ecn.min")[..3], first);
-    assert!(!desk.path("out/runs").join(&column(&desk, "run")[0]).exists());
+    test_dir.call(sweep).exits(0).prints("3 of 3 runs done.");
+    let first = column(&test_dir, "switch.ecn.min");
+    test_dir
+        .call(&format!("{sweep} --samples 5"))
+        .exits(0)
+        .prints("5 of 5 runs done, 3 from before.");
+    assert_eq!(column(&test_dir, "switch.ecn.min")[..3], first);
+    assert!(!test_dir.path("out/runs").join(&column(&test_dir, "run")[0]).exists());
 }
 
 #[test]
 fn each_point_can_have_a_verdict_against_its_own_requirements() {
-    let desk = Desk::with_scenario(INCAST);
-    desk.call(
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.call(
         "sweep scenario.toml --out out --threads 2 --verdicts --vary requirements.read_p99=1us,1s",
     )
     .exits(0)
@@ -92,84 +96,89 @@ fn each_point_can_have_a_verdict_against_its_own_requirements() {
 
 #[test]
 fn a_bad_point_is_refused_before_anything_runs_or_else_left_out() {
-    let desk = Desk::with_scenario(INCAST);
+    let test_dir = TestDir::with_scenario(INCAST);
     let sweep = "sweep scenario.toml --out out --threads 2 --vary switch.buffer=4MB,1kB";
-    desk.call(sweep).exits(2).complains("switch.buffer=1kB").complains("headroom");
-    desk.call("sweep scenario.toml --out out --vary switch.bufer=4MB")
+    test_dir.call(sweep).exits(2).complains("switch.buffer=1kB").complains("headroom");
+    test_dir
+        .call("sweep scenario.toml --out out --vary switch.bufer=4MB")
         .exits(2)
         .complains("`buffer`");
-    desk.call("sweep scenario.toml --out out --vary switch.buffer=4MB..8MB")
+    test_dir
+        .call("sweep scenario.toml --out out --vary switch.buffer=4MB..8MB")
         .exits(2)
         .complains("--samples");
-    assert!(!desk.path("out").exists());
+    assert!(!test_dir.path("out").exists());
 
-    desk.call(&format!("{sweep} --skip-invalid")).exits(0).complains("1 of 2 points are left out");
+    test_dir
+        .call(&format!("{sweep} --skip-invalid"))
+        .exits(0)
+        .complains("1 of 2 points are left out");
 }
 
 #[test]
 fn ctrl_c_keeps_what_is_done_and_does_not_count_what_is_not() {
-    let desk = Desk::with_scenario(INCAST);
-    let running = desk.start(ENDLESS);
-    signal(driver(&halfway(&desk)), Signal::INT);
+    let test_dir = TestDir::with_scenario(INCAST);
+    let running = test_dir.start(ENDLESS);
+    signal(driver(&halfway(&test_dir)), Signal::INT);
     running.wait().exits(3).prints("1 of 2 runs done.");
-    assert_eq!(column(&desk, "status"), ["finished", "not done"]);
+    assert_eq!(column(&test_dir, "status"), ["finished", "not done"]);
 
-    let again = desk.start(ENDLESS);
-    let state = halfway(&desk);
+    let again = test_dir.start(ENDLESS);
+    let state = halfway(&test_dir);
     assert_eq!(state["progress"]["reused"], 1);
     signal(driver(&state), Signal::KILL);
     again.wait();
-    desk.call("sweep --watch out").exits(3).prints("process is gone");
+    test_dir.call("sweep --watch out").exits(3).prints("process is gone");
 }
 
 #[test]
 fn a_detached_sweep_outlives_its_command_and_can_be_watched_and_cancelled() {
-    struct Cancels<'a>(&'a Desk);
+    struct Cancels<'a>(&'a TestDir);
     impl Drop for Cancels<'_> {
         fn drop(&mut self) {
             self.0.call("sweep --cancel out");
         }
     }
-    let desk = Desk::with_scenario(INCAST);
-    let _even_if_this_fails = Cancels(&desk);
-    desk.call(&format!("{ENDLESS} --detach")).exits(0).prints("--watch out");
-    halfway(&desk);
-    desk.call(ENDLESS).exits(2).complains("under way");
+    let test_dir = TestDir::with_scenario(INCAST);
+    let _even_if_this_fails = Cancels(&test_dir);
+    test_dir.call(&format!("{ENDLESS} --detach")).exits(0).prints("--watch out");
+    halfway(&test_dir);
+    test_dir.call(ENDLESS).exits(2).complains("under way");
 
-    let watcher = desk.start("sweep --watch out");
-    desk.call("sweep --cancel out").exits(0).prints("1 of 2 runs done");
+    let watcher = test_dir.start("sweep --watch out");
+    test_dir.call("sweep --cancel out").exits(0).prints("1 of 2 runs done");
     watcher.wait().exits(3).prints("not done");
 
-    desk.call(&format!("{GRID} --detach")).exits(0);
-    desk.call("sweep --watch out").exits(0).prints("24 of 24 runs done.");
+    test_dir.call(&format!("{GRID} --detach")).exits(0);
+    test_dir.call("sweep --watch out").exits(0).prints("24 of 24 runs done.");
 }
 
 #[test]
 fn a_run_that_broke_a_promise_is_marked_in_the_table_and_the_verdict() {
-    let desk = Desk::with_scenario(INCAST);
+    let test_dir = TestDir::with_scenario(INCAST);
     let args = "sweep scenario.toml --out out --scheme hpcc --metrics-only --verdicts \
                 --vary switch.headroom=5kB,auto";
-    desk.call(args).exits(0).prints("note that it broke promise 1");
-    assert_eq!(column(&desk, "broken_promises"), ["promise 1 (no drops but by a fault)", ""]);
+    test_dir.call(args).exits(0).prints("note that it broke promise 1");
+    assert_eq!(column(&test_dir, "broken_promises"), ["promise 1 (no drops but by a fault)", ""]);
 }
 
 #[test]
 fn a_sweep_does_not_leave_an_earlier_ones_verdicts_beside_its_table() {
-    let desk = Desk::with_scenario(INCAST);
-    desk.call("sweep scenario.toml --verdicts --out o").exits(0);
-    assert!(desk.path("o/verdicts.json").exists());
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.call("sweep scenario.toml --verdicts --out o").exits(0);
+    assert!(test_dir.path("o/verdicts.json").exists());
 
-    desk.call("sweep scenario.toml --set reads.0.bytes=8KiB --out o").exits(0);
-    assert!(!desk.path("o/verdicts.json").exists());
+    test_dir.call("sweep scenario.toml --set reads.0.bytes=8KiB --out o").exits(0);
+    assert!(!test_dir.path("o/verdicts.json").exists());
 }
 
 #[test]
 fn the_terminal_leads_with_the_points_that_meet_the_requirements() {
-    let desk = Desk::with_scenario(INCAST);
+    let test_dir = TestDir::with_scenario(INCAST);
     let sweep = |limit: &str| {
         let flags = "--scheme pfc-only --vary reads.bytes=40kB,10kB,900kB --threads 2 --out out";
         let required = format!("--set requirements.storage.read_max={limit}");
-        desk.call(&format!("sweep scenario.toml {flags} {required}")).exits(0).stdout
+        test_dir.call(&format!("sweep scenario.toml {flags} {required}")).exits(0).stdout
     };
     let printed = sweep("100us");
     let headline = printed.lines().next().unwrap();
@@ -177,8 +186,8 @@ fn the_terminal_leads_with_the_points_that_meet_the_requirements() {
         headline.starts_with("2 of 3 points meet") && headline.ends_with("=10kB."),
         "{printed}"
     );
-    assert_eq!(column(&desk, "requirements"), ["pass", "pass", "fail"]);
-    assert_eq!(column(&desk, "storage.read_max"), column(&desk, "read_max"));
+    assert_eq!(column(&test_dir, "requirements"), ["pass", "pass", "fail"]);
+    assert_eq!(column(&test_dir, "storage.read_max"), column(&test_dir, "read_max"));
 
     let printed = sweep("1us");
     assert!(printed.contains("The nearest miss is pfc-only with reads.bytes=10kB."), "{printed}");

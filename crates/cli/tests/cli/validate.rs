@@ -3,7 +3,7 @@
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
-use crate::harness::{Desk, names_in};
+use crate::harness::{TestDir, names_in};
 
 fn shipped(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../validation").join(name)
@@ -18,43 +18,43 @@ fn text_of(name: &str) -> String {
     text
 }
 
-/// A desk whose `cases/one` is a shipped case, unpacked, with the results of one scheme.
-fn desk_with(case: &str, scheme: &str) -> Desk {
-    let desk = Desk::new();
-    std::fs::create_dir_all(desk.path("cases/one")).unwrap();
+/// A test folder whose `cases/one` is a shipped case, unpacked, with the results of one scheme.
+fn test_dir_with(case: &str, scheme: &str) -> TestDir {
+    let test_dir = TestDir::new();
+    std::fs::create_dir_all(test_dir.path("cases/one")).unwrap();
     for name in
         ["topology.txt", "flows.txt", &format!("{scheme}.json"), &format!("{scheme}.fct.csv")]
     {
-        desk.write(&format!("cases/one/{name}"), text_of(&format!("{case}/{name}")));
+        test_dir.write(&format!("cases/one/{name}"), text_of(&format!("{case}/{name}")));
     }
-    desk
+    test_dir
 }
 
-fn run_case(desk: &Desk, scheme: &str) {
+fn run_case(test_dir: &TestDir, scheme: &str) {
     let inputs = "--topology cases/one/topology.txt --flows cases/one/flows.txt";
-    desk.call(&format!("run {inputs} --profile hpcc-ns3 --scheme {scheme} --out out")).exits(0);
+    test_dir.call(&format!("run {inputs} --profile hpcc-ns3 --scheme {scheme} --out out")).exits(0);
 }
 
 #[test]
 fn a_case_or_a_folder_of_them_passes_under_the_profile_and_misses_without_its_clock() {
-    let desk = desk_with("single-flow", "timely");
-    desk.call("validate cases").exits(0).prints("7 of 7 figures");
-    desk.call("validate cases/one --threads 1").exits(0).prints("7 of 7 figures");
-    desk.call("validate cases --set packet.clock_tick=none").exits(1).prints("MISS");
+    let test_dir = test_dir_with("single-flow", "timely");
+    test_dir.call("validate cases").exits(0).prints("7 of 7 figures");
+    test_dir.call("validate cases/one --threads 1").exits(0).prints("7 of 7 figures");
+    test_dir.call("validate cases --set packet.clock_tick=none").exits(1).prints("MISS");
 }
 
 #[test]
 fn the_page_keeps_what_a_person_wrote_and_replaces_its_own_part() {
-    let desk = desk_with("single-flow", "hpcc");
-    desk.write("page.md", "# By hand\n\n");
+    let test_dir = test_dir_with("single-flow", "hpcc");
+    test_dir.write("page.md", "# By hand\n\n");
     let rewrite = || {
-        desk.call("validate cases --page page.md").exits(0);
-        std::fs::read_to_string(desk.path("page.md")).unwrap()
+        test_dir.call("validate cases --page page.md").exits(0);
+        std::fs::read_to_string(test_dir.path("page.md")).unwrap()
     };
     let page = rewrite();
     assert!(page.starts_with("# By hand\n") && page.contains("page/one.svg"), "{page}");
     assert_eq!(rewrite(), page);
-    assert_eq!(Vec::from_iter(names_in(&desk.path("page"))), ["one.svg"]);
+    assert_eq!(Vec::from_iter(names_in(&test_dir.path("page"))), ["one.svg"]);
 }
 
 #[test]
@@ -67,39 +67,42 @@ fn a_malformed_case_is_refused_with_its_file_and_line() {
         ("hpcc.json", "{\n\"results\": {}\n}".to_owned(), "hpcc.json:2:"),
         ("flows.txt", "1\n0 1 3 100 many 2.0\n".to_owned(), "flows.txt:2:"),
     ] {
-        let desk = desk_with("single-flow", "hpcc");
-        desk.write(&format!("cases/one/{name}"), contents);
-        desk.call("validate cases").exits(2).complains(place);
+        let test_dir = test_dir_with("single-flow", "hpcc");
+        test_dir.write(&format!("cases/one/{name}"), contents);
+        test_dir.call("validate cases").exits(2).complains(place);
     }
 }
 
 #[test]
 fn having_nothing_to_compare_is_not_a_pass() {
-    let desk = desk_with("single-flow", "hpcc");
-    desk.call("validate .").exits(2).complains("no case here");
-    desk.call("validate cases --scheme hpcc,dctcp").exits(2).complains("`dctcp`");
-    std::fs::remove_file(desk.path("cases/one/hpcc.fct.csv")).unwrap();
-    desk.call("validate cases").exits(2).complains("hpcc.fct.csv");
+    let test_dir = test_dir_with("single-flow", "hpcc");
+    test_dir.call("validate .").exits(2).complains("no case here");
+    test_dir.call("validate cases --scheme hpcc,dctcp").exits(2).complains("`dctcp`");
+    std::fs::remove_file(test_dir.path("cases/one/hpcc.fct.csv")).unwrap();
+    test_dir.call("validate cases").exits(2).complains("hpcc.fct.csv");
 }
 
 #[test]
 fn completions_are_exported_as_the_peer_wrote_them() {
-    let desk = desk_with("single-flow", "timely");
-    run_case(&desk, "timely");
+    let test_dir = test_dir_with("single-flow", "timely");
+    run_case(&test_dir, "timely");
     let times = text_of("single-flow/timely.fct.csv");
     let expected = (10_000..).zip(times.lines().skip(1)).map(|(port, row)| {
         format!("0b000001 0b000101 {port} 100 {}\n", row["0,1,".len()..].replace(',', " "))
     });
-    assert_eq!(desk.run_folder("out", "timely", 1).export("hpcc-fct"), String::from_iter(expected));
+    assert_eq!(
+        test_dir.run_folder("out", "timely", 1).export("hpcc-fct"),
+        String::from_iter(expected)
+    );
 }
 
 /// A fat tree has paths of several lengths and rates.
 #[test]
 fn ideal_times_are_exported_as_the_peer_reckons_them() {
-    let desk = desk_with("fat320-websearch-30", "hpcc");
+    let test_dir = test_dir_with("fat320-websearch-30", "hpcc");
     let flows = text_of("fat320-websearch-30/flows.txt");
-    desk.write("cases/one/flows.txt", format!("20\n{}", flows.split_once('\n').unwrap().1));
-    run_case(&desk, "hpcc");
+    test_dir.write("cases/one/flows.txt", format!("20\n{}", flows.split_once('\n').unwrap().1));
+    run_case(&test_dir, "hpcc");
     let sorted_ideals = |text: String, header_lines| {
         let lines = text.lines().skip(header_lines).take(20);
         let mut ideals =
@@ -107,7 +110,7 @@ fn ideal_times_are_exported_as_the_peer_reckons_them() {
         ideals.sort();
         ideals
     };
-    let ours = desk.run_folder("out", "hpcc", 1).export("hpcc-fct");
+    let ours = test_dir.run_folder("out", "hpcc", 1).export("hpcc-fct");
     assert_eq!(
         sorted_ideals(ours, 0),
         sorted_ideals(text_of("fat320-websearch-30/hpcc.fct.csv"), 1)
@@ -116,9 +119,9 @@ fn ideal_times_are_exported_as_the_peer_reckons_them() {
 
 #[test]
 fn pauses_are_exported_in_order_as_frames_that_reach_hosts() {
-    let desk = desk_with("incast-255-500k", "timely");
-    run_case(&desk, "timely");
-    let run = desk.run_folder("out", "timely", 1);
+    let test_dir = test_dir_with("incast-255-500k", "timely");
+    run_case(&test_dir, "timely");
+    let run = test_dir.run_folder("out", "timely", 1);
     let (mut paused_ns, mut latest) = (0, 0);
     for line in run.export("hpcc-pfc").lines() {
         let fields = Vec::from_iter(line.split(' ').map(|field| field.parse::<i64>().unwrap()));

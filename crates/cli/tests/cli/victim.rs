@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::harness::{Desk, Row, RunFolder, number};
+use crate::harness::{Row, RunFolder, TestDir, number};
 
 const HOSTS_PER_LEAF: u64 = 64;
 const HOSTS_PER_POD: u64 = 512;
@@ -25,15 +25,15 @@ fn paused_tiers(run: &RunFolder) -> BTreeSet<String> {
 
 #[test]
 fn pauses_climb_to_the_core_and_stall_messages_that_avoid_the_incasts_leaf() {
-    let desk = Desk::with_scenario(include_str!("../../../../scenarios/victim.toml"));
-    desk.write("victim.csv", include_str!("../../../../scenarios/victim.csv"));
+    let test_dir = TestDir::with_scenario(include_str!("../../../../scenarios/victim.toml"));
+    test_dir.write("victim.csv", include_str!("../../../../scenarios/victim.csv"));
     let table =
-        desk.call("run scenario.toml --scheme pfc-only --seeds 2 --out out").exits(0).stdout;
+        test_dir.call("run scenario.toml --scheme pfc-only --seeds 2 --out out").exits(0).stdout;
     let row = table.lines().find(|line| line.contains("Victims' share")).unwrap();
     let share: f64 = row.split(['%', ' ']).find_map(|word| word.parse().ok()).unwrap();
     assert!(share > 0.0 && share <= 50.0, "{row}");
 
-    for run in [1, 2].map(|seed| desk.run_folder("out", "pfc-only", seed)) {
+    for run in [1, 2].map(|seed| test_dir.run_folder("out", "pfc-only", seed)) {
         let leaves =
             |message: &Row| ["src", "dst"].map(|end| number(message, end) / HOSTS_PER_LEAF);
         let incast: BTreeSet<_> = tagged(&run, "storage").iter().flat_map(leaves).collect();

@@ -11,14 +11,14 @@ topology = { kind = "star", hosts = 3 }
 flows = [{ file = "flows.csv" }]
 "#;
 
-fn desk_with_flows(bytes: u64) -> Desk {
-    let desk = Desk::with(LISTED);
-    desk.write("flows.csv", &format!("src,dst,bytes,start_ns\n0,1,{bytes},0\n"));
-    desk
+fn test_dir_with_flows(bytes: u64) -> TestDir {
+    let test_dir = TestDir::with(LISTED);
+    test_dir.write("flows.csv", &format!("src,dst,bytes,start_ns\n0,1,{bytes},0\n"));
+    test_dir
 }
 
-fn job(desk: &Desk, sets: &[&str], seed: u64) -> Job {
-    JobFactory::default().job(&desk.scenario(sets), "dcqcn", seed)
+fn job(test_dir: &TestDir, sets: &[&str], seed: u64) -> Job {
+    JobFactory::default().job(&test_dir.scenario(sets), "dcqcn", seed)
 }
 
 fn batch(jobs: impl IntoIterator<Item = Job>) -> Batch {
@@ -28,7 +28,7 @@ fn batch(jobs: impl IntoIterator<Item = Job>) -> Batch {
 #[test]
 fn a_key_follows_the_inputs_and_not_where_or_how_they_were_written() {
     let (here, there, other) =
-        (desk_with_flows(5000), desk_with_flows(5000), desk_with_flows(6000));
+        (test_dir_with_flows(5000), test_dir_with_flows(5000), test_dir_with_flows(6000));
     let key = job(&here, &["switch.buffer=8MB"], 1).key();
 
     assert_eq!(job(&there, &["switch.buffer=8000kB"], 1).key(), key);
@@ -39,9 +39,9 @@ fn a_key_follows_the_inputs_and_not_where_or_how_they_were_written() {
 
 #[test]
 fn a_job_runs_where_its_files_never_were() {
-    let sent = serde_json::to_string(&job(&desk_with_flows(5000), &[], 1)).unwrap();
+    let sent = serde_json::to_string(&job(&test_dir_with_flows(5000), &[], 1)).unwrap();
     let (outcomes, _) = run(
-        &Desk::with("").runner(Retention::Metrics),
+        &TestDir::with("").runner(Retention::Metrics),
         &batch([serde_json::from_str(&sent).unwrap()]),
     );
     assert_eq!(outcomes[0].measured().unwrap().summary.messages.delivered_bytes, 5000);
@@ -49,10 +49,10 @@ fn a_job_runs_where_its_files_never_were() {
 
 #[test]
 fn a_job_cannot_name_a_file_on_the_machine_that_runs_it() {
-    let desk = desk_with_flows(5000);
-    let secret = desk.0.path().join("flows.csv");
+    let test_dir = test_dir_with_flows(5000);
+    let secret = test_dir.0.path().join("flows.csv");
     for path in [secret.to_str().unwrap(), "Cargo.toml", "../study/Cargo.toml"] {
-        let mut job = job(&desk, &[], 1);
+        let mut job = job(&test_dir, &[], 1);
         job.scenario = job.scenario.replace("input-1.csv", path);
         let error = job.load().unwrap_err().to_string();
         assert!(error.contains("is not one of the attached files"), "{error}");
@@ -61,30 +61,35 @@ fn a_job_cannot_name_a_file_on_the_machine_that_runs_it() {
 
 #[test]
 fn jobs_from_one_loader_share_their_files() {
-    let (desk, loader, maker) = (desk_with_flows(5000), Loader::default(), JobFactory::default());
+    let (test_dir, loader, maker) =
+        (test_dir_with_flows(5000), Loader::default(), JobFactory::default());
     let [a, b] = ["topology.hosts=3", "topology.hosts=4"]
-        .map(|set| maker.job(&loader.load(&desk.request(&[set])).unwrap(), "hpcc", 1));
+        .map(|set| maker.job(&loader.load(&test_dir.request(&[set])).unwrap(), "hpcc", 1));
     assert_ne!(a.key(), b.key());
     assert!(std::ptr::eq(a.files["input-1.csv"].contents(), b.files["input-1.csv"].contents()));
 }
 
 #[test]
 fn a_run_is_done_once_however_often_it_is_asked_for() {
-    let desk = Desk::with(INCAST);
-    let (first, _) =
-        run(&desk.runner(Retention::Metrics), &batch([1, 2, 1].map(|it| job(&desk, &[], it))));
+    let test_dir = TestDir::with(INCAST);
+    let (first, _) = run(
+        &test_dir.runner(Retention::Metrics),
+        &batch([1, 2, 1].map(|it| job(&test_dir, &[], it))),
+    );
     assert_eq!(first[0], first[2]);
 
-    let (second, progress) =
-        run(&desk.runner(Retention::Metrics), &batch([1, 2, 3].map(|it| job(&desk, &[], it))));
+    let (second, progress) = run(
+        &test_dir.runner(Retention::Metrics),
+        &batch([1, 2, 3].map(|it| job(&test_dir, &[], it))),
+    );
     assert_eq!(first[..2], second[..2]);
     assert_eq!((progress.done, progress.reused), (3, 2));
 }
 
 #[test]
 fn an_interrupted_run_is_not_remembered_as_done() {
-    let desk = Desk::with(INCAST);
-    let (runner, batch) = (desk.runner(Retention::Records), batch([job(&desk, &[], 1)]));
+    let test_dir = TestDir::with(INCAST);
+    let (runner, batch) = (test_dir.runner(Retention::Records), batch([job(&test_dir, &[], 1)]));
     let (outcomes, _) = run_until(&runner, &batch, |progress| progress.running == 1);
     assert_eq!(outcomes, [Outcome::Pending]);
 
@@ -96,8 +101,8 @@ fn an_interrupted_run_is_not_remembered_as_done() {
 
 #[test]
 fn a_run_that_ended_as_its_command_was_lost_is_done_again_only_if_it_is_damaged() {
-    let desk = Desk::with(INCAST);
-    let (runner, batch) = (desk.runner(Retention::Records), batch([job(&desk, &[], 1)]));
+    let test_dir = TestDir::with(INCAST);
+    let (runner, batch) = (test_dir.runner(Retention::Records), batch([job(&test_dir, &[], 1)]));
     let (first, _) = run(&runner, &batch);
     let folder = runner.folder(batch.jobs[0].0.key());
     let lose = |path| std::fs::remove_file(path).unwrap();
@@ -113,7 +118,7 @@ fn a_run_that_ended_as_its_command_was_lost_is_done_again_only_if_it_is_damaged(
 
 #[test]
 fn two_commands_cannot_use_one_store() {
-    let desk = Desk::with(INCAST);
-    let _first = desk.runner(Retention::Metrics);
-    assert!(LocalRunner::open(&desk.0.path().join("runs"), 1, Retention::Metrics).is_err());
+    let test_dir = TestDir::with(INCAST);
+    let _first = test_dir.runner(Retention::Metrics);
+    assert!(LocalRunner::open(&test_dir.0.path().join("runs"), 1, Retention::Metrics).is_err());
 }

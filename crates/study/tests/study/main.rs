@@ -16,13 +16,13 @@ reads = [{ servers = 8, clients = 1, bytes = "256KiB", count = 3, within = "300u
 "#;
 
 /// A folder with a scenario in it.
-struct Desk(TempDir);
+struct TestDir(TempDir);
 
-impl Desk {
+impl TestDir {
     fn with(scenario: &str) -> Self {
-        let desk = Self(TempDir::new().unwrap());
-        desk.write("incast.toml", scenario);
-        desk
+        let test_dir = Self(TempDir::new().unwrap());
+        test_dir.write("incast.toml", scenario);
+        test_dir
     }
 
     fn write(&self, name: &str, text: &str) {

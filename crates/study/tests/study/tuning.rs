@@ -40,8 +40,8 @@ fn tune(planner: &Planner, runner: &dyn Runner) -> Tuned {
 
 #[test]
 fn every_scheme_accepts_both_ends_of_its_space_and_the_docs_list_it() {
-    let desk = Desk::with(INCAST);
-    let planner = Planner::new(desk.request(&[]));
+    let test_dir = TestDir::with(INCAST);
+    let planner = Planner::new(test_dir.request(&[]));
     let page = include_str!("../../../../docs/tuning.md");
     for scheme in AnyScheme::all() {
         let name = scheme.name();
@@ -62,9 +62,9 @@ fn every_scheme_accepts_both_ends_of_its_space_and_the_docs_list_it() {
 
 #[test]
 fn each_scheme_gets_the_same_budget_and_winners_are_confirmed_on_other_seeds() {
-    let desk = Desk::with(INCAST);
-    let runner = Counting(desk.runner(Retention::Metrics), Mutex::default());
-    let planner = Planner::new(desk.request(&[r#"schemes=["dcqcn", "credit", "pfc-only"]"#]));
+    let test_dir = TestDir::with(INCAST);
+    let runner = Counting(test_dir.runner(Retention::Metrics), Mutex::default());
+    let planner = Planner::new(test_dir.request(&[r#"schemes=["dcqcn", "credit", "pfc-only"]"#]));
     let tuned = tune(&planner, &runner);
 
     let asked = runner.1.lock().unwrap().clone();
@@ -81,18 +81,18 @@ fn each_scheme_gets_the_same_budget_and_winners_are_confirmed_on_other_seeds() {
 
 #[test]
 fn the_tuned_scenario_builds_exactly_the_runs_that_were_confirmed() {
-    let desk = Desk::with(&format!(
+    let test_dir = TestDir::with(&format!(
         r#"{INCAST}
         schemes = ["dcqcn", "eager", "hpcc"]
         profile = "hpcc-ns3"
         switch.preset = "spectrum-2"
         scheme.eager = {{ base = "dcqcn", clamp_target = true, set.switch.buffer = "9MB" }}"#
     ));
-    let planner = Planner::new(desk.request(&[]));
-    let tuned = tune(&planner, &desk.runner(Retention::Metrics));
+    let planner = Planner::new(test_dir.request(&[]));
+    let tuned = tune(&planner, &test_dir.runner(Retention::Metrics));
     assert!(!tuned.schemes[0].changes.is_empty());
 
-    let written = Desk::with(&tuned.scenario()).scenario(&[]);
+    let written = TestDir::with(&tuned.scenario()).scenario(&[]);
     for scheme in &tuned.schemes {
         let label = &scheme.scheme;
         let confirmed = planner.load(Some(label), &for_label(label, &scheme.changes)).unwrap();

@@ -18,7 +18,7 @@ use fabric_report::{Better, Metric, Metrics, Requirement, Setup, Sources};
 use fastrand::Rng;
 
 use super::planted::{Pair, Plan};
-use crate::harness::Desk;
+use crate::harness::TestDir;
 use crate::random_scenario::seeds;
 
 const CAUSES: [Cause; 9] = [
@@ -129,19 +129,19 @@ struct Outcome {
     setup: Setup,
     metrics: Metrics,
     sources: Sources,
-    _desk: Desk,
+    _test_dir: TestDir,
 }
 
 impl Outcome {
     fn of(plan: &Plan) -> Self {
-        let desk = Desk::with_scenario(&plan.scenario());
-        desk.write("flows.csv", plan.flow_file());
-        let ended = desk.call("run scenario.toml --threads 1 --out out");
-        let run = Run::find(&desk.path("out")).ok().and_then(|mut runs| runs.pop());
+        let test_dir = TestDir::with_scenario(&plan.scenario());
+        test_dir.write("flows.csv", plan.flow_file());
+        let ended = test_dir.call("run scenario.toml --threads 1 --out out");
+        let run = Run::find(&test_dir.path("out")).ok().and_then(|mut runs| runs.pop());
         let run = run.unwrap_or_else(|| panic!("{}\n{}", ended.stderr, plan.scenario()));
         let (records, setup) = (Records::read(&run).unwrap(), Setup::of(&run).unwrap());
         let (metrics, sources) = Metrics::of(&run.summary, &records, Some(&setup)).unwrap();
-        Self { run, records, setup, metrics, sources, _desk: desk }
+        Self { run, records, setup, metrics, sources, _test_dir: test_dir }
     }
 
     fn diagnose(&mut self, requirements: Vec<Requirement>) -> Diagnoses {

@@ -7,7 +7,7 @@ use fabric_records::Run;
 use fabric_report::Comparison;
 use serde_json::Value;
 
-use crate::harness::Desk;
+use crate::harness::TestDir;
 
 /// Eight rings of 16 ranks, placed at random on a non-blocking fabric, with one queue pair each.
 const RINGS: &str = r#"schemes = ["dcqcn", "pfc-only"]
@@ -43,15 +43,15 @@ queue_limit = "200kB"
 /// Four servers send 1 MB each to host 0, which takes 326 µs at line rate.
 const READ: &str = "[[reads]]\nservers = '8-11'\nclients = '0'\nbytes = '1MB'\n";
 
-fn json_in(desk: &Desk, name: &str) -> Value {
-    serde_json::from_slice(&std::fs::read(desk.path(name)).unwrap()).unwrap()
+fn json_in(test_dir: &TestDir, name: &str) -> Value {
+    serde_json::from_slice(&std::fs::read(test_dir.path(name)).unwrap()).unwrap()
 }
 
 fn verdict(scenario: &str, flows: &str, args: &str) -> Value {
-    let desk = Desk::with_scenario(scenario);
-    desk.write("flows.csv", flows);
-    desk.call(&format!("run scenario.toml --out out {args}"));
-    json_in(&desk, "out/verdict.json")
+    let test_dir = TestDir::with_scenario(scenario);
+    test_dir.write("flows.csv", flows);
+    test_dir.call(&format!("run scenario.toml --out out {args}"));
+    json_in(&test_dir, "out/verdict.json")
 }
 
 /// Checks the cause of every requirement of every scheme, and returns the first of them.
@@ -178,7 +178,7 @@ fn what_never_finishes_is_put_down_to_the_fault_or_the_deadlock_that_stopped_it(
     assert_cause(&verdict(&[TWO_LEAVES, READ, crash].concat(), "", ""), "fault");
 
     // Seven switches in a ring, each of whose hosts sends three switches on.
-    let desk = Desk::new();
+    let test_dir = TestDir::new();
     let links: String = (0..7)
         .map(|it| {
             format!(
@@ -189,14 +189,14 @@ fn what_never_finishes_is_put_down_to_the_fault_or_the_deadlock_that_stopped_it(
             )
         })
         .collect();
-    desk.write("ring.txt", format!("14 7 14\n7 8 9 10 11 12 13\n{links}"));
+    test_dir.write("ring.txt", format!("14 7 14\n7 8 9 10 11 12 13\n{links}"));
     let flows: String = (0..7).map(|it| format!("{it},{},20000000,0\n", (it + 3) % 7)).collect();
-    desk.write("flows.csv", format!("src,dst,bytes,start_ns\n{flows}"));
+    test_dir.write("flows.csv", format!("src,dst,bytes,start_ns\n{flows}"));
     let args = "run --topology ring.txt --flows flows.csv --scheme pfc-only --out out \
                 --set watchdog.action=off --set switch.pause_threshold=50kB \
                 --set requirements.deadlocks=none --set requirements.last_delivery=10ms";
-    desk.call(args).exits(3);
-    assert_cause(&json_in(&desk, "out/verdict.json"), "pauses");
+    test_dir.call(args).exits(3);
+    assert_cause(&json_in(&test_dir, "out/verdict.json"), "pauses");
 }
 
 #[test]
@@ -211,14 +211,15 @@ fn what_the_records_cannot_explain_is_unknown() {
 #[test]
 fn the_cause_is_in_the_terminal_the_page_and_the_verdicts_of_a_sweep() {
     let asked = "[[nic.slow_receivers]]\nhosts = '0'\nrate = '10Gbps'\n[requirements]\nread_p99 = 'under 1ms'\n";
-    let desk = Desk::with_scenario(&[TWO_LEAVES, READ, asked].concat());
-    desk.call("run scenario.toml --seeds 2 --out out")
+    let test_dir = TestDir::with_scenario(&[TWO_LEAVES, READ, asked].concat());
+    test_dir
+        .call("run scenario.toml --seeds 2 --out out")
         .prints("read p99 under 1 ms: slow receiver. Seed ");
-    let page = std::fs::read_to_string(desk.path("out/report.html")).unwrap();
+    let page = std::fs::read_to_string(test_dir.path("out/report.html")).unwrap();
     assert!(page.contains("Host 0 takes data in at only 10 Gb/s."));
 
-    desk.call("sweep scenario.toml --vary reads.bytes=1MB,2MB --verdicts --out swept").exits(0);
-    for point in json_in(&desk, "swept/verdicts.json").as_array().unwrap() {
+    test_dir.call("sweep scenario.toml --vary reads.bytes=1MB,2MB --verdicts --out swept").exits(0);
+    for point in json_in(&test_dir, "swept/verdicts.json").as_array().unwrap() {
         assert_cause(&point["verdict"], "slow_receiver");
     }
 }
@@ -231,9 +232,9 @@ fn causes_are_the_same_when_the_tables_are_streamed() {
                  [[background]]\nhosts = '0-15'\nbytes = '50kB'\nload = 0.1\nduration = '5ms'\n\
                  [requirements]\nbus_bandwidth = '9GB/s'\nread_p99 = '200us'\nthroughput = '90Gbps'\n\
                  slowdown_p99 = '1.1x'\nlast_delivery = '1ms'\npaused_share = '1%'\nfairness = 1\n";
-    let desk = Desk::with_scenario(&[TWO_LEAVES, loads].concat());
-    desk.call("run scenario.toml --out out").exits(0);
-    let runs = Run::find(&desk.path("out")).unwrap();
+    let test_dir = TestDir::with_scenario(&[TWO_LEAVES, loads].concat());
+    test_dir.call("run scenario.toml --out out").exits(0);
+    let runs = Run::find(&test_dir.path("out")).unwrap();
     let [held, streamed] =
         [usize::MAX, 200_000].map(|it| Comparison::within(&runs, it).unwrap().verdict);
     assert_eq!(held.failures().count(), 7);

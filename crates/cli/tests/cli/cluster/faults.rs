@@ -21,7 +21,7 @@ const WORKERS: usize = 3;
 
 impl Cluster {
     fn wait_for_log(&self, name: &str, text: &str) {
-        let log = self.desk.path(&format!("c/{name}.log"));
+        let log = self.test_dir.path(&format!("c/{name}.log"));
         wait_for(text, || fs::read_to_string(&log).unwrap().contains(text).then_some(()));
     }
 
@@ -30,18 +30,19 @@ impl Cluster {
         let server = self.server(name, |server| server.name == name);
         let pids = [server.pid, server.etcd_pid.unwrap()];
         pids.iter().for_each(|&pid| signal(pid, Signal::STOP));
-        let paths = [self.desk.path(&format!("c/{name}")), self.desk.path("snapshot")];
+        let paths = [self.test_dir.path(&format!("c/{name}")), self.test_dir.path("snapshot")];
         assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
         pids.iter().for_each(|&pid| signal(pid, Signal::CONT));
     }
 
     fn wipe(&self, name: &str) {
-        fs::remove_dir_all(self.desk.path(&format!("c/{name}"))).unwrap();
+        fs::remove_dir_all(self.test_dir.path(&format!("c/{name}"))).unwrap();
     }
 
     fn roll_back(&self, name: &str) {
         self.wipe(name);
-        fs::rename(self.desk.path("snapshot"), self.desk.path(&format!("c/{name}"))).unwrap();
+        fs::rename(self.test_dir.path("snapshot"), self.test_dir.path(&format!("c/{name}")))
+            .unwrap();
     }
 
     /// Leaves servers 1 and 2 dead, the first with its snapshot for a disk.
@@ -55,22 +56,24 @@ impl Cluster {
     /// Leaves the disks as they are when everything happens between two marks.
     fn forget_marks(&self) {
         for server in SERVERS {
-            _ = fs::remove_file(self.desk.path(&format!("c/{server}/etcd/marks.json")));
+            _ = fs::remove_file(self.test_dir.path(&format!("c/{server}/etcd/marks.json")));
         }
     }
 
     /// Starts a server whose etcd takes longer to start than the others take to hold an election.
     fn start_slow_server(&self, name: &str) -> Running {
         let etcd = "#!/bin/sh\n[ $1 = --version ] || sleep 8\nPATH=${PATH#*:} exec etcd \"$@\"";
-        self.desk.write("etcd", etcd);
-        fs::set_permissions(self.desk.path("etcd"), fs::Permissions::from_mode(0o755)).unwrap();
-        self.desk.write("slowly", "PATH=$PWD:$PATH exec \"$@\"");
-        self.desk.start_under("sh slowly", &format!("cluster server c/{name}.toml --dir c/{name}"))
+        self.test_dir.write("etcd", etcd);
+        fs::set_permissions(self.test_dir.path("etcd"), fs::Permissions::from_mode(0o755)).unwrap();
+        self.test_dir.write("slowly", "PATH=$PWD:$PATH exec \"$@\"");
+        self.test_dir
+            .start_under("sh slowly", &format!("cluster server c/{name}.toml --dir c/{name}"))
     }
 
     /// How far `witness` has written down that server number `index + 1` has come.
     fn mark(&self, witness: &str, index: usize) -> u64 {
-        let marks = fs::read(self.desk.path(witness).join("etcd/marks.json")).unwrap_or_default();
+        let marks =
+            fs::read(self.test_dir.path(witness).join("etcd/marks.json")).unwrap_or_default();
         let marks: serde_json::Value = serde_json::from_slice(&marks).unwrap_or_default();
         marks[index.to_string()].as_u64().unwrap_or(0)
     }
@@ -88,7 +91,7 @@ impl Cluster {
 #[test]
 fn sweeps_outlive_workers_that_are_killed_stopped_and_restarted() {
     let cluster = Cluster::with_workers(WORKERS);
-    under_load(&cluster.desk, "", |load| {
+    under_load(&cluster.test_dir, "", |load| {
         let workers = cluster.status().workers;
         signal(workers[0].pid, Signal::KILL);
         signal(workers[1].pid, Signal::STOP);
@@ -108,7 +111,7 @@ fn sweeps_outlive_workers_that_are_killed_stopped_and_restarted() {
 #[test]
 fn sweeps_outlive_each_server_being_killed_and_restarted() {
     let cluster = Cluster::with_workers(WORKERS);
-    under_load(&cluster.desk, "", |load| {
+    under_load(&cluster.test_dir, "", |load| {
         for server in SERVERS {
             cluster.kill_server(server);
             load.goes_on();
@@ -125,7 +128,7 @@ fn sweeps_outlive_each_server_being_killed_and_restarted() {
 #[test]
 fn sweeps_outlive_each_server_being_stopped() {
     let cluster = Cluster::with_workers(WORKERS);
-    under_load(&cluster.desk, "", |load| {
+    under_load(&cluster.test_dir, "", |load| {
         // The leader goes first, so that at least one of them is.
         let (leader, mut names) = (cluster.leader().name, SERVERS);
         names.sort_by_key(|name| *name != leader);
@@ -143,7 +146,7 @@ fn sweeps_outlive_each_server_being_stopped() {
 #[test]
 fn a_wiped_disk_an_old_disk_and_a_corrupt_file_are_all_made_good() {
     let cluster = Cluster::with_workers(WORKERS);
-    under_load(&cluster.desk, "", |load| {
+    under_load(&cluster.test_dir, "", |load| {
         cluster.snapshot("server-2");
         cluster.kill_server("server-1");
         cluster.wipe("server-1");
@@ -167,7 +170,7 @@ fn a_wiped_disk_an_old_disk_and_a_corrupt_file_are_all_made_good() {
 #[test]
 fn the_cluster_recovers_by_itself_when_every_process_is_killed_at_once() {
     let cluster = Cluster::with_workers(WORKERS);
-    under_load(&cluster.desk, "", |load| {
+    under_load(&cluster.test_dir, "", |load| {
         let status = cluster.status();
         status.workers.iter().for_each(|worker| signal(worker.pid, Signal::KILL));
         SERVERS.iter().for_each(|server| cluster.kill_server(server));
@@ -187,9 +190,9 @@ fn an_old_disk_does_not_make_up_a_quorum_and_without_one_nothing_is_called_saved
     cluster.confirm_a_run_that_server_1_then_forgets();
 
     let by_hand = ["server-1", "server-3"].map(|name| cluster.start_server(name));
-    cluster.desk.call("run scenario.toml --scheme dcqcn --out local").exits(0);
+    cluster.test_dir.call("run scenario.toml --scheme dcqcn --out local").exits(0);
     cluster.call("save local").exits(3).complains("has no quorum");
-    assert_eq!(cluster.desk.run_folder("local", "dcqcn", 1).summary()["saved"], false);
+    assert_eq!(cluster.test_dir.run_folder("local", "dcqcn", 1).summary()["saved"], false);
 
     let _second = cluster.start_server("server-2");
     wait_for("all three", || {
@@ -256,7 +259,7 @@ fn a_longest_log_that_etcd_cannot_start_from_does_not_hold_up_the_others() {
     cluster.snapshot("server-1");
     cluster.confirm_a_run_that_server_1_then_forgets();
     cluster.forget_marks();
-    cluster.desk.write("c/server-2/etcd/data/member/snap/db", "rot".repeat(20_000));
+    cluster.test_dir.write("c/server-2/etcd/data/member/snap/db", "rot".repeat(20_000));
 
     cluster.up(1);
     assert_eq!(Vec::from_iter(cluster.runs().iter().map(|run| run.state)), [State::Finished]);
@@ -267,15 +270,15 @@ fn a_server_whose_etcd_cannot_start_says_what_to_do_and_goes_on_once_it_can() {
     let cluster = Cluster::new("--servers 1 --workers 0");
     cluster.kill_server("server-1");
     let database = "c/server-1/etcd/data/member/snap/db";
-    let sound = fs::read(cluster.desk.path(database)).unwrap();
-    cluster.desk.write(database, "rot".repeat(20_000));
+    let sound = fs::read(cluster.test_dir.path(database)).unwrap();
+    cluster.test_dir.write(database, "rot".repeat(20_000));
 
     let _server = cluster.start_server("server-1");
     let impatient = cluster.remote.client.with_patience(Duration::ZERO);
     let status = || cluster.remote.wait(impatient.call(&GetStatus {}));
     wait_for("advice", || status().err().filter(|it| it.message.contains("etcd keeps ending")));
 
-    cluster.desk.write(database, sound);
+    cluster.test_dir.write(database, sound);
     wait_for("it to go on", || status().ok());
 }
 
@@ -287,7 +290,7 @@ fn two_of_three_servers_go_on_after_a_power_loss_if_told_to_and_then_outlive_the
 
     let _two = ["server-1", "server-2"].map(|name| {
         cluster
-            .desk
+            .test_dir
             .start(&format!("cluster server c/{name}.toml --dir c/{name} --trust-this-disk"))
     });
     let first_etcd = || {
@@ -310,7 +313,7 @@ fn a_waiting_server_lets_an_upload_end_and_then_says_whom_it_waits_for() {
         cluster.remote.call(&GetStatus {}).err().filter(|it| says_why(&it.message))
     });
 
-    let file = ClusterFile::read(&cluster.desk.path("c/cluster.toml")).unwrap();
+    let file = ClusterFile::read(&cluster.test_dir.path("c/cluster.toml")).unwrap();
     let (body, mut answer) = (vec![0; 64 << 20], String::new());
     let head = format!("Authorization: Bearer {}\r\nContent-Length: {}", file.token, body.len());
     let mut stream = TcpStream::connect(&file.servers[0]["http://".len()..]).unwrap();
@@ -357,7 +360,7 @@ fn a_server_that_is_unwell_but_has_a_lease_does_not_hold_up_a_new_sweep() {
 #[test]
 fn five_servers_outlive_the_loss_of_two_disks() {
     let cluster = Cluster::new("--servers 5 --workers 2 --as-separate-machines");
-    under_load(&cluster.desk, "", |load| {
+    under_load(&cluster.test_dir, "", |load| {
         cluster.wait_until_all_hold_everything();
         let lost = ["server-4", "server-5"];
         lost.iter().for_each(|server| cluster.kill_server(server));
@@ -379,7 +382,7 @@ fn an_operator_can_rebuild_a_cluster_from_its_last_server() {
     SERVERS[..2].iter().for_each(|server| cluster.wipe(server));
 
     let _last =
-        cluster.desk.start("cluster server c/server-3.toml --dir c/server-3 --last-survivor");
+        cluster.test_dir.start("cluster server c/server-3.toml --dir c/server-3 --last-survivor");
     let _others = ["server-1", "server-2"].map(|name| cluster.start_server(name));
     wait_for("all three", || {
         (cluster.remote.call(&GetStatus {}).ok()?.servers.len() == 3).then_some(())
@@ -410,11 +413,11 @@ fn servers_agree_after_a_rebuild_from_a_log_that_lags_its_database() {
     std::thread::sleep(Duration::from_secs(1));
     SERVERS.iter().for_each(|server| cluster.kill_server(server));
     SERVERS[..2].iter().for_each(|server| cluster.wipe(server));
-    let logs = cluster.desk.path("c/server-3/etcd/data/member/wal");
+    let logs = cluster.test_dir.path("c/server-3/etcd/data/member/wal");
     cut_after_last_entry(&logs.join("0000000000000000-0000000000000000.wal"));
 
     let _last =
-        cluster.desk.start("cluster server c/server-3.toml --dir c/server-3 --last-survivor");
+        cluster.test_dir.start("cluster server c/server-3.toml --dir c/server-3 --last-survivor");
     let _others = ["server-1", "server-2"].map(|name| cluster.start_server(name));
     wait_for("all three", || {
         (cluster.remote.call(&GetStatus {}).ok()?.servers.len() == 3).then_some(())
@@ -423,7 +426,7 @@ fn servers_agree_after_a_rebuild_from_a_log_that_lags_its_database() {
     let sweep = cluster.sweep_of(2);
     cluster.call(&format!("sweeps cancel {sweep}")).exits(0);
 
-    let all = ClusterFile::read(&cluster.desk.path("c/cluster.toml")).unwrap();
+    let all = ClusterFile::read(&cluster.test_dir.path("c/cluster.toml")).unwrap();
     for url in &all.servers {
         let one = Client::new(&ClusterFile { servers: vec![url.clone()], ..all.clone() }).unwrap();
         let page = cluster.remote.wait(one.list(ListRuns { limit: 9, ..ListRuns::default() }));
@@ -474,8 +477,8 @@ fn a_fetch_waits_a_moment_for_a_second_copy_before_it_says_not_saved() {
     blocked.iter().for_each(|path| fs::remove_dir(path).unwrap());
 
     fetch.wait().exits(0);
-    cluster.desk.call("check fetched").exits(0);
-    assert_eq!(cluster.desk.run_folder("fetched", "hpcc", 1).summary()["saved"], true);
+    cluster.test_dir.call("check fetched").exits(0);
+    assert_eq!(cluster.test_dir.run_folder("fetched", "hpcc", 1).summary()["saved"], true);
 }
 
 #[test]
@@ -485,7 +488,9 @@ fn with_full_disks_a_result_waits_and_is_not_called_saved() {
     cluster.sweep_of(1);
     let restart_with = |name: &str, edit: &dyn Fn(String) -> String| {
         let file = format!("c/{name}.toml");
-        cluster.desk.write(&file, edit(fs::read_to_string(cluster.desk.path(&file)).unwrap()));
+        cluster
+            .test_dir
+            .write(&file, edit(fs::read_to_string(cluster.test_dir.path(&file)).unwrap()));
         cluster.kill_server(name);
         cluster.up(0);
     };
@@ -498,6 +503,6 @@ fn with_full_disks_a_result_waits_and_is_not_called_saved() {
 
     restart_with("server-2", &|text| text.replace(no_room, ""));
     run.wait().exits(0).complains("the disk is full on server-3");
-    let summary = cluster.desk.run_folder("o", "hpcc", 1).summary();
+    let summary = cluster.test_dir.run_folder("o", "hpcc", 1).summary();
     assert_eq!((&summary["saved"], &summary["copies"]), (&true.into(), &2.into()));
 }

@@ -9,13 +9,13 @@ use fabric_cluster::{Cause, State};
 use fabric_records::{Run, Status};
 
 use super::THERE;
-use crate::harness::{Desk, Row, wait_for};
+use crate::harness::{Row, TestDir, wait_for};
 
 const SEEDS_IN_A_SWEEP: usize = 12;
 
 /// One user, who starts a new sweep as soon as the last has ended.
 pub struct Load<'a> {
-    desk: &'a Desk,
+    test_dir: &'a TestDir,
     /// Puts a command where the user is.
     wrapper: &'a str,
     /// The digest of each run that a sweep has confirmed, and how many sweeps there have been.
@@ -33,8 +33,8 @@ impl Drop for StopOnDrop<'_> {
 
 /// Runs `faults` under load. Then every run must be saved exactly once, with the digest that it has
 /// on one machine, and every run that was confirmed must still be there to fetch.
-pub fn under_load(desk: &Desk, wrapper: &str, faults: impl FnOnce(&Load<'_>)) {
-    let load = Load { desk, wrapper, told: Mutex::default(), should_stop: false.into() };
+pub fn under_load(test_dir: &TestDir, wrapper: &str, faults: impl FnOnce(&Load<'_>)) {
+    let load = Load { test_dir, wrapper, told: Mutex::default(), should_stop: false.into() };
     std::thread::scope(|scope| {
         scope.spawn(|| load.keep_sweeping());
         let _stop = StopOnDrop(&load.should_stop);
@@ -70,13 +70,13 @@ impl Load<'_> {
     /// Each run's digest.
     fn sweep(&self, flags: &str) -> BTreeMap<String, String> {
         self.call(&format!("sweep scenario.toml --scheme dcqcn --out sweep {flags}"));
-        let mut table = csv::Reader::from_path(self.desk.path("sweep/sweep.csv")).unwrap();
+        let mut table = csv::Reader::from_path(self.test_dir.path("sweep/sweep.csv")).unwrap();
         let rows = table.deserialize().map(Result::unwrap);
         rows.map(|row: Row| (row["run"].clone(), row["digest"].clone())).collect()
     }
 
     fn call(&self, args: &str) -> String {
-        self.desk.start_under(self.wrapper, args).wait().exits(0).stdout
+        self.test_dir.start_under(self.wrapper, args).wait().exits(0).stdout
     }
 
     fn check(&self) {
@@ -98,7 +98,7 @@ impl Load<'_> {
 
         let ids: Vec<_> = records.iter().map(|record| record.key.short()).collect();
         self.call(&format!("runs fetch {} --out fetched {THERE}", ids.join(" ")));
-        let fetched = Run::find(&self.desk.path("fetched")).unwrap();
+        let fetched = Run::find(&self.test_dir.path("fetched")).unwrap();
         let key_of = BTreeMap::from_iter(records.iter().map(|it| (it.seed, it.key.to_string())));
         assert!(fetched.iter().all(|run| run.summary.saved && run.summary.copies >= 2));
         let fetched = fetched.into_iter().map(|run| run.summary);

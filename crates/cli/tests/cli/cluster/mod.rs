@@ -17,16 +17,16 @@ use fabric_cluster::api::{ClusterStatus, Follow, ListRuns, ListSweeps, ServerSta
 use fabric_cluster::{Hash, Remote, RunRecord};
 use rustix::process::Signal;
 
-use crate::harness::{Desk, Ended, INCAST, Running, signal, wait_for};
+use crate::harness::{Ended, INCAST, Running, TestDir, signal, wait_for};
 
 /// Goes after a command that uses the cluster.
 const THERE: &str = "--cluster c/cluster.toml";
 /// Makes the scenario take far longer than any test.
 const ENDLESS: &str = "--set reads.0.bytes=1GB --set reads.0.count=1000";
 
-/// A local cluster in `c/` on a desk that has `scenario.toml`. It is ended with its test.
+/// A local cluster in `c/` in a test folder that has `scenario.toml`. It is ended with its test.
 struct Cluster {
-    desk: Desk,
+    test_dir: TestDir,
     remote: Remote,
 }
 
@@ -37,25 +37,25 @@ impl Cluster {
     }
 
     fn new(flags: &str) -> Self {
-        let desk = Desk::with_scenario(INCAST);
-        let up = desk.call(&format!("cluster up --local --dir c --threads 1 {flags}"));
+        let test_dir = TestDir::with_scenario(INCAST);
+        let up = test_dir.call(&format!("cluster up --local --dir c --threads 1 {flags}"));
         if up.code != Some(0) {
-            desk.call("cluster down --dir c");
+            test_dir.call("cluster down --dir c");
         }
         up.exits(0);
-        Self { remote: Remote::open(&desk.path("c/cluster.toml")).unwrap(), desk }
+        Self { remote: Remote::open(&test_dir.path("c/cluster.toml")).unwrap(), test_dir }
     }
 
     /// Starts whatever is not running.
     fn up(&self, workers: usize) {
-        self.desk
+        self.test_dir
             .call(&format!("cluster up --local --dir c --threads 1 --workers {workers}"))
             .exits(0);
     }
 
     /// Starts one server, without waiting for it to answer.
     fn start_server(&self, name: &str) -> Running {
-        self.desk.start(&format!("cluster server c/{name}.toml --dir c/{name}"))
+        self.test_dir.start(&format!("cluster server c/{name}.toml --dir c/{name}"))
     }
 
     fn call(&self, args: &str) -> Ended {
@@ -63,11 +63,11 @@ impl Cluster {
     }
 
     fn start(&self, args: &str) -> Running {
-        self.desk.start(&format!("{args} {THERE}"))
+        self.test_dir.start(&format!("{args} {THERE}"))
     }
 
     fn status(&self) -> ClusterStatus {
-        serde_json::from_str(&self.desk.call("cluster status --json --dir c").exits(0).stdout)
+        serde_json::from_str(&self.test_dir.call("cluster status --json --dir c").exits(0).stdout)
             .unwrap()
     }
 
@@ -82,7 +82,7 @@ impl Cluster {
 
     /// Kills a server, which takes its etcd with it.
     fn kill_server(&self, name: &str) {
-        let pid_file = self.desk.path(&format!("c/{name}.pid"));
+        let pid_file = self.test_dir.path(&format!("c/{name}.pid"));
         signal(std::fs::read_to_string(&pid_file).unwrap().trim().parse().unwrap(), Signal::KILL);
         wait_for("it to end", || std::fs::File::open(&pid_file).unwrap().try_lock_shared().ok());
     }
@@ -107,7 +107,7 @@ impl Cluster {
     }
 
     fn stored(&self, server: &str, file: Hash) -> PathBuf {
-        self.desk.path(&format!("c/{server}/store/{}/{file}", &file.to_string()[..2]))
+        self.test_dir.path(&format!("c/{server}/store/{}/{file}", &file.to_string()[..2]))
     }
 
     fn holds(&self, server: &str, file: Hash) -> bool {
@@ -117,7 +117,7 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        self.desk.call("cluster down --dir c");
+        self.test_dir.call("cluster down --dir c");
     }
 }
 

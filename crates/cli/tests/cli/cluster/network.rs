@@ -5,28 +5,30 @@ use fabric_cluster::api::ClusterStatus;
 use super::THERE;
 use super::load::under_load;
 use super::splits::BUSY;
-use crate::harness::{Desk, INCAST, names_in, wait_for};
+use crate::harness::{INCAST, TestDir, names_in, wait_for};
 use crate::namespace::Namespace;
 
 #[test]
 fn sweeps_outlive_a_worker_and_each_server_being_cut_off() {
     let Some(hub) = Namespace::hub() else { return };
     let machines = [1, 2, 3, 4, 5].map(|host| hub.add_machine(host));
-    let (desk, user) = (Desk::with_scenario(INCAST), hub.wrapper());
-    desk.call(
-        "cluster setup --servers 192.0.2.1,192.0.2.2,192.0.2.3 --dir c --as-separate-machines",
-    )
-    .exits(0);
+    let (test_dir, user) = (TestDir::with_scenario(INCAST), hub.wrapper());
+    test_dir
+        .call(
+            "cluster setup --servers 192.0.2.1,192.0.2.2,192.0.2.3 --dir c --as-separate-machines",
+        )
+        .exits(0);
     let _processes = Vec::from_iter((1..).zip(&machines).map(|(host, machine)| {
         let role = match host {
             1..=3 => format!("server c/server-{host}.toml --dir c/{host}"),
             _ => format!("worker --threads 1 --scratch c {THERE}"),
         };
-        desk.start_under(&machine.wrapper(), &format!("cluster {role}"))
+        test_dir.start_under(&machine.wrapper(), &format!("cluster {role}"))
     }));
     let wait_until_whole = |workers: usize| {
         wait_for("a whole cluster", || {
-            let said = desk.start_under(&user, &format!("cluster status --json {THERE}")).wait();
+            let said =
+                test_dir.start_under(&user, &format!("cluster status --json {THERE}")).wait();
             let status: ClusterStatus = serde_json::from_str(&said.stdout).ok()?;
             let leader = status.servers.iter().position(|server| server.is_leader)?;
             (status.servers.len() == 3 && status.workers.len() == workers).then_some(leader)
@@ -37,7 +39,7 @@ fn sweeps_outlive_a_worker_and_each_server_being_cut_off() {
     let mend = |host: usize| hub.ip(&format!("link set to{host} master hub"));
 
     wait_until_whole(2);
-    under_load(&desk, &user, |load| {
+    under_load(&test_dir, &user, |load| {
         let leader = wait_until_whole(2);
         cut(4);
         for server in (0..3).map(|turn| (leader + turn) % 3 + 1) {
@@ -56,31 +58,31 @@ fn sweeps_outlive_a_worker_and_each_server_being_cut_off() {
 fn a_split_run_outlives_one_of_its_machines_being_cut_off() {
     let Some(hub) = Namespace::hub() else { return };
     let machines = [1, 2, 3, 4].map(|host| hub.add_machine(host));
-    let (desk, user) = (Desk::with_scenario(BUSY), hub.wrapper());
-    desk.call("cluster setup --servers 192.0.2.1 --dir c").exits(0);
+    let (test_dir, user) = (TestDir::with_scenario(BUSY), hub.wrapper());
+    test_dir.call("cluster setup --servers 192.0.2.1 --dir c").exits(0);
     let _processes = Vec::from_iter((1..).zip(&machines).map(|(host, machine)| {
         let role = match host {
             1 => "server c/server-1.toml --dir c/1".to_owned(),
             _ => format!("worker --threads 1 --scratch c {THERE}"),
         };
-        desk.start_under(&machine.wrapper(), &format!("cluster {role}"))
+        test_dir.start_under(&machine.wrapper(), &format!("cluster {role}"))
     }));
     wait_for("three workers", || {
-        let said = desk.start_under(&user, &format!("cluster status --json {THERE}")).wait();
+        let said = test_dir.start_under(&user, &format!("cluster status --json {THERE}")).wait();
         (serde_json::from_str::<ClusterStatus>(&said.stdout).ok()?.workers.len() == 3).then_some(())
     });
     let run = format!("run scenario.toml --out o --processes 3 --checkpoint-every 0s {THERE}");
-    let command = desk.start_under(&user, &run);
+    let command = test_dir.start_under(&user, &run);
     wait_for("a checkpoint", || {
-        let run = names_in(&desk.path("c/1/pending")).pop_first()?;
-        desk.path(&format!("c/1/pending/{run}/checkpoints/latest")).exists().then_some(())
+        let run = names_in(&test_dir.path("c/1/pending")).pop_first()?;
+        test_dir.path(&format!("c/1/pending/{run}/checkpoints/latest")).exists().then_some(())
     });
 
     hub.ip("link set to2 nomaster");
 
     command.wait().exits(0);
-    desk.call("run scenario.toml --out alone").exits(0);
-    let [run, alone] = ["o", "alone"].map(|out| desk.run_folder(out, "dcqcn", 1));
+    test_dir.call("run scenario.toml --out alone").exits(0);
+    let [run, alone] = ["o", "alone"].map(|out| test_dir.run_folder(out, "dcqcn", 1));
     assert_eq!(run.digest(), alone.digest());
     assert_eq!(run.summary()["placement"], "2 workers");
     assert!(run.summary()["resumed_from_ns"].is_u64());

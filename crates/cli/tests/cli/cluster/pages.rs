@@ -10,8 +10,8 @@ use crate::site::{
 #[test]
 fn a_clusters_server_shows_its_workers_saved_runs_and_reports_to_those_with_its_token() {
     let cluster = Cluster::with_workers(2);
-    cluster.desk.write("scenario.toml", hostile_scenario());
-    let file = ClusterFile::read(&cluster.desk.path("c/cluster.toml")).unwrap();
+    cluster.test_dir.write("scenario.toml", hostile_scenario());
+    let file = ClusterFile::read(&cluster.test_dir.path("c/cluster.toml")).unwrap();
     let site = Site::at(&file.servers[1], &file.token);
     assert_status(&site.ask("GET /runs", ""), 401);
     // All that another site can make a browser send, with the token that it remembers.

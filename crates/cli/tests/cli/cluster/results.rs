@@ -16,9 +16,9 @@ const FLOWS: &str = "id,src,dst,bytes,start_ns,priority,after,tag\n1,0,1,100000,
 #[test]
 fn a_run_on_a_cluster_is_the_same_run_but_saved_and_is_not_done_twice() {
     let cluster = Cluster::with_workers(2);
-    let desk = &cluster.desk;
-    desk.write("flows.csv", FLOWS);
-    desk.call("run scenario.toml --flows flows.csv --out here").exits(0);
+    let test_dir = &cluster.test_dir;
+    test_dir.write("flows.csv", FLOWS);
+    test_dir.call("run scenario.toml --flows flows.csv --out here").exits(0);
     let [after_one, after_two] = ["there", "again"].map(|out| {
         cluster
             .call(&format!("run scenario.toml --flows flows.csv --out {out}"))
@@ -27,7 +27,7 @@ fn a_run_on_a_cluster_is_the_same_run_but_saved_and_is_not_done_twice() {
         Vec::from_iter(cluster.runs().into_iter().map(|run| run.attempts))
     });
 
-    let [here, there] = ["here", "again"].map(|out| desk.run_folder(out, "hpcc", 1));
+    let [here, there] = ["here", "again"].map(|out| test_dir.run_folder(out, "hpcc", 1));
     assert_eq!(names_in(&there.path("")), names_in(&here.path("")));
     assert_eq!(
         (there.digest(), there.export("messages")),
@@ -44,7 +44,7 @@ fn servers_on_one_machine_are_one_copy_and_the_user_is_told() {
     cluster.call("run scenario.toml --out o").exits(0).complains("servers are on one machine");
     cluster.call("save o").exits(3).prints("not saved");
 
-    let summary = cluster.desk.run_folder("o", "hpcc", 1).summary();
+    let summary = cluster.test_dir.run_folder("o", "hpcc", 1).summary();
     assert_eq!(summary["status"], "finished");
     assert_eq!((&summary["saved"], &summary["copies"]), (&false.into(), &1.into()));
 }
@@ -52,11 +52,12 @@ fn servers_on_one_machine_are_one_copy_and_the_user_is_told() {
 #[test]
 fn a_local_result_is_saved_later_but_an_interrupted_one_is_not() {
     let cluster = Cluster::with_workers(0);
-    let desk = &cluster.desk;
-    desk.call("run scenario.toml --scheme hpcc --out o").exits(0);
+    let test_dir = &cluster.test_dir;
+    test_dir.call("run scenario.toml --scheme hpcc --out o").exits(0);
     let endless =
-        desk.start(&format!("run scenario.toml --scheme dcqcn {ENDLESS} --threads 1 --out o"));
-    let [finished, interrupted] = ["hpcc", "dcqcn"].map(|scheme| desk.run_folder("o", scheme, 1));
+        test_dir.start(&format!("run scenario.toml --scheme dcqcn {ENDLESS} --threads 1 --out o"));
+    let [finished, interrupted] =
+        ["hpcc", "dcqcn"].map(|scheme| test_dir.run_folder("o", scheme, 1));
     crate::harness::wait_for("it to begin", || interrupted.path("").exists().then_some(()));
     drop(endless);
 
@@ -66,19 +67,20 @@ fn a_local_result_is_saved_later_but_an_interrupted_one_is_not() {
     assert_eq!([&finished, &interrupted].map(|run| run.summary()["saved"].take()), [true, false]);
     let [run] = &cluster.runs()[..] else { panic!("there should be one run") };
     cluster.call(&format!("runs fetch {} --out back", run.key.short())).exits(0);
-    assert_eq!(desk.run_folder("back", "hpcc", 1).export("pauses"), finished.export("pauses"));
+    assert_eq!(test_dir.run_folder("back", "hpcc", 1).export("pauses"), finished.export("pauses"));
 }
 
 #[test]
 fn a_deadlock_is_saved_once_and_never_shown_as_finished() {
     let cluster = Cluster::with_workers(1);
-    cluster.desk.write("deadlock.toml", include_str!("../../../../../scenarios/deadlock.toml"));
+    cluster.test_dir.write("deadlock.toml", include_str!("../../../../../scenarios/deadlock.toml"));
     for out in ["o", "again"] {
         let run = format!("run deadlock.toml --scheme dcqcn --set watchdog.action=off --out {out}");
         cluster.call(&run).exits(3).prints("deadlock");
     }
 
-    let (run, summary) = (&cluster.runs()[0], cluster.desk.run_folder("o", "dcqcn", 1).summary());
+    let (run, summary) =
+        (&cluster.runs()[0], cluster.test_dir.run_folder("o", "dcqcn", 1).summary());
     assert_eq!((run.state, reasons(run)), (State::Incomplete, vec!["deadlock".to_owned()]));
     assert_eq!((&summary["status"], &summary["saved"]), (&"incomplete".into(), &true.into()));
     assert!(!cluster.call("runs list --state finished").exits(0).stdout.contains(&run.key.short()));
@@ -115,7 +117,7 @@ fn a_sweeps_runs_are_listed_with_their_values_and_found_by_them() {
 #[test]
 fn deleting_frees_every_disk_but_keeps_an_input_that_another_run_shares() {
     let cluster = Cluster::with_workers(1);
-    cluster.desk.write("flows.csv", FLOWS);
+    cluster.test_dir.write("flows.csv", FLOWS);
     cluster.call("run scenario.toml --flows flows.csv --out o").exits(0);
     let [first, second] = &cluster.runs()[..] else { panic!("there should be two runs") };
     let input = *first.inputs.values().next().unwrap();
@@ -135,10 +137,11 @@ fn deleting_frees_every_disk_but_keeps_an_input_that_another_run_shares() {
 #[test]
 fn a_deletion_never_takes_the_files_from_under_a_commit() {
     let cluster = Cluster::with_workers(0);
-    cluster.desk.call("run scenario.toml --scheme hpcc --out o").exits(0);
-    let (run, remote) = (Run::open(&cluster.desk.path("o/hpcc/seed-1")).unwrap(), &cluster.remote);
+    cluster.test_dir.call("run scenario.toml --scheme hpcc --out o").exits(0);
+    let (run, remote) =
+        (Run::open(&cluster.test_dir.path("o/hpcc/seed-1")).unwrap(), &cluster.remote);
     let save = || remote.wait(remote.client.save(&run, "ann")).unwrap().key;
-    let deleter = fabric_cluster::Remote::open(&cluster.desk.path("c/cluster.toml")).unwrap();
+    let deleter = fabric_cluster::Remote::open(&cluster.test_dir.path("c/cluster.toml")).unwrap();
 
     // The same files are saved again while they are being deleted, at every offset in turn.
     for delay in (0..60).map(|step| Duration::from_micros(400 * step)) {
@@ -160,12 +163,12 @@ fn a_result_whose_every_copy_is_corrupt_is_never_served() {
     let run = &cluster.runs()[0];
     let is_everywhere = || SERVERS.iter().all(|server| cluster.holds(server, bundle(run)));
     crate::harness::wait_for("all copies", || is_everywhere().then_some(()));
-    cluster.desk.call("cluster down --dir c").exits(0);
+    cluster.test_dir.call("cluster down --dir c").exits(0);
     SERVERS
         .iter()
         .for_each(|server| fs::write(cluster.stored(server, bundle(run)), "rot").unwrap());
     cluster.up(0);
 
     cluster.call(&format!("runs fetch {} --out back", run.key)).exits(3).complains("sound copy");
-    assert!(!cluster.desk.path("back/hpcc/seed-1").exists());
+    assert!(!cluster.test_dir.path("back/hpcc/seed-1").exists());
 }

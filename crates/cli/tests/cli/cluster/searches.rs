@@ -6,10 +6,10 @@ use super::{Cluster, THERE};
 fn a_tuning_finds_the_same_on_a_cluster_as_on_one_machine() {
     let cluster = Cluster::with_workers(2);
     let tune = "tune scenario.toml --objective peak_queue --budget 4 --seeds 1 --fresh-seeds 2";
-    cluster.desk.call(&format!("{tune} --out there {THERE}")).exits(0);
-    cluster.desk.call(&format!("{tune} --out here --threads 2")).exits(0);
+    cluster.test_dir.call(&format!("{tune} --out there {THERE}")).exits(0);
+    cluster.test_dir.call(&format!("{tune} --out here --threads 2")).exits(0);
     for name in ["tuning.json", "sweep.csv"] {
-        let read = |out| std::fs::read_to_string(cluster.desk.path(out).join(name)).unwrap();
+        let read = |out| std::fs::read_to_string(cluster.test_dir.path(out).join(name)).unwrap();
         assert_eq!(read("there"), read("here"));
     }
 }
@@ -19,7 +19,7 @@ fn every_command_that_simulates_obeys_the_environment_and_says_where_it_runs() {
     let cluster = Cluster::with_workers(2);
     let call = |value: &str, command: &str| {
         let wrapper = format!("env FABRIC_BENCH_CLUSTER={value}");
-        cluster.desk.start_under(&wrapper, command).wait().exits(0)
+        cluster.test_dir.start_under(&wrapper, command).wait().exits(0)
     };
     let commands = [
         "run scenario.toml --seed 10",

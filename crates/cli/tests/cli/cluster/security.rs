@@ -14,7 +14,7 @@ use fabric_cluster::{Client, ClusterFile, Hash, Kind, Remote, State};
 use fabric_study::BUILD;
 
 use super::{Cluster, THERE, own_addresses};
-use crate::harness::{Desk, INCAST, wait_for};
+use crate::harness::{INCAST, TestDir, wait_for};
 
 /// What comes back from sending `request` without TLS.
 fn in_plain_text(address: &str, request: &[u8]) -> String {
@@ -24,8 +24,8 @@ fn in_plain_text(address: &str, request: &[u8]) -> String {
     String::from_utf8_lossy(&answer).into_owned()
 }
 
-fn wait_for_servers(desk: &Desk, count: usize) -> Remote {
-    let remote = Remote::open(&desk.path("c/cluster.toml")).unwrap();
+fn wait_for_servers(test_dir: &TestDir, count: usize) -> Remote {
+    let remote = Remote::open(&test_dir.path("c/cluster.toml")).unwrap();
     wait_for("the servers", || {
         (remote.call(&GetStatus {}).ok()?.servers.len() == count).then_some(())
     });
@@ -34,15 +34,15 @@ fn wait_for_servers(desk: &Desk, count: usize) -> Remote {
 
 #[test]
 fn a_cluster_that_was_set_up_lets_nobody_in_without_tls_and_its_token() {
-    let (desk, hosts) = (Desk::with_scenario(INCAST), own_addresses());
+    let (test_dir, hosts) = (TestDir::with_scenario(INCAST), own_addresses());
     for dir in ["c", "stranger"] {
-        desk.call(&format!("cluster setup --servers {} --dir {dir}", hosts.join(","))).exits(0);
+        test_dir.call(&format!("cluster setup --servers {} --dir {dir}", hosts.join(","))).exits(0);
     }
     let _servers =
-        [1, 2, 3].map(|n| desk.start(&format!("cluster server c/server-{n}.toml --dir c/{n}")));
-    let remote = wait_for_servers(&desk, 3);
+        [1, 2, 3].map(|n| test_dir.start(&format!("cluster server c/server-{n}.toml --dir c/{n}")));
+    let remote = wait_for_servers(&test_dir, 3);
     let [ours, theirs] = ["c", "stranger"]
-        .map(|dir| ClusterFile::read(&desk.path(dir).join("cluster.toml")).unwrap());
+        .map(|dir| ClusterFile::read(&test_dir.path(dir).join("cluster.toml")).unwrap());
     let refusal = |file: ClusterFile| {
         let client = Client::new(&file).unwrap().with_patience(Duration::ZERO);
         remote.wait(client.call(&GetStatus {})).unwrap_err()
@@ -73,9 +73,10 @@ fn nothing_starts_without_tls_off_loopback() {
     for (file, command) in
         [("cluster", "runs list --cluster"), ("server-1", "cluster server --dir d")]
     {
-        let text = std::fs::read_to_string(cluster.desk.path(&format!("c/{file}.toml"))).unwrap();
-        cluster.desk.write("open.toml", text.replace("http://127.", "http://10."));
-        cluster.desk.call(&format!("{command} open.toml")).exits(2).complains("needs https");
+        let text =
+            std::fs::read_to_string(cluster.test_dir.path(&format!("c/{file}.toml"))).unwrap();
+        cluster.test_dir.write("open.toml", text.replace("http://127.", "http://10."));
+        cluster.test_dir.call(&format!("{command} open.toml")).exits(2).complains("needs https");
     }
 }
 
@@ -83,9 +84,9 @@ fn nothing_starts_without_tls_off_loopback() {
 fn hostile_requests_reach_no_file_and_other_builds_are_refused() {
     let cluster = Cluster::with_workers(1);
     cluster.call("run scenario.toml --scheme hpcc --out o").exits(0);
-    let (sweep, secret) = (cluster.sweep_of(1), cluster.desk.path("secret.csv"));
+    let (sweep, secret) = (cluster.sweep_of(1), cluster.test_dir.path("secret.csv"));
     cluster
-        .desk
+        .test_dir
         .write("secret.csv", "id,src,dst,bytes,start_ns,priority,after,tag\n1,0,1,9,0,3,,a\n");
     let job = JobSpec {
         label: "hpcc".into(),
@@ -118,7 +119,7 @@ fn hostile_requests_reach_no_file_and_other_builds_are_refused() {
     assert_eq!(submit("another", job).err().unwrap().kind, Kind::OtherBuild);
     assert_eq!(cluster.join("another").unwrap_err().kind, Kind::OtherBuild);
 
-    let file = ClusterFile::read(&cluster.desk.path("c/cluster.toml")).unwrap();
+    let file = ClusterFile::read(&cluster.test_dir.path("c/cluster.toml")).unwrap();
     let status_of = |line: &str, body: &str| {
         let head =
             format!("Authorization: Bearer {}\r\nContent-Type: application/json", file.token);
@@ -160,19 +161,20 @@ fn servers_can_use_an_etcd_that_the_team_already_has() {
             _ = self.0.wait();
         }
     }
-    let (desk, [first, second, third]) = (Desk::with_scenario(INCAST), own_addresses());
+    let (test_dir, [first, second, third]) = (TestDir::with_scenario(INCAST), own_addresses());
     let (url, mut etcd) = (format!("http://{third}:7471"), Command::new("etcd"));
     etcd.args(["--listen-client-urls", &url, "--advertise-client-urls", &url]);
-    etcd.args(["--listen-peer-urls", &format!("http://{third}:7472")]).current_dir(desk.path(""));
+    etcd.args(["--listen-peer-urls", &format!("http://{third}:7472")])
+        .current_dir(test_dir.path(""));
     let _etcd = Etcd(etcd.stderr(Stdio::null()).spawn().expect("the test needs etcd-server"));
     // Nothing listens at the first endpoint.
     let flags = format!("--etcd http://{third}:7473,{url} --as-separate-machines");
-    desk.call(&format!("cluster setup --servers {first},{second} --dir c {flags}")).exits(0);
+    test_dir.call(&format!("cluster setup --servers {first},{second} --dir c {flags}")).exits(0);
     let _servers =
-        [1, 2].map(|n| desk.start(&format!("cluster server c/server-{n}.toml --dir c/{n}")));
-    let _worker = desk.start(&format!("cluster worker --threads 2 --scratch c {THERE}"));
-    wait_for_servers(&desk, 2);
+        [1, 2].map(|n| test_dir.start(&format!("cluster server c/server-{n}.toml --dir c/{n}")));
+    let _worker = test_dir.start(&format!("cluster worker --threads 2 --scratch c {THERE}"));
+    wait_for_servers(&test_dir, 2);
 
-    desk.call(&format!("run scenario.toml --out o {THERE}")).exits(0);
-    assert_eq!(desk.run_folder("o", "hpcc", 1).summary()["copies"], 2);
+    test_dir.call(&format!("run scenario.toml --out o {THERE}")).exits(0);
+    assert_eq!(test_dir.run_folder("o", "hpcc", 1).summary()["copies"], 2);
 }

@@ -25,7 +25,7 @@ struct UnderWay {
 
 impl Cluster {
     fn begin_busy_run(&self, flags: &str) -> UnderWay {
-        self.desk.write("scenario.toml", BUSY);
+        self.test_dir.write("scenario.toml", BUSY);
         let command =
             self.start(&format!("run scenario.toml --out o --checkpoint-every 0s {flags}"));
         let run = self.run_where("an attempt", |run| !run.attempts.is_empty());
@@ -38,7 +38,7 @@ impl Cluster {
     /// The folders of checkpoints, on all servers.
     fn checkpoint_folders(&self) -> Vec<PathBuf> {
         let folders = SERVERS.iter().flat_map(|server| {
-            let pending = self.desk.path(&format!("c/{server}/pending"));
+            let pending = self.test_dir.path(&format!("c/{server}/pending"));
             names_in(&pending).into_iter().map(move |run| pending.join(run).join("checkpoints"))
         });
         folders.collect()
@@ -56,8 +56,8 @@ impl Cluster {
     }
 
     fn assert_same_as_on_one_thread(&self, scheme: &str, seed: u64) -> RunFolder<'_> {
-        self.desk.call(&format!("run scenario.toml --scheme {scheme} --threads 1 --out alone"));
-        let [run, alone] = ["o", "alone"].map(|out| self.desk.run_folder(out, scheme, seed));
+        self.test_dir.call(&format!("run scenario.toml --scheme {scheme} --threads 1 --out alone"));
+        let [run, alone] = ["o", "alone"].map(|out| self.test_dir.run_folder(out, scheme, seed));
         assert_eq!(run.digest(), alone.digest());
         alone.tables().iter().for_each(|table| assert!(run.export(table) == alone.export(table)));
         run
@@ -105,10 +105,12 @@ fn random_scenarios_with_faults_give_the_same_records_on_several_workers() {
     let cluster = Cluster::with_workers(4);
     for seed in random_scenario::seeds("SPLIT_SEEDS", 0..4) {
         println!("SPLIT_SEEDS={seed}..{}", seed + 1);
-        let (_, scheme) = random_scenario::write_with_faults(&cluster.desk, seed);
+        let (_, scheme) = random_scenario::write_with_faults(&cluster.test_dir, seed);
         // Workers meet for every window, and a node that pauses for ever fills very many of them.
-        let scenario = fs::read_to_string(cluster.desk.path("scenario.toml")).unwrap();
-        cluster.desk.write("scenario.toml", scenario.replace("after = '400ms'", "after = '5ms'"));
+        let scenario = fs::read_to_string(cluster.test_dir.path("scenario.toml")).unwrap();
+        cluster
+            .test_dir
+            .write("scenario.toml", scenario.replace("after = '400ms'", "after = '5ms'"));
         let workers = 2 + seed % 3;
 
         cluster.call(&format!("run scenario.toml --scheme {scheme} --out o --processes {workers}"));
@@ -132,7 +134,7 @@ fn split_runs_that_each_want_every_worker_take_turns_with_each_other_and_with_wh
     commands.into_iter().for_each(|command| _ = command.wait().exits(0));
     for (out, seed) in [("a", 1), ("a", 2), ("b", 11), ("b", 12)] {
         for scheme in ["dcqcn", "hpcc"] {
-            let summary = cluster.desk.run_folder(out, scheme, seed).summary();
+            let summary = cluster.test_dir.run_folder(out, scheme, seed).summary();
             assert_eq!(summary["placement"], "3 workers");
         }
     }
@@ -170,10 +172,10 @@ fn a_split_run_goes_on_without_its_host_and_one_of_the_servers_that_had_its_chec
     let cluster = Cluster::with_workers(3);
     let run = cluster.begin_busy_run("--processes 3");
     let _host = Silenced::machine_of(run.host);
-    let has_one = |server: &&str| cluster.desk.path(&format!("c/{server}/pending")).exists();
+    let has_one = |server: &&str| cluster.test_dir.path(&format!("c/{server}/pending")).exists();
     let server = SERVERS.into_iter().find(has_one).unwrap();
     cluster.kill_server(server);
-    fs::remove_dir_all(cluster.desk.path(&format!("c/{server}/pending"))).unwrap();
+    fs::remove_dir_all(cluster.test_dir.path(&format!("c/{server}/pending"))).unwrap();
     cluster.assert_resumed(run, "2 workers");
 }
 

@@ -38,8 +38,8 @@ fn a_worker_that_wakes_after_its_lease_has_run_out_can_commit_nothing() {
     let run = cluster.start("run scenario.toml --scheme hpcc --out o");
     let sweep = cluster.sweep_of(1);
     let attempt = cluster.take_a_run().attempt;
-    cluster.desk.call("run scenario.toml --scheme dcqcn --out other").exits(0);
-    let other = Run::open(&cluster.desk.path("other/dcqcn/seed-1")).unwrap();
+    cluster.test_dir.call("run scenario.toml --scheme dcqcn --out other").exits(0);
+    let other = Run::open(&cluster.test_dir.path("other/dcqcn/seed-1")).unwrap();
     let stored =
         cluster.remote.call(&fabric_cluster::api::FindSweep { id: sweep.short() }).unwrap().outline;
     let result = RunResult { bundle: stored, measured: MeasuredRun::of(&other).unwrap() };
@@ -62,7 +62,7 @@ fn an_idle_worker_repeats_a_slow_run_and_the_slow_one_is_told_to_drop_it() {
     let run = cluster.start("run scenario.toml --scheme hpcc --out o");
     cluster.sweep_of(1);
     let slow = cluster.take_a_run().attempt;
-    let _quick = cluster.desk.start(&format!("cluster worker --threads 1 --scratch c {THERE}"));
+    let _quick = cluster.test_dir.start(&format!("cluster worker --threads 1 --scratch c {THERE}"));
 
     let beat = Heartbeat {
         worker: slow.worker,
@@ -114,7 +114,7 @@ fn a_worker_whose_writes_fail_does_not_make_a_sound_run_fail() {
     let run = cluster.start("run scenario.toml --scheme hpcc --out o");
     let worker = format!("cluster worker --threads 1 --scratch c {THERE}");
     let _unfit =
-        cluster.desk.start_under("env --ignore-signal=XFSZ prlimit --fsize=10000", &worker);
+        cluster.test_dir.start_under("env --ignore-signal=XFSZ prlimit --fsize=10000", &worker);
     let tried = cluster
         .run_where("it to be tried", |run| run.attempts.len() > 6 || !run.state.is_pending());
     assert!(tried.state.is_pending(), "{:?}", tried.reason);
@@ -127,9 +127,10 @@ fn a_worker_whose_writes_fail_does_not_make_a_sound_run_fail() {
 #[test]
 fn a_worker_that_cannot_use_its_disk_says_so_and_takes_no_runs_until_it_can() {
     let cluster = Cluster::with_workers(0);
-    let _worker = cluster.desk.start(&format!("cluster worker --threads 1 --scratch s {THERE}"));
+    let _worker =
+        cluster.test_dir.start(&format!("cluster worker --threads 1 --scratch s {THERE}"));
     let (scratch, status) =
-        (cluster.desk.path("s"), || cluster.remote.call(&GetStatus {}).unwrap());
+        (cluster.test_dir.path("s"), || cluster.remote.call(&GetStatus {}).unwrap());
     wait_for("it to join", || status().workers.pop());
     wait_for("a file in its folder's place", || {
         std::fs::remove_dir_all(&scratch).and_then(|()| std::fs::write(&scratch, "")).ok()
@@ -146,9 +147,9 @@ fn a_worker_that_cannot_use_its_disk_says_so_and_takes_no_runs_until_it_can() {
 #[test]
 fn a_worker_outlives_a_log_that_cannot_be_written() {
     let cluster = Cluster::with_workers(0);
-    cluster.desk.write("muted.sh", r#"exec "$@" 2>/dev/full"#);
+    cluster.test_dir.write("muted.sh", r#"exec "$@" 2>/dev/full"#);
     let worker = format!("cluster worker --threads 1 --scratch c {THERE}");
-    let _worker = cluster.desk.start_under("sh muted.sh", &worker);
+    let _worker = cluster.test_dir.start_under("sh muted.sh", &worker);
     cluster.call("run scenario.toml --scheme hpcc --out o").exits(0);
 }
 
@@ -159,7 +160,7 @@ fn a_machine_on_which_every_run_dies_cannot_use_up_the_tries_of_sound_runs() {
     cluster.run_where("the sound worker to be busy", |run| run.state == State::Running);
     let endless = cluster.sweep_of(1);
     let worker = format!("cluster worker --threads 1 --machine broken --scratch c {THERE}");
-    let _broken = cluster.desk.start_under("prlimit --core=0 --fsize=10000", &worker);
+    let _broken = cluster.test_dir.start_under("prlimit --core=0 --fsize=10000", &worker);
 
     let sweep = cluster.start("sweep scenario.toml --scheme hpcc --seeds 4");
     let swept = || cluster.runs().into_iter().filter(|run| run.scheme == "hpcc");
@@ -176,7 +177,7 @@ fn a_large_sweep_does_not_hold_up_another_engineers_single_run() {
     let cluster = Cluster::with_workers(0);
     let start = |user: &str, args: &str| {
         cluster
-            .desk
+            .test_dir
             .start_under(&format!("env FABRIC_BENCH_USER={user}"), &format!("{args} {THERE}"))
     };
     let _large = start("ann", "sweep scenario.toml --seeds 500");
@@ -205,11 +206,11 @@ fn a_sweep_outlives_its_client_and_anyone_can_attach_to_it() {
     cluster.up(2);
     cluster.call(&format!("sweeps attach {sweep} --out table")).exits(0).prints("300kB");
     cluster
-        .desk
+        .test_dir
         .call("sweep scenario.toml --vary switch.queue_limit=100kB,300kB --seeds 2 --out here")
         .exits(0);
     let [there, here] = ["table", "here"]
-        .map(|out| std::fs::read_to_string(cluster.desk.path(out).join("sweep.csv")).unwrap());
+        .map(|out| std::fs::read_to_string(cluster.test_dir.path(out).join("sweep.csv")).unwrap());
     assert_eq!(there, here);
 }
 

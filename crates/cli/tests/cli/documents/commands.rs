@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use super::pages::{Block, Page, assert_none, root};
-use crate::harness::{Desk, names_in};
+use crate::harness::{TestDir, names_in};
 
 const PROGRAM: &str = "fabric-bench";
 
@@ -81,29 +81,29 @@ fn every_command_uses_flags_that_exist() {
 }
 
 /// A clone's `scenarios/`, the files that the page shows, and a user's own in HPCC's format.
-pub fn desk_for(page: &Page) -> Desk {
-    let desk = Desk::new();
-    fs::create_dir(desk.path("scenarios")).unwrap();
+pub fn test_dir_for(page: &Page) -> TestDir {
+    let test_dir = TestDir::new();
+    fs::create_dir(test_dir.path("scenarios")).unwrap();
     for name in names_in(&root().join("scenarios")).iter().map(|it| format!("scenarios/{it}")) {
-        fs::copy(root().join(&name), desk.path(&name)).unwrap();
+        fs::copy(root().join(&name), test_dir.path(&name)).unwrap();
     }
-    let mut kestrel = fs::read_to_string(desk.path("scenarios/kestrel.toml")).unwrap();
+    let mut kestrel = fs::read_to_string(test_dir.path("scenarios/kestrel.toml")).unwrap();
     for (heavy, light) in LIGHTER {
         assert!(kestrel.contains(heavy), "Kestrel no longer has {heavy}");
         kestrel = kestrel.replace(heavy, light);
     }
     // A file of that name wins over the shipped scenario.
-    ["scenarios/kestrel.toml", "kestrel"].iter().for_each(|name| desk.write(name, &kestrel));
-    desk.write("topology.txt", "3 1 2\n2\n0 2 100Gbps 1us 0\n1 2 100Gbps 1us 0\n");
-    desk.write("flows.txt", "1\n0 1 3 100 50000 2.0\n");
+    ["scenarios/kestrel.toml", "kestrel"].iter().for_each(|name| test_dir.write(name, &kestrel));
+    test_dir.write("topology.txt", "3 1 2\n2\n0 2 100Gbps 1us 0\n1 2 100Gbps 1us 0\n");
+    test_dir.write("flows.txt", "1\n0 1 3 100 50000 2.0\n");
     for block in &page.blocks {
-        block.file().inspect(|name| desk.write(name, &block.text));
+        block.file().inspect(|name| test_dir.write(name, &block.text));
     }
-    desk
+    test_dir
 }
 
 /// Ends any cluster that a page has left up, even if its test fails.
-struct Reader(Desk);
+struct Reader(TestDir);
 
 impl Drop for Reader {
     fn drop(&mut self) {
@@ -131,7 +131,7 @@ fn the_commands_that_suit_one_machine_run_as_written() {
         let blocks = page.blocks.iter().filter(|block| block.is("sh") && !block.is("no_run"));
         let is_ours = |line: &String| line.starts_with(PROGRAM) || line.contains("<(fabric-bench");
         let lines: Vec<_> = blocks.flat_map(lines).filter(is_ours).collect();
-        let reader = Reader(desk_for(&page));
+        let reader = Reader(test_dir_for(&page));
         let mistake = lines.iter().find_map(|line| reader.follow(line));
         mistakes.extend(mistake.map(|mistake| format!("{}: {mistake}", page.path.display())));
         count += lines.len();

@@ -7,7 +7,7 @@ use fabric_cluster::api::{MAX_FILE_BYTES, MAX_REQUEST_BYTES};
 use fabric_cluster::{ClusterFile, Hash};
 
 use super::Finally;
-use crate::harness::{Desk, PATIENCE};
+use crate::harness::{PATIENCE, TestDir};
 use crate::namespace::Namespace;
 use crate::site::{Site, assert_status};
 
@@ -18,8 +18,8 @@ const LARGE: u64 = 64 << 20;
 struct Caller(ClusterFile);
 
 impl Caller {
-    fn of(desk: &Desk, dir: &str) -> Self {
-        Self(ClusterFile::read(&desk.path(dir).join("cluster.toml")).unwrap())
+    fn of(test_dir: &TestDir, dir: &str) -> Self {
+        Self(ClusterFile::read(&test_dir.path(dir).join("cluster.toml")).unwrap())
     }
 
     fn begin(&self, request: &str, body: &str) -> TcpStream {
@@ -57,8 +57,9 @@ fn upload() -> String {
 
 #[test]
 fn strangers_who_hold_connections_open_keep_nobody_out() {
-    let desk = Desk::new();
-    let site = Site::of(desk.start_under("prlimit --nofile=64", "serve . --listen 127.0.0.1:0"));
+    let test_dir = TestDir::new();
+    let site =
+        Site::of(test_dir.start_under("prlimit --nofile=64", "serve . --listen 127.0.0.1:0"));
 
     let _idle = [(); 100].map(|()| {
         let mut socket = TcpStream::connect(site.token_and_host().1).unwrap();
@@ -73,10 +74,10 @@ fn strangers_who_hold_connections_open_keep_nobody_out() {
 
 #[test]
 fn a_caller_that_is_refused_half_way_is_told_why_but_a_stranger_is_not_heard_for_ever() {
-    let desk = Desk::new();
-    let _cluster = Finally(&desk, String::new(), "cluster down --dir c");
-    desk.call("cluster up --local --servers 1 --workers 0 --dir c").exits(0);
-    let friend = Caller::of(&desk, "c");
+    let test_dir = TestDir::new();
+    let _cluster = Finally(&test_dir, String::new(), "cluster down --dir c");
+    test_dir.call("cluster up --local --servers 1 --workers 0 --dir c").exits(0);
+    let friend = Caller::of(&test_dir, "c");
     let stranger = Caller(ClusterFile { token: "guess".into(), ..friend.0.clone() });
 
     for is_chunked in [false, true] {
@@ -94,11 +95,11 @@ fn a_caller_that_is_refused_half_way_is_told_why_but_a_stranger_is_not_heard_for
 
 #[test]
 fn uploads_that_would_each_fit_do_not_together_take_the_room_that_etcd_needs() {
-    let desk = Desk::new();
-    let Some(disk) = Namespace::with_disk(&desk, "400m") else { return };
-    let _cluster = Finally(&desk, disk.wrapper(), "cluster down --dir disk");
+    let test_dir = TestDir::new();
+    let Some(disk) = Namespace::with_disk(&test_dir, "400m") else { return };
+    let _cluster = Finally(&test_dir, disk.wrapper(), "cluster down --dir disk");
     let up = "cluster up --local --servers 1 --workers 0 --dir disk";
-    desk.start_under(&disk.wrapper(), up).wait().exits(0);
+    test_dir.start_under(&disk.wrapper(), up).wait().exits(0);
     let friend = Caller(ClusterFile::read(&disk.on_disk("cluster.toml")).unwrap());
     let free_bytes = || {
         let disk = rustix::fs::statvfs(disk.on_disk("")).unwrap();

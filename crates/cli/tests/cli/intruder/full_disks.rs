@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use super::Finally;
-use crate::harness::{Desk, Ended, INCAST, names_in, wait_for};
+use crate::harness::{Ended, INCAST, TestDir, names_in, wait_for};
 use crate::namespace::Namespace;
 
 const FULL: &str = "No space left on device";
@@ -12,18 +12,18 @@ const FULL: &str = "No space left on device";
 const KIBIBYTES_FREE: [u64; 7] = [0, 4, 12, 40, 80, 200, 1000];
 
 struct SmallDisk {
-    desk: Desk,
+    test_dir: TestDir,
     inside: Namespace,
 }
 
 impl SmallDisk {
     fn new() -> Option<Self> {
-        let desk = Desk::with_scenario(INCAST);
-        Some(Self { inside: Namespace::with_disk(&desk, "16m")?, desk })
+        let test_dir = TestDir::with_scenario(INCAST);
+        Some(Self { inside: Namespace::with_disk(&test_dir, "16m")?, test_dir })
     }
 
     fn call(&self, args: &str) -> Ended {
-        self.desk.start_under(&self.inside.wrapper(), args).wait()
+        self.test_dir.start_under(&self.inside.wrapper(), args).wait()
     }
 
     fn leave_free(&self, kibibytes: u64) {
@@ -97,8 +97,8 @@ fn init_and_export_leave_no_part_of_a_file() {
 #[test]
 fn fetching_does_not_blame_the_servers_for_this_machines_disk() {
     let Some(disk) = SmallDisk::new() else { return };
-    let _cluster = Finally(&disk.desk, String::new(), "cluster down --dir c");
-    disk.desk.call("cluster up --local --servers 1 --workers 1 --threads 1 --dir c").exits(0);
+    let _cluster = Finally(&disk.test_dir, String::new(), "cluster down --dir c");
+    disk.test_dir.call("cluster up --local --servers 1 --workers 1 --threads 1 --dir c").exits(0);
     let there = "--cluster c/cluster.toml";
     disk.call(&format!("run scenario.toml --scheme hpcc --out whole {there}")).exits(0);
     let listed = disk.call(&format!("runs list --json {there}")).exits(0).stdout;
@@ -111,13 +111,13 @@ fn fetching_does_not_blame_the_servers_for_this_machines_disk() {
 #[test]
 fn a_live_node_whose_disk_fills_up_says_so_and_loses_nothing() {
     let Some(disk) = SmallDisk::new() else { return };
-    disk.desk.write("pair.toml", "[topology]\nkind = \"star\"\nhosts = 2\n");
-    let _fabric = Finally(&disk.desk, disk.inside.wrapper(), "live down --dir disk/f");
+    disk.test_dir.write("pair.toml", "[topology]\nkind = \"star\"\nhosts = 2\n");
+    let _fabric = Finally(&disk.test_dir, disk.inside.wrapper(), "live down --dir disk/f");
     disk.leave_free(0);
     disk.call("live up pair.toml --dir disk/f").exits(3).complains(FULL);
     disk.make_room();
     disk.call("live up pair.toml --dir disk/f").exits(0);
-    disk.desk.write("payload", [0; 1 << 20].repeat(4));
+    disk.test_dir.write("payload", [0; 1 << 20].repeat(4));
     let send = "send --dir disk/f --host 0 --to 1";
     disk.call(&format!("{send} before")).exits(0);
 
@@ -133,12 +133,12 @@ fn a_live_node_whose_disk_fills_up_says_so_and_loses_nothing() {
 
 #[test]
 fn output_that_cannot_be_written_never_makes_a_command_panic() {
-    let desk = Desk::with_scenario(INCAST);
-    desk.call("run scenario.toml --scheme hpcc --out o").exits(0);
-    desk.write("full.sh", r#"exec "$@" >/dev/full"#);
-    desk.write("both.sh", r#"exec "$@" >/dev/full 2>&1"#);
-    desk.write("closed.sh", r#"mkfifo pipe; exec 3<>pipe >pipe 2>&1 3<&-; rm pipe; exec "$@""#);
-    let call = |script: &str, args| desk.start_under(&format!("sh {script}.sh"), args).wait();
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.call("run scenario.toml --scheme hpcc --out o").exits(0);
+    test_dir.write("full.sh", r#"exec "$@" >/dev/full"#);
+    test_dir.write("both.sh", r#"exec "$@" >/dev/full 2>&1"#);
+    test_dir.write("closed.sh", r#"mkfifo pipe; exec 3<>pipe >pipe 2>&1 3<&-; rm pipe; exec "$@""#);
+    let call = |script: &str, args| test_dir.start_under(&format!("sh {script}.sh"), args).wait();
 
     for args in ["schemes", "check o", "report o", "export o/hpcc/seed-1 messages"] {
         call("full", args).exits(3).complains(FULL);

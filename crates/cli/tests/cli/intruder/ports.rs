@@ -7,7 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use fabric_cluster::ClusterFile;
 
 use super::Finally;
-use crate::harness::{Desk, INCAST, names_in, wait_for};
+use crate::harness::{INCAST, TestDir, names_in, wait_for};
 use crate::namespace::Namespace;
 use crate::python::PYTHON;
 
@@ -51,9 +51,9 @@ fn let_in(from: &Namespace, tokens: &str, ports: &BTreeSet<String>) -> Vec<(Stri
     answers.map(|(port, answer)| (port.to_owned(), answer.to_owned())).collect()
 }
 
-fn assert_is_kept_secret(desk: &Desk, token: &str) {
+fn assert_is_kept_secret(test_dir: &TestDir, token: &str) {
     let has_token = |bytes: &[u8]| String::from_utf8_lossy(bytes).contains(token);
-    for (path, contents) in desk.contents() {
+    for (path, contents) in test_dir.contents() {
         if let Some(metadata) = contents.filter(|it| has_token(it)).and(path.metadata().ok()) {
             assert_eq!(metadata.permissions().mode() & 0o077, 0, "{}", path.display());
         }
@@ -66,11 +66,11 @@ fn assert_is_kept_secret(desk: &Desk, token: &str) {
 #[test]
 fn no_port_answers_another_machine_without_the_token() {
     let Some(hub) = Namespace::hub() else { return };
-    let (machine, desk) = (hub.add_machine(1), Desk::with_scenario(INCAST));
-    desk.write("pair.toml", PAIR);
-    desk.call("cluster setup --servers 192.0.2.1 --dir c").exits(0);
-    let token = ClusterFile::read(&desk.path("c/cluster.toml")).unwrap().token;
-    let start = |args: &str| desk.start_under(&machine.wrapper(), args);
+    let (machine, test_dir) = (hub.add_machine(1), TestDir::with_scenario(INCAST));
+    test_dir.write("pair.toml", PAIR);
+    test_dir.call("cluster setup --servers 192.0.2.1 --dir c").exits(0);
+    let token = ClusterFile::read(&test_dir.path("c/cluster.toml")).unwrap().token;
+    let start = |args: &str| test_dir.start_under(&machine.wrapper(), args);
     let worker = format!("cluster worker --threads 1 --scratch c {THERE}");
     let _daemons = [
         start(&format!("serve . --listen 0.0.0.0:7480 {THERE}")),
@@ -79,9 +79,10 @@ fn no_port_answers_another_machine_without_the_token() {
         start(&worker),
         start(&format!("{ENDLESS} --out busy {THERE}")),
     ];
-    let _live = Finally(&desk, machine.wrapper(), "live down");
+    let _live = Finally(&test_dir, machine.wrapper(), "live down");
     let with_token = format!("{} env FABRIC_BENCH_TOKEN={token}", machine.wrapper());
-    desk.start_under(&with_token, "live up pair.toml --machines 192.0.2.1 --machine 0")
+    test_dir
+        .start_under(&with_token, "live up pair.toml --machines 192.0.2.1 --machine 0")
         .wait()
         .exits(0);
     wait_for("two workers, of which one is busy", || {
@@ -95,7 +96,7 @@ fn no_port_answers_another_machine_without_the_token() {
     let ports = wait_for("every port", || Some(listening(&machine)).filter(|it| it.len() >= count));
     assert_eq!(ports.len(), count, "a new port needs a row in docs/security.md: {ports:?}");
 
-    assert_is_kept_secret(&desk, &token);
+    assert_is_kept_secret(&test_dir, &token);
     let guesses = format!(",{},{token}0", &token[..token.len() - 1]);
     assert_eq!(let_in(&hub, &guesses, &ports), []);
     let opened = BTreeSet::from_iter(let_in(&hub, &token, &ports).into_iter().map(|it| it.0));
@@ -105,15 +106,15 @@ fn no_port_answers_another_machine_without_the_token() {
 #[test]
 fn by_default_nothing_listens_off_loopback_and_only_a_live_fabric_needs_no_token() {
     let Some(hub) = Namespace::hub() else { return };
-    let (machine, desk) = (hub.add_machine(1), Desk::with_scenario(INCAST));
-    desk.write("pair.toml", PAIR);
-    let start = |args: &str| desk.start_under(&machine.wrapper(), args);
-    let _ends = ["cluster down", "live down"].map(|it| Finally(&desk, machine.wrapper(), it));
+    let (machine, test_dir) = (hub.add_machine(1), TestDir::with_scenario(INCAST));
+    test_dir.write("pair.toml", PAIR);
+    let start = |args: &str| test_dir.start_under(&machine.wrapper(), args);
+    let _ends = ["cluster down", "live down"].map(|it| Finally(&test_dir, machine.wrapper(), it));
     let serve = start("serve .");
     let _run = start(&format!("{ENDLESS} --processes 2 --out o"));
     start("cluster up --local --servers 1 --workers 1 --threads 1").wait().exits(0);
     wait_for("serve", || serve.printed().contains("Open").then_some(()));
-    let sockets = desk.run_folder("o", "hpcc", 1).path("processes");
+    let sockets = test_dir.run_folder("o", "hpcc", 1).path("processes");
     let sockets = wait_for("the run's processes", || sockets.metadata().ok());
 
     assert_eq!(sockets.permissions().mode() & 0o077, 0);

@@ -17,7 +17,7 @@ fn star(hosts: u32) -> String {
 
 impl Live {
     fn disk(&self, id: u32) -> std::path::PathBuf {
-        self.desk.path(&format!("machine-0/nodes/{id}"))
+        self.test_dir.path(&format!("machine-0/nodes/{id}"))
     }
 
     fn copy_disk(&self, id: u32) -> DiskImage {
@@ -43,7 +43,7 @@ impl Live {
     }
 
     fn backups(&self, host: u32) -> Vec<u32> {
-        let directory = fs::read(self.desk.path("machine-0/fabric.json")).unwrap();
+        let directory = fs::read(self.test_dir.path("machine-0/fabric.json")).unwrap();
         let directory: Value = serde_json::from_slice(&directory).unwrap();
         serde_json::from_value(directory["nodes"][host as usize]["backups"].clone()).unwrap()
     }
@@ -168,7 +168,7 @@ fn a_nic_whose_leaf_has_restarted_too_waits_for_the_backup_that_may_have_the_onl
     for id in [second, third, 5] {
         live.call(&format!("restart {id}")).exits(0);
     }
-    let restart = live.desk.start("live restart 2 --dir machine-0");
+    let restart = live.test_dir.start("live restart 2 --dir machine-0");
     wait_for("it to say so", || (live.node(2)["awaited_backup"] == holder).then_some(()));
     assert_eq!(live.node(2)["is_serving"], false);
     live.call("status").exits(0).prints(&format!("waits for node {holder}"));
@@ -232,7 +232,7 @@ fn every_accepted_message_has_a_row_even_if_it_never_ends_or_its_nic_is_lost() {
     live.kill(1);
     live.kill_and_empty(&[3]);
     live.down_and_check();
-    live.desk.call("check machine-0/record").exits(3).prints("0 failed, 9 unfinished");
+    live.test_dir.call("check machine-0/record").exits(3).prints("0 failed, 9 unfinished");
     let rows = live.rows("messages");
     assert!(rows.iter().all(|row| row.contains(",client,")), "{rows:?}");
     assert_eq!(rows.iter().filter(|row| row.contains(",3,2,300000,3,")).count(), 1);

@@ -12,7 +12,7 @@ use fabric_messaging::protocol::{Outcome, Outgoing, Reply, Request};
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{Desk, signal, wait_for};
+use crate::harness::{TestDir, signal, wait_for};
 
 /// Hosts 0 and 1 on leaf 4, hosts 2 and 3 on leaf 5, and spines 6 and 7.
 const TWO_RACKS: &str = r#"schemes = ["pfc-only"]
@@ -27,7 +27,7 @@ queue_limit = "50kB"
 
 /// It is shut down however its test ends.
 struct Live {
-    desk: Desk,
+    test_dir: TestDir,
     /// One for each machine.
     dirs: Vec<String>,
     token: Option<String>,
@@ -36,7 +36,7 @@ struct Live {
 impl Live {
     fn new(scenario: &str, machines: usize) -> Self {
         let dirs = (0..machines).map(|machine| format!("machine-{machine}")).collect();
-        Self { desk: Desk::with_scenario(scenario), dirs, token: None }
+        Self { test_dir: TestDir::with_scenario(scenario), dirs, token: None }
     }
 
     fn up(scenario: &str, options: &str) -> Self {
@@ -46,12 +46,13 @@ impl Live {
     }
 
     fn call(&self, args: &str) -> crate::harness::Ended {
-        self.desk.call(&format!("live {args} --dir machine-0"))
+        self.test_dir.call(&format!("live {args} --dir machine-0"))
     }
 
     fn nodes(&self) -> Vec<Value> {
         let of_machine = |dir| {
-            let json = self.desk.call(&format!("live status --json --dir {dir}")).exits(0).stdout;
+            let json =
+                self.test_dir.call(&format!("live status --json --dir {dir}")).exits(0).stdout;
             serde_json::from_str::<Value>(&json).unwrap()["nodes"].as_array().unwrap().clone()
         };
         self.dirs.iter().flat_map(of_machine).collect()
@@ -77,10 +78,10 @@ impl Live {
     /// Changes one of a dead node's files, and returns what it held.
     fn spoil(&self, id: u32, file: &str, change: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
         let name = format!("machine-0/nodes/{id}/{file}");
-        let sound = std::fs::read(self.desk.path(&name)).unwrap();
+        let sound = std::fs::read(self.test_dir.path(&name)).unwrap();
         let mut bytes = sound.clone();
         change(&mut bytes);
-        self.desk.write(&name, bytes);
+        self.test_dir.write(&name, bytes);
         sound
     }
 
@@ -123,19 +124,19 @@ impl Live {
     /// Shuts it down, and has its record judged.
     fn down_and_check(&self) {
         self.call("down").exits(0);
-        let verdict = self.desk.call("check machine-0/record").exits(3).stdout;
+        let verdict = self.test_dir.call("check machine-0/record").exits(3).stdout;
         assert_eq!(verdict.matches("): kept;").count(), 4, "{verdict}");
     }
 
     fn rows(&self, table: &str) -> Vec<String> {
-        let text = self.desk.call(&format!("export machine-0/record {table}")).exits(0).stdout;
+        let text = self.test_dir.call(&format!("export machine-0/record {table}")).exits(0).stdout;
         text.lines().skip(1).map(str::to_owned).collect()
     }
 }
 
 impl Drop for Live {
     fn drop(&mut self) {
-        self.dirs.iter().for_each(|dir| _ = self.desk.call(&format!("live down --dir {dir}")));
+        self.dirs.iter().for_each(|dir| _ = self.test_dir.call(&format!("live down --dir {dir}")));
     }
 }
 
@@ -179,7 +180,7 @@ fn payloads_survive_lost_and_reordered_packets_under_selective_repeat() {
 
 #[test]
 fn every_scheme_carries_payloads_across_a_restart() {
-    for scheme in Desk::new().schemes() {
+    for scheme in TestDir::new().schemes() {
         let live = Live::up(TWO_RACKS, &format!("--scheme {scheme} --pace 1ms"));
         for (round, victim) in (0..).zip([2, 0]) {
             live.post((0, 2), round * 5..round * 5 + 5);
@@ -211,9 +212,9 @@ fn the_scenarios_load_runs_exactly_as_in_a_measuring_run() {
     let live = Live::up(&format!("{TWO_RACKS}{load}"), "");
     live.wait_for_simulated_time(150);
     live.down_and_check();
-    live.desk.call("run scenario.toml --out out").exits(0);
+    live.test_dir.call("run scenario.toml --out out").exits(0);
     for table in ["messages", "pauses"] {
-        let measured = live.desk.run_folder("out", "pfc-only", 1).export(table);
+        let measured = live.test_dir.run_folder("out", "pfc-only", 1).export(table);
         assert!(measured.lines().count() > 1, "there are no {table}");
         assert_eq!(live.rows(table), measured.lines().skip(1).collect::<Vec<_>>());
     }
@@ -261,11 +262,11 @@ fn messages_arrive_once_and_in_order_while_both_nics_restart() {
 #[test]
 fn what_a_nic_committed_just_before_it_died_is_recorded_at_its_true_time() {
     let live = Live::up(TWO_RACKS, "");
-    live.desk.call("send --dir machine-0 --host 0 --to 2 hello").exits(0);
+    live.test_dir.call("send --dir machine-0 --host 0 --to 2 hello").exits(0);
     live.kill(0);
     // As if it had died before it wrote down how far its clock had got.
     for file in ["diary", "pulse"] {
-        std::fs::remove_file(live.desk.path(&format!("machine-0/nodes/0/{file}"))).unwrap();
+        std::fs::remove_file(live.test_dir.path(&format!("machine-0/nodes/0/{file}"))).unwrap();
     }
     live.call("restart 0").exits(0);
     live.down_and_check();
@@ -393,7 +394,7 @@ fn a_switch_that_forgot_the_time_does_not_record_outages_that_never_were() {
     live.wait_for_simulated_time(50);
     for leaf in [4, 5] {
         live.kill(leaf);
-        std::fs::remove_dir_all(live.desk.path(&format!("machine-0/nodes/{leaf}"))).unwrap();
+        std::fs::remove_dir_all(live.test_dir.path(&format!("machine-0/nodes/{leaf}"))).unwrap();
         live.call(&format!("restart {leaf}")).exits(0);
     }
     live.down_and_check();
@@ -439,12 +440,13 @@ fn machines_join_only_if_they_know_the_same_token() {
     let [here, there] = [(); 2].map(|()| fabric_cluster::local::own_loopback());
     let up = |machine: usize, rest: &str| {
         let spread = format!("--machines {here},{there} --machine {machine} --base-port 20000");
-        live.desk.start(&format!("live up scenario.toml --dir machine-{machine} {spread} {rest}"))
+        live.test_dir
+            .start(&format!("live up scenario.toml --dir machine-{machine} {spread} {rest}"))
     };
     let first = up(0, "--token right");
     up(1, "--token wrong --wait 2s").wait().exits(3).complains("still lack links");
-    live.desk.call("live down --dir machine-1").exits(0);
-    std::fs::remove_dir_all(live.desk.path("machine-1")).unwrap();
+    live.test_dir.call("live down --dir machine-1").exits(0);
+    std::fs::remove_dir_all(live.test_dir.path("machine-1")).unwrap();
     up(1, "--token right").wait().exits(0);
     first.wait().exits(0);
     live.token = Some("right".into());

@@ -9,8 +9,8 @@ use fabric_records::{MessageRow, Outcome, Run, Summary};
 use fabric_scenario::Scenario;
 
 use super::generator::{Drawn, draw};
-use crate::campaign::{Troubles, rows, run_scenario, try_all, try_on_desk};
-use crate::harness::Desk;
+use crate::campaign::{Troubles, rows, run_scenario, try_all, try_on_test_dir};
+use crate::harness::TestDir;
 use crate::random_scenario::{AMPLE_BUFFER_KB, least_from, load_with_limits, seeds};
 
 /// The watchdog releases each port after 0.7 of the bound, so it needs 1.43 rounds of frames in a
@@ -22,18 +22,18 @@ fn every_accepted_scenario_keeps_its_bound_and_every_refusal_names_one_that_hold
     let seeds = seeds("BOUND_SEEDS", 0..100);
     let count = seeds.clone().count();
     let seeds_with: BTreeMap<_, _> = try_all(seeds, |seed| {
-        try_on_desk("BOUND_SEEDS", seed, |desk| try_scenario(desk, &draw(seed)))
+        try_on_test_dir("BOUND_SEEDS", seed, |test_dir| try_scenario(test_dir, &draw(seed)))
     });
     for trouble in ["accepted, and served by the watchdog", "slow receiver", "over 100 hosts"] {
         assert!(count < 100 || seeds_with[trouble] >= count / 10, "too few have had: {trouble}");
     }
 }
 
-fn try_scenario(desk: &Desk, drawn: &Drawn) -> Result<Troubles, String> {
-    let load = |bound_us, buffer_kb| load_with_limits(desk, &drawn.text, bound_us, buffer_kb);
+fn try_scenario(test_dir: &TestDir, drawn: &Drawn) -> Result<Troubles, String> {
+    let load = |bound_us, buffer_kb| load_with_limits(test_dir, &drawn.text, bound_us, buffer_kb);
     load(100_000, 100 * AMPLE_BUFFER_KB)?;
     let buffer_kb = least_from(drawn.buffer_kb, |kb| load(100_000, kb).is_ok());
-    let run = |scenario: Scenario, name| run_scenario(desk, &scenario, drawn.scheme, name).1;
+    let run = |scenario: Scenario, name| run_scenario(test_dir, &scenario, drawn.scheme, name).1;
 
     // Only a bound under twelve round trips of a link is refused before the run.
     let bound_us = least_from(drawn.bound_us, |us| load(us, buffer_kb).is_ok());
@@ -60,7 +60,7 @@ fn try_scenario(desk: &Desk, drawn: &Drawn) -> Result<Troubles, String> {
     if has_collapsed {
         let text = format!("nic.timeout_action = 'probe'\n{}", drawn.text);
         let last_bound_us = last.summary.pause.bound_ns.unwrap() / 1000;
-        let probing = run(load_with_limits(desk, &text, last_bound_us, buffer_kb)?, "probing");
+        let probing = run(load_with_limits(test_dir, &text, last_bound_us, buffer_kb)?, "probing");
         if let failed @ 1.. = undelivered(&probing) {
             return Err(format!("{failed} messages on lossless priorities were not delivered."));
         }

@@ -3,7 +3,7 @@
 mod campaign;
 mod generator;
 
-use crate::harness::{Desk, RunFolder};
+use crate::harness::{RunFolder, TestDir};
 use crate::placement::same_everywhere;
 
 const SLOW_RECEIVER: &str = r#"schemes = ["dcqcn"]
@@ -39,10 +39,15 @@ watchdog.bound = "300us"
 "#;
 
 #[track_caller]
-fn keeps_its_promises<'a>(desk: &'a Desk, flags: &str, scheme: &str, seed: u64) -> RunFolder<'a> {
-    desk.call(&format!("run scenario.toml --out kept {flags}")).exits(0);
-    desk.call("check kept").exits(0);
-    let run = desk.run_folder("kept", scheme, seed);
+fn keeps_its_promises<'a>(
+    test_dir: &'a TestDir,
+    flags: &str,
+    scheme: &str,
+    seed: u64,
+) -> RunFolder<'a> {
+    test_dir.call(&format!("run scenario.toml --out kept {flags}")).exits(0);
+    test_dir.call("check kept").exits(0);
+    let run = test_dir.run_folder("kept", scheme, seed);
     assert_eq!(run.summary()["messages"]["failed"], 0);
     run
 }
@@ -51,65 +56,73 @@ fn keeps_its_promises<'a>(desk: &'a Desk, flags: &str, scheme: &str, seed: u64) 
 fn a_slow_receiver_that_needs_longer_than_the_bound_to_drain_its_headroom_keeps_the_bound() {
     let long_cable = "--set topology.rate=400Gbps --set topology.delay=50us";
     for flags in [long_cable, "--set watchdog.bound=200us"] {
-        keeps_its_promises(&Desk::with_scenario(SLOW_RECEIVER), flags, "dcqcn", 1);
+        keeps_its_promises(&TestDir::with_scenario(SLOW_RECEIVER), flags, "dcqcn", 1);
     }
 }
 
 #[test]
 fn a_large_incast_keeps_the_bound_though_the_pools_have_nothing_to_lend() {
-    keeps_its_promises(&Desk::with_scenario(INCAST_IN_SMALL_BUFFERS), "", "pfc-only", 10247);
+    keeps_its_promises(&TestDir::with_scenario(INCAST_IN_SMALL_BUFFERS), "", "pfc-only", 10247);
 }
 
 #[test]
 fn link_credits_give_the_same_records_in_every_placement() {
-    let desk = Desk::with_scenario(INCAST_IN_SMALL_BUFFERS);
-    let run = same_everywhere(&desk, "pfc-only", &["--threads 3", "--processes 2"]);
+    let test_dir = TestDir::with_scenario(INCAST_IN_SMALL_BUFFERS);
+    let run = same_everywhere(&test_dir, "pfc-only", &["--threads 3", "--processes 2"]);
     assert!(run.rows("watchdog").iter().any(|row| row["incident"] == "link_credit"));
 }
 
 #[test]
 fn an_impossible_bound_is_refused_with_one_that_holds() {
-    let desk = Desk::with_scenario(IMPOSSIBLE);
-    desk.call("describe scenario.toml").exits(0).prints("a pause bound of 3.1ms or more");
+    let test_dir = TestDir::with_scenario(IMPOSSIBLE);
+    test_dir.call("describe scenario.toml").exits(0).prints("a pause bound of 3.1ms or more");
     for (out, placement) in [("a", "--threads 1"), ("b", "--processes 2")] {
-        let refused = desk.call(&format!("run scenario.toml --out {out} {placement}")).exits(2);
+        let refused = test_dir.call(&format!("run scenario.toml --out {out} {placement}")).exits(2);
         assert_eq!(refused.stdout, "", "a refused scenario has no verdict");
         refused
             .complains("up to 32 paused ports")
             .complains("host 0 takes frames in at only 1Gbps")
             .complains("set `watchdog.bound` to 3.1ms or more");
     }
-    let run = desk.run_folder("a", "pfc-only", 1);
-    run.assert_same_result_as(&desk.run_folder("b", "pfc-only", 1));
+    let run = test_dir.run_folder("a", "pfc-only", 1);
+    run.assert_same_result_as(&test_dir.run_folder("b", "pfc-only", 1));
     assert_eq!(run.summary()["status"], "incomplete");
     assert_eq!(run.summary()["reason"], "bound_too_tight");
-    keeps_its_promises(&desk, "--set watchdog.bound=3.1ms", "pfc-only", 1);
+    keeps_its_promises(&test_dir, "--set watchdog.bound=3.1ms", "pfc-only", 1);
 }
 
 #[test]
 fn the_same_bound_is_accepted_if_the_buffer_absorbs_the_load() {
-    keeps_its_promises(&Desk::with_scenario(IMPOSSIBLE), "--set switch.buffer=64MB", "pfc-only", 1);
+    keeps_its_promises(
+        &TestDir::with_scenario(IMPOSSIBLE),
+        "--set switch.buffer=64MB",
+        "pfc-only",
+        1,
+    );
 }
 
 #[test]
 fn the_verdict_says_that_the_lossless_watchdog_acted_only_if_it_did() {
-    let desk = Desk::with_scenario(SLOW_RECEIVER);
+    let test_dir = TestDir::with_scenario(SLOW_RECEIVER);
     let caution = "The lossless watchdog acted under dcqcn, which no switch on sale would do.";
-    let calm = desk.call("run scenario.toml --out calm").exits(0);
+    let calm = test_dir.call("run scenario.toml --out calm").exits(0);
     assert!(!calm.stdout.contains(caution), "{}", calm.stdout);
-    assert!(desk.run_folder("calm", "dcqcn", 1).rows("watchdog").is_empty());
+    assert!(test_dir.run_folder("calm", "dcqcn", 1).rows("watchdog").is_empty());
 
-    desk.call("run scenario.toml --out tight --set watchdog.bound=200us").exits(0).prints(caution);
+    test_dir
+        .call("run scenario.toml --out tight --set watchdog.bound=200us")
+        .exits(0)
+        .prints(caution);
     for file in ["tight/verdict.json", "tight/report.html"] {
-        assert!(std::fs::read_to_string(desk.path(file)).unwrap().contains(caution), "{file}");
+        assert!(std::fs::read_to_string(test_dir.path(file)).unwrap().contains(caution), "{file}");
     }
-    let run = desk.run_folder("tight", "dcqcn", 1);
+    let run = test_dir.run_folder("tight", "dcqcn", 1);
     assert_eq!(run.summary()["watchdog"]["releases"], run.rows("watchdog").len());
 }
 
 #[test]
 fn the_timers_of_the_dropping_watchdog_are_not_ignored_under_another() {
-    let desk = Desk::with_scenario(SLOW_RECEIVER);
-    let refused = desk.call("run scenario.toml --set watchdog.detection_time=200ms").exits(2);
+    let test_dir = TestDir::with_scenario(SLOW_RECEIVER);
+    let refused = test_dir.call("run scenario.toml --set watchdog.detection_time=200ms").exits(2);
     refused.complains("set `watchdog.action` to \"drop\"");
 }

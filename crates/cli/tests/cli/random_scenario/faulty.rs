@@ -5,7 +5,7 @@ use fabric_model::topology::Topology;
 use fabric_scenario::{Request, Scenario};
 
 use super::{Author, Island, SETTINGS};
-use crate::harness::Desk;
+use crate::harness::TestDir;
 
 const MORE_SETTINGS: [(&str, &[&str]); 4] = [
     ("routing.reconvergence", &["'0ns'", "'30us'", "'1ms'", "'4ms'"]),
@@ -19,10 +19,10 @@ const FAULT_LENGTHS: [&str; 5] = ["200ns", "20us", "400us", "3ms", "30ms"];
 const KINDS: [&str; 5] = ["link_down", "crash", "isolate", "freeze", "pause_storm"];
 pub const AMPLE_BUFFER_KB: u64 = 256_000;
 
-/// Writes `scenario.toml`, and the files that it names, on `desk`. Returns it with its one scheme.
+/// Writes `scenario.toml`, and the files that it names, in `test_dir`. Returns it with its one scheme.
 /// Its headroom is computed and its watchdog lossless, so it has to keep every promise.
-pub fn write_with_faults(desk: &Desk, seed: u64) -> (Scenario, &'static str) {
-    let mut author = Author::new(desk, seed);
+pub fn write_with_faults(test_dir: &TestDir, seed: u64) -> (Scenario, &'static str) {
+    let mut author = Author::new(test_dir, seed);
     let scheme =
         author.pick(&Vec::from_iter(AnyScheme::all().into_iter().map(|scheme| scheme.name())));
     let settings = SETTINGS.into_iter().filter(|&(key, _)| key != "switch.headroom");
@@ -34,7 +34,7 @@ pub fn write_with_faults(desk: &Desk, seed: u64) -> (Scenario, &'static str) {
     let tables = author.tables(seed, &topology, &islands) + &author.long_flows(&islands);
     let mut text = format!("seed = {}\nschemes = ['{scheme}']\n{settings}{tables}", seed + 1);
 
-    let healthy = load_with_limits(desk, &text, 10_000, AMPLE_BUFFER_KB)
+    let healthy = load_with_limits(test_dir, &text, 10_000, AMPLE_BUFFER_KB)
         .unwrap()
         .build(scheme, seed + 1)
         .unwrap();
@@ -42,22 +42,23 @@ pub fn write_with_faults(desk: &Desk, seed: u64) -> (Scenario, &'static str) {
 
     let bound_us = author.pick(&[50, 300, 2_000, 10_000]);
     let bound_us =
-        least_from(bound_us, |us| load_with_limits(desk, &text, us, AMPLE_BUFFER_KB).is_ok());
+        least_from(bound_us, |us| load_with_limits(test_dir, &text, us, AMPLE_BUFFER_KB).is_ok());
     let buffer_kb = author.pick(&[200, 2_000, 32_000]);
-    let buffer_kb = least_from(buffer_kb, |kb| load_with_limits(desk, &text, bound_us, kb).is_ok());
-    (load_with_limits(desk, &text, bound_us, buffer_kb).unwrap(), scheme)
+    let buffer_kb =
+        least_from(buffer_kb, |kb| load_with_limits(test_dir, &text, bound_us, kb).is_ok());
+    (load_with_limits(test_dir, &text, bound_us, buffer_kb).unwrap(), scheme)
 }
 
 /// Loads `text` with this bound and this buffer.
 pub fn load_with_limits(
-    desk: &Desk,
+    test_dir: &TestDir,
     text: &str,
     bound_us: u64,
     buffer_kb: u64,
 ) -> Result<Scenario, String> {
     let limits = format!("watchdog.bound = '{bound_us}us'\nswitch.buffer = '{buffer_kb}kB'\n");
-    desk.write("scenario.toml", limits + text);
-    let request = Request { scenario: Some(desk.path("scenario.toml")), ..Request::default() };
+    test_dir.write("scenario.toml", limits + text);
+    let request = Request { scenario: Some(test_dir.path("scenario.toml")), ..Request::default() };
     Scenario::load(&request).map_err(|error| error.to_string())
 }
 
@@ -91,7 +92,7 @@ impl Author<'_> {
                 file += &format!("{src},{dst},{},0\n", self.rng.u32(100_000..300_000) * self.scale);
             }
         }
-        self.desk.write("long.csv", file);
+        self.test_dir.write("long.csv", file);
         "[[flows]]\nfile = 'long.csv'\n".to_owned()
     }
 

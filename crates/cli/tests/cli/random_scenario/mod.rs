@@ -8,7 +8,7 @@ use fabric_model::schemes::AnyScheme;
 use fabric_model::units::Duration;
 use fastrand::Rng;
 
-use crate::harness::Desk;
+use crate::harness::TestDir;
 pub use faulty::{AMPLE_BUFFER_KB, least_from, load_with_limits, write_with_faults};
 
 const RATES: [&str; 5] = ["25Gbps", "56Gbps", "100Gbps", "100Gbps", "400Gbps"];
@@ -45,19 +45,19 @@ pub fn seeds(name: &str, default: Range<u64>) -> Range<u64> {
     first.parse().unwrap()..end.parse().unwrap()
 }
 
-/// Writes `scenario.toml`, and the files that it names, on `desk`. The caller picks the scheme.
-pub fn write(desk: &Desk, seed: u64) {
-    let mut author = Author::new(desk, seed);
+/// Writes `scenario.toml`, and the files that it names, in `test_dir`. The caller picks the scheme.
+pub fn write(test_dir: &TestDir, seed: u64) {
+    let mut author = Author::new(test_dir, seed);
     let settings = author.settings();
     let (topology, islands) = author.topology(seed);
-    desk.write("scenario.toml", settings + &author.tables(seed, &topology, &islands));
+    test_dir.write("scenario.toml", settings + &author.tables(seed, &topology, &islands));
 }
 
 /// Hosts that can reach each other.
 type Island = Range<usize>;
 
 struct Author<'a> {
-    desk: &'a Desk,
+    test_dir: &'a TestDir,
     rng: Rng,
     delays: [&'static str; 5],
     /// Multiplies the size of every load.
@@ -65,10 +65,10 @@ struct Author<'a> {
 }
 
 impl<'a> Author<'a> {
-    fn new(desk: &'a Desk, seed: u64) -> Self {
+    fn new(test_dir: &'a TestDir, seed: u64) -> Self {
         // A short cable makes a window of nearly every event, so those scenarios get less to carry.
         let (delays, scale) = if seed % 4 == 3 { (SHORT_DELAYS, 1) } else { (DELAYS, 10) };
-        Self { desk, rng: Rng::with_seed(seed), delays, scale }
+        Self { test_dir, rng: Rng::with_seed(seed), delays, scale }
     }
 
     fn topology(&mut self, shape: u64) -> (String, Vec<Island>) {
@@ -188,7 +188,7 @@ impl<'a> Author<'a> {
             let (peer, rate, delay) = (self.rng.usize(peers), self.pick(&RATES), self.delay());
             file += &format!("{node} {peer} {rate} {delay} 0\n");
         }
-        self.desk.write("topology.txt", file);
+        self.test_dir.write("topology.txt", file);
         "kind = 'file'\nfile = 'topology.txt'\n".to_owned()
     }
 
@@ -254,7 +254,7 @@ impl<'a> Author<'a> {
                 &format!("{id},{src},{dst},{bytes},{start_ns},{priority},{}\n", after.join(" "));
             receivers.push(dst);
         }
-        self.desk.write("flows.csv", file);
+        self.test_dir.write("flows.csv", file);
         "[[flows]]\nfile = 'flows.csv'\n".to_owned()
     }
 }

@@ -8,14 +8,14 @@ use rustix::process::Signal;
 
 use super::load::under_load;
 use super::{ENDLESS, THERE, own_addresses, signal};
-use crate::harness::{Desk, Ended, INCAST, say_skipped, wait_for};
+use crate::harness::{Ended, INCAST, TestDir, say_skipped, wait_for};
 use daemons::{NODES, Slurm};
 
 const UP: &str = "cluster up --local --slurm --dir c --as-separate-machines --sbatch=--time=600";
 
 /// Someone who can submit to Slurm. Their cluster ends with them.
 struct User {
-    desk: Desk,
+    test_dir: TestDir,
     slurm: Slurm,
 }
 
@@ -26,11 +26,11 @@ impl User {
             say_skipped("Slurm's daemons need root");
             return None;
         }
-        Some(Self { desk: Desk::with_scenario(INCAST), slurm: Slurm::start() })
+        Some(Self { test_dir: TestDir::with_scenario(INCAST), slurm: Slurm::start() })
     }
 
     fn call(&self, args: &str) -> Ended {
-        self.desk
+        self.test_dir
             .start_under(&format!("env SLURM_CONF={}", self.slurm.conf().display()), args)
             .wait()
     }
@@ -46,7 +46,7 @@ impl User {
     }
 
     fn wait_for_a_result_from(&self, worker: &str) {
-        let remote = Remote::open(&self.desk.path("c/cluster.toml")).unwrap();
+        let remote = Remote::open(&self.test_dir.path("c/cluster.toml")).unwrap();
         wait_for(&format!("a result from {worker}"), || {
             let page = remote.call(&ListRuns { limit: 50, ..ListRuns::default() }).unwrap();
             let attempts = page.runs.into_iter().flat_map(|run| run.attempts);
@@ -73,7 +73,7 @@ fn slurm_brings_back_workers_that_die_run_out_of_time_or_lose_their_node_under_a
     let first = user.status_after(&[0, 0, 0]);
     assert_eq!(user.slurm.ask("squeue -h -r -o %l"), "10:00:00\n".repeat(3));
 
-    under_load(&user.desk, "", |load| {
+    under_load(&user.test_dir, "", |load| {
         signal(first.workers[0].pid, Signal::KILL);
         // This is what Slurm sends before the time limit.
         user.slurm.ask(&format!("scancel --batch --signal=USR1 {}_2", first.slurm[1].job));
@@ -96,9 +96,9 @@ fn a_worker_that_nears_a_real_time_limit_hands_its_run_back_and_is_requeued() {
     let Some(user) = User::new() else { return };
     user.call(&format!("{UP} --workers 1 --sbatch=--time=2")).exits(0);
     user.status_after(&[0]);
-    let _run = user.desk.start(&format!("run scenario.toml --scheme hpcc {ENDLESS} {THERE}"));
+    let _run = user.test_dir.start(&format!("run scenario.toml --scheme hpcc {ENDLESS} {THERE}"));
 
-    let remote = Remote::open(&user.desk.path("c/cluster.toml")).unwrap();
+    let remote = Remote::open(&user.test_dir.path("c/cluster.toml")).unwrap();
     let attempts = wait_for("the run to be taken up again", || {
         let page = remote.call(&ListRuns { limit: 1, ..ListRuns::default() }).unwrap();
         let attempts = page.runs.into_iter().next()?.attempts;
@@ -134,17 +134,17 @@ fn up_submits_only_what_is_missing_and_down_leaves_nothing_in_the_queue() {
 fn workers_reach_servers_elsewhere_over_tls_and_one_that_is_refused_is_not_requeued() {
     let Some(user) = User::new() else { return };
     user.call(&format!("cluster setup --servers {} --dir c", own_addresses()[0])).exits(0);
-    let _server = user.desk.start("cluster server c/server-1.toml --dir elsewhere");
+    let _server = user.test_dir.start("cluster server c/server-1.toml --dir elsewhere");
     user.call("cluster up --slurm --dir c").exits(0);
     user.call(&format!("run scenario.toml {THERE}")).exits(0);
     assert!(user.status_after(&[0]).servers[0].url.starts_with("https://"));
-    assert!(!user.desk.path("c/server-1").exists());
+    assert!(!user.test_dir.path("c/server-1").exists());
     user.call("cluster down --dir c").exits(0);
 
-    let file = std::fs::read_to_string(user.desk.path("c/cluster.toml")).unwrap();
-    user.desk.write("c/cluster.toml", file.replace("token = \"", "token = \"wrong"));
+    let file = std::fs::read_to_string(user.test_dir.path("c/cluster.toml")).unwrap();
+    user.test_dir.write("c/cluster.toml", file.replace("token = \"", "token = \"wrong"));
     user.call("cluster up --slurm --dir c").exits(0);
     wait_for("the queue to empty", || user.slurm.ask("squeue -h").is_empty().then_some(()));
-    let log = std::fs::read_to_string(user.desk.path("c/slurm/1.log")).unwrap();
+    let log = std::fs::read_to_string(user.test_dir.path("c/slurm/1.log")).unwrap();
     assert!(log.contains("it is not requeued"), "{log}");
 }
