@@ -14,7 +14,7 @@ use crate::partition::Partition;
 
 /// A part's bands, in the order in which they take turns: first one side of every link, then the
 /// other.
-pub(crate) const BANDS: [Tier; 4] = [Tier::Host, Tier::Aggregation, Tier::Leaf, Tier::Core];
+pub(crate) const BANDS: [Tier; 4] = [Tier::Host, Tier::Spine, Tier::Leaf, Tier::Core];
 
 /// The place of the hosts in [`BANDS`].
 pub(crate) const HOSTS: usize = 0;
@@ -65,7 +65,7 @@ pub(crate) fn sources(
         sources[own].push(Source { part, band, silent_until: Time::ZERO, lookahead });
     }
     // Any host may send a notice to any other. Most runs never do, and are not held back by it.
-    let (silent_until, lookahead) = (fabric.earliest_notice(), fabric.notice_delay);
+    let (silent_until, lookahead) = (fabric.earliest_out_of_band_event(), fabric.out_of_band_delay);
     let notifiers = (0..partition.parts()).filter(|_| has_hosts);
     sources[HOSTS].extend(notifiers.map(|part| Source {
         part,

@@ -3,7 +3,7 @@
 use fabric_model::ids::NodeId;
 use fabric_model::packet::Arrival;
 use fabric_model::units::Time;
-use fabric_model::workload::{Dealer, Workload};
+use fabric_model::workload::{Workload, WorkloadBuilder};
 use fabric_model::{CheckDepth, Experiment, Fabric, Node};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -31,7 +31,8 @@ pub(crate) struct Snapshot {
 impl Origin {
     /// Every node's, by id, at the start of a run.
     pub fn deal(experiment: &Experiment) -> Vec<Self> {
-        let (dealer, nodes) = (Dealer::new(experiment), experiment.fabric.topology.node_count());
+        let (dealer, nodes) =
+            (WorkloadBuilder::new(experiment), experiment.fabric.topology.node_count());
         let origin = |id| Self::Load(Box::new(dealer.workload(NodeId(id))));
         // One host may have a large part of the load, so no other is tied to it.
         (0..nodes as u32).into_par_iter().with_max_len(1).map(origin).collect()

@@ -150,7 +150,8 @@ impl Partition {
         let ports = |node| topology.ports(node).iter().map(move |port| (node, port));
         let links = topology.nodes().flat_map(ports);
         let cut = links.filter(|(node, port)| self.part_of(*node) != self.part_of(port.peer));
-        cut.map(|(_, port)| fabric.lookahead(port.cable)).fold(fabric.notice_delay, Duration::min)
+        cut.map(|(_, port)| fabric.lookahead(port.cable))
+            .fold(fabric.out_of_band_delay, Duration::min)
     }
 }
 

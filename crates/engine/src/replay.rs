@@ -3,7 +3,7 @@
 use fabric_model::Experiment;
 use fabric_model::ids::NodeId;
 use fabric_model::record::Event;
-use fabric_model::tap::Sighting;
+use fabric_model::tap::CapturedFrame;
 use fabric_model::units::Time;
 use fabric_records::PortRow;
 
@@ -20,7 +20,7 @@ pub fn replay<E: From<Error>>(
     experiment: &Experiment,
     threads: usize,
     end: Time,
-    mut on_sighting: impl FnMut(Time, NodeId, Sighting) -> Result<(), E>,
+    mut on_sighting: impl FnMut(Time, NodeId, CapturedFrame) -> Result<(), E>,
 ) -> Result<Vec<PortRow>, E> {
     let topology = &experiment.fabric.topology;
     let staffing = Staffing { threads, ..Staffing::default() };
@@ -31,7 +31,7 @@ pub fn replay<E: From<Error>>(
             let survey = crew.advance(from, until)?;
             survey.ensure_no_violation(&experiment.fabric, until)?;
             for record in Recorder::sort(&[survey.records]) {
-                if let Event::Sighted(sighting) = &record.event {
+                if let Event::FrameCaptured(sighting) = &record.event {
                     on_sighting(record.at, record.node, **sighting)?;
                 }
             }

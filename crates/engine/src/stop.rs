@@ -48,7 +48,7 @@ pub(crate) struct Waits {
 impl Waits {
     pub fn of(fabric: &Fabric) -> Self {
         let deadlock = fabric.time_to_settle();
-        let stall = deadlock + fabric.notice_delay + fabric.settings.nic.retransmit_timeout;
+        let stall = deadlock + fabric.out_of_band_delay + fabric.settings.nic.retransmit_timeout;
         Self { deadlock, stall }
     }
 }
@@ -91,7 +91,7 @@ impl Stillness {
     /// If packets wait and nobody expects a change, since when nothing has moved.
     fn since(&mut self, census: ProgressCounters, now: Time) -> Option<Time> {
         // What hosts tell each other moves no packet.
-        let census = ProgressCounters { waiting_hosts: 0, notices: 0, ..census };
+        let census = ProgressCounters { waiting_hosts: 0, out_of_band_events: 0, ..census };
         let may_change = census.draining_hosts + census.expectant_nodes > 0;
         if census != self.last_census || may_change {
             (self.last_census, self.since) = (census, now);
@@ -104,7 +104,7 @@ impl Stillness {
 /// pauses its peers for ever keeps repeating itself.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Idleness {
-    notices: u64,
+    out_of_band_events: u64,
     since: Option<Time>,
 }
 
@@ -112,7 +112,8 @@ impl Idleness {
     /// If every busy host waits and no fault is to come, since when none has had any news.
     fn since(&mut self, census: ProgressCounters, now: Time) -> Option<Time> {
         let is_idle = census.waiting_hosts == census.busy_hosts && census.expectant_nodes == 0;
-        let had_news = std::mem::replace(&mut self.notices, census.notices) != census.notices;
+        let had_news = std::mem::replace(&mut self.out_of_band_events, census.out_of_band_events)
+            != census.out_of_band_events;
         self.since = is_idle.then(|| self.since.filter(|_| !had_news).unwrap_or(now));
         self.since
     }

@@ -197,9 +197,9 @@ impl Plan {
 
     /// The plan itself goes last, so that a folder which has it has everything.
     fn save(&self, folder: &Folder, experiment: &Experiment, origin: &Origin) -> Result<()> {
-        let workloads = Workload::deal(experiment);
+        let workloads = Workload::for_all_nodes(experiment);
         ensure!(
-            !workloads.iter().any(Workload::has_watchers),
+            !workloads.iter().any(Workload::has_subscribers),
             "a message waits for something at another host, and a live fabric has no way round \
              itself for that news; let messages wait only for what their own source receives"
         );

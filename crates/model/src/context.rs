@@ -2,9 +2,9 @@
 
 use crate::fabric::Fabric;
 use crate::ids::{MessageId, NodeId, PortId, Priority};
-use crate::packet::{Arrival, Frame, Notice, Packet};
+use crate::packet::{Arrival, Frame, OutOfBandEvent, Packet};
+use crate::packet_pool::PacketPool;
 use crate::record::{DropCause, Event, Record};
-use crate::spares::Spares;
 use crate::trays::Trays;
 use crate::units::Time;
 
@@ -19,7 +19,7 @@ pub(crate) struct Context<'a> {
 /// What nodes have sent and written down, for the engine to take away.
 #[derive(Debug, Default)]
 pub struct Outbox {
-    /// None is due sooner than [`Fabric::lookahead`] or [`Fabric::notice_delay`] after it was sent.
+    /// None is due sooner than [`Fabric::lookahead`] or [`Fabric::out_of_band_delay`] after it was sent.
     pub arrivals: Trays,
     /// Each node's are in order of time.
     pub records: Vec<Record>,
@@ -27,7 +27,7 @@ pub struct Outbox {
     pub parcels: Vec<(NodeId, Vec<u8>)>,
     /// In a live fabric, the messages of which more has been acknowledged, but not yet all.
     pub moving: Vec<MessageId>,
-    pub(crate) spares: Spares,
+    pub(crate) packet_pool: PacketPool,
 }
 
 impl Outbox {
@@ -64,12 +64,12 @@ impl Context<'_> {
     }
 
     /// Tells another host something, outside the fabric.
-    pub fn notify(&mut self, host: NodeId, notice: Notice) {
+    pub fn send_out_of_band(&mut self, host: NodeId, event: OutOfBandEvent) {
         self.out.arrivals.put(Arrival {
-            at: self.now + self.fabric.notice_delay,
+            at: self.now + self.fabric.out_of_band_delay,
             node: host,
-            port: PortId::OUTSIDE,
-            frame: Frame::Notice(Box::new(notice)),
+            port: PortId::OUT_OF_BAND,
+            frame: Frame::OutOfBand(Box::new(event)),
         });
     }
 }

@@ -40,7 +40,7 @@ pub struct ProgressCounters {
     /// Those of them that will do nothing until another host does something.
     pub waiting_hosts: u64,
     /// How many notices hosts have had from each other.
-    pub notices: u64,
+    pub out_of_band_events: u64,
     /// Hosts that are working through packets that they have received.
     pub draining_hosts: u64,
     /// Nodes that know of a fault, a repair or new routes still to come.

@@ -1,6 +1,6 @@
 //! The hash by which a switch chooses between equal-cost ports, and the header fields it reads.
 
-mod opener;
+mod entropy;
 mod tracer;
 
 use schemars::JsonSchema;
@@ -11,7 +11,7 @@ use crate::ids::NodeId;
 use crate::packet::{Kind, Packet};
 use crate::random::{Random, mix};
 
-pub(crate) use opener::{Opener, Purpose};
+pub(crate) use entropy::{EntropyPicker, QpIdentity};
 pub use tracer::{History, Hops, Trace, Tracer};
 
 /// How switches hash a packet's addresses and ports.

@@ -62,8 +62,9 @@ impl Experiment {
         let has_link_loss = topology.cables().any(|cable| cable.loss > 0.0);
         let needs = scheme.needs(base_rtt);
         let ecn = EcnTable::new(needs.marking, &settings.switch.ecn, &topology)?;
-        let notice_delay = settings.dependencies.notice_delay;
-        let notice_delay = notice_delay.unwrap_or(longest_link.max(Duration::from_nanos(1)));
+        let out_of_band_delay = settings.dependencies.notice_delay;
+        let out_of_band_delay =
+            out_of_band_delay.unwrap_or(longest_link.max(Duration::from_nanos(1)));
 
         let Traffic { tags, loads, flows, steps } = traffic;
         let mut fabric = Fabric {
@@ -76,7 +77,7 @@ impl Experiment {
             faults: Vec::new(),
             seed,
             base_rtt,
-            notice_delay,
+            out_of_band_delay,
             needs,
             ecn,
             is_live: false,

@@ -31,7 +31,7 @@ pub struct Fabric {
     /// The bound that pauses are judged by. The watchdog's own is longer if links are too slow.
     pub promised_bound: Duration,
     /// How long news takes between hosts, outside the fabric.
-    pub notice_delay: Duration,
+    pub out_of_band_delay: Duration,
     /// What the scheme needs.
     pub needs: Needs,
     /// The ECN thresholds in force.
@@ -60,7 +60,7 @@ impl Fabric {
     }
 
     /// No host sends a notice before this. Without dependencies, the only news is of failure.
-    pub fn earliest_notice(&self) -> Time {
+    pub fn earliest_out_of_band_event(&self) -> Time {
         if self.has_dependencies {
             Time::ZERO
         } else {

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::agenda::Agenda;
 use crate::ids::{NodeId, PortId};
+use crate::timer_queue::TimerQueue;
 use crate::topology::Topology;
 use crate::units::Time;
 
@@ -79,8 +79,8 @@ impl Fault {
 }
 
 /// What `faults` will do to `node`. Both ends of a link see it go and return at the same instant.
-pub(crate) fn changes(faults: &[Fault], node: NodeId, topology: &Topology) -> Agenda<Change> {
-    let mut changes = Agenda::default();
+pub(crate) fn changes(faults: &[Fault], node: NodeId, topology: &Topology) -> TimerQueue<Change> {
+    let mut changes = TimerQueue::default();
     for fault in faults {
         let mut add = |begin, end: Option<Change>| {
             changes.add(fault.from, begin);

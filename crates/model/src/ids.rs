@@ -39,7 +39,7 @@ pub struct PortId(pub u16);
 
 impl PortId {
     /// Where news from outside the fabric comes in.
-    pub const OUTSIDE: Self = Self(u16::MAX);
+    pub const OUT_OF_BAND: Self = Self(u16::MAX);
 
     /// Its position in its node's list of ports.
     pub fn index(self) -> usize {

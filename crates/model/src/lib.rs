@@ -6,7 +6,7 @@
 //!
 //! From the bottom up:
 //!
-//! 1. [`units`], [`ids`], [`random`] and `agenda` (a node's timers) are the vocabulary.
+//! 1. [`units`], [`ids`], [`random`] and `timer_queue` (a node's timers) are the vocabulary.
 //! 2. [`topology`], [`settings`], [`schemes`], [`workload`] and [`fault`] describe a run. An
 //!    [`Experiment`] checks them and holds them, and its [`Fabric`] is the part that nodes read.
 //!    That includes the [`ecn`] thresholds in force.
@@ -16,10 +16,9 @@
 //! 6. [`Node`] is either of them, and with [`Outbox`] is all that an engine needs. The engine also
 //!    has it check its `invariants`.
 //!
-//! [`parcel`] and `screening` serve only a live fabric, and [`tap`] only packet captures.
-//! [`prefetch()`], `spares`, `reuse` and every method called `warm` change nothing but speed.
+//! [`parcel`] and `validation` serve only a live fabric, and [`tap`] only packet captures.
+//! [`prefetch()`], `packet_pool`, `reuse` and every method called `prefetch` change nothing but speed.
 
-mod agenda;
 mod compatibility;
 mod context;
 mod control;
@@ -30,14 +29,17 @@ mod experiment;
 mod fabric;
 pub mod fault;
 pub mod ids;
-mod inspection;
+mod ingress_filter;
 pub mod invalid;
 mod invariants;
 mod link_errors;
 pub mod load_code;
 mod nic;
 mod node;
+#[cfg(test)]
+mod node_tests;
 pub mod packet;
+mod packet_pool;
 pub mod parcel;
 pub mod pause_bound;
 mod port;
@@ -46,17 +48,15 @@ pub mod random;
 pub mod record;
 mod reuse;
 pub mod schemes;
-mod screening;
 pub mod settings;
-mod spares;
-#[cfg(test)]
-mod stories;
 mod switch;
 pub mod tap;
 mod telemetry;
+mod timer_queue;
 pub mod topology;
 mod trays;
 pub mod units;
+mod validation;
 pub mod workload;
 
 pub use context::Outbox;

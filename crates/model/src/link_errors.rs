@@ -20,7 +20,7 @@ impl LinkErrors {
     }
 
     /// Whether `arrival` is lost, in which case that is written down. PFC frames never are.
-    pub fn spoil(&mut self, arrival: &Arrival, cx: &mut Context<'_>) -> bool {
+    pub fn should_drop(&mut self, arrival: &Arrival, cx: &mut Context<'_>) -> bool {
         let Frame::Packet(packet) = &arrival.frame else { return false };
         let cable = cx.fabric.topology.ports(cx.node)[arrival.port.index()].cable;
         let is_lost = self.0.unit() < cable.loss;

@@ -7,7 +7,7 @@ use crate::device::{Device, ProgressCounters, Timers};
 use crate::fabric::Fabric;
 use crate::fault::Change;
 use crate::ids::{NodeId, PortId};
-use crate::inspection::Inspection;
+use crate::ingress_filter::IngressFilter;
 use crate::invariants::CheckDepth;
 use crate::nic::Nic;
 use crate::packet::{Arrival, Frame};
@@ -25,7 +25,7 @@ use crate::workload::Workload;
 pub struct Node {
     id: NodeId,
     device: AnyDevice,
-    inspection: Option<Box<Inspection>>,
+    filter: Option<Box<IngressFilter>>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -35,8 +35,8 @@ enum AnyDevice {
 }
 
 impl Node {
-    /// How many steps [`Self::warm`] has.
-    pub const WARMING_STEPS: usize = 4;
+    /// How many steps [`Self::prefetch`] has.
+    pub const PREFETCH_STEPS: usize = 4;
 
     /// Node `id` at the start of a run.
     pub fn new(fabric: &Fabric, id: NodeId, workload: Workload) -> Self {
@@ -45,7 +45,7 @@ impl Node {
         } else {
             AnyDevice::Switch(Box::new(Switch::new(fabric, id)))
         };
-        Self { id, device, inspection: Inspection::of(id, fabric).map(Box::new) }
+        Self { id, device, filter: IngressFilter::of(id, fabric).map(Box::new) }
     }
 
     /// Node `id` of a live fabric, in the place of one that has died. It has no load of its own.
@@ -82,16 +82,16 @@ impl Node {
     /// Starts loading into the cache what it is likely to need. Each `step`, from 0, follows the
     /// pointers that the one before has brought.
     #[inline]
-    pub fn warm(&self, step: usize) {
+    pub fn prefetch(&self, step: usize) {
         if let AnyDevice::Nic(nic) = &self.device {
-            nic.warm(step);
+            nic.prefetch(step);
         }
     }
 
     /// The same, just before it takes so many `arrivals`.
-    pub fn warm_for(&self, arrivals: usize) {
+    pub fn prefetch_for(&self, arrivals: usize) {
         if let AnyDevice::Switch(switch) = &self.device {
-            switch.warm_for(arrivals);
+            switch.prefetch_for(arrivals);
         }
     }
 
@@ -104,10 +104,10 @@ impl Node {
         out: &mut Outbox,
     ) {
         let cx = &mut Context { fabric, node: self.id, now: Time::ZERO, out };
-        let inspection = self.inspection.as_deref_mut();
+        let filter = self.filter.as_deref_mut();
         match &mut self.device {
-            AnyDevice::Nic(nic) => advance(nic.as_mut(), inspection, arrivals, until, cx),
-            AnyDevice::Switch(switch) => advance(switch.as_mut(), inspection, arrivals, until, cx),
+            AnyDevice::Nic(nic) => advance(nic.as_mut(), filter, arrivals, until, cx),
+            AnyDevice::Switch(switch) => advance(switch.as_mut(), filter, arrivals, until, cx),
         }
     }
 
@@ -171,7 +171,7 @@ impl Node {
 
 fn advance(
     device: &mut impl Device,
-    mut inspection: Option<&mut Inspection>,
+    mut filter: Option<&mut IngressFilter>,
     mut arrivals: impl Iterator<Item = Arrival>,
     until: Time,
     cx: &mut Context<'_>,
@@ -188,10 +188,8 @@ fn advance(
         let Some(Arrival { at, port, frame, .. }) = arrival else { return };
         cx.move_to(at);
         let timers = match frame {
-            Frame::Packet(packet) if inspection.is_none() => {
-                device.receive_packet(port, packet, cx)
-            }
-            frame => inspect_and_receive(device, inspection.as_deref_mut(), (port, frame), cx),
+            Frame::Packet(packet) if filter.is_none() => device.receive_packet(port, packet, cx),
+            frame => filter_and_receive(device, filter.as_deref_mut(), (port, frame), cx),
         };
         if timers == Timers::MayHaveChanged {
             timer = device.next_timer();
@@ -200,14 +198,14 @@ fn advance(
 }
 
 #[inline(never)]
-fn inspect_and_receive(
+fn filter_and_receive(
     device: &mut impl Device,
-    inspection: Option<&mut Inspection>,
+    filter: Option<&mut IngressFilter>,
     (port, frame): (PortId, Frame),
     cx: &mut Context<'_>,
 ) -> Timers {
     let arrival = Arrival { at: cx.now, node: cx.node, port, frame };
-    if !inspection.is_some_and(|it| it.spoil(&arrival, cx)) {
+    if !filter.is_some_and(|it| it.should_drop(&arrival, cx)) {
         device.receive(port, arrival.frame, cx);
     }
     Timers::MayHaveChanged

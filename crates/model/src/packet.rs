@@ -8,7 +8,7 @@ use crate::parcel::Cargo;
 use crate::prefetch::{prefetch, prefetch_if};
 pub use crate::telemetry::{Hop, Telemetry};
 use crate::units::{Bytes, Time};
-use crate::workload::{Cue, Fate, Watchers};
+use crate::workload::{CompletionStatus, Dependency, Subscribers};
 
 /// Something that reaches a node. This is all that nodes ever tell each other.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -28,11 +28,11 @@ pub(crate) enum Frame {
     Packet(#[serde(deserialize_with = "crate::reuse::packet")] Box<Packet>),
     Pfc(Box<PfcFrame>),
     Control(Box<Control>),
-    Notice(Box<Notice>),
+    OutOfBand(Box<OutOfBandEvent>),
 }
 
 /// A RoCEv2 packet. It stays in one cache line from its sender to its receiver, and comes back in
-/// it as the ACK. What few packets carry lives in the annex.
+/// it as the ACK. What few packets carry lives in the ext.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(align(64))]
 pub(crate) struct Packet {
@@ -55,7 +55,7 @@ pub(crate) struct Packet {
     /// If the scheme needs it: written on the way out, and echoed by the ACK.
     #[serde(deserialize_with = "crate::reuse::telemetry")]
     pub telemetry: Option<Box<Telemetry>>,
-    pub annex: Option<Box<Annex>>,
+    pub ext: Option<Box<PacketExt>>,
 }
 
 /// What a packet is for.
@@ -83,9 +83,9 @@ impl Kind {
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Annex {
+pub(crate) struct PacketExt {
     /// On the last packet of a message.
-    pub envelope: Option<Envelope>,
+    pub trailer: Option<MessageTrailer>,
     /// Where the stream goes on after messages that the sender has given up.
     pub skip_to: Bytes,
     /// On an ACK: the offset of the packet that it answers, if that was kept ahead of its turn.
@@ -119,11 +119,11 @@ pub(crate) struct Demand {
 
 /// What a receiver must know to hand a message over.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Envelope {
+pub(crate) struct MessageTrailer {
     pub id: MessageId,
     /// Its place among its connection's messages, from 0.
     pub sequence: u64,
-    pub watchers: Watchers,
+    pub subscribers: Subscribers,
 }
 
 /// An 802.1Qbb frame: these priorities are to stop, and those may go on.
@@ -135,12 +135,12 @@ pub(crate) struct PfcFrame {
 
 /// News that applications pass to each other outside the fabric.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Notice {
-    /// From where a cue happened to a host that waits for it.
-    Settled(Cue, Fate),
+pub(crate) enum OutOfBandEvent {
+    /// From where a dependency happened to a host that waits for it.
+    DependencyResolved(Dependency, CompletionStatus),
     /// From a message's source to its destination, which alone knows whether it arrived after all.
     /// A message that was never sent has no connection.
-    Abandoned(Envelope, Option<(NodeId, QpId)>),
+    MessageAbandoned(MessageTrailer, Option<(NodeId, QpId)>),
 }
 
 impl Arrival {
@@ -152,7 +152,7 @@ impl Arrival {
 
     /// Starts loading its packet into the cache.
     #[inline]
-    pub fn warm(&self) {
+    pub fn prefetch(&self) {
         if let Frame::Packet(packet) = &self.frame {
             prefetch(&**packet);
         }
@@ -160,7 +160,7 @@ impl Arrival {
 
     /// Once that has come, starts loading where a switch will stamp it.
     #[inline(always)]
-    pub fn warm_for_stamp(&self) {
+    pub fn prefetch_int_slot(&self) {
         if let Frame::Packet(packet) = &self.frame
             && let Some(telemetry) = &packet.telemetry
         {
@@ -172,7 +172,7 @@ impl Arrival {
 
     /// Or else all the telemetry that it brings back to its sender.
     #[inline(always)]
-    pub fn warm_echo(&self) {
+    pub fn prefetch_echoed_int(&self) {
         if let Frame::Packet(packet) = &self.frame
             && let Some(telemetry) = &packet.telemetry
         {
@@ -186,7 +186,7 @@ impl Packet {
     /// What it asks or answers, if it is a probe or the answer to one.
     #[inline(always)]
     pub(crate) fn probe(&self) -> Option<QpProbe> {
-        self.annex.as_ref()?.probe
+        self.ext.as_ref()?.probe
     }
 
     /// The TTL with which every packet starts.
@@ -194,12 +194,12 @@ impl Packet {
 
     /// The priority that its sender gave it.
     pub fn own_priority(&self) -> Priority {
-        self.annex.as_ref().and_then(|annex| annex.escaped_from).unwrap_or(self.priority)
+        self.ext.as_ref().and_then(|ext| ext.escaped_from).unwrap_or(self.priority)
     }
 
     /// Takes back the priority that it had before the watchdog moved it to the escape class.
     pub fn leave_escape_class(&mut self) {
-        let own = self.annex.as_mut().and_then(|annex| annex.escaped_from.take());
+        let own = self.ext.as_mut().and_then(|ext| ext.escaped_from.take());
         self.priority = own.expect("it was noted when the packet escaped");
     }
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{MessageId, NodeId, PortId, Priority, QpId};
-use crate::tap::Sighting;
+use crate::tap::CapturedFrame;
 use crate::units::{Bytes, Duration, Time};
 use crate::workload::Message;
 
@@ -48,7 +48,7 @@ pub enum Event {
     /// At the end of the run: the node's totals.
     NodeTotals { buffer: Bytes, peak_buffer: Bytes, resent_packets: u64 },
     /// A frame arrived over the link that [`crate::Fabric::tap`] names.
-    Sighted(Box<Sighting>),
+    FrameCaptured(Box<CapturedFrame>),
 }
 
 /// When and where a message was put on a connection.

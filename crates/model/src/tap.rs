@@ -8,7 +8,7 @@ use crate::units::Bytes;
 
 /// A frame that has crossed the tapped link.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub enum Sighting {
+pub enum CapturedFrame {
     /// From one host to another.
     Packet(Headers),
     /// An 802.1Qbb frame.

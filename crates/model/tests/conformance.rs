@@ -3,7 +3,7 @@
 //! The engine's tests hold the other half of the suite, which needs a fabric.
 
 use fabric_model::packet::{Hop, Telemetry};
-use fabric_model::schemes::{Ack, Allowance, AnyScheme, AnyState, Path, Signal};
+use fabric_model::schemes::{Ack, AnyScheme, AnyState, CcEvent, Path, SendLimits};
 use fabric_model::units::{Bytes, Duration, Rate, Time};
 use proptest::prelude::*;
 
@@ -36,7 +36,7 @@ struct Echo {
 struct Connection {
     scheme: AnyScheme,
     state: AnyState,
-    allowance: Allowance,
+    send_limits: SendLimits,
     path: Path,
     now: Time,
     sent: Bytes,
@@ -46,9 +46,9 @@ struct Connection {
 
 impl Connection {
     fn new(scheme: AnyScheme, path: Path) -> Self {
-        let (state, allowance) = scheme.start(&path);
+        let (state, send_limits) = scheme.start(&path);
         let (now, sent, acked, hops_sent) = Default::default();
-        let connection = Self { scheme, state, allowance, path, now, sent, acked, hops_sent };
+        let connection = Self { scheme, state, send_limits, path, now, sent, acked, hops_sent };
         connection.check();
         connection
     }
@@ -58,13 +58,13 @@ impl Connection {
             Step::Wait(gap) => self.wait(*gap),
             Step::Send => {
                 self.sent += self.path.packet;
-                self.signal(Signal::Sent(self.path.packet));
+                self.signal(CcEvent::Sent(self.path.packet));
             }
             Step::Ack(echo) => self.acknowledge(echo),
-            Step::Cnp => self.signal(Signal::Cnp),
+            Step::Cnp => self.signal(CcEvent::Cnp),
             Step::Loss => {
                 self.sent = self.acked;
-                self.signal(Signal::Loss);
+                self.signal(CcEvent::Loss);
             }
         }
         self.wait(Duration::ZERO);
@@ -73,11 +73,11 @@ impl Connection {
     fn wait(&mut self, gap: Duration) {
         let (name, until) = (self.scheme.name(), self.now + gap);
         for _ in 0..MAX_TICKS_IN_A_GAP {
-            if self.allowance.next_tick > until {
+            if self.send_limits.next_tick > until {
                 return self.now = until;
             }
-            self.now = self.allowance.next_tick;
-            self.signal(Signal::Tick);
+            self.now = self.send_limits.next_tick;
+            self.signal(CcEvent::Tick);
         }
         panic!("{name} never stops ticking");
     }
@@ -92,7 +92,7 @@ impl Connection {
         let telemetry = Telemetry::new(echo.path, echo.coded_load, &hops);
         let newly_acked = (self.path.packet * echo.packets).min(self.sent - self.acked);
         self.acked += newly_acked;
-        self.signal(Signal::Ack(&Ack {
+        self.signal(CcEvent::Ack(&Ack {
             acked: self.acked,
             newly_acked,
             sent: self.sent,
@@ -103,18 +103,18 @@ impl Connection {
         }));
     }
 
-    fn signal(&mut self, signal: Signal<'_>) {
-        self.allowance = self.scheme.react(&mut self.state, &self.path, self.now, signal);
+    fn signal(&mut self, event: CcEvent<'_>) {
+        self.send_limits = self.scheme.on_event(&mut self.state, &self.path, self.now, event);
         self.check();
     }
 
     fn check(&self) {
-        let Self { allowance, state, .. } = self;
-        let is_in_range = allowance.rate > Rate::default()
-            && allowance.rate <= self.path.line_rate
-            && allowance.window > 0.0
-            && allowance.next_tick >= self.now;
-        assert!(is_in_range, "{allowance:?} at {:?} from {state:?}", self.now);
+        let Self { send_limits, state, .. } = self;
+        let is_in_range = send_limits.rate > Rate::default()
+            && send_limits.rate <= self.path.line_rate
+            && send_limits.window > 0.0
+            && send_limits.next_tick >= self.now;
+        assert!(is_in_range, "{send_limits:?} at {:?} from {state:?}", self.now);
         // Clamping a rate hides a NaN, which would stay in the state and pin it to its floor.
         assert!(!format!("{state:?}").contains("NaN"), "{state:?}");
     }

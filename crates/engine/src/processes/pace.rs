@@ -33,7 +33,11 @@ impl Pace {
         let alternates = plan.tree.alternates();
         Self {
             window: plan.window,
-            may_stride_until: if alternates { plan.fabric.earliest_notice() } else { Time::ZERO },
+            may_stride_until: if alternates {
+                plan.fabric.earliest_out_of_band_event()
+            } else {
+                Time::ZERO
+            },
             busy_transmissions_per_window: (1 + sockets / SOCKETS_PER_TRANSMISSION) as f64,
             transmissions: 0,
             recent_transmissions: u64::MAX,

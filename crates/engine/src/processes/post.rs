@@ -107,7 +107,7 @@ impl<'a> Post<'a> {
     /// Notices keep to the tree, whose mail all lands before the next window however far it goes.
     pub fn forward(&mut self, to: usize, arrival: Arrival, route: Route) {
         let find = |part| self.neighbours.binary_search_by_key(&part, |it| it.part).ok();
-        let may_leave_tree = route == Route::Links && arrival.port != PortId::OUTSIDE;
+        let may_leave_tree = route == Route::Links && arrival.port != PortId::OUT_OF_BAND;
         let direct =
             find(to).filter(|&it| may_leave_tree || self.neighbours[it].kin != Kin::Sibling);
         let next = direct.or_else(|| find(self.tree.child_towards(self.part, to)?));

@@ -53,7 +53,7 @@ impl Totals<'_> {
                 self.diagnosis.add_wait(waiter, (node, egress, priority));
                 Ok(())
             }
-            Event::Sighted(_) => unreachable!("only a replay has a tap"),
+            Event::FrameCaptured(_) => unreachable!("only a replay has a tap"),
             Event::PortTotals { port, ref totals } => self.write_port(node, port, totals),
             Event::NodeTotals { buffer, peak_buffer, resent_packets } => {
                 self.write_node(node, buffer, peak_buffer, resent_packets)
@@ -123,7 +123,7 @@ impl Totals<'_> {
         let tier = match self.fabric.topology.tier(node) {
             Tier::Host => rows::Tier::Host,
             Tier::Leaf => rows::Tier::Leaf,
-            Tier::Aggregation => rows::Tier::Aggregation,
+            Tier::Spine => rows::Tier::Aggregation,
             Tier::Core => rows::Tier::Core,
         };
         let (node, buffer_bytes, peak_buffer_bytes) = (node.0, buffer.0, peak.0);

@@ -123,7 +123,7 @@ impl<'a> Shard<'a> {
     #[inline(always)]
     pub fn accept(&mut self, arrival: Arrival) {
         // Its packet is in the cache of the core that sent it.
-        arrival.warm();
+        arrival.prefetch();
         self.outbox.arrivals.put(arrival);
         self.has_mail = true;
     }
@@ -242,7 +242,7 @@ impl<'a> Shard<'a> {
         *events += 1 + due.len() as u64;
         let has_telemetry = self.fabric.needs.telemetry;
         let warm_telemetry = |arrival: &Arrival| {
-            if IS_HOST { arrival.warm_echo() } else { arrival.warm_for_stamp() }
+            if IS_HOST { arrival.prefetch_echoed_int() } else { arrival.prefetch_int_slot() }
         };
         // A host's first few were warmed before its turn.
         if has_telemetry && !IS_HOST {

@@ -80,7 +80,7 @@ impl Sorter {
         let count = starts[0] as usize;
         for arrival in waiting.drain(..) {
             let place = &mut starts[bucket(arrival.at)];
-            arrival.warm();
+            arrival.prefetch();
             fill(&mut slots[*place as usize], arrival);
             *place += 1;
         }

@@ -17,16 +17,16 @@ impl Shard<'_> {
     #[inline(always)]
     pub(super) fn warm_hosts(&self, coming: &[usize]) {
         if self.stations.len() > FEW_NODES {
-            for step in 0..Node::WARMING_STEPS {
-                if let Some(&place) = coming.get(Node::WARMING_STEPS - 1 - step) {
-                    self.stations[place].node.warm(step);
+            for step in 0..Node::PREFETCH_STEPS {
+                if let Some(&place) = coming.get(Node::PREFETCH_STEPS - 1 - step) {
+                    self.stations[place].node.prefetch(step);
                 }
             }
             prefetch(self.first_arrivals(coming.get(3)));
-            self.first_arrivals(coming.get(1)).iter().for_each(Arrival::warm);
+            self.first_arrivals(coming.get(1)).iter().for_each(Arrival::prefetch);
         }
         if self.fabric.needs.telemetry {
-            self.first_arrivals(coming.first()).iter().for_each(Arrival::warm_echo);
+            self.first_arrivals(coming.first()).iter().for_each(Arrival::prefetch_echoed_int);
         }
     }
 
@@ -34,9 +34,9 @@ impl Shard<'_> {
     #[inline(always)]
     pub(super) fn warm_switches(&self, coming: &[usize]) {
         if self.stations.len() > FEW_NODES {
-            self.stations[coming[0]].node.warm_for(self.outbox.arrivals[coming[0]].len());
+            self.stations[coming[0]].node.prefetch_for(self.outbox.arrivals[coming[0]].len());
             prefetch(self.first_arrivals(coming.get(2)));
-            self.first_arrivals(coming.get(1)).iter().for_each(Arrival::warm);
+            self.first_arrivals(coming.get(1)).iter().for_each(Arrival::prefetch);
         }
     }
 

@@ -96,7 +96,7 @@ fn a_guest_that_talks_nonsense_is_lost_and_the_reason_is_given() {
 #[test]
 fn a_checkpoint_that_cannot_be_true_is_passed_over_though_its_hashes_are_right() {
     let experiment = two_messages().experiment();
-    let nodes = experiment.fabric.topology.nodes().zip(Workload::deal(&experiment));
+    let nodes = experiment.fabric.topology.nodes().zip(Workload::for_all_nodes(&experiment));
     let snapshot = |(id, load)| (id, bytes((Node::new(&experiment.fabric, id, load), vec![(); 0])));
     let sound = Vec::from_iter(nodes.map(snapshot));
     let swapped = [(0, 1), (1, 0), (2, 2)].map(|(id, other)| (NodeId(id), sound[other].1.clone()));
@@ -148,12 +148,12 @@ fn arrival(packet: impl Serialize) -> Arrival {
 }
 
 /// What host 0 does in its first 100 µs, if after 5 µs it gets this packet from host 1.
-fn host_given(kind: u8, offset: u64, annex: Option<impl Serialize>) -> Outbox {
+fn host_given(kind: u8, offset: u64, ext: Option<impl Serialize>) -> Outbox {
     let experiment = two_messages().experiment();
-    let (fabric, load) = (&experiment.fabric, Workload::deal(&experiment).swap_remove(0));
+    let (fabric, load) = (&experiment.fabric, Workload::for_all_nodes(&experiment).swap_remove(0));
     let packet = (
         kind, 1_u32, 0_u32, 0_u32, 0_u16, offset, 0_u32, 66_u16, 3_u8, 60_u8, false, None::<()>,
-        annex,
+        ext,
     );
     let forged = arrival(packet);
     assert!(forged.is_well_formed(fabric));
@@ -170,10 +170,10 @@ fn an_ack_for_more_than_was_sent_does_not_swallow_the_next_message() {
 
 #[test]
 fn a_message_far_ahead_of_its_turn_takes_no_memory_for_those_that_it_passes() {
-    let envelope = (7_u64, 1_u64 << 50, vec![(); 0]);
-    let annex =
-        (Some(envelope), 0_u64, None::<()>, None::<()>, (0_u64, 0_u64), None::<()>, None::<()>);
-    let out = host_given(0, 0, Some(annex));
+    let trailer = (7_u64, 1_u64 << 50, vec![(); 0]);
+    let ext =
+        (Some(trailer), 0_u64, None::<()>, None::<()>, (0_u64, 0_u64), None::<()>, None::<()>);
+    let out = host_given(0, 0, Some(ext));
     assert!(out.records.iter().any(|record| matches!(record.event, Event::Delivered { .. })));
 }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::io::{self, Write};
 
 use fabric_model::ids::{NodeId, PortId};
-use fabric_model::tap::Sighting;
+use fabric_model::tap::CapturedFrame;
 use fabric_model::units::{Duration, Time};
 use fabric_model::{Experiment, Fabric};
 use fabric_records::{PortRow, Run};
@@ -102,7 +102,7 @@ struct Scribe<'a, W: Write> {
     delay: Duration,
     /// A frame that is sent is sighted only at the far end, after others that passed here later.
     /// The key says when it passed, and whether it was sent.
-    waiting: BTreeMap<(Time, bool), Sighting>,
+    waiting: BTreeMap<(Time, bool), CapturedFrame>,
     file: PcapWriter<W>,
 }
 
@@ -133,7 +133,7 @@ impl<'a, W: Write> Scribe<'a, W> {
         })
     }
 
-    fn note(&mut self, arrived: Time, at: NodeId, sighting: Sighting) -> Result<(), Error> {
+    fn note(&mut self, arrived: Time, at: NodeId, sighting: CapturedFrame) -> Result<(), Error> {
         let (left, is_sent) = (Time::ZERO + (arrived.elapsed() - self.delay), at != self.near.0);
         let passed = if is_sent { left } else { arrived };
         if self.capture.span.contains(&passed.as_nanos()) {

@@ -5,7 +5,7 @@ use etherparse::{EtherType, Ethernet2Header, IpDscp, IpEcn, IpNumber, Ipv4Header
 use fabric_model::Fabric;
 use fabric_model::ids::{NodeId, Priority, PrioritySet};
 use fabric_model::packet::Kind;
-use fabric_model::tap::{Headers, Sighting};
+use fabric_model::tap::{CapturedFrame, Headers};
 use fabric_model::units::Bytes;
 
 use super::End;
@@ -43,22 +43,22 @@ const ACK_WITHOUT_CREDITS: u8 = 0x1f;
 const NAK_SEQUENCE_ERROR: u8 = 0x60;
 
 pub(super) fn encode(
-    sighting: Sighting,
+    sighting: CapturedFrame,
     (from, to): (End, End),
     fabric: &Fabric,
     numbering: &Numbering,
 ) -> Result<Vec<u8>, Error> {
     let settings = &fabric.settings;
     let (destination, ether_type, body, size) = match sighting {
-        Sighting::Packet(packet) => {
+        CapturedFrame::Packet(packet) => {
             let body = roce(&packet, &numbering.place_of(&packet)?);
             (mac(to), EtherType::IPV4, body, packet.frame)
         }
-        Sighting::Pfc { pause, resume } => {
+        CapturedFrame::Pfc { pause, resume } => {
             let body = pfc(pause, resume, settings.pfc.quanta);
             (MAC_CONTROL_ADDRESS, MAC_CONTROL, body, settings.packet.pause)
         }
-        Sighting::Control => (mac(to), LOCAL_EXPERIMENTAL, Vec::new(), settings.packet.pause),
+        CapturedFrame::Control => (mac(to), LOCAL_EXPERIMENTAL, Vec::new(), settings.packet.pause),
     };
     let header = Ethernet2Header { source: mac(from), destination, ether_type };
     let mut frame = [&header.to_bytes()[..], &body].concat();

@@ -23,7 +23,7 @@ fn run(input: &[u8]) {
     let mut experiment = stage::experiment(choice / 2).clone();
     experiment.fabric.is_live = choice % 2 == 1;
     let Experiment { fabric, .. } = &experiment;
-    let loads = fabric.topology.nodes().zip(Workload::deal(&experiment));
+    let loads = fabric.topology.nodes().zip(Workload::for_all_nodes(&experiment));
     let mut nodes: Vec<_> = loads.map(|(id, load)| Node::new(fabric, id, load)).collect();
     let (mut now, mut out, mut waiting) = (Time::ZERO, Outbox::default(), Vec::new());
     if fabric.is_live {
@@ -33,7 +33,7 @@ fn run(input: &[u8]) {
         }
     }
     let step = fabric.topology.cables().map(|it| fabric.lookahead(it)).min().unwrap();
-    let step = step.min(fabric.notice_delay);
+    let step = step.min(fabric.out_of_band_delay);
     for _ in 0..STEPS {
         let is_refused = out.arrivals[0].iter().any(|it| !it.is_well_formed(fabric));
         assert!(!(is_honest && is_refused), "a link would refuse a true frame");
@@ -53,7 +53,7 @@ fn run(input: &[u8]) {
 
 /// What the far end takes in.
 fn carry(forger: &mut Forger, sent: Arrival, fabric: &Fabric) -> Option<Arrival> {
-    if fabric.is_live && sent.port == PortId::OUTSIDE {
+    if fabric.is_live && sent.port == PortId::OUT_OF_BAND {
         return None;
     }
     let genuine = postcard::to_stdvec(&sent).unwrap();

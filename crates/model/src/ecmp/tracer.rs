@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use rustc_hash::FxHashMap;
 use smallvec::{SmallVec, smallvec};
 
-use super::{Header, Opener, Purpose, key_of};
+use super::{EntropyPicker, Header, QpIdentity, key_of};
 use crate::fabric::Fabric;
 use crate::ids::{MessageId, NodeId, PortId, Priority};
 use crate::settings::{Balance, Connections};
@@ -23,7 +23,7 @@ pub struct Tracer<'a> {
 #[derive(Default)]
 pub struct History {
     pools: FxHashMap<(NodeId, NodeId, Priority, u8), u64>,
-    openers: FxHashMap<NodeId, Opener>,
+    entropy_pickers: FxHashMap<NodeId, EntropyPicker>,
 }
 
 /// Each node on a path, with the port by which it is left.
@@ -62,15 +62,18 @@ impl<'a> Tracer<'a> {
             return None;
         }
         let purpose = match settings.nic.connections {
-            Connections::PerMessage => Purpose::Message(first),
+            Connections::PerMessage => QpIdentity::Message(first),
             Connections::PerPair(_) => {
                 let channel = self.channel_of(first);
                 let turn = history.pools.entry((src, dst, priority, channel)).or_default();
-                Purpose::Pool { turn: std::mem::replace(turn, *turn + 1), priority, channel }
+                QpIdentity::Pool { turn: std::mem::replace(turn, *turn + 1), priority, channel }
             }
         };
-        let opener = history.openers.entry(src).or_insert_with(|| Opener::new(self.fabric, src));
-        let (draw, entropy) = opener.open(dst, purpose, settings.routing.hash);
+        let entropy_picker = history
+            .entropy_pickers
+            .entry(src)
+            .or_insert_with(|| EntropyPicker::new(self.fabric, src));
+        let (draw, entropy) = entropy_picker.pick(dst, purpose, settings.routing.hash);
         let has_choice = topology.ports(src).len() > 1;
         let port = if has_choice { self.pick(src, dst, |_| draw)? } else { PortId(0) };
         let data = self.follow((src, port), Header { src, dst, entropy, is_data: true })?;

@@ -135,6 +135,6 @@ pub(super) fn control_packet(
         ttl: Packet::FULL_TTL,
         is_marked: false,
         telemetry: None,
-        annex: None,
+        ext: None,
     }
 }

@@ -83,7 +83,7 @@ impl GrantScheduler {
     /// granted so far, which replaces a lost grant and shows that this host is alive.
     pub fn on_demand(&mut self, port: PortId, packet: &Packet, now: Time) -> Option<Grant> {
         let peer = (packet.src, packet.qp);
-        self.record_demand(peer, (port, packet.entropy), packet.annex.as_ref()?.demand, now);
+        self.record_demand(peer, (port, packet.entropy), packet.ext.as_ref()?.demand, now);
         if packet.kind != Kind::Request {
             return None;
         }

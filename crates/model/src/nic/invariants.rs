@@ -28,7 +28,7 @@ impl Nic {
         invariant!(
             self.changes.is_consistent()
                 && self.pfc_timers.is_consistent()
-                && self.notices.is_consistent(),
+                && self.out_of_band_events.is_consistent(),
             "its timers are out of order"
         );
         invariant!(

@@ -35,18 +35,18 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::agenda::Agenda;
 use crate::context::Context;
 use crate::control::Control;
 use crate::device::{Device, ProgressCounters, Timers};
 use crate::fabric::Fabric;
 use crate::fault::{self, Change};
 use crate::ids::{NodeId, PortId};
-use crate::packet::{Envelope, Frame, Kind, Notice, Packet};
+use crate::packet::{Frame, Kind, MessageTrailer, OutOfBandEvent, Packet};
 use crate::port::{PfcTimer, Port};
 use crate::record::{Ending, Event};
+use crate::timer_queue::TimerQueue;
 use crate::units::{Bytes, Time};
-use crate::workload::{Cue, Due, Fate, Workload};
+use crate::workload::{CompletionStatus, Dependency, ReadyMessage, Workload};
 use grant_scheduler::GrantScheduler;
 use receiver::{ReceiveOutcome, Receiver};
 use rx_buffer::RxBuffer;
@@ -68,15 +68,15 @@ pub(crate) struct Nic {
     unpacker: Option<Box<Unpacker>>,
     receiver: Receiver,
     sender: Sender,
-    changes: Agenda<Change>,
-    pfc_timers: Agenda<PfcTimer>,
+    changes: TimerQueue<Change>,
+    pfc_timers: TimerQueue<PfcTimer>,
     /// Notices from different hosts can arrive together, and this puts them in order.
-    notices: Agenda<Box<Notice>>,
+    out_of_band_events: TimerQueue<Box<OutOfBandEvent>>,
     workload: Workload,
     meter: Option<Box<ThroughputMeter>>,
     /// Replies that wait out the reaction time or a CNP interval, soonest first.
     delayed_replies: VecDeque<(Time, PortId, Box<Packet>)>,
-    notices_read: u64,
+    out_of_band_events_handled: u64,
 }
 
 impl Nic {
@@ -92,15 +92,15 @@ impl Nic {
                 .map(|(port, link)| TxPort::new(Port::new(port, link, fabric)))
                 .collect(),
             changes,
-            pfc_timers: Agenda::default(),
-            notices: Agenda::default(),
+            pfc_timers: TimerQueue::default(),
+            out_of_band_events: TimerQueue::default(),
             workload,
             rx_buffer: is_slow.then(|| Box::new(RxBuffer::new(fabric, id))),
             grant_scheduler: GrantScheduler::new(fabric, id).map(Box::new),
             unpacker: fabric.is_live.then(Box::default),
             meter: (fabric.metered_host == Some(id)).then(Box::default),
             delayed_replies: VecDeque::new(),
-            notices_read: 0,
+            out_of_band_events_handled: 0,
         }
     }
 
@@ -108,17 +108,17 @@ impl Nic {
         self.meter.iter_mut().for_each(|meter| meter.read_if_due(&self.receiver, cx));
     }
 
-    /// See [`crate::Node::warm`].
+    /// See [`crate::Node::prefetch`].
     #[inline(always)]
-    pub fn warm(&self, step: usize) {
+    pub fn prefetch(&self, step: usize) {
         if step == 0 {
             crate::prefetch(&self.tx_ports);
             crate::prefetch(&self.unpacker);
         } else {
-            self.tx_ports[0].warm(step, self.sender.recent_priority);
+            self.tx_ports[0].prefetch(step, self.sender.recent_priority);
         }
-        self.receiver.warm(step);
-        self.sender.warm(step);
+        self.receiver.prefetch(step);
+        self.sender.prefetch(step);
     }
 
     #[inline(always)]
@@ -132,7 +132,7 @@ impl Nic {
         }
         if packet.kind != Kind::Data {
             self.sender.on_reply(&packet, &mut self.tx_ports, cx);
-            cx.out.spares.keep(packet);
+            cx.out.packet_pool.recycle(packet);
         } else if self.unpacker.is_none() && self.receiver.try_fast_path(&mut packet, cx) {
             self.queue_reply(cx.now, port, packet, cx);
         } else {
@@ -148,8 +148,8 @@ impl Nic {
         };
         cnp.into_iter().for_each(|(at, cnp)| self.queue_reply(at, port, cnp, cx));
         response.into_iter().for_each(|response| self.queue_reply(cx.now, port, response, cx));
-        for envelope in delivered {
-            self.resolve_incoming_message(&envelope, Fate::Delivered, cx);
+        for trailer in delivered {
+            self.resolve_incoming_message(&trailer, CompletionStatus::Succeeded, cx);
             self.update_slow_path_timer();
         }
     }
@@ -172,37 +172,47 @@ impl Nic {
     }
 
     /// Tells everyone who waits for a message to this host what became of it.
-    fn resolve_incoming_message(&mut self, envelope: &Envelope, fate: Fate, cx: &mut Context<'_>) {
-        for &host in &envelope.watchers {
-            cx.notify(host, Notice::Settled(Cue::Delivered(envelope.id), fate));
+    fn resolve_incoming_message(
+        &mut self,
+        trailer: &MessageTrailer,
+        status: CompletionStatus,
+        cx: &mut Context<'_>,
+    ) {
+        for &host in &trailer.subscribers {
+            cx.send_out_of_band(
+                host,
+                OutOfBandEvent::DependencyResolved(Dependency::Delivered(trailer.id), status),
+            );
         }
         let mut due = Vec::new();
-        self.workload.learn(cx.now, (envelope.id, fate), &cx.fabric.loads, &mut due);
+        self.workload.learn(cx.now, (trailer.id, status), &cx.fabric.loads, &mut due);
         self.post_due_messages(due, cx);
     }
 
-    fn read_notice(&mut self, notice: Notice, cx: &mut Context<'_>) {
-        self.notices_read += 1;
-        match notice {
-            Notice::Settled(cue, fate) => self.workload.learn_of_cue(cx.now, cue, fate),
-            Notice::Abandoned(envelope, qp) => {
-                if qp.is_none_or(|sent_on| self.receiver.accept_failure(&envelope, sent_on)) {
-                    self.resolve_incoming_message(&envelope, Fate::Failed, cx);
+    fn handle_out_of_band_event(&mut self, event: OutOfBandEvent, cx: &mut Context<'_>) {
+        self.out_of_band_events_handled += 1;
+        match event {
+            OutOfBandEvent::DependencyResolved(dependency, status) => {
+                self.workload.learn_of_dependency(cx.now, dependency, status)
+            }
+            OutOfBandEvent::MessageAbandoned(trailer, qp) => {
+                if qp.is_none_or(|sent_on| self.receiver.accept_failure(&trailer, sent_on)) {
+                    self.resolve_incoming_message(&trailer, CompletionStatus::Failed, cx);
                 }
             }
         }
     }
 
-    fn post_due_messages(&mut self, messages: Vec<Due>, cx: &mut Context<'_>) {
+    fn post_due_messages(&mut self, messages: Vec<ReadyMessage>, cx: &mut Context<'_>) {
         for due in messages {
-            if due.fate == Fate::Delivered {
+            if due.status == CompletionStatus::Succeeded {
                 self.sender.post(due, &mut self.tx_ports, cx);
                 continue;
             }
-            let Due { message, watchers, .. } = due;
+            let ReadyMessage { message, subscribers, .. } = due;
             cx.record(Event::Ended { message, posting: None, ending: Ending::Failed });
-            let envelope = Envelope { id: message.id, sequence: 0, watchers };
-            cx.notify(message.dst, Notice::Abandoned(envelope, None));
+            let trailer = MessageTrailer { id: message.id, sequence: 0, subscribers };
+            cx.send_out_of_band(message.dst, OutOfBandEvent::MessageAbandoned(trailer, None));
         }
     }
 
@@ -231,13 +241,16 @@ impl Nic {
         {
             self.tx_ports[port.index()].add_reply(reply, cx);
         }
-        while let Some(notice) = self.notices.take_due(cx.now) {
-            self.read_notice(*notice, cx);
+        while let Some(event) = self.out_of_band_events.take_due(cx.now) {
+            self.handle_out_of_band_event(*event, cx);
         }
         let mut due = Vec::new();
         self.workload.take_due(cx.now, &cx.fabric.loads, &mut due);
-        for (host, step, fate) in self.workload.take_news() {
-            cx.notify(host, Notice::Settled(Cue::Done(step), fate));
+        for (host, step, status) in self.workload.take_news() {
+            cx.send_out_of_band(
+                host,
+                OutOfBandEvent::DependencyResolved(Dependency::Done(step), status),
+            );
         }
         self.post_due_messages(due, cx);
         self.update_slow_path_timer();
@@ -249,8 +262,12 @@ impl Nic {
     fn pass_on_endings(&mut self, first: usize, cx: &Context<'_>) {
         for record in &cx.out.records[first..] {
             if let Event::Ended { message, ending, .. } = record.event {
-                let fate = if ending == Ending::Acked { Fate::Delivered } else { Fate::Failed };
-                self.workload.learn_of_cue(cx.now, Cue::Acked(message.id), fate);
+                let status = if ending == Ending::Acked {
+                    CompletionStatus::Succeeded
+                } else {
+                    CompletionStatus::Failed
+                };
+                self.workload.learn_of_dependency(cx.now, Dependency::Acked(message.id), status);
                 self.sender.packer.iter_mut().for_each(|packer| packer.release(message.id));
                 self.update_slow_path_timer();
             }
@@ -260,7 +277,7 @@ impl Nic {
     fn update_slow_path_timer(&mut self) {
         self.next_slow_path_timer = (self.pfc_timers.next_time())
             .min(self.changes.next_time())
-            .min(self.notices.next_time())
+            .min(self.out_of_band_events.next_time())
             .min(self.workload.next_start())
             .min(self.rx_buffer.as_ref().map_or(Time::NEVER, |rx_buffer| rx_buffer.next_done()))
             .min(
@@ -325,7 +342,7 @@ impl Device for Nic {
                     self.schedule_tx(cx);
                 }
             }
-            Frame::Notice(notice) => self.notices.add(cx.now, notice),
+            Frame::OutOfBand(event) => self.out_of_band_events.add(cx.now, event),
         }
         self.update_slow_path_timer();
     }
@@ -388,7 +405,7 @@ impl Device for Nic {
         ProgressCounters {
             busy_hosts: u64::from(is_sending || has_more),
             waiting_hosts: u64::from(is_waiting),
-            notices: self.notices_read,
+            out_of_band_events: self.out_of_band_events_handled,
             draining_hosts: u64::from(is_draining),
             expectant_nodes: u64::from(self.changes.next_time() != Time::NEVER),
             buffered: Bytes::ZERO,

@@ -12,7 +12,7 @@ use crate::ids::{MessageId, TagId};
 use crate::packet::Packet;
 use crate::parcel::{Cargo, Parcel, Slice};
 use crate::units::Bytes;
-use crate::workload::{Due, Fate, Message, Watchers};
+use crate::workload::{CompletionStatus, Message, ReadyMessage, Subscribers};
 
 /// Parcels have connections of their own, so a message that a restarted host refuses delays none.
 const CHANNEL: u8 = u8::MAX;
@@ -33,10 +33,10 @@ impl Packer {
             Cargo::Slice(Slice { sequence: wqe.sequence, number, count, bytes })
         };
         let cargo = self.0.get(&wqe.message.id).map_or(Cargo::Load(wqe.posted_at), slice);
-        let annex = packet.annex.get_or_insert_default();
-        annex.cargo = Some(Box::new(cargo));
+        let ext = packet.ext.get_or_insert_default();
+        ext.cargo = Some(Box::new(cargo));
         // A receiver that has restarted would otherwise wait for the start of the stream.
-        annex.skip_to = send_queue.head_offset();
+        ext.skip_to = send_queue.head_offset();
     }
 
     /// Lets go of a message that has ended.
@@ -51,8 +51,12 @@ impl Nic {
         let message =
             Message { id, dst, bytes: Bytes(bytes.len() as u64), priority, tag: TagId(0) };
         self.sender.packer.as_mut().expect("the fabric is live").0.insert(id, bytes);
-        let due =
-            Due { message, watchers: Watchers::new(), fate: Fate::Delivered, channel: CHANNEL };
+        let due = ReadyMessage {
+            message,
+            subscribers: Subscribers::new(),
+            status: CompletionStatus::Succeeded,
+            channel: CHANNEL,
+        };
         self.sender.post(due, &mut self.tx_ports, cx);
         self.schedule_tx(cx);
     }

@@ -8,7 +8,7 @@ use super::recent_map::RecentMap;
 use super::reorder_buffer::ReorderBuffer;
 use crate::context::Context;
 use crate::ids::{MessageId, NodeId, QpId};
-use crate::packet::{Envelope, Kind, Packet, QpProbe};
+use crate::packet::{Kind, MessageTrailer, Packet, QpProbe};
 use crate::record::Event;
 use crate::schemes::Needs;
 use crate::settings::Recovery;
@@ -60,8 +60,8 @@ pub(super) struct ReceiveOutcome {
     pub cnp: Option<(Time, Box<Packet>)>,
     /// An ACK or a NAK.
     pub response: Option<Box<Packet>>,
-    /// The messages that it completed, and whose fate is news.
-    pub delivered: Vec<Envelope>,
+    /// The messages that it completed, and whose status is news.
+    pub delivered: Vec<MessageTrailer>,
 }
 
 impl Receiver {
@@ -70,7 +70,7 @@ impl Receiver {
     pub fn try_fast_path(&mut self, packet: &mut Packet, cx: &Context<'_>) -> bool {
         let state = self.qps.get_or_default((packet.src, packet.qp));
         let is_fast_path = packet.offset == state.rcv_nxt
-            && packet.annex.is_none()
+            && packet.ext.is_none()
             && !packet.is_marked
             && state.reorder_buffer.is_none();
         if is_fast_path {
@@ -94,18 +94,18 @@ impl Receiver {
         {
             cnp = Some((at, Box::new(reply(Kind::Cnp, &packet, Bytes::ZERO, cx))));
         }
-        let mut envelope = None;
-        if let Some(annex) = &mut packet.annex {
-            state.rcv_nxt = state.rcv_nxt.max(annex.skip_to);
-            state.last_message_end = state.last_message_end.max(annex.skip_to);
-            envelope = annex.envelope.take();
+        let mut trailer = None;
+        if let Some(ext) = &mut packet.ext {
+            state.rcv_nxt = state.rcv_nxt.max(ext.skip_to);
+            state.last_message_end = state.last_message_end.max(ext.skip_to);
+            trailer = ext.trailer.take();
         }
 
         let span = span(&packet, cx);
         let mut delivered = Vec::new();
         if packet.offset == state.rcv_nxt {
             state.advance(span);
-            delivered.extend(envelope.map(|envelope| (envelope, state.rcv_nxt)));
+            delivered.extend(trailer.map(|trailer| (trailer, state.rcv_nxt)));
         } else if packet.offset > state.rcv_nxt {
             if cx.fabric.settings.nic.recovery == Recovery::GoBackN {
                 return ReceiveOutcome {
@@ -115,7 +115,7 @@ impl Receiver {
                 };
             }
             let buffer = state.reorder_buffer.get_or_insert_default();
-            buffer.insert(packet.offset, packet.offset + span, envelope);
+            buffer.insert(packet.offset, packet.offset + span, trailer);
         }
         if let Some(buffer) = &mut state.reorder_buffer {
             buffer.release(&mut state.rcv_nxt, &mut delivered);
@@ -123,28 +123,28 @@ impl Receiver {
 
         let mut to_report = Vec::new();
         let (src, qp) = (packet.src, packet.qp);
-        for (envelope @ Envelope { id, sequence, .. }, end) in delivered {
+        for (trailer @ MessageTrailer { id, sequence, .. }, end) in delivered {
             if sequence > state.next_sequence && !cx.fabric.is_live {
                 self.skipped.insert(((src, qp), state.next_sequence), sequence);
             }
             (state.next_sequence, state.last_message_end) = (sequence + 1, end);
             cx.record(Event::Delivered { id, src, qp, sequence });
-            to_report.extend((!self.known_failed.remove(&id)).then_some(envelope));
+            to_report.extend((!self.known_failed.remove(&id)).then_some(trailer));
         }
         let early = Some(packet.offset).filter(|&offset| offset > state.rcv_nxt);
         turn_into_ack(&mut packet, state.rcv_nxt, cx);
         if early.is_some() {
-            packet.annex.get_or_insert_default().early = early;
+            packet.ext.get_or_insert_default().early = early;
         }
         ReceiveOutcome { cnp, response: Some(packet), delivered: to_report }
     }
 
-    /// See [`crate::Node::warm`].
+    /// See [`crate::Node::prefetch`].
     #[inline(always)]
-    pub fn warm(&self, step: usize) {
+    pub fn prefetch(&self, step: usize) {
         match step {
             0 => crate::prefetch(&self.qps),
-            1 => self.qps.warm(),
+            1 => self.qps.prefetch(),
             _ => {}
         }
     }
@@ -177,11 +177,11 @@ impl Receiver {
     }
 
     /// Accepts that a message has failed, unless it was in fact handed over.
-    pub fn accept_failure(&mut self, envelope: &Envelope, qp: (NodeId, QpId)) -> bool {
+    pub fn accept_failure(&mut self, trailer: &MessageTrailer, qp: (NodeId, QpId)) -> bool {
         let next = self.qps.get(&qp).map_or(0, |state| state.next_sequence);
-        let gap = self.skipped.range((qp, 0)..=(qp, envelope.sequence)).next_back();
-        gap.is_some_and(|(_, &end)| envelope.sequence < end)
-            || (envelope.sequence >= next && self.known_failed.insert(envelope.id))
+        let gap = self.skipped.range((qp, 0)..=(qp, trailer.sequence)).next_back();
+        gap.is_some_and(|(_, &end)| trailer.sequence < end)
+            || (trailer.sequence >= next && self.known_failed.insert(trailer.id))
     }
 }
 
@@ -196,11 +196,11 @@ impl ReceiveState {
     #[cold]
     fn answer_probe(&self, mut probe: Box<Packet>, cx: &Context<'_>) -> Box<Packet> {
         if probe.probe() == Some(QpProbe::Keepalive) {
-            let (annex, priority) = (probe.annex.take(), probe.priority);
-            *probe = Packet { annex, priority, ..reply(Kind::Ack, &probe, self.rcv_nxt, cx) };
+            let (ext, priority) = (probe.ext.take(), probe.priority);
+            *probe = Packet { ext, priority, ..reply(Kind::Ack, &probe, self.rcv_nxt, cx) };
         } else if probe.offset > self.rcv_nxt {
-            let annex = probe.annex.take();
-            *probe = Packet { annex, ..reply(Kind::Nak, &probe, self.rcv_nxt, cx) };
+            let ext = probe.ext.take();
+            *probe = Packet { ext, ..reply(Kind::Nak, &probe, self.rcv_nxt, cx) };
         } else {
             turn_into_ack(&mut probe, self.rcv_nxt, cx);
         }
@@ -245,7 +245,7 @@ fn reply(kind: Kind, data: &Packet, offset: Bytes, cx: &Context<'_>) -> Packet {
         priority,
         ttl: Packet::FULL_TTL,
         telemetry: None,
-        annex: None,
+        ext: None,
         ..*data
     }
 }

@@ -49,7 +49,7 @@ impl<K: Copy + Eq + Hash, V: Default> RecentMap<K, V> {
     }
 
     /// Starts loading the entry last asked for into the cache.
-    pub fn warm(&self) {
+    pub fn prefetch(&self) {
         self.entries.get(self.recent).map(crate::prefetch);
     }
 }

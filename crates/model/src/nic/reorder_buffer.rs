@@ -4,26 +4,26 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::packet::Envelope;
+use crate::packet::MessageTrailer;
 use crate::units::Bytes;
 
-/// By offset: where each packet ends, and its envelope if it ends a message.
+/// By offset: where each packet ends, and its trailer if it ends a message.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(super) struct ReorderBuffer(BTreeMap<Bytes, (Bytes, Option<Envelope>)>);
+pub(super) struct ReorderBuffer(BTreeMap<Bytes, (Bytes, Option<MessageTrailer>)>);
 
 impl ReorderBuffer {
-    pub fn insert(&mut self, offset: Bytes, end: Bytes, envelope: Option<Envelope>) {
-        self.0.insert(offset, (end, envelope));
+    pub fn insert(&mut self, offset: Bytes, end: Bytes, trailer: Option<MessageTrailer>) {
+        self.0.insert(offset, (end, trailer));
     }
 
     /// Moves `expected` over the packets whose turn has come, and adds the messages that they
     /// complete to `completed`, with where each ends. Packets before `expected` were given up.
-    pub fn release(&mut self, rcv_nxt: &mut Bytes, completed: &mut Vec<(Envelope, Bytes)>) {
+    pub fn release(&mut self, rcv_nxt: &mut Bytes, completed: &mut Vec<(MessageTrailer, Bytes)>) {
         while let Some(first) = self.0.first_entry().filter(|first| first.key() <= rcv_nxt) {
-            let (offset, (end, envelope)) = first.remove_entry();
+            let (offset, (end, trailer)) = first.remove_entry();
             if offset == *rcv_nxt {
                 *rcv_nxt = end;
-                completed.extend(envelope.map(|envelope| (envelope, end)));
+                completed.extend(trailer.map(|trailer| (trailer, end)));
             }
         }
     }

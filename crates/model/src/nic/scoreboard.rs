@@ -177,11 +177,11 @@ impl Scoreboard {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::stories::stage::{SPAN, Stage, time};
+    use crate::node_tests::harness::{NodeHarness, SPAN, time};
 
     #[test]
     fn a_window_counts_only_what_may_be_on_its_way_and_a_scheme_hears_of_one_loss_a_round() {
-        let fabric = Stage::host(&[], |_| {}).fabric;
+        let fabric = NodeHarness::host(&[], |_| {}).fabric;
         let mut scoreboard = Scoreboard::new(Priority::ROCE, &fabric);
         (0..5).for_each(|number| scoreboard.on_sent(time(number), SPAN * number, SPAN));
         let starts_round = |scoreboard: &mut Scoreboard, number: u64, left: u64| {

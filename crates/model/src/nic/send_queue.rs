@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::fabric::Fabric;
 use crate::ids::MessageId;
 use crate::invariants::{CheckDepth, Checked, invariant};
-use crate::packet::Envelope;
+use crate::packet::MessageTrailer;
 use crate::units::{Bytes, Time};
-use crate::workload::{Message, Watchers};
+use crate::workload::{Message, Subscribers};
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct SendQueue {
@@ -36,7 +36,7 @@ pub(super) struct SendQueue {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Wqe {
     pub message: Message,
-    pub watchers: Watchers,
+    pub subscribers: Subscribers,
     pub posted_at: Time,
     pub sequence: u64,
     has_backed_off: bool,
@@ -51,19 +51,29 @@ pub(super) struct Segment {
     pub span: Bytes,
     pub is_resent: bool,
     /// If it ends a message.
-    pub envelope: Option<Envelope>,
+    pub trailer: Option<MessageTrailer>,
     /// If the receiver may still be waiting for something that was given up.
     pub skip_to: Option<Bytes>,
 }
 
 impl Wqe {
-    pub fn envelope(&self) -> Envelope {
-        Envelope { id: self.message.id, sequence: self.sequence, watchers: self.watchers.clone() }
+    pub fn trailer(&self) -> MessageTrailer {
+        MessageTrailer {
+            id: self.message.id,
+            sequence: self.sequence,
+            subscribers: self.subscribers.clone(),
+        }
     }
 }
 
 impl SendQueue {
-    pub fn post(&mut self, message: Message, watchers: Watchers, posted_at: Time, fabric: &Fabric) {
+    pub fn post(
+        &mut self,
+        message: Message,
+        subscribers: Subscribers,
+        posted_at: Time,
+        fabric: &Fabric,
+    ) {
         self.tail_offset += fabric.stream_span(message.bytes);
         let (sequence, end_offset, has_backed_off) = (self.next_sequence, self.tail_offset, false);
         if self.wqes.capacity() == 0 {
@@ -72,7 +82,7 @@ impl SendQueue {
         }
         self.wqes.push_back(Wqe {
             message,
-            watchers,
+            subscribers,
             posted_at,
             sequence,
             has_backed_off,
@@ -82,7 +92,7 @@ impl SendQueue {
     }
 
     /// Starts loading the oldest message into the cache. It is usually the only one.
-    pub fn warm(&self) {
+    pub fn prefetch(&self) {
         self.wqes.front().map(|oldest| &oldest.end_offset).map(crate::prefetch);
     }
 
@@ -134,7 +144,7 @@ impl SendQueue {
     pub fn take_segment(&mut self, fabric: &Fabric) -> Segment {
         let segment = self.segment_at(&self.wqes[self.cursor], self.snd_nxt, fabric);
         self.snd_nxt += segment.span;
-        self.cursor += usize::from(segment.envelope.is_some());
+        self.cursor += usize::from(segment.trailer.is_some());
         self.snd_max = self.snd_max.max(self.snd_nxt);
         segment
     }
@@ -162,11 +172,11 @@ impl SendQueue {
     fn segment_at(&self, wqe: &Wqe, offset: Bytes, fabric: &Fabric) -> Segment {
         let overhead = fabric.stream_overhead();
         let span = (wqe.end_offset - offset).min(fabric.settings.packet.payload + overhead);
-        let envelope = (offset + span == wqe.end_offset).then(|| wqe.envelope());
+        let trailer = (offset + span == wqe.end_offset).then(|| wqe.trailer());
         let is_resent = offset < self.snd_max;
         let skip_to = (self.abandoned_until == self.snd_una).then_some(self.abandoned_until);
         let skip_to = skip_to.filter(|&offset| offset > Bytes::ZERO);
-        Segment { offset, payload: span - overhead, span, is_resent, envelope, skip_to }
+        Segment { offset, payload: span - overhead, span, is_resent, trailer, skip_to }
     }
 
     /// Notes that the receiver has everything before `offset`, and returns how much of it is news.

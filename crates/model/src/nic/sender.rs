@@ -12,9 +12,8 @@ use smallvec::SmallVec;
 use super::packer::Packer;
 use super::qp::{QpAttrs, QueuePair, SendCounters};
 use super::tx_port::TxPort;
-use crate::agenda::Agenda;
 use crate::context::Context;
-use crate::ecmp::{Opener, Purpose};
+use crate::ecmp::{EntropyPicker, QpIdentity};
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId, Priority, QpId};
 use crate::packet::Packet;
@@ -22,9 +21,10 @@ use crate::prefetch;
 use crate::random::mix;
 use crate::record::{Ending, Waiting};
 use crate::settings::Connections;
+use crate::timer_queue::TimerQueue;
 use crate::topology::Routes;
 use crate::units::Time;
-use crate::workload::{Due, Message};
+use crate::workload::{Message, ReadyMessage};
 
 /// In the order written, with what every packet touches first.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -38,16 +38,16 @@ pub(super) struct Sender {
     recent_index: u32,
     pub recent_priority: Priority,
     pub packer: Option<Box<Packer>>,
-    pacing_timers: Agenda<QpId>,
+    pacing_timers: TimerQueue<QpId>,
     /// One for each connection that has messages: when to check on its ACKs.
-    rto_timers: Agenda<QpId>,
+    rto_timers: TimerQueue<QpId>,
     /// How many connections have messages.
     busy_qps: usize,
     pub counters: SendCounters,
     /// The connections that have changed since the invariants were last checked.
     unchecked: SmallVec<[QpId; 4]>,
     pools: FxHashMap<(NodeId, Priority, u8), QpPool>,
-    opener: Opener,
+    entropy_picker: EntropyPicker,
     /// Only a host with several links has a choice.
     routes: Option<Box<Routes>>,
 }
@@ -80,20 +80,20 @@ impl Sender {
             recent_index: 0,
             recent_priority: Priority::ROCE,
             packer: fabric.is_live.then(Box::default),
-            pacing_timers: Agenda::default(),
-            rto_timers: Agenda::default(),
+            pacing_timers: TimerQueue::default(),
+            rto_timers: TimerQueue::default(),
             busy_qps: 0,
             counters: SendCounters::default(),
             unchecked: SmallVec::new(),
             pools: FxHashMap::default(),
-            opener: Opener::new(fabric, id),
+            entropy_picker: EntropyPicker::new(fabric, id),
             routes: has_choice.then(|| Box::new(Routes::of(id, &fabric.topology))),
         }
     }
 
-    /// See [`crate::Node::warm`].
+    /// See [`crate::Node::prefetch`].
     #[inline(always)]
-    pub fn warm(&self, step: usize) {
+    pub fn prefetch(&self, step: usize) {
         if step == 0 {
             prefetch(&self.entries);
             prefetch(&self.pacing_timers);
@@ -102,10 +102,10 @@ impl Sender {
         match (step, self.entries.get(self.recent_index as usize)) {
             (1, Some(slot)) => {
                 prefetch(slot);
-                self.pacing_timers.warm();
+                self.pacing_timers.prefetch();
             }
             (2, Some(Some(entry))) => prefetch(&**entry),
-            (3, Some(Some(entry))) => entry.qp.send_queue().warm(),
+            (3, Some(Some(entry))) => entry.qp.send_queue().prefetch(),
             _ => {}
         }
     }
@@ -118,7 +118,7 @@ impl Sender {
         self.pacing_timers.next_time().min(self.rto_timers.next_time())
     }
 
-    pub fn post(&mut self, due: Due, tx_ports: &mut [TxPort], cx: &mut Context<'_>) {
+    pub fn post(&mut self, due: ReadyMessage, tx_ports: &mut [TxPort], cx: &mut Context<'_>) {
         let id = self.qp_for(&due.message, due.channel, cx);
         let entry = self.entries[id.index_from(self.first_id)].as_mut().expect("it is open");
         self.busy_qps += usize::from(entry.qp.is_idle());
@@ -246,7 +246,7 @@ impl Sender {
     fn qp_for(&mut self, message: &Message, channel: u8, cx: &Context<'_>) -> QpId {
         let id = QpId(self.first_id + self.entries.len() as u32);
         let (dst, priority) = (message.dst, message.priority);
-        let mut purpose = Purpose::Message(message.id);
+        let mut purpose = QpIdentity::Message(message.id);
         if let Connections::PerPair(count) = cx.fabric.settings.nic.connections {
             let pool = self.pools.entry((dst, priority, channel)).or_default();
             let turn = pool.messages % u64::from(count);
@@ -255,9 +255,10 @@ impl Sender {
                 Some(&open) => return open,
                 None => pool.qps.push(id),
             }
-            purpose = Purpose::Pool { turn, priority, channel };
+            purpose = QpIdentity::Pool { turn, priority, channel };
         }
-        let (draw, entropy) = self.opener.open(dst, purpose, cx.fabric.settings.routing.hash);
+        let (draw, entropy) =
+            self.entropy_picker.pick(dst, purpose, cx.fabric.settings.routing.hash);
         let ports = self.routes.as_ref().map(|routes| routes.ports_to(dst, &cx.fabric.topology));
         let port = ports.map_or(PortId(0), |ports| ports[draw as usize % ports.len()]);
         let qp = QueuePair::new(QpAttrs { id, dst, priority, port, entropy }, cx);
@@ -299,7 +300,7 @@ impl QpEntry {
     fn schedule(
         &mut self,
         tx_ports: &mut [TxPort],
-        pacing_timers: &mut Agenda<QpId>,
+        pacing_timers: &mut TimerQueue<QpId>,
         cx: &Context<'_>,
     ) {
         if self.is_queued {

@@ -38,9 +38,9 @@ impl TxPort {
         Self { link, unpausable_acks: VecDeque::new(), control_sent: 0, queues: Default::default() }
     }
 
-    /// See [`crate::Node::warm`].
+    /// See [`crate::Node::prefetch`].
     #[inline(always)]
-    pub fn warm(&self, step: usize, priority: Priority) {
+    pub fn prefetch(&self, step: usize, priority: Priority) {
         let queue = &self.queues[priority.index()];
         match step {
             1 => prefetch(queue),

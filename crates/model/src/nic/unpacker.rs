@@ -39,7 +39,7 @@ impl Unpacker {
         cx: &mut Context<'_>,
     ) -> ReceiveOutcome {
         let qp = (packet.src, packet.qp);
-        match packet.annex.as_mut().and_then(|annex| annex.cargo.take()).map(|cargo| *cargo) {
+        match packet.ext.as_mut().and_then(|ext| ext.cargo.take()).map(|cargo| *cargo) {
             // Delivering might be the second time, and acknowledging might be a lie. It will fail.
             Some(Cargo::Load(posted_at)) if posted_at < self.started_at => {
                 return ReceiveOutcome::default();
@@ -50,8 +50,8 @@ impl Unpacker {
             _ => {}
         }
         let reception = receiver.receive(packet, cx);
-        for envelope in &reception.delivered {
-            let partial = self.partial.remove(&(qp, envelope.sequence));
+        for trailer in &reception.delivered {
+            let partial = self.partial.remove(&(qp, trailer.sequence));
             if let Some(whole) = partial.filter(|it| it.slices.len() as u64 == it.count) {
                 let bytes = whole.slices.into_values().collect::<Vec<_>>().concat();
                 cx.out.parcels.push((qp.0, bytes));

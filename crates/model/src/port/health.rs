@@ -3,11 +3,11 @@
 use serde::{Deserialize, Serialize};
 
 use super::{PfcTimer, Port};
-use crate::agenda::Agenda;
 use crate::context::Context;
 use crate::control::Control;
 use crate::fault::Change;
 use crate::ids::{Priority, PrioritySet};
+use crate::timer_queue::TimerQueue;
 use crate::units::Time;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -66,7 +66,7 @@ impl Port {
     pub fn apply_change(
         &mut self,
         change: Change,
-        timers: &mut Agenda<PfcTimer>,
+        timers: &mut TimerQueue<PfcTimer>,
         cx: &mut Context<'_>,
     ) {
         let (was_up, was_healthy) = (self.is_up(), self.is_healthy());
@@ -108,7 +108,7 @@ impl Port {
     pub fn receive_control(
         &mut self,
         control: &Control,
-        timers: &mut Agenda<PfcTimer>,
+        timers: &mut TimerQueue<PfcTimer>,
         cx: &mut Context<'_>,
     ) {
         match *control {

@@ -21,12 +21,12 @@ use serde::{Deserialize, Serialize};
 
 use super::pfc::Action;
 use super::{PfcTimer, Port};
-use crate::agenda::Agenda;
 use crate::context::Context;
 use crate::control::Control;
 use crate::ids::{Priority, PrioritySet};
 use crate::record::WatchdogStep;
 use crate::settings::{LinkCreditSizes, round_trip_of_pause};
+use crate::timer_queue::TimerQueue;
 use crate::units::{Bytes, Duration, Time};
 
 /// The state of one priority. Sizes are bytes on the wire, unless they say otherwise.
@@ -147,7 +147,7 @@ impl Port {
         &mut self,
         priority: Priority,
         bytes: Bytes,
-        timers: &mut Agenda<PfcTimer>,
+        timers: &mut TimerQueue<PfcTimer>,
         cx: &mut Context<'_>,
     ) {
         self.cold.credits.held.insert(priority);
@@ -168,7 +168,7 @@ impl Port {
     pub(super) fn check_credit(
         &mut self,
         priority: Priority,
-        timers: &mut Agenda<PfcTimer>,
+        timers: &mut TimerQueue<PfcTimer>,
         cx: &Context<'_>,
     ) {
         if !self.cold.credits.held.contains(priority) {
@@ -194,7 +194,7 @@ impl Port {
     fn check_credit_later(
         &self,
         priority: Priority,
-        timers: &mut Agenda<PfcTimer>,
+        timers: &mut TimerQueue<PfcTimer>,
         cx: &Context<'_>,
     ) {
         let at = cx.now + self.time_for(cx.fabric.largest_frame(), cx) + Duration::from_nanos(1);
@@ -259,7 +259,7 @@ impl Port {
         &mut self,
         priority: Priority,
         bytes: Bytes,
-        timers: &mut Agenda<PfcTimer>,
+        timers: &mut TimerQueue<PfcTimer>,
         cx: &Context<'_>,
     ) {
         // Without an XOFF in force the request has crossed an XON, which has answered it.
@@ -279,7 +279,7 @@ impl Port {
     pub(super) fn answer_request_later(
         &self,
         priority: Priority,
-        timers: &mut Agenda<PfcTimer>,
+        timers: &mut TimerQueue<PfcTimer>,
         cx: &Context<'_>,
     ) {
         if self.cold.credits.get(priority).requested > Bytes::ZERO

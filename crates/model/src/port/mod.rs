@@ -15,13 +15,13 @@ use serde::{Deserialize, Serialize};
 pub(crate) use pfc::PfcTimer;
 pub(crate) use watchdog::WatchdogRequest;
 
-use crate::agenda::Agenda;
 use crate::context::Context;
 use crate::control::Control;
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId, Priority, PrioritySet};
 use crate::packet::{Arrival, Frame, Packet};
 use crate::record::{DropCause, PortTotals, PortTraffic};
+use crate::timer_queue::TimerQueue;
 use crate::topology::Attachment;
 use crate::units::{ByteTime, Bytes, Duration, Time};
 
@@ -135,7 +135,7 @@ impl Port {
     #[inline(always)]
     pub fn send_control_frame(
         &mut self,
-        timers: &mut Agenda<PfcTimer>,
+        timers: &mut TimerQueue<PfcTimer>,
         cx: &mut Context<'_>,
     ) -> bool {
         self.has_control_frames && self.send_waiting_control_frame(timers, cx)
@@ -144,7 +144,7 @@ impl Port {
     #[cold]
     fn send_waiting_control_frame(
         &mut self,
-        timers: &mut Agenda<PfcTimer>,
+        timers: &mut TimerQueue<PfcTimer>,
         cx: &mut Context<'_>,
     ) -> bool {
         if !self.cold.pfc_to_send.is_empty() {

@@ -4,11 +4,11 @@ use serde::{Deserialize, Serialize};
 
 use super::Port;
 use super::watchdog::WatchdogRequest;
-use crate::agenda::Agenda;
 use crate::context::Context;
 use crate::ids::{PortId, Priority, PrioritySet};
 use crate::packet::{Frame, PfcFrame};
 use crate::record::Event;
+use crate::timer_queue::TimerQueue;
 use crate::units::{Duration, Time};
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -96,7 +96,7 @@ impl Port {
         wanted.without(self.cold.watchdog.xon_held)
     }
 
-    pub(super) fn send_pfc(&mut self, timers: &mut Agenda<PfcTimer>, cx: &mut Context<'_>) {
+    pub(super) fn send_pfc(&mut self, timers: &mut TimerQueue<PfcTimer>, cx: &mut Context<'_>) {
         let (pfc_to_send, xoff_wanted) =
             (std::mem::take(&mut self.cold.pfc_to_send), self.xoff_wanted());
         let frame = PfcFrame {
@@ -116,7 +116,12 @@ impl Port {
     }
 
     /// Takes in the peer's PFC frame, to be obeyed after the reaction time.
-    pub fn receive_pfc(&self, frame: PfcFrame, timers: &mut Agenda<PfcTimer>, cx: &Context<'_>) {
+    pub fn receive_pfc(
+        &self,
+        frame: PfcFrame,
+        timers: &mut TimerQueue<PfcTimer>,
+        cx: &Context<'_>,
+    ) {
         if !self.is_arrival_intact(cx.now) {
             return;
         }
@@ -130,7 +135,7 @@ impl Port {
     pub fn on_pfc_timer(
         &mut self,
         PfcTimer { priority, action, outages, .. }: PfcTimer,
-        timers: &mut Agenda<PfcTimer>,
+        timers: &mut TimerQueue<PfcTimer>,
         cx: &mut Context<'_>,
     ) -> Option<WatchdogRequest> {
         let state = &self.cold.pfc;
@@ -168,13 +173,18 @@ impl Port {
         at: Time,
         priority: Priority,
         action: Action,
-        timers: &mut Agenda<PfcTimer>,
+        timers: &mut TimerQueue<PfcTimer>,
     ) {
         let outages = self.cold.health.outages;
         timers.add(at, PfcTimer { port: self.id, priority, action, outages });
     }
 
-    fn obey_xoff(&mut self, priority: Priority, timers: &mut Agenda<PfcTimer>, cx: &Context<'_>) {
+    fn obey_xoff(
+        &mut self,
+        priority: Priority,
+        timers: &mut TimerQueue<PfcTimer>,
+        cx: &Context<'_>,
+    ) {
         let is_refresh = self.cold.pfc.paused_by_peer.contains(priority);
         self.cold.pfc.paused_by_peer.insert(priority);
         self.cold.health.awaiting_first_pfc.remove(priority);
@@ -204,7 +214,7 @@ impl Port {
     pub(super) fn begin_pause(
         &mut self,
         priority: Priority,
-        timers: &mut Agenda<PfcTimer>,
+        timers: &mut TimerQueue<PfcTimer>,
         cx: &Context<'_>,
     ) {
         let is_waiting = self.accepts(priority) && !self.cold.credits.held.contains(priority);
@@ -242,7 +252,7 @@ mod tests {
         let (fabric, node) = (&experiment.unwrap().fabric, NodeId(0));
         let cx = &mut Context { fabric, node, now: Time::ZERO, out: &mut Outbox::default() };
         let mut port = Port::new(PortId(0), &fabric.topology.ports(node)[0], fabric);
-        let mut timers = Agenda::default();
+        let mut timers = TimerQueue::default();
         let pause = PfcFrame { pause: vec![Priority::ROCE].into(), resume: PrioritySet::EMPTY };
         for &at in micros {
             cx.now = Time::ZERO + Duration::from_micros(at);

@@ -8,13 +8,13 @@ use serde::{Deserialize, Serialize};
 
 use super::pfc::Action;
 use super::{PfcTimer, Port};
-use crate::agenda::Agenda;
 use crate::context::Context;
 use crate::control::{Control, PfcProbe};
 use crate::ids::{Priority, PrioritySet};
 use crate::packet::PfcFrame;
 use crate::record::{Event, Incident, PausedPort, WatchdogStep};
 use crate::settings::WatchdogAction;
+use crate::timer_queue::TimerQueue;
 use crate::units::{Duration, Time};
 
 /// What a port asks of its device.
@@ -182,7 +182,7 @@ impl Port {
     pub(super) fn note_pfc_sent(
         &mut self,
         frame: PfcFrame,
-        timers: &mut Agenda<PfcTimer>,
+        timers: &mut TimerQueue<PfcTimer>,
         cx: &Context<'_>,
     ) {
         let settings = &cx.fabric.settings.watchdog;
@@ -219,7 +219,7 @@ impl Port {
     pub(super) fn check_pausing(
         &mut self,
         priority: Priority,
-        timers: &mut Agenda<PfcTimer>,
+        timers: &mut TimerQueue<PfcTimer>,
         cx: &Context<'_>,
     ) -> Option<WatchdogRequest> {
         let settings = &cx.fabric.settings.watchdog;
@@ -252,7 +252,7 @@ impl Port {
     /// however soon it relapses. A release too short for a frame has not been one.
     pub(super) fn release_peer_after_hang(
         &mut self,
-        timers: &mut Agenda<PfcTimer>,
+        timers: &mut TimerQueue<PfcTimer>,
         cx: &Context<'_>,
     ) {
         for priority in PrioritySet::ALL.iter() {
@@ -271,7 +271,7 @@ impl Port {
     pub(super) fn arm_pause_check(
         &mut self,
         priority: Priority,
-        timers: &mut Agenda<PfcTimer>,
+        timers: &mut TimerQueue<PfcTimer>,
         cx: &Context<'_>,
     ) {
         let settings = &cx.fabric.settings.watchdog;
@@ -285,7 +285,7 @@ impl Port {
     pub(super) fn check_pause(
         &mut self,
         priority: Priority,
-        timers: &mut Agenda<PfcTimer>,
+        timers: &mut TimerQueue<PfcTimer>,
         cx: &mut Context<'_>,
     ) -> Option<WatchdogRequest> {
         let settings = &cx.fabric.settings.watchdog;
@@ -334,7 +334,7 @@ impl Port {
         &mut self,
         port: PausedPort,
         priority: Priority,
-        timers: &mut Agenda<PfcTimer>,
+        timers: &mut TimerQueue<PfcTimer>,
         cx: &mut Context<'_>,
     ) {
         // A timer cannot tell a storm from a cycle. Only our probes can, for the report.
@@ -352,7 +352,7 @@ impl Port {
     fn check_discarding(
         &mut self,
         priority: Priority,
-        timers: &mut Agenda<PfcTimer>,
+        timers: &mut TimerQueue<PfcTimer>,
         cx: &mut Context<'_>,
     ) {
         let xon_received_at = self.cold.pfc.xon_received_at[priority.index()];
@@ -368,7 +368,7 @@ impl Port {
 
     pub(super) fn on_keepalives_stopped(
         &mut self,
-        timers: &mut Agenda<PfcTimer>,
+        timers: &mut TimerQueue<PfcTimer>,
         cx: &Context<'_>,
     ) {
         self.cold.watchdog.keepalives_stopped_at.get_or_insert(cx.now);
@@ -390,7 +390,7 @@ impl Port {
         })
     }
 
-    pub(super) fn on_alive(&mut self, timers: &mut Agenda<PfcTimer>, cx: &mut Context<'_>) {
+    pub(super) fn on_alive(&mut self, timers: &mut TimerQueue<PfcTimer>, cx: &mut Context<'_>) {
         (self.cold.watchdog.answer_by, self.cold.watchdog.keepalives_stopped_at) = (None, None);
         if std::mem::take(&mut self.cold.health.is_cut_off) {
             self.record_step(WatchdogStep::Restore, Priority::default(), cx.now, cx);

@@ -10,7 +10,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{Allowance, Granting, Needs, Path, Scheme, Tunable};
+use super::{SendLimits, Granting, Needs, Path, Scheme, Tunable};
 use crate::invalid::{Invalid, require};
 use crate::units::{Bytes, Duration, Time};
 
@@ -89,24 +89,24 @@ impl Scheme for Credit {
         *granted = up_to.max(*granted);
     }
 
-    fn allowance(&self, &granted: &Bytes, path: &Path) -> Allowance {
+    fn send_limits(&self, &granted: &Bytes, path: &Path) -> SendLimits {
         // Resending needs no new credit, so the window is what bounds it.
         let window = path.line_rate.bytes_in(path.base_rtt) * self.max_credit_bdps;
-        Allowance { window, up_to: granted, ..Allowance::paced(path.line_rate) }
+        SendLimits { window, up_to: granted, ..SendLimits::paced(path.line_rate) }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::super::{AnyScheme, Signal, driver::Driver};
+    use super::super::{AnyScheme, CcEvent, driver::Driver};
     use super::*;
 
     #[test]
     fn late_and_repeated_grants_add_nothing_and_a_lost_one_is_made_up_by_the_next() {
         let mut flow = Driver::new(AnyScheme::Credit(Credit::default()));
-        assert_eq!(flow.allowance.up_to, Bytes::ZERO);
+        assert_eq!(flow.send_limits.up_to, Bytes::ZERO);
         for (grant, up_to) in [(4000, 4000), (4000, 4000), (16_000, 16_000), (8000, 16_000)] {
-            assert_eq!(flow.signal(Signal::Grant(Bytes(grant))).allowance.up_to, Bytes(up_to));
+            assert_eq!(flow.deliver(CcEvent::Grant(Bytes(grant))).send_limits.up_to, Bytes(up_to));
         }
         flow.expect_gbps(100.0);
         flow.expect_window(187_500.0);

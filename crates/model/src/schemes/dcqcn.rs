@@ -7,7 +7,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{Ack, Allowance, Marking, Needs, Path, Scheme, Tunable};
+use super::{Ack, SendLimits, Marking, Needs, Path, Scheme, Tunable};
 use crate::invalid::{Invalid, require, require_fraction, require_positive};
 use crate::units::{Bytes, Duration, Rate, Time};
 
@@ -237,14 +237,14 @@ impl Scheme for Dcqcn {
         }
     }
 
-    fn allowance(&self, state: &State, _: &Path) -> Allowance {
-        Allowance { next_tick: state.cut_at.min(state.increase_at), ..Allowance::paced(state.rate) }
+    fn send_limits(&self, state: &State, _: &Path) -> SendLimits {
+        SendLimits { next_tick: state.cut_at.min(state.increase_at), ..SendLimits::paced(state.rate) }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::super::Signal::{self, Cnp, Sent};
+    use super::super::CcEvent::{self, Cnp, Sent};
     use super::super::{AnyScheme, driver::Driver};
     use super::*;
 
@@ -256,14 +256,14 @@ mod tests {
 
     fn notified_at_zero(law: Dcqcn) -> Driver {
         let mut flow = Driver::new(AnyScheme::Dcqcn(law));
-        flow.signal(Cnp);
+        flow.deliver(Cnp);
         flow
     }
 
     #[test]
     fn the_first_cnp_about_halves_the_rate_one_period_later() {
         let mut flow = Driver::new(AnyScheme::Dcqcn(Dcqcn::default()));
-        flow.at_micros(11).signal(Cnp).expect_gbps(100.0);
+        flow.at_micros(11).deliver(Cnp).expect_gbps(100.0);
         flow.at_micros(14).expect_gbps(100.0);
         // α = 1023/1024 × (1019/1024)⁴ = 0.979653708, and 100 × (1 - α/2) = 51.0173146.
         flow.at_micros(15).expect_gbps(51.017_314_6);
@@ -274,16 +274,16 @@ mod tests {
     fn the_cnps_of_one_period_make_one_cut_and_raise_alpha_once() {
         let mut flow = notified_at_zero(halving());
         flow.at_micros(4).expect_gbps(75.0); // α = 1/2
-        flow.at_micros(5).signal(Cnp).at_micros(7).signal(Cnp).expect_gbps(75.0);
+        flow.at_micros(5).deliver(Cnp).at_micros(7).deliver(Cnp).expect_gbps(75.0);
         flow.at_micros(8).expect_gbps(46.875); // α = 1/4 + 1/2, and 75 × 5/8
         // Two quiet periods leave α = 3/16. The next makes it 19/32, and 46.875 × 45/64.
-        flow.at_micros(17).signal(Cnp).at_micros(20).expect_gbps(32.958_984_375);
+        flow.at_micros(17).deliver(Cnp).at_micros(20).expect_gbps(32.958_984_375);
     }
 
     #[test]
     fn cuts_in_a_row_keep_the_target() {
         let mut flow = notified_at_zero(halving());
-        flow.at_micros(5).signal(Cnp).at_micros(307).expect_gbps(46.875);
+        flow.at_micros(5).deliver(Cnp).at_micros(307).expect_gbps(46.875);
         flow.at_micros(308).expect_gbps(73.4375); // (46.875 + 100) / 2
     }
 
@@ -291,14 +291,14 @@ mod tests {
     fn a_cut_after_an_increase_lowers_the_target() {
         let mut flow = notified_at_zero(halving());
         flow.at_micros(304).expect_gbps(87.5); // (75 + 100) / 2
-        flow.at_micros(305).signal(Cnp).at_micros(308).expect_gbps(65.625); // α = 0 + 1/2
+        flow.at_micros(305).deliver(Cnp).at_micros(308).expect_gbps(65.625); // α = 0 + 1/2
         flow.at_micros(608).expect_gbps(76.5625); // (65.625 + 87.5) / 2
     }
 
     #[test]
     fn recovery_is_fast_then_additive_then_hyper() {
         let mut flow = notified_at_zero(Dcqcn { clamp_target: true, ..halving() });
-        flow.at_micros(5).signal(Cnp).at_micros(8).expect_gbps(46.875);
+        flow.at_micros(5).deliver(Cnp).at_micros(8).expect_gbps(46.875);
         flow.at_micros(308).expect_gbps(60.9375); // (46.875 + 75) / 2
         flow.at_micros(608).expect_gbps(67.971_25); // (60.9375 + 75.005) / 2
         flow.at_micros(908).expect_gbps(71.513_125); // (67.97125 + 75.055) / 2
@@ -308,21 +308,21 @@ mod tests {
     #[test]
     fn bytes_sent_bring_an_increase_before_the_timer_does() {
         let mut flow = notified_at_zero(halving());
-        flow.at_micros(10).signal(Sent(Bytes(32_767 * 64 - 1))).expect_gbps(75.0);
-        flow.signal(Sent(Bytes(1))).expect_gbps(87.5);
+        flow.at_micros(10).deliver(Sent(Bytes(32_767 * 64 - 1))).expect_gbps(75.0);
+        flow.deliver(Sent(Bytes(1))).expect_gbps(87.5);
     }
 
     #[test]
     fn a_recovered_connection_needs_no_timer() {
         let mut flow = notified_at_zero(Dcqcn::default());
         flow.at_micros(20_000).expect_gbps(100.0);
-        assert_eq!(flow.allowance.next_tick, Time::NEVER);
+        assert_eq!(flow.send_limits.next_tick, Time::NEVER);
     }
 
     #[test]
     fn endless_cnps_stop_at_the_lowest_rate() {
         let mut flow = notified_at_zero(Dcqcn::default());
-        (1..200).for_each(|micros| _ = flow.at_micros(micros).signal(Cnp));
+        (1..200).for_each(|micros| _ = flow.at_micros(micros).deliver(Cnp));
         flow.expect_gbps(0.001);
     }
 
@@ -338,7 +338,7 @@ mod tests {
     fn a_marked_ack_counts_only_where_receivers_send_no_cnps() {
         for (sends_cnps, gbps) in [(true, 100.0), (false, 75.0)] {
             let mut flow = Driver::new(AnyScheme::Dcqcn(Dcqcn { sends_cnps, ..halving() }));
-            flow.signal(Signal::Ack(&Ack { is_marked: true, ..Ack::default() }));
+            flow.deliver(CcEvent::Ack(&Ack { is_marked: true, ..Ack::default() }));
             flow.at_micros(4).expect_gbps(gbps);
         }
     }

@@ -7,7 +7,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::dcqcn::{halfway, require_increase_period};
-use super::{Allowance, Marking, Needs, Path, Scheme, Tunable};
+use super::{SendLimits, Marking, Needs, Path, Scheme, Tunable};
 use crate::invalid::{Invalid, require_fraction, require_positive};
 use crate::units::{Bytes, Duration, Rate, Time};
 
@@ -166,22 +166,22 @@ impl Scheme for DcqcnPaper {
         self.increase(state, path);
     }
 
-    fn allowance(&self, state: &State, _: &Path) -> Allowance {
-        Allowance { next_tick: state.increase_at, ..Allowance::paced(state.rate) }
+    fn send_limits(&self, state: &State, _: &Path) -> SendLimits {
+        SendLimits { next_tick: state.increase_at, ..SendLimits::paced(state.rate) }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::super::Signal::{Cnp, Sent};
+    use super::super::CcEvent::{Cnp, Sent};
     use super::super::{AnyScheme, driver::Driver};
     use super::*;
 
     /// Cut twice at time 0: the rate is 25 Gb/s and the target 50.
     fn cut_twice(law: DcqcnPaper) -> Driver {
         let mut flow = Driver::new(AnyScheme::DcqcnPaper(law));
-        flow.signal(Cnp).expect_gbps(50.0);
-        flow.signal(Cnp).expect_gbps(25.0);
+        flow.deliver(Cnp).expect_gbps(50.0);
+        flow.deliver(Cnp).expect_gbps(25.0);
         flow
     }
 
@@ -198,21 +198,21 @@ mod tests {
     fn hyper_increase_waits_for_both_the_timer_and_the_byte_counter() {
         let mut flow = cut_twice(DcqcnPaper { fast_recovery_steps: 0, ..DcqcnPaper::default() });
         flow.at_micros(110).expect_gbps(43.8); // Towards 50.04, then 50.08.
-        flow.signal(Sent(Bytes(10_000_000))).expect_gbps(47.04); // Towards 50.28.
-        flow.signal(Sent(Bytes(10_000_000))).expect_gbps(48.86); // Towards 50.68.
+        flow.deliver(Sent(Bytes(10_000_000))).expect_gbps(47.04); // Towards 50.28.
+        flow.deliver(Sent(Bytes(10_000_000))).expect_gbps(48.86); // Towards 50.68.
     }
 
     #[test]
     fn quiet_periods_soften_the_next_cut_and_a_cnp_hardens_the_one_after() {
         let mut flow = cut_twice(DcqcnPaper { gain: 0.5, ..DcqcnPaper::default() });
-        flow.at_micros(120).signal(Cnp).expect_gbps(38.281_25); // α = 1/4, and 43.75 × 7/8
-        flow.signal(Cnp).expect_gbps(26.318_359_4); // α = 5/8
+        flow.at_micros(120).deliver(Cnp).expect_gbps(38.281_25); // α = 1/4, and 43.75 × 7/8
+        flow.deliver(Cnp).expect_gbps(26.318_359_4); // α = 5/8
     }
 
     #[test]
     fn a_recovered_connection_needs_no_timer() {
         let mut flow = cut_twice(DcqcnPaper::default());
         flow.at_micros(80_000).expect_gbps(100.0);
-        assert_eq!(flow.allowance.next_tick, Time::NEVER);
+        assert_eq!(flow.send_limits.next_tick, Time::NEVER);
     }
 }

@@ -6,7 +6,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::dcqcn::{Dcqcn, State};
-use super::{Ack, Allowance, Needs, Path, Scheme, Tunable};
+use super::{Ack, SendLimits, Needs, Path, Scheme, Tunable};
 use crate::invalid::Invalid;
 use crate::units::{Bytes, Duration, Time};
 
@@ -51,15 +51,15 @@ impl Scheme for DcqcnWindow {
         self.0.on_tick(state, path, now);
     }
 
-    fn allowance(&self, state: &State, path: &Path) -> Allowance {
-        let Allowance { rate, next_tick, .. } = self.0.allowance(state, path);
-        Allowance { next_tick, ..Allowance::windowed(rate, path) }
+    fn send_limits(&self, state: &State, path: &Path) -> SendLimits {
+        let SendLimits { rate, next_tick, .. } = self.0.send_limits(state, path);
+        SendLimits { next_tick, ..SendLimits::windowed(rate, path) }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::super::{AnyScheme, Signal::Cnp, driver::Driver};
+    use super::super::{AnyScheme, CcEvent::Cnp, driver::Driver};
     use super::*;
 
     #[test]
@@ -71,7 +71,7 @@ mod tests {
             ..Dcqcn::default()
         };
         let mut flow = Driver::new(AnyScheme::DcqcnWindow(DcqcnWindow(law)));
-        flow.signal(Cnp).expect_window(125_000.0);
+        flow.deliver(Cnp).expect_window(125_000.0);
         flow.at_micros(4).expect_window(93_750.0); // 75 Gb/s
         flow.at_micros(304).expect_window(109_375.0); // 87.5 Gb/s
     }

@@ -7,7 +7,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{Ack, Allowance, Marking, Needs, Path, Scheme, Tunable};
+use super::{Ack, SendLimits, Marking, Needs, Path, Scheme, Tunable};
 use crate::invalid::{Invalid, require_fraction, require_positive};
 use crate::units::{Bytes, Duration, Rate, Time};
 
@@ -158,22 +158,22 @@ impl Scheme for Dctcp {
         self.cut_once_a_window(state, 0.5);
     }
 
-    fn allowance(&self, state: &State, path: &Path) -> Allowance {
+    fn send_limits(&self, state: &State, path: &Path) -> SendLimits {
         let rate = state.rate.within(self.min_rate, path.line_rate);
-        Allowance { rate, ..Allowance::windowed(state.rate, path) }
+        SendLimits { rate, ..SendLimits::windowed(state.rate, path) }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::super::{AnyScheme, Signal, driver::Driver};
+    use super::super::{AnyScheme, CcEvent, driver::Driver};
     use super::*;
 
     /// Acknowledges packet `number` of a sender that has `more` in flight.
     fn ack(flow: &mut Driver, number: u64, more: u64, is_marked: bool) -> &Driver {
         let (acked, sent) = (Bytes(number * 1000), Bytes((number + more) * 1000));
         let newly_acked = Bytes(1000);
-        flow.signal(Signal::Ack(&Ack { acked, newly_acked, sent, is_marked, ..Ack::default() }))
+        flow.deliver(CcEvent::Ack(&Ack { acked, newly_acked, sent, is_marked, ..Ack::default() }))
     }
 
     fn connection(law: Dctcp) -> Driver {
@@ -215,7 +215,7 @@ mod tests {
     fn losses_halve_the_window_once() {
         let mut flow = connection(Dctcp::default());
         ack(&mut flow, 1, 10, false);
-        flow.signal(Signal::Loss).signal(Signal::Loss).expect_window(62_500.0);
+        flow.deliver(CcEvent::Loss).deliver(CcEvent::Loss).expect_window(62_500.0);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Plays a trace to one connection's scheme, as a NIC would, for tests.
 
-use super::{Allowance, AnyScheme, AnyState, Path, Signal};
+use super::{AnyScheme, AnyState, CcEvent, Path, SendLimits};
 use crate::units::{Bytes, Duration, Rate, Time};
 
 /// Round numbers for working by hand: one round trip at line rate is 125,000 bytes.
@@ -15,44 +15,44 @@ pub(super) struct Driver {
     scheme: AnyScheme,
     state: AnyState,
     now: Time,
-    pub allowance: Allowance,
+    pub send_limits: SendLimits,
 }
 
 impl Driver {
     pub fn new(scheme: AnyScheme) -> Self {
         scheme.validate().expect("the parameters can work");
-        let (state, allowance) = scheme.start(&PATH);
-        Self { scheme, state, now: Time::ZERO, allowance }
+        let (state, send_limits) = scheme.start(&PATH);
+        Self { scheme, state, now: Time::ZERO, send_limits }
     }
 
     /// Moves the clock on, and runs the ticks that fall due on the way.
     pub fn at_micros(&mut self, micros: u64) -> &mut Self {
         let until = Time::ZERO + Duration::from_micros(micros);
         assert!(until >= self.now, "a trace runs forwards");
-        while self.allowance.next_tick <= until {
-            self.now = self.allowance.next_tick;
-            self.signal(Signal::Tick);
+        while self.send_limits.next_tick <= until {
+            self.now = self.send_limits.next_tick;
+            self.deliver(CcEvent::Tick);
         }
         self.now = until;
         self
     }
 
-    pub fn signal(&mut self, signal: Signal<'_>) -> &mut Self {
-        self.allowance = self.scheme.react(&mut self.state, &PATH, self.now, signal);
+    pub fn deliver(&mut self, event: CcEvent<'_>) -> &mut Self {
+        self.send_limits = self.scheme.on_event(&mut self.state, &PATH, self.now, event);
         self
     }
 
     /// Checks the pace, to within a kilobit a second.
     #[track_caller]
     pub fn expect_gbps(&self, expected: f64) {
-        let actual = self.allowance.rate.as_bps() / 1e9;
+        let actual = self.send_limits.rate.as_bps() / 1e9;
         assert!((actual - expected).abs() < 1e-6, "{actual} Gb/s, expected {expected}");
     }
 
     /// Checks the window, to within a hundredth of a byte.
     #[track_caller]
     pub fn expect_window(&self, expected: f64) {
-        let actual = self.allowance.window;
+        let actual = self.send_limits.window;
         assert!((actual - expected).abs() < 0.01, "{actual} bytes, expected {expected}");
     }
 }

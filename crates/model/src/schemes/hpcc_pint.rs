@@ -7,7 +7,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::hpcc::{Hpcc, Window};
-use super::{Ack, Allowance, Needs, Path, Scheme, Tunable};
+use super::{Ack, SendLimits, Needs, Path, Scheme, Tunable};
 use crate::invalid::{Invalid, require, require_positive};
 use crate::load_code::LoadCode;
 use crate::units::{Bytes, Duration, Rate, Time};
@@ -97,8 +97,8 @@ impl Scheme for HpccPint {
         }
     }
 
-    fn allowance(&self, state: &State, path: &Path) -> Allowance {
-        Allowance::windowed(state.window.rate, path)
+    fn send_limits(&self, state: &State, path: &Path) -> SendLimits {
+        SendLimits::windowed(state.window.rate, path)
     }
 }
 

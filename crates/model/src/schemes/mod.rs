@@ -56,13 +56,13 @@ pub trait Scheme {
     /// A NAK or a timeout showed that a packet was lost.
     fn on_loss(&self, state: &mut Self::State, path: &Path, now: Time) {}
 
-    /// The time in [`Allowance::next_tick`] has come, and `now` is that time.
+    /// The time in [`SendLimits::next_tick`] has come, and `now` is that time.
     ///
     /// Ticks are run only when the NIC next looks at the connection, so idle ones cost nothing.
     fn on_tick(&self, state: &mut Self::State, path: &Path, now: Time) {}
 
     /// What the connection may send now.
-    fn allowance(&self, state: &Self::State, path: &Path) -> Allowance;
+    fn send_limits(&self, state: &Self::State, path: &Path) -> SendLimits;
 }
 
 /// See [`Scheme::TUNABLE`].
@@ -100,7 +100,7 @@ pub struct Ack<'a> {
 
 /// What a connection may send.
 #[derive(Debug, Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
-pub struct Allowance {
+pub struct SendLimits {
     /// The pace, counting every byte on the wire. Above zero.
     pub rate: Rate,
     /// A packet may go while fewer whole bytes than this are in flight. Above zero: a
@@ -112,7 +112,7 @@ pub struct Allowance {
     pub next_tick: Time,
 }
 
-impl Allowance {
+impl SendLimits {
     /// A pace without a window.
     pub fn paced(rate: Rate) -> Self {
         Self { rate, window: f64::INFINITY, up_to: Bytes(u64::MAX), next_tick: Time::NEVER }
@@ -177,7 +177,7 @@ pub struct Marking {
 
 /// One of the things that [`Scheme`] has a method for.
 #[derive(Debug, Clone, Copy)]
-pub enum Signal<'a> {
+pub enum CcEvent<'a> {
     /// See [`Scheme::on_ack`].
     Ack(&'a Ack<'a>),
     /// See [`Scheme::on_cnp`].

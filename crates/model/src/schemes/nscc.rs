@@ -6,7 +6,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{Ack, Allowance, Marking, Needs, Path, Scheme, Tunable};
+use super::{Ack, SendLimits, Marking, Needs, Path, Scheme, Tunable};
 use crate::invalid::{Invalid, require, require_fraction};
 use crate::units::{Bytes, Duration, Rate, Time};
 
@@ -257,16 +257,16 @@ impl Scheme for Nscc {
         self.set_window(state, path, state.window - path.packet.as_f64());
     }
 
-    fn allowance(&self, state: &State, path: &Path) -> Allowance {
+    fn send_limits(&self, state: &State, path: &Path) -> SendLimits {
         // NSCC sends only a packet that fits in the window whole.
         let window = state.window - path.packet.as_f64() + 1.0;
-        Allowance { window, ..Allowance::paced(path.line_rate) }
+        SendLimits { window, ..SendLimits::paced(path.line_rate) }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::super::{AnyScheme, Signal, driver::Driver};
+    use super::super::{AnyScheme, CcEvent, driver::Driver};
     use super::*;
 
     const MARKED: bool = true;
@@ -282,7 +282,7 @@ mod tests {
     fn ack(flow: &mut Driver, packets: u64, is_marked: bool, delay_micros: u64) -> &Driver {
         let (newly_acked, rtt) = (Bytes(1000 * packets), Duration::from_micros(10 + delay_micros));
         let sent = Bytes(10_000);
-        flow.signal(Signal::Ack(&Ack { newly_acked, sent, is_marked, rtt, ..Ack::default() }))
+        flow.deliver(CcEvent::Ack(&Ack { newly_acked, sent, is_marked, rtt, ..Ack::default() }))
     }
 
     #[track_caller]
@@ -350,7 +350,7 @@ mod tests {
     #[test]
     fn a_loss_costs_a_packet_and_calls_for_a_quick_adaptation() {
         let mut flow = halved(plain());
-        expect_cwnd(flow.signal(Signal::Loss), 92_750.0);
+        expect_cwnd(flow.deliver(CcEvent::Loss), 92_750.0);
         expect_cwnd(ack(flow.at_micros(21), 0, UNMARKED, 0), 1000.0);
     }
 }

@@ -59,7 +59,7 @@ impl PathLoad {
 /// ACKs with telemetry, for schemes' tests.
 #[cfg(test)]
 pub(super) mod trace {
-    use super::super::{Ack, Signal, driver::Driver};
+    use super::super::{Ack, CcEvent, driver::Driver};
     use super::*;
     use crate::units::{Bytes, Rate, Time};
 
@@ -73,7 +73,7 @@ pub(super) mod trace {
     pub fn ack_with<'a>(flow: &'a mut Driver, number: u64, telemetry: &Telemetry) -> &'a Driver {
         let (acked, sent) = (Bytes(number * 1000), Bytes((number + 10) * 1000));
         let telemetry = Some(telemetry);
-        flow.signal(Signal::Ack(&Ack { acked, sent, telemetry, ..Ack::default() }))
+        flow.deliver(CcEvent::Ack(&Ack { acked, sent, telemetry, ..Ack::default() }))
     }
 
     pub fn ack_on_path<'a>(

@@ -3,7 +3,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{Allowance, Path, Scheme, Tunable};
+use super::{SendLimits, Path, Scheme, Tunable};
 
 /// No congestion control. It has no parameters.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -18,7 +18,7 @@ impl Scheme for PfcOnly {
 
     fn start(&self, _: &Path) {}
 
-    fn allowance(&self, (): &(), path: &Path) -> Allowance {
-        Allowance::paced(path.line_rate)
+    fn send_limits(&self, (): &(), path: &Path) -> SendLimits {
+        SendLimits::paced(path.line_rate)
     }
 }

@@ -8,7 +8,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::path_load::PathLoad;
-use super::{Ack, Allowance, Needs, Path, Scheme, Tunable};
+use super::{Ack, SendLimits, Needs, Path, Scheme, Tunable};
 use crate::invalid::{Invalid, require_fraction, require_positive};
 use crate::packet::Hop;
 use crate::units::{Bytes, Duration, Rate, Time};
@@ -117,8 +117,8 @@ impl Scheme for PowerTcp {
         }
     }
 
-    fn allowance(&self, state: &State, path: &Path) -> Allowance {
-        Allowance::windowed(state.rate, path)
+    fn send_limits(&self, state: &State, path: &Path) -> SendLimits {
+        SendLimits::windowed(state.rate, path)
     }
 }
 

@@ -98,12 +98,12 @@ macro_rules! register {
             }
 
             /// A new connection's state, and what it may send.
-            pub fn start(&self, path: &Path) -> (AnyState, Allowance) {
+            pub fn start(&self, path: &Path) -> (AnyState, SendLimits) {
                 match self {
                     $(Self::$scheme(scheme) => {
                         let state = scheme.start(path);
-                        let allowance = scheme.allowance(&state, path);
-                        (AnyState::$scheme(state), allowance)
+                        let send_limits = scheme.send_limits(&state, path);
+                        (AnyState::$scheme(state), send_limits)
                     })*
                 }
             }
@@ -113,24 +113,24 @@ macro_rules! register {
             /// # Panics
             /// If `state` was started by another scheme.
             #[inline(always)]
-            pub fn react(
+            pub fn on_event(
                 &self,
                 state: &mut AnyState,
                 path: &Path,
                 now: Time,
-                signal: Signal<'_>,
-            ) -> Allowance {
+                event: CcEvent<'_>,
+            ) -> SendLimits {
                 match (self, state) {
                     $((Self::$scheme(scheme), AnyState::$scheme(state)) => {
-                        match signal {
-                            Signal::Ack(ack) => scheme.on_ack(state, path, now, ack),
-                            Signal::Cnp => scheme.on_cnp(state, path, now),
-                            Signal::Grant(up_to) => scheme.on_grant(state, path, now, up_to),
-                            Signal::Sent(bytes) => scheme.on_sent(state, path, now, bytes),
-                            Signal::Loss => scheme.on_loss(state, path, now),
-                            Signal::Tick => scheme.on_tick(state, path, now),
+                        match event {
+                            CcEvent::Ack(ack) => scheme.on_ack(state, path, now, ack),
+                            CcEvent::Cnp => scheme.on_cnp(state, path, now),
+                            CcEvent::Grant(up_to) => scheme.on_grant(state, path, now, up_to),
+                            CcEvent::Sent(bytes) => scheme.on_sent(state, path, now, bytes),
+                            CcEvent::Loss => scheme.on_loss(state, path, now),
+                            CcEvent::Tick => scheme.on_tick(state, path, now),
                         }
-                        scheme.allowance(state, path)
+                        scheme.send_limits(state, path)
                     })*
                     _ => panic!("the state belongs to another scheme"),
                 }

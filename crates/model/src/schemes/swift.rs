@@ -7,7 +7,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{Ack, Allowance, Path, Scheme, Tunable};
+use super::{Ack, SendLimits, Path, Scheme, Tunable};
 use crate::invalid::{Invalid, require, require_fraction};
 use crate::units::{Duration, Rate, Time};
 
@@ -167,16 +167,16 @@ impl Scheme for Swift {
         }
     }
 
-    fn allowance(&self, state: &State, path: &Path) -> Allowance {
+    fn send_limits(&self, state: &State, path: &Path) -> SendLimits {
         let window = state.window * path.packet.as_f64();
         let rate = if state.window < 1.0 { Rate::of(window, state.rtt) } else { path.line_rate };
-        Allowance { window, ..Allowance::paced(rate.within(Rate::default(), path.line_rate)) }
+        SendLimits { window, ..SendLimits::paced(rate.within(Rate::default(), path.line_rate)) }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::super::{AnyScheme, Signal, driver::Driver};
+    use super::super::{AnyScheme, CcEvent, driver::Driver};
     use super::*;
     use crate::units::Bytes;
 
@@ -191,7 +191,7 @@ mod tests {
 
     fn ack_over(flow: &mut Driver, hops: u8, rtt_micros: u64) -> &Driver {
         let rtt = Duration::from_micros(rtt_micros);
-        flow.signal(Signal::Ack(&Ack { newly_acked: Bytes(1000), rtt, hops, ..Ack::default() }))
+        flow.deliver(CcEvent::Ack(&Ack { newly_acked: Bytes(1000), rtt, hops, ..Ack::default() }))
     }
 
     fn ack(flow: &mut Driver, rtt_micros: u64) -> &Driver {
@@ -245,8 +245,8 @@ mod tests {
     fn a_loss_halves_the_window_and_five_in_a_row_shut_it() {
         let mut flow = start(fixed_target());
         for _ in 0..4 {
-            flow.signal(Signal::Loss).expect_window(62_500.0);
+            flow.deliver(CcEvent::Loss).expect_window(62_500.0);
         }
-        flow.signal(Signal::Loss).expect_window(1.0);
+        flow.deliver(CcEvent::Loss).expect_window(1.0);
     }
 }

@@ -6,7 +6,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{Ack, Allowance, Path, Scheme, Tunable};
+use super::{Ack, SendLimits, Path, Scheme, Tunable};
 use crate::invalid::{Invalid, require, require_fraction, require_positive};
 use crate::units::{Bytes, Duration, Rate, Time};
 
@@ -143,21 +143,21 @@ impl Scheme for Timely {
         state.increases_in_a_row = streak;
     }
 
-    fn allowance(&self, state: &State, _: &Path) -> Allowance {
-        Allowance::paced(state.rate)
+    fn send_limits(&self, state: &State, _: &Path) -> SendLimits {
+        SendLimits::paced(state.rate)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::super::{AnyScheme, Signal, driver::Driver};
+    use super::super::{AnyScheme, CcEvent, driver::Driver};
     use super::*;
 
     /// Acknowledges `kilobytes` in all, of a sender that has 100 more in flight.
     fn ack(flow: &mut Driver, kilobytes: u64, rtt_micros: u64) -> &Driver {
         let (acked, sent) = (Bytes(kilobytes * 1000), Bytes((kilobytes + 100) * 1000));
         let rtt = Duration::from_micros(rtt_micros);
-        flow.signal(Signal::Ack(&Ack { acked, sent, rtt, ..Ack::default() }))
+        flow.deliver(CcEvent::Ack(&Ack { acked, sent, rtt, ..Ack::default() }))
     }
 
     /// Checks the rate after each update, given its round trip. The first only sets the baseline.

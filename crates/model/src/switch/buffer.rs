@@ -85,8 +85,8 @@ impl SharedBuffer {
         }
     }
 
-    pub fn warm(&self, priority: Priority) {
-        self.pgs.warm(priority);
+    pub fn prefetch(&self, priority: Priority) {
+        self.pgs.prefetch(priority);
     }
 
     pub fn held(&self) -> Bytes {

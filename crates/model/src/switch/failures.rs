@@ -81,7 +81,8 @@ impl Switch {
             let links = topology.ports(cx.node).iter().zip(&self.ports);
             links.filter(move |(_, port)| port.link.is_usable() == is_usable).map(|(to, _)| to.peer)
         };
-        let mut lost: Vec<NodeId> = peers(false).filter(|&peer| topology.is_anchor(peer)).collect();
+        let mut lost: Vec<NodeId> =
+            peers(false).filter(|&peer| topology.is_routing_node(peer)).collect();
         lost.sort_unstable();
         lost.dedup();
         lost.retain(|&peer| peers(true).all(|reached| reached != peer));

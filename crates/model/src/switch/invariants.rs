@@ -126,7 +126,7 @@ impl Switch {
 #[cfg(test)]
 pub(super) mod fixture {
     use crate::ids::{PortId, Priority};
-    use crate::stories::stage::{FRAME, Stage};
+    use crate::node_tests::harness::{FRAME, NodeHarness};
     use crate::switch::port_priority_table::PortPriority;
 
     /// The account of [`congested`] that has paused its peer.
@@ -137,9 +137,9 @@ pub(super) mod fixture {
     pub const UNUSED: PortPriority = (PortId(3), Priority::ROCE);
 
     /// A switch with packets in its pool, in its headroom and in a lossy queue.
-    pub fn congested() -> Stage {
-        let mut stage = Stage::switch(|it| it.switch.queue_limit = Some(FRAME * 8));
-        stage.takes(2, 2, 1).takes(9, 0, 1).takes_as(Priority::CNP, 2, 0, 1);
+    pub fn congested() -> NodeHarness {
+        let mut stage = NodeHarness::switch(|it| it.switch.queue_limit = Some(FRAME * 8));
+        stage.receive_data(2, 2, 1).receive_data(9, 0, 1).receive_data_as(Priority::CNP, 2, 0, 1);
         stage
     }
 }

@@ -21,7 +21,6 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::agenda::Agenda;
 use crate::context::Context;
 use crate::device::{Device, ProgressCounters, Timers};
 use crate::fabric::Fabric;
@@ -31,6 +30,7 @@ use crate::packet::{Frame, Kind, Packet};
 use crate::port::{PfcTimer, Port};
 use crate::random::Random;
 use crate::record::Event;
+use crate::timer_queue::TimerQueue;
 use crate::units::{Bytes, Time};
 use buffer::SharedBuffer;
 use ecn_and_int::EcnAndInt;
@@ -49,9 +49,9 @@ pub(crate) struct Switch {
     queues: Queues,
     queue_monitor: QueueMonitor,
     random: Random,
-    wakes: Agenda<PortId>,
-    pfc_timers: Agenda<PfcTimer>,
-    changes: Agenda<Change>,
+    wakes: TimerQueue<PortId>,
+    pfc_timers: TimerQueue<PfcTimer>,
+    changes: TimerQueue<Change>,
     probe_cache: watchdog::ProbeCache,
     /// Whether link credits have ever been in use here. Until then a departure need not look for them.
     has_used_credits: bool,
@@ -87,8 +87,8 @@ impl Switch {
             queues: Queues::new(attachments.len()),
             queue_monitor: QueueMonitor::new(attachments.len()),
             random,
-            wakes: Agenda::default(),
-            pfc_timers: Agenda::default(),
+            wakes: TimerQueue::default(),
+            pfc_timers: TimerQueue::default(),
             changes: fault::changes(&fabric.faults, id, &fabric.topology),
             probe_cache: watchdog::ProbeCache::default(),
             has_used_credits: false,
@@ -102,16 +102,16 @@ impl Switch {
     }
 
     /// Starts loading all its ports into the cache, if `arrivals` are likely to touch most of them.
-    pub fn warm_for(&self, arrivals: usize) {
+    pub fn prefetch_for(&self, arrivals: usize) {
         if arrivals * 3 < self.ports.len() {
             return;
         }
-        self.queues.warm(self.recent_priority);
+        self.queues.prefetch(self.recent_priority);
         crate::prefetch(&self.ports[..]);
-        self.wakes.iter().for_each(|&port| self.queues.warm_head((port, self.recent_priority)));
+        self.wakes.iter().for_each(|&port| self.queues.prefetch_head((port, self.recent_priority)));
         if arrivals > self.ports.len() {
-            self.buffer.warm(self.recent_priority);
-            self.queue_monitor.warm(self.recent_priority);
+            self.buffer.prefetch(self.recent_priority);
+            self.queue_monitor.prefetch(self.recent_priority);
         }
     }
 
@@ -209,7 +209,7 @@ impl Switch {
         if depth == Bytes::ZERO {
             self.ports[egress.index()].link.backlog.remove(priority);
         } else {
-            self.queues.warm_head(queue);
+            self.queues.prefetch_head(queue);
         }
         self.transmit(egress, packet, depth, cx);
         self.release((ingress, charged_to), size, cx);
@@ -293,7 +293,7 @@ impl Device for Switch {
                 self.ports[port.index()].link.receive_pfc(*frame, &mut self.pfc_timers, cx);
             }
             Frame::Control(control) => self.receive_control(port, *control, cx),
-            Frame::Notice(_) => unreachable!("notices pass between hosts"),
+            Frame::OutOfBand(_) => unreachable!("notices pass between hosts"),
         }
     }
 

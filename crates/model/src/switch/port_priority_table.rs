@@ -32,7 +32,7 @@ impl<T: Clone> PortPriorityTable<T> {
 
 impl<T> PortPriorityTable<T> {
     /// Starts loading every port's value for `priority` into the cache.
-    pub fn warm(&self, priority: Priority) {
+    pub fn prefetch(&self, priority: Priority) {
         crate::prefetch(&self.cells[priority.index() * self.ports..][..self.ports]);
     }
 

@@ -37,8 +37,8 @@ impl QueueMonitor {
         }
     }
 
-    pub fn warm(&self, priority: Priority) {
-        self.peaks.warm(priority);
+    pub fn prefetch(&self, priority: Priority) {
+        self.peaks.prefetch(priority);
     }
 
     pub fn next_sample(&self) -> Time {

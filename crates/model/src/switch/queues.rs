@@ -176,13 +176,13 @@ impl Queues {
         queued
     }
 
-    pub fn warm(&self, priority: Priority) {
-        self.queues.warm(priority);
+    pub fn prefetch(&self, priority: Priority) {
+        self.queues.prefetch(priority);
     }
 
     /// Starts loading the packet at the head into the cache, and the slot after it.
     #[inline(always)]
-    pub fn warm_head(&self, egress: QueueId) {
+    pub fn prefetch_head(&self, egress: QueueId) {
         if let Some(Slot { queued: Some(head), next }) =
             self.slots.get(self.queues[egress].head as usize)
         {

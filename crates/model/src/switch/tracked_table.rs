@@ -31,8 +31,8 @@ impl<T: Clone> TrackedTable<T> {
 
 impl<T> TrackedTable<T> {
     /// Starts loading every port's value for `priority` into the cache.
-    pub fn warm(&self, priority: Priority) {
-        self.cells.warm(priority);
+    pub fn prefetch(&self, priority: Priority) {
+        self.cells.prefetch(priority);
         let ports = self.is_listed.len() / Priority::CLASSES;
         crate::prefetch(&self.is_listed[priority.index() * ports..][..ports]);
     }

@@ -132,7 +132,7 @@ impl Switch {
             link.record_step(WatchdogStep::Escape, priority, since, cx);
         }
         for queued in &mut waiting {
-            queued.packet.annex.get_or_insert_default().escaped_from = Some(priority);
+            queued.packet.ext.get_or_insert_default().escaped_from = Some(priority);
             queued.packet.priority = Priority::ESCAPE;
         }
         self.queue_for_escape(waiting, cx);

@@ -24,7 +24,7 @@ pub enum Tier {
     /// A switch with hosts on it.
     Leaf,
     /// A switch above the leaves.
-    Aggregation,
+    Spine,
     /// Any switch further up.
     Core,
 }
@@ -74,7 +74,7 @@ pub struct Attachment {
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Address {
     /// A position in the list of anchors.
-    pub anchor: u32,
+    pub routing_node: u32,
     /// The anchor's port to the node, unless the node is the anchor.
     pub last_hop: Option<PortId>,
 }
@@ -82,13 +82,13 @@ pub(crate) struct Address {
 impl Address {
     /// Whether this is a host whose only link is to `switch`.
     pub fn is_behind(self, switch: Self) -> bool {
-        self.anchor == switch.anchor
+        self.routing_node == switch.routing_node
     }
 }
 
 /// A node that routes lead to.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-struct Anchor {
+struct RoutingNode {
     node: NodeId,
     /// Each neighbouring anchor once, with the port of the best cable that leads to it.
     neighbours: Vec<(u32, PortId)>,
@@ -100,7 +100,7 @@ pub struct Topology {
     tiers: Vec<Tier>,
     ports: Vec<Vec<Attachment>>,
     addresses: Vec<Address>,
-    anchors: Vec<Anchor>,
+    routing_nodes: Vec<RoutingNode>,
     /// For each anchor, the lowest anchor that it is joined to through switches.
     islands: Vec<u32>,
 }
@@ -122,8 +122,8 @@ impl Topology {
             ports[b.index()].push(Attachment { peer: a, peer_port: PortId(at_a as u16), cable });
         }
         let tiers = tiers(is_switch, &ports);
-        let (addresses, anchors) = anchors(is_switch, &ports);
-        let mut topology = Self { tiers, ports, addresses, anchors, islands: Vec::new() };
+        let (addresses, routing_nodes) = routing_nodes(is_switch, &ports);
+        let mut topology = Self { tiers, ports, addresses, routing_nodes, islands: Vec::new() };
         topology.islands = topology.find_islands();
         topology
     }
@@ -190,14 +190,15 @@ impl Topology {
 
     /// Whether `node` is `host`, or a switch from which it can be reached.
     pub(crate) fn leads_to(&self, node: NodeId, host: NodeId) -> bool {
-        let island =
-            |node| (!self.is_host(node)).then(|| self.islands[self.address(node).anchor as usize]);
+        let island = |node| {
+            (!self.is_host(node)).then(|| self.islands[self.address(node).routing_node as usize])
+        };
         let is_shared = |port: &Attachment| island(port.peer) == island(node);
         node == host || (!self.is_host(node) && self.ports(host).iter().any(is_shared))
     }
 
     /// Whether routes lead to `node` itself, and not to the one switch that it is on.
-    pub fn is_anchor(&self, node: NodeId) -> bool {
+    pub fn is_routing_node(&self, node: NodeId) -> bool {
         self.address(node).last_hop.is_none()
     }
 
@@ -218,18 +219,18 @@ impl Topology {
         allows: impl Fn(u32, u32) -> bool,
         mut visit: impl FnMut(u32, u32, PortId),
     ) -> Vec<u32> {
-        let mut distances = vec![u32::MAX; self.anchors.len()];
+        let mut distances = vec![u32::MAX; self.routing_nodes.len()];
         distances[from as usize] = 0;
         let mut frontier = std::collections::VecDeque::from([from]);
         while let Some(near) = frontier.pop_front() {
             let distance = distances[near as usize] + 1;
-            for &(far, port) in &self.anchors[near as usize].neighbours {
+            for &(far, port) in &self.routing_nodes[near as usize].neighbours {
                 if distances[far as usize] < distance || !allows(near, far) {
                     continue;
                 }
                 if distances[far as usize] == u32::MAX {
                     distances[far as usize] = distance;
-                    if !self.is_host(self.anchors[far as usize].node) {
+                    if !self.is_host(self.routing_nodes[far as usize].node) {
                         frontier.push_back(far);
                     }
                 }
@@ -240,9 +241,9 @@ impl Topology {
     }
 
     fn find_islands(&self) -> Vec<u32> {
-        let mut islands = vec![u32::MAX; self.anchors.len()];
-        for (first, anchor) in (0..).zip(&self.anchors) {
-            if islands[first as usize] == u32::MAX && !self.is_host(anchor.node) {
+        let mut islands = vec![u32::MAX; self.routing_nodes.len()];
+        for (first, routing_node) in (0..).zip(&self.routing_nodes) {
+            if islands[first as usize] == u32::MAX && !self.is_host(routing_node.node) {
                 islands[first as usize] = first;
                 self.walk_shortest_paths(first, |_, far, _| islands[far as usize] = first);
             }
@@ -254,7 +255,7 @@ impl Topology {
 fn tiers(is_switch: &[bool], ports: &[Vec<Attachment>]) -> Vec<Tier> {
     let mut tiers: Vec<_> =
         is_switch.iter().map(|&switch| if switch { Tier::Core } else { Tier::Host }).collect();
-    for (below, tier) in [(Tier::Host, Tier::Leaf), (Tier::Leaf, Tier::Aggregation)] {
+    for (below, tier) in [(Tier::Host, Tier::Leaf), (Tier::Leaf, Tier::Spine)] {
         for (node, ports) in ports.iter().enumerate() {
             if tiers[node] == Tier::Core && ports.iter().any(|p| tiers[p.peer.index()] == below) {
                 tiers[node] = tier;
@@ -264,29 +265,35 @@ fn tiers(is_switch: &[bool], ports: &[Vec<Attachment>]) -> Vec<Tier> {
     tiers
 }
 
-fn anchors(is_switch: &[bool], ports: &[Vec<Attachment>]) -> (Vec<Address>, Vec<Anchor>) {
+fn routing_nodes(
+    is_switch: &[bool],
+    ports: &[Vec<Attachment>],
+) -> (Vec<Address>, Vec<RoutingNode>) {
     let only_uplink = |node: usize| match ports[node][..] {
         [uplink] if !is_switch[node] && is_switch[uplink.peer.index()] => Some(uplink),
         _ => None,
     };
     let nodes: Vec<_> = (0..ports.len()).filter(|&node| only_uplink(node).is_none()).collect();
-    let anchor_at = |node: NodeId| nodes.binary_search(&node.index()).ok().map(|at| at as u32);
+    let routing_node_at =
+        |node: NodeId| nodes.binary_search(&node.index()).ok().map(|at| at as u32);
     let address = |node| {
         let uplink = only_uplink(node);
-        let anchor = anchor_at(uplink.map_or(NodeId(node as u32), |uplink| uplink.peer));
+        let routing_node =
+            routing_node_at(uplink.map_or(NodeId(node as u32), |uplink| uplink.peer));
         Address {
-            anchor: anchor.expect("a node is an anchor or hangs on one"),
+            routing_node: routing_node.expect("a node is a routing node or is attached to one"),
             last_hop: uplink.map(|uplink| uplink.peer_port),
         }
     };
-    let anchor = |&node: &usize| {
+    let routing_node = |&node: &usize| {
         let own = (0..).map(PortId).zip(&ports[node]);
         let mut neighbours: Vec<_> =
-            own.filter_map(|(id, port)| Some((anchor_at(port.peer)?, id))).collect();
-        neighbours
-            .sort_by_key(|&(anchor, id)| (anchor, ports[node][id.index()].cable.preference()));
-        neighbours.dedup_by_key(|&mut (anchor, _)| anchor);
-        Anchor { node: NodeId(node as u32), neighbours }
+            own.filter_map(|(id, port)| Some((routing_node_at(port.peer)?, id))).collect();
+        neighbours.sort_by_key(|&(routing_node, id)| {
+            (routing_node, ports[node][id.index()].cable.preference())
+        });
+        neighbours.dedup_by_key(|&mut (routing_node, _)| routing_node);
+        RoutingNode { node: NodeId(node as u32), neighbours }
     };
-    ((0..ports.len()).map(address).collect(), nodes.iter().map(anchor).collect())
+    ((0..ports.len()).map(address).collect(), nodes.iter().map(routing_node).collect())
 }

@@ -26,24 +26,25 @@ pub struct Paths<'a> {
 impl<'a> Paths<'a> {
     /// Knows no path yet.
     pub fn new(topology: &'a Topology) -> Self {
-        Self { topology, trees: vec![OnceLock::new(); topology.anchors.len()] }
+        Self { topology, trees: vec![OnceLock::new(); topology.routing_nodes.len()] }
     }
 
     /// The cables from host `src` to host `dst`, in order, or none if they are not connected.
     pub fn between(&self, src: NodeId, dst: NodeId) -> SmallVec<[Cable; 8]> {
         let topology = self.topology;
         let (from, to) = (topology.address(src), topology.address(dst));
-        let tree = self.trees[from.anchor as usize].get_or_init(|| self.best_paths(from.anchor));
-        let cable = |anchor, port| self.cable(anchor, port);
+        let tree = self.trees[from.routing_node as usize]
+            .get_or_init(|| self.best_paths(from.routing_node));
+        let cable = |routing_node, port| self.cable(routing_node, port);
         let mut cables: SmallVec<_> =
-            to.last_hop.map(|p| cable(to.anchor, p)).into_iter().collect();
-        let mut reached = to.anchor;
-        while reached != from.anchor {
+            to.last_hop.map(|p| cable(to.routing_node, p)).into_iter().collect();
+        let mut reached = to.routing_node;
+        while reached != from.routing_node {
             let Some((near, port)) = tree[reached as usize] else { return SmallVec::new() };
             cables.push(cable(near, port));
             reached = near;
         }
-        cables.extend(from.last_hop.map(|port| cable(from.anchor, port)));
+        cables.extend(from.last_hop.map(|port| cable(from.routing_node, port)));
         cables.reverse();
         cables
     }
@@ -79,18 +80,19 @@ impl<'a> Paths<'a> {
     pub fn longest(&self, cost: impl Fn(Cable) -> Duration) -> Duration {
         let topology = self.topology;
         // For each anchor, what it costs to reach the two furthest of its hosts, furthest first.
-        let mut last_hops = vec![[None; 2]; topology.anchors.len()];
+        let mut last_hops = vec![[None; 2]; topology.routing_nodes.len()];
         for address in topology.hosts().map(|host| topology.address(host)) {
-            let last_hop = address.last_hop.map(|port| cost(self.cable(address.anchor, port)));
-            let [first, second] = &mut last_hops[address.anchor as usize];
+            let last_hop =
+                address.last_hop.map(|port| cost(self.cable(address.routing_node, port)));
+            let [first, second] = &mut last_hops[address.routing_node as usize];
             *second = Some(last_hop.unwrap_or_default()).max(*second);
             if second > first {
                 std::mem::swap(first, second);
             }
         }
         // For each anchor and each of its ports, the cost of the worst link to that port's peer.
-        let worst_links = topology.anchors.iter().map(|anchor| {
-            let ports = topology.ports(anchor.node);
+        let worst_links = topology.routing_nodes.iter().map(|routing_node| {
+            let ports = topology.ports(routing_node.node);
             let mut by_peer = FxHashMap::<NodeId, Duration>::default();
             for port in ports {
                 let worst = by_peer.entry(port.peer).or_default();
@@ -104,7 +106,7 @@ impl<'a> Paths<'a> {
         for (from, &[first, second]) in (0..).zip(&last_hops) {
             let Some(first) = first else { continue };
             longest = longest.max(second.map_or(Duration::ZERO, |second| first + second));
-            let mut costs = vec![Duration::ZERO; topology.anchors.len()];
+            let mut costs = vec![Duration::ZERO; topology.routing_nodes.len()];
             topology.walk_shortest_paths(from, |near, far, port| {
                 let so_far = costs[near as usize] + worst_links[near as usize][port.index()];
                 costs[far as usize] = costs[far as usize].max(so_far);
@@ -117,7 +119,7 @@ impl<'a> Paths<'a> {
     }
 
     fn best_paths(&self, from: u32) -> Tree {
-        let mut tree = vec![None; self.topology.anchors.len()];
+        let mut tree = vec![None; self.topology.routing_nodes.len()];
         // For each anchor that has been reached: its path's slowest rate, and its delay.
         let mut best = vec![(f64::INFINITY, Duration::ZERO); tree.len()];
         self.topology.walk_shortest_paths(from, |near, far, port| {
@@ -134,7 +136,8 @@ impl<'a> Paths<'a> {
         tree
     }
 
-    fn cable(&self, anchor: u32, port: PortId) -> Cable {
-        self.topology.ports(self.topology.anchors[anchor as usize].node)[port.index()].cable
+    fn cable(&self, routing_node: u32, port: PortId) -> Cable {
+        self.topology.ports(self.topology.routing_nodes[routing_node as usize].node)[port.index()]
+            .cable
     }
 }

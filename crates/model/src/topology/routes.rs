@@ -8,7 +8,7 @@ use crate::ids::{NodeId, PortId};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Routes {
-    own_anchor: u32,
+    own_routing_node: u32,
     /// For each anchor, where its ports start and end in `ports`. Most anchors share a range.
     ranges: Vec<(u32, u32)>,
     ports: Vec<PortId>,
@@ -20,8 +20,9 @@ pub(crate) struct Outages(FxHashSet<(u32, u32)>);
 
 impl Outages {
     pub fn between(pairs: impl Iterator<Item = (NodeId, NodeId)>, topology: &Topology) -> Self {
-        let anchors = pairs.map(|(a, b)| (topology.address(a).anchor, topology.address(b).anchor));
-        Self(anchors.flat_map(|(a, b)| [(a, b), (b, a)]).collect())
+        let routing_nodes = pairs
+            .map(|(a, b)| (topology.address(a).routing_node, topology.address(b).routing_node));
+        Self(routing_nodes.flat_map(|(a, b)| [(a, b), (b, a)]).collect())
     }
 
     fn spare(&self, near: u32, far: u32) -> bool {
@@ -46,8 +47,10 @@ impl Routes {
     /// Up is towards the lowest switch still in reach. A packet goes down as soon as that can take
     /// it to its destination. Destinations that are out of reach must not be looked up.
     pub fn up_then_down(node: NodeId, topology: &Topology, outages: &Outages) -> Self {
-        let own = topology.address(node).anchor;
-        let is_host = |anchor: u32| topology.is_host(topology.anchors[anchor as usize].node);
+        let own = topology.address(node).routing_node;
+        let is_host = |routing_node: u32| {
+            topology.is_host(topology.routing_nodes[routing_node as usize].node)
+        };
         let distances = |from| {
             topology.walk_allowed_paths(
                 from,
@@ -64,7 +67,7 @@ impl Routes {
         let mut routes = Self::along(node, topology, is_down);
         let start = routes.ports.len() as u32;
         let ports = (0..).map(PortId).zip(topology.ports(node));
-        let up = ports.filter(|(_, port)| is_down(topology.address(port.peer).anchor, own));
+        let up = ports.filter(|(_, port)| is_down(topology.address(port.peer).routing_node, own));
         routes.ports.extend(up.map(|(id, _)| id));
         for range in routes.ranges.iter_mut().filter(|(start, end)| start == end) {
             *range = (start, routes.ports.len() as u32);
@@ -73,16 +76,17 @@ impl Routes {
     }
 
     fn along(node: NodeId, topology: &Topology, allows: impl Fn(u32, u32) -> bool) -> Self {
-        let own_anchor = topology.address(node).anchor;
-        let neighbours = &topology.anchors[own_anchor as usize].neighbours;
-        let bit_of = |anchor| neighbours.binary_search_by_key(&anchor, |&(far, _)| far).ok();
+        let own_routing_node = topology.address(node).routing_node;
+        let neighbours = &topology.routing_nodes[own_routing_node as usize].neighbours;
+        let bit_of =
+            |routing_node| neighbours.binary_search_by_key(&routing_node, |&(far, _)| far).ok();
 
         // For each anchor, a bit for every neighbour through which a shortest path leaves.
         let words = neighbours.len().div_ceil(64).max(1);
-        let mut first_hops = vec![0u64; topology.anchors.len() * words];
-        topology.walk_allowed_paths(own_anchor, allows, |near, far, _| {
+        let mut first_hops = vec![0u64; topology.routing_nodes.len() * words];
+        topology.walk_allowed_paths(own_routing_node, allows, |near, far, _| {
             let (from, to) = (near as usize * words, far as usize * words);
-            if near != own_anchor {
+            if near != own_routing_node {
                 (0..words).for_each(|word| first_hops[to + word] |= first_hops[from + word]);
             } else if let Some(bit) = bit_of(far) {
                 first_hops[to + bit / 64] |= 1 << (bit % 64);
@@ -97,7 +101,7 @@ impl Routes {
         let mut add_range = |bits: &[u64]| {
             let start = ports.len() as u32;
             let is_first_hop = |peer| {
-                let bit = bit_of(topology.address(peer).anchor);
+                let bit = bit_of(topology.address(peer).routing_node);
                 bit.is_some_and(|bit| bits[bit / 64] & 1 << (bit % 64) != 0)
             };
             ports.extend(candidates.iter().filter(|(_, p)| is_first_hop(p.peer)).map(|(id, _)| id));
@@ -106,17 +110,17 @@ impl Routes {
         let mut known = FxHashMap::default();
         let ranges = first_hops.chunks(words);
         let ranges = ranges.map(|bits| *known.entry(bits).or_insert_with(|| add_range(bits)));
-        Self { own_anchor, ranges: ranges.collect(), ports }
+        Self { own_routing_node, ranges: ranges.collect(), ports }
     }
 
     /// The ports that lead equally well to `host`; none if it is out of reach.
     #[inline(always)]
     pub fn ports_to<'a>(&'a self, host: NodeId, topology: &'a Topology) -> &'a [PortId] {
         let address = &topology.addresses[host.index()];
-        if address.anchor == self.own_anchor {
+        if address.routing_node == self.own_routing_node {
             return address.last_hop.as_slice();
         }
-        let (start, end) = self.ranges[address.anchor as usize];
+        let (start, end) = self.ranges[address.routing_node as usize];
         &self.ports[start as usize..end as usize]
     }
 }

@@ -39,7 +39,7 @@ impl<T: Copy> Chains<T> {
     }
 
     /// Starts loading the front of `chain` into the cache.
-    pub fn warm(&self, chain: Chain) {
+    pub fn prefetch(&self, chain: Chain) {
         chain.0.inspect(|front| prefetch(&self.0[front.get() as usize - 1]));
     }
 

@@ -4,73 +4,73 @@
 //! messages one at a time as they fall due.
 
 mod background;
+mod builder;
 mod chains;
 mod collective;
 mod convergence;
-mod dealer;
 mod flow_list;
+mod flow_schedule;
 mod index;
 mod reads;
-mod script;
 mod step;
 mod traffic;
 
 use serde::{Deserialize, Serialize};
 
 pub use background::{Background, Sizes};
+pub use builder::WorkloadBuilder;
 pub use collective::{Algorithm, Collective, Operation, Stragglers};
 pub(crate) use convergence::largest_incast;
-pub use dealer::Dealer;
 pub use flow_list::{FlowList, Tally};
+pub(crate) use flow_schedule::Subscribers;
 pub use index::Index;
 pub use reads::{Read, Reads};
-pub(crate) use script::Watchers;
-pub use step::{Action, Address, Cue, Cues, Step, StepId};
+pub use step::{Action, Address, Dependency, DependencyList, Step, StepId};
 pub use traffic::{Flow, Load, LoadKind, Message, Traffic};
 
-use crate::agenda::Agenda;
 use crate::experiment::Experiment;
 use crate::fabric::Fabric;
 use crate::ids::{MessageId, NodeId};
 use crate::random::Random;
 use crate::record::Waiting;
+use crate::timer_queue::TimerQueue;
 use crate::units::{Bytes, Time};
 use background::Talker;
 use collective::Rank;
+use flow_schedule::FlowSchedule;
 use reads::Server;
-use script::Script;
 
 /// What became of a message that others wait for. The worse is the greater.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Fate {
-    Delivered,
+pub(crate) enum CompletionStatus {
+    Succeeded,
     Failed,
 }
 
 /// A message whose time has come.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Due {
+pub(crate) struct ReadyMessage {
     pub message: Message,
-    pub watchers: Watchers,
-    /// The worst fate of those it waited for. After a failure it is not sent, and fails too.
-    pub fate: Fate,
+    pub subscribers: Subscribers,
+    /// The worst status of those it waited for. After a failure it is not sent, and fails too.
+    pub status: CompletionStatus,
     /// Each channel has its own connections to the destination.
     pub channel: u8,
 }
 
-impl Due {
-    fn new(message: Message, fate: Fate) -> Self {
-        Self { message, watchers: Watchers::new(), fate, channel: 0 }
+impl ReadyMessage {
+    fn new(message: Message, status: CompletionStatus) -> Self {
+        Self { message, subscribers: Subscribers::new(), status, channel: 0 }
     }
 }
 
 /// One host's share of the traffic.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Workload {
-    script: Script,
+    schedule: FlowSchedule,
     roles: Vec<Role>,
     /// When each role, by position, next has something to do.
-    turns: Agenda<u32>,
+    turns: TimerQueue<u32>,
 }
 
 /// A host's part in one load.
@@ -104,9 +104,9 @@ impl Role {
 
 impl Workload {
     /// Every node's workload, by id. A switch's is empty.
-    pub fn deal(experiment: &Experiment) -> Vec<Self> {
-        let dealer = Dealer::new(experiment);
-        experiment.fabric.topology.nodes().map(|node| dealer.workload(node)).collect()
+    pub fn for_all_nodes(experiment: &Experiment) -> Vec<Self> {
+        let builder = WorkloadBuilder::new(experiment);
+        experiment.fabric.topology.nodes().map(|node| builder.workload(node)).collect()
     }
 
     fn join(&mut self, fabric: &Fabric, number: usize, host: NodeId, position: u32) {
@@ -136,12 +136,12 @@ impl Workload {
     }
 
     /// Whether some host must be told, outside the fabric, how this one is getting on.
-    pub fn has_watchers(&self) -> bool {
-        self.script.has_watchers()
+    pub fn has_subscribers(&self) -> bool {
+        self.schedule.has_subscribers()
     }
 
     pub(crate) fn next_start(&self) -> Time {
-        self.script.next_start().min(self.turns.next_time())
+        self.schedule.next_start().min(self.turns.next_time())
     }
 
     /// Whether it will never make another message.
@@ -150,16 +150,19 @@ impl Workload {
             (Actor::Rank(rank), LoadKind::Collective(job)) => rank.is_done(job),
             _ => role.upcoming.is_none(),
         };
-        self.script.is_done() && self.roles.iter().all(has_ended)
+        self.schedule.is_done() && self.roles.iter().all(has_ended)
     }
 
     /// Adds to `due` the messages that start by `now`.
-    pub(crate) fn take_due(&mut self, now: Time, loads: &[Load], due: &mut Vec<Due>) {
-        self.script.take_due(now, due);
+    pub(crate) fn take_due(&mut self, now: Time, loads: &[Load], due: &mut Vec<ReadyMessage>) {
+        self.schedule.take_due(now, due);
         while let Some(number) = self.turns.take_due(now) {
             let role = &mut self.roles[number as usize];
             let load = &loads[role.load];
-            due.extend(role.upcoming.map(|message| Due::new(message, Fate::Delivered)));
+            due.extend(
+                role.upcoming
+                    .map(|message| ReadyMessage::new(message, CompletionStatus::Succeeded)),
+            );
             let next_turn = match (&mut role.actor, &load.kind) {
                 (Actor::Rank(rank), LoadKind::Collective(job)) => rank.begin(now, load, job, due),
                 _ => role.look_ahead(load),
@@ -169,25 +172,30 @@ impl Workload {
     }
 
     /// The steps that [`Self::take_due`] has done, each with another host that waits for it.
-    pub(crate) fn take_news(&mut self) -> Vec<(NodeId, StepId, Fate)> {
-        std::mem::take(&mut self.script.news)
+    pub(crate) fn take_news(&mut self) -> Vec<(NodeId, StepId, CompletionStatus)> {
+        std::mem::take(&mut self.schedule.news)
     }
 
-    /// Learns of any cue but the delivery of a message to this host.
-    pub(crate) fn learn_of_cue(&mut self, now: Time, cue: Cue, fate: Fate) {
-        self.script.learn(now, cue, fate);
+    /// Learns of any dependency but the delivery of a message to this host.
+    pub(crate) fn learn_of_dependency(
+        &mut self,
+        now: Time,
+        dependency: Dependency,
+        status: CompletionStatus,
+    ) {
+        self.schedule.learn(now, dependency, status);
     }
 
-    /// Learns the fate of a message to this host, exactly once, and adds to `due` whatever that
+    /// Learns the status of a message to this host, exactly once, and adds to `due` whatever that
     /// starts at once.
     pub(crate) fn learn(
         &mut self,
         now: Time,
-        (id, fate): (MessageId, Fate),
+        (id, status): (MessageId, CompletionStatus),
         loads: &[Load],
-        due: &mut Vec<Due>,
+        due: &mut Vec<ReadyMessage>,
     ) {
-        self.script.learn(now, Cue::Delivered(id), fate);
+        self.schedule.learn(now, Dependency::Delivered(id), status);
         for (number, role) in (0..).zip(&mut self.roles) {
             let load = &loads[role.load];
             let (Actor::Rank(rank), LoadKind::Collective(job)) = (&mut role.actor, &load.kind)
@@ -196,7 +204,7 @@ impl Workload {
             };
             let ids = u64::from(job.iterations()) * job.ids_per_iteration(load.hosts.len());
             if (load.first_id.0..load.first_id.0 + ids).contains(&id.0)
-                && let Some(at) = rank.receive(now, (id, fate), load, job, due)
+                && let Some(at) = rank.receive(now, (id, status), load, job, due)
             {
                 self.turns.add(at, number);
             }
@@ -206,7 +214,7 @@ impl Workload {
     /// Makes every message that has not started, for the record of a run that ends early.
     /// Background traffic is left out, since there is no bound on how much of it is yet to come.
     pub(crate) fn into_remaining(self, loads: &[Load]) -> Vec<(Message, Waiting)> {
-        let mut remaining: Vec<_> = self.script.remaining().collect();
+        let mut remaining: Vec<_> = self.schedule.remaining().collect();
         for mut role in
             self.roles.into_iter().filter(|role| !matches!(role.actor, Actor::Talker(_)))
         {

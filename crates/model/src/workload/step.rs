@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::Fate;
+use super::CompletionStatus;
 use crate::ids::{MessageId, NodeId};
 use crate::units::{Duration, Time};
 
@@ -19,7 +19,7 @@ pub struct StepId(pub u32);
 /// What a flow or a step can wait for. Other hosts than the one where it happens learn of it after
 /// the notice delay.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Cue {
+pub enum Dependency {
     /// A flow's destination has all of it.
     Delivered(MessageId),
     /// A flow's source has its last ACK. Only that host may wait for this.
@@ -29,7 +29,7 @@ pub enum Cue {
 }
 
 /// What something waits for, each named once.
-pub type Cues = SmallVec<[Cue; 2]>;
+pub type DependencyList = SmallVec<[Dependency; 2]>;
 
 /// Something that a host does without sending. If what it waited for failed, so does it.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -37,7 +37,7 @@ pub struct Step {
     /// Where.
     pub host: NodeId,
     /// What must happen first.
-    pub after: Cues,
+    pub after: DependencyList,
     /// Its start, counted from the last of `after` or else from the start of the run.
     pub delay: Duration,
     /// What it does then.
@@ -81,7 +81,7 @@ impl Address {
     }
 }
 
-/// What the steps of one host share. Takers are known by their line in its script.
+/// What the steps of one host share. Takers are known by their line in its schedule.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct Resources {
     free_at: FxHashMap<u32, Time>,
@@ -90,7 +90,7 @@ pub(super) struct Resources {
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 struct Mailbox {
-    letters: VecDeque<(Address, Fate)>,
+    letters: VecDeque<(Address, CompletionStatus)>,
     takers: VecDeque<(Address, u32)>,
 }
 
@@ -104,24 +104,24 @@ impl Resources {
     }
 
     /// Gives the letter to a taker that waits for it, or else keeps it.
-    pub fn put(&mut self, letter: Address, fate: Fate) -> Option<u32> {
+    pub fn put(&mut self, letter: Address, status: CompletionStatus) -> Option<u32> {
         let Mailbox { letters, takers } = self.mailboxes.entry(letter.mailbox).or_default();
         let Some(first) = takers.iter().position(|(wish, _)| letter.patterns().contains(wish))
         else {
-            letters.push_back((letter, fate));
+            letters.push_back((letter, status));
             return None;
         };
         takers.remove(first).map(|(_, taker)| taker)
     }
 
-    /// Takes a letter and tells its fate, or else leaves `taker` waiting for one.
-    pub fn take(&mut self, wish: Address, taker: u32) -> Option<Fate> {
+    /// Takes a letter and tells its status, or else leaves `taker` waiting for one.
+    pub fn take(&mut self, wish: Address, taker: u32) -> Option<CompletionStatus> {
         let Mailbox { letters, takers } = self.mailboxes.entry(wish.mailbox).or_default();
         let Some(first) = letters.iter().position(|(letter, _)| letter.patterns().contains(&wish))
         else {
             takers.push_back((wish, taker));
             return None;
         };
-        letters.remove(first).map(|(_, fate)| fate)
+        letters.remove(first).map(|(_, status)| status)
     }
 }

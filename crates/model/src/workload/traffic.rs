@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Background, Collective, Cues, FlowList, Reads, Step};
+use super::{Background, Collective, DependencyList, FlowList, Reads, Step};
 use crate::ids::{MessageId, NodeId, Priority, TagId};
 use crate::units::{Bytes, Duration};
 
@@ -59,7 +59,7 @@ pub struct Flow {
     /// Its start, counted from the last of `after` or else from the start of the run.
     pub delay: Duration,
     /// What must happen first. There is no cycle.
-    pub after: Cues,
+    pub after: DependencyList,
 }
 
 /// What a host asks its NIC to send.

@@ -7,7 +7,7 @@ use csv::StringRecord;
 use fabric_model::ids::{MessageId, NodeId, Priority, TagId};
 use fabric_model::topology::Topology;
 use fabric_model::units::{Bytes, Duration};
-use fabric_model::workload::{Cue, Cues, Flow, Message};
+use fabric_model::workload::{Dependency, DependencyList, Flow, Message};
 use rayon::prelude::*;
 
 use super::{FlowFile, Listing, priority, start};
@@ -110,7 +110,8 @@ fn make_rooms<'a>(
     let (first, total) = (flows.len(), sizes.iter().sum());
     let (id, priority, tag) = (MessageId(0), Priority::default(), TagId(0));
     let message = Message { id, dst: NodeId(0), bytes: Bytes::ZERO, priority, tag };
-    let blank = |_| Flow { src: NodeId(0), message, delay: Duration::ZERO, after: Cues::new() };
+    let blank =
+        |_| Flow { src: NodeId(0), message, delay: Duration::ZERO, after: DependencyList::new() };
     rayon::join(
         || flows.par_extend((0..total).into_par_iter().map(blank)),
         || offsets.par_extend(rayon::iter::repeat_n(0, total)),
@@ -243,7 +244,7 @@ fn flow(
         },
         after: after
             .split_ascii_whitespace()
-            .map(|id| message_id(id).map(Cue::Delivered))
+            .map(|id| message_id(id).map(Dependency::Delivered))
             .collect::<Result<_, _>>()?,
     };
     flow.after.sort_unstable();

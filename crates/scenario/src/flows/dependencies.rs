@@ -1,7 +1,7 @@
 //! Checks that every listed flow can start: its id is its own, and what it waits for can finish.
 
 use fabric_model::units::Duration;
-use fabric_model::workload::{Cue, Flow, FlowList};
+use fabric_model::workload::{Dependency, Flow, FlowList};
 
 use crate::error::Error;
 use crate::source::Place;
@@ -36,7 +36,7 @@ pub(super) fn check(flows: &FlowList, place_of: impl Fn(usize) -> Place) -> Resu
             let refuse = |problem, remedy| Err(Error::new(problem, remedy).at(&place_of(position)));
             visits[position] = Visit::OnPath;
             // A flow that waits for a step waits for nothing else, and is checked with the steps.
-            let Some(Cue::Delivered(id)) = flow.after.get(*done) else {
+            let Some(Dependency::Delivered(id)) = flow.after.get(*done) else {
                 let start = *latest + flow.delay;
                 if start > Duration::LONGEST {
                     let problem =

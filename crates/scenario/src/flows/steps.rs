@@ -2,7 +2,7 @@
 
 use fabric_model::ids::NodeId;
 use fabric_model::units::Duration;
-use fabric_model::workload::{Action, Address, Cue, Flow, Step, StepId};
+use fabric_model::workload::{Action, Address, Dependency, Flow, Step, StepId};
 use rustc_hash::FxHashMap;
 
 use crate::error::Error;
@@ -22,23 +22,25 @@ impl Steps {
         self.names
     }
 
-    /// Adds a step for what is written at `origin`, and returns the cue that it is done.
+    /// Adds a step for what is written at `origin`, and returns the dependency that it is done.
     pub fn add(
         &mut self,
         origin: Word,
         host: NodeId,
-        after: impl IntoIterator<Item = Cue>,
+        after: impl IntoIterator<Item = Dependency>,
         action: Action,
-    ) -> Cue {
+    ) -> Dependency {
         let after = after.into_iter().collect();
         self.steps.push(Step { host, after, delay: Duration::ZERO, action });
         self.places.push(origin.place());
-        Cue::Done(StepId(self.steps.len() as u32 - 1))
+        Dependency::Done(StepId(self.steps.len() as u32 - 1))
     }
 
     /// The step for which [`Self::add`] returned `done`.
-    pub fn edit(&mut self, done: Cue) -> &mut Step {
-        let Cue::Done(id) = done else { unreachable!("{done:?} is not a step's cue") };
+    pub fn edit(&mut self, done: Dependency) -> &mut Step {
+        let Dependency::Done(id) = done else {
+            unreachable!("{done:?} is not a step's dependency")
+        };
         &mut self.steps[id.0 as usize]
     }
 
@@ -70,7 +72,7 @@ impl Steps {
 /// What steps and flows wait for, if a letter could be taken any number of times.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Event {
-    Cue(Cue),
+    Dependency(Dependency),
     Letter(NodeId, Address),
 }
 
@@ -102,26 +104,31 @@ fn first_stuck(steps: &[Step], flows: &[Flow]) -> Option<usize> {
         return None;
     }
     // Positions run through the steps and then the flows.
-    let cues = steps.iter().map(|step| &step.after).chain(flows.iter().map(|flow| &flow.after));
+    let dependencies =
+        steps.iter().map(|step| &step.after).chain(flows.iter().map(|flow| &flow.after));
     let (mut waiting, mut missing) = (FxHashMap::<_, Vec<_>>::default(), Vec::new());
-    for (position, cues) in cues.enumerate() {
+    for (position, dependencies) in dependencies.enumerate() {
         let letter = steps.get(position).and_then(|step| match step.action {
             Action::Take(wish) => Some(Event::Letter(step.host, wish)),
             _ => None,
         });
-        for event in cues.iter().copied().map(Event::Cue).chain(letter) {
+        for event in dependencies.iter().copied().map(Event::Dependency).chain(letter) {
             waiting.entry(event).or_default().push(position);
         }
-        missing.push(cues.len() + usize::from(letter.is_some()));
+        missing.push(dependencies.len() + usize::from(letter.is_some()));
     }
 
     let mut ready: Vec<_> = (0..missing.len()).filter(|&position| missing[position] == 0).collect();
     while let Some(position) = ready.pop() {
         let events = if let Some(step) = steps.get(position) {
-            [letters(step), vec![Event::Cue(Cue::Done(StepId(position as u32)))]].concat()
+            [letters(step), vec![Event::Dependency(Dependency::Done(StepId(position as u32)))]]
+                .concat()
         } else {
             let id = flows[position - steps.len()].message.id;
-            vec![Event::Cue(Cue::Delivered(id)), Event::Cue(Cue::Acked(id))]
+            vec![
+                Event::Dependency(Dependency::Delivered(id)),
+                Event::Dependency(Dependency::Acked(id)),
+            ]
         };
         for waiter in events.iter().filter_map(|event| waiting.remove(event)).flatten() {
             missing[waiter] -= 1;

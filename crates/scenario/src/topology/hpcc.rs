@@ -61,7 +61,7 @@ pub(super) fn read(source: &Arc<Source>, change: CableChange) -> Result<Topology
 /// Routing tables have an entry for each switch, and for each host that is not on just one switch.
 fn check_routes(topology: &Topology) -> Result<(), Error> {
     const MOST: usize = 1 << 16;
-    match topology.nodes().filter(|&node| topology.is_anchor(node)).count() {
+    match topology.nodes().filter(|&node| topology.is_routing_node(node)).count() {
         _ if topology.node_count() == 0 => Err(Error::new("there are no nodes", "add some")),
         ..=MOST => Ok(()),
         count => Err(Error::new(

@@ -42,7 +42,7 @@ fn kestrel_is_non_blocking_with_parallel_links() {
     assert_eq!((topology.hosts().count(), topology.node_count()), (2048, 2144));
     let last_leaf = 2079;
     assert_eq!(links(&topology, last_leaf, Tier::Host), each(1984..2048, 1));
-    assert_eq!(links(&topology, last_leaf, Tier::Aggregation), each(2104..2112, 8));
+    assert_eq!(links(&topology, last_leaf, Tier::Spine), each(2104..2112, 8));
     assert_eq!(links(&topology, 2080, Tier::Core), each(2112..2144, 2));
 }
 
@@ -50,7 +50,7 @@ fn kestrel_is_non_blocking_with_parallel_links() {
 fn lean_kestrel_fits_switches_of_64_ports() {
     let topology = first_run(shipped("kestrel-lean", &[])).fabric.topology;
     assert_eq!((topology.hosts().count(), topology.node_count()), (2048, 2144));
-    assert_eq!(links(&topology, 2048, Tier::Aggregation), each(2112..2120, 1));
+    assert_eq!(links(&topology, 2048, Tier::Spine), each(2112..2120, 1));
     assert_eq!(links(&topology, 2127, Tier::Core), each(2128..2144, 1));
     assert!(topology.nodes().all(|node| topology.ports(node).len() <= 64));
 }
@@ -74,7 +74,7 @@ fn kestrel_grows_into_planes_when_only_its_counts_change() {
 fn faster_uplinks_need_to_be_fewer() {
     let two_tiers = ["topology.core=0", "topology.pods=1", "topology.aggregation=4"];
     let topology = kestrel(&[&two_tiers[..], &["topology.leaf_aggregation.rate=400Gbps"]].concat());
-    assert_eq!(links(&topology, 2048, Tier::Aggregation), each(2080..2084, 4));
+    assert_eq!(links(&topology, 2048, Tier::Spine), each(2080..2084, 4));
     let rate = |node| topology.ports(NodeId(node))[0].cable.rate.to_string();
     assert_eq!([rate(0), rate(2080)], ["100Gbps", "400Gbps"]);
 }

@@ -19,7 +19,7 @@ use crate::table::table;
 const TIERS: [(Tier, &str); 4] = [
     (Tier::Host, "host"),
     (Tier::Leaf, "leaf"),
-    (Tier::Aggregation, "aggregation"),
+    (Tier::Spine, "aggregation"),
     (Tier::Core, "core"),
 ];
 

@@ -12,14 +12,14 @@ use super::tx_port::TxPort;
 use crate::context::Context;
 use crate::ids::{NodeId, PortId, Priority, QpId};
 use crate::invariants::{CheckDepth, Checked};
-use crate::packet::{Annex, Kind, Notice, Packet, QpProbe};
+use crate::packet::{Kind, OutOfBandEvent, Packet, PacketExt, QpProbe};
 use crate::parcel::Parcel;
 use crate::random::Random;
 use crate::record::{Ending, Event, Posting};
-use crate::schemes::{Ack, Signal};
+use crate::schemes::{Ack, CcEvent};
 use crate::settings::Recovery;
 use crate::units::{Bytes, Duration, Time};
-use crate::workload::Due;
+use crate::workload::ReadyMessage;
 
 /// A sender that keeps losing one packet waits up to 2 to this power round trips.
 const MAX_BACKOFF_DOUBLINGS: u32 = 8;
@@ -92,13 +92,13 @@ impl QueuePair {
         }
     }
 
-    pub fn post(&mut self, due: Due, cx: &mut Context<'_>) {
+    pub fn post(&mut self, due: ReadyMessage, cx: &mut Context<'_>) {
         if let Some(credit_requester) = self.credit_requester.as_ref().filter(|_| self.is_idle()) {
             let up_to = self.send_queue.snd_nxt() + credit_requester.speculative_bytes;
-            self.rate_limiter.signal(cx.now, Signal::Grant(up_to), cx.fabric);
+            self.rate_limiter.signal(cx.now, CcEvent::Grant(up_to), cx.fabric);
         }
         self.is_grant_limited &= !self.is_idle();
-        self.send_queue.post(due.message, due.watchers, cx.now, cx.fabric);
+        self.send_queue.post(due.message, due.subscribers, cx.now, cx.fabric);
         // A connection keeps its rate between messages, so this one may start out slow.
         self.rate_limiter.catch_up(cx.now, cx.fabric);
         if self.is_grant_limited || self.rate_limiter.is_backed_off(self.last_rtt) {
@@ -123,7 +123,7 @@ impl QueuePair {
         let mut deadline = Time::NEVER;
         if let Some(scoreboard) = &mut self.scoreboard {
             if scoreboard.find_losses(cx.now, cx.fabric) {
-                self.rate_limiter.signal(cx.now, Signal::Loss, cx.fabric);
+                self.rate_limiter.signal(cx.now, CcEvent::Loss, cx.fabric);
             }
             has_work |= scoreboard.has_lost();
             (in_flight, deadline) = (scoreboard.in_flight(), scoreboard.next_deadline(cx.fabric));
@@ -147,8 +147,8 @@ impl QueuePair {
         {
             let QpAttrs { id, dst, entropy, .. } = self.attrs;
             let request = credit_requester::control_packet(Kind::Request, (dst, id), entropy, cx);
-            let annex = Some(Box::new(Annex { demand, ..Annex::default() }));
-            tx_port.add_reply(Box::new(Packet { annex, ..request }), cx);
+            let ext = Some(Box::new(PacketExt { demand, ..PacketExt::default() }));
+            tx_port.add_reply(Box::new(Packet { ext, ..request }), cx);
         }
         credit_requester.next_retry()
     }
@@ -169,17 +169,17 @@ impl QueuePair {
         }
         let frame = segment.payload + cx.fabric.data_header;
         self.rate_limiter.on_sent(cx.now, frame, segment.span, cx.fabric);
-        let has_annex = segment.envelope.is_some() || segment.skip_to.is_some();
+        let has_ext = segment.trailer.is_some() || segment.skip_to.is_some();
         let credit_requester = self.credit_requester.as_mut();
         let demand = credit_requester
             .map(|it| it.make_demand(&self.send_queue, self.rate_limiter.up_to(), cx.now));
-        let annex = (has_annex || demand.is_some()).then(|| {
-            let (envelope, skip_to) = (segment.envelope, segment.skip_to.unwrap_or_default());
-            Box::new(Annex {
-                envelope,
+        let ext = (has_ext || demand.is_some()).then(|| {
+            let (trailer, skip_to) = (segment.trailer, segment.skip_to.unwrap_or_default());
+            Box::new(PacketExt {
+                trailer,
                 skip_to,
                 demand: demand.unwrap_or_default(),
-                ..Annex::default()
+                ..PacketExt::default()
             })
         });
         let packet = Packet {
@@ -195,9 +195,9 @@ impl QueuePair {
             ttl: Packet::FULL_TTL,
             is_marked: false,
             telemetry: None,
-            annex,
+            ext,
         };
-        cx.out.spares.pack(packet, cx.fabric.needs.telemetry)
+        cx.out.packet_pool.allocate(packet, cx.fabric.needs.telemetry)
     }
 
     /// Takes in an ACK, a NAK, a CNP or a grant.
@@ -225,7 +225,7 @@ impl QueuePair {
             }
             Kind::Ack => {
                 if let Some(scoreboard) = &mut self.scoreboard {
-                    let early = reply.annex.as_ref().and_then(|annex| annex.early);
+                    let early = reply.ext.as_ref().and_then(|ext| ext.early);
                     newly_acked = scoreboard.on_ack(cx.now, rtt, reply.offset, early);
                 }
                 // Where queues hold packets for longer than the timeout, senders resend what was
@@ -244,10 +244,10 @@ impl QueuePair {
                     hops: Packet::FULL_TTL - reply.ttl,
                     telemetry: reply.telemetry.as_deref(),
                 };
-                self.rate_limiter.signal(cx.now, Signal::Ack(&ack), cx.fabric);
+                self.rate_limiter.signal(cx.now, CcEvent::Ack(&ack), cx.fabric);
             }
             Kind::Nak if !is_below_snd_una && self.shows_loss(reply, rtt, cx) => self.go_back(cx),
-            Kind::Cnp => self.rate_limiter.signal(cx.now, Signal::Cnp, cx.fabric),
+            Kind::Cnp => self.rate_limiter.signal(cx.now, CcEvent::Cnp, cx.fabric),
             Kind::Nak | Kind::Data | Kind::Request | Kind::Grant => {}
         }
         self.last_rtt = rtt;
@@ -295,8 +295,9 @@ impl QueuePair {
             self.scoreboard.iter_mut().for_each(|scoreboard| scoreboard.reset());
             self.snd_una_moved_at = cx.now;
             record_ending(self.attrs, &wqe, Ending::Failed, cx);
-            let notice = Notice::Abandoned(wqe.envelope(), Some((cx.node, self.attrs.id)));
-            cx.notify(self.attrs.dst, notice);
+            let event =
+                OutOfBandEvent::MessageAbandoned(wqe.trailer(), Some((cx.node, self.attrs.id)));
+            cx.send_out_of_band(self.attrs.dst, event);
         }
         Time::NEVER
     }
@@ -370,7 +371,7 @@ impl QueuePair {
                 self.record_backoff(cx);
             }
         }
-        self.rate_limiter.signal(cx.now, Signal::Grant(grant.offset), cx.fabric);
+        self.rate_limiter.signal(cx.now, CcEvent::Grant(grant.offset), cx.fabric);
     }
 
     /// Records a back-off for each message on the connection that does not have one yet, because
@@ -385,7 +386,7 @@ impl QueuePair {
         self.went_back_at = cx.now;
         self.send_queue.go_back(cx.fabric);
         self.scoreboard.iter_mut().for_each(|scoreboard| scoreboard.reset());
-        self.rate_limiter.signal(cx.now, Signal::Loss, cx.fabric);
+        self.rate_limiter.signal(cx.now, CcEvent::Loss, cx.fabric);
         // Resending at once can meet a full queue at the same point of its cycle for ever. A
         // second loss of the same packet therefore waits a random time, doubling as Ethernet did.
         if self.retry_count > 0 {

@@ -13,7 +13,7 @@
 use super::QueuePair;
 use crate::context::Context;
 use crate::nic::tx_port::TxPort;
-use crate::packet::{Annex, Kind, Packet, QpProbe};
+use crate::packet::{Kind, Packet, PacketExt, QpProbe};
 use crate::settings::{Balance, TimeoutAction, WatchdogAction};
 use crate::units::{Bytes, Duration};
 
@@ -91,8 +91,8 @@ impl QueuePair {
             ttl: Packet::FULL_TTL,
             is_marked: false,
             telemetry: None,
-            annex: Some(Box::new(Annex { probe: Some(probe), ..Annex::default() })),
+            ext: Some(Box::new(PacketExt { probe: Some(probe), ..PacketExt::default() })),
         };
-        cx.out.spares.pack(packet, cx.fabric.needs.telemetry)
+        cx.out.packet_pool.allocate(packet, cx.fabric.needs.telemetry)
     }
 }

@@ -79,12 +79,12 @@ impl RxBuffer {
 mod tests {
     use super::*;
     use crate::fault::Change;
-    use crate::stories::stage::{FRAME, Stage};
+    use crate::node_tests::harness::{FRAME, NodeHarness};
 
     /// A frozen NIC counts this much for the two packets that wait in it.
-    fn counting(held: Bytes) -> Stage {
-        let mut stage = Stage::host(&[], |it| it.nic.receive_buffer = FRAME * 10);
-        stage.undergoes(Change::Freeze).at(1).takes(2, 0, 0);
+    fn counting(held: Bytes) -> NodeHarness {
+        let mut stage = NodeHarness::host(&[], |it| it.nic.receive_buffer = FRAME * 10);
+        stage.inject_fault(Change::Freeze).at(1).receive_data(2, 0, 0);
         let rx_buffer = stage.node.as_nic().rx_buffer.as_mut().unwrap();
         rx_buffer.ports[0].held[Priority::ROCE.index()] = held;
         stage
@@ -92,9 +92,10 @@ mod tests {
 
     #[test]
     fn a_wrong_count_of_the_receive_buffer_is_caught() {
-        counting(Bytes::ZERO).violates(CheckDepth::Counters, "counts 0 B, but holds 2 packets");
-        counting(FRAME * 11).violates(CheckDepth::Counters, "has not paused its peer");
-        counting(FRAME * 1000).violates(CheckDepth::Counters, "more than it has room for");
-        counting(FRAME).violates(CheckDepth::Full, "not those of the packets in it");
+        counting(Bytes::ZERO)
+            .assert_violation(CheckDepth::Counters, "counts 0 B, but holds 2 packets");
+        counting(FRAME * 11).assert_violation(CheckDepth::Counters, "has not paused its peer");
+        counting(FRAME * 1000).assert_violation(CheckDepth::Counters, "more than it has room for");
+        counting(FRAME).assert_violation(CheckDepth::Full, "not those of the packets in it");
     }
 }

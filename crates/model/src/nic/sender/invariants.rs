@@ -72,22 +72,25 @@ impl QpEntry {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::stories::stage::{Stage, time};
+    use crate::node_tests::harness::{NodeHarness, time};
 
     #[test]
     fn a_connection_that_has_sent_since_the_last_barrier_is_checked_at_the_next() {
-        let mut stage = Stage::host(&[(0, 10)], |_| {});
+        let mut stage = NodeHarness::host(&[(0, 10)], |_| {});
         stage.at(2);
         stage.node.advance(&stage.fabric, std::iter::empty(), time(4), &mut stage.out);
         let entry = stage.node.as_nic().sender.entries[0].as_mut().unwrap();
         entry.qp.corrupt_bytes_in_flight();
-        stage.violates(CheckDepth::Counters, "connection 0 to host 1 has offsets out of order");
+        stage.assert_violation(
+            CheckDepth::Counters,
+            "connection 0 to host 1 has offsets out of order",
+        );
     }
 
     #[test]
     fn a_wrong_count_of_busy_connections_is_caught_by_the_full_check() {
-        let mut stage = Stage::host(&[(0, 10)], |_| {});
+        let mut stage = NodeHarness::host(&[(0, 10)], |_| {});
         stage.at(2).node.as_nic().sender.busy_qps = 0;
-        stage.violates(CheckDepth::Full, "counts 0 connections with messages, but has 1");
+        stage.assert_violation(CheckDepth::Full, "counts 0 connections with messages, but has 1");
     }
 }

@@ -166,7 +166,7 @@ mod tests {
     fn is_caught(depth: CheckDepth, words: &str, corrupt: impl FnOnce(&mut Switch)) {
         let mut stage = congested();
         corrupt(stage.node.as_switch());
-        stage.violates(depth, words);
+        stage.assert_violation(depth, words);
     }
 
     #[test]
@@ -196,7 +196,7 @@ mod tests {
         });
         let mut stage = congested();
         stage.fabric.settings.switch.pause_threshold = Some(Bytes(1));
-        stage.violates(CheckDepth::Counters, "over the XOFF threshold");
+        stage.assert_violation(CheckDepth::Counters, "over the XOFF threshold");
     }
 
     #[test]

@@ -120,7 +120,7 @@ mod tests {
     fn is_caught(depth: CheckDepth, words: &str, corrupt: impl FnOnce(&mut Queues)) {
         let mut stage = congested();
         corrupt(&mut stage.node.as_switch().queues);
-        stage.violates(depth, words);
+        stage.assert_violation(depth, words);
     }
 
     #[test]

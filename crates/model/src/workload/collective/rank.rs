@@ -8,7 +8,7 @@ use super::Collective;
 use super::pattern::Channels;
 use crate::ids::MessageId;
 use crate::units::Time;
-use crate::workload::{Due, Fate, Load, Message};
+use crate::workload::{CompletionStatus, Load, Message, ReadyMessage};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(in crate::workload) struct Rank {
@@ -22,9 +22,9 @@ pub(in crate::workload) struct Rank {
     made: Vec<bool>,
     received: usize,
     /// Transfers from ranks that are ahead of this one.
-    early: Vec<(MessageId, Fate)>,
+    early: Vec<(MessageId, CompletionStatus)>,
     /// Once a transfer has failed, so does everything that this rank has yet to send.
-    fate: Fate,
+    status: CompletionStatus,
 }
 
 impl Rank {
@@ -37,7 +37,7 @@ impl Rank {
             made: Vec::new(),
             received: 0,
             early: Vec::new(),
-            fate: Fate::Delivered,
+            status: CompletionStatus::Succeeded,
         }
     }
 
@@ -56,7 +56,7 @@ impl Rank {
         now: Time,
         load: &Load,
         job: &Collective,
-        due: &mut Vec<Due>,
+        due: &mut Vec<ReadyMessage>,
     ) -> Option<Time> {
         let pattern = self.pattern(load, job);
         self.is_computing = false;
@@ -66,8 +66,8 @@ impl Rank {
                 self.make(index, &pattern, load, job, due);
             }
         }
-        for (id, fate) in std::mem::take(&mut self.early) {
-            self.take_in(id, fate, load, job, due);
+        for (id, status) in std::mem::take(&mut self.early) {
+            self.take_in(id, status, load, job, due);
         }
         self.complete(now, job)
     }
@@ -77,12 +77,12 @@ impl Rank {
     pub fn receive(
         &mut self,
         now: Time,
-        (id, fate): (MessageId, Fate),
+        (id, status): (MessageId, CompletionStatus),
         load: &Load,
         job: &Collective,
-        due: &mut Vec<Due>,
+        due: &mut Vec<ReadyMessage>,
     ) -> Option<Time> {
-        self.take_in(id, fate, load, job, due);
+        self.take_in(id, status, load, job, due);
         self.complete(now, job)
     }
 
@@ -108,19 +108,19 @@ impl Rank {
     fn take_in(
         &mut self,
         id: MessageId,
-        fate: Fate,
+        status: CompletionStatus,
         load: &Load,
         job: &Collective,
-        due: &mut Vec<Due>,
+        due: &mut Vec<ReadyMessage>,
     ) {
         let (number, sends) = (id.0 - load.first_id.0, job.ids_per_rank(load.hosts.len()));
         let (index, turn) = ((number % sends) as u32, (number / sends) as usize);
         let (sender, iteration) = (turn % load.hosts.len(), (turn / load.hosts.len()) as u32);
         if self.is_computing || iteration != self.iteration {
-            return self.early.push((id, fate));
+            return self.early.push((id, status));
         }
         self.received += 1;
-        self.fate = self.fate.max(fate);
+        self.status = self.status.max(status);
         let pattern = self.pattern(load, job);
         for next in pattern.unlocks(sender, index) {
             match self.lacking.remove(&next).unwrap_or_else(|| pattern.needs(self.rank, next)) {
@@ -144,11 +144,14 @@ impl Rank {
         pattern: &Channels,
         load: &Load,
         job: &Collective,
-        due: &mut Vec<Due>,
+        due: &mut Vec<ReadyMessage>,
     ) {
         self.made[index as usize] = true;
         let message = self.message(self.iteration, index, pattern, load, job);
-        due.push(Due { channel: pattern.channel(index) as u8, ..Due::new(message, self.fate) });
+        due.push(ReadyMessage {
+            channel: pattern.channel(index) as u8,
+            ..ReadyMessage::new(message, self.status)
+        });
     }
 
     fn message(

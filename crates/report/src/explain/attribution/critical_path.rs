@@ -291,7 +291,7 @@ impl<'a> Walk<'a> {
         let gap_ns = start_ns.saturating_sub(at_ns);
         let ack_ns = trigger.acked_ns.map_or(0, |acked_ns| acked_ns.saturating_sub(at_ns));
         let gap = Nanos::from(gap_ns);
-        if gap_ns <= ack_ns.max(self.cx.fabric.notice_delay.as_nanos()) + ROUNDING_NS {
+        if gap_ns <= ack_ns.max(self.cx.fabric.out_of_band_delay.as_nanos()) + ROUNDING_NS {
             self.spend(Cause::Latency, gap_ns as f64, || {
                 format!("Host {host} waits {gap} to learn that a message was delivered.")
             });

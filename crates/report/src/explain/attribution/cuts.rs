@@ -76,7 +76,7 @@ impl<'a> Cuts<'a> {
         let topology = &self.fabric.topology;
         let belongs = |node| match topology.tier(node) {
             Tier::Host => level > 0 && topology.ports(node).len() == 1,
-            Tier::Leaf | Tier::Aggregation => level == 2,
+            Tier::Leaf | Tier::Spine => level == 2,
             Tier::Core => false,
         };
         let number = Some(self.zones.len() as u32);

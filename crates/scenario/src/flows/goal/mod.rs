@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use fabric_model::ids::NodeId;
 use fabric_model::units::Duration;
-use fabric_model::workload::{Action, Address, Cue, Flow, Message};
+use fabric_model::workload::{Action, Address, Dependency, Flow, Message};
 use rustc_hash::FxHashMap;
 
 use super::fields::truncated;
@@ -35,8 +35,8 @@ struct Schedule<'a, 'b> {
 /// What others can wait for in an operation.
 #[derive(Clone, Copy)]
 struct Milestones {
-    start: Cue,
-    end: Cue,
+    start: Dependency,
+    end: Dependency,
 }
 
 pub(super) fn recognises(source: &Arc<Source>) -> bool {
@@ -95,8 +95,8 @@ impl Schedule<'_, '_> {
         };
         for requirement in &block.requirements {
             let (waiter, awaited) = (find(requirement.waiter)?, find(requirement.awaited)?);
-            let cue = if requirement.only_its_start { awaited.start } else { awaited.end };
-            self.listing.steps.edit(waiter.start).after.push(cue);
+            let dependency = if requirement.only_its_start { awaited.start } else { awaited.end };
+            self.listing.steps.edit(waiter.start).after.push(dependency);
         }
         Ok(())
     }
@@ -129,13 +129,13 @@ impl Schedule<'_, '_> {
                     return Ok(Milestones { start, end: steps.add(verb, host, [start], put) });
                 }
                 let id = self.listing.next_id;
-                steps.add(verb, dst, [Cue::Delivered(id)], put);
+                steps.add(verb, dst, [Dependency::Delivered(id)], put);
                 let (priority, tag) = (self.file.priority, self.listing.tags.id(&self.file.tag));
                 let message = Message { id, dst, bytes, priority, tag };
                 let after = [start].into_iter().collect();
                 let flow = Flow { src: host, message, delay: Duration::ZERO, after };
                 self.listing.add(flow, verb.offset())?;
-                Cue::Acked(id)
+                Dependency::Acked(id)
             }
         };
         Ok(Milestones { start, end })

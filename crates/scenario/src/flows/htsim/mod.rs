@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use fabric_model::ids::MessageId;
 use fabric_model::units::{Bytes, Duration};
-use fabric_model::workload::{Cues, Flow, Message};
+use fabric_model::workload::{DependencyList, Flow, Message};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -163,7 +163,7 @@ impl Connection<'_> {
             priority: file.priority,
             tag: listing.tags.id(&file.tag),
         };
-        Ok(Flow { src, message, delay, after: Cues::new() })
+        Ok(Flow { src, message, delay, after: DependencyList::new() })
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use fabric_model::workload::{Action, Address, Cue};
+use fabric_model::workload::{Action, Address, Dependency};
 
 use crate::error::Error;
 use crate::flows::Listing;
@@ -87,12 +87,17 @@ impl Trigger<'_> {
         let address = Address { mailbox: listing.steps.new_name(), sender: None, tag: None };
         let Listing { flows, steps, .. } = listing;
         for flow in self.fired_when_acked.iter().map(|&position| &flows[position]) {
-            let acked = [Cue::Acked(flow.message.id)];
+            let acked = [Dependency::Acked(flow.message.id)];
             let told = steps.add(self.line, flow.src, acked, Action::Nothing);
             steps.add(self.line, home, [told], Action::Put(address));
         }
         for flow in self.fired_when_delivered.iter().map(|&position| &flows[position]) {
-            steps.add(self.line, home, [Cue::Delivered(flow.message.id)], Action::Put(address));
+            steps.add(
+                self.line,
+                home,
+                [Dependency::Delivered(flow.message.id)],
+                Action::Put(address),
+            );
         }
         let mut taken = Vec::new();
         for _ in 0..firings_needed {

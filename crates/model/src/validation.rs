@@ -4,7 +4,7 @@
 use crate::control::{Control, PfcProbe};
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId, Priority};
-use crate::packet::{Annex, Arrival, Envelope, Frame, Kind, Notice, Packet};
+use crate::packet::{Arrival, Frame, Kind, MessageTrailer, OutOfBandEvent, Packet, PacketExt};
 use crate::parcel::Cargo;
 use crate::record::{Ending, Event, Record, Waiting};
 use crate::units::{Bytes, Time};
@@ -23,9 +23,9 @@ impl Arrival {
             !probe.path.is_empty()
                 && probe.path.iter().all(|paused| has_port(paused.node, paused.port.index()))
         };
-        let is_notice = matches!(self.frame, Frame::Notice(_));
-        (if is_notice {
-            self.port == PortId::OUTSIDE && self.at >= fabric.earliest_notice()
+        let is_out_of_band = matches!(self.frame, Frame::OutOfBand(_));
+        (if is_out_of_band {
+            self.port == PortId::OUT_OF_BAND && self.at >= fabric.earliest_out_of_band_event()
         } else {
             has_port(self.node, self.port.index())
         }) && match &self.frame {
@@ -45,13 +45,15 @@ impl Arrival {
                 Control::Probe(probe) => is_path(probe),
                 Control::Cycle(cycle) => is_path(cycle) && cycle.path[0].node == self.node,
                 Control::Lsa(advert) => (advert.lost.iter().chain([&advert.origin]))
-                    .all(|&node| exists(node) && topology.is_anchor(node)),
+                    .all(|&node| exists(node) && topology.is_routing_node(node)),
             },
-            Frame::Notice(notice) => {
+            Frame::OutOfBand(event) => {
                 topology.is_host(self.node)
-                    && match &**notice {
-                        Notice::Settled(..) => true,
-                        Notice::Abandoned(envelope, _) => is_addressed(envelope, fabric),
+                    && match &**event {
+                        OutOfBandEvent::DependencyResolved(..) => true,
+                        OutOfBandEvent::MessageAbandoned(trailer, _) => {
+                            is_addressed(trailer, fabric)
+                        }
                     }
             }
         }
@@ -70,16 +72,16 @@ fn is_sound(packet: &Packet, at: NodeId, fabric: &Fabric) -> bool {
         true => packet.dst == at && packet.priority != Priority::ESCAPE,
         false => topology.leads_to(at, packet.dst),
     };
-    let is_annex_sound = |annex: &Annex| {
-        let slice_fits = match annex.cargo.as_deref() {
+    let is_ext_sound = |ext: &PacketExt| {
+        let slice_fits = match ext.cargo.as_deref() {
             Some(Cargo::Slice(slice)) => {
                 slice.number < slice.count && slice.bytes.len() as u64 <= packet.frame().0
             }
             Some(Cargo::Load(_)) | None => true,
         };
         slice_fits
-            && annex.skip_to <= Bytes::LARGEST
-            && annex.envelope.iter().all(|it| is_addressed(it, fabric))
+            && ext.skip_to <= Bytes::LARGEST
+            && ext.trailer.iter().all(|it| is_addressed(it, fabric))
     };
     can_be_here
         && (least..=fabric.largest_frame()).contains(&packet.frame())
@@ -90,7 +92,7 @@ fn is_sound(packet: &Packet, at: NodeId, fabric: &Fabric) -> bool {
             Kind::Cnp | Kind::Request => packet.offset == Bytes::ZERO,
             Kind::Grant => true,
         }
-        && packet.annex.as_deref().is_none_or(is_annex_sound)
+        && packet.ext.as_deref().is_none_or(is_ext_sound)
 }
 
 /// Whether it left before it arrives `at`, and switches wrote in it what a port could count.
@@ -102,10 +104,10 @@ fn is_stamped(packet: &Packet, at: Time) -> bool {
 }
 
 /// Each message takes at least a byte of its stream, which bounds their numbers too.
-fn is_addressed(envelope: &Envelope, fabric: &Fabric) -> bool {
-    envelope.sequence <= Bytes::LARGEST.0
-        && (fabric.has_dependencies || envelope.watchers.is_empty())
-        && envelope.watchers.iter().all(|&host| fabric.topology.is_host(host))
+fn is_addressed(trailer: &MessageTrailer, fabric: &Fabric) -> bool {
+    trailer.sequence <= Bytes::LARGEST.0
+        && (fabric.has_dependencies || trailer.subscribers.is_empty())
+        && trailer.subscribers.iter().all(|&host| fabric.topology.is_host(host))
 }
 
 impl Record {
@@ -138,7 +140,7 @@ impl Record {
                 Event::Blocked { ingress, egress, .. } => is_own(ingress) && is_own(egress),
                 Event::BackedOff { .. } | Event::NodeTotals { .. } => true,
                 // Only a replay has a tap, and it runs in one process.
-                Event::Sighted(_) => false,
+                Event::FrameCaptured(_) => false,
             }
     }
 }
@@ -148,7 +150,8 @@ impl ProgressCounters {
     pub fn is_plausible(&self) -> bool {
         let nodes =
             [self.busy_hosts, self.waiting_hosts, self.draining_hosts, self.expectant_nodes];
-        let traffic = [self.notices, self.transmissions, self.buffered.0, self.payload_sent.0];
+        let traffic =
+            [self.out_of_band_events, self.transmissions, self.buffered.0, self.payload_sent.0];
         nodes.into_iter().chain(traffic).all(|count| count <= MAX_COUNTED)
     }
 }

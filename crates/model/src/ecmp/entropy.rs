@@ -11,7 +11,7 @@ use crate::random::{Random, mix};
 /// What a connection's path is drawn from. Schemes open connections in different orders, and each
 /// must get the same paths.
 #[derive(Clone, Copy)]
-pub(crate) enum Purpose {
+pub(crate) enum QpIdentity {
     /// For this message alone.
     Message(MessageId),
     /// The one whose `turn` it is among those that a pair of hosts share.
@@ -20,23 +20,23 @@ pub(crate) enum Purpose {
 
 /// One host's draws.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Opener {
+pub(crate) struct EntropyPicker {
     seed: u64,
     /// How many connections it has opened to each host, if source ports are counted.
     opened: FxHashMap<NodeId, u16>,
 }
 
-impl Opener {
+impl EntropyPicker {
     pub fn new(fabric: &Fabric, host: NodeId) -> Self {
         let seed = Random::new(fabric.seed, "nic", host.0.into()).bits();
         Self { seed, opened: FxHashMap::default() }
     }
 
     /// The draw that chooses among the host's links, and the entropy that switches will hash.
-    pub fn open(&mut self, dst: NodeId, purpose: Purpose, hash: Hash) -> (u32, u16) {
+    pub fn pick(&mut self, dst: NodeId, purpose: QpIdentity, hash: Hash) -> (u32, u16) {
         let name = match purpose {
-            Purpose::Message(id) => id.0,
-            Purpose::Pool { turn, priority, channel } => {
+            QpIdentity::Message(id) => id.0,
+            QpIdentity::Pool { turn, priority, channel } => {
                 u64::from(channel) << 56
                     | u64::from(dst.0) << 24
                     | turn << 8

@@ -8,41 +8,41 @@ use smallvec::SmallVec;
 
 use super::chains::{Chain, Chains};
 use super::step::Resources;
-use super::{Action, Cue, Due, Fate, Message, StepId};
-use crate::agenda::Agenda;
+use super::{Action, CompletionStatus, Dependency, Message, ReadyMessage, StepId};
 use crate::ids::NodeId;
 use crate::record::Waiting;
+use crate::timer_queue::TimerQueue;
 use crate::units::{Duration, Time};
 
-/// The hosts that wait for a cue, other than the one where it happens.
-pub(crate) type Watchers = SmallVec<[NodeId; 4]>;
+/// The hosts that wait for a dependency, other than the one where it happens.
+pub(crate) type Subscribers = SmallVec<[NodeId; 4]>;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(super) struct Script {
+pub(super) struct FlowSchedule {
     /// Each is taken when it is sent or done.
     lines: Vec<Option<Line>>,
     lines_left: usize,
     /// The lines' lists, end to end.
-    cues: Vec<Cue>,
-    watchers: Vec<NodeId>,
-    /// The first line that waits for each cue, and the others. An entry goes once its fate is known.
-    waiting: FxHashMap<Cue, (u32, Chain)>,
+    dependencies: Vec<Dependency>,
+    subscribers: Vec<NodeId>,
+    /// The first line that waits for each dependency, and the others. An entry goes once its status is known.
+    waiting: FxHashMap<Dependency, (u32, Chain)>,
     other_waiters: Chains<u32>,
-    starts: Agenda<u32>,
+    starts: TimerQueue<u32>,
     resources: Resources,
     /// Steps that are done, and the hosts that have yet to be told.
-    pub news: Vec<(NodeId, StepId, Fate)>,
+    pub news: Vec<(NodeId, StepId, CompletionStatus)>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 struct Line {
     task: Task,
-    /// Its part of [`Script::cues`], which shrinks as fates become known.
+    /// Its part of [`FlowSchedule::dependencies`], which shrinks as statuses become known.
     after: Range<u32>,
     delay: Duration,
-    /// Its part of [`Script::watchers`].
-    watchers: Range<u32>,
-    fate: Fate,
+    /// Its part of [`FlowSchedule::subscribers`].
+    subscribers: Range<u32>,
+    status: CompletionStatus,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -51,29 +51,41 @@ pub(super) enum Task {
     Step(StepId, Action),
 }
 
-impl Script {
-    /// For so many `lines`, which wait for so many `cues` between them.
-    pub fn with_capacity(lines: usize, cues: usize) -> Self {
+impl FlowSchedule {
+    /// For so many `lines`, which wait for so many `dependencies` between them.
+    pub fn with_capacity(lines: usize, dependencies: usize) -> Self {
         Self {
             lines: Vec::with_capacity(lines),
-            cues: Vec::with_capacity(cues),
-            waiting: FxHashMap::with_capacity_and_hasher(cues, Default::default()),
+            dependencies: Vec::with_capacity(dependencies),
+            waiting: FxHashMap::with_capacity_and_hasher(dependencies, Default::default()),
             ..Self::default()
         }
     }
 
-    pub fn add(&mut self, task: Task, after: &[Cue], delay: Duration, watchers: &[NodeId]) {
+    pub fn add(
+        &mut self,
+        task: Task,
+        after: &[Dependency],
+        delay: Duration,
+        subscribers: &[NodeId],
+    ) {
         let number = self.lines.len() as u32;
-        for &cue in after {
+        for &dependency in after {
             let join = |(_, others): &mut _| self.other_waiters.add(others, number);
-            self.waiting.entry(cue).and_modify(join).or_insert((number, Chain::default()));
+            self.waiting.entry(dependency).and_modify(join).or_insert((number, Chain::default()));
         }
         if after.is_empty() {
             self.starts.add(Time::ZERO + delay, number);
         }
-        let (after, watchers) =
-            (append(&mut self.cues, after), append(&mut self.watchers, watchers));
-        self.lines.push(Some(Line { task, after, delay, watchers, fate: Fate::Delivered }));
+        let (after, subscribers) =
+            (append(&mut self.dependencies, after), append(&mut self.subscribers, subscribers));
+        self.lines.push(Some(Line {
+            task,
+            after,
+            delay,
+            subscribers,
+            status: CompletionStatus::Succeeded,
+        }));
         self.lines_left += 1;
     }
 
@@ -81,28 +93,30 @@ impl Script {
         self.starts.next_time()
     }
 
-    pub fn has_watchers(&self) -> bool {
-        self.lines.iter().flatten().any(|line| !line.watchers.is_empty())
+    pub fn has_subscribers(&self) -> bool {
+        self.lines.iter().flatten().any(|line| !line.subscribers.is_empty())
     }
 
     pub fn is_done(&self) -> bool {
         self.lines_left == 0
     }
 
-    pub fn take_due(&mut self, now: Time, due: &mut Vec<Due>) {
+    pub fn take_due(&mut self, now: Time, due: &mut Vec<ReadyMessage>) {
         while let Some(number) = self.starts.take_due(now) {
             if !self.act(now, number) {
                 continue;
             }
-            let Line { task, watchers, fate, .. } =
+            let Line { task, subscribers, status, .. } =
                 self.lines[number as usize].take().expect("a line ends once");
             self.lines_left -= 1;
-            let watchers = Watchers::from_slice(&self.watchers[widen(&watchers)]);
+            let subscribers = Subscribers::from_slice(&self.subscribers[widen(&subscribers)]);
             match task {
-                Task::Send(message) => due.push(Due { watchers, ..Due::new(message, fate) }),
+                Task::Send(message) => {
+                    due.push(ReadyMessage { subscribers, ..ReadyMessage::new(message, status) })
+                }
                 Task::Step(id, _) => {
-                    self.news.extend(watchers.into_iter().map(|host| (host, id, fate)));
-                    self.learn(now, Cue::Done(id), fate);
+                    self.news.extend(subscribers.into_iter().map(|host| (host, id, status)));
+                    self.learn(now, Dependency::Done(id), status);
                 }
             }
         }
@@ -112,7 +126,7 @@ impl Script {
     fn act(&mut self, now: Time, number: u32) -> bool {
         let line = self.line(number);
         let Task::Step(_, action) = &mut line.task else { return true };
-        let fate = line.fate;
+        let status = line.status;
         match std::mem::replace(action, Action::Nothing) {
             Action::Nothing => true,
             Action::Occupy { processor, time } => {
@@ -121,40 +135,46 @@ impl Script {
                 false
             }
             Action::Put(letter) => {
-                if let Some(taker) = self.resources.put(letter, fate) {
-                    self.hand_over(now, taker, fate);
+                if let Some(taker) = self.resources.put(letter, status) {
+                    self.hand_over(now, taker, status);
                 }
                 true
             }
             Action::Take(wish) => {
-                if let Some(fate) = self.resources.take(wish, number) {
-                    self.hand_over(now, number, fate);
+                if let Some(status) = self.resources.take(wish, number) {
+                    self.hand_over(now, number, status);
                 }
                 false
             }
         }
     }
 
-    fn hand_over(&mut self, now: Time, taker: u32, letter: Fate) {
+    fn hand_over(&mut self, now: Time, taker: u32, letter: CompletionStatus) {
         let line = self.line(taker);
-        line.fate = line.fate.max(letter);
+        line.status = line.status.max(letter);
         self.starts.add(now, taker);
     }
 
-    pub fn learn(&mut self, now: Time, cue: Cue, fate: Fate) {
-        let Some((first, mut others)) = self.waiting.remove(&cue) else { return };
-        self.release(now, first, cue, fate);
+    pub fn learn(&mut self, now: Time, dependency: Dependency, status: CompletionStatus) {
+        let Some((first, mut others)) = self.waiting.remove(&dependency) else { return };
+        self.release(now, first, dependency, status);
         while let Some(number) = self.other_waiters.next(&mut others) {
-            self.release(now, number, cue, fate);
+            self.release(now, number, dependency, status);
         }
     }
 
-    /// Has one line wait no longer for `cue`.
-    fn release(&mut self, now: Time, number: u32, cue: Cue, fate: Fate) {
+    /// Has one line wait no longer for `dependency`.
+    fn release(
+        &mut self,
+        now: Time,
+        number: u32,
+        dependency: Dependency,
+        status: CompletionStatus,
+    ) {
         let line = self.lines[number as usize].as_mut().expect("the line has not ended");
-        line.fate = line.fate.max(fate);
-        let after = &mut self.cues[widen(&line.after)];
-        let position = after.iter().position(|&awaited| awaited == cue);
+        line.status = line.status.max(status);
+        let after = &mut self.dependencies[widen(&line.after)];
+        let position = after.iter().position(|&awaited| awaited == dependency);
         after.swap(position.expect("the line waits for it"), after.len() - 1);
         line.after.end -= 1;
         if line.after.is_empty() {
@@ -170,10 +190,12 @@ impl Script {
     pub fn remaining(&self) -> impl Iterator<Item = (Message, Waiting)> {
         self.lines.iter().flatten().filter_map(|line| {
             let Task::Send(message) = line.task else { return None };
-            let waiting = match self.cues[widen(&line.after)].first() {
+            let waiting = match self.dependencies[widen(&line.after)].first() {
                 None => Waiting::ForItsStart,
-                Some(&(Cue::Delivered(id) | Cue::Acked(id))) => Waiting::ForMessage(id),
-                Some(Cue::Done(_)) => Waiting::ForEarlierStep,
+                Some(&(Dependency::Delivered(id) | Dependency::Acked(id))) => {
+                    Waiting::ForMessage(id)
+                }
+                Some(Dependency::Done(_)) => Waiting::ForEarlierStep,
             };
             Some((message, waiting))
         })

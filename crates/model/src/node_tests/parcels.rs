@@ -1,6 +1,6 @@
 //! The bytes that a live NIC carries.
 
-use super::stage::{PAYLOAD, Stage, time};
+use super::harness::{NodeHarness, PAYLOAD, time};
 use crate::Node;
 use crate::ids::{NodeId, Priority};
 use crate::packet::{Frame, Packet};
@@ -8,8 +8,8 @@ use crate::parcel::{Parcel, Restart};
 use crate::units::Duration;
 use crate::workload::Workload;
 
-fn live(id: u32) -> Stage {
-    let mut host = Stage::host(&[], |_| {});
+fn live(id: u32) -> NodeHarness {
+    let mut host = NodeHarness::host(&[], |_| {});
     host.fabric.is_live = true;
     host.node = Node::new(&host.fabric, NodeId(id), Workload::default());
     host
@@ -20,15 +20,15 @@ fn contents(ticket: u64) -> Vec<u8> {
     (0..PAYLOAD.0 * 5 / 2).map(|at| ((at + ticket) % 251) as u8).collect()
 }
 
-fn post(sender: &mut Stage, at: u64, ticket: u64) {
+fn post(sender: &mut NodeHarness, at: u64, ticket: u64) {
     let parcel =
         Parcel { ticket, dst: NodeId(1), priority: Priority::ROCE, bytes: contents(ticket) };
-    let Stage { node, fabric, out, .. } = sender.at(at);
+    let NodeHarness { node, fabric, out, .. } = sender.at(at);
     node.post(fabric, time(at), parcel, out);
 }
 
-fn carry(packets: Vec<(u64, Packet)>, to: &mut Stage) {
-    packets.into_iter().for_each(|(_, packet)| _ = to.hears(0, Frame::Packet(Box::new(packet))));
+fn carry(packets: Vec<(u64, Packet)>, to: &mut NodeHarness) {
+    packets.into_iter().for_each(|(_, packet)| _ = to.receive(0, Frame::Packet(Box::new(packet))));
 }
 
 #[test]

@@ -8,16 +8,16 @@ use crate::ids::{NodeId, PortId};
 use crate::link_errors::LinkErrors;
 use crate::packet::{Arrival, Frame, Kind};
 use crate::record::Event;
-use crate::tap::{Headers, Sighting};
+use crate::tap::{CapturedFrame, Headers};
 
 /// Most nodes have none, and pay one test for it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Inspection {
+pub(crate) struct IngressFilter {
     tapped: Option<PortId>,
     errors: Option<LinkErrors>,
 }
 
-impl Inspection {
+impl IngressFilter {
     pub fn of(node: NodeId, fabric: &Fabric) -> Option<Self> {
         let ends = fabric.tap.into_iter().flat_map(|(near, port)| {
             let link = fabric.topology.ports(near)[port.index()];
@@ -29,29 +29,31 @@ impl Inspection {
     }
 
     /// Whether `arrival` is lost on its link. The tap sees it either way.
-    pub fn spoil(&mut self, arrival: &Arrival, cx: &mut Context<'_>) -> bool {
+    pub fn should_drop(&mut self, arrival: &Arrival, cx: &mut Context<'_>) -> bool {
         if self.tapped == Some(arrival.port)
             && let Some(sighting) = sight(arrival, cx.fabric)
         {
-            cx.record(Event::Sighted(Box::new(sighting)));
+            cx.record(Event::FrameCaptured(Box::new(sighting)));
         }
-        self.errors.as_mut().is_some_and(|errors| errors.spoil(arrival, cx))
+        self.errors.as_mut().is_some_and(|errors| errors.should_drop(arrival, cx))
     }
 }
 
 /// All that captures know of how frames are laid out in memory.
-fn sight(arrival: &Arrival, fabric: &Fabric) -> Option<Sighting> {
+fn sight(arrival: &Arrival, fabric: &Fabric) -> Option<CapturedFrame> {
     let packet = match &arrival.frame {
         Frame::Packet(packet) => packet,
-        Frame::Pfc(pfc) => return Some(Sighting::Pfc { pause: pfc.pause, resume: pfc.resume }),
-        Frame::Control(_) => return Some(Sighting::Control),
-        Frame::Notice(_) => return None,
+        Frame::Pfc(pfc) => {
+            return Some(CapturedFrame::Pfc { pause: pfc.pause, resume: pfc.resume });
+        }
+        Frame::Control(_) => return Some(CapturedFrame::Control),
+        Frame::OutOfBand(_) => return None,
     };
     let sender = match packet.kind {
         Kind::Data | Kind::Request => packet.src,
         Kind::Ack | Kind::Nak | Kind::Cnp | Kind::Grant => packet.dst,
     };
-    Some(Sighting::Packet(Headers {
+    Some(CapturedFrame::Packet(Headers {
         kind: packet.kind,
         src: packet.src,
         dst: packet.dst,

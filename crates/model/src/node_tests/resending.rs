@@ -1,6 +1,6 @@
 //! When a sender goes back, repeats one packet, or gives up.
 
-use super::stage::{SPAN, Stage, packet, pause, resume};
+use super::harness::{NodeHarness, SPAN, packet, pause, resume};
 use crate::fault::Change;
 use crate::ids::Priority;
 use crate::packet::{Frame, Kind, Packet, QpProbe};
@@ -9,8 +9,8 @@ use crate::settings::{Balance, Recovery, Settings, TimeoutAction};
 use crate::units::Duration;
 
 /// The base round trip is 10, the timeout 1,000, and it gives up after 3,500.
-fn sender(messages: &[(u64, u64)], adjust: impl FnOnce(&mut Settings)) -> Stage {
-    Stage::host(messages, |it| {
+fn sender(messages: &[(u64, u64)], adjust: impl FnOnce(&mut Settings)) -> NodeHarness {
+    NodeHarness::host(messages, |it| {
         it.nic.base_rtt = Some(Duration::from_micros(10));
         it.nic.retransmit_timeout = Duration::from_micros(1000);
         it.nic.give_up_after = Duration::from_micros(3500);
@@ -34,11 +34,11 @@ fn nak(next: u64, left: u32) -> Frame {
 /// The packet `early` has arrived before `next`.
 fn sack(next: u64, early: u64, left: u32) -> Frame {
     let mut ack = reply(Kind::Ack, next, left);
-    ack.annex.get_or_insert_default().early = Some(SPAN * early);
+    ack.ext.get_or_insert_default().early = Some(SPAN * early);
     Frame::Packet(Box::new(ack))
 }
 
-fn endings(host: &Stage) -> Vec<(u64, Ending)> {
+fn endings(host: &NodeHarness) -> Vec<(u64, Ending)> {
     host.recorded(|event| match event {
         Event::Ended { ending, .. } => Some(*ending),
         _ => None,
@@ -48,10 +48,10 @@ fn endings(host: &Stage) -> Vec<(u64, Ending)> {
 #[test]
 fn a_nak_sends_it_back_at_once_unless_an_ack_has_overtaken_it() {
     let mut host = sender(&[(0, 4)], |_| {});
-    assert_eq!(host.at(10).said(0), "0 data#0, 1 data#1, 2 data#2, 3 data#3");
-    assert_eq!(host.hears(0, nak(2, 3)).at(20).said(0), "10 data#2, 11 data#3");
-    host.hears(0, ack(3, 10)).at(21).hears(0, nak(2, 3)).hears(0, ack(1, 0));
-    assert_eq!(host.at(100).said(0), "");
+    assert_eq!(host.at(10).sent_summary(0), "0 data#0, 1 data#1, 2 data#2, 3 data#3");
+    assert_eq!(host.receive(0, nak(2, 3)).at(20).sent_summary(0), "10 data#2, 11 data#3");
+    host.receive(0, ack(3, 10)).at(21).receive(0, nak(2, 3)).receive(0, ack(1, 0));
+    assert_eq!(host.at(100).sent_summary(0), "");
 }
 
 #[test]
@@ -63,7 +63,7 @@ fn a_sender_that_keeps_losing_one_packet_waits_a_random_time_that_doubles_up_to_
     let waits = Vec::from_iter((0..40).map(|losses| {
         let now = 3000 * (losses + 1);
         host.at(now).frames(0);
-        let waited = host.hears(0, nak(0, 0)).at(now + 2999).frames(0)[0].0 - now;
+        let waited = host.receive(0, nak(0, 0)).at(now + 2999).frames(0)[0].0 - now;
         assert!(waited < 10 << losses.min(8), "{waited} after {losses}");
         waited
     }));
@@ -74,47 +74,50 @@ fn a_sender_that_keeps_losing_one_packet_waits_a_random_time_that_doubles_up_to_
 #[test]
 fn the_timeout_runs_from_the_last_ack_that_was_news() {
     let mut host = sender(&[(0, 2)], |_| {});
-    host.at(300).hears(0, ack(1, 0)).at(600).hears(0, ack(1, 0)).frames(0);
-    assert_eq!(host.at(2000).said(0), "1300 data#1");
+    host.at(300).receive(0, ack(1, 0)).at(600).receive(0, ack(1, 0)).frames(0);
+    assert_eq!(host.at(2000).sent_summary(0), "1300 data#1");
 }
 
 #[test]
 fn later_packets_do_not_put_off_the_timeout_but_an_idle_time_does() {
     let mut host = sender(&[(0, 1), (400, 1), (800, 1)], |_| {});
-    host.at(10).hears(0, ack(1, 0)).at(900).frames(0);
-    assert_eq!(host.at(2000).said(0), "1400 data#1, 1401 data#2");
+    host.at(10).receive(0, ack(1, 0)).at(900).frames(0);
+    assert_eq!(host.at(2000).sent_summary(0), "1400 data#1, 1401 data#2");
 }
 
 #[test]
 fn a_message_fails_once_it_has_waited_so_long_since_its_start_and_since_any_progress() {
     let mut host = sender(&[(0, 2), (2000, 1)], |_| {});
-    host.at(300).hears(0, ack(1, 0)).at(600).hears(0, ack(1, 0)).at(10_000);
+    host.at(300).receive(0, ack(1, 0)).at(600).receive(0, ack(1, 0)).at(10_000);
     assert_eq!(endings(&host), [(3800, Ending::Failed), (5500, Ending::Failed)]);
 }
 
 #[test]
 fn a_message_that_is_held_by_a_pause_from_its_start_fails_too() {
     let mut host = sender(&[(100, 1)], |_| {});
-    host.hears(0, pause()).reassured_until(5000);
+    host.receive(0, pause()).run_with_keepalives_until(5000);
     assert_eq!(endings(&host), [(3600, Ending::Failed)]);
 }
 
 #[test]
 fn packets_tell_the_receiver_what_was_given_up_until_it_is_heard_to_have_got_further() {
     let mut host = sender(&[(0, 2), (4000, 1), (4100, 1)], |_| {});
-    host.at(4010).hears(0, ack(3, 4000)).at(4200);
-    let skips = host.packets(0).into_iter().filter_map(|(at, it)| Some((at, it.annex?.skip_to)));
+    host.at(4010).receive(0, ack(3, 4000)).at(4200);
+    let skips = host.packets(0).into_iter().filter_map(|(at, it)| Some((at, it.ext?.skip_to)));
     assert_eq!(Vec::from_iter(skips.filter(|(_, to)| to.0 > 0)), [(4000, SPAN * 2)]);
 }
 
 #[test]
 fn a_receiver_that_says_less_about_a_later_packet_has_restarted_and_gets_the_message_again() {
     let mut host = sender(&[(0, 1), (0, 2), (20, 1)], |_| {});
-    host.at(10).hears(0, ack(2, 1)).at(30).frames(0);
+    host.at(10).receive(0, ack(2, 1)).at(30).frames(0);
     // The first message has been handed over, and is never sent again.
-    assert_eq!(host.hears(0, nak(0, 20)).at(40).said(0), "30 data#1, 31 data#2, 32 data#3");
+    assert_eq!(
+        host.receive(0, nak(0, 20)).at(40).sent_summary(0),
+        "30 data#1, 31 data#2, 32 data#3"
+    );
     // That NAK once more is no news.
-    assert_eq!(host.hears(0, nak(0, 20)).at(100).said(0), "");
+    assert_eq!(host.receive(0, nak(0, 20)).at(100).sent_summary(0), "");
 }
 
 #[test]
@@ -126,18 +129,18 @@ fn a_sender_takes_another_path_when_it_has_timed_out_twice_on_one_packet() {
 
 #[test]
 fn so_does_one_whose_requests_for_credit_go_unanswered() {
-    let mut host = sender(&[(0, 100)], |_| {}).under("credit");
+    let mut host = sender(&[(0, 100)], |_| {}).with_scheme("credit");
     let unasked = host.at(20).packets(0).into_iter().filter(|(_, it)| it.kind == Kind::Data);
-    let sent = host.hears(0, ack(unasked.count() as u64, 0)).at(3400).packets(0);
+    let sent = host.receive(0, ack(unasked.count() as u64, 0)).at(3400).packets(0);
     assert!(sent.iter().all(|(_, packet)| packet.kind == Kind::Request));
     assert_ne!(sent[0].1.entropy, sent[sent.len() - 1].1.entropy);
 }
 
 #[test]
 fn a_message_is_noted_once_when_its_scheme_first_holds_it_back() {
-    let mut host = sender(&[(0, 1000)], |_| {}).under("dcqcn");
-    host.at(10).hears(0, Frame::Packet(Box::new(reply(Kind::Cnp, 0, 0))));
-    (1..4).for_each(|next| _ = host.at(20 + next).hears(0, ack(next, 0)));
+    let mut host = sender(&[(0, 1000)], |_| {}).with_scheme("dcqcn");
+    host.at(10).receive(0, Frame::Packet(Box::new(reply(Kind::Cnp, 0, 0))));
+    (1..4).for_each(|next| _ = host.at(20 + next).receive(0, ack(next, 0)));
     let noted = host.recorded(|event| matches!(event, Event::BackedOff { .. }).then_some(()));
     assert_eq!(noted.len(), 1);
 }
@@ -145,23 +148,27 @@ fn a_message_is_noted_once_when_its_scheme_first_holds_it_back() {
 #[test]
 fn after_a_crash_it_sends_its_messages_from_their_beginnings_and_gets_no_more_time_for_them() {
     let mut host = sender(&[(0, 1), (0, 2)], |_| {});
-    host.at(10).hears(0, ack(2, 1)).at(20).frames(0);
-    assert_eq!(host.undergoes(Change::Crash).at(100).said(0), "20 data#1, 21 data#2");
+    host.at(10).receive(0, ack(2, 1)).at(20).frames(0);
+    assert_eq!(host.inject_fault(Change::Crash).at(100).sent_summary(0), "20 data#1, 21 data#2");
     assert_eq!(endings(host.at(5000)), [(10, Ending::Acked), (3510, Ending::Failed)]);
 }
 
 #[test]
 fn a_message_that_is_posted_after_a_long_rest_has_a_timeout_too() {
     let mut host = sender(&[(0, 1), (5000, 1)], |_| {});
-    host.at(10).hears(0, ack(1, 0)).at(5500).frames(0);
-    assert_eq!(host.at(6500).said(0), "6000 data#1");
+    host.at(10).receive(0, ack(1, 0)).at(5500).frames(0);
+    assert_eq!(host.at(6500).sent_summary(0), "6000 data#1");
 }
 
 #[test]
 fn a_timeout_while_a_pause_holds_all_of_it_back_is_no_setback() {
     let mut host = sender(&[(10, 1)], |_| {});
-    host.hears(0, pause()).reassured_until(3100).hears(0, resume()).at(3110).frames(0);
-    assert_eq!(host.hears(0, nak(0, 3100)).at(3200).said(0), "3110 data#0");
+    host.receive(0, pause())
+        .run_with_keepalives_until(3100)
+        .receive(0, resume())
+        .at(3110)
+        .frames(0);
+    assert_eq!(host.receive(0, nak(0, 3100)).at(3200).sent_summary(0), "3110 data#0");
 }
 
 #[test]
@@ -170,14 +177,14 @@ fn a_live_nic_waits_between_tries_of_its_load_as_in_a_measuring_run() {
         let mut host =
             sender(&[(0, 1)], |it| it.nic.retransmit_timeout = Duration::from_micros(30));
         host.fabric.is_live = is_live;
-        host.at(3000).said(0)
+        host.at(3000).sent_summary(0)
     };
     assert!(tries(false).matches("data#0").count() > 5);
     assert_eq!(tries(true), tries(false));
 }
 
 /// It has sent so many packets, at 0, 1 and so on, under selective repeat.
-fn selective(packets: u64, adjust: impl FnOnce(&mut Settings)) -> Stage {
+fn selective(packets: u64, adjust: impl FnOnce(&mut Settings)) -> NodeHarness {
     let mut host = sender(&[(0, packets)], |it| {
         it.nic.recovery = Recovery::SelectiveRepeat;
         adjust(it);
@@ -198,20 +205,24 @@ fn sprayed_and_lossy(settings: &mut Settings) {
 #[test]
 fn on_one_path_a_packet_is_resent_as_soon_as_a_later_one_is_acknowledged_and_so_is_its_copy() {
     let mut host = selective(4, |_| {});
-    host.at(11).hears(0, sack(0, 1, 1)).at(13).hears(0, sack(0, 3, 3));
-    assert_eq!(host.at(20).said(0), "11 data#0, 13 data#2");
-    assert_eq!(host.at(23).hears(0, sack(0, 2, 13)).at(900).said(0), "23 data#0");
+    host.at(11).receive(0, sack(0, 1, 1)).at(13).receive(0, sack(0, 3, 3));
+    assert_eq!(host.at(20).sent_summary(0), "11 data#0, 13 data#2");
+    assert_eq!(host.at(23).receive(0, sack(0, 2, 13)).at(900).sent_summary(0), "23 data#0");
 }
 
 #[test]
 fn the_reorder_window_is_waited_out_first() {
     let window = |it: &mut Settings| it.nic.reorder_window = Some(Duration::from_micros(7));
-    assert_eq!(selective(2, window).at(11).hears(0, sack(0, 1, 1)).at(20).said(0), "17 data#0");
+    assert_eq!(
+        selective(2, window).at(11).receive(0, sack(0, 1, 1)).at(20).sent_summary(0),
+        "17 data#0"
+    );
     // Where paths vary it is at least the base round trip, or endless if nothing should be lost.
-    let said = selective(2, sprayed_and_lossy).at(11).hears(0, sack(0, 1, 1)).at(30).said(0);
+    let said =
+        selective(2, sprayed_and_lossy).at(11).receive(0, sack(0, 1, 1)).at(30).sent_summary(0);
     assert_eq!(said, "20 data#0");
     let mut lossless = selective(2, |it| it.routing.balance = Balance::Spray);
-    assert_eq!(lossless.at(11).hears(0, sack(0, 1, 1)).at(999).said(0), "");
+    assert_eq!(lossless.at(11).receive(0, sack(0, 1, 1)).at(999).sent_summary(0), "");
 }
 
 #[test]
@@ -221,37 +232,37 @@ fn the_reorder_window_grows_to_twice_the_reordering_seen_and_fades_by_an_eighth_
         sprayed_and_lossy(it);
     });
     // The first packet takes 8 longer than the second.
-    host.at(11).hears(0, sack(0, 1, 1)).at(18).hears(0, ack(2, 0)).at(111).frames(0);
-    assert_eq!(host.hears(0, sack(2, 3, 101)).at(130).said(0), "124 data#2");
+    host.at(11).receive(0, sack(0, 1, 1)).at(18).receive(0, ack(2, 0)).at(111).frames(0);
+    assert_eq!(host.receive(0, sack(2, 3, 101)).at(130).sent_summary(0), "124 data#2");
 }
 
 #[test]
 fn where_losses_are_expected_a_silence_of_two_round_trips_resends_one_packet_ever_more_slowly() {
     let mut host = selective(1, lossy_acks);
-    assert_eq!(host.at(200).said(0), "20 data#0, 60 data#0, 140 data#0");
-    assert_eq!(selective(1, sprayed_and_lossy).at(80).said(0), "30 data#0");
-    assert_eq!(selective(1, |_| {}).at(1100).said(0), "1000 data#0");
+    assert_eq!(host.at(200).sent_summary(0), "20 data#0, 60 data#0, 140 data#0");
+    assert_eq!(selective(1, sprayed_and_lossy).at(80).sent_summary(0), "30 data#0");
+    assert_eq!(selective(1, |_| {}).at(1100).sent_summary(0), "1000 data#0");
 }
 
 #[test]
 fn that_silence_is_counted_from_the_last_ack_in_round_trips_as_long_as_its_own() {
     let mut host = selective(2, lossy_acks);
-    assert_eq!(host.at(15).hears(0, ack(1, 0)).at(60).said(0), "45 data#1");
+    assert_eq!(host.at(15).receive(0, ack(1, 0)).at(60).sent_summary(0), "45 data#1");
 }
 
 #[test]
 fn the_timeout_forgets_what_was_acknowledged_out_of_order() {
     let mut host = selective(3, |_| {});
-    host.at(11).hears(0, sack(0, 1, 1)).at(20).frames(0);
-    assert_eq!(host.at(1012).said(0), "1000 data#0, 1001 data#1, 1002 data#2");
+    host.at(11).receive(0, sack(0, 1, 1)).at(20).frames(0);
+    assert_eq!(host.at(1012).sent_summary(0), "1000 data#0, 1001 data#1, 1002 data#2");
     // The receiver has forgotten it too, and the copy is lost.
-    assert_eq!(host.hears(0, sack(1, 2, 1002)).at(1100).said(0), "1012 data#1");
+    assert_eq!(host.receive(0, sack(1, 2, 1002)).at(1100).sent_summary(0), "1012 data#1");
 }
 
 /// The NAK that answers a probe.
 fn gap(next: u64, left: u32) -> Frame {
     let mut nak = reply(Kind::Nak, next, left);
-    nak.annex.get_or_insert_default().probe = Some(QpProbe::Loss);
+    nak.ext.get_or_insert_default().probe = Some(QpProbe::Loss);
     Frame::Packet(Box::new(nak))
 }
 
@@ -267,8 +278,11 @@ fn a_sender_that_probes_resends_only_when_a_gap_is_reported_and_once_for_all_its
     for (_, probe) in probes {
         assert_eq!((probe.offset, probe.frame()), (SPAN * 2, host.fabric.data_header));
     }
-    assert_eq!(host.hears(0, gap(1, 100)).at(360).said(0), "350 data#1");
-    assert_eq!(host.hears(0, gap(1, 200)).at(370).hears(0, gap(1, 300)).at(440).said(0), "");
+    assert_eq!(host.receive(0, gap(1, 100)).at(360).sent_summary(0), "350 data#1");
+    assert_eq!(
+        host.receive(0, gap(1, 200)).at(370).receive(0, gap(1, 300)).at(440).sent_summary(0),
+        ""
+    );
 }
 
 #[test]
@@ -280,9 +294,9 @@ fn where_a_probe_may_overtake_data_a_gap_must_last_before_it_counts() {
         it.routing.balance = Balance::Spray;
     });
     host.at(150).packets(0);
-    assert_eq!(host.hears(0, gap(0, 100)).at(199).said(0), "");
+    assert_eq!(host.receive(0, gap(0, 100)).at(199).sent_summary(0), "");
     host.at(250).packets(0);
-    assert_eq!(host.hears(0, gap(0, 200)).at(260).said(0), "250 data#0");
+    assert_eq!(host.receive(0, gap(0, 200)).at(260).sent_summary(0), "250 data#0");
 }
 
 #[test]
@@ -294,8 +308,8 @@ fn a_sender_that_probes_waits_while_keepalives_are_answered_and_else_resends_and
             for (_, sent) in host.at(micros).packets(0) {
                 copies += u32::from(sent.probe().is_none());
                 if is_answered && sent.probe() == Some(QpProbe::Keepalive) {
-                    let answer = Packet { annex: sent.annex, ..reply(Kind::Ack, 0, 0) };
-                    host.hears(0, Frame::Packet(Box::new(answer)));
+                    let answer = Packet { ext: sent.ext, ..reply(Kind::Ack, 0, 0) };
+                    host.receive(0, Frame::Packet(Box::new(answer)));
                 }
             }
         }
@@ -307,9 +321,9 @@ fn a_sender_that_probes_waits_while_keepalives_are_answered_and_else_resends_and
 fn acks_of_its_own_duplicates_keep_a_message_from_failing_but_only_while_they_last() {
     // Both packets wait in a queue for so long that they are resent three times.
     let mut host = sender(&[(0, 2)], |_| {});
-    host.at(3300).hears(0, ack(1, 0));
-    host.at(6000).hears(0, ack(1, 1000)).at(9000).hears(0, ack(1, 2000));
+    host.at(3300).receive(0, ack(1, 0));
+    host.at(6000).receive(0, ack(1, 1000)).at(9000).receive(0, ack(1, 2000));
     // This one answers a packet that left after the last progress, so it shows nothing new.
-    host.at(10_000).hears(0, ack(1, 9500)).at(20_000);
+    host.at(10_000).receive(0, ack(1, 9500)).at(20_000);
     assert_eq!(endings(&host), [(12_500, Ending::Failed)]);
 }

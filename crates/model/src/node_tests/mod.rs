@@ -5,11 +5,11 @@
 
 mod buffer;
 mod cycles;
+pub(crate) mod harness;
 mod link_credits;
 mod links;
 mod parcels;
 mod pauses;
 mod receiving;
 mod resending;
-mod screening;
-pub(crate) mod stage;
+mod validation;

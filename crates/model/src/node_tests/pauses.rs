@@ -1,6 +1,6 @@
 //! The watchdog at both ends of a long pause, and when each of its steps comes.
 
-use super::stage::{FRAME, Stage, control, pause, pfc, resume, time};
+use super::harness::{FRAME, NodeHarness, control, pause, pfc, resume, time};
 use crate::control::{Control, PfcProbe};
 use crate::fault::Change;
 use crate::ids::{NodeId, PortId, Priority};
@@ -20,146 +20,165 @@ fn probe_from(node: u32) -> Frame {
 }
 
 /// When port 0 has first paused its peer since it was last asked.
-fn next_pause(switch: &mut Stage) -> u64 {
+fn next_pause(switch: &mut NodeHarness) -> u64 {
     let is_pause = |frame: &Frame| matches!(frame, Frame::Pfc(it) if !it.pause.is_empty());
     switch.frames(0).iter().find(|(_, frame)| is_pause(frame)).unwrap().0
 }
 
 #[test]
 fn a_paused_port_probes_three_times_within_the_bound_and_spares_a_peer_that_answers() {
-    let mut switch = Stage::switch(|_| {});
+    let mut switch = NodeHarness::switch(|_| {});
     // An earlier pause does not count.
-    switch.hears(0, pause()).at(50).hears(0, resume()).at(100).hears(0, pause());
-    assert_eq!(switch.reassured_until(1100).said(0), "370 probe[4], 640 probe[4], 910 probe[4]");
+    switch.receive(0, pause()).at(50).receive(0, resume()).at(100).receive(0, pause());
+    assert_eq!(
+        switch.run_with_keepalives_until(1100).sent_summary(0),
+        "370 probe[4], 640 probe[4], 910 probe[4]"
+    );
     assert_eq!(switch.incidents(), []);
 }
 
 #[test]
 fn a_peer_that_misses_any_probe_is_cut_off_a_tenth_of_the_bound_later() {
     for (last_heard, cut_at) in [(0, 370), (300, 640), (600, 910)] {
-        let mut switch = Stage::switch(|_| {});
-        switch.hears(0, pause()).at(1).takes(1, 1, 0).reassured_until(last_heard + 1).at(1000);
+        let mut switch = NodeHarness::switch(|_| {});
+        switch
+            .receive(0, pause())
+            .at(1)
+            .receive_data(1, 1, 0)
+            .run_with_keepalives_until(last_heard + 1)
+            .at(1000);
         assert_eq!(switch.incidents(), [(cut_at, Storm)]);
         // What waited for it is lost, and so is what it sends.
-        let drops = switch.takes(1, 0, 1).drops();
+        let drops = switch.receive_data(1, 0, 1).drops();
         assert_eq!(drops, [cut_at, 1000].map(|at| (at, DropCause::CrashedOrCut)));
     }
 }
 
 #[test]
 fn a_switch_that_was_cut_off_is_taken_back_when_it_speaks_and_its_pause_is_timed_afresh() {
-    let mut switch = Stage::switch(|_| {});
-    switch.hears(2, pause()).at(500).hears(2, alive()).at(1000);
-    assert_eq!(switch.said(3), "370 lost[5], 500 lost[], 870 lost[5]");
+    let mut switch = NodeHarness::switch(|_| {});
+    switch.receive(2, pause()).at(500).receive(2, alive()).at(1000);
+    assert_eq!(switch.sent_summary(3), "370 lost[5], 500 lost[], 870 lost[5]");
     assert_eq!(switch.incidents(), [(370, Storm), (870, Storm)]);
 }
 
 #[test]
 fn a_pause_of_another_priority_does_not_move_the_time_to_answer() {
-    let mut switch = Stage::switch(|_| {});
-    switch.hears(0, pause()).at(50).hears(0, pfc(&[Priority::CNP], &[])).at(1000);
+    let mut switch = NodeHarness::switch(|_| {});
+    switch.receive(0, pause()).at(50).receive(0, pfc(&[Priority::CNP], &[])).at(1000);
     assert_eq!(switch.incidents(), [(370, Storm)]);
 }
 
 #[test]
 fn a_node_answers_probes_only_while_it_is_well_and_says_when_it_is_well_again() {
     for (begin, end) in [(Change::Freeze, Change::Thaw), (Change::StartStorm, Change::EndStorm)] {
-        for mut node in [Stage::switch(|_| {}), Stage::host(&[], |_| {})] {
-            assert_eq!(node.hears(0, probe_from(0)).at(10).said(0), "0 alive");
+        for mut node in [NodeHarness::switch(|_| {}), NodeHarness::host(&[], |_| {})] {
+            assert_eq!(node.receive(0, probe_from(0)).at(10).sent_summary(0), "0 alive");
             // Two faults overlap.
-            node.undergoes(begin).at(20).undergoes(begin).at(30).undergoes(end);
-            assert!(!node.at(40).hears(0, probe_from(0)).at(50).said(0).contains("alive"));
-            assert!(node.undergoes(end).at(60).said(0).contains("50 alive"));
+            node.inject_fault(begin).at(20).inject_fault(begin).at(30).inject_fault(end);
+            assert!(
+                !node.at(40).receive(0, probe_from(0)).at(50).sent_summary(0).contains("alive")
+            );
+            assert!(node.inject_fault(end).at(60).sent_summary(0).contains("50 alive"));
         }
     }
 }
 
 #[test]
 fn a_storm_pauses_all_that_each_peer_can_stop_until_it_ends() {
-    let mut switch = Stage::switch(|_| {});
-    switch.undergoes(Change::StartStorm).at(900).undergoes(Change::EndStorm).at(2000);
-    assert_eq!(switch.said(0), "0 pause, 900 resume, 900 alive");
-    let to_a_switch = switch.said(2).replace("0 lost[], ", "");
+    let mut switch = NodeHarness::switch(|_| {});
+    switch.inject_fault(Change::StartStorm).at(900).inject_fault(Change::EndStorm).at(2000);
+    assert_eq!(switch.sent_summary(0), "0 pause, 900 resume, 900 alive");
+    let to_a_switch = switch.sent_summary(2).replace("0 lost[], ", "");
     assert_eq!(to_a_switch, "0 pause+pause/escape, 900 resume+resume/escape, 900 alive");
 }
 
 #[test]
 fn a_storm_that_returns_at_once_must_first_let_two_frames_in() {
-    let mut switch = Stage::switch(|_| {});
-    switch.undergoes(Change::StartStorm).at(100).undergoes(Change::EndStorm);
-    assert_eq!(switch.at(101).said(0), "0 pause, 100 resume, 100 alive");
-    assert_eq!(next_pause(switch.undergoes(Change::StartStorm).at(200)), 102);
+    let mut switch = NodeHarness::switch(|_| {});
+    switch.inject_fault(Change::StartStorm).at(100).inject_fault(Change::EndStorm);
+    assert_eq!(switch.at(101).sent_summary(0), "0 pause, 100 resume, 100 alive");
+    assert_eq!(next_pause(switch.inject_fault(Change::StartStorm).at(200)), 102);
 }
 
 #[test]
 fn only_switches_miss_a_frozen_switchs_keepalives_and_only_under_the_lossless_watchdog() {
     for (action, is_missed) in [(WatchdogAction::Lossless, true), (WatchdogAction::Drop, false)] {
-        let mut switch = Stage::switch(|it| it.watchdog.action = action);
-        switch.undergoes(Change::Freeze).at(10);
-        assert_eq!([0, 2].map(|port| switch.said(port).contains("0 silence")), [false, is_missed]);
+        let mut switch = NodeHarness::switch(|it| it.watchdog.action = action);
+        switch.inject_fault(Change::Freeze).at(10);
+        assert_eq!(
+            [0, 2].map(|port| switch.sent_summary(port).contains("0 silence")),
+            [false, is_missed]
+        );
     }
 }
 
 #[test]
 fn a_switch_is_cut_off_once_its_keepalives_have_been_missing_for_half_the_bound() {
     let silence = || control(Control::KeepalivesStopped);
-    let mut switch = Stage::switch(|_| {});
-    switch.hears(2, silence()).at(100).hears(2, alive());
-    switch.at(200).hears(2, silence()).at(300).hears(2, silence()).at(2000);
+    let mut switch = NodeHarness::switch(|_| {});
+    switch.receive(2, silence()).at(100).receive(2, alive());
+    switch.at(200).receive(2, silence()).at(300).receive(2, silence()).at(2000);
     assert_eq!(switch.incidents(), [(700, Storm)]);
 }
 
 #[test]
 fn a_switch_that_has_been_cut_off_for_its_pause_is_not_cut_off_again_for_its_silence() {
-    let mut switch = Stage::switch(|_| {});
-    switch.hears(2, pause()).hears(2, control(Control::KeepalivesStopped)).at(2000);
+    let mut switch = NodeHarness::switch(|_| {});
+    switch.receive(2, pause()).receive(2, control(Control::KeepalivesStopped)).at(2000);
     assert_eq!(switch.incidents(), [(370, Storm)]);
 }
 
 #[test]
 fn the_shipping_watchdog_flushes_a_queue_and_discards_until_the_pause_is_gone() {
-    let mut switch = Stage::switch(|it| it.watchdog.action = WatchdogAction::Drop);
-    switch.hears(0, pause()).at(1).takes(1, 1, 0).at(1000).takes(1, 1, 0).hears(0, resume());
-    switch.at(1100).takes(1, 1, 0).at(2000);
+    let mut switch = NodeHarness::switch(|it| it.watchdog.action = WatchdogAction::Drop);
+    switch
+        .receive(0, pause())
+        .at(1)
+        .receive_data(1, 1, 0)
+        .at(1000)
+        .receive_data(1, 1, 0)
+        .receive(0, resume());
+    switch.at(1100).receive_data(1, 1, 0).at(2000);
     assert_eq!(switch.incidents(), [(540, Storm)]);
     assert_eq!(switch.drops(), [540, 1000].map(|at| (at, DropCause::Watchdog)));
-    assert!(switch.said(0).ends_with("1100 data#0"));
+    assert!(switch.sent_summary(0).ends_with("1100 data#0"));
 }
 
 #[test]
 fn the_shipping_watchdog_cuts_no_neighbour_off_though_its_probes_go_unanswered() {
-    let mut switch = Stage::switch(|it| it.watchdog.action = WatchdogAction::Drop);
-    switch.hears(2, pause()).at(150).hears(2, pfc(&[Priority::CNP], &[])).at(2000);
-    assert_eq!(switch.takes(1, 2, 0).said(0), "2000 data#0");
+    let mut switch = NodeHarness::switch(|it| it.watchdog.action = WatchdogAction::Drop);
+    switch.receive(2, pause()).at(150).receive(2, pfc(&[Priority::CNP], &[])).at(2000);
+    assert_eq!(switch.receive_data(1, 2, 0).sent_summary(0), "2000 data#0");
 }
 
 #[test]
 fn a_pause_that_is_answered_by_discarding_keeps_nothing_waiting_however_often_it_is_repeated() {
-    let mut switch = Stage::switch(|it| it.watchdog.action = WatchdogAction::Drop);
-    switch.hears(0, pause()).at(600).hears(0, pause()).at(700).hears(0, resume()).at(2000);
+    let mut switch = NodeHarness::switch(|it| it.watchdog.action = WatchdogAction::Drop);
+    switch.receive(0, pause()).at(600).receive(0, pause()).at(700).receive(0, resume()).at(2000);
     let ended = switch.recorded(|it| matches!(it, Event::PauseEnded { .. }).then_some(()));
     assert_eq!(ended, [(540, ())]);
 }
 
 #[test]
 fn without_a_watchdog_nothing_is_done_at_either_end() {
-    let mut switch = Stage::switch(|it| {
+    let mut switch = NodeHarness::switch(|it| {
         (it.watchdog.action, it.switch.queue_limit) = (WatchdogAction::Off, Some(FRAME));
     });
-    switch.hears(2, pause()).at(1).takes(2, 0, 2).at(5000);
-    assert_eq!([switch.said(0), switch.said(2)], ["1 pause", ""]);
+    switch.receive(2, pause()).at(1).receive_data(2, 0, 2).at(5000);
+    assert_eq!([switch.sent_summary(0), switch.sent_summary(2)], ["1 pause", ""]);
 }
 
 /// Port 0 has paused its peer since 1, with its headroom full, and so many packets of the `pool`
 /// are left. They all wait for port 2.
-pub(super) fn congested(pool: u64) -> Stage {
-    let mut switch = Stage::switch(|settings| {
+pub(super) fn congested(pool: u64) -> NodeHarness {
+    let mut switch = NodeHarness::switch(|settings| {
         let it = &mut settings.switch;
         (it.reserve, it.headroom) = (Bytes::ZERO, Headroom::Fixed(FRAME * 7));
         (it.buffer, it.pause_threshold) = (FRAME * (4 * 7 + 10 + pool), Some(FRAME * 10));
         it.lossy_alpha = 1000.0;
     });
-    switch.hears(2, pause()).at(1).takes(10 + 7, 0, 2);
+    switch.receive(2, pause()).at(1).receive_data(10 + 7, 0, 2);
     switch
 }
 
@@ -167,27 +186,31 @@ pub(super) fn congested(pool: u64) -> Stage {
 fn a_congested_port_lets_its_peer_in_for_a_round_trip_and_then_for_two_frames_at_a_time() {
     let mut switch = congested(100);
     // The pause that ends a pass may wait for a frame, and so may the peer's last: two more come.
-    switch.reassured_until(710).takes(6 + 2, 0, 2).reassured_until(1420).takes(2 + 2, 0, 2);
-    assert_eq!(switch.said(0), "1 pause, 701 resume, 707 pause, 1407 resume, 1409 pause");
+    switch
+        .run_with_keepalives_until(710)
+        .receive_data(6 + 2, 0, 2)
+        .run_with_keepalives_until(1420)
+        .receive_data(2 + 2, 0, 2);
+    assert_eq!(switch.sent_summary(0), "1 pause, 701 resume, 707 pause, 1407 resume, 1409 pause");
     assert_eq!((switch.drops(), switch.incidents()), (vec![], vec![]));
 
     // Once it has drained, the pool has all its loans back.
-    switch.hears(2, resume()).hears(3, pfc(&[Priority::CNP], &[])).at(1500);
-    assert_eq!(switch.takes_as(Priority::CNP, 110 + 1, 1, 3).drops().len(), 1);
+    switch.receive(2, resume()).receive(3, pfc(&[Priority::CNP], &[])).at(1500);
+    assert_eq!(switch.receive_data_as(Priority::CNP, 110 + 1, 1, 3).drops().len(), 1);
 }
 
 #[test]
 fn what_is_lent_to_a_port_is_not_there_for_others() {
     let mut switch = congested(100);
-    switch.hears(3, pfc(&[Priority::CNP], &[])).reassured_until(710);
+    switch.receive(3, pfc(&[Priority::CNP], &[])).run_with_keepalives_until(710);
     // A little over 8 packets are lent.
-    assert_eq!(switch.takes_as(Priority::CNP, 100, 1, 3).drops().len(), 9);
+    assert_eq!(switch.receive_data_as(Priority::CNP, 100, 1, 3).drops().len(), 9);
 }
 
 #[test]
 fn a_pool_that_could_not_afford_every_port_two_full_passes_gives_a_short_one() {
     for (pool, ends_at) in [(67, 707), (66, 703), (5, 703)] {
-        let said = congested(pool).reassured_until(800).said(0);
+        let said = congested(pool).run_with_keepalives_until(800).sent_summary(0);
         assert_eq!(said, format!("1 pause, 701 resume, {ends_at} pause"), "{pool}");
     }
 }
@@ -196,8 +219,15 @@ fn a_pool_that_could_not_afford_every_port_two_full_passes_gives_a_short_one() {
 fn a_frozen_switch_lets_nothing_in_until_it_thaws_and_then_at_once_if_its_pause_is_old() {
     for (thaws_at, passes_at) in [(100, 701), (300, 300), (900, 900)] {
         let mut switch = congested(100);
-        switch.at(2).undergoes(Change::Freeze).reassured_until(thaws_at).undergoes(Change::Thaw);
-        let said = switch.reassured_until(950).said(0).replace(&format!("{thaws_at} alive, "), "");
+        switch
+            .at(2)
+            .inject_fault(Change::Freeze)
+            .run_with_keepalives_until(thaws_at)
+            .inject_fault(Change::Thaw);
+        let said = switch
+            .run_with_keepalives_until(950)
+            .sent_summary(0)
+            .replace(&format!("{thaws_at} alive, "), "");
         assert!(said.starts_with(&format!("1 pause, {passes_at} resume")), "{said}");
     }
 }
@@ -205,8 +235,8 @@ fn a_frozen_switch_lets_nothing_in_until_it_thaws_and_then_at_once_if_its_pause_
 #[test]
 fn a_storm_does_not_cut_short_an_ordinary_release_by_a_switch_that_has_been_ill() {
     let mut switch = congested(100);
-    switch.at(2).undergoes(Change::Freeze).at(3).undergoes(Change::Thaw).at(10);
+    switch.at(2).inject_fault(Change::Freeze).at(3).inject_fault(Change::Thaw).at(10);
     // It resumes when only one of its 17 packets is left.
-    assert!(switch.hears(2, resume()).at(26).said(0).ends_with("25 resume"));
-    assert_eq!(next_pause(switch.undergoes(Change::StartStorm).at(100)), 27);
+    assert!(switch.receive(2, resume()).at(26).sent_summary(0).ends_with("25 resume"));
+    assert_eq!(next_pause(switch.inject_fault(Change::StartStorm).at(100)), 27);
 }

@@ -1,60 +1,64 @@
 //! What a receiver answers and hands over, and when a slow one pauses its link.
 
+use super::harness::{FRAME, NodeHarness, SPAN, packet};
 use super::link_credits::credit_return;
-use super::stage::{FRAME, SPAN, Stage, packet};
 use crate::fault::Change;
 use crate::ids::{MessageId, NodeId, PortId, Priority, QpId};
-use crate::packet::{Annex, Envelope, Frame, Kind, Notice, Packet};
+use crate::packet::{Frame, Kind, MessageTrailer, OutOfBandEvent, Packet, PacketExt};
 use crate::record::{DropCause, Event};
 use crate::settings::{HostList, Recovery, SlowReceivers};
 use crate::units::Rate;
-use crate::workload::Fate;
+use crate::workload::CompletionStatus;
 
 /// Host 2 waits for every message.
-fn envelope(sequence: u64) -> Envelope {
-    Envelope { id: MessageId(sequence), sequence, watchers: [NodeId(2)].into_iter().collect() }
+fn trailer(sequence: u64) -> MessageTrailer {
+    MessageTrailer {
+        id: MessageId(sequence),
+        sequence,
+        subscribers: [NodeId(2)].into_iter().collect(),
+    }
 }
 
 /// Every message has two packets. The sender has given up all before the packet `skip_to`.
 fn data_skipping(number: u64, skip_to: u64) -> Frame {
-    let envelope = (number % 2 == 1).then(|| envelope(number / 2));
-    let annex = (envelope.is_some() || skip_to > 0)
-        .then(|| Box::new(Annex { envelope, skip_to: SPAN * skip_to, ..Annex::default() }));
-    Frame::Packet(Box::new(Packet { annex, ..packet(Kind::Data, (1, 0), number) }))
+    let trailer = (number % 2 == 1).then(|| trailer(number / 2));
+    let ext = (trailer.is_some() || skip_to > 0)
+        .then(|| Box::new(PacketExt { trailer, skip_to: SPAN * skip_to, ..PacketExt::default() }));
+    Frame::Packet(Box::new(Packet { ext, ..packet(Kind::Data, (1, 0), number) }))
 }
 
 /// These packets arrive, ten apart, from `start` on.
-fn arrive<'a>(host: &'a mut Stage, start: u64, numbers: &[u64]) -> &'a mut Stage {
+fn arrive<'a>(host: &'a mut NodeHarness, start: u64, numbers: &[u64]) -> &'a mut NodeHarness {
     for (at, &number) in (start..).step_by(10).zip(numbers) {
-        host.at(at).hears(0, data_skipping(number, 0));
+        host.at(at).receive(0, data_skipping(number, 0));
     }
     host
 }
 
-fn handed_over(host: &Stage) -> Vec<(u64, u64)> {
+fn handed_over(host: &NodeHarness) -> Vec<(u64, u64)> {
     host.recorded(|event| match event {
         Event::Delivered { sequence, .. } => Some(*sequence),
         _ => None,
     })
 }
 
-fn selective() -> Stage {
-    Stage::host(&[], |it| it.nic.recovery = Recovery::SelectiveRepeat)
+fn selective() -> NodeHarness {
+    NodeHarness::host(&[], |it| it.nic.recovery = Recovery::SelectiveRepeat)
 }
 
 #[test]
 fn a_gap_earns_one_nak_and_another_each_time_the_sender_goes_back_and_loses_it_again() {
-    let mut host = Stage::host(&[], |_| {});
-    let said = arrive(&mut host, 0, &[0, 2, 3, 4, 2, 2, 3, 1, 4]).said(0);
+    let mut host = NodeHarness::host(&[], |_| {});
+    let said = arrive(&mut host, 0, &[0, 2, 3, 4, 2, 2, 3, 1, 4]).sent_summary(0);
     assert_eq!(said, "0 ack#1, 10 nak#1, 40 nak#1, 50 nak#1, 70 ack#2, 80 nak#2");
     assert_eq!(handed_over(&host), [(70, 0)]);
 }
 
 #[test]
 fn a_copy_is_acknowledged_again_and_not_handed_over() {
-    for mut host in [Stage::host(&[], |_| {}), selective()] {
+    for mut host in [NodeHarness::host(&[], |_| {}), selective()] {
         assert_eq!(
-            arrive(&mut host, 0, &[0, 1, 0, 1]).said(0),
+            arrive(&mut host, 0, &[0, 1, 0, 1]).sent_summary(0),
             "0 ack#1, 10 ack#2, 20 ack#2, 30 ack#2"
         );
         assert_eq!(handed_over(&host), [(10, 0)]);
@@ -65,7 +69,7 @@ fn a_copy_is_acknowledged_again_and_not_handed_over() {
 fn under_selective_repeat_early_packets_wait_for_their_turn_and_their_acks_name_them() {
     let mut host = selective();
     let acks = arrive(&mut host, 0, &[3, 1, 0, 2]).packets(0).into_iter();
-    let acks = acks.map(|(_, ack)| (ack.offset, ack.annex.and_then(|annex| annex.early)));
+    let acks = acks.map(|(_, ack)| (ack.offset, ack.ext.and_then(|ext| ext.early)));
     let expected = [(0, Some(3)), (0, Some(1)), (2, None), (4, None)];
     assert!(acks.eq(expected.map(|(next, early)| (SPAN * next, early.map(|it| SPAN * it)))));
     assert_eq!(handed_over(&host), [(20, 0), (30, 1)]);
@@ -73,58 +77,63 @@ fn under_selective_repeat_early_packets_wait_for_their_turn_and_their_acks_name_
 
 #[test]
 fn a_message_that_was_given_up_is_never_handed_over_after_a_later_one() {
-    for mut host in [Stage::host(&[], |_| {}), selective()] {
-        arrive(&mut host, 0, &[1]).at(10).hears(0, data_skipping(2, 2));
+    for mut host in [NodeHarness::host(&[], |_| {}), selective()] {
+        arrive(&mut host, 0, &[1]).at(10).receive(0, data_skipping(2, 2));
         // Even a crash does not make it wait for that message again.
-        arrive(host.undergoes(Change::Crash), 20, &[0, 1, 2, 3]);
+        arrive(host.inject_fault(Change::Crash), 20, &[0, 1, 2, 3]);
         assert_eq!(handed_over(&host), [(50, 1)]);
     }
 }
 
 #[test]
 fn a_crash_forgets_half_a_message_and_none_that_was_handed_over() {
-    let mut host = Stage::host(&[], |_| {});
+    let mut host = NodeHarness::host(&[], |_| {});
     arrive(&mut host, 0, &[0, 1, 2]).at(25).frames(0);
-    host.undergoes(Change::Crash).at(26).undergoes(Change::Crash);
-    let said = arrive(&mut host, 30, &[3, 1, 2, 3]).said(0);
+    host.inject_fault(Change::Crash).at(26).inject_fault(Change::Crash);
+    let said = arrive(&mut host, 30, &[3, 1, 2, 3]).sent_summary(0);
     assert_eq!(said, "30 nak#2, 40 ack#2, 50 ack#3, 60 ack#4");
     assert_eq!(handed_over(&host), [(10, 0), (60, 1)]);
 }
 
 #[test]
 fn those_who_wait_for_a_message_hear_of_it_once_whether_it_or_its_failure_comes_first() {
-    let give_up = |host: &mut Stage| {
-        let news = Notice::Abandoned(envelope(0), Some((NodeId(1), QpId(0))));
-        host.hears(PortId::OUTSIDE.0, Frame::Notice(Box::new(news)));
+    let give_up = |host: &mut NodeHarness| {
+        let news = OutOfBandEvent::MessageAbandoned(trailer(0), Some((NodeId(1), QpId(0))));
+        host.receive(PortId::OUT_OF_BAND.0, Frame::OutOfBand(Box::new(news)));
     };
-    let told = |host: &mut Stage| {
+    let told = |host: &mut NodeHarness| {
         Vec::from_iter(host.at(100).out.arrivals[0].iter().filter_map(|it| match &it.frame {
-            Frame::Notice(notice) if let Notice::Settled(_, fate) = **notice => Some(fate),
+            Frame::OutOfBand(event)
+                if let OutOfBandEvent::DependencyResolved(_, status) = **event =>
+            {
+                Some(status)
+            }
             _ => None,
         }))
     };
-    let mut late = Stage::host(&[], |_| {});
+    let mut late = NodeHarness::host(&[], |_| {});
     give_up(&mut late);
-    assert_eq!(told(arrive(&mut late, 10, &[0, 1])), [Fate::Failed]);
+    assert_eq!(told(arrive(&mut late, 10, &[0, 1])), [CompletionStatus::Failed]);
 
-    let mut in_time = Stage::host(&[], |_| {});
-    give_up(arrive(&mut in_time, 0, &[0, 1]).undergoes(Change::Crash).at(20));
-    assert_eq!(told(&mut in_time), [Fate::Delivered]);
+    let mut in_time = NodeHarness::host(&[], |_| {});
+    give_up(arrive(&mut in_time, 0, &[0, 1]).inject_fault(Change::Crash).at(20));
+    assert_eq!(told(&mut in_time), [CompletionStatus::Succeeded]);
 }
 
 #[test]
 fn acks_and_cnps_start_afresh_at_priorities_of_their_own() {
     let ack_priority = Priority::try_from(5).ok();
-    let mut host = Stage::host(&[], |it| it.nic.ack_priority = ack_priority).under("dcqcn");
+    let mut host =
+        NodeHarness::host(&[], |it| it.nic.ack_priority = ack_priority).with_scheme("dcqcn");
     let marked = Packet { is_marked: true, ttl: 1, ..packet(Kind::Data, (1, 0), 0) };
-    let replies = host.hears(0, Frame::Packet(Box::new(marked))).at(10).packets(0).into_iter();
+    let replies = host.receive(0, Frame::Packet(Box::new(marked))).at(10).packets(0).into_iter();
     let replies = Vec::from_iter(replies.map(|(_, it)| (it.kind, it.priority.index(), it.ttl)));
     assert_eq!(replies, [(Kind::Cnp, 6, Packet::FULL_TTL), (Kind::Ack, 5, Packet::FULL_TTL)]);
 }
 
 /// It has room for ten packets and headroom for seven more, and takes one in every `micros`.
-fn slow(micros: f64) -> Stage {
-    Stage::host(&[], |it| {
+fn slow(micros: f64) -> NodeHarness {
+    NodeHarness::host(&[], |it| {
         let (hosts, rate) = (HostList::parse("0").unwrap(), Rate::from_gbps(8.0 / micros));
         it.nic.slow_receivers = vec![SlowReceivers { hosts, rate }];
         it.nic.receive_buffer = FRAME * 10;
@@ -138,44 +147,49 @@ fn without_acks(said: &str) -> String {
 #[test]
 fn a_slow_receiver_pauses_when_its_buffer_is_full_and_resumes_when_it_is_half_empty() {
     let mut host = slow(10.0);
-    host.takes(10, 0, 0).at(1).takes(7, 0, 0).at(2).takes(1, 0, 0).at(500);
-    assert_eq!(without_acks(&host.said(0)), "1 pause, 120 resume");
+    host.receive_data(10, 0, 0).at(1).receive_data(7, 0, 0).at(2).receive_data(1, 0, 0).at(500);
+    assert_eq!(without_acks(&host.sent_summary(0)), "1 pause, 120 resume");
     assert_eq!(host.drops(), [(2, DropCause::Overflow)]);
 }
 
 #[test]
 fn lossy_packets_have_no_headroom_there_and_pause_nobody() {
     let mut host = slow(10.0);
-    host.takes_as(Priority::CNP, 11, 0, 0).at(5);
-    assert_eq!((host.said(0), host.drops()), (String::new(), vec![(0, DropCause::Lossy)]));
+    host.receive_data_as(Priority::CNP, 11, 0, 0).at(5);
+    assert_eq!((host.sent_summary(0), host.drops()), (String::new(), vec![(0, DropCause::Lossy)]));
 }
 
 #[test]
 fn near_the_bound_it_resumes_if_its_headroom_is_free() {
     // The last packet that is too many is taken in at 592. Half would be gone only at 1,577.
     let mut host = slow(197.0);
-    host.at(1).takes(13, 0, 0).at(1000);
-    assert_eq!(without_acks(&host.said(0)), "1 pause, 701 resume");
+    host.at(1).receive_data(13, 0, 0).at(1000);
+    assert_eq!(without_acks(&host.sent_summary(0)), "1 pause, 701 resume");
 }
 
 #[test]
 fn near_the_bound_it_gives_credit_for_a_frame_while_its_headroom_is_in_use() {
     // The last packet that is too many is taken in at 789, and the one sent on credit at 986.
     let mut host = slow(197.0);
-    host.at(1).takes(14, 0, 0).at(706).takes(1, 0, 0).hears(0, credit_return(0)).at(2000);
-    assert_eq!(without_acks(&host.said(0)), "1 pause, 701 credit(1), 1401 resume");
+    host.at(1)
+        .receive_data(14, 0, 0)
+        .at(706)
+        .receive_data(1, 0, 0)
+        .receive(0, credit_return(0))
+        .at(2000);
+    assert_eq!(without_acks(&host.sent_summary(0)), "1 pause, 701 credit(1), 1401 resume");
     assert_eq!(host.drops(), []);
 }
 
 #[test]
 fn a_frozen_host_keeps_packets_until_it_thaws_and_a_crash_loses_them() {
     for (has_crashed, said, drops) in [(false, "20 ack#1, 20 ack#2", 0), (true, "", 2)] {
-        let mut host = Stage::host(&[], |_| {});
-        host.undergoes(Change::Freeze).at(1).takes(2, 0, 0).at(10);
+        let mut host = NodeHarness::host(&[], |_| {});
+        host.inject_fault(Change::Freeze).at(1).receive_data(2, 0, 0).at(10);
         if has_crashed {
-            host.undergoes(Change::Crash);
+            host.inject_fault(Change::Crash);
         }
-        let answered = host.at(20).undergoes(Change::Thaw).at(30).said(0);
+        let answered = host.at(20).inject_fault(Change::Thaw).at(30).sent_summary(0);
         assert_eq!(answered.trim_start_matches("20 alive").trim_start_matches(", "), said);
         assert_eq!(host.drops().len(), drops);
     }
@@ -185,13 +199,13 @@ fn a_frozen_host_keeps_packets_until_it_thaws_and_a_crash_loses_them() {
 fn a_slow_receiver_is_slow_only_with_data() {
     let mut host = slow(100.0);
     let acks = (0..20).map(|_| Frame::Packet(Box::new(packet(Kind::Ack, (1, 0), 0))));
-    acks.for_each(|ack| _ = host.hears(0, ack));
-    assert_eq!((host.at(10).said(0), host.drops()), (String::new(), vec![]));
+    acks.for_each(|ack| _ = host.receive(0, ack));
+    assert_eq!((host.at(10).sent_summary(0), host.drops()), (String::new(), vec![]));
 }
 
 #[test]
 fn data_that_comes_as_a_host_thaws_goes_behind_what_has_waited() {
-    let mut host = Stage::host(&[], |_| {});
-    arrive(host.undergoes(Change::Freeze), 10, &[0]).at(20).undergoes(Change::Thaw);
+    let mut host = NodeHarness::host(&[], |_| {});
+    arrive(host.inject_fault(Change::Freeze), 10, &[0]).at(20).inject_fault(Change::Thaw);
     assert_eq!(handed_over(arrive(&mut host, 20, &[1]).at(30)), [(20, 0)]);
 }

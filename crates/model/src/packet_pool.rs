@@ -9,11 +9,11 @@ const MOST: usize = 4096;
 
 #[derive(Debug, Default)]
 #[expect(clippy::vec_box, reason = "the boxes are what is being kept")]
-pub(crate) struct Spares(Vec<Box<Packet>>);
+pub(crate) struct PacketPool(Vec<Box<Packet>>);
 
-impl Spares {
+impl PacketPool {
     #[inline(always)]
-    pub fn keep(&mut self, packet: Box<Packet>) {
+    pub fn recycle(&mut self, packet: Box<Packet>) {
         if self.0.len() < MOST {
             self.0.push(packet);
         }
@@ -21,7 +21,7 @@ impl Spares {
 
     /// Puts a new data packet in a box, with blank telemetry if it is to `carry` any.
     #[inline(always)]
-    pub fn pack(&mut self, packet: Packet, carries_telemetry: bool) -> Box<Packet> {
+    pub fn allocate(&mut self, packet: Packet, carries_telemetry: bool) -> Box<Packet> {
         let Some(mut spare) = self.0.pop() else {
             return Box::new(Packet { telemetry: carries_telemetry.then(Box::default), ..packet });
         };

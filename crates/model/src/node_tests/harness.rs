@@ -27,7 +27,7 @@ pub const SPAN: Bytes = Bytes(1000);
 const CABLE: Cable =
     Cable { rate: Rate::from_gbps(8.0), delay: Duration::from_micros(2), loss: 0.0 };
 
-pub struct Stage {
+pub struct NodeHarness {
     pub fabric: Fabric,
     pub node: Node,
     pub out: Outbox,
@@ -35,7 +35,7 @@ pub struct Stage {
     now: Time,
 }
 
-impl Stage {
+impl NodeHarness {
     pub fn switch(adjust: impl FnOnce(&mut Settings)) -> Self {
         Self::new(SWITCH, Traffic::default(), adjust)
     }
@@ -71,7 +71,7 @@ impl Stage {
     }
 
     /// Starts again with another scheme.
-    pub fn under(self, scheme: &str) -> Self {
+    pub fn with_scheme(self, scheme: &str) -> Self {
         Self::of(self.node.id(), (self.fabric.topology, self.fabric.settings, self.traffic), scheme)
     }
 
@@ -82,7 +82,7 @@ impl Stage {
     ) -> Self {
         let scheme = AnyScheme::named(scheme).unwrap();
         let experiment = Experiment::new(topology, settings, scheme, traffic.clone(), 1).unwrap();
-        let workload = Workload::deal(&experiment).swap_remove(id.index());
+        let workload = Workload::for_all_nodes(&experiment).swap_remove(id.index());
         let node = Node::new(&experiment.fabric, id, workload);
         Self { fabric: experiment.fabric, node, out: Outbox::default(), traffic, now: Time::ZERO }
     }
@@ -96,15 +96,15 @@ impl Stage {
     }
 
     /// The same, while all its neighbours keep saying that they are well.
-    pub fn reassured_until(&mut self, end: u64) -> &mut Self {
+    pub fn run_with_keepalives_until(&mut self, end: u64) -> &mut Self {
         let ports = self.fabric.topology.ports(self.node.id()).len() as u16;
         for now in (micros(self.now)..end).step_by(10) {
-            (0..ports).for_each(|port| _ = self.at(now).hears(port, control(Control::Alive)));
+            (0..ports).for_each(|port| _ = self.at(now).receive(port, control(Control::Alive)));
         }
         self.at(end)
     }
 
-    pub fn hears(&mut self, port: u16, frame: Frame) -> &mut Self {
+    pub fn receive(&mut self, port: u16, frame: Frame) -> &mut Self {
         let arrival = Arrival { at: self.now, node: self.node.id(), port: PortId(port), frame };
         self.node.advance(&self.fabric, std::iter::once(arrival), self.now, &mut self.out);
         self.assert_invariants();
@@ -120,28 +120,34 @@ impl Stage {
 
     /// Asserts that a check to this `depth` finds a violation whose message has these `words`.
     #[track_caller]
-    pub fn violates(&mut self, depth: CheckDepth, words: &str) {
+    pub fn assert_violation(&mut self, depth: CheckDepth, words: &str) {
         let problem = self.node.check_invariants(&self.fabric, depth).expect_err(words);
         assert!(problem.contains(words), "{problem}");
     }
 
     /// So many packets come in at `port`, all at once, for the host `dst`.
-    pub fn takes(&mut self, count: u64, port: u16, dst: u32) -> &mut Self {
-        self.takes_as(Priority::ROCE, count, port, dst)
+    pub fn receive_data(&mut self, count: u64, port: u16, dst: u32) -> &mut Self {
+        self.receive_data_as(Priority::ROCE, count, port, dst)
     }
 
-    pub fn takes_as(&mut self, priority: Priority, count: u64, port: u16, dst: u32) -> &mut Self {
+    pub fn receive_data_as(
+        &mut self,
+        priority: Priority,
+        count: u64,
+        port: u16,
+        dst: u32,
+    ) -> &mut Self {
         for number in 0..count {
             let mut packet = Packet { priority, ..packet(Kind::Data, (port.into(), dst), number) };
             if priority == Priority::ESCAPE {
-                packet.annex.get_or_insert_default().escaped_from = Some(Priority::ROCE);
+                packet.ext.get_or_insert_default().escaped_from = Some(Priority::ROCE);
             }
-            self.hears(port, Frame::Packet(Box::new(packet)));
+            self.receive(port, Frame::Packet(Box::new(packet)));
         }
         self
     }
 
-    pub fn undergoes(&mut self, change: Change) -> &mut Self {
+    pub fn inject_fault(&mut self, change: Change) -> &mut Self {
         self.node.schedule(self.now, change);
         self
     }
@@ -160,7 +166,7 @@ impl Stage {
     }
 
     /// The same, in words.
-    pub fn said(&mut self, port: u16) -> String {
+    pub fn sent_summary(&mut self, port: u16) -> String {
         let said = self.frames(port).into_iter().map(|(at, it)| format!("{at} {}", describe(&it)));
         said.collect::<Vec<_>>().join(", ")
     }
@@ -217,7 +223,7 @@ pub fn packet(kind: Kind, (src, dst): (u32, u32), number: u64) -> Packet {
         ttl: Packet::FULL_TTL,
         is_marked: false,
         telemetry: None,
-        annex: None,
+        ext: None,
     }
 }
 
@@ -279,6 +285,6 @@ fn describe(frame: &Frame) -> String {
                 format!("lost{:?}", Vec::from_iter(it.lost.iter().map(|it| it.0)))
             }
         },
-        Frame::Notice(_) => unreachable!("notices cross no link"),
+        Frame::OutOfBand(_) => unreachable!("notices cross no link"),
     }
 }

@@ -1,8 +1,8 @@
 //! Shares out a run's traffic. Only an index is made up front, so that the workloads themselves
 //! can be made side by side.
 
-use super::script::{Script, Task};
-use super::{Flow, Index, Step, StepId, Watchers, Workload};
+use super::flow_schedule::{FlowSchedule, Task};
+use super::{Flow, Index, Step, StepId, Subscribers, Workload};
 use crate::experiment::Experiment;
 use crate::ids::NodeId;
 use crate::prefetch::prefetch;
@@ -11,7 +11,7 @@ use crate::prefetch::prefetch;
 const AHEAD: usize = 4;
 
 /// Makes any node's [`Workload`].
-pub struct Dealer<'a> {
+pub struct WorkloadBuilder<'a> {
     experiment: &'a Experiment,
     flows: &'a Index,
     steps: Index,
@@ -19,7 +19,7 @@ pub struct Dealer<'a> {
     roles: Vec<Vec<(usize, u32)>>,
 }
 
-impl<'a> Dealer<'a> {
+impl<'a> WorkloadBuilder<'a> {
     /// Finds who has a part in what.
     pub fn new(experiment: &'a Experiment) -> Self {
         let Experiment { fabric, flows, steps, .. } = experiment;
@@ -35,46 +35,47 @@ impl<'a> Dealer<'a> {
 
     /// That of `node`. A switch's is empty.
     pub fn workload(&self, node: NodeId) -> Workload {
-        let mut workload = Workload { script: self.script(node), ..Workload::default() };
+        let mut workload = Workload { schedule: self.schedule(node), ..Workload::default() };
         for &(load, position) in &self.roles[node.index()] {
             workload.join(&self.experiment.fabric, load, node, position);
         }
         workload
     }
 
-    fn script(&self, node: NodeId) -> Script {
+    fn schedule(&self, node: NodeId) -> FlowSchedule {
         let Experiment { flows, steps, .. } = self.experiment;
         let indexes = [self.flows, &self.steps];
         let [own_flows, own_steps] = indexes.map(|index| index.share(node));
         let lines = own_flows.positions.len() + own_steps.positions.len();
-        let mut script = Script::with_capacity(lines, own_flows.cues + own_steps.cues);
+        let mut schedule =
+            FlowSchedule::with_capacity(lines, own_flows.dependencies + own_steps.dependencies);
         for (place, &position) in own_flows.positions.iter().enumerate() {
             if let Some(&[soon, .., later]) = own_flows.positions[place..].get(AHEAD..=2 * AHEAD) {
-                self.flows.warm(soon, later);
+                self.flows.prefetch(soon, later);
                 prefetch(&flows[soon as usize]);
             }
             let Flow { message, ref after, delay, .. } = flows[position as usize];
             let waiters = indexes.iter().flat_map(|index| index.waiting_for_flow(position));
-            script.add(Task::Send(message), after, delay, &watchers(waiters, message.dst));
+            schedule.add(Task::Send(message), after, delay, &subscribers(waiters, message.dst));
         }
         for &position in &own_steps.positions {
             let Step { action, ref after, delay, .. } = steps[position as usize];
             let waiters = indexes.iter().flat_map(|index| index.waiting_for_step(position));
-            script.add(
+            schedule.add(
                 Task::Step(StepId(position), action),
                 after,
                 delay,
-                &watchers(waiters, node),
+                &subscribers(waiters, node),
             );
         }
-        script
+        schedule
     }
 }
 
 /// Those who must be told of something that happens at `scene`.
-fn watchers(waiters: impl Iterator<Item = NodeId>, scene: NodeId) -> Watchers {
-    let mut watchers: Watchers = waiters.filter(|&host| host != scene).collect();
-    watchers.sort_unstable();
-    watchers.dedup();
-    watchers
+fn subscribers(waiters: impl Iterator<Item = NodeId>, scene: NodeId) -> Subscribers {
+    let mut subscribers: Subscribers = waiters.filter(|&host| host != scene).collect();
+    subscribers.sort_unstable();
+    subscribers.dedup();
+    subscribers
 }

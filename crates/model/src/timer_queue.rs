@@ -10,19 +10,19 @@ use crate::units::Time;
 /// Things to do, by time. Those due together come in their own order, so the order in which they
 /// were added never matters.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Agenda<T: Ord> {
+pub(crate) struct TimerQueue<T: Ord> {
     /// Asked for before every arrival, so it is kept out of the heap's memory.
     next_time: Time,
     items: BinaryHeap<Reverse<(Time, T)>>,
 }
 
-impl<T: Ord> Default for Agenda<T> {
+impl<T: Ord> Default for TimerQueue<T> {
     fn default() -> Self {
         Self { next_time: Time::NEVER, items: BinaryHeap::new() }
     }
 }
 
-impl<T: Ord> Agenda<T> {
+impl<T: Ord> TimerQueue<T> {
     pub fn add(&mut self, at: Time, item: T) {
         self.next_time = self.next_time.min(at);
         self.items.push(Reverse((at, item)));
@@ -43,7 +43,7 @@ impl<T: Ord> Agenda<T> {
         self.next_time == self.items.peek().map_or(Time::NEVER, |Reverse((at, _))| *at)
     }
 
-    pub fn warm(&self) {
+    pub fn prefetch(&self) {
         crate::prefetch::prefetch_start(self.items.as_slice());
     }
 
