@@ -11,7 +11,7 @@ JUDGES = {
     "crates/model": {
         "model/fabric_model": "",
         # These are about schemes and threads, and would take longer than all the rest.
-        "engine/fabric": "(?!published::|teams::|routing::a_ring_gains)",
+        "engine/fabric": "(?!published::|thread_counts::|routing::a_ring_gains)",
         "cli/cli": "campaign::",
     },
     "crates/check": {"check/doctored": "", "cli/cli": "campaign::|check::"},

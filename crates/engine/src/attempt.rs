@@ -7,23 +7,23 @@ use fabric_model::Experiment;
 use fabric_records::{RunWriter, Summary};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-use crate::checkpoint::{Checkpoint, Checkpoints, Keeper};
-use crate::clerk::Clerk;
-use crate::conductor::Conductor;
-use crate::machines::Leader;
-use crate::origin::Origin;
-use crate::partition::Partition;
-use crate::processes::Launcher;
+use crate::barrier::BarrierState;
+use crate::batcher::RecordBatcher;
+use crate::checkpoint::{Checkpoint, Checkpointer, Checkpoints};
+use crate::coordinator::Coordinator;
+use crate::initial_state::InitialState;
+use crate::machines::MachineExecutor;
+use crate::partitioning::Partitioning;
+use crate::processes::ProcessExecutor;
 use crate::recorder::Recorder;
-use crate::stop::Stop;
-use crate::threads::{self, Staffing};
+use crate::threads::{self, ThreadBudget};
 use crate::{Error, Placement, RunControl};
 
 /// How many times a run is started before lost processes leave it incomplete.
 const MAX_ATTEMPTS: u32 = 3;
 
 /// More were no quicker at writing records, and took more memory.
-const MAX_HELPERS: usize = 16;
+const MAX_POOL_THREADS: usize = 16;
 
 pub(crate) struct Attempts<'a> {
     pub experiment: &'a Experiment,
@@ -33,21 +33,21 @@ pub(crate) struct Attempts<'a> {
 }
 
 impl Attempts<'_> {
-    pub fn run(&self, mut writer: RunWriter, outline: Summary) -> Result<Summary, Error> {
+    pub fn run(&self, mut writer: RunWriter, initial_summary: Summary) -> Result<Summary, Error> {
         let started = Instant::now();
-        let helpers = &self.helpers();
+        let pool = &self.pool();
         let last = self.checkpoints.and_then(|checkpoints| checkpoints.list().next());
         let earlier_wall_time = last.map(|last| last.manifest.wall_time).unwrap_or_default();
-        let (earlier_attempts, mut attempts) = (outline.attempts, 1);
+        let (earlier_attempts, mut attempts) = (initial_summary.attempts, 1);
         let mut summary = loop {
-            let lost = match self.attempt(&mut writer, &outline, helpers) {
+            let lost = match self.attempt(&mut writer, &initial_summary, pool) {
                 Err(error @ (Error::ProcessLost(_) | Error::TooManyUnsentMessages)) => {
                     error.to_string()
                 }
                 Err(Error::InvariantViolated(problem)) => {
                     writer.restart()?;
                     let reason = Some(Summary::INVARIANT_VIOLATED.to_owned());
-                    break Summary { reason, diagnosis: vec![problem], ..outline };
+                    break Summary { reason, diagnosis: vec![problem], ..initial_summary };
                 }
                 outcome => break outcome?,
             };
@@ -56,26 +56,26 @@ impl Attempts<'_> {
             if attempts == MAX_ATTEMPTS || is_stopped {
                 let reason = if is_stopped { Summary::INTERRUPTED } else { Summary::PROCESS_LOST };
                 let reason = Some(reason.to_owned());
-                break Summary { reason, diagnosis: vec![lost], ..outline };
+                break Summary { reason, diagnosis: vec![lost], ..initial_summary };
             }
             attempts += 1;
         };
         summary.attempts = earlier_attempts + attempts;
         summary.wall_seconds = earlier_wall_time.saturating_add(started.elapsed()).as_secs_f64();
-        helpers.install(|| writer.finish(&summary))?;
+        pool.install(|| writer.finish(&summary))?;
         Ok(summary)
     }
 
     /// Threads that work only while the nodes stand still, on the cores that the nodes were given.
-    fn helpers(&self) -> ThreadPool {
+    fn pool(&self) -> ThreadPool {
         let wanted = match *self.placement {
             Placement::Threads(count)
             | Placement::Growing { threads: count, .. }
             | Placement::Processes { count: Some(count), .. } => count,
-            Placement::Processes { count: None, .. } => MAX_HELPERS,
+            Placement::Processes { count: None, .. } => MAX_POOL_THREADS,
             Placement::ScriptedThreadCounts(_) | Placement::Machines(_) => 1,
         };
-        let count = wanted.min(threads::cores()).clamp(1, MAX_HELPERS);
+        let count = wanted.min(threads::cores()).clamp(1, MAX_POOL_THREADS);
         ThreadPoolBuilder::new().num_threads(count).build().expect("threads can be started")
     }
 
@@ -83,67 +83,85 @@ impl Attempts<'_> {
     fn attempt(
         &self,
         writer: &mut RunWriter,
-        outline: &Summary,
-        helpers: &ThreadPool,
+        initial_summary: &Summary,
+        pool: &ThreadPool,
     ) -> Result<Summary, Error> {
         if let Some(checkpoints) = &self.checkpoints {
             for checkpoint in checkpoints.list() {
-                let resumed_from_ns = Some(checkpoint.manifest.stop.from.as_nanos());
-                let outline = Summary { resumed_from_ns, ..outline.clone() };
-                let mut recorder = Recorder::new(self.experiment, writer, outline)?;
+                let resumed_from_ns = Some(checkpoint.manifest.barrier.from.as_nanos());
+                let initial_summary = Summary { resumed_from_ns, ..initial_summary.clone() };
+                let mut recorder = Recorder::new(self.experiment, writer, initial_summary)?;
                 let restore =
                     || checkpoints.restore(&checkpoint.manifest, self.experiment, &mut recorder);
-                if let Some(origins) = helpers.install(restore)? {
-                    return self.go_on(Some(checkpoint), origins, recorder, helpers);
+                if let Some(states) = pool.install(restore)? {
+                    return self.run_from(Some(checkpoint), states, recorder, pool);
                 }
                 writer.restart()?;
             }
         }
-        let recorder = Recorder::new(self.experiment, writer, outline.clone())?;
+        let recorder = Recorder::new(self.experiment, writer, initial_summary.clone())?;
         let experiment = self.experiment;
-        self.go_on(None, helpers.install(|| Origin::deal(experiment)), recorder, helpers)
+        self.run_from(None, pool.install(|| InitialState::of_all_nodes(experiment)), recorder, pool)
     }
 
-    fn go_on(
+    fn run_from(
         &self,
         from: Option<Checkpoint>,
-        origins: Vec<Origin>,
+        states: Vec<InitialState>,
         recorder: Recorder<'_>,
-        helpers: &ThreadPool,
+        pool: &ThreadPool,
     ) -> Result<Summary, Error> {
         let Self { experiment, control, .. } = *self;
-        let stop = from.as_ref().map_or_else(Stop::default, |from| from.manifest.stop);
+        let barrier =
+            from.as_ref().map_or_else(BarrierState::default, |from| from.manifest.barrier);
         std::thread::scope(|scope| {
-            let keeper = self.checkpoints.map(|these| Keeper::start(scope, these, from));
-            let clerk = Clerk::new(recorder, keeper, helpers);
-            self.place(origins, Conductor { experiment, clerk, control, stop })
+            let checkpointer =
+                self.checkpoints.map(|checkpoints| Checkpointer::start(scope, checkpoints, from));
+            let batcher = RecordBatcher::new(recorder, checkpointer, pool);
+            self.execute(states, Coordinator { experiment, batcher, control, barrier })
         })
     }
 
-    fn place(&self, origins: Vec<Origin>, conductor: Conductor<'_>) -> Result<Summary, Error> {
+    fn execute(
+        &self,
+        states: Vec<InitialState>,
+        coordinator: Coordinator<'_>,
+    ) -> Result<Summary, Error> {
         let Self { experiment, control, .. } = *self;
         let fabric = &experiment.fabric;
-        let staffing = match self.placement {
-            &Placement::Threads(threads) => Staffing { threads, ..Staffing::default() },
-            &Placement::Growing { threads, max_threads: most, ref spare } => {
-                Staffing { threads, growth: Some((most, spare)), rota: &[] }
+        let budget = match self.placement {
+            &Placement::Threads(threads) => ThreadBudget { threads, ..ThreadBudget::default() },
+            &Placement::Growing { threads, max_threads: max_threads, ref spare } => {
+                ThreadBudget { threads, growth: Some((max_threads, spare)), script: &[] }
             }
-            Placement::ScriptedThreadCounts(rota) => {
-                let threads = *rota.iter().max().expect("a rota has a team");
-                Staffing { threads, growth: None, rota }
+            Placement::ScriptedThreadCounts(script) => {
+                let threads = *script.iter().max().expect("a rota has a team");
+                ThreadBudget { threads, growth: None, script }
             }
             Placement::Processes { count, command, dir } => {
-                let partition = Partition::exactly(&fabric.topology, count.unwrap_or(usize::MAX));
-                let stop = control.should_stop;
-                let mut crew =
-                    Launcher::launch(experiment, &partition, origins, command, dir, stop)?;
-                return conductor.conduct(&mut crew);
+                let partitioning =
+                    Partitioning::exactly(&fabric.topology, count.unwrap_or(usize::MAX));
+                let barrier = control.should_stop;
+                let mut executor = ProcessExecutor::launch(
+                    experiment,
+                    &partitioning,
+                    states,
+                    command,
+                    dir,
+                    barrier,
+                )?;
+                return coordinator.coordinate(&mut executor);
             }
             Placement::Machines(mesh) => {
-                let partition = Partition::exactly(&fabric.topology, mesh.size());
-                return conductor.conduct(&mut Leader::new(mesh, experiment, &partition, origins)?);
+                let partitioning = Partitioning::exactly(&fabric.topology, mesh.size());
+                return coordinator.coordinate(&mut MachineExecutor::new(
+                    mesh,
+                    experiment,
+                    &partitioning,
+                    states,
+                )?);
             }
         };
-        threads::with_crew(fabric, staffing, origins, |crew| conductor.conduct(crew))
+        threads::with_executor(fabric, budget, states, |executor| coordinator.coordinate(executor))
     }
 }

@@ -16,24 +16,24 @@
 //!    the nodes that have run, and a `violation` ends the run.
 
 mod attempt;
+mod barrier;
+mod batcher;
 mod checkpoint;
-mod clerk;
-mod conductor;
-mod crew;
+mod coordinator;
+mod executor;
+mod initial_state;
 mod lookahead;
 mod machines;
-mod origin;
-mod partition;
+mod partitioning;
+mod pause_bound_check;
 mod placement;
 mod processes;
 mod recorder;
-mod refusal;
 mod replay;
-mod screen;
-mod shard;
-mod spare;
-mod stop;
+mod scheduler;
+mod spare_cores;
 mod threads;
+mod validator;
 mod violation;
 mod wire;
 
@@ -45,12 +45,12 @@ use fabric_records::{RunWriter, Summary};
 
 pub use checkpoint::{CheckpointFolder, CheckpointStore, Checkpoints};
 pub use machines::{Mesh, PeerConnection, serve_as_follower};
-pub use partition::{lookahead_between_processes, useful_threads};
+pub use partitioning::{lookahead_between_processes, useful_threads};
 pub use placement::Placement;
 pub use processes::{run_subprocesses_as_threads, serve_as_subprocess};
 pub use recorder::initial_summary;
 pub use replay::replay;
-pub use spare::SpareCores;
+pub use spare_cores::SpareCores;
 
 use attempt::Attempts;
 use recorder::Recorder;
@@ -95,21 +95,22 @@ pub enum Error {
 pub fn run(
     experiment: &Experiment,
     placement: &Placement,
-    RunOutput { writer, summary: outline }: RunOutput,
+    RunOutput { writer, summary: initial_summary }: RunOutput,
     control: &RunControl<'_>,
 ) -> Result<Summary, Error> {
-    Attempts { experiment, placement, checkpoints: None, control }.run(writer, outline)
+    Attempts { experiment, placement, checkpoints: None, control }.run(writer, initial_summary)
 }
 
 /// As [`run`], but starts from the last of `checkpoints`, if there is one, and takes more.
 pub fn run_with_checkpoints(
     experiment: &Experiment,
     placement: &Placement,
-    RunOutput { writer, summary: outline }: RunOutput,
+    RunOutput { writer, summary: initial_summary }: RunOutput,
     control: &RunControl<'_>,
     checkpoints: Checkpoints<'_>,
 ) -> Result<Summary, Error> {
-    Attempts { experiment, placement, checkpoints: Some(checkpoints), control }.run(writer, outline)
+    Attempts { experiment, placement, checkpoints: Some(checkpoints), control }
+        .run(writer, initial_summary)
 }
 
 /// Fills a run folder with what nodes wrote down elsewhere. `summary` says all but the totals.

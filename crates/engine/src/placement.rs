@@ -4,7 +4,7 @@ use std::ffi::OsString;
 use std::path::PathBuf;
 
 use crate::machines::Mesh;
-use crate::spare::SpareCores;
+use crate::spare_cores::SpareCores;
 
 /// Where the nodes run. It changes how long a run takes, and nothing else.
 pub enum Placement {

@@ -4,8 +4,8 @@
 //! node. The others are the *log* of all that nodes have written down, which successive checkpoints
 //! share. Playing the log to a fresh recorder makes the tables, the totals and the digest again.
 
+mod checkpointer;
 mod folder;
-mod keeper;
 
 use std::cmp::Reverse;
 use std::collections::HashSet;
@@ -18,12 +18,12 @@ use fabric_model::record::Record;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use checkpointer::Checkpointer;
 pub use folder::CheckpointFolder;
-pub(crate) use keeper::Keeper;
 
-use crate::origin::{Origin, Snapshot};
+use crate::barrier::BarrierState;
+use crate::initial_state::{InitialState, Snapshot};
 use crate::recorder::Recorder;
-use crate::stop::Stop;
 
 const BLOB_BYTES: usize = 4 << 20;
 
@@ -56,7 +56,7 @@ pub struct Checkpoints<'a> {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Manifest {
-    pub stop: Stop,
+    pub barrier: BarrierState,
     /// How long it took to get there.
     pub wall_time: Duration,
     log: Vec<Hash>,
@@ -78,11 +78,11 @@ impl Checkpoints<'_> {
             HashSet::<Hash>::from_iter(self.store.published()).into_iter().filter_map(|hash| {
                 let bytes = self.read(hash)?;
                 let (key, manifest) = postcard::take_from_bytes::<&str>(&bytes).ok()?;
-                let manifest = postcard::from_bytes(manifest).ok().filter(Manifest::is_sound)?;
+                let manifest = postcard::from_bytes(manifest).ok().filter(Manifest::is_valid)?;
                 (key == self.key).then_some(Checkpoint { hash, manifest })
             });
         let mut checkpoints: Vec<_> = published.collect();
-        checkpoints.sort_by_key(|it| (Reverse(it.manifest.stop.from), *it.hash.as_bytes()));
+        checkpoints.sort_by_key(|it| (Reverse(it.manifest.barrier.from), *it.hash.as_bytes()));
         checkpoints.into_iter()
     }
 
@@ -93,8 +93,8 @@ impl Checkpoints<'_> {
         manifest: &Manifest,
         experiment: &Experiment,
         recorder: &mut Recorder<'_>,
-    ) -> Result<Option<Vec<Origin>>, fabric_records::Error> {
-        let Some(origins) = self.read_nodes(manifest, experiment) else { return Ok(None) };
+    ) -> Result<Option<Vec<InitialState>>, fabric_records::Error> {
+        let Some(states) = self.read_nodes(manifest, experiment) else { return Ok(None) };
         let mut log = Vec::new();
         for &hash in &manifest.log {
             let Some(blob) = self.read(hash) else { return Ok(None) };
@@ -110,10 +110,14 @@ impl Checkpoints<'_> {
             }
             log = unread.to_vec();
         }
-        Ok(log.is_empty().then_some(origins))
+        Ok(log.is_empty().then_some(states))
     }
 
-    fn read_nodes(&self, manifest: &Manifest, experiment: &Experiment) -> Option<Vec<Origin>> {
+    fn read_nodes(
+        &self,
+        manifest: &Manifest,
+        experiment: &Experiment,
+    ) -> Option<Vec<InitialState>> {
         let mut bytes = Vec::new();
         for &hash in &manifest.nodes {
             bytes.extend(self.read(hash)?);
@@ -121,8 +125,10 @@ impl Checkpoints<'_> {
         let mut snapshots: Vec<Snapshot> = postcard::from_bytes(&bytes).ok()?;
         snapshots.sort_by_key(|snapshot| snapshot.node);
         let is_whole = snapshots.iter().map(|it| it.node).eq(experiment.fabric.topology.nodes())
-            && snapshots.par_iter().all(|it| it.is_sound(&experiment.fabric, manifest.stop.from));
-        is_whole.then(|| snapshots.into_iter().map(Origin::Snapshot).collect())
+            && snapshots
+                .par_iter()
+                .all(|it| it.is_valid(&experiment.fabric, manifest.barrier.from));
+        is_whole.then(|| snapshots.into_iter().map(InitialState::Snapshot).collect())
     }
 
     fn read(&self, hash: Hash) -> Option<Vec<u8>> {
@@ -141,9 +147,9 @@ impl Checkpoints<'_> {
 
 impl Manifest {
     /// One that named a blob over and over could ask for any amount of memory.
-    fn is_sound(&self) -> bool {
+    fn is_valid(&self) -> bool {
         let mut seen = HashSet::new();
-        self.stop.is_sound() && self.log.iter().chain(&self.nodes).all(|hash| seen.insert(hash))
+        self.barrier.is_valid() && self.log.iter().chain(&self.nodes).all(|hash| seen.insert(hash))
     }
 }
 

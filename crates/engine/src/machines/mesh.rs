@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 
 use crate::wire;
 
-const PULSE_EVERY: Duration = Duration::from_millis(500);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// A peer waits for an answer after three messages at most.
 const MAX_UNREAD: usize = 4;
 
@@ -35,7 +35,7 @@ impl PeerConnection {
 
 /// One machine's links to all the others. Dropping it hangs up.
 pub struct Mesh {
-    part: usize,
+    partition: usize,
     /// In order of part, without this one.
     peers: Vec<Peer>,
 }
@@ -50,20 +50,20 @@ type Outgoing = Mutex<Box<dyn Write + Send>>;
 
 impl Mesh {
     /// For machine number `part`, given its links in order of the others' numbers. Number 0 leads.
-    pub fn new(part: usize, links: Vec<PeerConnection>) -> io::Result<Self> {
-        let peers = links.into_iter().map(|PeerConnection { name, incoming, outgoing }| {
+    pub fn new(partition: usize, connections: Vec<PeerConnection>) -> io::Result<Self> {
+        let peers = connections.into_iter().map(|PeerConnection { name, incoming, outgoing }| {
             let (messages, received) = sync_channel(MAX_UNREAD);
-            thread::Builder::new().spawn(move || listen(incoming, &messages))?;
+            thread::Builder::new().spawn(move || read_messages(incoming, &messages))?;
             Ok(Peer { name, incoming: received, outgoing: Arc::new(Mutex::new(outgoing)) })
         });
         let peers = peers.collect::<io::Result<Vec<_>>>()?;
         let outgoing: Vec<_> = peers.iter().map(|peer| Arc::downgrade(&peer.outgoing)).collect();
-        thread::Builder::new().spawn(move || pulse(&outgoing))?;
-        Ok(Self { part, peers })
+        thread::Builder::new().spawn(move || send_heartbeats(&outgoing))?;
+        Ok(Self { partition, peers })
     }
 
-    pub(super) fn part(&self) -> usize {
-        self.part
+    pub(super) fn partition(&self) -> usize {
+        self.partition
     }
 
     /// How many machines it joins, this one included.
@@ -72,8 +72,8 @@ impl Mesh {
     }
 
     /// The others among the first `parts`, each with its number.
-    pub(super) fn peers(&self, parts: usize) -> impl Iterator<Item = (usize, &Peer)> {
-        (0..parts).filter(|&part| part != self.part).zip(&self.peers)
+    pub(super) fn peers(&self, partitions: usize) -> impl Iterator<Item = (usize, &Peer)> {
+        (0..partitions).filter(|&partition| partition != self.partition).zip(&self.peers)
     }
 
     pub(super) fn leader(&self) -> &Peer {
@@ -108,7 +108,7 @@ fn write(stream: &mut impl Write, message: &impl Serialize) -> io::Result<()> {
     stream.write_all(&frame).and_then(|()| stream.flush())
 }
 
-fn listen(stream: impl Read, messages: &SyncSender<io::Result<Vec<u8>>>) {
+fn read_messages(stream: impl Read, messages: &SyncSender<io::Result<Vec<u8>>>) {
     let mut stream = BufReader::new(stream);
     loop {
         let mut body = Vec::new();
@@ -121,11 +121,11 @@ fn listen(stream: impl Read, messages: &SyncSender<io::Result<Vec<u8>>>) {
 }
 
 /// A link that is being written to needs no pulse, and one that fails is noticed by its user.
-fn pulse(links: &[Weak<Outgoing>]) {
-    while links.iter().any(|link| link.strong_count() > 0) {
-        for link in links.iter().filter_map(Weak::upgrade) {
-            _ = link.try_lock().map(|mut stream| write(&mut *stream, &()));
+fn send_heartbeats(connections: &[Weak<Outgoing>]) {
+    while connections.iter().any(|connection| connection.strong_count() > 0) {
+        for connection in connections.iter().filter_map(Weak::upgrade) {
+            _ = connection.try_lock().map(|mut stream| write(&mut *stream, &()));
         }
-        thread::sleep(PULSE_EVERY);
+        thread::sleep(HEARTBEAT_INTERVAL);
     }
 }

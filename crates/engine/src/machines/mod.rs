@@ -19,23 +19,23 @@ use serde::{Deserialize, Serialize};
 pub use mesh::{Mesh, PeerConnection};
 
 use crate::Error;
-use crate::crew::{Crew, Survey, counted};
-use crate::origin::{Origin, Snapshot};
-use crate::partition::Partition;
-use crate::screen::{Screen, expect};
-use crate::shard::Shard;
+use crate::executor::{BarrierReport, Executor, count_with_noun};
+use crate::initial_state::{InitialState, Snapshot};
+use crate::partitioning::Partitioning;
+use crate::scheduler::Scheduler;
+use crate::validator::{Validator, expect};
 
 /// What a machine is told first, unless the fabric is too small to need it.
 #[derive(Serialize, Deserialize)]
-struct Share<'a> {
+struct Assignment<'a> {
     fabric: Cow<'a, Fabric>,
-    partition: Cow<'a, Partition>,
-    origins: Vec<(NodeId, Origin)>,
+    partitioning: Cow<'a, Partitioning>,
+    states: Vec<(NodeId, InitialState)>,
 }
 
-/// It is answered by a [`Survey`].
+/// It is answered by a [`BarrierReport`].
 #[derive(Clone, Copy, Serialize, Deserialize)]
-enum Order {
+enum Command {
     Advance { from: Time, until: Time },
     Save,
     Finish { now: Time },
@@ -44,162 +44,167 @@ enum Order {
 /// What every machine tells every other after a window: its next event, and its mail. `None` says
 /// that it has carried out the order. So machines that have fallen out of step find out, and do not
 /// wait for each other for ever.
-type News<Mail> = Option<(Time, Mail)>;
+type WindowMessage<Arrivals> = Option<(Time, Arrivals)>;
 
 const OUT_OF_STEP: &str = "the machines are out of step";
 
-/// The first machine, which stands for the whole [`Crew`].
-pub(crate) struct Leader<'a> {
+/// The first machine, which stands for the whole [`Executor`].
+pub(crate) struct MachineExecutor<'a> {
     experiment: &'a Experiment,
-    member: Member<'a>,
+    machine: Machine<'a>,
 }
 
 /// One machine's part.
-struct Member<'a> {
+struct Machine<'a> {
     mesh: &'a Mesh,
-    screen: Screen<'a>,
-    shard: Shard<'a>,
+    validator: Validator<'a>,
+    scheduler: Scheduler<'a>,
     window: Duration,
     /// For each part.
-    mail: Vec<Vec<Arrival>>,
+    arrivals: Vec<Vec<Arrival>>,
 }
 
 /// Runs the nodes that the leader of `mesh` sends, until the run ends or a machine is lost.
 pub fn serve_as_follower(mesh: &Mesh) -> io::Result<()> {
-    expect((1..mesh.size()).contains(&mesh.part()), "a guest has no such number")?;
-    let Some(Share { fabric, partition, origins }) = mesh.leader().receive()? else {
+    expect((1..mesh.size()).contains(&mesh.partition()), "a guest has no such number")?;
+    let Some(Assignment { fabric, partitioning, states }) = mesh.leader().receive()? else {
         return Ok(());
     };
-    let nodes = origins.iter().map(|&(id, _)| id);
+    let nodes = states.iter().map(|&(id, _)| id);
     expect(
-        partition.deals(&fabric.topology, mesh.size(), (mesh.part(), nodes)),
+        partitioning.assigns_exactly(&fabric.topology, mesh.size(), (mesh.partition(), nodes)),
         "a share is malformed",
     )?;
-    let mut member = Member::new(mesh, &fabric, &partition, origins);
+    let mut machine = Machine::new(mesh, &fabric, &partitioning, states);
     loop {
-        let order = mesh.leader().receive()?;
-        mesh.leader().send(&member.obey(order)?)?;
-        if let Order::Finish { .. } = order {
+        let command = mesh.leader().receive()?;
+        mesh.leader().send(&machine.execute(command)?)?;
+        if let Command::Finish { .. } = command {
             return Ok(());
         }
-        member.hear_all_done()?;
+        machine.wait_for_done_markers()?;
     }
 }
 
-impl<'a> Leader<'a> {
+impl<'a> MachineExecutor<'a> {
     /// Sends the other machines their shares.
     pub fn new(
         mesh: &'a Mesh,
         experiment: &'a Experiment,
-        partition: &'a Partition,
-        origins: Vec<Origin>,
+        partitioning: &'a Partitioning,
+        states: Vec<InitialState>,
     ) -> Result<Self, Error> {
         let fabric = &experiment.fabric;
-        let mut shares = partition.split(origins).into_iter();
-        let own = shares.next().expect("there is a part");
+        let mut assignments = partitioning.split(states).into_iter();
+        let own = assignments.next().expect("there is a part");
         for (_, peer) in mesh.peers(mesh.size()) {
-            let (fabric, partition) = (Cow::Borrowed(fabric), Cow::Borrowed(partition));
-            let share = shares.next().map(|origins| Share { fabric, partition, origins });
-            peer.send(&share).map_err(lost)?;
+            let (fabric, partitioning) = (Cow::Borrowed(fabric), Cow::Borrowed(partitioning));
+            let assignment =
+                assignments.next().map(|states| Assignment { fabric, partitioning, states });
+            peer.send(&assignment).map_err(lost)?;
         }
-        Ok(Self { experiment, member: Member::new(mesh, fabric, partition, own) })
+        Ok(Self { experiment, machine: Machine::new(mesh, fabric, partitioning, own) })
     }
 
-    fn command(&mut self, order: Order) -> io::Result<Survey> {
-        let (mesh, parts) = (self.member.mesh, self.member.mail.len());
-        mesh.peers(parts).try_for_each(|(_, peer)| peer.send(&order))?;
-        let mut survey = self.member.obey(order)?;
-        if !matches!(order, Order::Finish { .. }) {
-            self.member.hear_all_done()?;
+    fn broadcast(&mut self, command: Command) -> io::Result<BarrierReport> {
+        let (mesh, partitions) = (self.machine.mesh, self.machine.arrivals.len());
+        mesh.peers(partitions).try_for_each(|(_, peer)| peer.send(&command))?;
+        let mut report = self.machine.execute(command)?;
+        if !matches!(command, Command::Finish { .. }) {
+            self.machine.wait_for_done_markers()?;
         }
-        for (_, peer) in mesh.peers(parts) {
-            survey.merge(peer.receive::<Survey>()?.screened_for(self.experiment)?);
+        for (_, peer) in mesh.peers(partitions) {
+            report.merge(peer.receive::<BarrierReport>()?.validated_for(self.experiment)?);
         }
-        Ok(survey)
+        Ok(report)
     }
 }
 
-impl<'a> Member<'a> {
+impl<'a> Machine<'a> {
     fn new(
         mesh: &'a Mesh,
         fabric: &'a Fabric,
-        partition: &'a Partition,
-        origins: Vec<(NodeId, Origin)>,
+        partitioning: &'a Partitioning,
+        states: Vec<(NodeId, InitialState)>,
     ) -> Self {
         Self {
             mesh,
-            screen: Screen::new(fabric, partition, mesh.part()),
-            shard: Shard::new(fabric, partition, origins),
-            window: partition.window_between_parts(fabric),
-            mail: vec![Vec::new(); partition.parts()],
+            validator: Validator::new(fabric, partitioning, mesh.partition()),
+            scheduler: Scheduler::new(fabric, partitioning, states),
+            window: partitioning.lookahead_between_partitions(fabric),
+            arrivals: vec![Vec::new(); partitioning.partitions()],
         }
     }
 
-    fn obey(&mut self, order: Order) -> io::Result<Survey> {
-        let survey = match order {
-            Order::Advance { mut from, until } => {
-                self.screen.check_order(from, until, &mut self.shard)?;
+    fn execute(&mut self, command: Command) -> io::Result<BarrierReport> {
+        let report = match command {
+            Command::Advance { mut from, until } => {
+                self.validator.check_command(from, until, &mut self.scheduler)?;
                 while from < until {
                     from = self.run_window(until.min(from + self.window))?;
                 }
-                self.shard.survey(until)
+                self.scheduler.report(until)
             }
-            Order::Save => self.shard.save(),
-            Order::Finish { now } => {
-                self.screen.check_order(now, now, &mut self.shard)?;
+            Command::Save => self.scheduler.save(),
+            Command::Finish { now } => {
+                self.validator.check_command(now, now, &mut self.scheduler)?;
                 // Hanging up says that it is done.
-                return Ok(self.shard.finish(now));
+                return Ok(self.scheduler.finish(now));
             }
         };
-        self.mesh.peers(self.mail.len()).try_for_each(|(_, peer)| peer.send(&News::<()>::None))?;
-        Ok(survey)
+        self.mesh
+            .peers(self.arrivals.len())
+            .try_for_each(|(_, peer)| peer.send(&WindowMessage::<()>::None))?;
+        Ok(report)
     }
 
     /// A guest has sent its survey by now, so this adds no trip across the network.
-    fn hear_all_done(&self) -> io::Result<()> {
-        let mut peers = self.mesh.peers(self.mail.len());
-        peers.try_for_each(|(_, peer)| expect(peer.receive::<News<()>>()?.is_none(), OUT_OF_STEP))
+    fn wait_for_done_markers(&self) -> io::Result<()> {
+        let mut peers = self.mesh.peers(self.arrivals.len());
+        peers.try_for_each(|(_, peer)| {
+            expect(peer.receive::<WindowMessage<()>>()?.is_none(), OUT_OF_STEP)
+        })
     }
 
     /// Returns the time of the next event on any machine.
     fn run_window(&mut self, until: Time) -> io::Result<Time> {
         let mut next_event = Time::NEVER;
-        self.shard.run(until, |part, arrival| {
+        self.scheduler.run(until, |partition, arrival| {
             next_event = next_event.min(arrival.at);
-            self.mail[part].push(arrival);
+            self.arrivals[partition].push(arrival);
         });
-        self.screen.clock = until;
-        next_event = next_event.min(self.shard.next_event());
-        for (part, peer) in self.mesh.peers(self.mail.len()) {
-            peer.send(&Some((next_event, &self.mail[part])))?;
-            self.mail[part].clear();
+        self.validator.clock = until;
+        next_event = next_event.min(self.scheduler.next_event());
+        for (partition, peer) in self.mesh.peers(self.arrivals.len()) {
+            peer.send(&Some((next_event, &self.arrivals[partition])))?;
+            self.arrivals[partition].clear();
         }
-        for (_, peer) in self.mesh.peers(self.mail.len()) {
-            let news: News<Vec<Arrival>> = peer.receive()?;
-            let (theirs, mail) = news.ok_or_else(|| io::Error::other(OUT_OF_STEP))?;
+        for (_, peer) in self.mesh.peers(self.arrivals.len()) {
+            let message: WindowMessage<Vec<Arrival>> = peer.receive()?;
+            let (theirs, arrivals) = message.ok_or_else(|| io::Error::other(OUT_OF_STEP))?;
             expect(theirs >= until, "an event is in the past")?;
             next_event = next_event.min(theirs);
-            self.screen.deliver(mail, &mut self.shard)?;
+            self.validator.deliver(arrivals, &mut self.scheduler)?;
         }
         Ok(next_event)
     }
 }
 
-impl Crew for Leader<'_> {
-    fn advance(&mut self, from: Time, until: Time) -> Result<Survey, Error> {
-        self.command(Order::Advance { from, until }).map_err(lost)
+impl Executor for MachineExecutor<'_> {
+    fn advance(&mut self, from: Time, until: Time) -> Result<BarrierReport, Error> {
+        self.broadcast(Command::Advance { from, until }).map_err(lost)
     }
 
     fn save(&mut self) -> Result<Vec<Snapshot>, Error> {
-        Ok(self.command(Order::Save).map_err(lost)?.snapshots)
+        Ok(self.broadcast(Command::Save).map_err(lost)?.snapshots)
     }
 
-    fn finish(&mut self, now: Time) -> Result<Survey, Error> {
-        self.command(Order::Finish { now }).map_err(lost)
+    fn finish(&mut self, now: Time) -> Result<BarrierReport, Error> {
+        self.broadcast(Command::Finish { now }).map_err(lost)
     }
 
     fn placement(&self) -> String {
-        counted(self.member.mail.len(), "worker", "workers")
+        count_with_noun(self.machine.arrivals.len(), "worker", "workers")
     }
 }
 

@@ -4,16 +4,16 @@
 //! `tree` and is told when the next event is. Packets go from process to process, and `pace`
 //! chooses how those keep in step.
 
-mod channel;
-mod homes;
+mod affinity;
+mod as_threads;
 #[cfg(target_os = "linux")]
-mod layout;
-mod pace;
-mod post;
+mod aslr;
+mod channel;
 mod protocol;
-mod rehearsal;
+mod router;
+mod subprocess;
+mod sync_mode;
 mod tree;
-mod worker;
 
 use std::ffi::OsString;
 use std::fs;
@@ -23,78 +23,81 @@ use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use fabric_model::Experiment;
 use fabric_model::packet::Arrival;
 use fabric_model::units::Time;
 
-pub use rehearsal::run_subprocesses_as_threads;
-pub use worker::serve_as_subprocess;
+pub use as_threads::run_subprocesses_as_threads;
+pub use subprocess::serve_as_subprocess;
 
 use crate::Error;
-use crate::crew::{Crew, Survey, counted};
-use crate::origin::{Origin, Snapshot};
-use crate::partition::Partition;
-use crate::screen::expect;
+use crate::executor::{BarrierReport, Executor, count_with_noun};
+use crate::initial_state::{InitialState, Snapshot};
+use crate::partitioning::Partitioning;
+use crate::validator::expect;
+use affinity::RackAffinity;
 use channel::Channel;
-use homes::Homes;
-use pace::Pace;
-use protocol::{Order, PLAN_FILE, Plan, Report, SHARE_FILE, Share, write_file};
+use protocol::{ASSIGNMENT_FILE, Assignment, Command, PLAN_FILE, Plan, Reply, write_file};
+use sync_mode::SyncModeSelector;
 
 /// A window takes milliseconds. After this long without an answer, some process is stopped.
-const PATIENCE_SECONDS: u32 = 30;
+const REPLY_TIMEOUT_SECONDS: u32 = 30;
 
 /// How long a process that has closed its sockets is given to end.
-const DYING_MILLIS: u32 = 2_000;
+const EXIT_TIMEOUT_MILLIS: u32 = 2_000;
 
 /// Starts the processes of one run, and gives them their orders. Dropping it ends them all.
-pub(crate) struct Launcher<'a> {
+pub(crate) struct ProcessExecutor<'a> {
     experiment: &'a Experiment,
     root: Channel,
-    pace: Pace,
-    workers: Vec<(usize, Child)>,
+    sync_mode: SyncModeSelector,
+    subprocesses: Vec<(usize, Child)>,
     dir: PathBuf,
     should_stop: &'a AtomicBool,
 }
 
-impl<'a> Launcher<'a> {
+impl<'a> ProcessExecutor<'a> {
     /// Starts `command` once for each part, in the folders `dir/0`, `dir/1` and so on.
     pub fn launch(
         experiment: &'a Experiment,
-        partition: &Partition,
-        origins: Vec<Origin>,
-        command: &[OsString],
+        partitioning: &Partitioning,
+        states: Vec<InitialState>,
+        program: &[OsString],
         dir: &Path,
         should_stop: &'a AtomicBool,
     ) -> Result<Self, Error> {
         let launch = || {
             let (near_end, far_end) = UnixStream::pair()?;
-            near_end
-                .set_read_timeout(Some(std::time::Duration::from_secs(PATIENCE_SECONDS.into())))?;
-            let plan = Plan::new(&experiment.fabric, partition);
-            let mut crew = Self {
+            near_end.set_read_timeout(Some(std::time::Duration::from_secs(
+                REPLY_TIMEOUT_SECONDS.into(),
+            )))?;
+            let plan = Plan::new(&experiment.fabric, partitioning);
+            let mut executor = Self {
                 experiment,
                 root: Channel::new(near_end.try_clone()?, near_end),
-                pace: Pace::new(&plan),
-                workers: Vec::new(),
+                sync_mode: SyncModeSelector::new(&plan),
+                subprocesses: Vec::new(),
                 dir: dir.to_owned(),
                 should_stop,
             };
-            crew.start_workers(&plan, origins, command, far_end).map(|()| crew)
+            executor.start_subprocesses(&plan, states, program, far_end).map(|()| executor)
         };
         launch().map_err(|error| {
-            let parts = partition.parts();
-            Error::ProcessLost(format!("could not start {parts} processes: {error}; ask for fewer"))
+            let partitions = partitioning.partitions();
+            Error::ProcessLost(format!(
+                "could not start {partitions} processes: {error}; ask for fewer"
+            ))
         })
     }
 
-    fn start_workers(
+    fn start_subprocesses(
         &mut self,
         plan: &Plan<'_>,
-        origins: Vec<Origin>,
-        command: &[OsString],
+        states: Vec<InitialState>,
+        program: &[OsString],
         to_launcher: UnixStream,
     ) -> io::Result<()> {
         if self.dir.exists() {
@@ -105,17 +108,18 @@ impl<'a> Launcher<'a> {
         write_file(&self.dir.join(PLAN_FILE), plan)?;
 
         #[cfg(target_os = "linux")]
-        let _same_layout = layout::SameLayout::begin();
-        let homes = Homes::plan(&plan.fabric.topology, plan.partition.parts());
+        let _aslr_disabled = aslr::AslrDisabled::begin();
+        let affinity = RackAffinity::plan(&plan.fabric.topology, plan.partitioning.partitions());
         let mut root_input = Some(Stdio::from(OwnedFd::from(to_launcher)));
-        let mut origins = plan.partition.split(origins);
-        for &part in &plan.tree.order {
-            let folder = self.dir.join(part.to_string());
+        let mut states = plan.partitioning.split(states);
+        for &partition in &plan.tree.top_down {
+            let folder = self.dir.join(partition.to_string());
             fs::create_dir(&folder)?;
-            let share = Share { part, origins: std::mem::take(&mut origins[part]) };
-            write_file(&folder.join(SHARE_FILE), &share)?;
-            let worker = Command::new(&command[0])
-                .args(&command[1..])
+            let assignment =
+                Assignment { partition, states: std::mem::take(&mut states[partition]) };
+            write_file(&folder.join(ASSIGNMENT_FILE), &assignment)?;
+            let subprocess = std::process::Command::new(&program[0])
+                .args(&program[1..])
                 .arg(&folder)
                 .stdin(root_input.take().unwrap_or_else(Stdio::null))
                 .stdout(Stdio::null())
@@ -123,18 +127,20 @@ impl<'a> Launcher<'a> {
                 // Ctrl-C then reaches only the launcher, which ends the run in good order.
                 .process_group(0)
                 .spawn()?;
-            homes.iter().for_each(|homes| homes.assign(share.origins[0].0, &worker));
-            let pid = worker.id();
-            self.workers.push((part, worker));
+            affinity
+                .iter()
+                .for_each(|affinity| affinity.assign(assignment.states[0].0, &subprocess));
+            let pid = subprocess.id();
+            self.subprocesses.push((partition, subprocess));
             fs::write(folder.join("pid"), format!("{pid}\n"))?;
-            let nodes: String = share.origins.iter().map(|(id, _)| format!("{id}\n")).collect();
+            let nodes: String = assignment.states.iter().map(|(id, _)| format!("{id}\n")).collect();
             fs::write(folder.join("nodes"), nodes)?;
         }
         Ok(())
     }
 
-    fn ask(&mut self, order: Order) -> Result<Survey, Error> {
-        self.try_ask(order).map_err(|error| {
+    fn request(&mut self, command: Command) -> Result<BarrierReport, Error> {
+        self.try_request(command).map_err(|error| {
             let logs =
                 format!("a process failed ({error}); see the logs in {}", self.dir.display());
             Error::ProcessLost(self.find_killed().unwrap_or(logs))
@@ -144,12 +150,12 @@ impl<'a> Launcher<'a> {
     /// Says which process was killed, if one was. The others end with an error of their own.
     fn find_killed(&mut self) -> Option<String> {
         // A dying process closes its sockets some time before it can be reaped.
-        for _ in 0..DYING_MILLIS {
+        for _ in 0..EXIT_TIMEOUT_MILLIS {
             let mut is_any_alive = false;
-            for (part, worker) in &mut self.workers {
-                let status = worker.try_wait().ok()?;
+            for (partition, subprocess) in &mut self.subprocesses {
+                let status = subprocess.try_wait().ok()?;
                 if let Some(signal) = status.and_then(|status| status.signal()) {
-                    return Some(format!("process {part} was ended by signal {signal}"));
+                    return Some(format!("process {partition} was ended by signal {signal}"));
                 }
                 is_any_alive |= status.is_none();
             }
@@ -161,63 +167,64 @@ impl<'a> Launcher<'a> {
         None
     }
 
-    fn try_ask(&mut self, order: Order) -> io::Result<Survey> {
-        self.root.send(&(order, Vec::<Arrival>::new()))?;
-        for waited in 0..PATIENCE_SECONDS {
+    fn try_request(&mut self, command: Command) -> io::Result<BarrierReport> {
+        self.root.send(&(command, Vec::<Arrival>::new()))?;
+        for waited in 0..REPLY_TIMEOUT_SECONDS {
             if self.root.is_readable() {
-                let survey = self.root.receive::<Report>()?.survey;
-                let is_done =
-                    !matches!(order, Order::Run { until, .. } if survey.next_event < until);
+                let report = self.root.receive::<Reply>()?.report;
+                let is_done = !matches!(command, Command::RunWindow { until, .. } if report.next_event < until);
                 expect(is_done, "an event is in the past")?;
-                return survey.screened_for(self.experiment);
+                return report.validated_for(self.experiment);
             }
             if waited > 0 && self.should_stop.load(Ordering::Relaxed) {
                 return Err(io::ErrorKind::Interrupted.into());
             }
             // One that dies before it has connected closes no socket.
-            for (part, worker) in &mut self.workers {
-                if let Some(status) = worker.try_wait()?.filter(|status| !status.success()) {
-                    return Err(io::Error::other(format!("process {part} ended with {status}")));
+            for (partition, subprocess) in &mut self.subprocesses {
+                if let Some(status) = subprocess.try_wait()?.filter(|status| !status.success()) {
+                    return Err(io::Error::other(format!(
+                        "process {partition} ended with {status}"
+                    )));
                 }
             }
         }
-        Err(io::Error::other(format!("no answer for {PATIENCE_SECONDS} s")))
+        Err(io::Error::other(format!("no answer for {REPLY_TIMEOUT_SECONDS} s")))
     }
 }
 
-impl Crew for Launcher<'_> {
-    fn advance(&mut self, mut from: Time, until: Time) -> Result<Survey, Error> {
+impl Executor for ProcessExecutor<'_> {
+    fn advance(&mut self, mut from: Time, until: Time) -> Result<BarrierReport, Error> {
         while from < until {
-            let order = self.pace.order(from, until);
-            let next_event = self.ask(order)?.next_event;
-            from = match order {
+            let command = self.sync_mode.command(from, until);
+            let next_event = self.request(command)?.next_event;
+            from = match command {
                 // Mail that went by in a stride still counts towards the next event.
-                Order::Stride { until, .. } => next_event.max(until),
+                Command::RunPairwise { until, .. } => next_event.max(until),
                 _ => next_event,
             };
         }
-        self.ask(Order::Survey { now: until })
-            .inspect(|survey| self.pace.observe(survey.census, until))
+        self.request(Command::BarrierReport { now: until })
+            .inspect(|report| self.sync_mode.observe(report.progress, until))
     }
 
     fn save(&mut self) -> Result<Vec<Snapshot>, Error> {
-        Ok(self.ask(Order::Save)?.snapshots)
+        Ok(self.request(Command::Save)?.snapshots)
     }
 
-    fn finish(&mut self, now: Time) -> Result<Survey, Error> {
-        self.ask(Order::Finish { now })
+    fn finish(&mut self, now: Time) -> Result<BarrierReport, Error> {
+        self.request(Command::Finish { now })
     }
 
     fn placement(&self) -> String {
-        counted(self.workers.len(), "process", "processes")
+        count_with_noun(self.subprocesses.len(), "process", "processes")
     }
 }
 
-impl Drop for Launcher<'_> {
+impl Drop for ProcessExecutor<'_> {
     fn drop(&mut self) {
         // None of these can fail in a way that leaves anything to be done.
-        self.workers.iter_mut().for_each(|(_, worker)| _ = worker.kill());
-        self.workers.iter_mut().for_each(|(_, worker)| _ = worker.wait());
+        self.subprocesses.iter_mut().for_each(|(_, subprocess)| _ = subprocess.kill());
+        self.subprocesses.iter_mut().for_each(|(_, subprocess)| _ = subprocess.wait());
         _ = fs::remove_file(self.dir.join(PLAN_FILE));
     }
 }

@@ -12,14 +12,14 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::tree::Tree;
-use crate::crew::Survey;
-use crate::origin::Origin;
-use crate::partition::Partition;
+use crate::executor::BarrierReport;
+use crate::initial_state::InitialState;
+use crate::partitioning::Partitioning;
 
 /// Beside the processes' folders: the [`Plan`].
 pub(super) const PLAN_FILE: &str = "plan.bin";
-/// In a process's folder: its [`Share`].
-pub(super) const SHARE_FILE: &str = "share.bin";
+/// In a process's folder: its [`Assignment`].
+pub(super) const ASSIGNMENT_FILE: &str = "share.bin";
 /// In a process's folder, until its neighbours have connected.
 pub(super) const SOCKET_FILE: &str = "link.sock";
 
@@ -27,7 +27,7 @@ pub(super) const SOCKET_FILE: &str = "link.sock";
 #[derive(Serialize, Deserialize)]
 pub(super) struct Plan<'a> {
     pub fabric: Cow<'a, Fabric>,
-    pub partition: Cow<'a, Partition>,
+    pub partitioning: Cow<'a, Partitioning>,
     pub tree: Tree,
     pub window: Duration,
     /// The process that started them.
@@ -35,12 +35,12 @@ pub(super) struct Plan<'a> {
 }
 
 impl<'a> Plan<'a> {
-    pub fn new(fabric: &'a Fabric, partition: &'a Partition) -> Self {
+    pub fn new(fabric: &'a Fabric, partitioning: &'a Partitioning) -> Self {
         Self {
             fabric: Cow::Borrowed(fabric),
-            partition: Cow::Borrowed(partition),
-            tree: Tree::new(fabric, partition),
-            window: partition.window_between_parts(fabric),
+            partitioning: Cow::Borrowed(partitioning),
+            tree: Tree::new(fabric, partitioning),
+            window: partitioning.lookahead_between_partitions(fabric),
             launcher: std::process::id(),
         }
     }
@@ -48,25 +48,25 @@ impl<'a> Plan<'a> {
 
 /// What only one process is told.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Share {
-    pub part: usize,
-    pub origins: Vec<(NodeId, Origin)>,
+pub(super) struct Assignment {
+    pub partition: usize,
+    pub states: Vec<(NodeId, InitialState)>,
 }
 
-/// Goes down the tree with mail. It is answered by a [`Report`].
+/// Goes down the tree with mail. It is answered by a [`Reply`].
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(super) enum Order {
+pub(super) enum Command {
     /// Live through one window.
-    Run {
+    RunWindow {
         until: Time,
         route: Route,
     },
     /// Live through all this time, waiting only for neighbours. No notice may be sent in it.
-    Stride {
+    RunPairwise {
         from: Time,
         until: Time,
     },
-    Survey {
+    BarrierReport {
         now: Time,
     },
     Save,
@@ -75,14 +75,14 @@ pub(super) enum Order {
     },
 }
 
-impl Order {
+impl Command {
     /// The first and the last time that it names.
     pub fn times(self) -> Option<(Time, Time)> {
         match self {
-            Self::Stride { from, until } => Some((from, until)),
-            Self::Run { until: now, .. } | Self::Survey { now } | Self::Finish { now } => {
-                Some((now, now))
-            }
+            Self::RunPairwise { from, until } => Some((from, until)),
+            Self::RunWindow { until: now, .. }
+            | Self::BarrierReport { now }
+            | Self::Finish { now } => Some((now, now)),
             Self::Save => None,
         }
     }
@@ -99,9 +99,9 @@ pub(super) enum Route {
 
 /// Goes up the tree, for a process and all below it.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Report {
-    pub survey: Survey,
-    pub mail: Vec<Arrival>,
+pub(super) struct Reply {
+    pub report: BarrierReport,
+    pub arrivals: Vec<Arrival>,
 }
 
 pub(super) fn write_file(path: &Path, value: &impl Serialize) -> io::Result<()> {

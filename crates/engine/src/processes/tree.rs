@@ -10,12 +10,12 @@ use std::collections::{BTreeSet, VecDeque};
 use fabric_model::Fabric;
 use serde::{Deserialize, Serialize};
 
-use crate::partition::Partition;
+use crate::partitioning::Partitioning;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Tree {
     /// Every part, each after its parent. The first is the root.
-    pub order: Vec<usize>,
+    pub top_down: Vec<usize>,
     pub parents: Vec<Option<usize>>,
     /// For each part, its neighbours that are neither its parent nor its children.
     pub siblings: Vec<Vec<usize>>,
@@ -27,83 +27,88 @@ pub(super) struct Tree {
 }
 
 impl Tree {
-    pub fn new(fabric: &Fabric, partition: &Partition) -> Self {
-        let (topology, parts) = (&fabric.topology, partition.parts());
-        let mut neighbours = vec![BTreeSet::new(); parts];
+    pub fn new(fabric: &Fabric, partitioning: &Partitioning) -> Self {
+        let (topology, partitions) = (&fabric.topology, partitioning.partitions());
+        let mut neighbours = vec![BTreeSet::new(); partitions];
         for node in topology.nodes() {
-            let part = partition.part_of(node);
-            let peers = topology.ports(node).iter().map(|port| partition.part_of(port.peer));
-            neighbours[part].extend(peers.filter(|&peer| peer != part));
+            let partition = partitioning.partition_of(node);
+            let peers =
+                topology.ports(node).iter().map(|port| partitioning.partition_of(port.peer));
+            neighbours[partition].extend(peers.filter(|&peer| peer != partition));
         }
 
         // Top switches have the highest ids, and starting from one keeps the tree shallow.
-        let (mut order, mut parents) = (Vec::<usize>::new(), vec![None; parts]);
-        let mut is_reached = vec![false; parts];
-        for start in (0..parts).rev() {
+        let (mut top_down, mut parents) = (Vec::<usize>::new(), vec![None; partitions]);
+        let mut is_reached = vec![false; partitions];
+        for start in (0..partitions).rev() {
             if std::mem::replace(&mut is_reached[start], true) {
                 continue;
             }
             // An island hangs on the root by a socket that stands for no link.
-            parents[start] = order.first().copied();
+            parents[start] = top_down.first().copied();
             let mut frontier = VecDeque::from([start]);
-            while let Some(part) = frontier.pop_front() {
-                order.push(part);
-                for &next in &neighbours[part] {
+            while let Some(partition) = frontier.pop_front() {
+                top_down.push(partition);
+                for &next in &neighbours[partition] {
                     if !std::mem::replace(&mut is_reached[next], true) {
-                        parents[next] = Some(part);
+                        parents[next] = Some(partition);
                         frontier.push_back(next);
                     }
                 }
             }
         }
 
-        let off_tree = |(part, neighbours): (usize, BTreeSet<usize>)| -> Vec<usize> {
-            let is_sibling =
-                |&peer: &usize| parents[part] != Some(peer) && parents[peer] != Some(part);
+        let off_tree = |(partition, neighbours): (usize, BTreeSet<usize>)| -> Vec<usize> {
+            let is_sibling = |&peer: &usize| {
+                parents[partition] != Some(peer) && parents[peer] != Some(partition)
+            };
             neighbours.into_iter().filter(is_sibling).collect()
         };
         let siblings: Vec<_> = neighbours.into_iter().enumerate().map(off_tree).collect();
         let mut is_always_needed: Vec<_> = siblings.iter().map(|s| !s.is_empty()).collect();
-        for &part in order.iter().rev() {
-            if let Some(parent) = parents[part] {
-                is_always_needed[parent] |= is_always_needed[part];
+        for &partition in top_down.iter().rev() {
+            if let Some(parent) = parents[partition] {
+                is_always_needed[parent] |= is_always_needed[partition];
             }
         }
-        let mut is_metered = vec![false; parts];
-        let metered = fabric.metered_host.map(|host| partition.part_of(host));
-        std::iter::successors(metered, |&part| parents[part]).for_each(|it| is_metered[it] = true);
-        Self { order, parents, siblings, is_always_needed, is_metered }
+        let mut is_metered = vec![false; partitions];
+        let metered = fabric.metered_host.map(|host| partitioning.partition_of(host));
+        std::iter::successors(metered, |&partition| parents[partition])
+            .for_each(|it| is_metered[it] = true);
+        Self { top_down, parents, siblings, is_always_needed, is_metered }
     }
 
-    pub fn children(&self, part: usize) -> impl Iterator<Item = usize> {
-        (0..self.parents.len()).filter(move |&child| self.parents[child] == Some(part))
+    pub fn children(&self, partition: usize) -> impl Iterator<Item = usize> {
+        (0..self.parents.len()).filter(move |&child| self.parents[child] == Some(partition))
     }
 
     /// Its parent, children and siblings.
-    pub fn neighbours(&self, part: usize) -> BTreeSet<usize> {
-        let siblings = self.siblings[part].iter().copied();
-        self.children(part).chain(siblings).chain(self.parents[part]).collect()
+    pub fn neighbours(&self, partition: usize) -> BTreeSet<usize> {
+        let siblings = self.siblings[partition].iter().copied();
+        self.children(partition).chain(siblings).chain(self.parents[partition]).collect()
     }
 
     /// Whether its parent is its only neighbour.
-    pub fn is_twig(&self, part: usize) -> bool {
-        self.siblings[part].is_empty() && self.children(part).next().is_none()
+    pub fn is_terminal(&self, partition: usize) -> bool {
+        self.siblings[partition].is_empty() && self.children(partition).next().is_none()
     }
 
     /// Whether it is an odd or an even number of steps from the root.
-    pub fn parity(&self, part: usize) -> usize {
-        std::iter::successors(self.parents[part], |&below| self.parents[below]).count() % 2
+    pub fn parity(&self, partition: usize) -> usize {
+        std::iter::successors(self.parents[partition], |&below| self.parents[below]).count() % 2
     }
 
     /// Whether all neighbours differ in parity, as the tiers of a Clos do.
-    pub fn alternates(&self) -> bool {
-        let mut parts = self.siblings.iter().enumerate();
-        parts.all(|(part, all)| all.iter().all(|&other| self.parity(other) != self.parity(part)))
+    pub fn is_bipartite(&self) -> bool {
+        let mut partitions = self.siblings.iter().enumerate();
+        partitions.all(|(partition, all)| {
+            all.iter().all(|&other| self.parity(other) != self.parity(partition))
+        })
     }
 
     /// The child of `part` that `target` is, or is below.
-    pub fn child_towards(&self, part: usize, target: usize) -> Option<usize> {
+    pub fn child_towards(&self, partition: usize, target: usize) -> Option<usize> {
         let mut ancestors = std::iter::successors(Some(target), |&below| self.parents[below]);
-        ancestors.find(|&below| self.parents[below] == Some(part))
+        ancestors.find(|&below| self.parents[below] == Some(partition))
     }
 }

@@ -2,10 +2,10 @@
 
 mod diagnosis;
 mod digest;
+mod direct_rows;
 mod incidents;
+mod initial_summary;
 mod messages;
-mod outline;
-mod plain;
 mod totals;
 
 use fabric_model::pause_bound::SafeBound;
@@ -15,17 +15,17 @@ use fabric_model::{Experiment, ProgressCounters};
 use fabric_records::{Error, RunWriter, Status, Summary};
 use rayon::prelude::*;
 
-pub use outline::initial_summary;
+pub use initial_summary::initial_summary;
 pub(crate) use totals::port_row;
 
-use crate::stop::End;
+use crate::barrier::EndReason;
 use diagnosis::Diagnosis;
 use digest::Digest;
 use messages::Messages;
 use totals::Totals;
 
 /// The records of one stretch of simulated time, in a piece from each shard that wrote any.
-pub(crate) type Stretch = Vec<Vec<Record>>;
+pub(crate) type EpochRecords = Vec<Vec<Record>>;
 
 /// A thread takes so many records at a time, which fit in its cache.
 const RECORDS_PER_TASK: usize = 1 << 12;
@@ -41,11 +41,11 @@ impl<'a> Recorder<'a> {
     pub fn new(
         experiment: &'a Experiment,
         writer: &'a RunWriter,
-        outline: Summary,
+        initial_summary: Summary,
     ) -> Result<Self, Error> {
         let (fabric, diagnosis) = (&experiment.fabric, Diagnosis::default());
         let mut totals =
-            Totals { fabric, writer, summary: outline, diagnosis, watchdog_reports: 0 };
+            Totals { fabric, writer, summary: initial_summary, diagnosis, watchdog_reports: 0 };
         totals.write_faults()?;
         Ok(Self { totals, messages: Messages::new(experiment), digest: Digest::default() })
     }
@@ -53,14 +53,13 @@ impl<'a> Recorder<'a> {
     /// Puts the records of successive stretches in order, without moving them. It is stable, so that
     /// each node's own order stands. This is what makes the order of the rows, and with it the
     /// digest, the same in every placement.
-    pub fn sort(stretches: &[Stretch]) -> Vec<&Record> {
-        let length = |stretch: &Stretch| stretch.iter().map(Vec::len).sum::<usize>();
-        let mut records = Vec::with_capacity(stretches.iter().map(length).sum());
-        stretches.iter().flatten().for_each(|piece| records.extend(piece));
+    pub fn sort(epochs: &[EpochRecords]) -> Vec<&Record> {
+        let length = |epoch: &EpochRecords| epoch.iter().map(Vec::len).sum::<usize>();
+        let mut records = Vec::with_capacity(epochs.iter().map(length).sum());
+        epochs.iter().flatten().for_each(|piece| records.extend(piece));
         let mut rest = records.as_mut_slice();
-        let parts =
-            Vec::from_iter(stretches.iter().map_while(|it| rest.split_off_mut(..length(it))));
-        parts.into_par_iter().for_each(|part| part.par_sort_by_key(|it| (it.at, it.node)));
+        let slices = Vec::from_iter(epochs.iter().map_while(|it| rest.split_off_mut(..length(it))));
+        slices.into_par_iter().for_each(|slice| slice.par_sort_by_key(|it| (it.at, it.node)));
         records
     }
 
@@ -73,38 +72,41 @@ impl<'a> Recorder<'a> {
             let write = || messages.write(&pairs, writer);
             rayon::join(write, || digest.add(records, &pairs)).0
         };
-        let counted = || records.iter().try_for_each(|record| totals.write(record));
-        let others = || rayon::join(counted, || plain::write(records, fabric, writer));
-        let (messages, (counted, plain)) = rayon::join(of_messages, others);
-        messages.and(counted).and(plain)
+        let totalled = || records.iter().try_for_each(|record| totals.write(record));
+        let others = || rayon::join(totalled, || direct_rows::write(records, fabric, writer));
+        let (messages, (totalled, direct)) = rayon::join(of_messages, others);
+        messages.and(totalled).and(direct)
     }
 
     pub fn into_summary(self) -> Summary {
         self.totals.summary
     }
 
-    pub fn conclude(self, end: End, census: ProgressCounters, now: Time) -> Summary {
+    pub fn conclude(self, end: EndReason, progress: ProgressCounters, now: Time) -> Summary {
         let Totals { fabric, mut summary, diagnosis, .. } = self.totals;
         // If other traffic never lets the fabric fall still, a cycle shows only once its senders
         // have given up.
         let is_locked = summary.messages.failed > 0 && !diagnosis.cycle().is_empty();
         let is_unwatched = !fabric.settings.watchdog.is_on();
-        let end =
-            if end == End::Drained && is_unwatched && is_locked { End::Deadlock } else { end };
-        let reason = match end {
-            End::Drained => None,
-            End::Deadlock => Some(Summary::DEADLOCK),
-            End::Stalled => Some(Summary::STALLED),
-            End::Refused(_) => Some(Summary::BOUND_TOO_TIGHT),
-            End::Interrupted => Some(Summary::INTERRUPTED),
+        let end = if end == EndReason::Drained && is_unwatched && is_locked {
+            EndReason::Deadlock
+        } else {
+            end
         };
-        let is_stuck = matches!(end, End::Deadlock | End::Stalled);
+        let reason = match end {
+            EndReason::Drained => None,
+            EndReason::Deadlock => Some(Summary::DEADLOCK),
+            EndReason::Stalled => Some(Summary::STALLED),
+            EndReason::Refused(_) => Some(Summary::BOUND_TOO_TIGHT),
+            EndReason::Interrupted => Some(Summary::INTERRUPTED),
+        };
+        let is_stuck = matches!(end, EndReason::Deadlock | EndReason::Stalled);
         let cycle = if is_stuck { diagnosis.cycle() } else { Vec::new() };
         let mut lines = if is_stuck { diagnosis.into_lines() } else { Vec::new() };
-        if end == End::Stalled && lines.is_empty() {
+        if end == EndReason::Stalled && lines.is_empty() {
             lines.push("no message waits, but a step of a schedule does, such as a receive".into());
         }
-        if let End::Refused(SafeBound { bound, limit }) = end {
+        if let EndReason::Refused(SafeBound { bound, limit }) = end {
             summary.pause.safe_bound_ns = Some(bound.as_nanos());
             lines.push(format!(
                 "a pause bound of {} cannot be kept under this load: {limit}",
@@ -115,8 +117,8 @@ impl<'a> Recorder<'a> {
         Summary {
             status: if reason.is_none() { Status::Finished } else { Status::Incomplete },
             reason: reason.map(str::to_owned),
-            digest: (end != End::Interrupted).then(|| self.digest.finish()),
-            link_transmissions: census.transmissions,
+            digest: (end != EndReason::Interrupted).then(|| self.digest.finish()),
+            link_transmissions: progress.transmissions,
             fabric_time_ns: now.as_nanos(),
             cycle,
             diagnosis: lines,

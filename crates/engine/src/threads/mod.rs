@@ -5,14 +5,14 @@
 //! `post`, and `hearing` says how far they let a band run. At a stop the `foreman` may ask for a
 //! larger or smaller team, and the nodes are then dealt again.
 
-mod foreman;
-mod hearing;
-mod patience;
-mod post;
+mod channels;
+mod core_claim;
+mod input_clocks;
 mod ring;
-mod seat;
-mod stepper;
+mod spin_wait;
 mod stopwatch;
+mod tuner;
+mod worker;
 
 use std::iter::Cycle;
 use std::slice::Iter;
@@ -26,113 +26,119 @@ use fabric_model::Fabric;
 use fabric_model::ids::NodeId;
 use fabric_model::units::Time;
 
-use crate::crew::{Crew, Survey, counted};
-use crate::origin::{Origin, Snapshot};
-use crate::partition::{Partition, rack_count};
+use crate::executor::{BarrierReport, Executor, count_with_noun};
+use crate::initial_state::{InitialState, Snapshot};
+use crate::partitioning::{Partitioning, rack_count};
 use crate::{Error, SpareCores};
-use foreman::{Effort, Foreman, Shift};
-use patience::receive;
-use post::Post;
-use stepper::Stepper;
+use channels::Channels;
+use spin_wait::receive;
+use tuner::{CpuUsage, Sample, ThreadTuner};
+use worker::PartitionWorker;
 
-enum Order {
-    Form { partition: Arc<Partition>, nodes: Vec<(NodeId, Origin)>, post: Post },
+enum Command {
+    Load { partitioning: Arc<Partitioning>, nodes: Vec<(NodeId, InitialState)>, channels: Channels },
     Advance { from: Time, until: Time },
     Save,
-    Disband,
+    Unload,
     Finish { now: Time },
 }
 
 /// The answer to any order. What does not apply is empty.
-struct Report {
-    survey: Survey,
+struct Reply {
+    report: BarrierReport,
     /// Each with how many events it has had since it was dealt.
-    nodes: Vec<(NodeId, Origin, u64)>,
-    effort: Effort,
+    nodes: Vec<(NodeId, InitialState, u64)>,
+    usage: CpuUsage,
 }
 
 /// One thread, whether or not it is in the team.
-struct Worker<'a> {
+struct ThreadState<'a> {
     fabric: &'a Fabric,
-    stepper: Option<Stepper<'a>>,
-    is_abandoned: &'a AtomicBool,
+    worker: Option<PartitionWorker<'a>>,
+    has_peer_panicked: &'a AtomicBool,
 }
 
-struct Team<'a> {
-    own: Worker<'a>,
-    others: Vec<(Sender<Order>, Receiver<Report>)>,
+struct ThreadExecutor<'a> {
+    own: ThreadState<'a>,
+    others: Vec<(Sender<Command>, Receiver<Reply>)>,
     /// Starts another thread.
-    hire: &'a dyn Fn() -> (Sender<Order>, Receiver<Report>),
-    loan: Loan,
-    size: usize,
-    foreman: Foreman,
-    rota: Cycle<Iter<'a, usize>>,
+    spawn: &'a dyn Fn() -> (Sender<Command>, Receiver<Reply>),
+    borrowed: BorrowedCores,
+    active: usize,
+    tuner: ThreadTuner,
+    script: Cycle<Iter<'a, usize>>,
     /// What the foreman has asked for. It is put off until the run is known to go on.
-    next_size: Option<usize>,
-    changeover: Duration,
+    next_active: Option<usize>,
+    resize_time: Duration,
     transmissions: Option<u64>,
 }
 
 /// The cores that a team has taken on since it began.
 #[derive(Default)]
-struct Loan {
+struct BorrowedCores {
     spare: SpareCores,
     taken: usize,
-    most: usize,
+    max_threads: usize,
 }
 
 /// How many threads a run may have.
 #[derive(Default)]
-pub(crate) struct Staffing<'a> {
+pub(crate) struct ThreadBudget<'a> {
     /// The most that it begins with.
     pub threads: usize,
     /// The most that it may grow to, on cores that it finds here.
     pub growth: Option<(usize, &'a SpareCores)>,
     /// Sizes that overrule the foreman, if there are any.
-    pub rota: &'a [usize],
+    pub script: &'a [usize],
 }
 
 /// Deals the nodes to a team of threads, and lends that to `conduct`.
-pub(crate) fn with_crew<T>(
+pub(crate) fn with_executor<T>(
     fabric: &Fabric,
-    Staffing { threads, growth, rota }: Staffing<'_>,
-    origins: Vec<Origin>,
-    conduct: impl FnOnce(&mut dyn Crew) -> T,
+    ThreadBudget { threads, growth, script }: ThreadBudget<'_>,
+    states: Vec<InitialState>,
+    coordinate: impl FnOnce(&mut dyn Executor) -> T,
 ) -> T {
-    let partition = Partition::by_rack(&fabric.topology, threads);
-    let size = partition.parts();
-    let is_abandoned = &AtomicBool::new(false);
-    let worker = || Worker { fabric, stepper: None, is_abandoned };
-    let loan =
-        growth.filter(|&(most, _)| most > size).map_or_else(Loan::default, |(most, spare)| {
-            let most = most.min(cores()).min(rack_count(&fabric.topology));
-            Loan { spare: spare.clone(), taken: 0, most: most.saturating_sub(size) }
-        });
+    let partitioning = Partitioning::by_rack(&fabric.topology, threads);
+    let active = partitioning.partitions();
+    let has_peer_panicked = &AtomicBool::new(false);
+    let thread = || ThreadState { fabric, worker: None, has_peer_panicked };
+    let borrowed = growth.filter(|&(max_threads, _)| max_threads > active).map_or_else(
+        BorrowedCores::default,
+        |(max_threads, spare)| {
+            let max_threads = max_threads.min(cores()).min(rack_count(&fabric.topology));
+            BorrowedCores {
+                spare: spare.clone(),
+                taken: 0,
+                max_threads: max_threads.saturating_sub(active),
+            }
+        },
+    );
     std::thread::scope(|scope| {
-        let hire = &|| {
-            let ((orders, inbox), (outbox, reports)) = (channel(), channel());
-            let mut worker = worker();
+        let spawn = &|| {
+            let ((commands, command_receiver), (reply_sender, replies)) = (channel(), channel());
+            let mut thread = thread();
             scope.spawn(move || {
-                while let Some(order) = receive(&inbox) {
-                    _ = outbox.send(worker.obey(order));
+                while let Some(command) = receive(&command_receiver) {
+                    _ = reply_sender.send(thread.execute(command));
                 }
             });
-            (orders, reports)
+            (commands, replies)
         };
-        let mut team = Team {
-            own: worker(),
-            others: (1..size).map(|_| hire()).collect(),
-            hire,
-            loan,
-            size,
-            foreman: Foreman::new(size, if size == 1 { 1 } else { size.min(cores()) }),
-            rota: rota.iter().cycle(),
-            next_size: None,
-            changeover: Duration::ZERO,
+        let mut executor = ThreadExecutor {
+            own: thread(),
+            others: (1..active).map(|_| spawn()).collect(),
+            spawn,
+            borrowed,
+            active,
+            tuner: ThreadTuner::new(active, if active == 1 { 1 } else { active.min(cores()) }),
+            script: script.iter().cycle(),
+            next_active: None,
+            resize_time: Duration::ZERO,
             transmissions: None,
         };
-        team.form(partition, origins);
-        conduct(&mut team)
+        executor.distribute(partitioning, states);
+        coordinate(&mut executor)
     })
 }
 
@@ -141,122 +147,131 @@ pub(crate) fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-impl Worker<'_> {
-    fn obey(&mut self, order: Order) -> Report {
+impl ThreadState<'_> {
+    fn execute(&mut self, command: Command) -> Reply {
         let began = ThreadTime::now();
-        let (mut survey, mut nodes, mut at_work) = (Survey::empty(), Vec::new(), Duration::ZERO);
-        match (order, &mut self.stepper) {
-            (Order::Form { partition, nodes, post }, stepper) => {
-                *stepper =
-                    Some(Stepper::new(self.fabric, &partition, nodes, post, self.is_abandoned));
+        let (mut report, mut nodes, mut busy_time) =
+            (BarrierReport::empty(), Vec::new(), Duration::ZERO);
+        match (command, &mut self.worker) {
+            (Command::Load { partitioning, nodes, channels }, worker) => {
+                *worker = Some(PartitionWorker::new(
+                    self.fabric,
+                    &partitioning,
+                    nodes,
+                    channels,
+                    self.has_peer_panicked,
+                ));
             }
-            (Order::Advance { from, until }, Some(stepper)) => {
-                at_work = stepper.run(from, until);
-                survey = stepper.shard.survey(until);
+            (Command::Advance { from, until }, Some(worker)) => {
+                busy_time = worker.run(from, until);
+                report = worker.scheduler.report(until);
             }
-            (Order::Save, Some(stepper)) => survey = stepper.shard.save(),
-            (Order::Finish { now }, Some(stepper)) => survey = stepper.shard.finish(now),
-            (Order::Disband, stepper) => {
-                nodes = stepper.take().map_or(nodes, |it| it.shard.disband())
+            (Command::Save, Some(worker)) => report = worker.scheduler.save(),
+            (Command::Finish { now }, Some(worker)) => report = worker.scheduler.finish(now),
+            (Command::Unload, worker) => {
+                nodes = worker.take().map_or(nodes, |it| it.scheduler.into_nodes())
             }
             (_, None) => unreachable!("only the team gets orders"),
         }
-        let processor = began.elapsed();
-        Report { survey, nodes, effort: Effort { processor, least_processor: processor, at_work } }
+        let cpu_time = began.elapsed();
+        Reply { report, nodes, usage: CpuUsage { cpu_time, min_cpu_time: cpu_time, busy_time } }
     }
 }
 
-impl Drop for Worker<'_> {
+impl Drop for ThreadState<'_> {
     fn drop(&mut self) {
-        self.is_abandoned.fetch_or(std::thread::panicking(), Ordering::Relaxed);
+        self.has_peer_panicked.fetch_or(std::thread::panicking(), Ordering::Relaxed);
     }
 }
 
-impl Drop for Loan {
+impl Drop for BorrowedCores {
     fn drop(&mut self) {
         self.spare.give(self.taken);
     }
 }
 
-impl Team<'_> {
+impl ThreadExecutor<'_> {
     /// Starts a thread for each spare core that it can use, and lets the foreman try them.
     fn grow(&mut self) {
-        let cores = self.loan.spare.take(self.loan.most - self.loan.taken);
+        let cores = self.borrowed.spare.take(self.borrowed.max_threads - self.borrowed.taken);
         if cores > 0 {
-            self.loan.taken += cores;
-            self.others.extend((0..cores).map(|_| (self.hire)()));
-            self.next_size = self.foreman.allow_more(cores).or(self.next_size);
+            self.borrowed.taken += cores;
+            self.others.extend((0..cores).map(|_| (self.spawn)()));
+            self.next_active = self.tuner.allow_more(cores).or(self.next_active);
         }
     }
 
     /// Has each of the team carry out the next of `orders`, all at once, and adds up their reports.
-    fn command(&mut self, mut orders: impl FnMut() -> Order) -> Report {
-        let (own_order, others) = (orders(), &self.others[..self.size - 1]);
-        others.iter().for_each(|(other, _)| _ = other.send(orders()));
-        let mut total = self.own.obey(own_order);
-        for (_, reports) in others {
-            let mut report = receive(reports).expect("no thread of this run has panicked");
-            total.survey.merge(report.survey);
-            total.nodes.append(&mut report.nodes);
-            total.effort = total.effort.beside(report.effort);
+    fn broadcast(&mut self, mut commands: impl FnMut() -> Command) -> Reply {
+        let (own_command, others) = (commands(), &self.others[..self.active - 1]);
+        others.iter().for_each(|(other, _)| _ = other.send(commands()));
+        let mut total = self.own.execute(own_command);
+        for (_, replies) in others {
+            let mut reply = receive(replies).expect("no thread of this run has panicked");
+            total.report.merge(reply.report);
+            total.nodes.append(&mut reply.nodes);
+            total.usage = total.usage.with_other_threads(reply.usage);
         }
         total
     }
 
-    fn form(&mut self, partition: Partition, origins: Vec<Origin>) {
-        let posts = Post::between(&self.own.fabric.topology, &partition);
-        let mut shares = partition.split(origins).into_iter().zip(posts);
-        self.size = partition.parts();
-        let partition = Arc::new(partition);
-        self.command(|| {
-            let (nodes, post) = shares.next().expect("there is a share for each");
-            Order::Form { partition: partition.clone(), nodes, post }
+    fn distribute(&mut self, partitioning: Partitioning, states: Vec<InitialState>) {
+        let all_channels = Channels::between(&self.own.fabric.topology, &partitioning);
+        let mut assignments = partitioning.split(states).into_iter().zip(all_channels);
+        self.active = partitioning.partitions();
+        let partitioning = Arc::new(partitioning);
+        self.broadcast(|| {
+            let (nodes, channels) = assignments.next().expect("there is a share for each");
+            Command::Load { partitioning: partitioning.clone(), nodes, channels }
         });
     }
 
-    fn resize(&mut self, size: usize) {
+    fn resize(&mut self, active: usize) {
         let began = Instant::now();
-        let mut nodes = self.command(|| Order::Disband).nodes;
+        let mut nodes = self.broadcast(|| Command::Unload).nodes;
         nodes.sort_unstable_by_key(|&(id, ..)| id);
-        let (origins, events): (_, Vec<_>) = nodes.into_iter().map(|(_, a, b)| (a, b)).unzip();
-        self.form(Partition::by_events(&self.own.fabric.topology, size, &events), origins);
-        self.changeover = began.elapsed();
+        let (states, events): (_, Vec<_>) = nodes.into_iter().map(|(_, a, b)| (a, b)).unzip();
+        self.distribute(
+            Partitioning::by_events(&self.own.fabric.topology, active, &events),
+            states,
+        );
+        self.resize_time = began.elapsed();
     }
 }
 
-impl Crew for Team<'_> {
-    fn advance(&mut self, from: Time, until: Time) -> Result<Survey, Error> {
+impl Executor for ThreadExecutor<'_> {
+    fn advance(&mut self, from: Time, until: Time) -> Result<BarrierReport, Error> {
         self.grow();
-        let asked_for = self.next_size.take();
-        if let Some(size) = self.rota.next().copied().or(asked_for)
-            && size != self.size
+        let asked_for = self.next_active.take();
+        if let Some(active) = self.script.next().copied().or(asked_for)
+            && active != self.active
         {
-            self.resize(size);
+            self.resize(active);
         }
         let began = Instant::now();
-        let Report { survey, effort, .. } = self.command(|| Order::Advance { from, until });
-        let sent = survey.census.transmissions;
+        let Reply { report, usage, .. } = self.broadcast(|| Command::Advance { from, until });
+        let sent = report.progress.transmissions;
         if let Some(before) = self.transmissions.replace(sent) {
             let (transmissions, wall) = (sent.saturating_sub(before), began.elapsed());
-            let stretch = Shift { stretches: 1, transmissions, wall, effort };
-            self.next_size = self.foreman.review(stretch, self.changeover);
+            let epoch = Sample { epochs: 1, transmissions, wall, usage };
+            self.next_active = self.tuner.observe(epoch, self.resize_time);
         }
-        Ok(survey)
+        Ok(report)
     }
 
     fn save(&mut self) -> Result<Vec<Snapshot>, Error> {
-        Ok(self.command(|| Order::Save).survey.snapshots)
+        Ok(self.broadcast(|| Command::Save).report.snapshots)
     }
 
-    fn finish(&mut self, now: Time) -> Result<Survey, Error> {
+    fn finish(&mut self, now: Time) -> Result<BarrierReport, Error> {
         // After a quiet tail, one thread would have every connection to free.
-        if self.size * 4 <= self.foreman.most() {
-            self.resize(self.foreman.most());
+        if self.active * 4 <= self.tuner.max_threads() {
+            self.resize(self.tuner.max_threads());
         }
-        Ok(self.command(|| Order::Finish { now }).survey)
+        Ok(self.broadcast(|| Command::Finish { now }).report)
     }
 
     fn placement(&self) -> String {
-        counted(self.others.len() + 1, "thread", "threads")
+        count_with_noun(self.others.len() + 1, "thread", "threads")
     }
 }

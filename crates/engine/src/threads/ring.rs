@@ -15,9 +15,9 @@ use crossbeam_utils::CachePadded;
 use fabric_model::packet::Arrival;
 use fabric_model::prefetch;
 
-const ENDS_IN_A_LINE: usize = 16;
+const COUNTERS_PER_CACHE_LINE: usize = 16;
 /// The processor finds the rest of a longer run of slots by itself.
-const SLOTS_WARMED: u32 = 16;
+const MAX_PREFETCHED_SLOTS: u32 = 16;
 
 /// The one end that fills a ring. Counts wrap.
 pub(super) struct Writer {
@@ -41,13 +41,13 @@ struct Ring {
     slots: Arc<[Slot]>,
     read: Arc<CachePadded<AtomicU32>>,
     /// How much has been written to each of the reader's rings, and which of those this is.
-    ends: Arc<[Ends]>,
+    write_counters: Arc<[WriteCounters]>,
     number: usize,
 }
 
 #[derive(Default)]
 #[repr(align(64))]
-struct Ends([AtomicU32; ENDS_IN_A_LINE]);
+struct WriteCounters([AtomicU32; COUNTERS_PER_CACHE_LINE]);
 
 #[derive(Default)]
 #[repr(align(32))]
@@ -57,21 +57,24 @@ struct Slot(UnsafeCell<Option<Arrival>>);
 unsafe impl Sync for Slot where Arrival: Send {}
 
 /// Makes one reader's rings, each with at least so much room.
-pub(super) fn rings(rooms: &[usize]) -> Vec<(Writer, Reader)> {
-    let ends: Arc<[_]> = rooms.chunks(ENDS_IN_A_LINE).map(|_| Ends::default()).collect();
+pub(super) fn rings(capacities: &[usize]) -> Vec<(Writer, Reader)> {
+    let write_counters: Arc<[_]> =
+        capacities.chunks(COUNTERS_PER_CACHE_LINE).map(|_| WriteCounters::default()).collect();
     let ring = |(number, &room): (usize, &usize)| {
         assert!(room <= 1 << 31, "counts must not wrap right round");
         let slots = (0..room.next_power_of_two()).map(|_| Slot::default()).collect();
-        let ring = Ring { slots, read: Arc::default(), ends: ends.clone(), number };
+        let ring =
+            Ring { slots, read: Arc::default(), write_counters: write_counters.clone(), number };
         (Writer { ring: ring.clone(), written: 0, read: 0 }, Reader { ring, read: 0 })
     };
-    rooms.iter().enumerate().map(ring).collect()
+    capacities.iter().enumerate().map(ring).collect()
 }
 
 impl Ring {
     #[inline(always)]
     fn written(&self) -> &AtomicU32 {
-        &self.ends[self.number / ENDS_IN_A_LINE].0[self.number % ENDS_IN_A_LINE]
+        &self.write_counters[self.number / COUNTERS_PER_CACHE_LINE].0
+            [self.number % COUNTERS_PER_CACHE_LINE]
     }
 
     #[inline(always)]
@@ -83,15 +86,15 @@ impl Ring {
 impl Writer {
     /// Takes as much of `mail` as there is room for.
     #[inline]
-    pub fn write(&mut self, mail: &mut Vec<Arrival>) {
+    pub fn write(&mut self, arrivals: &mut Vec<Arrival>) {
         let room = |read| self.ring.slots.len() - self.written.wrapping_sub(read) as usize;
-        if room(self.read) < mail.len() {
+        if room(self.read) < arrivals.len() {
             self.read = self.ring.read.load(Ordering::Acquire);
         }
-        let staying = mail.len().saturating_sub(room(self.read));
+        let staying = arrivals.len().saturating_sub(room(self.read));
         // Stores wait for their lines one after another, and prefetches all at once.
         prefetch(self.ring.written());
-        for arrival in mail.drain(staying..) {
+        for arrival in arrivals.drain(staying..) {
             let slot = self.ring.slot(self.written);
             prefetch(slot);
             // SAFETY: there was room, so the reader has handed this slot back, empty.
@@ -106,8 +109,8 @@ impl Writer {
 impl Reader {
     /// Starts loading what waits into the cache.
     #[inline]
-    pub fn warm(&self) {
-        let waiting = self.waiting().min(SLOTS_WARMED);
+    pub fn prefetch(&self) {
+        let waiting = self.waiting().min(MAX_PREFETCHED_SLOTS);
         (0..waiting).step_by(2).for_each(|it| prefetch(self.ring.slot(self.read.wrapping_add(it))));
     }
 
@@ -146,14 +149,14 @@ mod tests {
     #[test]
     fn what_does_not_fit_stays_with_the_writer_until_there_is_room() {
         let (mut writer, mut reader) = rings(&[4]).remove(0);
-        let (mut mail, mut count) = (numbered(0..7), 0);
-        writer.write(&mut mail);
-        writer.write(&mut mail);
-        assert_eq!(mail.len(), 3);
+        let (mut arrivals, mut count) = (numbered(0..7), 0);
+        writer.write(&mut arrivals);
+        writer.write(&mut arrivals);
+        assert_eq!(arrivals.len(), 3);
 
         reader.read(|_| count += 1);
-        writer.write(&mut mail);
-        assert_eq!((count, mail.len()), (4, 0));
+        writer.write(&mut arrivals);
+        assert_eq!((count, arrivals.len()), (4, 0));
     }
 
     #[test]
@@ -170,10 +173,10 @@ mod tests {
         let mut got = Vec::new();
         std::thread::scope(|scope| {
             for (first, mut writer) in (0..).step_by(EACH as usize).zip(writers) {
-                let mut mail = numbered(first..first + EACH);
+                let mut arrivals = numbered(first..first + EACH);
                 scope.spawn(move || {
-                    while !mail.is_empty() {
-                        writer.write(&mut mail);
+                    while !arrivals.is_empty() {
+                        writer.write(&mut arrivals);
                         std::thread::yield_now();
                     }
                 });

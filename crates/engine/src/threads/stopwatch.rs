@@ -14,7 +14,7 @@ impl Stopwatch {
         self.since.get_or_insert_with(Instant::now);
     }
 
-    pub fn stop(&mut self) {
+    pub fn barrier(&mut self) {
         self.total += self.since.take().map_or(Duration::ZERO, |since| since.elapsed());
     }
 

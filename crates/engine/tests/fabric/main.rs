@@ -3,7 +3,6 @@
 mod bounds;
 mod collectives;
 mod conformance;
-mod connections;
 mod credit;
 mod deadlock;
 mod dependencies;
@@ -19,8 +18,9 @@ mod lone_message;
 mod pauses;
 mod priorities;
 mod published;
+mod queue_pairs;
 mod routing;
 mod schedules;
 mod selective_repeat;
-mod teams;
+mod thread_counts;
 mod watchdog;

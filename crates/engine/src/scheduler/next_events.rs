@@ -6,16 +6,16 @@ use fabric_model::units::Time;
 
 const BLOCK: usize = 16;
 
-pub(super) struct Calendar {
+pub(super) struct NextEventTimes {
     /// By the nodes' places.
     times: Vec<[Time; BLOCK]>,
     /// The earliest of each block.
     firsts: Vec<Time>,
 }
 
-impl Calendar {
-    pub fn new(places: usize) -> Self {
-        let blocks = places.div_ceil(BLOCK);
+impl NextEventTimes {
+    pub fn new(indices: usize) -> Self {
+        let blocks = indices.div_ceil(BLOCK);
         Self { times: vec![[Time::NEVER; BLOCK]; blocks], firsts: vec![Time::NEVER; blocks] }
     }
 
@@ -25,17 +25,17 @@ impl Calendar {
 
     /// Notes that the node at `place` has something to do at `at`, if not before.
     #[inline]
-    pub fn note(&mut self, place: usize, at: Time) {
-        let time = &mut self.times[place / BLOCK][place % BLOCK];
+    pub fn schedule(&mut self, index: usize, at: Time) {
+        let time = &mut self.times[index / BLOCK][index % BLOCK];
         *time = at.min(*time);
-        let first = &mut self.firsts[place / BLOCK];
+        let first = &mut self.firsts[index / BLOCK];
         *first = at.min(*first);
     }
 
     /// Lists in `due` those `places` that have something to do before `end`, and forgets them.
-    pub fn take_due(&mut self, places: &Range<usize>, end: Time, due: &mut Vec<usize>) {
+    pub fn take_due(&mut self, indices: &Range<usize>, end: Time, due: &mut Vec<usize>) {
         due.clear();
-        for block in places.start / BLOCK..places.end.div_ceil(BLOCK) {
+        for block in indices.start / BLOCK..indices.end.div_ceil(BLOCK) {
             if self.firsts[block] >= end {
                 continue;
             }
@@ -44,7 +44,7 @@ impl Calendar {
             while bits != 0 {
                 let offset = bits.trailing_zeros() as usize % BLOCK;
                 bits &= bits - 1;
-                if places.contains(&(block * BLOCK + offset)) {
+                if indices.contains(&(block * BLOCK + offset)) {
                     times[offset] = Time::NEVER;
                     due.push(block * BLOCK + offset);
                 }

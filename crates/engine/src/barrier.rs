@@ -5,14 +5,14 @@ use fabric_model::units::{Bytes, Duration, Time};
 use fabric_model::{Fabric, ProgressCounters};
 use serde::{Deserialize, Serialize};
 
-use crate::crew::Survey;
+use crate::executor::BarrierReport;
 
 /// Runs stop only at multiples of this, so that where they end does not depend on placement.
 pub(crate) const EPOCH: Duration = Duration::from_micros(100);
 
 /// Why a run stopped.
 #[derive(Debug, Clone, Copy, PartialEq)]
-pub(crate) enum End {
+pub(crate) enum EndReason {
     /// Every message has been acknowledged or has failed.
     Drained,
     /// Packets wait in buffers, and none will ever move.
@@ -27,25 +27,25 @@ pub(crate) enum End {
 
 /// All that the conductor remembers from one stop to the next.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct Stop {
+pub(crate) struct BarrierState {
     /// Nothing is due before this.
     pub from: Time,
     /// Where everyone stops next.
     pub until: Time,
-    stillness: Stillness,
-    idleness: Idleness,
+    deadlock_detector: DeadlockDetector,
+    stall_detector: StallDetector,
 }
 
 /// How long nothing must happen, for it to be certain that nothing will.
 #[derive(Clone, Copy)]
-pub(crate) struct Waits {
+pub(crate) struct QuietPeriods {
     /// To packets in buffers.
     deadlock: Duration,
     /// To hosts that wait for each other: every notice has come, and every timeout has run out.
     stall: Duration,
 }
 
-impl Waits {
+impl QuietPeriods {
     pub fn of(fabric: &Fabric) -> Self {
         let deadlock = fabric.time_to_settle();
         let stall = deadlock + fabric.out_of_band_delay + fabric.settings.nic.retransmit_timeout;
@@ -53,25 +53,29 @@ impl Waits {
     }
 }
 
-impl Stop {
+impl BarrierState {
     /// Whether the conductor could have come to it.
-    pub fn is_sound(&self) -> bool {
+    pub fn is_valid(&self) -> bool {
         self.from < Time::NEVER && self.until == self.from.next_multiple(EPOCH)
     }
 
     /// Given how things stand here, says why the run is over, or else moves on to the next stop.
-    pub fn pass(&mut self, survey: &Survey, waits: Waits) -> Option<End> {
-        let Survey { next_event, census, .. } = *survey;
-        let still_since = self.stillness.since(census, self.until);
-        let idle_since = self.idleness.since(census, self.until);
-        if census.busy_hosts == 0 {
-            Some(End::Drained)
-        } else if still_since.is_some_and(|since| next_event > since + waits.deadlock) {
-            Some(End::Deadlock)
+    pub fn advance(
+        &mut self,
+        report: &BarrierReport,
+        quiet_periods: QuietPeriods,
+    ) -> Option<EndReason> {
+        let BarrierReport { next_event, progress, .. } = *report;
+        let still_since = self.deadlock_detector.since(progress, self.until);
+        let idle_since = self.stall_detector.since(progress, self.until);
+        if progress.busy_hosts == 0 {
+            Some(EndReason::Drained)
+        } else if still_since.is_some_and(|since| next_event > since + quiet_periods.deadlock) {
+            Some(EndReason::Deadlock)
         } else if next_event == Time::NEVER
-            || idle_since.is_some_and(|since| next_event > since + waits.stall)
+            || idle_since.is_some_and(|since| next_event > since + quiet_periods.stall)
         {
-            Some(End::Stalled)
+            Some(EndReason::Stalled)
         } else {
             (self.from, self.until) = (next_event, next_event.next_multiple(EPOCH));
             None
@@ -81,39 +85,40 @@ impl Stop {
 
 /// Notices a fabric in which packets wait and nothing moves.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct Stillness {
-    last_census: ProgressCounters,
+struct DeadlockDetector {
+    last_progress: ProgressCounters,
     /// The first stop at which the census was as it is.
     since: Time,
 }
 
-impl Stillness {
+impl DeadlockDetector {
     /// If packets wait and nobody expects a change, since when nothing has moved.
-    fn since(&mut self, census: ProgressCounters, now: Time) -> Option<Time> {
+    fn since(&mut self, progress: ProgressCounters, now: Time) -> Option<Time> {
         // What hosts tell each other moves no packet.
-        let census = ProgressCounters { waiting_hosts: 0, out_of_band_events: 0, ..census };
-        let may_change = census.draining_hosts + census.expectant_nodes > 0;
-        if census != self.last_census || may_change {
-            (self.last_census, self.since) = (census, now);
+        let progress = ProgressCounters { waiting_hosts: 0, out_of_band_events: 0, ..progress };
+        let may_change = progress.draining_hosts + progress.expectant_nodes > 0;
+        if progress != self.last_progress || may_change {
+            (self.last_progress, self.since) = (progress, now);
         }
-        (census.buffered > Bytes::ZERO && !may_change).then_some(self.since)
+        (progress.buffered > Bytes::ZERO && !may_change).then_some(self.since)
     }
 }
 
 /// Notices hosts that all wait for each other. Events need not run out then, since a node that
 /// pauses its peers for ever keeps repeating itself.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct Idleness {
+struct StallDetector {
     out_of_band_events: u64,
     since: Option<Time>,
 }
 
-impl Idleness {
+impl StallDetector {
     /// If every busy host waits and no fault is to come, since when none has had any news.
-    fn since(&mut self, census: ProgressCounters, now: Time) -> Option<Time> {
-        let is_idle = census.waiting_hosts == census.busy_hosts && census.expectant_nodes == 0;
-        let had_news = std::mem::replace(&mut self.out_of_band_events, census.out_of_band_events)
-            != census.out_of_band_events;
+    fn since(&mut self, progress: ProgressCounters, now: Time) -> Option<Time> {
+        let is_idle =
+            progress.waiting_hosts == progress.busy_hosts && progress.expectant_nodes == 0;
+        let had_news = std::mem::replace(&mut self.out_of_band_events, progress.out_of_band_events)
+            != progress.out_of_band_events;
         self.since = is_idle.then(|| self.since.filter(|_| !had_news).unwrap_or(now));
         self.since
     }

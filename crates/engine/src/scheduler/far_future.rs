@@ -10,13 +10,13 @@ use super::sorter::Sorter;
 /// More arrivals than this are not looked at and put back, window after window.
 const MAX_LEFT_OVER: usize = 256;
 /// Those of them that are due within so many windows stay in the tray.
-const WINDOWS_AT_HAND: u64 = 16;
+const NEAR_FUTURE_WINDOWS: u64 = 16;
 
 /// What has been taken out of one node's tray until its time is near.
 #[derive(Default)]
-pub(super) struct Shelf(BTreeMap<Time, Vec<Arrival>>);
+pub(super) struct FarFutureQueue(BTreeMap<Time, Vec<Arrival>>);
 
-impl Shelf {
+impl FarFutureQueue {
     pub fn iter(&self) -> impl Iterator<Item = &Arrival> {
         self.0.values().flatten()
     }
@@ -29,24 +29,24 @@ impl Shelf {
         window @ (start, end): (Time, Time),
         sorter: &'a mut Sorter,
     ) -> (&'a mut [Option<Arrival>], Time) {
-        let next_here = if self.0.is_empty() { Time::NEVER } else { self.put_back(tray, end) };
+        let next_here = if self.0.is_empty() { Time::NEVER } else { self.restore(tray, end) };
         let (due, next_in_tray) = sorter.take(tray, window);
         if tray.len() > MAX_LEFT_OVER {
-            self.put_away(tray, end + (end - start) * WINDOWS_AT_HAND);
+            self.defer(tray, end + (end - start) * NEAR_FUTURE_WINDOWS);
         }
         (due, next_in_tray.min(next_here))
     }
 
     #[cold]
-    fn put_away(&mut self, tray: &mut Vec<Arrival>, horizon: Time) {
-        for arrival in tray.extract_if(.., |arrival| arrival.at >= horizon) {
+    fn defer(&mut self, tray: &mut Vec<Arrival>, cutoff: Time) {
+        for arrival in tray.extract_if(.., |arrival| arrival.at >= cutoff) {
             self.0.entry(arrival.at).or_default().push(arrival);
         }
     }
 
     /// Puts back what is due before `end`, and returns when the first of the rest is due.
     #[cold]
-    pub fn put_back(&mut self, tray: &mut Vec<Arrival>, end: Time) -> Time {
+    pub fn restore(&mut self, tray: &mut Vec<Arrival>, end: Time) -> Time {
         while let Some(first) = self.0.first_entry() {
             if *first.key() >= end {
                 return *first.key();
@@ -73,16 +73,16 @@ mod tests {
             drawn in prop::collection::vec((any::<u64>(), 0..128u16), 0..1_000),
         ) {
             let at = |picos| Time::ZERO + Duration::from_picos(picos);
-            let place = |&(draw, port): &(u64, u16)| (at(draw % (window * windows)), PortId(port));
-            let mut expected: Vec<_> = drawn.iter().map(place).collect();
-            let (mut shelf, mut sorter) = (Shelf::default(), Sorter::default());
+            let key = |&(draw, port): &(u64, u16)| (at(draw % (window * windows)), PortId(port));
+            let mut expected: Vec<_> = drawn.iter().map(key).collect();
+            let (mut far_future, mut sorter) = (FarFutureQueue::default(), Sorter::default());
             let blank = |&(at, port)| Arrival::blank(at, NodeId(0), port);
             let mut tray: Vec<_> = expected.iter().map(blank).collect();
             expected.sort_unstable();
 
             for start in (0..windows).map(|number| number * window) {
                 let end = at(start + window);
-                let (due, next) = shelf.take(&mut tray, (at(start), end), &mut sorter);
+                let (due, next) = far_future.take(&mut tray, (at(start), end), &mut sorter);
                 let taken = due.iter_mut().filter_map(Option::take).map(|it| (it.at, it.port));
                 let count = expected.partition_point(|&(at, _)| at < end);
                 prop_assert!(taken.eq(expected.drain(..count)));

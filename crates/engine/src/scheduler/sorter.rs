@@ -52,11 +52,11 @@ impl Sorter {
     /// that costs nothing, as it is usually the right one.
     #[inline(always)]
     fn pick(&mut self, waiting: &mut Vec<Arrival>, end: Time, count: usize) -> usize {
-        let mut place = waiting.len();
+        let mut index = waiting.len();
         for slot in self.slots[..count].iter_mut().rev() {
-            let due = waiting[..place].iter().rposition(|arrival| arrival.at < end);
-            place = due.expect("they were counted");
-            fill(slot, waiting.swap_remove(place));
+            let due = waiting[..index].iter().rposition(|arrival| arrival.at < end);
+            index = due.expect("they were counted");
+            fill(slot, waiting.swap_remove(index));
         }
         count
     }
@@ -79,10 +79,10 @@ impl Sorter {
         assert_eq!(before as usize, waiting.len(), "an arrival came too late for its window");
         let count = starts[0] as usize;
         for arrival in waiting.drain(..) {
-            let place = &mut starts[bucket(arrival.at)];
+            let index = &mut starts[bucket(arrival.at)];
             arrival.prefetch();
-            fill(&mut slots[*place as usize], arrival);
-            *place += 1;
+            fill(&mut slots[*index as usize], arrival);
+            *index += 1;
         }
         waiting.extend(slots[count..].iter_mut().filter_map(Option::take));
         count
@@ -99,21 +99,21 @@ fn finish_sorting(slots: &mut [Option<Arrival>]) {
             latest = at;
             continue;
         }
-        let mut place = next;
-        while place > 0 && order(&slots[place - 1]) > Some((at, port.0)) {
-            slots.swap(place - 1, place);
-            place -= 1;
+        let mut index = next;
+        while index > 0 && sort_key(&slots[index - 1]) > Some((at, port.0)) {
+            slots.swap(index - 1, index);
+            index -= 1;
         }
-        steps += next - place;
+        steps += next - index;
         if steps > slots.len() * MAX_STEPS {
             // Senders that start together do this.
-            return slots.sort_unstable_by_key(order);
+            return slots.sort_unstable_by_key(sort_key);
         }
     }
 }
 
 #[inline(always)]
-fn order(slot: &Option<Arrival>) -> Option<(Time, u16)> {
+fn sort_key(slot: &Option<Arrival>) -> Option<(Time, u16)> {
     slot.as_ref().map(|arrival| (arrival.at, arrival.port.0))
 }
 

@@ -3,7 +3,7 @@
 use fabric_model::packet::Arrival;
 use fabric_model::{Node, prefetch};
 
-use super::Shard;
+use super::Scheduler;
 
 /// So many nodes fit in a core's cache, and need no warming.
 const FEW_NODES: usize = 200;
@@ -11,15 +11,15 @@ const FEW_NODES: usize = 200;
 /// All that a NIC usually has in a window.
 const USUAL_ARRIVALS: usize = 12;
 
-impl Shard<'_> {
+impl Scheduler<'_> {
     /// Starts loading what the `coming` hosts will need. The nearer its turn, the more of a host's
     /// pointers have been followed.
     #[inline(always)]
-    pub(super) fn warm_hosts(&self, coming: &[usize]) {
-        if self.stations.len() > FEW_NODES {
+    pub(super) fn prefetch_hosts(&self, coming: &[usize]) {
+        if self.slots.len() > FEW_NODES {
             for step in 0..Node::PREFETCH_STEPS {
-                if let Some(&place) = coming.get(Node::PREFETCH_STEPS - 1 - step) {
-                    self.stations[place].node.prefetch(step);
+                if let Some(&index) = coming.get(Node::PREFETCH_STEPS - 1 - step) {
+                    self.slots[index].node.prefetch(step);
                 }
             }
             prefetch(self.first_arrivals(coming.get(3)));
@@ -32,17 +32,17 @@ impl Shard<'_> {
 
     /// The same for the switch that is about to run, and the one after it.
     #[inline(always)]
-    pub(super) fn warm_switches(&self, coming: &[usize]) {
-        if self.stations.len() > FEW_NODES {
-            self.stations[coming[0]].node.prefetch_for(self.outbox.arrivals[coming[0]].len());
+    pub(super) fn prefetch_switches(&self, coming: &[usize]) {
+        if self.slots.len() > FEW_NODES {
+            self.slots[coming[0]].node.prefetch_for(self.outbox.arrivals[coming[0]].len());
             prefetch(self.first_arrivals(coming.get(2)));
             self.first_arrivals(coming.get(1)).iter().for_each(Arrival::prefetch);
         }
     }
 
     #[inline(always)]
-    fn first_arrivals(&self, place: Option<&usize>) -> &[Arrival] {
-        let tray = place.map_or(&[][..], |&place| &self.outbox.arrivals[place]);
+    fn first_arrivals(&self, index: Option<&usize>) -> &[Arrival] {
+        let tray = index.map_or(&[][..], |&index| &self.outbox.arrivals[index]);
         &tray[..tray.len().min(USUAL_ARRIVALS)]
     }
 }

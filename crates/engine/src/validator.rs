@@ -7,15 +7,15 @@ use fabric_model::Fabric;
 use fabric_model::packet::Arrival;
 use fabric_model::units::Time;
 
-use crate::partition::Partition;
-use crate::shard::Shard;
-use crate::stop::EPOCH;
+use crate::barrier::EPOCH;
+use crate::partitioning::Partitioning;
+use crate::scheduler::Scheduler;
 
 /// Stands between one part's links and its shard.
-pub(crate) struct Screen<'a> {
+pub(crate) struct Validator<'a> {
     fabric: &'a Fabric,
-    partition: &'a Partition,
-    part: usize,
+    partitioning: &'a Partitioning,
+    partition: usize,
     /// The shard has run until this.
     pub clock: Time,
 }
@@ -25,31 +25,36 @@ pub(crate) fn expect(is_so: bool, otherwise: &str) -> io::Result<()> {
     if is_so { Ok(()) } else { Err(io::Error::new(io::ErrorKind::InvalidData, otherwise)) }
 }
 
-impl<'a> Screen<'a> {
-    pub fn new(fabric: &'a Fabric, partition: &'a Partition, part: usize) -> Self {
-        Self { fabric, partition, part, clock: Time::ZERO }
+impl<'a> Validator<'a> {
+    pub fn new(fabric: &'a Fabric, partitioning: &'a Partitioning, partition: usize) -> Self {
+        Self { fabric, partitioning, partition, clock: Time::ZERO }
     }
 
     /// The part that `arrival` is for.
-    pub fn address(&self, arrival: &Arrival) -> io::Result<usize> {
+    pub fn destination(&self, arrival: &Arrival) -> io::Result<usize> {
         expect(arrival.is_well_formed(self.fabric), "a frame is malformed")?;
         expect(arrival.at >= self.clock, "a frame came too late")?;
-        Ok(self.partition.part_of(arrival.node))
+        Ok(self.partitioning.partition_of(arrival.node))
     }
 
     /// Gives `shard` mail that must all be its own.
-    pub fn deliver(&self, mail: Vec<Arrival>, shard: &mut Shard<'_>) -> io::Result<()> {
-        mail.into_iter().try_for_each(|arrival| {
-            expect(self.address(&arrival)? == self.part, "a frame is for another part")?;
-            shard.accept(arrival);
+    pub fn deliver(&self, arrivals: Vec<Arrival>, scheduler: &mut Scheduler<'_>) -> io::Result<()> {
+        arrivals.into_iter().try_for_each(|arrival| {
+            expect(self.destination(&arrival)? == self.partition, "a frame is for another part")?;
+            scheduler.accept(arrival);
             Ok(())
         })
     }
 
     /// Checks the stretch of time that an order names. No stop is more than an epoch after the next
     /// event, so no order can keep the shard busy for longer than that.
-    pub fn check_order(&self, from: Time, until: Time, shard: &mut Shard<'_>) -> io::Result<()> {
-        let latest = from.min(shard.next_event()) + EPOCH;
+    pub fn check_command(
+        &self,
+        from: Time,
+        until: Time,
+        scheduler: &mut Scheduler<'_>,
+    ) -> io::Result<()> {
+        let latest = from.min(scheduler.next_event()) + EPOCH;
         expect([self.clock, from, until, latest].is_sorted(), "an order's time is impossible")
     }
 }

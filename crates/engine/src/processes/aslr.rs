@@ -6,9 +6,9 @@
 use nix::sys::personality::{self, Persona};
 
 /// Holds for the processes that this thread starts until it is dropped.
-pub(super) struct SameLayout(Persona);
+pub(super) struct AslrDisabled(Persona);
 
-impl SameLayout {
+impl AslrDisabled {
     /// Containers often forbid it, which only makes the run a little slower.
     pub fn begin() -> Option<Self> {
         let before = personality::get().ok()?;
@@ -16,7 +16,7 @@ impl SameLayout {
     }
 }
 
-impl Drop for SameLayout {
+impl Drop for AslrDisabled {
     fn drop(&mut self) {
         _ = personality::set(self.0);
     }

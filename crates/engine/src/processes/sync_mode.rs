@@ -6,19 +6,19 @@
 use fabric_model::ProgressCounters;
 use fabric_model::units::{Duration, Time};
 
-use super::protocol::{Order, Plan, Route};
+use super::protocol::{Command, Plan, Route};
 
 /// A fabric is busy if each window has a transmission for about this many sockets off the tree.
 const SOCKETS_PER_TRANSMISSION: usize = 32;
 
 /// The launcher hears nothing during a stride, and takes a long silence for a lost process. Over
 /// short cables, the way to the next stop can be a hundred thousand windows.
-const MAX_WINDOWS_IN_A_STRIDE: u64 = 256;
+const MAX_PAIRWISE_WINDOWS: u64 = 256;
 
-pub(super) struct Pace {
+pub(super) struct SyncModeSelector {
     window: Duration,
     /// Notices can go from any host to any other within one window, so they need the tree.
-    may_stride_until: Time,
+    pairwise_allowed_until: Time,
     busy_transmissions_per_window: f64,
     transmissions: u64,
     /// Between the last two stops, once there have been two.
@@ -27,13 +27,13 @@ pub(super) struct Pace {
     route: Option<Route>,
 }
 
-impl Pace {
+impl SyncModeSelector {
     pub fn new(plan: &Plan<'_>) -> Self {
         let sockets: usize = plan.tree.siblings.iter().map(Vec::len).sum();
-        let alternates = plan.tree.alternates();
+        let is_bipartite = plan.tree.is_bipartite();
         Self {
             window: plan.window,
-            may_stride_until: if alternates {
+            pairwise_allowed_until: if is_bipartite {
                 plan.fabric.earliest_out_of_band_event()
             } else {
                 Time::ZERO
@@ -46,23 +46,23 @@ impl Pace {
     }
 
     /// Takes note of the stop at `now`.
-    pub fn observe(&mut self, census: ProgressCounters, now: Time) {
+    pub fn observe(&mut self, progress: ProgressCounters, now: Time) {
         if now > Time::ZERO {
-            self.recent_transmissions = census.transmissions.saturating_sub(self.transmissions);
+            self.recent_transmissions = progress.transmissions.saturating_sub(self.transmissions);
         }
-        (self.transmissions, self.route) = (census.transmissions, None);
+        (self.transmissions, self.route) = (progress.transmissions, None);
     }
 
     /// The next order on the way to the stop at `until`. Nothing is due before `from`.
-    pub fn order(&mut self, from: Time, until: Time) -> Order {
+    pub fn command(&mut self, from: Time, until: Time) -> Command {
         let enough = (until - from).ratio(self.window) * self.busy_transmissions_per_window;
         let is_busy = self.recent_transmissions as f64 >= enough;
         match *self.route.get_or_insert(if is_busy { Route::Links } else { Route::Tree }) {
-            Route::Links if until <= self.may_stride_until => {
-                let until = until.min(from + self.window * MAX_WINDOWS_IN_A_STRIDE);
-                Order::Stride { from, until }
+            Route::Links if until <= self.pairwise_allowed_until => {
+                let until = until.min(from + self.window * MAX_PAIRWISE_WINDOWS);
+                Command::RunPairwise { from, until }
             }
-            route => Order::Run { until: until.min(from + self.window), route },
+            route => Command::RunWindow { until: until.min(from + self.window), route },
         }
     }
 }
@@ -70,26 +70,26 @@ impl Pace {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::stop::EPOCH;
+    use crate::barrier::EPOCH;
 
-    fn first_stride(window: Duration) -> Duration {
-        let mut busy = Pace {
+    fn first_pairwise_span(window: Duration) -> Duration {
+        let mut busy = SyncModeSelector {
             window,
-            may_stride_until: Time::NEVER,
+            pairwise_allowed_until: Time::NEVER,
             busy_transmissions_per_window: 1.0,
             transmissions: 0,
             recent_transmissions: u64::MAX,
             route: None,
         };
-        match busy.order(Time::ZERO, Time::ZERO + EPOCH) {
-            Order::Stride { from, until } => until - from,
+        match busy.command(Time::ZERO, Time::ZERO + EPOCH) {
+            Command::RunPairwise { from, until } => until - from,
             other => panic!("{other:?}"),
         }
     }
 
     #[test]
-    fn a_busy_fabric_strides_to_the_next_stop_unless_its_cables_make_that_take_too_long() {
-        assert_eq!(first_stride(Duration::from_micros(1)), EPOCH);
-        assert!(first_stride(Duration::from_nanos(1)) <= Duration::from_micros(1));
+    fn a_busy_fabric_runs_pairwise_to_the_next_barrier_unless_its_cables_make_that_take_too_long() {
+        assert_eq!(first_pairwise_span(Duration::from_micros(1)), EPOCH);
+        assert!(first_pairwise_span(Duration::from_nanos(1)) <= Duration::from_micros(1));
     }
 }

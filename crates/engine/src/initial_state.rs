@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::violation::catching_panics;
 
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Origin {
+pub(crate) enum InitialState {
     Load(Box<Workload>),
     Snapshot(Snapshot),
     /// From another thread of this process, with its arrivals.
@@ -28,14 +28,14 @@ pub(crate) struct Snapshot {
     bytes: Vec<u8>,
 }
 
-impl Origin {
+impl InitialState {
     /// Every node's, by id, at the start of a run.
-    pub fn deal(experiment: &Experiment) -> Vec<Self> {
+    pub fn of_all_nodes(experiment: &Experiment) -> Vec<Self> {
         let (dealer, nodes) =
             (WorkloadBuilder::new(experiment), experiment.fabric.topology.node_count());
-        let origin = |id| Self::Load(Box::new(dealer.workload(NodeId(id))));
+        let state = |id| Self::Load(Box::new(dealer.workload(NodeId(id))));
         // One host may have a large part of the load, so no other is tied to it.
-        (0..nodes as u32).into_par_iter().with_max_len(1).map(origin).collect()
+        (0..nodes as u32).into_par_iter().with_max_len(1).map(state).collect()
     }
 
     /// The node, and its arrivals in no order.
@@ -53,7 +53,7 @@ impl Origin {
 impl Snapshot {
     /// Whether it holds its node and frames for that, the node keeps all the invariants of the model,
     /// and nothing is due before `from`.
-    pub fn is_sound(&self, fabric: &Fabric, from: Time) -> bool {
+    pub fn is_valid(&self, fabric: &Fabric, from: Time) -> bool {
         let is_due_here = |it: &Arrival| it.node == self.node && it.at >= from;
         postcard::from_bytes(&self.bytes).is_ok_and(|(mut node, arrivals): (Node, Vec<Arrival>)| {
             node.id() == self.node

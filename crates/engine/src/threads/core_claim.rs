@@ -13,23 +13,23 @@ static TAKEN: [AtomicBool; CpuSet::MAX_CPU] = [const { AtomicBool::new(false) };
 
 /// One thread's claim to a core, which ends when it is dropped.
 #[derive(Default)]
-pub(super) struct Seat(Option<Claim>);
+pub(super) struct CoreClaim(Option<ClaimedCore>);
 
-struct Claim(usize);
+struct ClaimedCore(usize);
 
-impl Seat {
+impl CoreClaim {
     /// Claims the core that this thread is on. If that is taken, it moves to one that is not.
-    pub fn settle(&mut self) {
+    pub fn refresh(&mut self) {
         let here = sched_getcpu();
         if self.0.as_ref().is_some_and(|claim| claim.0 == here) {
             return;
         }
-        if let Some(claim) = Claim::to(here) {
+        if let Some(claim) = ClaimedCore::to(here) {
             self.0 = Some(claim);
         } else if let Ok(allowed) = sched_getaffinity(None) {
             let mut cores = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core));
             let kept = self.0.take().filter(|claim| allowed.is_set(claim.0));
-            self.0 = kept.or_else(|| cores.find_map(Claim::to));
+            self.0 = kept.or_else(|| cores.find_map(ClaimedCore::to));
             self.0.iter().for_each(|claim| move_to(claim.0, &allowed));
         }
     }
@@ -42,13 +42,13 @@ fn move_to(core: usize, allowed: &CpuSet) {
     _ = sched_setaffinity(None, &only).and_then(|()| sched_setaffinity(None, allowed));
 }
 
-impl Claim {
+impl ClaimedCore {
     fn to(core: usize) -> Option<Self> {
         (!TAKEN.get(core)?.swap(true, Ordering::Relaxed)).then(|| Self(core))
     }
 }
 
-impl Drop for Claim {
+impl Drop for ClaimedCore {
     fn drop(&mut self) {
         TAKEN[self.0].store(false, Ordering::Relaxed);
     }
@@ -61,7 +61,7 @@ mod tests {
     use super::*;
 
     /// Claims are the whole process's, so these tests take turns.
-    static TURN: Mutex<()> = Mutex::new(());
+    static SERIAL: Mutex<()> = Mutex::new(());
 
     fn allowed_cores() -> Vec<usize> {
         let allowed = sched_getaffinity(None).unwrap();
@@ -74,46 +74,46 @@ mod tests {
         sched_setaffinity(None, &only).unwrap();
     }
 
-    fn settled() -> Seat {
-        let mut seat = Seat::default();
-        seat.settle();
-        seat
+    fn claimed() -> CoreClaim {
+        let mut core_claim = CoreClaim::default();
+        core_claim.refresh();
+        core_claim
     }
 
-    fn core_of(seat: &Seat) -> Option<usize> {
-        seat.0.as_ref().map(|claim| claim.0)
+    fn core_of(core_claim: &CoreClaim) -> Option<usize> {
+        core_claim.0.as_ref().map(|claim| claim.0)
     }
 
     #[test]
-    fn each_gets_a_core_of_its_own_until_there_are_none_and_nobody_is_left_pinned() {
-        let (_turn, cores) = (TURN.lock(), allowed_cores());
+    fn each_thread_gets_its_own_core_until_there_are_none_and_no_thread_is_left_pinned() {
+        let (_serial, cores) = (SERIAL.lock(), allowed_cores());
 
-        let mut seats = Vec::from_iter(cores.iter().map(|_| settled()));
-        seats.sort_by_key(core_of);
-        assert_eq!(Vec::from_iter(seats.iter().filter_map(core_of)), cores);
+        let mut claims = Vec::from_iter(cores.iter().map(|_| claimed()));
+        claims.sort_by_key(core_of);
+        assert_eq!(Vec::from_iter(claims.iter().filter_map(core_of)), cores);
         assert_eq!(allowed_cores(), cores);
 
-        let mut latecomer = settled();
+        let mut latecomer = claimed();
         assert_eq!(core_of(&latecomer), None);
-        seats.pop();
-        latecomer.settle();
+        claims.pop();
+        latecomer.refresh();
         assert_eq!(core_of(&latecomer), cores.last().copied());
         assert_eq!(allowed_cores(), cores);
     }
 
     #[test]
     fn a_thread_does_not_go_back_to_a_core_that_has_been_taken_from_it() {
-        let _turn = TURN.lock();
+        let _serial = SERIAL.lock();
         let [first, .., last] = allowed_cores()[..] else { return };
-        let story = || {
+        let body = || {
             confine_to(first);
-            let mut seat = settled();
+            let mut core_claim = claimed();
             confine_to(last);
-            let _neighbour = settled();
+            let _neighbour = claimed();
 
-            seat.settle();
-            assert_eq!(core_of(&seat), None);
+            core_claim.refresh();
+            assert_eq!(core_of(&core_claim), None);
         };
-        std::thread::scope(|scope| _ = scope.spawn(story));
+        std::thread::scope(|scope| _ = scope.spawn(body));
     }
 }

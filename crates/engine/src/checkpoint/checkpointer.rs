@@ -11,20 +11,20 @@ use rayon::prelude::*;
 
 use super::{BLOB_BYTES, Checkpoint, Checkpoints, Manifest};
 use crate::Error;
-use crate::crew::Crew;
-use crate::origin::Snapshot;
-use crate::stop::Stop;
+use crate::barrier::BarrierState;
+use crate::executor::Executor;
+use crate::initial_state::Snapshot;
 
 /// The run waits for the store only once this many pieces of the log are waiting for it.
 const MAX_TASKS: usize = 8;
 /// Entries of the log are encoded side by side.
 const RECORDS_PER_ENTRY: usize = 1 << 12;
 /// A run goes on for this many times as long as it last stood still.
-const REST_AFTER_STANDING: u32 = 50;
+const INTERVAL_PER_SNAPSHOT_TIME: u32 = 50;
 /// The store rests for this many times as long as it last took. Most of that time is waiting.
-const REST_AFTER_STORING: u32 = 10;
+const INTERVAL_PER_STORE_TIME: u32 = 10;
 
-pub(crate) struct Keeper {
+pub(crate) struct Checkpointer {
     interval: Option<Duration>,
     /// Unless the interval is fixed, this is `None` until the last checkpoint has been stored.
     due: Option<Instant>,
@@ -38,14 +38,14 @@ enum Task {
     /// Some entries of the log.
     Log(Vec<Vec<u8>>),
     Checkpoint {
-        stop: Stop,
+        barrier: BarrierState,
         snapshots: Vec<Snapshot>,
         wall_time: Duration,
-        stood: Duration,
+        snapshot_time: Duration,
     },
 }
 
-impl Keeper {
+impl Checkpointer {
     /// Carries on from `last`. All that it was given is stored by the end of `scope`.
     pub fn start<'scope>(
         scope: &'scope Scope<'scope, '_>,
@@ -57,7 +57,9 @@ impl Keeper {
             Some(last) => (last.manifest.log.clone(), last.manifest.wall_time),
             None => Default::default(),
         };
-        scope.spawn(move || Scribe { checkpoints, log, tail: Vec::new(), last }.work(to_do, &done));
+        scope.spawn(move || {
+            CheckpointWriter { checkpoints, log, tail: Vec::new(), last }.work(to_do, &done)
+        });
         let (began, interval) = (Instant::now(), checkpoints.interval);
         let due = began.checked_add(interval.unwrap_or(checkpoints.store.min_interval()));
         Self { interval, due, began, earlier_wall_time, tasks, next_due }
@@ -66,7 +68,7 @@ impl Keeper {
     /// Adds records to the log, in the order in which they are written.
     pub fn log(&mut self, records: &[&Record]) {
         let encode = |records| postcard::to_stdvec(records).expect("records are plain data");
-        self.hand_over(Task::Log(records.par_chunks(RECORDS_PER_ENTRY).map(encode).collect()));
+        self.send(Task::Log(records.par_chunks(RECORDS_PER_ENTRY).map(encode).collect()));
     }
 
     pub fn is_due(&mut self) -> bool {
@@ -75,22 +77,31 @@ impl Keeper {
         self.due.is_some_and(|due| due <= Instant::now())
     }
 
-    pub fn take(&mut self, crew: &mut dyn Crew, stop: Stop) -> Result<(), Error> {
+    pub fn take(
+        &mut self,
+        executor: &mut dyn Executor,
+        barrier: BarrierState,
+    ) -> Result<(), Error> {
         let started = Instant::now();
-        let snapshots = crew.save()?;
+        let snapshots = executor.save()?;
         let wall_time = self.earlier_wall_time.saturating_add(self.began.elapsed());
-        self.hand_over(Task::Checkpoint { stop, snapshots, wall_time, stood: started.elapsed() });
+        self.send(Task::Checkpoint {
+            barrier,
+            snapshots,
+            wall_time,
+            snapshot_time: started.elapsed(),
+        });
         self.due = self.interval.and_then(|interval| Instant::now().checked_add(interval));
         Ok(())
     }
 
-    fn hand_over(&self, task: Task) {
+    fn send(&self, task: Task) {
         // If the scribe has given up, the run goes on with the checkpoints that it has.
         _ = self.tasks.send(task);
     }
 }
 
-struct Scribe<'a> {
+struct CheckpointWriter<'a> {
     checkpoints: Checkpoints<'a>,
     log: Vec<Hash>,
     /// The end of the log, which is not yet in a blob.
@@ -98,7 +109,7 @@ struct Scribe<'a> {
     last: Option<Checkpoint>,
 }
 
-impl Scribe<'_> {
+impl CheckpointWriter<'_> {
     /// Gives up if a piece of the log cannot be stored, since every later checkpoint needs it.
     fn work(mut self, tasks: Receiver<Task>, next_due: &Sender<Instant>) -> io::Result<()> {
         for task in tasks {
@@ -111,14 +122,15 @@ impl Scribe<'_> {
                         self.tail.extend(entry);
                     }
                 }
-                Task::Checkpoint { stop, snapshots, wall_time, stood } => {
+                Task::Checkpoint { barrier, snapshots, wall_time, snapshot_time } => {
                     self.store_tail()?;
                     let started = Instant::now();
                     // The next one may have better luck.
-                    _ = self.store(stop, snapshots, wall_time);
-                    let rest =
-                        (stood * REST_AFTER_STANDING).max(started.elapsed() * REST_AFTER_STORING);
-                    _ = next_due.send(started + rest.max(self.checkpoints.store.min_interval()));
+                    _ = self.store(barrier, snapshots, wall_time);
+                    let interval = (snapshot_time * INTERVAL_PER_SNAPSHOT_TIME)
+                        .max(started.elapsed() * INTERVAL_PER_STORE_TIME);
+                    _ = next_due
+                        .send(started + interval.max(self.checkpoints.store.min_interval()));
                 }
             }
         }
@@ -132,12 +144,17 @@ impl Scribe<'_> {
     }
 
     /// Keeps the one before as well, in case this one gets damaged.
-    fn store(&mut self, stop: Stop, nodes: Vec<Snapshot>, wall_time: Duration) -> io::Result<()> {
+    fn store(
+        &mut self,
+        barrier: BarrierState,
+        nodes: Vec<Snapshot>,
+        wall_time: Duration,
+    ) -> io::Result<()> {
         let checkpoints = self.checkpoints;
         let bytes = postcard::to_stdvec(&nodes).map_err(io::Error::other)?;
         drop(nodes);
         let nodes = checkpoints.write_in_pieces(&bytes)?;
-        let manifest = Manifest { stop, wall_time, log: self.log.clone(), nodes };
+        let manifest = Manifest { barrier, wall_time, log: self.log.clone(), nodes };
         let bytes = postcard::to_stdvec(&(checkpoints.key, &manifest)).map_err(io::Error::other)?;
         let newest = Checkpoint { hash: checkpoints.write(&bytes)?, manifest };
 

@@ -10,13 +10,13 @@ use fabric_model::record::{Event, Record, WatchdogStep};
 ///
 /// A pause that exceeds a safe bound is a defect of the watchdog. That run goes on, so that `check`
 /// reports the broken promise, and the user's scenario is not blamed for it.
-pub(crate) struct Refusal<'a> {
+pub(crate) struct PauseBoundCheck<'a> {
     experiment: &'a Experiment,
     /// Working it out reads the whole load, so that is left until a pause has exceeded the bound.
     safe: OnceCell<Option<SafeBound>>,
 }
 
-impl<'a> Refusal<'a> {
+impl<'a> PauseBoundCheck<'a> {
     pub fn new(experiment: &'a Experiment) -> Self {
         Self { experiment, safe: OnceCell::new() }
     }

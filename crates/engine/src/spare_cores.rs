@@ -14,8 +14,8 @@ impl SpareCores {
     }
 
     /// Takes up to `most` of them, and says how many it got.
-    pub fn take(&self, most: usize) -> usize {
-        let rest = |spare: usize| (spare > 0).then(|| spare.saturating_sub(most));
-        self.0.fetch_update(Ordering::Relaxed, Ordering::Relaxed, rest).unwrap_or(0).min(most)
+    pub fn take(&self, max: usize) -> usize {
+        let rest = |spare: usize| (spare > 0).then(|| spare.saturating_sub(max));
+        self.0.fetch_update(Ordering::Relaxed, Ordering::Relaxed, rest).unwrap_or(0).min(max)
     }
 }

@@ -1,0 +1,78 @@
+//! Takes a run from stop to stop. At each it collects the records, and may take a checkpoint.
+
+use std::sync::atomic::Ordering;
+use std::time::UNIX_EPOCH;
+
+use fabric_model::Experiment;
+use fabric_records::Summary;
+
+use crate::barrier::{BarrierState, EndReason, QuietPeriods};
+use crate::batcher::RecordBatcher;
+use crate::executor::Executor;
+use crate::pause_bound_check::PauseBoundCheck;
+use crate::{Error, RunControl};
+
+/// At its end a run lists every message that it has yet to send. For a long one that is stopped
+/// early, that would take minutes and all the memory there is.
+const MAX_LISTED_WHEN_STOPPED: u64 = 1 << 24;
+
+pub(crate) struct Coordinator<'a> {
+    pub experiment: &'a Experiment,
+    pub batcher: RecordBatcher<'a>,
+    pub control: &'a RunControl<'a>,
+    pub barrier: BarrierState,
+}
+
+impl Coordinator<'_> {
+    pub fn coordinate(self, executor: &mut dyn Executor) -> Result<Summary, Error> {
+        let Self { experiment, mut batcher, control, mut barrier } = self;
+        let payload = experiment.expected_payload().max(1.0);
+        let quiet_periods = QuietPeriods::of(&experiment.fabric);
+        let bound_check = PauseBoundCheck::new(experiment);
+        let mut began = None;
+        let (end, progress, now) = loop {
+            let now = barrier.until;
+            let report = executor.advance(barrier.from, now)?;
+            report.ensure_no_violation(&experiment.fabric, now)?;
+            began.get_or_insert_with(|| UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64());
+            let refused = bound_check.check(&report.records).map(EndReason::Refused);
+            let end = refused.or(barrier.advance(&report, quiet_periods));
+            let progress = report.progress;
+            batcher.add(report.records)?;
+            (control.on_progress)((progress.payload_sent.as_f64() / payload).min(1.0));
+            if let Some(end) = end {
+                break (end, progress, now);
+            }
+            let should_stop = control.should_stop.load(Ordering::Relaxed);
+            if batcher
+                .checkpointer
+                .as_mut()
+                .is_some_and(|checkpointer| should_stop || checkpointer.is_due())
+            {
+                batcher.flush()?;
+                batcher
+                    .checkpointer
+                    .iter_mut()
+                    .try_for_each(|checkpointer| checkpointer.take(executor, barrier))?;
+            }
+            if should_stop {
+                break (EndReason::Interrupted, progress, now);
+            }
+        };
+        if end == EndReason::Interrupted && experiment.planned_messages() > MAX_LISTED_WHEN_STOPPED
+        {
+            return Err(Error::TooManyUnsentMessages);
+        }
+        // No checkpoint follows, so the log can end here.
+        batcher.checkpointer = None;
+        let last = executor.finish(now)?;
+        last.ensure_no_violation(&experiment.fabric, now)?;
+        batcher.add(last.records)?;
+        batcher.flush()?;
+        Ok(Summary {
+            began_unix_seconds: began,
+            placement: executor.placement(),
+            ..batcher.recorder.conclude(end, progress, now)
+        })
+    }
+}
