@@ -1,5 +1,7 @@
-//! What neighbours tell each other about links and pauses. These frames are never paused, and go
-//! ahead of all but PFC frames.
+//! Link-local control frames, by which neighbouring nodes exchange link state and run the PFC
+//! watchdog.
+//!
+//! PFC never pauses a control frame. A port sends them after PFC frames and before all packets.
 
 use serde::{Deserialize, Serialize};
 
@@ -7,23 +9,28 @@ use crate::ids::{NodeId, Priority};
 use crate::record::PausedPort;
 use crate::units::{Bytes, Time};
 
+/// A control frame between two neighbours.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Control {
-    /// The link has come up at the sender's end. It is answered once, as the ends may not agree.
+    /// Says that the link has come up at the sender's end. The two ends may not have noticed at the
+    /// same time, so the receiver answers once with a `Hello` of its own.
     Hello { is_answer: bool },
-    /// Asks a peer that has paused us for long whether it is well, and follows what it waits for.
+    /// Sent by a port that has been paused for long. The peer answers with `Alive` if it is
+    /// healthy, and forwards the probe along the paused queues that it waits for, in search of a
+    /// cycle.
     Probe(PfcProbe),
-    /// The sender is forwarding, and pauses only when it must.
+    /// Says that the sender is forwarding packets, and sends XOFF only when its buffer requires it.
     Alive,
-    /// Stands for the keepalives between switches that stop when one freezes. Simulating each of
-    /// them instead would leave no simulated time idle.
+    /// Says that the sender has frozen, and so would no longer send keepalives. Simulating every
+    /// keepalive would leave no idle time to skip, so only their end is simulated.
     KeepalivesStopped,
-    /// Goes round a cycle that a probe has found. The trail holds the ports still to be told.
+    /// Travels round a deadlock cycle that a probe has found, so that every switch on it breaks its
+    /// own part. The path holds the ports that have yet to be told.
     Cycle(PfcProbe),
-    /// Passed on by every switch to every other.
+    /// A link-state advertisement, which switches flood to all other switches.
     Lsa(Lsa),
-    /// Asks a peer that has paused `priority` for credit for the packets that are expedited. Like
-    /// the next two, it counts bytes on the wire, and is described in `port/link_credit.rs`.
+    /// Asks a peer that has paused `priority` for a link credit for the packets that are expedited.
+    /// Link credits count bytes on the wire, and are described in `port/link_credit.rs`.
     CreditRequest { priority: Priority, bytes: Bytes },
     /// Lets the peer send this much of `priority`, although that stays paused.
     Credit { priority: Priority, bytes: Bytes },
@@ -31,20 +38,22 @@ pub(crate) enum Control {
     CreditReturn { priority: Priority, still_wanted: Bytes },
 }
 
-/// A chain of paused queues, each of which waits for the next (Chandy, Misra and Haas, 1983).
+/// A probe for PFC deadlock. It records a chain of paused queues, each of which waits for the next,
+/// so a probe that returns to its first port has found a cycle (Chandy, Misra and Haas, 1983).
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct PfcProbe {
     pub priority: Priority,
-    /// When the first of them sent it.
+    /// When the first port of `path` sent the probe.
     pub sent_at: Time,
     pub path: Vec<PausedPort>,
 }
 
-/// One switch's word on which of its neighbours it cannot reach.
+/// A link-state advertisement (LSA): the neighbours that one switch can no longer reach.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Lsa {
     pub origin: NodeId,
-    /// Time comes first, so that a switch that has restarted outbids what it said before.
+    /// Orders the LSAs of one switch. A switch forgets its counter when it restarts, so the time
+    /// comes first, and a new LSA always replaces one from before the restart.
     pub version: (Time, u64),
     pub lost: Vec<NodeId>,
 }

@@ -85,7 +85,7 @@ fn a_probe_stops_at_a_queue_that_has_been_paused_for_under_an_eighth_of_the_boun
 }
 
 #[test]
-fn a_pass_in_a_long_pause_does_not_start_that_count_afresh() {
+fn a_timed_xon_in_a_long_pause_does_not_start_that_count_afresh() {
     for (ends, returns, is_stuck) in [(200, 202, true), (100, 102, false), (130, 240, false)] {
         let mut switch = holding(0, Lossless);
         switch
@@ -200,7 +200,7 @@ fn what_has_escaped_when_routes_change_keeps_no_port_paused_and_leaves_room_for_
     assert_eq!(switch.sent_summary(2), "2 pause/escape, 10 lost[6], 10 resume/escape");
     switch.at(30).receive_data_as(Priority::ESCAPE, 7, 2, 0);
     assert_eq!((switch.sent_summary(2), switch.drops()), ("30 pause/escape".to_owned(), vec![]));
-    // Nor does it count against the loan for a pass, which is all that this pool can afford.
+    // Nor does it count against the loan for a timed XON, which is all that this pool can afford.
     assert_eq!(
         switch.run_with_keepalives_until(800).sent_summary(2),
         "730 resume/escape, 732 pause/escape"

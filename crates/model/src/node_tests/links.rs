@@ -111,7 +111,7 @@ fn a_switch_has_something_to_come_until_its_last_change_and_its_last_new_routes(
 }
 
 #[test]
-fn a_flood_of_adverts_holds_up_neither_a_probe_nor_its_answer() {
+fn a_flood_of_lsas_holds_up_neither_a_probe_nor_its_answer() {
     let flood = |switch: &mut NodeHarness| (0..3).for_each(|_| _ = switch.receive(2, hello(false)));
     let mut switch = NodeHarness::switch(|_| {});
     switch

@@ -70,7 +70,7 @@ fn a_pause_of_another_priority_does_not_move_the_time_to_answer() {
 }
 
 #[test]
-fn a_node_answers_probes_only_while_it_is_well_and_says_when_it_is_well_again() {
+fn a_node_answers_probes_only_while_it_is_healthy_and_says_when_it_has_recovered() {
     for (begin, end) in [(Change::Freeze, Change::Thaw), (Change::StartStorm, Change::EndStorm)] {
         for mut node in [NodeHarness::switch(|_| {}), NodeHarness::host(&[], |_| {})] {
             assert_eq!(node.receive(0, probe_from(0)).at(10).sent_summary(0), "0 alive");
@@ -185,7 +185,7 @@ pub(super) fn congested(pool: u64) -> NodeHarness {
 #[test]
 fn a_congested_port_lets_its_peer_in_for_a_round_trip_and_then_for_two_frames_at_a_time() {
     let mut switch = congested(100);
-    // The pause that ends a pass may wait for a frame, and so may the peer's last: two more come.
+    // The XOFF that ends a timed XON may wait for a frame, and so may the peer's last: two more come.
     switch
         .run_with_keepalives_until(710)
         .receive_data(6 + 2, 0, 2)
@@ -208,7 +208,7 @@ fn what_is_lent_to_a_port_is_not_there_for_others() {
 }
 
 #[test]
-fn a_pool_that_could_not_afford_every_port_two_full_passes_gives_a_short_one() {
+fn a_pool_that_could_not_afford_every_port_two_long_timed_xons_gives_a_short_one() {
     for (pool, ends_at) in [(67, 707), (66, 703), (5, 703)] {
         let said = congested(pool).run_with_keepalives_until(800).sent_summary(0);
         assert_eq!(said, format!("1 pause, 701 resume, {ends_at} pause"), "{pool}");

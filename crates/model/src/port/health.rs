@@ -1,4 +1,5 @@
-//! A port through faults: its link going down and coming up, and its own node freezing or storming.
+//! How faults affect a port: its link goes down and comes up, or its own node freezes or sends a
+//! pause storm.
 
 use serde::{Deserialize, Serialize};
 
@@ -10,19 +11,22 @@ use crate::ids::{Priority, PrioritySet};
 use crate::timer_queue::TimerQueue;
 use crate::units::Time;
 
+/// The faults that are in force at one port.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct Health {
-    /// How many faults keep the link down, the node frozen, and the node storming.
+    /// How many faults keep the link down, the node frozen, and the node in a pause storm. Faults
+    /// may overlap, so these are counts and not flags.
     cuts: u32,
     freezes: u32,
     storms: u32,
-    /// Whether the node has ever frozen or stormed.
+    /// Whether the node has ever frozen or sent a pause storm.
     pub has_ever_hung: bool,
     /// How often the link has gone down.
     pub outages: u32,
-    /// The watchdog has given up on the peer. Only PFC and control frames still pass.
+    /// Whether the watchdog has cut off the peer. Only PFC and control frames then cross the link.
     pub is_cut_off: bool,
-    /// The peer may have no room for these, and has not said since the link came up.
+    /// The priorities for which the peer has sent no PFC frame since the link came up. Its headroom
+    /// may still be full from before the outage, so they count as paused.
     pub awaiting_first_pfc: PrioritySet,
 }
 
@@ -37,32 +41,33 @@ impl Port {
         self.cold.health.cuts == 0
     }
 
-    /// Whether packets can cross its link: it is up, and the peer has not been cut off.
+    /// Whether packets can cross the port's link, which needs the link to be up and the peer not to
+    /// be cut off.
     pub fn is_usable(&self) -> bool {
         self.refused != PrioritySet::ALL
     }
 
-    /// Whether a packet of `priority` may be queued for it, even if it must wait.
+    /// Whether a packet of `priority` may be queued for this port, even if it must then wait.
     pub fn accepts(&self, priority: Priority) -> bool {
         !self.refused.contains(priority)
     }
 
-    /// Whether a frame that ends now has come whole, over a link that stayed up.
+    /// Whether the link was up all the while that a frame crossed it whose last bit arrives `now`.
     pub fn is_arrival_intact(&self, now: Time) -> bool {
         now >= self.intact_from
     }
 
-    /// Whether its own node forwards, and pauses only when it must.
+    /// Whether the port's own node is neither frozen nor sending a pause storm.
     pub fn is_healthy(&self) -> bool {
         self.cold.health.freezes + self.cold.health.storms == 0
     }
 
-    /// Whether its own node has stopped forwarding.
+    /// Whether the port's own node has stopped forwarding.
     pub fn is_frozen(&self) -> bool {
         self.cold.health.freezes > 0
     }
 
-    /// Applies a change to its link, or to the whole of its node.
+    /// Applies the start or the end of a fault to the port's link or to its node.
     pub fn apply_change(
         &mut self,
         change: Change,
@@ -94,7 +99,8 @@ impl Port {
                 self.cold.health.awaiting_first_pfc = self.pausable(cx);
                 self.send_control(Control::Hello { is_answer: false });
             }
-            // This goes ahead of any packet, so a peer that had cut it off loses none.
+            // A peer that has cut this node off drops its packets. `Alive` is sent before any
+            // packet, so the peer takes the node back in time.
             _ if self.is_healthy() && !was_healthy => {
                 self.send_control(Control::Alive);
                 self.release_peer_after_hang(timers, cx);
@@ -104,7 +110,8 @@ impl Port {
         self.update_blocked();
     }
 
-    /// Does the port's own part about a control frame from its peer.
+    /// Handles the part of a control frame that concerns only this port. The device handles the
+    /// rest.
     pub fn receive_control(
         &mut self,
         control: &Control,
@@ -115,7 +122,8 @@ impl Port {
             Control::Hello { is_answer } => {
                 self.queue_pfc_frame(self.pausable(cx));
                 if !is_answer {
-                    // In a live fabric the link may have been down only at the peer's end.
+                    // The link may have been down only at the peer's end, in which case the peer
+                    // has forgotten the link credits that this end remembers.
                     self.cold.credits.forget_exchanges();
                     self.update_blocked();
                     self.send_control(Control::Hello { is_answer: true });
@@ -138,19 +146,21 @@ impl Port {
         }
     }
 
+    /// Tells a neighbouring switch that this node's keepalives have stopped, if it is frozen.
     fn stop_keepalives_if_frozen(&mut self, cx: &Context<'_>) {
         if self.is_frozen() && self.joins_switches() && cx.fabric.settings.watchdog.is_lossless() {
             self.send_control(Control::KeepalivesStopped);
         }
     }
 
-    /// Queues a control frame. None outlives its link.
+    /// Queues a control frame for the peer. If the link is down, the frame is dropped.
     pub fn send_control(&mut self, control: Control) {
         if !self.is_up() {
             return;
         }
         self.has_control_frames = true;
-        // A flood of adverts or probes must not make a healthy node seem dead.
+        // The watchdog's deadlines depend on some frames, so those go to the front. Otherwise a
+        // flood of LSAs or forwarded probes could make a healthy node seem hung.
         match control {
             Control::Alive => {
                 self.cold.controls.retain(|waiting| *waiting != Control::KeepalivesStopped);
@@ -178,26 +188,30 @@ impl Port {
         if health.freezes > 0 {
             self.blocked = PrioritySet::ALL;
         }
-        // A host knows no escape class, so any pause of its must hold that too.
+        // A host does not know the escape class, and gets its packets under their original
+        // priorities. So any pause from a host must stop the escape class too.
         if self.cold.has_host && !pfc.paused_by_peer.or(health.awaiting_first_pfc).is_empty() {
             self.blocked.insert(Priority::ESCAPE);
         }
     }
 
-    /// The priorities that one end of this link can ask the other to stop.
+    /// The priorities on which PFC runs on this link.
     fn pausable(&self, cx: &Context<'_>) -> PrioritySet {
         let mut pausable = cx.fabric.settings.priorities.lossless;
         pausable.set(Priority::ESCAPE, cx.fabric.has_escape_class() && !self.cold.has_host);
         pausable
     }
 
+    /// Resets all that the two ends of the link had agreed, because the link has gone down.
     fn go_down(&mut self, cx: &mut Context<'_>) {
-        PrioritySet::ALL.iter().for_each(|priority| self.end_pause(priority, cx));
-        (self.intact_from, self.has_control_frames) = (Time::NEVER, false);
+        self.end_all_pauses(cx);
+        self.intact_from = Time::NEVER;
+        self.has_control_frames = false;
         let cold = &mut *self.cold;
         cold.health.outages += 1;
         cold.health.is_cut_off = false;
-        (cold.pfc.paused_by_peer, cold.pfc_to_send) = (PrioritySet::EMPTY, PrioritySet::EMPTY);
+        cold.pfc.paused_by_peer = PrioritySet::EMPTY;
+        cold.pfc_to_send = PrioritySet::EMPTY;
         cold.controls.clear();
         cold.watchdog = Default::default();
         cold.credits.forget_exchanges();

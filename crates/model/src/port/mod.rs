@@ -1,5 +1,8 @@
-//! One end of a link, the same in switches and NICs: the transmitter, PFC and the choice between
-//! priorities. The queues themselves belong to the device.
+//! One end of a link. Switches and NICs use the same [`Port`].
+//!
+//! A port serialises frames onto its link, chooses which priority goes next, and runs PFC and the
+//! per-port part of the PFC watchdog. The queues belong to the device that owns the port, which
+//! tells the port which priorities have something to send.
 
 mod health;
 mod link_credit;
@@ -25,6 +28,7 @@ use crate::timer_queue::TimerQueue;
 use crate::topology::Attachment;
 use crate::units::{ByteTime, Bytes, Duration, Time};
 
+/// The transmitter, the scheduler and the flow control of one end of a link.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Port {
     id: PortId,
@@ -32,37 +36,46 @@ pub(crate) struct Port {
     peer_port: PortId,
     delay: Duration,
     byte_time: ByteTime,
-    /// The same in picoseconds, if frames can be timed without any rounding.
+    /// The time for one byte in whole picoseconds, if that is exact, so that a frame can be timed
+    /// with one multiplication.
     exact_byte_time: Option<NonZeroU16>,
-    /// When the frame being sent ends.
+    /// When the last bit leaves of the frame that is being sent.
     free_at: Time,
-    /// Whether the device will come back at `free_at`. An idle port needs no timer.
+    /// Whether the device has a timer for `free_at`, to send the next frame. A port with nothing
+    /// more to send needs no timer, which saves an event for most packets.
     is_wake_set: bool,
     /// The priorities that have something to send.
     pub backlog: PrioritySet,
-    /// The priorities that may not be sent now, for whatever reason.
+    /// The priorities that may not be sent now, because they are paused, the link is down or the
+    /// node is frozen.
     blocked: PrioritySet,
-    /// The priorities that may not even wait for it.
+    /// The priorities whose packets may not even be queued for this port, because its link is down,
+    /// its peer is cut off, or the watchdog is discarding them.
     refused: PrioritySet,
-    /// The priorities for which the device has no room.
+    /// The priorities on which this port has paused its peer, because the device has no room for
+    /// them.
     pausing: PrioritySet,
     /// The priorities that go before all others, because they have a link credit or expedited packets.
     urgent: PrioritySet,
-    /// Whether a PFC or control frame waits.
+    /// Whether a PFC frame or a control frame is waiting to be sent.
     has_control_frames: bool,
-    /// Frames that end before this were on the link while it was down.
+    /// A frame whose last bit arrives before this time was on the link while that was down, and is
+    /// lost.
     intact_from: Time,
-    /// Whether the packet about to go won against another weighted priority.
+    /// Whether the packet that is about to be sent was chosen over another weighted priority, and
+    /// so must be charged to the weighted scheduler.
     is_contended: bool,
     traffic: PortTraffic,
-    /// Most packets need none of this, so it is kept out of their cache lines.
+    /// State that few packets need. It is boxed so that the rest of the port fits in fewer cache
+    /// lines.
     cold: Box<ColdState>,
 }
 
+/// The part of a [`Port`] that an ordinary packet does not touch.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 struct ColdState {
     has_host: bool,
-    /// The priorities of which the peer has yet to be told whether it may send them.
+    /// The priorities for which the next PFC frame must tell the peer XOFF or XON.
     pfc_to_send: PrioritySet,
     controls: VecDeque<Control>,
     pfc: pfc::State,
@@ -112,21 +125,22 @@ impl Port {
         &self.traffic
     }
 
-    /// Whether a frame could start now. A port that waits to be woken has something else to send.
+    /// Whether a frame could start now without overtaking one that is waiting for the port's timer.
     pub fn is_idle(&self, now: Time) -> bool {
         !self.is_wake_set && self.free_at <= now
     }
 
-    /// Whether it has a frame that it is allowed to send.
+    /// Whether the port has a frame that it is allowed to send.
     pub fn has_work(&self) -> bool {
         self.has_control_frames || !self.backlog.without(self.blocked).is_empty()
     }
 
-    /// Whether `priority` must wait, or be dropped, even if the port is idle.
+    /// Whether a packet of `priority` may not be sent now, even if the port is idle.
     pub fn is_blocked(&self, priority: Priority) -> bool {
         self.blocked.contains(priority)
     }
 
+    /// Whether both ends of this port's link are switches.
     pub fn joins_switches(&self) -> bool {
         !self.cold.has_host
     }
@@ -160,21 +174,24 @@ impl Port {
         true
     }
 
-    /// When the device must come back to it, unless that has been asked for already.
+    /// Returns the time for which the device must set a timer to send the port's next frame, unless
+    /// the device has set one already.
     pub fn set_wake(&mut self) -> Option<Time> {
         (!std::mem::replace(&mut self.is_wake_set, true)).then_some(self.free_at)
     }
 
-    /// When the device is to come back to it.
+    /// When the device's timer for this port's next frame is due, or never if there is none.
     pub fn wake_time(&self) -> Time {
         if self.is_wake_set { self.free_at } else { Time::NEVER }
     }
 
+    /// Notes that the device's timer for this port has fired.
     pub fn wake(&mut self) {
         self.is_wake_set = false;
     }
 
-    /// The priority whose turn it is.
+    /// Chooses the priority that sends next. Urgent priorities go first, then strict ones, and the
+    /// rest share the link by weight.
     #[inline(always)]
     pub fn choose(&mut self, cx: &Context<'_>) -> Option<Priority> {
         let ready = self.backlog.without(self.blocked);
@@ -214,7 +231,8 @@ impl Port {
         self.put_on_link(packet.frame(), Frame::Packet(packet), cx);
     }
 
-    /// Counts a packet that has arrived, or drops it if its link failed or its sender is cut off.
+    /// Counts a packet that has arrived, and returns true. If its link failed while it crossed, or
+    /// its sender has been cut off, this records a drop and returns false.
     #[inline(always)]
     pub fn accept_packet(&mut self, packet: &Packet, cx: &mut Context<'_>) -> bool {
         if !self.is_arrival_intact(cx.now) || !self.is_usable() {
@@ -226,9 +244,10 @@ impl Port {
         true
     }
 
-    /// Ends the run: closes open pauses, and returns the totals that a port knows by itself.
+    /// Records the pauses that are still open at the end of the run, and returns the totals that
+    /// the port keeps. The device adds those of its queues.
     pub fn finish(&mut self, cx: &mut Context<'_>) -> PortTotals {
-        PrioritySet::ALL.iter().for_each(|priority| self.end_pause(priority, cx));
+        self.end_all_pauses(cx);
         PortTotals {
             traffic: self.traffic,
             pause_frames_sent: self.cold.pfc.pause_frames_sent,
@@ -237,6 +256,8 @@ impl Port {
         }
     }
 
+    /// Occupies the link for the frame's serialisation time, and schedules the arrival of its last
+    /// bit at the peer.
     #[inline(always)]
     fn put_on_link(&mut self, size: Bytes, frame: Frame, cx: &mut Context<'_>) {
         debug_assert!(self.is_idle(cx.now), "two frames at once on one link");

@@ -1,4 +1,8 @@
-//! Priority flow control (IEEE 802.1Qbb): pausing the peer, and being paused by it.
+//! Priority flow control (PFC, IEEE 802.1Qbb): sending XOFF and XON to the peer, and obeying the
+//! peer's.
+//!
+//! An XOFF holds for a number of quanta and then expires, so a port that still has no room
+//! refreshes it at half that time.
 
 use serde::{Deserialize, Serialize};
 
@@ -11,14 +15,16 @@ use crate::record::Event;
 use crate::timer_queue::TimerQueue;
 use crate::units::{Duration, Time};
 
+/// The PFC state of one port.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct State {
     /// The priorities that the peer has paused.
     pub paused_by_peer: PrioritySet,
-    /// Those of them that keep packets waiting, and since when. A pause that the watchdog has
-    /// answered by discarding the traffic does not.
+    /// For each priority that the peer has paused, when the pause began. A pause does not count
+    /// while the port holds a link credit, or while the watchdog discards that priority.
     pub paused_since: [Option<Time>; Priority::CLASSES],
-    /// Timers are never taken back. These two tell the current one from those it replaced.
+    /// When the peer's XOFF expires, and when this port must refresh its own. Timers cannot be
+    /// cancelled, so a timer that fires at any other time is out of date and is ignored.
     expires_at: [Time; Priority::CLASSES],
     refresh_at: [Time; Priority::CLASSES],
     /// When the peer last ended a pause.
@@ -27,17 +33,21 @@ pub(super) struct State {
     pub pause_frames_sent: u64,
 }
 
-/// Something that a port's flow control has to do later.
+/// A timer of one port's PFC or watchdog. The port's device keeps it, and hands it back when it is
+/// due.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct PfcTimer {
     pub port: PortId,
     pub priority: Priority,
     action: Action,
-    /// How often the link had gone down when this was set. Later, it means nothing.
+    /// How often the link had gone down when the timer was set. If it has gone down again since,
+    /// the timer is ignored.
     outages: u32,
 }
 
-/// `Xoff` comes before `Expire`, so that a repeat that lands at the last instant is in time.
+/// What a [`PfcTimer`] does. Timers of one instant fire in the order of these variants. `Xoff`
+/// comes before `Expire`, so that a refresh which arrives at the last instant still extends the
+/// pause.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Action {
     Xoff,
@@ -66,12 +76,13 @@ impl Port {
         self.pausing.contains(priority)
     }
 
-    /// Since when the peer has kept `priority` waiting, if it does.
+    /// When the peer paused `priority` at this port, if it is paused now.
     pub fn paused_since(&self, priority: Priority) -> Option<Time> {
         self.cold.pfc.paused_since[priority.index()]
     }
 
-    /// Decides to pause the peer or to let it go on. The frame goes when the port is next served.
+    /// Decides to send the peer XOFF or XON for `priority`. The frame leaves when the device next
+    /// serves the port.
     pub fn set_pausing(&mut self, priority: Priority, is_pausing: bool) {
         if is_pausing != self.is_pausing(priority) {
             self.pausing.set(priority, is_pausing);
@@ -82,7 +93,7 @@ impl Port {
         }
     }
 
-    /// Arranges to tell the peer where `priorities` stand.
+    /// Queues a PFC frame for `priorities`. Whether it says XOFF or XON is decided when it is sent.
     pub(super) fn queue_pfc_frame(&mut self, priorities: PrioritySet) {
         if self.is_up() && !priorities.is_empty() {
             self.cold.pfc_to_send = self.cold.pfc_to_send.or(priorities);
@@ -90,12 +101,13 @@ impl Port {
         }
     }
 
-    /// The priorities that the peer is to be told to stop.
+    /// The priorities for which a PFC frame that is sent now would say XOFF.
     pub(super) fn xoff_wanted(&self) -> PrioritySet {
         let wanted = if self.cold.health.is_storming() { PrioritySet::ALL } else { self.pausing };
         wanted.without(self.cold.watchdog.xon_held)
     }
 
+    /// Sends the queued PFC frame, and sets the timers that refresh its XOFFs.
     pub(super) fn send_pfc(&mut self, timers: &mut TimerQueue<PfcTimer>, cx: &mut Context<'_>) {
         let (pfc_to_send, xoff_wanted) =
             (std::mem::take(&mut self.cold.pfc_to_send), self.xoff_wanted());
@@ -115,7 +127,7 @@ impl Port {
         self.put_on_link(cx.fabric.settings.packet.pause, Frame::Pfc(Box::new(frame)), cx);
     }
 
-    /// Takes in the peer's PFC frame, to be obeyed after the reaction time.
+    /// Receives a PFC frame from the peer, and sets a timer to obey it after the PFC reaction time.
     pub fn receive_pfc(
         &self,
         frame: PfcFrame,
@@ -127,11 +139,14 @@ impl Port {
         }
         let at = cx.now + cx.fabric.settings.pfc.reaction;
         for (priorities, action) in [(frame.pause, Action::Xoff), (frame.resume, Action::Xon)] {
-            priorities.iter().for_each(|priority| self.set_timer(at, priority, action, timers));
+            for priority in priorities.iter() {
+                self.set_timer(at, priority, action, timers);
+            }
         }
     }
 
-    /// Acts on a timer. The port may have something to send afterwards, or need its device's help.
+    /// Handles a timer that is due. Afterwards the port may have a frame to send, and it may return
+    /// a request that only the device can carry out.
     pub fn on_pfc_timer(
         &mut self,
         PfcTimer { priority, action, outages, .. }: PfcTimer,
@@ -152,7 +167,8 @@ impl Port {
             Action::Expire | Action::Refresh => {}
             Action::CheckPause => return self.check_pause(priority, timers, cx),
             Action::CheckPausing => return self.check_pausing(priority, timers, cx),
-            // The peer may have cut this node off, and then counts the pause from when it returned.
+            // If the peer had cut this node off, it counts the pause afresh and probes sooner than
+            // the usual release would come. So a pause that is a probe period old is released now.
             Action::ReleaseAfterHang => {
                 return self.request_release_after(
                     cx.fabric.settings.watchdog.probe_period(),
@@ -179,6 +195,7 @@ impl Port {
         timers.add(at, PfcTimer { port: self.id, priority, action, outages });
     }
 
+    /// Stops `priority`, now that the reaction time has passed since the peer's XOFF arrived.
     fn obey_xoff(
         &mut self,
         priority: Priority,
@@ -199,6 +216,7 @@ impl Port {
         }
     }
 
+    /// Lets `priority` send again, because of an XON or because the XOFF has expired.
     fn obey_xon(&mut self, priority: Priority, cx: &mut Context<'_>) {
         if self.cold.pfc.paused_by_peer.contains(priority) {
             self.cold.pfc.xon_received_at[priority.index()] = cx.now;
@@ -209,8 +227,8 @@ impl Port {
         self.end_pause(priority, cx);
     }
 
-    /// Starts the clock on a priority that is held, unless it has a link credit or its traffic is
-    /// being discarded.
+    /// Starts timing a pause of `priority`, unless the port holds a link credit for it or is
+    /// discarding it.
     pub(super) fn begin_pause(
         &mut self,
         priority: Priority,
@@ -225,6 +243,13 @@ impl Port {
         }
     }
 
+    pub(super) fn end_all_pauses(&mut self, cx: &mut Context<'_>) {
+        for priority in PrioritySet::ALL.iter() {
+            self.end_pause(priority, cx);
+        }
+    }
+
+    /// Stops timing the pause of `priority`, if there is one, and records it.
     pub(super) fn end_pause(&mut self, priority: Priority, cx: &mut Context<'_>) {
         if let Some(since) = self.cold.pfc.paused_since[priority.index()].take() {
             self.note_pause_end(priority, since, cx);

@@ -1,8 +1,11 @@
-//! A port's part of the watchdog: timing pauses, at both ends.
+//! A port's part of the PFC watchdog, which times pauses at both ends of a link.
 //!
-//! The end that is paused probes its peer three times within the bound. A peer that does not answer
-//! is cut off. The end that pauses lets a few packets in before the bound is up, if its device can
-//! find room for them. What needs the queues is left to the device, through an [`WatchdogRequest`].
+//! The end that is paused probes its peer three times within the bound, and cuts off a peer that
+//! does not answer. Under the `drop` action it discards its queue instead, as real switches do.
+//!
+//! The end that pauses releases its peer for a moment before the bound is reached, if its device
+//! can find room for what then comes. A port has no queues or buffer of its own, so it asks the
+//! device for such things with a [`WatchdogRequest`].
 
 use serde::{Deserialize, Serialize};
 
@@ -17,44 +20,52 @@ use crate::settings::WatchdogAction;
 use crate::timer_queue::TimerQueue;
 use crate::units::{Duration, Time};
 
-/// What a port asks of its device.
+/// What the watchdog of a port asks the port's device to do.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum WatchdogRequest {
-    /// It has cut off its peer, and takes no more packets.
+    /// The port has cut off its peer, so the device must drop what is queued for it and route
+    /// around it.
     CutOff,
-    /// It has begun to discard the timer's priority, whose queue must be flushed.
+    /// The port has begun to discard the timer's priority, so the device must flush that queue.
     Flush,
-    /// It has paused its peer for nearly the bound. See [`Port::send_timed_xon`].
+    /// The port has paused its peer for nearly the bound, so the device must find room to release
+    /// it.
     ReleasePeer,
-    /// Its peer has asked for a link credit, and nothing more is on its way in.
+    /// The peer has asked for a link credit and none of its packets is on the link, so the device
+    /// can see how much room there is.
     AnswerCreditRequest,
 }
 
+/// The watchdog's state at one port.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct WatchdogState {
     /// Under the `drop` action, the priorities whose packets are thrown away.
     pub discarding: PrioritySet,
-    /// The priorities that are let in for a moment, although there is no room for them to go on.
+    /// The priorities for which the peer has been sent an XON that no XOFF may follow yet.
     pub xon_held: PrioritySet,
-    /// When the peer's time to answer a probe runs out, if it has yet to.
+    /// If a PFC probe is unanswered, when the peer is to be cut off.
     answer_by: Option<Time>,
     /// When the peer's keepalives stopped, if they have.
     keepalives_stopped_at: Option<Time>,
     pause_times: [PauseTimes; Priority::CLASSES],
 }
 
+/// What the watchdog remembers about the pauses of one priority, in both directions.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 struct PauseTimes {
-    /// One timer at a time serves each of the two checks, however many pauses come and go.
+    /// Whether a timer is set for [`Port::check_pause`], and one for [`Port::check_pausing`].
+    /// Pauses can be very frequent, so each check keeps one timer going and does not set one for
+    /// each pause.
     has_pause_check: bool,
     has_pausing_check: bool,
     /// The start of a pause that is known to be part of a cycle.
     in_cycle: Option<Time>,
     /// When the last pause ended, if it was a long one.
     long_pause_ended: Option<Time>,
-    /// Whether the present pause follows a long one so closely that only a pass lay between.
+    /// Whether the present pause follows a long one so closely that only the watchdog's release lay
+    /// between them.
     is_continued: bool,
-    /// When the peer was told to stop, unless it has been told to go on since.
+    /// When the peer was sent XOFF, unless it has been sent XON since. Refreshes do not count.
     xoff_sent_at: Option<Time>,
     /// When the peer was last given a link credit.
     credited_at: Time,
@@ -62,7 +73,7 @@ struct PauseTimes {
     timed_xons: u8,
     /// The start of a pause that has been recorded as longer than the bound.
     overrun: Option<Time>,
-    /// How long the pass is to last whose resume has yet to be sent.
+    /// If a timed XON is waiting to be sent, for how long the next XOFF is to be held back.
     xon_duration: Option<Duration>,
 }
 
@@ -80,13 +91,14 @@ impl PauseTimes {
 }
 
 impl Port {
-    /// This port as an entry of a report, if `priority` is paused.
+    /// Describes this port and its pause for a probe or a report, if `priority` is paused.
     pub fn as_paused(&self, priority: Priority, cx: &Context<'_>) -> Option<PausedPort> {
         self.paused_since(priority).map(|since| PausedPort { node: cx.node, port: self.id, since })
     }
 
-    /// Whether `priority` has been paused for long. A pass does not start the count afresh, or
-    /// ports that are given theirs in turn would never all be stuck at once.
+    /// Whether `priority` has been paused for long enough to be part of a deadlock. The ports of a
+    /// cycle are released by the watchdog in turn, so such a release must not restart the count, or
+    /// they would never all be stuck at once.
     pub fn is_stuck(&self, priority: Priority, cx: &Context<'_>) -> bool {
         self.paused_since(priority).is_some_and(|since| {
             self.cold.watchdog.pause_times[priority.index()].is_continued
@@ -152,15 +164,16 @@ impl Port {
         self.cold.watchdog.pause_times[priority.index()].timed_xons
     }
 
-    /// Notes that the present pause is part of a cycle, and says whether that is news.
+    /// Notes that the present pause is part of a cycle, and returns whether that was not known
+    /// before.
     pub fn note_cycle(&mut self, priority: Priority) -> bool {
         let since = self.paused_since(priority);
         std::mem::replace(&mut self.cold.watchdog.pause_times[priority.index()].in_cycle, since)
             != since
     }
 
-    /// Resumes the peer for `time`, and then pauses it again. The device must have found room for
-    /// all that can be sent in that time and one frame more.
+    /// Sends the peer XON, and XOFF again after `time`. The device must have found room for all
+    /// that the peer can send in that time, and for one frame more.
     pub fn send_timed_xon(&mut self, priority: Priority, time: Duration, cx: &mut Context<'_>) {
         self.record_release(WatchdogStep::TimedXon, priority, cx);
         self.cold.watchdog.pause_times[priority.index()].timed_xons += 1;
@@ -174,11 +187,13 @@ impl Port {
         self.queue_pfc_frame(PrioritySet::only(priority));
     }
 
+    /// Ends a timed XON, by sending XOFF if the device still has no room.
     pub(super) fn end_timed_xon(&mut self, priority: Priority) {
         self.cold.watchdog.xon_held.remove(priority);
         self.queue_pfc_frame(self.xoff_wanted().and(PrioritySet::only(priority)));
     }
 
+    /// Starts or stops timing this port's pauses of its peer, now that `frame` is being sent.
     pub(super) fn note_pfc_sent(
         &mut self,
         frame: PfcFrame,
@@ -196,7 +211,8 @@ impl Port {
             }
             let pause_times = &mut self.cold.watchdog.pause_times[priority.index()];
             let mut xon_duration = pause_times.xon_duration.take();
-            // A storm that returns must not cut an ordinary release short either.
+            // A node that has hung before may start another storm at any moment. So even its
+            // ordinary XONs are held for two frames, or the peer might make no progress in them.
             if !is_pause && xon_duration.is_none() && self.cold.health.has_ever_hung {
                 self.cold.watchdog.xon_held.insert(priority);
                 xon_duration = Some(
@@ -215,7 +231,8 @@ impl Port {
         }
     }
 
-    /// Raises the alarm if the peer has been told to stop for nearly the bound.
+    /// Asks the device to release the peer if it has been paused for nearly the bound, and sets the
+    /// timer for the next check.
     pub(super) fn check_pausing(
         &mut self,
         priority: Priority,
@@ -230,13 +247,15 @@ impl Port {
             self.set_timer(due, priority, Action::CheckPausing, timers);
             return None;
         }
-        // A node that is not well is its peers' business, until it is.
+        // A node that is frozen or storming releases nobody, and its peers will cut it off. So it
+        // checks less often, in case it recovers.
         let wait = if self.is_healthy() { settings.relief_retry() } else { settings.stuck_after() };
         self.set_timer(cx.now + wait, priority, Action::CheckPausing, timers);
         self.request_release_after(settings.relieve_after(), priority, cx)
     }
 
-    /// Raises the alarm if the peer has been stopped for this `long` by a node that is well.
+    /// Asks the device to release the peer, if this node is healthy and has paused it for this
+    /// `long`.
     pub(super) fn request_release_after(
         &self,
         long: Duration,
@@ -248,8 +267,11 @@ impl Port {
         (is_overdue && self.is_healthy()).then_some(WatchdogRequest::ReleasePeer)
     }
 
-    /// A node that says it is well again escapes being cut off, so it must really release its peer,
-    /// however soon it relapses. A release too short for a frame has not been one.
+    /// Releases the peer when this node recovers from a freeze or a storm.
+    ///
+    /// A node that reports itself healthy is not cut off. If it could hang again at once, it could
+    /// keep its peer paused for ever. So each recovery gives the peer a release that is long enough
+    /// for a frame.
     pub(super) fn release_peer_after_hang(
         &mut self,
         timers: &mut TimerQueue<PfcTimer>,
@@ -268,6 +290,7 @@ impl Port {
         }
     }
 
+    /// Sets the timer for [`Self::check_pause`], unless one is set already.
     pub(super) fn arm_pause_check(
         &mut self,
         priority: Priority,
@@ -281,7 +304,8 @@ impl Port {
         }
     }
 
-    /// Probes the peer if it has kept `priority` waiting for long, or gives up on it.
+    /// Checks a pause of this port. It probes the peer once in each probe period, and cuts the peer
+    /// off if a probe goes unanswered. Under the `drop` action a switch begins to discard instead.
     pub(super) fn check_pause(
         &mut self,
         priority: Priority,
@@ -323,13 +347,17 @@ impl Port {
         None
     }
 
+    /// Reports the peer as a pause storm, and stops exchanging packets with it until it answers
+    /// again.
     fn cut_off(&mut self, port: PausedPort, priority: Priority, cx: &mut Context<'_>) {
         cx.record(Event::Watchdog { incident: Incident::Storm, priority, ports: vec![port] });
         self.cold.health.is_cut_off = true;
         self.update_blocked();
-        PrioritySet::ALL.iter().for_each(|priority| self.end_pause(priority, cx));
+        self.end_all_pauses(cx);
     }
 
+    /// Does what the watchdog of a real switch does: it discards all packets of `priority` for this
+    /// port.
     fn begin_discarding(
         &mut self,
         port: PausedPort,
@@ -337,7 +365,8 @@ impl Port {
         timers: &mut TimerQueue<PfcTimer>,
         cx: &mut Context<'_>,
     ) {
-        // A timer cannot tell a storm from a cycle. Only our probes can, for the report.
+        // A real watchdog has only a timer, and cannot tell a storm from a deadlock. The report
+        // can, because the probes have reported a deadlock already if this pause is part of one.
         if self.cold.watchdog.pause_times[priority.index()].in_cycle != Some(port.since) {
             cx.record(Event::Watchdog { incident: Incident::Storm, priority, ports: vec![port] });
         }
@@ -348,7 +377,7 @@ impl Port {
         self.arm_pause_check(priority, timers, cx);
     }
 
-    /// A shipping watchdog goes back to PFC once the pause has been gone for the restoration time.
+    /// Stops discarding `priority` once the pause has been gone for the restoration time.
     fn check_discarding(
         &mut self,
         priority: Priority,
@@ -376,7 +405,8 @@ impl Port {
         self.set_timer(at, Priority::default(), Action::CheckKeepalives, timers);
     }
 
-    /// Cuts off a peer that has hung, even if too little has been sent to it to make it pause.
+    /// Cuts off a peer whose keepalives have been missing for the hold time. A frozen switch that
+    /// is sent little never pauses its neighbours, so probes alone would not find it.
     pub(super) fn check_keepalives(
         &mut self,
         priority: Priority,
@@ -390,8 +420,10 @@ impl Port {
         })
     }
 
+    /// Notes that the peer is healthy, and takes it back if it had been cut off.
     pub(super) fn on_alive(&mut self, timers: &mut TimerQueue<PfcTimer>, cx: &mut Context<'_>) {
-        (self.cold.watchdog.answer_by, self.cold.watchdog.keepalives_stopped_at) = (None, None);
+        self.cold.watchdog.answer_by = None;
+        self.cold.watchdog.keepalives_stopped_at = None;
         if std::mem::take(&mut self.cold.health.is_cut_off) {
             self.record_step(WatchdogStep::Restore, Priority::default(), cx.now, cx);
             self.update_blocked();

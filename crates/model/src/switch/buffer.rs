@@ -1,8 +1,11 @@
-//! The shared buffer's accounts: who may use how much, and when a port must pause its peer.
+//! The switch's memory management unit (MMU): admission to the shared buffer, and the XOFF and XON
+//! thresholds.
 //!
-//! Lossless bytes are charged to the port and priority that they came in on, wherever they are
-//! queued. An account fills its reserve, then the shared pool up to its threshold, then its
-//! headroom. When the headroom is full, packets are dropped.
+//! A lossless packet is charged to its ingress priority group (PG), which is the port and priority
+//! that it came in on, whichever egress queue it waits in. A PG first fills its reserve, then the
+//! shared pool up to its threshold, and then its headroom. It pauses its peer when it reaches the
+//! threshold, so the headroom takes what is still on its way. A packet that finds the headroom full
+//! is dropped.
 
 mod invariants;
 
@@ -17,41 +20,48 @@ use crate::ids::{NodeId, PortId, Priority};
 use crate::settings::SwitchSettings;
 use crate::units::Bytes;
 
+/// Counts how the packet memory of one switch is used. The packets themselves are in the queues.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct SharedBuffer {
     /// The size of the shared pool.
     pool: Bytes,
     /// What is unused of the shared pool.
     free: Bytes,
-    /// Everything in the switch, wherever it is charged.
+    /// The memory that all queued packets take, whether in reserves, in the pool or in headroom.
     held: Bytes,
     peak: Bytes,
     pgs: TrackedTable<IngressPg>,
-    /// For each account that is served by link credits: the watchdog's own memory, which it may
-    /// fill beyond its headroom. That is on top of `switch.buffer`, like the escape class's.
+    /// For each PG that is served by link credits: the watchdog's own memory, which the PG may fill
+    /// beyond its headroom. That is on top of `switch.buffer`, like the escape class's.
     watchdog_memory: BTreeMap<PortPriority, Bytes>,
-    /// For each account that has expedited packets: how much they take.
+    /// For each PG that has expedited packets: how much memory they take.
     expedited: BTreeMap<PortPriority, Bytes>,
-    /// What is beyond the limits of queues, but no longer counts as parked in its accounts.
+    /// The bytes that are beyond the limits of their queues, but that
+    /// [`Self::reclassify_over_limit`] has stopped counting as such in their PGs.
     reclassified_bytes: Bytes,
 }
 
+/// The counters of one ingress priority group.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[repr(align(64))]
 struct IngressPg {
-    /// In the reserve and the pool.
+    /// The bytes in this PG's reserve and in the shared pool.
     shared_bytes: Bytes,
-    /// In the headroom because this account was over its threshold. Any departure lowers it.
+    /// The bytes that are in the headroom because this PG was over its threshold. The departure of
+    /// any of its packets frees these first.
     headroom_bytes: Bytes,
-    /// In the headroom because their queue was at its limit. Only that queue's progress lowers it.
+    /// The bytes that are in the headroom because their egress queue was at its limit. They are
+    /// freed only as that queue drains.
     over_limit_bytes: Bytes,
-    /// What the headroom can take.
+    /// The size of the headroom.
     headroom_size: Bytes,
-    /// What the watchdog has added to that, out of the pool.
+    /// The room that the watchdog has added to the headroom, out of the shared pool.
     borrowed: Bytes,
-    /// What may be in the headroom without a pause: all the buffer that the escape class has.
+    /// How much may be in the headroom before the peer is paused. The escape class has no share of
+    /// the pool, so this is its XOFF threshold. It is zero for other priorities.
     escape_xoff: Bytes,
-    /// What the escape class held when routes last changed, and counts against nothing.
+    /// What the escape class held when routes last changed. See
+    /// [`SharedBuffer::exempt_escape_bytes`].
     escape_exempt_bytes: Bytes,
     alpha: f64,
 }
@@ -97,7 +107,7 @@ impl SharedBuffer {
         self.peak
     }
 
-    /// Finds room for a lossless packet, if there is any.
+    /// Charges a lossless packet to its PG, and returns false if there is no room for it.
     #[inline(always)]
     pub fn admit(&mut self, ingress: PgId, size: Bytes, settings: &SwitchSettings) -> bool {
         let pg = &mut self.pgs[ingress];
@@ -116,7 +126,8 @@ impl SharedBuffer {
         true
     }
 
-    /// Finds room in the headroom for a lossless packet whose queue is at its limit.
+    /// Charges a lossless packet whose egress queue is at its limit to its PG's headroom, and
+    /// returns false if that is full.
     pub fn admit_over_limit(&mut self, ingress: PgId, size: Bytes) -> bool {
         let pg = &mut self.pgs[ingress];
         let fits = pg.has_headroom_for(size, || lookup(&self.watchdog_memory, ingress));
@@ -127,7 +138,8 @@ impl SharedBuffer {
         fits
     }
 
-    /// Charges a parked packet like any other, now that it is within its queue's limit.
+    /// Moves a packet's charge out of the headroom if the thresholds allow, now that it is within
+    /// its egress queue's limit.
     pub fn move_within_limit(&mut self, ingress: PgId, size: Bytes, settings: &SwitchSettings) {
         let still_over_limit = self.pgs[ingress].over_limit_bytes.min(size);
         self.reclassified_bytes -= size - still_over_limit;
@@ -141,7 +153,8 @@ impl SharedBuffer {
         assert!(fits, "the headroom that it left can take it back");
     }
 
-    /// Frees a lossless packet's room, the headroom first.
+    /// Frees the memory of a lossless packet. Headroom is freed first, as it must be empty before
+    /// an XON.
     #[inline(always)]
     pub fn release(&mut self, ingress: PgId, size: Bytes, settings: &SwitchSettings) {
         let pg = self.pgs.occupied(ingress);
@@ -154,7 +167,8 @@ impl SharedBuffer {
         self.held -= size;
     }
 
-    /// Finds room in the pool for a lossy packet whose queue already holds `queued`.
+    /// Charges a lossy packet to the shared pool, and returns false if its egress queue, which
+    /// already holds `queued`, is at its dynamic threshold.
     pub fn admit_lossy(&mut self, queued: Bytes, size: Bytes, settings: &SwitchSettings) -> bool {
         let fits = size <= self.free && queued + size <= self.free.scaled(settings.lossy_alpha);
         if fits {
@@ -169,15 +183,17 @@ impl SharedBuffer {
         self.held -= size;
     }
 
-    /// All that an account holds.
+    /// All the bytes that are charged to a PG.
     pub fn charged_to(&self, ingress: PgId) -> Bytes {
         let pg = &self.pgs[ingress];
         pg.shared_bytes + pg.headroom_bytes + pg.over_limit_bytes
     }
 
-    /// Makes sure that a paused port's headroom can take `more`, borrowing what it lacks from the
-    /// pool if that is no more than one of so many `shares` of what is free. What it had borrowed
-    /// and no longer needs goes back, so nothing may be on its way in.
+    /// Grows a paused PG's headroom from the shared pool, so that it can take `more` bytes. Returns
+    /// false, and changes nothing, if that needs more than `free / shares` of the pool.
+    ///
+    /// What the PG had borrowed and no longer needs goes back to the pool, so none of its packets
+    /// may be on the link when this is called.
     pub fn borrow_from_pool(&mut self, ingress: PgId, more: Bytes, shares: u64) -> bool {
         let pg = &mut self.pgs[ingress];
         let own =
@@ -191,8 +207,8 @@ impl SharedBuffer {
         is_affordable
     }
 
-    /// Prepares a paused account for a link credit: it may use the watchdog's `memory`, and what it
-    /// has borrowed and no longer fills goes back to the pool. Nothing may be on its way in.
+    /// Prepares a paused PG for a link credit: it may use the watchdog's `memory`, and what it has
+    /// borrowed and no longer fills goes back to the pool. None of its packets may be on the link.
     pub fn begin_credits(&mut self, ingress: PgId, memory: Bytes) {
         self.watchdog_memory.insert(ingress, memory);
         self.reclassify_over_limit(ingress);
@@ -203,15 +219,18 @@ impl SharedBuffer {
         self.free += unused;
     }
 
-    /// How much more a paused account can take without the pool.
+    /// How much more a paused PG can take without borrowing from the pool.
     pub fn free_headroom(&self, ingress: PgId) -> Bytes {
         let pg = &self.pgs[ingress];
         let most = pg.most_in_headroom() + lookup(&self.watchdog_memory, ingress);
         most - (pg.headroom_bytes + pg.over_limit_bytes)
     }
 
-    /// Lets any departure free the headroom that an account's parked packets take. Otherwise
-    /// expediting its oldest packets, which are not the parked ones, would make no room for it.
+    /// Counts a PG's over-limit bytes as ordinary headroom bytes, which any of its departures
+    /// frees.
+    ///
+    /// The watchdog expedites a PG's oldest packets, but the over-limit ones are its newest.
+    /// Without this, expediting would make no room in its headroom.
     pub fn reclassify_over_limit(&mut self, ingress: PgId) {
         let pg = &mut self.pgs[ingress];
         let over_limit_bytes = std::mem::take(&mut pg.over_limit_bytes);
@@ -219,12 +238,12 @@ impl SharedBuffer {
         self.reclassified_bytes += over_limit_bytes;
     }
 
-    /// What an account's expedited packets take.
+    /// The memory that a PG's expedited packets take.
     pub fn expedited(&self, ingress: PgId) -> Bytes {
         lookup(&self.expedited, ingress)
     }
 
-    /// What an account holds besides its expedited packets.
+    /// The memory that a PG's packets take, other than the expedited ones.
     pub fn unexpedited(&self, ingress: PgId) -> Bytes {
         self.charged_to(ingress) - self.expedited(ingress)
     }
@@ -242,24 +261,26 @@ impl SharedBuffer {
         }
     }
 
-    /// Sets aside what the escape class holds from `port`, in a second buffer of the same size.
+    /// Stops counting what the escape class now holds from `port` against its XOFF threshold. The
+    /// class has a second buffer of the same size for this, which is used when routes change.
     pub fn exempt_escape_bytes(&mut self, port: PortId) {
         let pg = &mut self.pgs[(port, Priority::ESCAPE)];
         pg.escape_exempt_bytes = pg.headroom_bytes.min(pg.headroom_size);
     }
 
-    /// Whether an account has borrowed since it last resumed its peer by itself.
+    /// Whether a PG has borrowed from the pool since its last ordinary XON.
     pub fn has_borrowed(&self, ingress: PgId) -> bool {
         self.pgs[ingress].borrowed > Bytes::ZERO
     }
 
-    /// Takes back the loan of a port that may resume. Its own headroom covers whatever comes next.
+    /// Takes back what the watchdog lent to a PG that is about to send an ordinary XON. Its own
+    /// headroom is then empty, and is enough for the next pause.
     pub fn return_borrowed(&mut self, ingress: PgId) {
         self.free += std::mem::take(&mut self.pgs[ingress].borrowed);
         self.watchdog_memory.remove(&ingress);
     }
 
-    /// XOFF.
+    /// Whether a PG has reached its XOFF threshold, or has had to use its headroom.
     #[inline(always)]
     pub fn must_pause(&self, ingress: PgId, settings: &SwitchSettings) -> bool {
         let pg = &self.pgs[ingress];
@@ -268,7 +289,8 @@ impl SharedBuffer {
             || (in_pool > Bytes::ZERO && in_pool >= pg.threshold(self.free, settings))
     }
 
-    /// XON. The headroom must be empty, or it could not take a whole pause's worth again.
+    /// Whether a PG has drained to its XON threshold. Its headroom must be empty too, because the
+    /// next XOFF may need all of it.
     pub fn may_resume(&self, ingress: PgId, settings: &SwitchSettings) -> bool {
         let pg = &self.pgs[ingress];
         let in_pool = pg.in_pool(settings);
@@ -284,10 +306,13 @@ impl SharedBuffer {
 }
 
 impl IngressPg {
+    /// The bytes that this PG has in the shared pool, beyond its reserve.
     fn in_pool(&self, settings: &SwitchSettings) -> Bytes {
         self.shared_bytes.saturating_sub(settings.reserve)
     }
 
+    /// The XOFF threshold: the static one if there is one, and otherwise alpha times the `free`
+    /// pool.
     fn threshold(&self, free: Bytes, settings: &SwitchSettings) -> Bytes {
         settings.pause_threshold.unwrap_or_else(|| free.scaled(self.alpha))
     }
@@ -301,7 +326,8 @@ impl IngressPg {
         self.headroom_size + self.borrowed + self.escape_exempt_bytes
     }
 
-    /// The watchdog's memory is looked up only when the headroom is full, which is rare.
+    /// Whether the headroom can take `size` more. The watchdog's memory is looked up only when the
+    /// headroom is otherwise full, which is rare.
     #[inline(always)]
     fn has_headroom_for(&self, size: Bytes, watchdog_memory: impl FnOnce() -> Bytes) -> bool {
         let wanted = self.headroom_bytes + self.over_limit_bytes + size;

@@ -1,4 +1,4 @@
-//! What a switch writes into a data packet as it leaves: an ECN mark, and telemetry.
+//! What a switch writes into a data packet as it leaves: an ECN mark, and in-band telemetry (INT).
 
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +11,7 @@ use crate::packet::{Hop, Kind, Packet};
 use crate::random::Random;
 use crate::units::{Bytes, Rate};
 
-/// One port's share of that work.
+/// The ECN marker and the INT source of one egress port.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct EcnAndInt {
     rate: Rate,
@@ -37,8 +37,8 @@ impl EcnAndInt {
         self.cold.marked_packets
     }
 
-    /// RED, on the depth that the packet leaves behind. Marking it on arrival instead would add
-    /// its wait to the control loop.
+    /// Marks a packet as RED does, by the `depth` of the queue that it leaves behind. Marking on
+    /// arrival instead would add the packet's time in the queue to the control loop's delay.
     #[inline(always)]
     pub fn mark(
         &mut self,
@@ -62,13 +62,15 @@ impl EcnAndInt {
         }
     }
 
-    /// Appends this hop, given all that `port` has `sent` and the `depth` of the packet's queue.
+    /// Adds this hop to a packet's INT header: the bytes that `port` has `sent` so far, and the
+    /// `depth` of the packet's queue.
     #[inline(always)]
     pub fn stamp(
         &mut self,
         packet: &mut Packet,
         port: PortId,
-        (sent, depth): (Bytes, Bytes),
+        sent: Bytes,
+        depth: Bytes,
         random: &mut Random,
         cx: &Context<'_>,
     ) {

@@ -1,4 +1,5 @@
-//! A switch through faults: ports that die, packets that need another way, and crashes.
+//! How a switch deals with faults: links that fail, control frames, packets that need another
+//! route, and its own crash.
 
 use smallvec::SmallVec;
 
@@ -15,19 +16,22 @@ use crate::settings::WatchdogAction;
 use crate::units::Bytes;
 
 impl Switch {
-    /// Applies all the changes of this instant, and then tells the other switches.
+    /// Applies every fault that starts or ends at this instant, and then advertises the links that
+    /// are lost.
     pub(super) fn apply_changes(&mut self, cx: &mut Context<'_>) {
         while let Some(change) = self.changes.take_due(cx.now) {
             match change {
                 Change::Cut(port) | Change::Mend(port) => {
                     self.ports[port.index()].link.apply_change(change, &mut self.pfc_timers, cx)
                 }
-                // Its links have just gone down, and that empties every queue.
+                // A crash also takes all links down, which empties every queue, so only the routes
+                // are left to reset.
                 Change::Crash => self.router.crash(),
-                _ => self
-                    .ports
-                    .iter_mut()
-                    .for_each(|port| port.link.apply_change(change, &mut self.pfc_timers, cx)),
+                _ => {
+                    for port in &mut self.ports {
+                        port.link.apply_change(change, &mut self.pfc_timers, cx);
+                    }
+                }
             }
             if let Change::Cut(port) = change {
                 self.flush_port(port, cx);
@@ -35,9 +39,12 @@ impl Switch {
             }
         }
         self.originate_lsa(cx);
-        self.port_ids().for_each(|port| self.serve(port, cx));
+        for port in self.port_ids() {
+            self.serve(port, cx);
+        }
     }
 
+    /// Handles a control frame: first the port does its part, and then the switch does the rest.
     pub(super) fn receive_control(&mut self, port: PortId, control: Control, cx: &mut Context<'_>) {
         let link = &mut self.ports[port.index()].link;
         if !link.is_arrival_intact(cx.now) {
@@ -67,14 +74,14 @@ impl Switch {
         self.serve(port, cx);
     }
 
-    /// Drops what waits for a port that has died.
+    /// Drops all packets that are queued for a port whose link is down or whose peer is cut off.
     pub(super) fn flush_port(&mut self, port: PortId, cx: &mut Context<'_>) {
         for priority in PrioritySet::ALL.iter() {
             self.flush((port, priority), DropCause::CrashedOrCut, cx);
         }
     }
 
-    /// Tells the other switches which neighbours this one has lost, if that has changed.
+    /// Floods an LSA with the neighbours that this switch cannot reach, if those have changed.
     pub(super) fn originate_lsa(&mut self, cx: &mut Context<'_>) {
         let topology = &cx.fabric.topology;
         let peers = |is_usable| {
@@ -91,8 +98,8 @@ impl Switch {
         }
     }
 
-    /// Passes an advert that is news to the neighbouring switches. It goes on every parallel link,
-    /// as any one of them may fail while it is on the way.
+    /// Floods an LSA to the neighbouring switches, unless it is known already. It goes on every
+    /// parallel link, because any one of them may fail while it is on the way.
     fn flood(&mut self, lsa: &Lsa, cx: &mut Context<'_>) {
         if !self.router.learn(lsa, cx) {
             return;
@@ -107,8 +114,8 @@ impl Switch {
         self.reroute_escapes(cx);
     }
 
-    /// Chooses a port for a packet that is in the escape class, or whose usual port refuses it. If
-    /// there is none, says at which port it is dropped and why.
+    /// Chooses the egress port for a packet that is in the escape class, whose TTL has run out, or
+    /// whose usual port has failed. If it must be dropped, this returns the port and the cause.
     pub(super) fn route_slow_path(
         &mut self,
         packet: &Packet,
@@ -144,13 +151,14 @@ impl Switch {
         }
     }
 
-    /// Throws away everything in a queue.
+    /// Drops every packet in a queue.
     pub(super) fn flush(&mut self, queue: QueueId, cause: DropCause, cx: &mut Context<'_>) {
         for queued in self.take_all(queue, cx) {
             self.discard(queue.0, queued, cause, cx);
         }
     }
 
+    /// Drops a packet that has been taken out of its queue, and frees its memory.
     pub(super) fn discard(
         &mut self,
         port: PortId,
@@ -162,7 +170,8 @@ impl Switch {
         self.release((ingress, charged_to), size, cx);
     }
 
-    /// Empties a queue. Its packets stay charged to their accounts, but none as parked.
+    /// Takes all packets out of a queue. They stay charged to their PGs, but no longer as over the
+    /// queue's limit.
     pub(super) fn take_all(&mut self, queue: QueueId, cx: &mut Context<'_>) -> Vec<QueuedPacket> {
         let (port, priority) = queue;
         self.ports[port.index()].link.backlog.remove(priority);

@@ -1,5 +1,5 @@
-//! The invariants of a switch. Its queues and its buffer's accounts count the same bytes in two
-//! ways, by egress port and by ingress port, so each is a check on the other.
+//! The invariants of a switch. Its egress queues and its ingress PGs count the same bytes in two
+//! ways, so each is a check on the other.
 
 use std::collections::BTreeMap;
 
@@ -19,12 +19,12 @@ pub(super) struct QueueTotals {
     pub over_limit_bytes: Bytes,
 }
 
-/// The priorities whose packets are charged to an ingress account.
+/// The priorities whose packets are charged to an ingress PG.
 pub(super) fn lossless_classes(fabric: &Fabric) -> PrioritySet {
     fabric.settings.priorities.lossless.or(PrioritySet::only(Priority::ESCAPE))
 }
 
-/// Names a queue or an account in a message.
+/// Names a queue or a PG in a message.
 pub(super) fn named((port, priority): PortPriority) -> String {
     format!("port {}, priority {priority}", port.number())
 }
@@ -49,7 +49,7 @@ impl Switch {
         self.buffer.check_pgs(fabric, &queued, |port| &self.ports[port.index()].link)
     }
 
-    /// Checks the sizes of its tables, and its timers.
+    /// Checks that the switch's tables fit its ports, and that its timers are in order.
     fn check_structure(&self, fabric: &Fabric, id: NodeId) -> Checked {
         let ports = fabric.topology.ports(id).len();
         invariant!(
@@ -71,7 +71,7 @@ impl Switch {
         Ok(())
     }
 
-    /// Checks that each ingress account is charged for exactly the packets that came in by it.
+    /// Checks that each ingress PG is charged for exactly the packets that came in by it.
     fn check_packets(&self, fabric: &Fabric) -> Checked {
         let cell_ids =
             || self.port_ids().flat_map(|port| PrioritySet::ALL.iter().map(move |it| (port, it)));
@@ -115,7 +115,7 @@ impl Switch {
             let rest = unexpedited.get(&pg).map_or(0, |bytes| bytes.0);
             invariant!(
                 self.buffer.expedited(pg).0 == queued - rest,
-                "the account of {} is wrong about how much of it is expedited",
+                "the PG of {} is wrong about how much of it is expedited",
                 named(pg)
             );
         }
@@ -129,11 +129,11 @@ pub(super) mod fixture {
     use crate::node_tests::harness::{FRAME, NodeHarness};
     use crate::switch::port_priority_table::PortPriority;
 
-    /// The account of [`congested`] that has paused its peer.
+    /// The PG of [`congested`] that has paused its peer.
     pub const PAUSING: PortPriority = (PortId(0), Priority::ROCE);
-    /// Its queue that is over the limit.
+    /// The queue of [`congested`] that is over its limit.
     pub const FULL: PortPriority = (PortId(1), Priority::ROCE);
-    /// An account and a queue that it has never used.
+    /// A PG and a queue that [`congested`] has never used.
     pub const UNUSED: PortPriority = (PortId(3), Priority::ROCE);
 
     /// A switch with packets in its pool, in its headroom and in a lossy queue.

@@ -1,4 +1,4 @@
-//! A switch's choice among the ports that lead equally well to a packet's destination.
+//! How a switch chooses among equal-cost ports: by ECMP, by flowlets, or by spraying each packet.
 
 use serde::{Deserialize, Serialize};
 
@@ -12,9 +12,11 @@ use crate::units::Time;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct LoadBalancer {
-    /// Differs between switches, or every tier would make the same choice.
+    /// The seed of the ECMP hash. It differs between switches, because otherwise every tier would
+    /// make the same choice and leave links unused (hash polarisation).
     hash_seed: u64,
-    /// By hash. Empty unless the switch balances flowlets.
+    /// The flowlet table, indexed by a flow's hash. It is empty unless the switch balances
+    /// flowlets.
     flowlets: Vec<Flowlet>,
     random: Random,
 }
@@ -23,7 +25,8 @@ pub(super) struct LoadBalancer {
 struct Flowlet {
     /// A packet that comes at this time or later starts a new flowlet.
     expires: Time,
-    /// Not a port, because the flows that share an entry need not have the same candidates.
+    /// The random number that chooses the flowlet's port. Flows that share this entry may have
+    /// different candidates, so the port itself cannot be stored.
     draw: u32,
 }
 
@@ -38,7 +41,7 @@ impl LoadBalancer {
         }
     }
 
-    /// One of `candidates`, of which there must be some.
+    /// Chooses the egress port for `packet` among `candidates`, which must not be empty.
     #[inline(always)]
     pub fn pick(&mut self, packet: &Packet, candidates: &[PortId], cx: &Context<'_>) -> PortId {
         if let [only] = candidates {

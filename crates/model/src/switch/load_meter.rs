@@ -1,4 +1,5 @@
-//! The switch's side of HPCC-PINT: a port works out its own load, and a packet keeps the highest.
+//! The switch's part of HPCC-PINT. Each port estimates its own utilisation, and a packet carries
+//! only the highest value on its path.
 
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +23,8 @@ impl LoadMeter {
         Self { code, load: 0.0, updated_at: Time::ZERO, sent: Bytes::ZERO }
     }
 
-    /// Brings the load up to date as a packet leaves by `hop`, and writes it in if it is the highest.
+    /// Updates the port's utilisation as a packet leaves, and writes it into the packet if it is
+    /// higher than the value from earlier hops.
     pub fn stamp(
         &mut self,
         telemetry: &mut Telemetry,
@@ -30,13 +32,14 @@ impl LoadMeter {
         base_rtt: Duration,
         random: &mut Random,
     ) {
-        // A port starts no two frames at once, so some time has passed.
+        // A port never starts two frames at the same instant, so `elapsed` is above zero.
         let elapsed = hop.at - self.updated_at;
         let queued = hop.queued.as_f64() / hop.rate.bytes_in(base_rtt);
         let sending = (hop.sent - self.sent).as_f64() / hop.rate.bytes_in(elapsed);
         let weight = elapsed.min(base_rtt).ratio(base_rtt);
         self.load = (1.0 - weight) * self.load + weight * (queued + sending);
-        (self.updated_at, self.sent) = (hop.at, hop.sent);
+        self.updated_at = hop.at;
+        self.sent = hop.sent;
         telemetry.coded_load = telemetry.coded_load.max(self.code.encode(self.load, random.unit()));
     }
 }

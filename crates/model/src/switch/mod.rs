@@ -1,7 +1,13 @@
-//! A store-and-forward switch with a shared buffer.
+//! A store-and-forward switch with a shared buffer and output queues.
 //!
-//! A packet is routed and admitted when its last bit arrives. It leaves all accounts when its
-//! first bit departs.
+//! When a packet's last bit arrives, the `router` lists the equal-cost ports and the
+//! `load_balancer` picks one. If that port is idle, the packet leaves at once. Otherwise the shared
+//! `buffer` charges it to its ingress priority group (PG), which may send XOFF, and it waits in one
+//! of the egress `queues`. As its first bit leaves, `ecn_and_int` marks it, and its memory is
+//! freed, which may send XON.
+//!
+//! The other modules act only after faults (`failures`) or long pauses (`watchdog` and
+//! `pause_release`), or they observe (`queue_monitor` and `invariants`).
 
 mod buffer;
 mod ecn_and_int;
@@ -40,6 +46,7 @@ use queue_monitor::QueueMonitor;
 use queues::{QueuedPacket, Queues};
 use router::Router;
 
+/// The whole state of one switch.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Switch {
     ports: Vec<SwitchPort>,
@@ -56,17 +63,19 @@ pub(crate) struct Switch {
     /// Whether link credits have ever been in use here. Until then a departure need not look for them.
     has_used_credits: bool,
     transmissions: u64,
-    /// Of the last packet that had to wait, which the next is likely to share.
+    /// The priority of the last packet that was queued. The next is likely to have the same one, so
+    /// its tables are the ones to prefetch.
     recent_priority: Priority,
 }
 
-/// Two cache lines.
+/// One port of a switch. It is aligned and sized to take two cache lines.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(align(64))]
 struct SwitchPort {
     link: Port,
     ecn_and_int: EcnAndInt,
-    /// When the first bit came in of the packet that last found this port with nothing to do.
+    /// When the present burst began: the arrival of the first bit of the last packet that found
+    /// this port idle.
     busy_since: Time,
 }
 
@@ -101,7 +110,7 @@ impl Switch {
         (0..self.ports.len() as u16).map(PortId)
     }
 
-    /// Starts loading all its ports into the cache, if `arrivals` are likely to touch most of them.
+    /// Prefetches the state of all ports, if so many `arrivals` are likely to touch most of them.
     pub fn prefetch_for(&self, arrivals: usize) {
         if arrivals * 3 < self.ports.len() {
             return;
@@ -115,6 +124,8 @@ impl Switch {
         }
     }
 
+    /// Admits a packet to the buffer and queues it, or drops it. This may pause the ingress port's
+    /// peer.
     #[inline(always)]
     fn enqueue(
         &mut self,
@@ -148,7 +159,8 @@ impl Switch {
         } else {
             cx.drop_for_room(if is_lossless { ingress } else { egress }, &packet);
         }
-        // After a drop the port may hold nothing, and then no departure would ever resume it.
+        // This runs even if the packet was dropped. `must_pause` is false for an empty PG, which
+        // matters because no departure would ever resume it.
         if is_lossless && self.buffer.must_pause(pg, settings) {
             self.ports[ingress.index()].link.set_pausing(priority, true);
             self.serve(ingress, cx);
@@ -179,7 +191,7 @@ impl Switch {
         queued
     }
 
-    /// Starts the port's next frame if it is idle, and arranges to come back if there is more.
+    /// Starts the port's next frame if the port is idle, and sets a timer for the one after that.
     fn serve(&mut self, port: PortId, cx: &mut Context<'_>) {
         let link = &mut self.ports[port.index()].link;
         if link.is_idle(cx.now)
@@ -191,6 +203,7 @@ impl Switch {
         self.wake_for_work(port);
     }
 
+    /// Sets a timer for the end of the port's present frame, if another is waiting.
     #[inline(always)]
     fn wake_for_work(&mut self, port: PortId) {
         let link = &mut self.ports[port.index()].link;
@@ -201,6 +214,8 @@ impl Switch {
         }
     }
 
+    /// Sends the packet at the head of a queue, frees its memory, and moves the packets that are
+    /// now within the queue's limit out of their headroom.
     #[inline(always)]
     fn dequeue(&mut self, queue @ (egress, priority): QueueId, cx: &mut Context<'_>) {
         let settings = &cx.fabric.settings.switch;
@@ -220,7 +235,7 @@ impl Switch {
         }
     }
 
-    /// Frees the room of a packet that has left its queue.
+    /// Frees the memory of a packet that has left its queue, which may resume its PG's peer.
     #[inline(always)]
     fn release(&mut self, pg: PgId, size: Bytes, cx: &mut Context<'_>) {
         if !cx.is_lossless(pg.1) {
@@ -230,7 +245,7 @@ impl Switch {
         self.resume_if_drained(pg, cx);
     }
 
-    /// Sends `packet`, which leaves `depth` behind it in its queue.
+    /// Marks `packet` and starts sending it. `depth` is what it leaves behind in its queue.
     #[inline(always)]
     fn transmit(
         &mut self,
@@ -242,8 +257,8 @@ impl Switch {
         let SwitchPort { link, ecn_and_int, .. } = &mut self.ports[egress.index()];
         ecn_and_int.mark(&mut packet, depth, &mut self.random, cx);
         if cx.fabric.needs.telemetry && packet.kind == Kind::Data {
-            let counters = (link.traffic().sent_bytes, depth);
-            ecn_and_int.stamp(&mut packet, egress, counters, &mut self.random, cx);
+            let sent = link.traffic().sent_bytes;
+            ecn_and_int.stamp(&mut packet, egress, sent, depth, &mut self.random, cx);
         }
         self.transmissions += u64::from(!packet.kind.is_control());
         if packet.priority == Priority::ESCAPE && !link.joins_switches() {
@@ -252,6 +267,8 @@ impl Switch {
         link.transmit(packet, cx);
     }
 
+    /// Sends XON if a PG that has paused its peer has drained far enough. Otherwise the room that
+    /// was just freed may allow a link credit.
     #[inline(always)]
     fn resume_if_drained(&mut self, pg @ (port, priority): PgId, cx: &mut Context<'_>) {
         let link = &mut self.ports[port.index()].link;
@@ -269,7 +286,8 @@ impl Switch {
         }
     }
 
-    /// Writes down which paused ingress ports wait for which paused egress ports.
+    /// Records which paused ingress ports hold packets for this `egress` port, if it is paused too.
+    /// From those records a run that ends in a deadlock names the cycle.
     fn record_blockages(&self, egress: PortId, cx: &mut Context<'_>) {
         let link = &self.ports[egress.index()].link;
         for priority in
@@ -308,7 +326,8 @@ impl Device for Switch {
         if !link.accept_packet(&packet, cx) {
             return Timers::Unchanged;
         }
-        // Only the time that a queue takes to reach its limit is counted from this.
+        // The first bit's time is needed only to report how fast a queue reached its limit, so it
+        // is not worked out if there is no limit.
         let is_timed = cx.fabric.settings.switch.queue_limit.is_some();
         let first_bit = if is_timed { cx.now - link.time_for(packet.frame(), cx) } else { cx.now };
         packet.ttl = packet.ttl.saturating_sub(1);
@@ -353,7 +372,8 @@ impl Device for Switch {
             if let Some(request) = link.on_pfc_timer(timer, &mut self.pfc_timers, cx) {
                 self.on_watchdog_request(request, (timer.port, timer.priority), cx);
             }
-            // A dynamic threshold rises as other queues drain, so think again before repeating.
+            // A dynamic threshold rises as other PGs drain, with no departure from this one. So the
+            // XON condition is checked again before an XOFF is refreshed.
             if cx.fabric.settings.pfc.expires {
                 self.resume_if_drained((timer.port, timer.priority), cx);
             }

@@ -148,13 +148,13 @@ impl Switch {
         self.buffer.remove_expedited(pg, size);
     }
 
-    /// Goes on with an account whose credit has come back, or was lost with its link.
+    /// Goes on serving a PG whose link credit has been returned, or was lost with its link.
     pub(super) fn settle_credit(&mut self, pg: PgId, cx: &mut Context<'_>) {
         self.expedite(pg, cx);
         self.resume_if_drained(pg, cx);
     }
 
-    /// Does the same for every priority of `port` that is served by credit.
+    /// Goes on serving every PG of `port` that had link credits, after its link has been down.
     pub(super) fn settle_lost_credits(&mut self, port: PortId, cx: &mut Context<'_>) {
         for priority in PrioritySet::ALL.iter() {
             if self.ports[port.index()].link.credit_baseline(priority).is_some() {

@@ -15,7 +15,8 @@ pub(super) type QueueId = PortPriority;
 /// An ingress priority group (PG): the packets that came in at one port with one priority.
 pub(super) type PgId = PortPriority;
 
-/// Stored priority by priority, so that the one or two in use lie close together.
+/// A value for each port and priority. It is stored priority by priority, because only one or two
+/// are in use, and their values then share cache lines.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct PortPriorityTable<T> {
     ports: usize,
@@ -36,7 +37,7 @@ impl<T> PortPriorityTable<T> {
         crate::prefetch(&self.cells[priority.index() * self.ports..][..self.ports]);
     }
 
-    /// Whether it has a cell for every priority of so many `ports`.
+    /// Whether the table has a cell for every priority of so many `ports`.
     pub fn is_for(&self, ports: usize) -> bool {
         self.ports == ports && self.cells.len() == ports * Priority::CLASSES
     }

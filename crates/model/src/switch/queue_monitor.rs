@@ -1,4 +1,5 @@
-//! Measuring queues: peaks, samples over time, and how fast the limit was reached.
+//! Measures a switch's egress queues for the records: their peaks, their depths over time, and how
+//! fast they reached their limit.
 
 use serde::{Deserialize, Serialize};
 
@@ -13,16 +14,16 @@ use crate::units::{Bytes, Duration, Time};
 pub(super) struct QueueMonitor {
     next_sample: Time,
     peaks: PortPriorityTable<QueuePeaks>,
-    /// The queues that the next sample is to cover.
+    /// The queues that are at or above `records.queue_floor`, which the next sample covers.
     sampled: Vec<PortPriority>,
     filled: Vec<Option<(Time, Duration)>>,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 struct QueuePeaks {
-    /// Since the last sample.
+    /// The greatest depth since the last sample.
     recent_peak: Bytes,
-    /// Before it.
+    /// The greatest depth before the last sample.
     earlier_peak: Bytes,
     is_sampled: bool,
 }
@@ -62,7 +63,8 @@ impl QueueMonitor {
         self.filled[port.index()].get_or_insert((now, now - since));
     }
 
-    /// Writes down every watched queue, and stops watching those that have drained.
+    /// Records the depth of every queue that is being sampled, and stops sampling those that have
+    /// drained.
     pub fn sample(&mut self, queues: &Queues, cx: &mut Context<'_>) {
         let settings = &cx.fabric.settings.records;
         self.sampled.retain(|&queue @ (port, priority)| {
@@ -77,7 +79,8 @@ impl QueueMonitor {
             if self.sampled.is_empty() { Time::NEVER } else { cx.now + settings.queue_interval };
     }
 
-    /// Adds what it knows of `port` to its totals.
+    /// Adds the peak depth of `port`'s queues, and when one reached its limit, to the port's
+    /// totals.
     pub fn complete(&self, port: PortId, totals: &mut PortTotals) {
         let queues = PrioritySet::ALL.iter().map(|priority| &self.peaks[(port, priority)]);
         let peaks = queues.map(|peaks| peaks.recent_peak.max(peaks.earlier_peak));

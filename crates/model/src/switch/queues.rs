@@ -1,6 +1,8 @@
-//! A switch's egress queues, as linked lists in one store of packets.
+//! A switch's egress queues, which are linked lists in one array of slots.
 //!
-//! One store, reused newest first, stays in the cache where a thousand ring buffers would not.
+//! A large switch has over a thousand queues. A ring buffer for each would spread the packets over
+//! far more memory than the cache holds. So all queues share one array, and the slot that was freed
+//! last is used first.
 
 mod invariants;
 
@@ -28,11 +30,12 @@ pub(super) struct Queues {
 pub(super) struct QueuedPacket {
     pub packet: Box<Packet>,
     pub ingress: PortId,
-    /// The priority that it came in on.
+    /// The priority that the packet came in on. It differs from the packet's own in the escape
+    /// class.
     pub charged_to: Priority,
-    /// The memory that it takes.
+    /// The memory that the packet takes, in whole cells.
     pub size: Bytes,
-    /// Whether the watchdog has moved it to the front of its queue.
+    /// Whether the watchdog has moved the packet to the front of its queue.
     pub is_expedited: bool,
 }
 
@@ -62,11 +65,13 @@ impl Queues {
         Self { queues: TrackedTable::new(vec![empty; ports]), slots: Vec::new(), first_free: NONE }
     }
 
+    /// Returns the bytes that are queued at one egress port with one priority.
     pub fn bytes(&self, egress: QueueId) -> Bytes {
         self.queues[egress].bytes
     }
 
-    /// Adds a packet at the tail. Once one is parked, all behind it must be.
+    /// Adds a packet at the tail of a queue. If a packet is over the queue's limit, every packet
+    /// behind it must be too.
     #[inline(always)]
     pub fn push(&mut self, egress: QueueId, queued: QueuedPacket, is_over_limit: bool) {
         let size = queued.size;
@@ -103,8 +108,8 @@ impl Queues {
         }
     }
 
-    /// Removes the oldest packets of an ingress `pg` that are not expedited, until they come
-    /// to `bytes` or there are no more. Each comes with whether it was parked.
+    /// Removes the oldest packets of an ingress `pg` that are not expedited, until they come to
+    /// `bytes` or there are no more. Each comes with whether it was over the queue's limit.
     pub fn remove_oldest(
         &mut self,
         egress: QueueId,
@@ -164,7 +169,7 @@ impl Queues {
         }
     }
 
-    /// Takes the packet at the head, which is never parked.
+    /// Takes the packet at the head of a queue. That packet is never over the queue's limit.
     #[inline(always)]
     pub fn pop(&mut self, egress: QueueId) -> QueuedPacket {
         let queue = self.queues.occupied(egress);
@@ -191,10 +196,11 @@ impl Queues {
         }
     }
 
-    /// Counts the first parked packet as within `limit` if it now is, and says whose it is.
+    /// Counts a queue's first over-limit packet as within `limit`, if it now is. Returns its
+    /// ingress port and its size, so that the buffer can move its charge.
     #[inline(always)]
     pub fn move_within_limit(&mut self, egress: QueueId, limit: Bytes) -> Option<(PortId, Bytes)> {
-        // It changes nothing unless the queue has a parked packet.
+        // `occupied` is safe here, because nothing is changed unless the queue holds a packet.
         let queue = self.queues.occupied(egress);
         let slot = self.slots.get(queue.first_over_limit as usize)?;
         let QueuedPacket { ingress, size, .. } = *slot.queued.as_ref()?;

@@ -1,8 +1,9 @@
-//! A switch's routes as links fail and return: a small link-state protocol.
+//! A switch's routes as links fail and return, by a small link-state protocol.
 //!
-//! News spreads at the speed of the links, but each switch goes on using its old table for a while.
-//! Meanwhile one whose way is blocked sends packets to any other neighbour, which may well send
-//! them back. That is how loops arise.
+//! Link-state advertisements (LSAs) spread at the speed of the links, but each switch goes on using
+//! its old forwarding table until it has reconverged. Meanwhile a switch whose next hop has failed
+//! sends packets to any other neighbour, which may send them back. That is how transient loops
+//! arise, and with them PFC deadlocks.
 
 use std::collections::BTreeMap;
 
@@ -17,15 +18,17 @@ use crate::units::Time;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Router {
-    /// What packets follow.
+    /// The forwarding table that ordinary packets follow. After a fault it is out of date for a
+    /// while.
     installed: Routes,
-    /// When `installed` is next to catch up with the adverts.
+    /// When `installed` is next to be replaced by `current`.
     install_at: Time,
-    /// For the fabric as it was built.
+    /// The forwarding table for the fabric without any fault.
     configured: Routes,
-    /// The newest from each switch, this one included.
+    /// The newest LSA from each switch, including this one.
     lsas: BTreeMap<NodeId, Lsa>,
-    /// For the fabric as the adverts have it, worked out when first needed.
+    /// The forwarding table for the fabric as the LSAs describe it. It is computed when first
+    /// needed.
     current: Option<Routes>,
     escape: Option<Routes>,
     lsas_made: u64,
@@ -47,10 +50,10 @@ impl Router {
         }
     }
 
-    /// The ports by which `host` is believed to be nearest.
+    /// Returns the equal-cost ports towards `host` in the installed table.
     ///
-    /// For a host that is out of reach these are the original ones. Its packets then go as far as
-    /// the failure, and are dropped there and not on some healthy switch.
+    /// If `host` is unreachable, these are the configured ports. Its packets then travel as far as
+    /// the failure and are dropped there, and not on some healthy switch.
     #[inline(always)]
     pub fn ports_to<'a>(&'a self, host: NodeId, topology: &'a Topology) -> &'a [PortId] {
         match self.installed.ports_to(host, topology) {
@@ -59,7 +62,8 @@ impl Router {
         }
     }
 
-    /// The ports for the escape class, whose routes make no cycle. They are never stale.
+    /// Returns the ports towards `host` for the escape class. Those routes have no cyclic buffer
+    /// dependency, and they follow every LSA at once.
     pub fn escape_ports_to<'a>(&'a mut self, host: NodeId, cx: &Context<'a>) -> &'a [PortId] {
         let topology = &cx.fabric.topology;
         if !self.can_reach(host, cx) {
@@ -69,7 +73,7 @@ impl Router {
         self.escape.get_or_insert_with(build).ports_to(host, topology)
     }
 
-    /// Whether, by the latest news, some path leads to `host` or to the one switch that it is on.
+    /// Whether the newest LSAs show a path to `host`, or to the one switch that it is attached to.
     pub fn can_reach(&mut self, host: NodeId, cx: &Context<'_>) -> bool {
         !self.current(cx).ports_to(host, &cx.fabric.topology).is_empty()
     }
@@ -78,8 +82,8 @@ impl Router {
         self.lsas.values()
     }
 
-    /// Makes this switch's advert, unless it would only repeat the last. One that has restarted
-    /// does not know what it last said, and so always speaks.
+    /// Makes this switch's LSA, unless it would only repeat the last one. A switch that has
+    /// restarted has forgotten its last one, and so always makes a new one.
     pub fn originate_lsa(&mut self, lost: Vec<NodeId>, cx: &Context<'_>) -> Option<Lsa> {
         if self.lsas.get(&cx.node).is_some_and(|last| last.lost == lost) {
             return None;
@@ -88,13 +92,14 @@ impl Router {
         Some(Lsa { origin: cx.node, version: (cx.now, self.lsas_made), lost })
     }
 
-    /// Takes in an advert, and says whether it is news that should be passed on.
+    /// Stores an LSA, and returns whether it is new and so should be flooded further.
     pub fn learn(&mut self, lsa: &Lsa, cx: &Context<'_>) -> bool {
         if self.lsas.get(&lsa.origin).is_some_and(|known| known.version >= lsa.version) {
             return false;
         }
         if self.lost_by(lsa.origin) != lsa.lost {
-            (self.current, self.escape) = (None, None);
+            self.current = None;
+            self.escape = None;
             if self.install_at == Time::NEVER {
                 let share = 0.5 + self.random.unit() / 2.0;
                 self.install_at = cx.now + cx.fabric.settings.routing.reconvergence.scaled(share);
@@ -113,10 +118,12 @@ impl Router {
         self.install_at = Time::NEVER;
     }
 
-    /// A switch starts again from the routes of its configuration.
+    /// Forgets all LSAs, because a switch restarts with only its configured routes.
     pub fn crash(&mut self) {
         self.lsas.clear();
-        (self.current, self.escape, self.install_at) = (None, None, Time::NEVER);
+        self.current = None;
+        self.escape = None;
+        self.install_at = Time::NEVER;
         self.installed = self.configured.clone();
     }
 

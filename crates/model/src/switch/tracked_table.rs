@@ -1,7 +1,7 @@
 //! One value for each port and priority, with a list of those that are in use.
 //!
-//! A large switch has over a thousand queues and as many accounts, and most are empty. The list lets
-//! the invariant check at a barrier skip those.
+//! A large switch has over a thousand queues and as many PGs, and most are empty. The list lets the
+//! invariant check at a barrier skip those.
 
 use std::ops::{Index, IndexMut};
 
@@ -37,7 +37,7 @@ impl<T> TrackedTable<T> {
         crate::prefetch(&self.is_listed[priority.index() * ports..][..ports]);
     }
 
-    /// Whether it has a cell for every priority of so many `ports`.
+    /// Whether the table has a cell for every priority of so many `ports`.
     pub fn is_for(&self, ports: usize) -> bool {
         self.cells.is_for(ports)
     }

@@ -1,6 +1,12 @@
-//! A switch's part of the watchdog: finding cycles of pauses, and breaking them without dropping.
+//! A switch's part of the PFC watchdog: it finds deadlocks, and breaks them without dropping.
 //!
-//! It uses only this switch's state and frames from its neighbours. The timers are the ports'.
+//! A port that has been paused for long sends a probe to its peer. The peer forwards it to the
+//! paused egress queues that hold that port's packets, and so on. A probe that returns to its first
+//! port has found a cycle. Each switch on the cycle then moves its queue to the escape class, whose
+//! routes cannot form a cycle.
+//!
+//! The switch uses only its own state and frames from its neighbours. The timers are in
+//! `port/watchdog.rs`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,16 +22,20 @@ use crate::port::WatchdogRequest;
 use crate::record::{DropCause, Event, Incident, WatchdogStep};
 use crate::units::{Bytes, Time};
 
-/// What a switch remembers so that a flood of probes costs little.
+/// What a switch remembers about recent probes, so that it forwards each only once and does not
+/// walk its queues for every one.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct ProbeCache {
-    /// Each probe that has been passed on, by when and where it began, and by which queue.
+    /// The probes that have been forwarded: when and from which port each began, and the queue that
+    /// it was forwarded along.
     passed_on: BTreeSet<(Time, NodeId, PortId, PortPriority)>,
-    /// For a stuck queue: when it was last looked through, and the bytes from each ingress port.
+    /// For each stuck queue: when its packets were last counted, and how many bytes are from each
+    /// ingress port.
     contents: BTreeMap<PortPriority, (Time, BTreeMap<PortId, Bytes>)>,
 }
 
 impl Switch {
+    /// Carries out what the watchdog of one port has asked for.
     pub(super) fn on_watchdog_request(
         &mut self,
         request: WatchdogRequest,
@@ -43,7 +53,8 @@ impl Switch {
         }
     }
 
-    /// Passes a probe on to every queue that keeps its `ingress` port paused.
+    /// Forwards a probe along every paused queue that keeps its `ingress` port paused, or breaks
+    /// the cycle if the probe has come back to where it began.
     pub(super) fn follow_probe(&mut self, ingress: PortId, probe: &PfcProbe, cx: &mut Context<'_>) {
         let (priority, origin) = (probe.priority, probe.path[0]);
         let link = &self.ports[ingress.index()].link;
@@ -69,7 +80,9 @@ impl Switch {
                 }
                 return self.break_cycle(probe.clone(), cx);
             }
-            // Only a cycle's highest port gets its probe back, so the cycle is reported once.
+            // Every port of a cycle sends probes. A probe is forwarded only through ports that are
+            // lower than its origin, so only the highest gets its own back, and the cycle is
+            // reported once.
             if (here.node, here.port) < (origin.node, origin.port)
                 && probe.sent_at >= too_old
                 && self.probe_cache.passed_on.insert(key)
@@ -81,8 +94,9 @@ impl Switch {
         }
     }
 
-    /// The long-paused ports whose queues hold an account's packets, if they hold them all.
-    /// Otherwise some are still moving, and the account may yet drain by itself.
+    /// Returns the egress ports that have been paused for long and hold packets of `pg`, provided
+    /// that they hold all of its packets. Otherwise the PG may still drain by itself, and none is
+    /// returned.
     fn stuck_ports_holding(&mut self, pg: PgId, cx: &Context<'_>) -> Vec<PortId> {
         let ((ingress, priority), long) = (pg, cx.fabric.settings.watchdog.stuck_after());
         let (mut ports, mut stuck) = (Vec::new(), Bytes::ZERO);
@@ -108,7 +122,8 @@ impl Switch {
         if stuck >= self.buffer.charged_to(pg) { ports } else { Vec::new() }
     }
 
-    /// Deals with the first port of a cycle, which is this switch's, and passes on the rest.
+    /// Breaks this switch's part of a cycle, which is the first port of the path, and forwards the
+    /// rest of the path to the next switch.
     pub(super) fn break_cycle(&mut self, mut cycle: PfcProbe, cx: &mut Context<'_>) {
         let queue @ (port, priority) = (cycle.path.remove(0).port, cycle.priority);
         let link = &mut self.ports[port.index()].link;
@@ -122,8 +137,9 @@ impl Switch {
         self.serve(port, cx);
     }
 
-    /// Moves a queue's packets to the escape class. Each stays charged to the priority that it
-    /// came in on, or that port's next pause would stop the wrong traffic (Hu et al., "Tagger").
+    /// Moves a queue's packets to the escape class. Each stays charged to the PG that it came in
+    /// on, because otherwise that port's next XOFF would stop the wrong priority (Hu et al.,
+    /// "Tagger").
     fn move_to_escape_class(&mut self, queue @ (port, priority): QueueId, cx: &mut Context<'_>) {
         let mut waiting = self.take_all(queue, cx);
         if !waiting.is_empty() {
@@ -138,8 +154,11 @@ impl Switch {
         self.queue_for_escape(waiting, cx);
     }
 
-    /// Routes again what waits in the escape class. Packets that came by the old routes may need a
-    /// turn that the new ones forbid, so they must not keep a port paused, or that class could lock.
+    /// Routes the packets in the escape class again, because the topology has changed.
+    ///
+    /// A packet that came by the old routes may need a turn that the new ones forbid. If it kept
+    /// its ingress port paused, the escape class could itself deadlock, so its bytes are exempted
+    /// from the XOFF threshold.
     pub(super) fn reroute_escapes(&mut self, cx: &mut Context<'_>) {
         let queues = self.port_ids().map(|port| (port, Priority::ESCAPE));
         let waiting: Vec<_> = queues.flat_map(|queue| self.take_all(queue, cx)).collect();

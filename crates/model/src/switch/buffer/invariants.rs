@@ -1,5 +1,5 @@
-//! The invariants of the shared buffer: its accounts add up, none is over its limit, and a port
-//! pauses its peer when its account says that it must.
+//! The invariants of the shared buffer: the counters of its ingress PGs add up, none is over its
+//! limit, and a port pauses its peer when its PG requires that.
 
 use super::{IngressPg, SharedBuffer, lookup};
 use crate::fabric::Fabric;
@@ -9,7 +9,7 @@ use crate::port::Port;
 use crate::switch::invariants::{QueueTotals, lossless_classes, named};
 use crate::units::Bytes;
 
-/// Where the bytes of all ingress accounts are.
+/// The sums of the counters of all ingress PGs.
 #[derive(Default)]
 struct PgTotals {
     in_reserves: Bytes,
@@ -20,7 +20,7 @@ struct PgTotals {
 }
 
 impl SharedBuffer {
-    /// Checks each account, and their sums against the pool and against what is `queued`.
+    /// Checks each PG, and checks their sums against the pool and against what is `queued`.
     #[inline(always)]
     pub fn check_pgs<'a>(
         &mut self,
@@ -34,14 +34,14 @@ impl SharedBuffer {
             if amounts.iter().all(|&amount| amount == Bytes::ZERO) {
                 invariant!(
                     !port(cell_id.0).is_pausing(cell_id.1) || port(cell_id.0).has_credit_outstanding(cell_id.1),
-                    "the account of {} is empty, so no departure will resume the peer that it has paused",
+                    "the PG of {} is empty, so no departure will resume the peer that it has paused",
                     named(cell_id)
                 );
                 return Ok(false);
             }
             let watchdog_memory = || lookup(&self.watchdog_memory, cell_id);
             let checked = pg.check(cell_id.1, port(cell_id.0), watchdog_memory, fabric);
-            checked.map_err(|problem| format!("the account of {} {problem}", named(cell_id)))?;
+            checked.map_err(|problem| format!("the PG of {} {problem}", named(cell_id)))?;
             let in_pool = pg.in_pool(&fabric.settings.switch);
             totals.in_pool += in_pool;
             totals.in_reserves += pg.shared_bytes - in_pool;
@@ -72,7 +72,7 @@ impl SharedBuffer {
         );
         invariant!(
             over_limit_bytes == queued.over_limit_bytes,
-            "its accounts have {} B beyond the limits of queues, but its queues have {} B",
+            "its PGs have {} B beyond the limits of queues, but its queues have {} B",
             over_limit_bytes.0,
             queued.over_limit_bytes.0
         );
@@ -104,7 +104,7 @@ impl SharedBuffer {
 }
 
 impl IngressPg {
-    /// An `Err` goes on from "the account of port 1, priority 3".
+    /// Checks one PG. The text of an error continues "the PG of port 1, priority 3".
     #[inline]
     fn check(
         &self,
@@ -131,7 +131,7 @@ impl IngressPg {
             self.borrowed.0,
             self.escape_exempt_bytes.0
         );
-        // A dynamic threshold falls as other ports fill the pool, so an account may be above it.
+        // A dynamic threshold falls as other ports fill the pool, so a PG may be above it.
         invariant!(
             settings.pause_threshold.is_none_or(|xoff| self.in_pool(settings) <= xoff),
             "has {} B in the pool, which is over the XOFF threshold",
@@ -175,22 +175,16 @@ mod tests {
         is_caught(depth, "its shared pool has", |it| it.buffer.free += byte);
         is_caught(depth, "but its queues hold", |it| it.buffer.held += byte);
         for cell_id in [PAUSING, UNUSED] {
-            is_caught(depth, "but its accounts have", |it| {
-                it.buffer.pgs[cell_id].shared_bytes += byte
-            });
+            is_caught(depth, "but its PGs have", |it| it.buffer.pgs[cell_id].shared_bytes += byte);
         }
-        is_caught(depth, "but its accounts have", |it| {
-            it.buffer.pgs[PAUSING].headroom_bytes += byte
-        });
-        is_caught(depth, "but its accounts have", |it| {
-            it.buffer.pgs[PAUSING].over_limit_bytes += byte
-        });
+        is_caught(depth, "but its PGs have", |it| it.buffer.pgs[PAUSING].headroom_bytes += byte);
+        is_caught(depth, "but its PGs have", |it| it.buffer.pgs[PAUSING].over_limit_bytes += byte);
         is_caught(depth, "1 B lent", |it| it.buffer.pgs[PAUSING].borrowed += byte);
         is_caught(depth, "1 B exempt", |it| it.buffer.pgs[UNUSED].escape_exempt_bytes += byte);
     }
 
     #[test]
-    fn an_account_over_its_limit_is_caught() {
+    fn a_pg_over_its_limit_is_caught() {
         is_caught(CheckDepth::Counters, "in a headroom of 1 B", |it| {
             it.buffer.pgs[PAUSING].headroom_size = Bytes(1);
         });
@@ -200,7 +194,7 @@ mod tests {
     }
 
     #[test]
-    fn a_port_whose_pauses_do_not_agree_with_its_account_is_caught() {
+    fn a_port_whose_pauses_do_not_agree_with_its_pg_is_caught() {
         is_caught(
             CheckDepth::Counters,
             "port 1, priority 3 has 1960 B in its headroom, but",
