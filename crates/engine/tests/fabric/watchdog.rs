@@ -106,8 +106,11 @@ fn plain_congestion_is_bounded_too_with_nothing_reordered_and_every_release_reco
 /// The watchdog has released paused ports, and nothing was dropped, resent, cut off or escaped.
 #[track_caller]
 fn assert_only_released(results: &Results) {
-    let is_release = |row: &WatchdogRow| {
-        matches!(row.incident, Incident::TimedXon | Incident::LinkCredit | Incident::Overrun)
+    let was_refused = results.summary().pause.safe_bound_ns.is_some();
+    let is_release = |row: &WatchdogRow| match row.incident {
+        Incident::TimedXon | Incident::LinkCredit => true,
+        Incident::Overrun => was_refused,
+        _ => false,
     };
     assert!(results.rows::<WatchdogRow>().iter().all(is_release));
     assert!(results.rows::<DropRow>().is_empty());

@@ -47,6 +47,17 @@ fn with_nothing_to_lend_a_switch_gives_credit_from_the_watchdogs_own_memory() {
 }
 
 #[test]
+fn a_release_that_was_not_possible_when_it_fell_due_is_tried_again_soon() {
+    // The first credit comes back only at 1,430, so the second cannot be given at 1,401 or 1,421.
+    let mut switch = congested(0);
+    switch
+        .run_with_keepalives_until(1430)
+        .receive(0, credit_return(0))
+        .run_with_keepalives_until(1500);
+    assert_eq!(switch.sent_summary(0), "1 pause, 701 credit(1), 1441 credit(1)");
+}
+
+#[test]
 fn a_port_that_two_timed_xons_have_not_drained_is_served_by_credit() {
     let mut switch = congested(100);
     switch.run_with_keepalives_until(2200);
