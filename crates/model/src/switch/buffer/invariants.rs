@@ -62,8 +62,8 @@ impl SharedBuffer {
         );
         invariant!(
             in_reserves + in_pool + in_headroom + queued.lossy == self.held,
-            "its buffer holds {} B, but its pgs have {} B in reserves, {} B in the pool and \
-             {} B in headroom_size, beside {} B of lossy packets",
+            "its buffer holds {} B, but its PGs have {} B in reserves, {} B in the pool and \
+             {} B in headroom, beside {} B of lossy packets",
             self.held.0,
             in_reserves.0,
             in_pool.0,
