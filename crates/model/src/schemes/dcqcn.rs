@@ -148,9 +148,10 @@ pub(super) fn halfway(rate: Rate, target: Rate, path: &Path) -> Rate {
 impl Scheme for Dcqcn {
     const NAME: &'static str = "dcqcn";
     const SUMMARY: &'static str = "DCQCN as NVIDIA describes it: ECN marks, CNPs, no window";
-    const CAVEAT: Option<&'static str> =
-        Some("The firmware is closed, so this follows NVIDIA's description of its parameters. It \
-              was not checked against a NIC.");
+    const CAVEAT: Option<&'static str> = Some(
+        "The firmware is closed, so this follows NVIDIA's description of its parameters. It \
+              was not checked against a NIC.",
+    );
     // Only values that a NIC can be set to: whole microseconds, Mb/s and 1024ths.
     const TUNABLE: Tunable = &[
         ("increase_period", "5us,10us,20us,55us,100us,300us,900us"),

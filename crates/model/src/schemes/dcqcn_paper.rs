@@ -105,7 +105,8 @@ impl DcqcnPaper {
 impl Scheme for DcqcnPaper {
     const NAME: &'static str = "dcqcn-paper";
     const SUMMARY: &'static str = "DCQCN as in its 2015 paper: a cut for every CNP, 50 µs apart";
-    const CAVEAT: Option<&'static str> = Some("NVIDIA describes another variant for its NICs, which `dcqcn` follows.");
+    const CAVEAT: Option<&'static str> =
+        Some("NVIDIA describes another variant for its NICs, which `dcqcn` follows.");
     const TUNABLE: Tunable = &[
         ("increase_period", "5us..900us:log"),
         ("additive_increase", "5Mbps..1500Mbps:log"),

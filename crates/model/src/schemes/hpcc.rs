@@ -87,8 +87,9 @@ fn utilisation(hop: &Hop, earlier: &Hop, base_rtt: Duration) -> f64 {
 impl Scheme for Hpcc {
     const NAME: &'static str = "hpcc";
     const SUMMARY: &'static str = "HPCC: a window set from per-hop telemetry in every ACK";
-    const CAVEAT: Option<&'static str> =
-        Some("It follows the IETF draft and the authors' simulator, and was not checked against the paper.");
+    const CAVEAT: Option<&'static str> = Some(
+        "It follows the IETF draft and the authors' simulator, and was not checked against the paper.",
+    );
     const TUNABLE: Tunable = &[
         ("target_utilisation", "0.85..1.0"),
         ("max_stage", "0..8"),

@@ -183,10 +183,12 @@ fn scaled_packets(packets: f64, path: &Path) -> f64 {
 
 impl Scheme for Nscc {
     const NAME: &'static str = "nscc";
-    const SUMMARY: &'static str = "The window law of Ultra Ethernet's NSCC, set from marks and delay";
-    const CAVEAT: Option<&'static str> =
-        Some("It follows uet-htsim, and was not checked against the specification. The rest of that \
-              transport is not modelled: no packet is trimmed, and marks do not steer paths.");
+    const SUMMARY: &'static str =
+        "The window law of Ultra Ethernet's NSCC, set from marks and delay";
+    const CAVEAT: Option<&'static str> = Some(
+        "It follows uet-htsim, and was not checked against the specification. The rest of that \
+              transport is not modelled: no packet is trimmed, and marks do not steer paths.",
+    );
     const TUNABLE: Tunable = &[
         ("target_delay", "3us..100us:log"),
         ("max_window_bdps", "1.0..3.0"),

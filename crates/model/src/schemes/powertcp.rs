@@ -69,8 +69,9 @@ fn arrival_share(hop: &Hop, earlier: &Hop) -> f64 {
 impl Scheme for PowerTcp {
     const NAME: &'static str = "powertcp";
     const SUMMARY: &'static str = "PowerTCP: a window set from each hop's queue and arrival rate";
-    const CAVEAT: Option<&'static str> =
-        Some("It follows the control law of the authors' simulator, and was not checked against the paper.");
+    const CAVEAT: Option<&'static str> = Some(
+        "It follows the control law of the authors' simulator, and was not checked against the paper.",
+    );
     const TUNABLE: Tunable = &[
         ("gain", "0.2..1.0"),
         ("additive_increase", "10Mbps..2Gbps:log"),

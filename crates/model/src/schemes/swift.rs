@@ -110,9 +110,10 @@ fn packets_in(span: Duration, path: &Path) -> f64 {
 impl Scheme for Swift {
     const NAME: &'static str = "swift";
     const SUMMARY: &'static str = "Swift: a window, even under a packet, that holds a target delay";
-    const CAVEAT: Option<&'static str> =
-        Some("The paper gives no production values, so most defaults are uet-htsim's guesses. The \
-              additive increase is our own, and the window for delay inside hosts is left out.");
+    const CAVEAT: Option<&'static str> = Some(
+        "The paper gives no production values, so most defaults are uet-htsim's guesses. The \
+              additive increase is our own, and the window for delay inside hosts is left out.",
+    );
     const TUNABLE: Tunable = &[
         ("base_target", "10us..100us:log"),
         ("per_hop", "500ns..10us:log"),

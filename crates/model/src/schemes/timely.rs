@@ -92,8 +92,10 @@ impl Timely {
 impl Scheme for Timely {
     const NAME: &'static str = "timely";
     const SUMMARY: &'static str = "TIMELY: a rate set from the slope of the round-trip time";
-    const CAVEAT: Option<&'static str> = Some("NICs must time round trips precisely. The paper's steps are scaled from 10 to 100 Gb/s, \
-         and one cut takes at most half the rate by default.");
+    const CAVEAT: Option<&'static str> = Some(
+        "NICs must time round trips precisely. The paper's steps are scaled from 10 to 100 Gb/s, \
+         and one cut takes at most half the rate by default.",
+    );
     const TUNABLE: Tunable = &[
         ("low_rtt", "10us..200us:log"),
         ("high_rtt", "50us..1ms:log"),
