@@ -121,10 +121,14 @@ impl Cause {
         // scheme could close the gap, its idle time counts towards what made that bottleneck.
         let provocation = others()
             .filter(|(cause, _)| {
-                matches!(cause, Self::PathCollisions | Self::OtherTraffic | Self::SlowReceiver)
+                matches!(
+                    cause,
+                    Self::PathCollisions | Self::OtherTraffic | Self::SlowReceiver | Self::Fault
+                )
             })
             .max_by(|a, b| a.1.total_cmp(b.1))
-            .filter(|&(_, &provoking)| provoking >= share * MIN_SHARE_OF_LARGEST);
+            .filter(|&(_, &provoking)| provoking >= share * MIN_SHARE_OF_LARGEST)
+            .filter(|&(_, &provoking)| provoking >= line_rate - allowed);
         let (cause, share) = match provocation {
             Some((&provocation, &provoking))
                 if cause == Self::CongestionControl && share < gap && line_rate > 0.0 =>

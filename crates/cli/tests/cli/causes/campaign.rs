@@ -17,7 +17,8 @@ use fabric_report::verdict::{Cause, Diagnoses};
 use fabric_report::{Better, Metric, Metrics, Requirement, Setup, Sources};
 use fastrand::Rng;
 
-use super::planted::{Pair, Plan};
+use super::plan::Plan;
+use super::plants::Pair;
 use crate::harness::Desk;
 use crate::random_scenario::seeds;
 

@@ -1,7 +1,8 @@
 //! Each failed requirement names its cause, in scenarios where the cause was planted.
 
 mod campaign;
-mod planted;
+mod plan;
+mod plants;
 
 use fabric_records::Run;
 use fabric_report::Comparison;
@@ -138,6 +139,14 @@ fn a_victim_is_held_up_by_pauses_and_a_rival_by_other_traffic() {
     let scenario = [TWO_LEAVES, asked].concat();
     assert_cause(&verdict(&scenario, &flows(1), ""), "pauses");
     assert_cause(&verdict(&scenario, &flows(0), ""), "other_traffic");
+}
+
+#[test]
+fn a_ring_that_shares_its_connections_with_another_load_is_held_up_by_other_traffic() {
+    let loads = "[[training]]\nranks = '0-7'\nbytes = '4MB'\n\
+                 [[background]]\nhosts = '0-7'\nbytes = '1MB'\nload = 0.8\nduration = '5ms'\n";
+    let args = "--set requirements.bus_bandwidth=10GB/s --set switch.queue_limit=none";
+    assert_cause(&verdict(&[TWO_LEAVES, loads].concat(), "", args), "other_traffic");
 }
 
 #[test]

@@ -170,9 +170,12 @@ impl<'a> Inspection<'a> {
     /// The cut that a link of the path is part of, and which has other links.
     fn cut_around(&self, end: End) -> Option<&Occupancy<'a>> {
         let port = self.cx.scene.link(end)?.port;
-        self.occupancies.iter().find(|it| {
-            matches!(it.resource, Resource::Cut(cut)
-                if self.cx.cuts.contains(cut, port.node, port.peer) && self.cx.cuts.links(cut).len() > 1)
+        let cuts = &self.cx.cuts;
+        self.occupancies.iter().find(|it| match it.resource {
+            Resource::Cut(cut) => {
+                cuts.contains(cut, port.node, port.peer) && cuts.links(cut).len() > 1
+            }
+            Resource::Link(_) => false,
         })
     }
 
@@ -180,7 +183,12 @@ impl<'a> Inspection<'a> {
     /// spread evenly. Connections on the emptier links ran faster than they then would have, so
     /// their number limits what their bytes suggest.
     fn evenly_spread_ns(&self, cut: &Occupancy) -> f64 {
-        let in_cut = |link: &&Occupancy| matches!(link.resource, Resource::Link(end) if self.cut_around(end).is_some_and(|it| it.resource == cut.resource));
+        let in_cut = |link: &&Occupancy| match link.resource {
+            Resource::Link(end) => {
+                self.cut_around(end).is_some_and(|it| it.resource == cut.resource)
+            }
+            Resource::Cut(_) => false,
+        };
         let Some(link) = self.occupancies.iter().find(in_cut) else { return cut.same_load_ns };
         let density =
             |it: &Occupancy| (it.usage.same_load.connections + 1) as f64 / it.bytes_per_ns;
@@ -230,7 +238,8 @@ impl<'a> Inspection<'a> {
         costs.add(Cause::OtherTraffic, other_loads_ns - collided_ns, || {
             let tag = bottleneck.usage.largest_other.as_ref().map_or("", |(_, tag)| tag);
             format!(
-                "While host {src} sent to host {dst}, other loads such as `{tag}` put {} on {}, which took {} of its time.",
+                "While host {src} sent to host {dst}, other loads such as `{tag}` put {} on {}, \
+                 which took {} of its time.",
                 Bytes(bottleneck.usage.other_loads.bytes as f64),
                 self.cx.name(bottleneck.resource),
                 self.share_of_time(bottleneck.busy_ns - bottleneck.same_load_ns),
@@ -252,7 +261,10 @@ impl<'a> Inspection<'a> {
     fn add_own_load(&self, costs: &mut Costs, time_ns: f64, place: &Occupancy) {
         let (name, connections) =
             (|| self.cx.name(place.resource), place.usage.same_load.connections + 1);
-        let is_receiver = matches!(place.resource, Resource::Cut(cut) if cut.is_inbound && self.cx.cuts.host_of(cut).is_some());
+        let is_receiver = match place.resource {
+            Resource::Cut(cut) => cut.is_inbound && self.cx.cuts.host_of(cut).is_some(),
+            Resource::Link(_) => false,
+        };
         if self.extent == Extent::IncastMember && is_receiver {
             // All messages of an incast cross this link, so the scheme decides their shares of it.
             return costs.add(Cause::CongestionControl, time_ns, || {
@@ -303,7 +315,8 @@ impl<'a> Inspection<'a> {
 
     fn collision(&self, link: &Occupancy, cut: &Occupancy) -> String {
         format!(
-            "The hash put {} on {}, which was busy for {} of the time, while {} were busy for {} on average.",
+            "The hash put {} on {}, which was busy for {} of the time, while {} were busy for {} \
+             on average.",
             counted(link.usage.total().connections + 1, "connection"),
             self.cx.name(link.resource),
             self.share_of_time(link.busy_ns),

@@ -150,7 +150,8 @@ pub(super) fn iteration(
     let (steps, step_ns) = (steps_in_a_row(job, ranks, bus_factor), sum_ns / count);
     least.raise(steps as f64 * step_ns, || {
         format!(
-            "the collective has {} in a row, and the mean step needs {} to send its data at line rate and cross the cables.",
+            "the collective has {} in a row, and the mean step needs {} to send its data at line \
+             rate and cross the cables.",
             counted(steps, "step"),
             Nanos(step_ns)
         )
@@ -279,7 +280,12 @@ pub(super) fn reads(cx: &Context, load: &Load, percent: f64) -> Result<MinTime, 
         if let Some((host, rate)) = cx.cuts.host_of(cut).zip(cx.cuts.slow_intake(cut)) {
             let (time_ns, backlog) = longest_in_turn(&arrivals, rate);
             let (time, intake) = (Nanos(time_ns), GigabitsPerSecond(8.0 * rate));
-            least.raise(time_ns, || format!("host {host} must take in {backlog}, and at its {intake} the slowest takes {time}."));
+            least.raise(time_ns, || {
+                format!(
+                    "host {host} must take in {backlog}, and at its {intake} the slowest takes \
+                     {time}."
+                )
+            });
         }
     }
     Ok(least)

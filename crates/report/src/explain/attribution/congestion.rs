@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use fabric_model::settings::Balance;
 use fabric_records::{DropCause, DropRow, Error, Tier};
 
 use super::costs::{Costs, sample_by_weight};
@@ -212,7 +213,7 @@ impl Findings {
                     (Some(fault), _) => self.costs.add(Cause::Fault, 1.0, || describe(fault)),
                     (None, Some(slowness)) => self.costs.add(Cause::SlowReceiver, 1.0, || slowness),
                     (None, None) => {
-                        // The record may name the port that the packet came in by, and not the full one.
+                        // The record may name the ingress port, and not the full one.
                         let when = Span::at(at_ns);
                         let deepest = cx
                             .archive
@@ -261,7 +262,8 @@ impl Overload {
                 // The fault matters if the links that are left are about full.
                 let is_full = mean_load > MAX_MEAN_LOAD * (1.0 - loss.share);
                 let example = format!(
-                    "{} That took away {} of the capacity of {name}, and the queue at {port} grew to {peak}.",
+                    "{} That took away {} of the capacity of {name}, and the queue at {port} grew \
+                     to {peak}.",
                     describe(loss.fault),
                     percent(loss.share)
                 );
@@ -278,13 +280,13 @@ impl Overload {
                 }
                 None => {
                     mean_load <= MAX_MEAN_LOAD
-                        && cx.fabric.settings.routing.balance
-                            == fabric_model::settings::Balance::Flowlet
+                        && cx.fabric.settings.routing.balance == Balance::Flowlet
                 }
             };
             if is_uneven {
                 let example = format!(
-                    "The queue at {port} grew to {peak}, while {name} were busy for {} of the time on average.",
+                    "The queue at {port} grew to {peak}, while {name} were busy for {} of the \
+                     time on average.",
                     percent(mean_load.min(1.0))
                 );
                 return (Cause::PathCollisions, example);
@@ -296,7 +298,8 @@ impl Overload {
             "its senders".into()
         };
         let example = format!(
-            "Between {} and {}, the scheme let {senders} send faster than {port} could carry, and its queue grew to {peak}.",
+            "Between {} and {}, the scheme let {senders} send faster than {port} could carry, and \
+             its queue grew to {peak}.",
             Nanos::from(span.from_ns),
             Nanos::from(span.until_ns)
         );

@@ -43,7 +43,7 @@ impl Costs {
     /// Takes up to `amount` away from a cause, and returns how much that was.
     pub fn take(&mut self, cause: Cause, amount: f64) -> f64 {
         let Some(cost) = self.0.get_mut(&cause) else { return 0.0 };
-        let taken = amount.clamp(0.0, cost.amount);
+        let taken = amount.max(0.0).min(cost.amount);
         cost.amount -= taken;
         taken
     }

@@ -184,6 +184,10 @@ impl<'a> Walk<'a> {
         let place = flow.messages.partition_point(|it| it.row.sequence < message.sequence);
         let before = flow.messages[..place].last().map(|it| it.row);
         let unhindered_ns = start_ns + wait.latency_ns as u64;
+        // A message of another load has no critical path that leads to this one's start. Waiting
+        // behind it is part of this transfer, and its bytes are found on the links.
+        let before =
+            before.filter(|row| self.subject.tag.as_ref().is_none_or(|own| *own == row.tag));
         let blocker = before.and_then(|row| Some((row, delivered_ns(row)?)));
         match blocker.filter(|&(_, at_ns)| at_ns > unhindered_ns && at_ns <= until_ns) {
             Some((blocker, at_ns)) => {
@@ -203,28 +207,19 @@ impl<'a> Walk<'a> {
         let length_ns = wait.span.length_ns() as f64;
         // The walk may end partway through a transfer that began before the subject did.
         let part = (self.remaining_ns / length_ns).min(1.0);
-        let MessageRow { src, dst, bytes, ref tag, .. } = wait.message;
+        let MessageRow { src, dst, bytes, .. } = wait.message;
         let size = units::Bytes(bytes as f64);
         let serialisation_ns = wait.serialisation_ns.min(length_ns);
         let latency_ns = wait.latency_ns.min(length_ns - serialisation_ns);
         let sending = Nanos(wait.serialisation_ns);
-        if self.subject.tag.as_ref().is_some_and(|own| own != tag) {
-            self.spend(Cause::OtherTraffic, serialisation_ns * part, || {
-                format!(
-                    "It waited behind {size} of `{tag}` on the connection from host {src} to host \
-                     {dst}."
-                )
-            });
-        } else {
-            let rate =
-                GigabitsPerSecond(8.0 * self.cx.cuts.wire_bytes(bytes) / wait.serialisation_ns);
-            self.spend(Cause::LineRate, serialisation_ns * part, || {
-                format!("Sending {size} from host {src} to host {dst} takes {sending} at {rate}.")
-            });
-        }
+        let rate = GigabitsPerSecond(8.0 * self.cx.cuts.wire_bytes(bytes) / wait.serialisation_ns);
+        self.spend(Cause::LineRate, serialisation_ns * part, || {
+            format!("Sending {size} from host {src} to host {dst} takes {sending} at {rate}.")
+        });
         self.spend(Cause::Latency, latency_ns * part, || {
             format!(
-                "A message of {size} from host {src} to host {dst} is sent in {sending}, but a round \
+                "A message of {size} from host {src} to host {dst} is sent in {sending}, but a \
+                 round \
                  trip between them takes {} without any queue.",
                 Nanos(wait.round_trip_ns)
             )

@@ -109,7 +109,8 @@ fn blame_for_idle_links(inspection: &Inspection) -> (Cause, String) {
         (
             Cause::Unknown,
             format!(
-                "Traffic from host {src} to host {dst} was slower than the use of its links explains, {why}."
+                "Traffic from host {src} to host {dst} was slower than the use of its links \
+                 explains, {why}."
             ),
         )
     };
@@ -152,7 +153,8 @@ fn blame_for_idle_links(inspection: &Inspection) -> (Cause, String) {
                 return (
                     cause,
                     format!(
-                        "With flowlets, {queue}, while {name} were busy for {mean} of the time on average."
+                        "With flowlets, {queue}, while {name} were busy for {mean} of the time on \
+                         average."
                     ),
                 );
             }
@@ -169,7 +171,8 @@ fn blame_for_idle_links(inspection: &Inspection) -> (Cause, String) {
         return unknown("and this scheme never holds a sender back");
     }
     let example = format!(
-        "Host {src} had data for host {dst} for {}, but the scheme held it back: even the fullest part of its path, {}, was in use for only {} of that time.",
+        "Host {src} had data for host {dst} for {}, but the scheme held it back: even the fullest \
+         part of its path, {}, was in use for only {} of that time.",
         Nanos(inspection.length_ns()),
         cx.name(bottleneck.resource),
         inspection.share_of_time(bottleneck.total_ns())

@@ -28,7 +28,7 @@ mod usage;
 use fabric_records::{Error, LoadKind};
 
 use super::Inquiry;
-use super::scene::End;
+use super::scene::{End, Span};
 use crate::phrases::{capitalised, percent};
 use crate::units::Nanos;
 use crate::verdict::{Bound, Cause, Diagnoses, Diagnosis, allowed_share};
@@ -45,6 +45,9 @@ const MAX_TRANSFERS: usize = 64;
 /// A packet of a transfer may be dropped this many round trips before the transfer reaches the head
 /// of its connection, because packets are still in flight then.
 const ROUND_TRIPS_IN_FLIGHT: f64 = 16.0;
+
+/// Line rate may exceed what the bound proves by this share of the time without being corrected.
+const MIN_SURPLUS: f64 = 0.03;
 
 /// A requirement that a run missed.
 pub(crate) struct Miss<'a> {
@@ -156,24 +159,22 @@ fn analyse(cx: &Context, miss: &Miss) -> Result<Analysis, Error> {
         }
         SlowdownP50 | SlowdownP99 => {
             let subjects = subjects::near_slowdown(cx, miss)?;
-            let mut costs = time_shares(cx, &subjects)?;
+            let mut costs = message_time_shares(cx, &subjects)?;
             // A slowdown is relative to the time alone, which already includes the latency.
-            let latency = costs.take(
-                Cause::Latency,
-                miss.figure.recip() - costs.amount(Cause::LineRate).min(alone_share(&subjects, cx)),
-            );
+            let included = miss.figure.recip() - serialisation_share(cx, &subjects);
+            let latency = costs.take(Cause::Latency, included);
             costs.add(Cause::LineRate, latency, || {
                 "Even alone, a message has a slowdown of 1.".to_owned()
             });
             Ok(unbounded(costs, &time_of(&subjects, "a message with about that slowdown")))
         }
         Throughput => Ok(Analysis {
-            costs: time_shares(cx, &subjects::busy_time(cx, miss.tag)?)?,
+            costs: message_time_shares(cx, &subjects::busy_time(cx, miss.tag)?)?,
             whole: "the time for which its connections had data to send".to_owned(),
             bound: bounds::connection_rate(cx, miss.tag)?,
         }),
         VictimShare => {
-            let costs = time_shares(cx, &subjects::busy_time(cx, Some("victim"))?)?;
+            let costs = message_time_shares(cx, &subjects::busy_time(cx, Some("victim"))?)?;
             Ok(unbounded(costs, "the time for which the victims had data to send"))
         }
         Undelivered => {
@@ -191,13 +192,21 @@ fn analyse(cx: &Context, miss: &Miss) -> Result<Analysis, Error> {
     }
 }
 
-/// The mean share of the subjects' time that sending their own last message takes.
-fn alone_share(subjects: &[Subject], cx: &Context) -> f64 {
-    let share = |it: &Subject| {
-        transfer::Transfer::of(cx, &it.last, super::scene::Span::at(0)).serialisation_ns
-            / it.time_ns
+/// [`time_shares`] for subjects that are single messages.
+fn message_time_shares(cx: &Context, subjects: &[Subject]) -> Result<Costs, Error> {
+    let mut shares = time_shares(cx, subjects)?;
+    discount_knock_on(&mut shares, serialisation_share(cx, subjects), Cause::Pauses);
+    Ok(shares)
+}
+
+/// The share of the time of single messages that sending their own bytes takes.
+fn serialisation_share(cx: &Context, subjects: &[Subject]) -> f64 {
+    let weighted = |it: &Subject| {
+        let alone = transfer::Transfer::of(cx, &it.last, Span::at(0));
+        it.weight * alone.serialisation_ns / it.time_ns.max(1.0)
     };
-    subjects.iter().map(share).sum::<f64>() / subjects.len() as f64
+    let total_weight: f64 = subjects.iter().map(|it| it.weight).sum();
+    subjects.iter().map(weighted).sum::<f64>() / total_weight
 }
 
 fn of_operations(cx: &Context, miss: &Miss) -> Result<Analysis, Error> {
@@ -220,13 +229,24 @@ fn of_operations(cx: &Context, miss: &Miss) -> Result<Analysis, Error> {
         _ => figure,
     };
     let mut costs = time_shares(cx, &subjects)?;
-    if load.kind != LoadKind::Reads && miss.figure > 0.0 && miss.figure.is_finite() {
+    // Only a surplus over the job's own bound is worth another pass over the messages.
+    let has_surplus =
+        costs.amount(Cause::LineRate) > least.line_rate_ns / mean_time_ns(&subjects) + MIN_SURPLUS;
+    if load.kind != LoadKind::Reads && has_surplus {
         let needed_ns = bounds::iteration_among_jobs_ns(cx, load)?.max(least.line_rate_ns);
-        discount_knock_on(&mut costs, needed_ns / mean_time_ns(&subjects));
+        discount_knock_on(&mut costs, needed_ns / mean_time_ns(&subjects), Cause::Latency);
+    } else {
+        discount_knock_on(&mut costs, least.line_rate_ns / mean_time_ns(&subjects), Cause::Pauses);
     }
     let costs = with_line_rate(costs, &least, convert(miss.figure));
     let bound = (least.time_ns() > 1.0).then(|| (convert(least.time_ns()), least.reason));
-    Ok(Analysis { costs, whole: time_of(&subjects, noun), bound })
+    let whole = match load.kind {
+        LoadKind::Reads if miss.figure.is_finite() => {
+            format!("the {} that {noun} takes", Nanos(miss.figure))
+        }
+        _ => time_of(&subjects, noun),
+    };
+    Ok(Analysis { costs, whole, bound })
 }
 
 /// Unfairness is what the slowest messages of an incast lose and the fastest do not.
@@ -237,7 +257,8 @@ fn of_fairness(cx: &Context, miss: &Miss) -> Result<Analysis, Error> {
     let sizes = || slow.iter().chain(&fast).map(|it| it.last.bytes);
     let mut costs = Costs::default();
     if sizes().max().unwrap_or(0) / 2 > sizes().min().unwrap_or(0) {
-        let unequal = "Its messages differ in size, so even equal shares would give them unequal throughputs.";
+        let unequal = "Its messages differ in size, so even equal shares would give them \
+                       unequal throughputs.";
         costs.add(Cause::Unknown, 1.0, || unequal.to_owned());
     } else {
         costs.add_scaled(&time_shares(cx, &slow)?, mean_time_ns(&slow));
@@ -261,16 +282,17 @@ fn time_of(subjects: &[Subject], noun: &str) -> String {
     format!("the {} that {noun} takes", Nanos(mean_time_ns(subjects)))
 }
 
-/// When ranks fall out of step, transfers that would have overlapped follow each other on the
-/// critical path, and line rate seems to take more than the share that is `needed`. That surplus is
-/// a knock-on effect of the other causes, so it goes to them, up to as much as they cost directly.
-fn discount_knock_on(shares: &mut Costs, needed: f64) {
-    let line_rate = shares.amount(Cause::LineRate);
-    let others = shares.total() - line_rate;
-    let moved = shares.take(Cause::LineRate, (line_rate - needed).min(others));
+/// A hold-up lets work pile up, and transfers that would have overlapped then follow each other, so
+/// line rate seems to take more than the share that is `needed`. That surplus is a knock-on effect.
+/// It goes to the causes from `least` on in their order, up to as much as they cost directly.
+fn discount_knock_on(shares: &mut Costs, needed: f64, least: Cause) {
     let mut direct = shares.clone();
-    direct.take(Cause::LineRate, line_rate);
-    shares.add_scaled(&direct, moved / others);
+    for cause in shares.shares().into_keys().filter(|&it| it < least) {
+        direct.take(cause, f64::INFINITY);
+    }
+    let surplus = shares.amount(Cause::LineRate) - needed;
+    let moved = shares.take(Cause::LineRate, surplus.min(direct.total()));
+    shares.add_scaled(&direct, moved / direct.total());
 }
 
 /// Raises the share of line rate to what the bound proves, at the expense of all other causes.
@@ -310,12 +332,12 @@ fn time_shares(cx: &Context, subjects: &[Subject]) -> Result<Costs, Error> {
             span: transfer.span,
             resources: bottleneck::resources(cx, transfer),
             tag: subject.tag.as_deref(),
-            except: transfer.message.connection,
+            except: Some(&transfer.message),
         });
         let lead_ns = (ROUND_TRIPS_IN_FLIGHT * transfer.round_trip_ns) as u64;
         let since_ns =
             transfer.span.with_lead(lead_ns).from_ns.max(transfer.message.start_ns.unwrap_or(0));
-        pairs.push((transfer.hosts(), super::scene::Span { from_ns: since_ns, ..transfer.span }));
+        pairs.push((transfer.hosts(), Span { from_ns: since_ns, ..transfer.span }));
     }
     let usages = usage::measure(cx, &queries)?;
     let losses = failures::losses(cx, &pairs)?;

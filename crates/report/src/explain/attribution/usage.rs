@@ -30,8 +30,9 @@ pub(super) struct Query<'a> {
     pub resources: Vec<Resource>,
     /// The tag of the load that is asked about. `None` counts all traffic as one load.
     pub tag: Option<&'a str>,
-    /// A connection to leave out, because the caller knows exactly what it sent.
-    pub except: Option<u64>,
+    /// A message to leave out, because the caller knows exactly what it sent. Its connection is not
+    /// counted either.
+    pub except: Option<&'a MessageRow>,
 }
 
 /// The traffic on one resource during one interval.
@@ -111,10 +112,8 @@ pub(super) fn measure(cx: &Context, queries: &[Query]) -> Result<Vec<Vec<Usage>>
                 let links = flow.path.iter().copied().map(Resource::Link);
                 let resources = links.chain(cuts.into_iter().map(Resource::Cut));
                 let asked = resources.filter_map(|resource| askers.get(&resource)).flatten();
-                let is_relevant = |&(number, _): &(usize, usize)| {
-                    queries[number].span.touches(flow.life())
-                        && queries[number].except != Some(flow.number)
-                };
+                let is_relevant =
+                    |&(number, _): &(usize, usize)| queries[number].span.touches(flow.life());
                 let mut asked: SmallVec<[_; 16]> = asked.copied().filter(is_relevant).collect();
                 asked.sort_unstable();
                 for slots in asked.chunk_by(|a, b| a.0 == b.0) {
@@ -140,6 +139,7 @@ fn usage_of(cx: &Context, flow: &Flow, query: &Query, ends: Span, earlier_ns: u6
     let mut usage = Usage::default();
     let from_ns = query.span.from_ns.max(ends.from_ns);
     let first = flow.messages.partition_point(|it| it.span.until_ns < from_ns);
+    let is_counted = query.except.is_none_or(|it| it.connection != Some(flow.number));
     let mut largest_other: Option<(u64, &MessageRow)> = None;
     for (place, message) in flow.messages.iter().enumerate().skip(first) {
         let before = place.checked_sub(1).and_then(|place| delivered_ns(flow.messages[place].row));
@@ -152,6 +152,9 @@ fn usage_of(cx: &Context, flow: &Flow, query: &Query, ends: Span, earlier_ns: u6
         let Some(until_ns) = delivered_ns(row).filter(|&at_ns| at_ns > query.span.from_ns) else {
             continue;
         };
+        if query.except.is_some_and(|it| it.id == row.id) {
+            continue;
+        }
         let service = Span { from_ns: head_ns, until_ns };
         let share = match service.length_ns() {
             0 => 1.0,
@@ -159,7 +162,8 @@ fn usage_of(cx: &Context, flow: &Flow, query: &Query, ends: Span, earlier_ns: u6
         };
         let bytes = (cx.cuts.wire_bytes(row.bytes) * share) as u64;
         // A connection is counted with its first message in the interval.
-        let volume = Volume { bytes, connections: u64::from(before_ns <= query.span.from_ns) };
+        let volume =
+            Volume { bytes, connections: u64::from(is_counted && before_ns <= query.span.from_ns) };
         usage.largest = usage.largest.max(Some((bytes, row.src, row.dst)));
         if query.tag.is_none_or(|tag| *row.tag == *tag) {
             usage.same_load.add(volume);

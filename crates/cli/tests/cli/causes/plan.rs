@@ -1,4 +1,4 @@
-//! Draws a scenario, and a copy of it in which one cause has been planted.
+//! A random scenario in which a cause can be planted, with minor troubles to distract from it.
 
 use std::fmt::Write;
 
@@ -9,10 +9,10 @@ use fastrand::Rng;
 /// Every fabric has 32 hosts, and a Clos has four leaves of eight. The load that is judged uses the
 /// first four hosts of each leaf, and other traffic comes from the rest.
 const HOSTS: &str = "0-3,8-11,16-19,24-27";
-const FIRST_LEAF: u32 = 32;
-const FIRST_AGGREGATION: u32 = 36;
+pub const FIRST_LEAF: u32 = 32;
+pub const FIRST_AGGREGATION: u32 = 36;
 /// Every load that is judged sends to this host.
-const RECEIVER: u32 = 0;
+pub const RECEIVER: u32 = 0;
 
 const SCHEMES: &[&str] = &[
     "dcqcn",
@@ -29,14 +29,14 @@ const SCHEMES: &[&str] = &[
 ];
 
 #[derive(Clone, Copy, PartialEq)]
-enum Shape {
+pub enum Shape {
     Star,
     TwoTiers,
     ThreeTiers,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Work {
+pub enum Work {
     Collective,
     Reads,
     /// Each host sends to one on the next leaf.
@@ -50,33 +50,26 @@ enum Work {
 #[derive(Clone)]
 pub struct Plan {
     seed: u64,
-    scheme: &'static str,
-    shape: Shape,
-    uplinks: u32,
-    gbps: f64,
-    delay_ns: u64,
-    balance: &'static str,
-    work: Work,
+    pub scheme: &'static str,
+    pub shape: Shape,
+    pub uplinks: u32,
+    pub gbps: f64,
+    pub delay_ns: u64,
+    pub balance: &'static str,
+    pub work: Work,
     /// The keys of the load's table, apart from its size and its stragglers.
     work_keys: String,
     /// What each host sends, or what the client of a read receives.
-    bytes: u64,
-    late_ns: u64,
+    pub bytes: u64,
+    pub late_ns: u64,
     /// More lines for the scenario, and for the flow file.
-    tables: String,
-    flows: String,
+    pub tables: String,
+    pub flows: String,
     /// Short faults that were not planted.
     minor_faults: String,
 }
 
-/// Two scenarios that differ by one cause, and a metric that it should harm.
-pub struct Pair {
-    pub without: Plan,
-    pub with: Plan,
-    pub metric: Metric,
-}
-
-fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
+pub fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
     choices[rng.usize(..choices.len())]
 }
 
@@ -84,157 +77,9 @@ fn own_hosts() -> impl Iterator<Item = u32> {
     (0..32).filter(|host| host % 8 < 4)
 }
 
-impl Pair {
-    pub fn draw(cause: Cause, rng: &mut Rng) -> Self {
-        let mut without = Plan::draw(cause, rng);
-        without.add_distractors(cause, rng);
-        let mut pair = Self { metric: without.metric(rng), with: without.clone(), without };
-        match cause {
-            Cause::LineRate => pair.plant_line_rate(rng),
-            Cause::Latency => pair.plant_latency(rng),
-            Cause::Straggler => pair.with.late_ns = pair.with.duration_ns() * rng.u64(4..40),
-            Cause::SlowReceiver => pair.plant_slow_receiver(rng),
-            Cause::PathCollisions => pair.without.balance = "spray",
-            Cause::OtherTraffic => pair.plant_other_traffic(rng),
-            Cause::Pauses => pair.plant_pauses(rng),
-            Cause::CongestionControl => pair.plant_poor_scheme(rng),
-            Cause::Fault => pair.plant_fault(rng),
-            Cause::Unknown => unreachable!("nobody can plant an unknown cause"),
-        }
-        if pair.with.work == Work::Permutation && cause == Cause::Straggler {
-            pair.metric = Metric::LastDelivery;
-        }
-        pair
-    }
-
-    fn plant_line_rate(&mut self, rng: &mut Rng) {
-        let factor = rng.u32(6..16) as f64;
-        if self.with.shape == Shape::TwoTiers && rng.bool() {
-            let gbps = self.with.gbps / factor / 2.0;
-            _ = writeln!(self.with.tables, "[topology.leaf_aggregation]\nrate = '{gbps}Gbps'");
-        } else {
-            self.without.gbps *= factor;
-            self.without.delay_ns = 100;
-            self.with.delay_ns = 100;
-        }
-    }
-
-    fn plant_latency(&mut self, rng: &mut Rng) {
-        let bytes = rng.u64(4_000..60_000);
-        for plan in [&mut self.with, &mut self.without] {
-            plan.bytes = bytes;
-            plan.delay_ns = 100;
-        }
-        self.with.delay_ns = rng.u64(5_000..40_000);
-    }
-
-    fn plant_slow_receiver(&mut self, rng: &mut Rng) {
-        let gbps = self.with.gbps / rng.u32(4..16) as f64;
-        _ = writeln!(
-            self.with.tables,
-            "[[nic.slow_receivers]]\nhosts = '{RECEIVER}'\nrate = '{gbps}Gbps'"
-        );
-        if rng.u32(..4) == 0 {
-            self.metric =
-                pick(rng, &[Metric::PausedShare, Metric::LongestPause, Metric::PauseFrames]);
-        }
-    }
-
-    /// Long messages of another load, to the same receiver or from the same sender.
-    fn plant_other_traffic(&mut self, rng: &mut Rng) {
-        let plan = &mut self.with;
-        let fan_in = if plan.work == Work::Reads { 16 } else { 1 };
-        let is_outbound = plan.work != Work::Reads && rng.bool();
-        for number in 0..rng.u32(4..8) * fan_in.min(4) {
-            let other = 4 + number % 4 + 8 * (number / 4 % 4);
-            let (src, dst) = if is_outbound { (RECEIVER, other) } else { (other, RECEIVER) };
-            _ = writeln!(plan.flows, ",{src},{dst},{},0,,other", plan.bytes);
-        }
-    }
-
-    /// An incast between hosts that the load does not use, whose pauses reach the links that it does.
-    fn plant_pauses(&mut self, rng: &mut Rng) {
-        let plan = &mut self.with;
-        if rng.bool() {
-            for sender in (8..32).filter(|host| host % 8 >= 4) {
-                _ = writeln!(plan.flows, ",{sender},4,{},0,,other", plan.bytes * 2);
-            }
-        } else {
-            for sender in [12, 20, 28, 29] {
-                _ = writeln!(plan.flows, ",{sender},4,{},0,,other", plan.bytes);
-            }
-            _ = writeln!(
-                plan.tables,
-                "[[nic.slow_receivers]]\nhosts = '4'\nrate = '{}Gbps'",
-                plan.gbps / 8.0
-            );
-        }
-    }
-
-    fn plant_poor_scheme(&mut self, rng: &mut Rng) {
-        let share = rng.u32(10..30) as f64 / 100.0;
-        let (scheme, setting) = match rng.u32(..4) {
-            0 => ("hpcc", format!("[scheme.hpcc]\ntarget_utilisation = {share}\n")),
-            1 => ("credit", format!("[scheme.credit]\nlink_share = {share}\n")),
-            2 if self.with.work == Work::Reads => {
-                self.without.scheme = "credit";
-                self.with.scheme = pick(rng, &["pfc-only", "dcqcn", "timely"]);
-                self.metric =
-                    pick(rng, &[Metric::PeakQueue, Metric::PeakBuffer, Metric::PausedShare]);
-                return;
-            }
-            _ => ("powertcp", format!("[scheme.powertcp]\ntarget_power = {share}\n")),
-        };
-        self.without.scheme = scheme;
-        self.with.scheme = scheme;
-        self.with.tables += &setting;
-    }
-
-    fn plant_fault(&mut self, rng: &mut Rng) {
-        let plan = &mut self.with;
-        let (at_ns, for_ns) =
-            (rng.u64(1..plan.duration_ns() / 2), plan.duration_ns() * rng.u64(4..20));
-        if rng.u32(..8) == 0 {
-            plan.tables += "[topology.host_leaf]\nloss = 0.01\n";
-            plan.shape = Shape::TwoTiers;
-            self.without.shape = Shape::TwoTiers;
-            return;
-        }
-        let mut add = |kind: &str, place: String, ends: bool| {
-            let lasts = if ends { format!("for = '{for_ns}ns'") } else { String::new() };
-            _ = writeln!(
-                plan.tables,
-                "[[faults]]\nkind = '{kind}'\n{place}\nat = '{at_ns}ns'\n{lasts}"
-            );
-        };
-        match rng.u32(..6) {
-            0 if plan.shape == Shape::TwoTiers => {
-                for uplink in 1..plan.uplinks {
-                    add(
-                        "link_down",
-                        format!("a = {FIRST_LEAF}\nb = {}", FIRST_AGGREGATION + uplink),
-                        false,
-                    );
-                }
-            }
-            0 | 1 => add("link_down", format!("a = {RECEIVER}\nb = {FIRST_LEAF}"), true),
-            2 => add("crash", format!("a = {RECEIVER}"), false),
-            3 => add(pick(rng, &["freeze", "crash"]), format!("a = {FIRST_LEAF}"), true),
-            _ => add(
-                pick(rng, &["freeze", "pause_storm", "isolate", "crash"]),
-                format!("a = {RECEIVER}"),
-                true,
-            ),
-        }
-        if rng.u32(..5) == 0 {
-            self.metric = pick(rng, &[Metric::Drops, Metric::Undelivered, Metric::LongestPause]);
-        }
-    }
-}
-
 impl Plan {
     /// A scenario in which `cause` can be planted.
-    fn draw(cause: Cause, rng: &mut Rng) -> Self {
+    pub fn draw(cause: Cause, rng: &mut Rng) -> Self {
         use Work::*;
         let needs_paths = matches!(cause, Cause::PathCollisions | Cause::Pauses);
         let shape = pick(
@@ -288,7 +133,7 @@ impl Plan {
     }
 
     /// Minor troubles, which both scenarios have and which must not be blamed.
-    fn add_distractors(&mut self, cause: Cause, rng: &mut Rng) {
+    pub fn add_distractors(&mut self, cause: Cause, rng: &mut Rng) {
         let duration_ns = self.duration_ns();
         if rng.u32(..3) == 0 && cause != Cause::Latency {
             self.late_ns = duration_ns / rng.u64(20..100);
@@ -306,7 +151,8 @@ impl Plan {
             let (at_ns, for_ns) = (rng.u64(..duration_ns), duration_ns / 50);
             _ = writeln!(
                 self.minor_faults,
-                "[[faults]]\nkind = 'link_down'\na = {leaf}\nb = {spine}\nat = '{at_ns}ns'\nfor = '{for_ns}ns'"
+                "[[faults]]\nkind = 'link_down'\na = {leaf}\nb = {spine}\nat = '{at_ns}ns'\nfor = \
+                 '{for_ns}ns'"
             );
         }
         if rng.u32(..3) == 0 && cause != Cause::LineRate {
@@ -319,12 +165,13 @@ impl Plan {
         if rng.u32(..3) == 0 {
             _ = writeln!(
                 self.tables,
-                "[[background]]\ntag = 'trickle'\nhosts = '0-30'\nbytes = '20kB'\nload = 0.02\nduration = '{duration_ns}ns'"
+                "[[background]]\ntag = 'trickle'\nhosts = '0-30'\nbytes = '20kB'\nload = \
+                 0.02\nduration = '{duration_ns}ns'"
             );
         }
     }
 
-    fn metric(&self, rng: &mut Rng) -> Metric {
+    pub fn metric(&self, rng: &mut Rng) -> Metric {
         use Metric::*;
         let metrics: &[_] = match self.work {
             Work::Collective => {
@@ -339,7 +186,7 @@ impl Plan {
     }
 
     /// How long a host takes to send its bytes at line rate.
-    fn duration_ns(&self) -> u64 {
+    pub fn duration_ns(&self) -> u64 {
         (self.bytes as f64 * 8.0 / self.gbps) as u64
     }
 
@@ -374,15 +221,18 @@ impl Plan {
         let (bytes, late_ns) = (self.bytes, self.late_ns.max(1));
         let load = match self.work {
             Work::Collective => format!(
-                "[[training]]\ntag = 'judged'\nbytes = '{bytes}B'\n{work_keys}\nstragglers = {{ ranks = 1, delay = '{late_ns}ns' }}"
+                "[[training]]\ntag = 'judged'\nbytes = '{bytes}B'\n{work_keys}\nstragglers = {{ \
+                 ranks = 1, delay = '{late_ns}ns' }}"
             ),
             Work::Reads => format!(
-                "[[reads]]\ntag = 'judged'\nservers = '8-11,16-19,24-27'\nclients = '{RECEIVER}'\nbytes = '{}B'\nevery = '{}ns'\n{work_keys}",
+                "[[reads]]\ntag = 'judged'\nservers = '8-11,16-19,24-27'\nclients = \
+                 '{RECEIVER}'\nbytes = '{}B'\nevery = '{}ns'\n{work_keys}",
                 bytes / 4,
                 self.duration_ns() * 4
             ),
             Work::Background => format!(
-                "[[background]]\ntag = 'judged'\nhosts = '{RECEIVER},8,1,16'\npairs = true\nbytes = '{}B'\nload = 0.15\nduration = '{}ns'",
+                "[[background]]\ntag = 'judged'\nhosts = '{RECEIVER},8,1,16'\npairs = true\nbytes \
+                 = '{}B'\nload = 0.15\nduration = '{}ns'",
                 bytes / 4,
                 self.bytes as f64 * 8.0 / 25.0_f64.max(self.gbps) * 6.0
             ),
@@ -391,7 +241,8 @@ impl Plan {
         let flows =
             if self.flow_file().lines().count() > 1 { "[[flows]]\nfile = 'flows.csv'" } else { "" };
         format!(
-            "seed = {seed}\nschemes = ['{scheme}']\n[topology]\n{shape}\nrate = '{gbps}Gbps'\ndelay = '{delay_ns}ns'\n\
+            "seed = {seed}\nschemes = ['{scheme}']\n[topology]\n{shape}\nrate = \
+             '{gbps}Gbps'\ndelay = '{delay_ns}ns'\n\
              [switch]\nbuffer = '{}MB'\nqueue_limit = '{}kB'\n[routing]\nbalance = '{balance}'\n\
              [nic]\nconnections = {connections}\nrecovery = '{recovery}'\nretransmit_timeout = '16ms'\ngive_up_after = '60ms'\n{load}\n{flows}\n{tables}{minor_faults}",
             32 + delay_ns / 100,
@@ -443,7 +294,8 @@ fn collective_keys(cause: Cause, rng: &mut Rng) -> String {
     let ranks =
         if cause == Cause::PathCollisions || rng.u32(..3) == 0 { across_leaves } else { HOSTS };
     format!(
-        "collective = '{collective}'\nalgorithm = '{algorithm}'\nranks = '{ranks}'\njobs = {}\niterations = {}\nchannels = {}",
+        "collective = '{collective}'\nalgorithm = '{algorithm}'\nranks = '{ranks}'\njobs = \
+         {}\niterations = {}\nchannels = {}",
         pick(rng, &[1, 1, 2]),
         rng.u32(1..4),
         if cause == Cause::PathCollisions { 1 } else { rng.u32(1..3) }
