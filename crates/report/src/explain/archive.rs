@@ -12,6 +12,7 @@ use fabric_records::{Error, LongTable, MessageRow, QueueRow, Records, Row, Summa
 use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 
+use super::blame::Blame;
 use super::depths::Depths;
 use super::flows::{self, Carried, Flows, Troubles};
 use super::scene::{Scene, Span};
@@ -62,31 +63,43 @@ struct Source<'a> {
 }
 
 impl Archive<'_> {
-    /// Lends `ask` the scene and the archive of a run, which are made side by side, and gives it
-    /// the result of other work that is done `meanwhile`.
+    /// Lends `ask` the scene, the archive and the blame of a run, and gives it the result of other
+    /// work that is done `meanwhile`.
     pub fn with<M: Send, T>(
         summary: &Summary,
         records: &Records,
         fabric: Option<&Fabric>,
         meanwhile: impl FnOnce() -> M + Send,
-        ask: impl FnOnce(&Scene<'_>, &Archive<'_>, M) -> Result<T, Error>,
+        ask: impl FnOnce(&Scene<'_>, &Archive<'_>, Blame, M) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let recorded = fabric.map_or(RecordSettings::default(), |it| it.settings.records.clone());
         let (tracer, sample_interval_ns) =
             (fabric.and_then(Tracer::new), recorded.queue_interval.as_nanos());
-        let troubles = Troubles::of(records)?;
-        let source = &Source { summary, records, tracer, troubles, sample_interval_ns };
-        let carried = OnceLock::new();
-        let open = || match records.messages.held().zip(records.queues.held()) {
-            Some((messages, queues)) => {
-                let stock = Stock::Whole(source.index(messages, queues, &carried));
-                Ok(Archive { source, stock, cuts_ns: Vec::new() })
-            }
-            None => source.shelve(),
+        let (source, carried) = (OnceLock::new(), OnceLock::new());
+        let index = || {
+            let troubles = Troubles::of(records)?;
+            let source = source.get_or_init(|| Source {
+                summary,
+                records,
+                tracer,
+                troubles,
+                sample_interval_ns,
+            });
+            let open = || match records.messages.held().zip(records.queues.held()) {
+                Some((messages, queues)) => {
+                    let stock = Stock::Whole(source.index(messages, queues, &carried));
+                    Ok(Archive { source, stock, cuts_ns: Vec::new() })
+                }
+                None => source.shelve(),
+            };
+            let (archive, scene) = rayon::join(open, || Scene::of(summary, records, fabric));
+            let (archive, scene) = (archive?, scene?);
+            let blame = Blame::of(&scene, &archive)?;
+            Ok::<_, Error>((scene, archive, blame))
         };
-        let both = || rayon::join(open, || Scene::of(summary, records, fabric));
-        let ((archive, scene), other) = rayon::join(both, meanwhile);
-        ask(&scene?, &archive?, other)
+        let (indexed, other) = rayon::join(index, meanwhile);
+        let (scene, archive, blame) = indexed?;
+        ask(&scene, &archive, blame, other)
     }
 
     /// Which chapter a time is in.

@@ -114,8 +114,8 @@ impl Inquiry<'_> {
         meanwhile: impl FnOnce() -> M + Send,
         ask: impl FnOnce(&Inquiry, M) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        Archive::with(summary, records, fabric, meanwhile, |scene, archive, other| {
-            ask(&Inquiry { scene, archive, blame: Blame::of(scene, archive)? }, other)
+        Archive::with(summary, records, fabric, meanwhile, |scene, archive, blame, other| {
+            ask(&Inquiry { scene, archive, blame }, other)
         })
     }
 }

@@ -167,6 +167,13 @@ fn pauses_queues_and_drops_lead_back_to_the_scheme_a_slow_receiver_or_a_storm() 
 }
 
 #[test]
+fn a_storm_that_blocks_only_the_acks_is_not_put_down_to_the_scheme() {
+    let storm = "[[faults]]\nkind = 'pause_storm'\na = 8\nat = '10us'\nfor = '3ms'\n";
+    let args = "--scheme hpcc,swift --set reads.servers='8' --set requirements.read_p99=200us";
+    assert_cause(&verdict(&[TWO_LEAVES, READ, storm].concat(), "", args), "fault");
+}
+
+#[test]
 fn an_unfair_incast_is_put_down_to_the_scheme_unless_something_holds_some_senders_up() {
     // Pauses share the client's link by ingress port, and seven of the eight servers use one port.
     let read = "[[reads]]\nservers = '1,8-14'\nclients = '0'\nbytes = '1MB'\n\

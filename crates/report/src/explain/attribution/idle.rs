@@ -11,7 +11,8 @@ use fabric_records::DropCause;
 use super::bottleneck::Inspection;
 use super::costs::Costs;
 use super::failures::{Losses, describe, latest_fault};
-use super::pause_origins::slow_receiver;
+use super::pause_origins::{of_transfer, slow_receiver};
+use super::transfer::Transfer;
 use super::usage::Resource;
 use crate::explain::scene::Port;
 use crate::measure::delivered_ns;
@@ -32,6 +33,9 @@ pub(super) fn add(inspection: &Inspection, losses: Losses, costs: &mut Costs) {
     add_recovery(inspection, losses, idle_ns(costs), costs);
 
     let (src, dst) = transfer.hosts();
+    if !transfer.is_ack {
+        add_blocked_acks(inspection, idle_ns(costs), costs);
+    }
     if cx.fabric.needs.granting.is_some() && transfer.latency_ns > 0.0 && !transfer.is_ack {
         let round_trip_ns = transfer.round_trip_ns;
         costs.add(Cause::Latency, idle_ns(costs).min(round_trip_ns), || {
@@ -51,6 +55,20 @@ pub(super) fn add(inspection: &Inspection, losses: Losses, costs: &mut Costs) {
     }
     let (cause, example) = blame_for_idle_links(inspection);
     costs.add(cause, idle_ns, || example);
+}
+
+/// A sender with a window stops when a storm or a frozen node pauses the last link of its ACKs.
+fn add_blocked_acks(inspection: &Inspection, idle_ns: f64, costs: &mut Costs) {
+    let Inspection { cx, transfer, .. } = *inspection;
+    let (src, dst) = transfer.hosts();
+    let acks = Transfer { is_ack: true, ..transfer.clone() };
+    let into_sender = cx.cuts.between(dst, src).into_iter().find(|cut| cut.is_inbound);
+    if let Some(end) = into_sender.and_then(|cut| cx.cuts.links(cut).next()) {
+        let paused = of_transfer(cx, &acks, end, |_| true);
+        costs.add(Cause::Fault, paused.amount(Cause::Fault).min(idle_ns), || {
+            format!("ACKs could not reach host {src}. {}", paused.example(Cause::Fault))
+        });
+    }
 }
 
 fn add_recovery(inspection: &Inspection, losses: Losses, idle_ns: f64, costs: &mut Costs) {

@@ -214,13 +214,16 @@ fn of_operations(cx: &Context, miss: &Miss) -> Result<Analysis, Error> {
     let Some((load, subjects)) = subjects::operations(cx, miss)? else {
         return Ok(Analysis { costs: Costs::default(), whole: String::new(), bound: None });
     };
-    let (least, noun) = match subjects::read_percentile(metric) {
-        Some(percent) => (bounds::reads(cx, load, percent)?, "such a read"),
+    let bound = || match subjects::read_percentile(metric) {
+        Some(percent) => bounds::reads(cx, load, percent),
         None => {
             let needs_first_alone = load.operations == 1 || metric == Metric::BusBandwidthMin;
-            (bounds::iteration(cx, load, needs_first_alone)?, "an iteration")
+            bounds::iteration(cx, load, needs_first_alone)
         }
     };
+    let (least, costs) = cx.archive.both(bound, || time_shares(cx, &subjects));
+    let (least, mut costs) = (least?, costs?);
+    let noun = if load.kind == LoadKind::Reads { "such a read" } else { "an iteration" };
     // A bus bandwidth and a time are inversely proportional, so one function converts both ways.
     let convert = |figure: f64| match load.kind {
         LoadKind::Collective { bytes, bus_factor, .. } if metric != Metric::CollectiveTime => {
@@ -228,7 +231,6 @@ fn of_operations(cx: &Context, miss: &Miss) -> Result<Analysis, Error> {
         }
         _ => figure,
     };
-    let mut costs = time_shares(cx, &subjects)?;
     // Only a surplus over the job's own bound is worth another pass over the messages.
     let has_surplus =
         costs.amount(Cause::LineRate) > least.line_rate_ns / mean_time_ns(&subjects) + MIN_SURPLUS;

@@ -88,7 +88,11 @@ impl Group {
             None => (true, u64::MAX - it.start_ns.unwrap_or(u64::MAX)),
         };
         if self.last.as_ref().is_none_or(|last| rank(message) > rank(last)) {
-            self.last = Some(message.clone());
+            // Rows come in order of time, so nearly every one is the last so far. Cloning the tag
+            // each time would make threads contend for its reference count.
+            let kept = self.last.take().map(|last| last.tag).filter(|tag| *tag == message.tag);
+            let tag = kept.unwrap_or_else(|| message.tag.clone());
+            self.last = Some(MessageRow { tag, ..*message });
         }
     }
 
