@@ -12,6 +12,7 @@ use fabric_records::{Error, LongTable, MessageRow, QueueRow, Records, Row, Summa
 use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 
+use super::Inquiry;
 use super::blame::Blame;
 use super::depths::Depths;
 use super::flows::{self, Carried, Flows, Troubles};
@@ -63,14 +64,15 @@ struct Source<'a> {
 }
 
 impl Archive<'_> {
-    /// Lends `ask` the scene, the archive and the blame of a run, and gives it the result of other
-    /// work that is done `meanwhile`.
-    pub fn with<M: Send, T>(
+    /// Indexes a run and puts the `first` question to it, while other work is done `meanwhile`.
+    /// The `second` question gets the results of both.
+    pub fn inquire<F: Send, M: Send, T>(
         summary: &Summary,
         records: &Records,
         fabric: Option<&Fabric>,
+        first: impl FnOnce(&Inquiry) -> Result<F, Error> + Send,
         meanwhile: impl FnOnce() -> M + Send,
-        ask: impl FnOnce(&Scene<'_>, &Archive<'_>, Blame, M) -> Result<T, Error>,
+        second: impl FnOnce(&Inquiry, F, M) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let recorded = fabric.map_or(RecordSettings::default(), |it| it.settings.records.clone());
         let (tracer, sample_interval_ns) =
@@ -95,11 +97,12 @@ impl Archive<'_> {
             let (archive, scene) = rayon::join(open, || Scene::of(summary, records, fabric));
             let (archive, scene) = (archive?, scene?);
             let blame = Blame::of(&scene, &archive)?;
-            Ok::<_, Error>((scene, archive, blame))
+            let answer = first(&Inquiry { scene: &scene, archive: &archive, blame: &blame })?;
+            Ok::<_, Error>((scene, archive, blame, answer))
         };
         let (indexed, other) = rayon::join(index, meanwhile);
-        let (scene, archive, blame) = indexed?;
-        ask(&scene, &archive, blame, other)
+        let (scene, archive, blame, answer) = indexed?;
+        second(&Inquiry { scene: &scene, archive: &archive, blame: &blame }, answer, other)
     }
 
     /// Which chapter a time is in.

@@ -92,7 +92,7 @@ pub enum Work {
 struct Inquiry<'a> {
     scene: &'a Scene<'a>,
     archive: &'a Archive<'a>,
-    blame: Blame,
+    blame: &'a Blame,
 }
 
 /// What one pass over all the messages shows.
@@ -106,17 +106,13 @@ struct Overview {
 }
 
 impl Inquiry<'_> {
-    /// Indexes a run for `ask`, which also gets the result of other work that is done `meanwhile`.
-    fn with<M: Send, T>(
+    fn with<T: Send>(
         summary: &Summary,
         records: &Records,
         fabric: Option<&Fabric>,
-        meanwhile: impl FnOnce() -> M + Send,
-        ask: impl FnOnce(&Inquiry, M) -> Result<T, Error>,
+        ask: impl FnOnce(&Inquiry) -> Result<T, Error> + Send,
     ) -> Result<T, Error> {
-        Archive::with(summary, records, fabric, meanwhile, |scene, archive, blame, other| {
-            ask(&Inquiry { scene, archive, blame }, other)
-        })
+        Archive::inquire(summary, records, fabric, ask, || (), |_, answer, ()| Ok(answer))
     }
 }
 
@@ -133,8 +129,8 @@ pub fn diagnose(
     if misses.is_empty() {
         return Ok(Diagnoses::new());
     }
-    let ask = |inquiry: &Inquiry, ()| attribution::diagnose(inquiry, setup, &misses);
-    Inquiry::with(summary, records, Some(&setup.fabric), || (), ask)
+    let ask = |inquiry: &Inquiry| attribution::diagnose(inquiry, setup, &misses);
+    Inquiry::with(summary, records, Some(&setup.fabric), ask)
 }
 
 impl Explanation {
@@ -144,13 +140,7 @@ impl Explanation {
         records: &Records,
         fabric: Option<&Fabric>,
     ) -> Result<Self, Error> {
-        Inquiry::with(
-            summary,
-            records,
-            fabric,
-            || (),
-            |inquiry, ()| Self::from_inquiry(inquiry, fabric),
-        )
+        Inquiry::with(summary, records, fabric, |inquiry| Self::from_inquiry(inquiry, fabric))
     }
 
     /// Also measures and diagnoses the run, and indexes its records only once for all three.
@@ -161,17 +151,23 @@ impl Explanation {
     ) -> Result<(Self, Measures, Diagnoses), Error> {
         let fabric = setup.map(|setup| &setup.fabric);
         let measure = || Measures::of(summary, records, setup);
-        Inquiry::with(summary, records, fabric, measure, |inquiry, measures| {
-            let measures = measures?;
-            let diagnose = |setup| {
-                let misses = Miss::all(setup, &measures.metrics, &measures.sources);
-                attribution::diagnose(inquiry, setup, &misses)
-            };
-            let (explanation, diagnoses) = inquiry
-                .archive
-                .both(|| Self::from_inquiry(inquiry, fabric), || setup.map(diagnose).transpose());
-            Ok((explanation?, measures, diagnoses?.unwrap_or_default()))
-        })
+        let explain = |inquiry: &Inquiry| Self::from_inquiry(inquiry, fabric);
+        Archive::inquire(
+            summary,
+            records,
+            fabric,
+            explain,
+            measure,
+            |inquiry, explanation, measures| {
+                let measures = measures?;
+                let diagnose = |setup| {
+                    let misses = Miss::all(setup, &measures.metrics, &measures.sources);
+                    attribution::diagnose(inquiry, setup, &misses)
+                };
+                let diagnoses = setup.map(diagnose).transpose()?.unwrap_or_default();
+                Ok((explanation, measures, diagnoses))
+            },
+        )
     }
 
     fn from_inquiry(inquiry: &Inquiry, fabric: Option<&Fabric>) -> Result<Self, Error> {
@@ -224,13 +220,7 @@ impl Journey {
         })?;
         found
             .map(|it| {
-                Inquiry::with(
-                    &run.summary,
-                    &records,
-                    fabric,
-                    || (),
-                    |inquiry, ()| Self::of(&it, inquiry),
-                )
+                Inquiry::with(&run.summary, &records, fabric, |inquiry| Self::of(&it, inquiry))
             })
             .transpose()
     }

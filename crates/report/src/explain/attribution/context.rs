@@ -40,7 +40,7 @@ impl<'a> Context<'a> {
         Self {
             scene: inquiry.scene,
             archive: inquiry.archive,
-            blame: &inquiry.blame,
+            blame: inquiry.blame,
             fabric,
             cuts: Cuts::of(fabric),
             paths: Paths::new(&fabric.topology),

@@ -49,6 +49,9 @@ const ROUND_TRIPS_IN_FLIGHT: f64 = 16.0;
 /// Line rate may exceed what the bound proves by this share of the time without being corrected.
 const MIN_SURPLUS: f64 = 0.03;
 
+/// A path counts as mostly idle if the scheme accounts for more than this share of the time.
+const MOSTLY_IDLE: f64 = 0.75;
+
 /// A requirement that a run missed.
 pub(crate) struct Miss<'a> {
     requirement: &'a Requirement,
@@ -195,7 +198,10 @@ fn analyse(cx: &Context, miss: &Miss) -> Result<Analysis, Error> {
 /// [`time_shares`] for subjects that are single messages.
 fn message_time_shares(cx: &Context, subjects: &[Subject]) -> Result<Costs, Error> {
     let mut shares = time_shares(cx, subjects)?;
-    discount_knock_on(&mut shares, serialisation_share(cx, subjects), Cause::Pauses);
+    // Messages that share a link which is mostly idle overlap only because they are slow.
+    let is_mostly_idle = shares.amount(Cause::CongestionControl) > MOSTLY_IDLE;
+    let least = if is_mostly_idle { Cause::CongestionControl } else { Cause::Pauses };
+    discount_knock_on(&mut shares, serialisation_share(cx, subjects), least);
     Ok(shares)
 }
 

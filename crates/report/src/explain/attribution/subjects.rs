@@ -96,6 +96,13 @@ impl Group {
         }
     }
 
+    fn merge(&mut self, other: Self) {
+        self.first_start_ns = self.first_start_ns.into_iter().chain(other.first_start_ns).min();
+        if let Some(last) = &other.last {
+            self.add(last);
+        }
+    }
+
     fn time_ns(&self) -> f64 {
         let ends = self.last.as_ref().and_then(delivered_ns).zip(self.first_start_ns);
         ends.map_or(f64::INFINITY, |(last_ns, first_ns)| last_ns.saturating_sub(first_ns) as f64)
@@ -110,17 +117,26 @@ pub(super) fn operations<'a>(
     let metric = miss.requirement.metric;
     let loads = Loads::of(cx.scene.summary);
     let wants_reads = read_percentile(metric).is_some();
-    let mut groups = FxHashMap::<_, Group>::default();
-    cx.scene.records.messages.for_each(|message| {
+    let add = |groups: &mut FxHashMap<_, Group>, message: &MessageRow| {
         if let Some((load, number)) = loads.owner(message.id)
             && (load.kind == LoadKind::Reads) == wants_reads
             && miss.covers(&load.tag)
         {
             groups.entry((load.first_id, number)).or_default().add(message);
         }
+    };
+    let messages = &cx.scene.records.messages;
+    let parts = cx.archive.each(&Vec::from_iter(0..messages.group_count()), |&part| {
+        let mut groups = FxHashMap::default();
+        messages.group(part)?.iter().for_each(|message| add(&mut groups, message));
+        Ok(groups)
     })?;
+    let mut groups = BTreeMap::<_, Group>::new();
+    for (key, part) in parts.into_iter().flatten() {
+        groups.entry(key).or_default().merge(part);
+    }
     let mut by_load = BTreeMap::<_, Vec<_>>::new();
-    for ((first_id, _), group) in groups.into_iter().sorted_by_key(|&(key, _)| key) {
+    for ((first_id, _), group) in groups {
         by_load.entry(first_id).or_default().push(group);
     }
 

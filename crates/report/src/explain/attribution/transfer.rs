@@ -94,7 +94,9 @@ impl Transfer {
             (depth > 0).then(|| (link.port, depth, link.time_for(depth) as f64))
         };
         let mut on_the_way = Vec::from_iter(self.path.iter().copied().filter_map(queue_at));
-        for cut in cx.cuts.between(src, dst) {
+        // The other links of a cut matter only if the path is in doubt.
+        let is_in_doubt = self.path.is_empty() || !cx.outages.is_empty();
+        for cut in cx.cuts.between(src, dst).into_iter().filter(|_| is_in_doubt) {
             let queues = cx.cuts.links(cut).filter_map(queue_at);
             let Some(queue @ (port, depth, _)) =
                 queues.max_by_key(|&(port, depth, _)| (depth, port.node, port.port))

@@ -17,6 +17,9 @@ use crate::explain::flows::Flow;
 use crate::explain::scene::{End, Span};
 use crate::measure::delivered_ns;
 
+/// Each task has sums of its own, so their number is limited.
+const MAX_TASKS: usize = 64;
+
 /// Something with a capacity that traffic shares.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Resource {
@@ -125,7 +128,7 @@ pub(super) fn measure(cx: &Context, queries: &[Query]) -> Result<Vec<Vec<Usage>>
                 *earlier_ns = last_ns.unwrap_or(0).max(*earlier_ns);
                 sums
             };
-            let flows_per_task = flows.len().div_ceil(rayon::current_num_threads()).max(1);
+            let flows_per_task = flows.len().div_ceil(MAX_TASKS).max(1);
             let work = flows.par_iter().zip(&mut earlier_ns).with_min_len(flows_per_task);
             work.fold(empty, add_flow).reduce(empty, merge)
         })?;
