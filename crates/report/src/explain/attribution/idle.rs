@@ -120,20 +120,21 @@ fn add_recovery(inspection: &Inspection, losses: Losses, idle_ns: f64, costs: &m
     });
 }
 
-fn blame_for_idle_links(inspection: &Inspection) -> (Cause, String) {
-    let Inspection { cx, transfer, .. } = *inspection;
+fn unexplained(transfer: &Transfer, why: &str) -> (Cause, String) {
     let (src, dst) = transfer.hosts();
-    let unknown = |why: &str| {
-        (
-            Cause::Unknown,
-            format!(
-                "Traffic from host {src} to host {dst} was slower than the use of its links \
-                 explains, {why}."
-            ),
-        )
-    };
-    // After a fault, and with flowlets, the records do not show which links a connection took. A
-    // deep queue on one link of a cut shows that the links were not all free.
+    let example = format!(
+        "Traffic from host {src} to host {dst} was slower than the use of its links explains, \
+         {why}."
+    );
+    (Cause::Unknown, example)
+}
+
+/// After a fault, and with flowlets, the records do not show which links a connection took. A deep
+/// queue on one link of a cut then shows that the links were not all free. Returns `None` if there
+/// is no such doubt.
+fn blame_for_unseen_links(inspection: &Inspection) -> Option<(Cause, String)> {
+    let Inspection { cx, transfer, .. } = *inspection;
+    let unknown = |why| unexplained(transfer, why);
     for occupancy in &inspection.occupancies {
         let Resource::Cut(cut) = occupancy.resource else { continue };
         if cx.cuts.links(cut).len() < 2 {
@@ -146,19 +147,19 @@ fn blame_for_idle_links(inspection: &Inspection) -> (Cause, String) {
         };
         let is_flowlet = cx.fabric.settings.routing.balance == Balance::Flowlet;
         if is_flowlet && queue.is_some_and(|&(_, port, _)| is_paused(port)) {
-            return unknown("and the records do not show which links its flowlets took");
+            return Some(unknown("and the records do not show which links its flowlets took"));
         }
         let queue = queue
             .map(|&(_, port, depth)| format!("a queue of {} built at {port}", Bytes(depth as f64)));
         match (cx.capacity_lost(cut, transfer.span), queue) {
             (Some(loss), Some(queue)) if loss.is_lasting => {
-                return (
+                return Some((
                     Cause::Fault,
                     format!("{} Traffic moved to other links, and {queue}.", describe(loss.fault)),
-                );
+                ));
             }
             (Some(loss), None) if loss.is_lasting => {
-                return unknown("and a fault has changed its path");
+                return Some(unknown("and a fault has changed its path"));
             }
             (_, Some(queue)) if is_flowlet => {
                 let mean = inspection.share_of_time(occupancy.total_ns());
@@ -168,16 +169,26 @@ fn blame_for_idle_links(inspection: &Inspection) -> (Cause, String) {
                     Cause::Unknown
                 };
                 let name = cx.cuts.name(cut);
-                return (
+                return Some((
                     cause,
                     format!(
                         "With flowlets, {queue}, while {name} were busy for {mean} of the time on \
                          average."
                     ),
-                );
+                ));
             }
             _ => {}
         }
+    }
+    None
+}
+
+fn blame_for_idle_links(inspection: &Inspection) -> (Cause, String) {
+    let Inspection { cx, transfer, .. } = *inspection;
+    let (src, dst) = transfer.hosts();
+    let unknown = |why| unexplained(transfer, why);
+    if let Some(blame) = blame_for_unseen_links(inspection) {
+        return blame;
     }
     let Some(bottleneck) = inspection.bottleneck() else {
         return unknown("and its path is not known");
