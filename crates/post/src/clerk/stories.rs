@@ -13,6 +13,8 @@ use crate::{Config, Error, Parcel, Witnessed};
 const RESEND_NS: u64 = 80;
 const GIVE_UP_NS: u64 = 1000;
 const MIB: usize = 1 << 20;
+/// What the history may take for each message.
+const NOTE_BYTES: usize = 32;
 
 /// A clerk with one client and no backups, and a leaf that vouches for whatever it is told.
 pub(super) struct Desk {
@@ -139,7 +141,14 @@ fn a_sender_acts_when_a_receipt_is_late_and_sooner_if_the_transport_gave_the_let
         let mut sender = Desk::new(0);
         let first = sender.posts(&["a"], 0).at(0);
         assert!(sender.has_sent(&first, is_acked).at(wait_ns - 1).is_empty());
-        assert_eq!(sender.at(wait_ns).len(), 1);
+        let second = sender.at(wait_ns);
+        assert_eq!(second.len(), 1);
+        // A letter that was given up goes again at once. For a late receipt, a query goes first.
+        let mut receiver = Desk::new(1);
+        let answer = receiver.gets(&second).at(wait_ns);
+        assert_eq!(receiver.received(), u64::from(!is_acked));
+        receiver.gets(&sender.has_sent(&second, true).gets(&answer).at(wait_ns));
+        assert_eq!(receiver.received(), 1);
     }
 }
 
@@ -226,17 +235,25 @@ fn a_sender_that_has_used_a_number_twice_gets_nothing_through_and_finds_out() {
 
 #[test]
 fn a_sender_that_has_forgotten_giving_a_letter_up_is_not_told_that_it_was_delivered() {
-    let (mut sender, mut receiver) = (Desk::new(0), Desk::new(1));
-    let lost = sender.posts(&["a"], 0).at(0);
-    sender.has_sent(&lost, true).at(1);
-    sender.now_ns = 500;
-    let lost = sender.posts(&["b"], 0).at(500);
-    let old_disk = sender.clerk.ledger().clone();
-    let second = sender.has_sent(&lost, false).at(GIVE_UP_NS);
-    let receipt = receiver.gets(&second).at(GIVE_UP_NS);
-    assert_eq!((sender.outcomes(), receiver.received()), (vec![Failed], 1));
+    for is_acked in [true, false] {
+        let (mut sender, mut receiver) = (Desk::new(0), Desk::new(1));
+        let lost = sender.posts(&["a"], 0).at(0);
+        sender.has_sent(&lost, true).at(1);
+        sender.now_ns = 500;
+        let lost = sender.posts(&["b"], 0).at(500);
+        let old_disk = sender.clerk.ledger().clone();
+        let mut second = sender.has_sent(&lost, is_acked).at(GIVE_UP_NS);
+        if is_acked {
+            // The sender first queries the receiver, and resends once that has reported a gap.
+            let gap = receiver.gets(&second).at(GIVE_UP_NS);
+            assert_eq!((second.len(), gap.len(), receiver.received()), (1, 1, 0));
+            second = sender.has_sent(&second, true).gets(&gap).at(GIVE_UP_NS);
+        }
+        let receipt = receiver.gets(&second).at(GIVE_UP_NS);
+        assert_eq!((sender.outcomes(), receiver.received()), (vec![Failed], 1));
 
-    assert!(Desk::with_disk(0, old_disk).gets(&receipt).finds_itself_behind());
+        assert!(Desk::with_disk(0, old_disk).gets(&receipt).finds_itself_behind());
+    }
 }
 
 #[test]
@@ -281,6 +298,8 @@ fn streams_the_outbox_and_the_inbox_fill_at_their_limits_and_have_room_again_as_
         let letter = ledger.outbox.next_letter(0, stream, &number.to_string(), &payload);
         ledger.apply(Entry::Posted { stream, letter: letter.clone(), at_ns: 0 });
         ledger.apply(Entry::Received { stream, letter, at_ns: 0 });
+        // The history has no limit. It grows by one note for each letter that arrives or ends.
+        assert_eq!(ledger.weight(), held(&ledger) + (number + 1) * NOTE_BYTES);
         assert_eq!(ledger.outbox.has_room(stream), number % 4 < 3);
     }
     assert!(!ledger.outbox.has_room(StreamId { peer: 2, priority: 0 }) && !ledger.inbox.has_room());
@@ -289,6 +308,7 @@ fn streams_the_outbox_and_the_inbox_fill_at_their_limits_and_have_room_again_as_
     ledger.apply(Entry::Ended { stream: streams[0], outcome: Failed, at_ns: 0 });
     ledger.apply(Entry::Acknowledged { position: 1 });
     assert!(ledger.outbox.has_room(streams[0]) && ledger.inbox.has_room());
+    assert_eq!(ledger.weight(), held(&ledger) + 33 * NOTE_BYTES);
     assert_eq!(held(&ledger), 248 * MIB + 32 * limits::KEY_BYTES);
 
     // That was room for one.

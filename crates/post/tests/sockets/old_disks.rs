@@ -103,10 +103,24 @@ fn assert_refuses(town: &Town, host: usize, evidence: &str) {
 #[test]
 fn the_leaf_catches_an_old_disk_and_an_empty_one_when_the_backup_is_old_too() {
     let town = with_an_old_disk(1, &[Also::Backup]);
-    assert_refuses(&town, 1, "its leaf has seen");
+    let witnessed = town.hosts()[1].leaf.unwrap().progress.mark;
+    // The old disks lack one commit, which is the arrival of the second message.
+    let evidence = |best: u64| {
+        format!(
+            "its leaf has seen its journal reach mark {witnessed}, but neither its own disk nor \
+             any backup's has more than {best}."
+        )
+    };
+    assert_refuses(&town, 1, &evidence(witnessed - 1));
     fs::remove_dir_all(&town.hosts()[1].dir).unwrap();
     town.restart(1);
-    assert_refuses(&town, 1, "every copy");
+    assert_refuses(&town, 1, &evidence(witnessed - 1));
+
+    town.hosts()[1].stop_backup();
+    fs::remove_file(BackupStore::path(&town.hosts()[1].backup_dir, 1)).unwrap();
+    town.hosts()[1].start_backup();
+    town.restart(1);
+    assert_refuses(&town, 1, &evidence(0));
 }
 
 #[test]
