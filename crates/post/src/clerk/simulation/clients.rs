@@ -19,6 +19,8 @@ pub struct Client {
     /// The highest position that it has asked to free, and that it was told is freed.
     released: u64,
     acknowledged: u64,
+    /// The position that it named on this connection, if it named one.
+    asked_after: Option<u64>,
 }
 
 pub struct Sent {
@@ -53,14 +55,18 @@ impl Clients {
     }
 
     /// Its NIC has restarted. It first asks after every message that was accepted, then repeats
-    /// those that have not ended, and reads again all that it has not acknowledged.
-    pub fn reconnect(&mut self, host: u32) {
+    /// those that have not ended, and reads on. It either names the last position that it got, or
+    /// reads again all that it has not acknowledged.
+    pub fn reconnect(&mut self, host: u32, rng: &mut Rng) {
+        let client = &mut self.each[host as usize];
+        let after = rng.bool().then_some(client.received.len() as u64);
+        client.asked_after = after;
         let own = || self.sent.iter().filter(|sent| sent.src == host);
         let accepted = own().filter(|sent| sent.sequence.is_some());
         let statuses = accepted.map(|sent| Request::Status { key: sent.message.key.clone() });
         let unended = own().filter(|sent| sent.outcome.is_none());
         let repeats = unended.map(|sent| Request::Send(sent.message.clone()));
-        let receive = [Request::Receive { after: None }];
+        let receive = [Request::Receive { after }];
         self.each[host as usize].requests = statuses.chain(repeats).chain(receive).collect();
     }
 
@@ -84,7 +90,11 @@ impl Clients {
                 }
             }
             Reply::Receiving { after } => {
-                assert!((client.acknowledged..=client.released).contains(&after), "seed {seed}");
+                let allowed = match client.asked_after {
+                    Some(asked) => asked..=asked,
+                    None => client.acknowledged..=client.released,
+                };
+                assert!(allowed.contains(&after), "seed {seed}");
                 client.position = after;
             }
             Reply::Message(message) => {

@@ -214,7 +214,7 @@ impl World {
         host.clerk = Some(Clerk::new(config, host.disk.read()));
         host.backups.iter_mut().for_each(|backup| backup.connection += 1);
         host.leaf.reconnect();
-        self.clients.reconnect(id);
+        self.clients.reconnect(id, &mut self.rng);
         self.echo(id);
     }
 
@@ -268,6 +268,10 @@ impl World {
         let (seed, host) = (self.seed, &mut self.hosts[id as usize]);
         let witnessed = host.leaf.disk.read().mark;
         assert!(host.disk.read().mark < witnessed, "seed {seed}: a good disk is refused: {error}");
+        for backup in &host.backups {
+            let held = backup.disk.read().mark;
+            assert!(held < witnessed, "seed {seed}: a backup has mark {held}, and yet: {error}");
+        }
         host.disk.put_back_latest();
         host.clerk = None;
         self.refusals += 1;
