@@ -16,7 +16,7 @@ fn star(hosts: u32) -> String {
 }
 
 impl Live {
-    fn disk(&self, id: u32) -> std::path::PathBuf {
+    pub(super) fn disk(&self, id: u32) -> std::path::PathBuf {
         self.desk.path(&format!("machine-0/nodes/{id}"))
     }
 
@@ -42,7 +42,7 @@ impl Live {
         ids.iter().for_each(|&id| self.replace_disk(id, &DiskImage::new()));
     }
 
-    fn backups(&self, host: u32) -> Vec<u32> {
+    pub(super) fn backups(&self, host: u32) -> Vec<u32> {
         let directory = fs::read(self.desk.path("machine-0/fabric.json")).unwrap();
         let directory: Value = serde_json::from_slice(&directory).unwrap();
         serde_json::from_value(directory["nodes"][host as usize]["backups"].clone()).unwrap()
@@ -192,6 +192,43 @@ fn a_nic_says_so_and_refuses_to_run_if_every_copy_is_lost() {
     live.replace_disk(2, &latest);
     live.call("restart 2").exits(0);
     live.expect_unread(2, 0..2);
+}
+
+#[test]
+fn a_journal_that_is_refused_takes_nothing_from_the_record_once_one_backups_copy_is_put_back() {
+    let live = Live::up(TWO_RACKS, "");
+    live.deliver((0, 2), 0..5);
+    let backups = live.backups(2);
+    let lost = [&[2], &backups[..]].concat();
+    lost.iter().for_each(|&id| live.kill(id));
+    // A commit needs only one backup, so the others' copies may lack the last.
+    let copy = |id: u32| live.disk(id).join("backup-2");
+    let copies = backups.iter().filter_map(|&id| Some((id, fs::read(copy(id)).ok()?)));
+    let copies = Vec::from_iter(copies);
+    fs::remove_file(live.disk(2).join("journal")).unwrap();
+    copies.iter().for_each(|(id, _)| fs::remove_file(copy(*id)).unwrap());
+    for id in &backups {
+        live.call(&format!("restart {id}")).exits(0);
+    }
+    live.call("restart 2").exits(3).complains("its leaf has seen");
+
+    // With every copy gone, the senders' rows remain, and no delivery is there to match them.
+    live.call("down").exits(0);
+    assert_eq!((live.rows("messages").len(), live.rows("deliveries").len()), (5, 0));
+    live.desk.call("check machine-0/record").exits(1).prints("BROKEN");
+
+    let mut counts = Vec::new();
+    for (id, bytes) in &copies {
+        fs::write(copy(*id), bytes).unwrap();
+        live.call("down").exits(0);
+        counts.push(live.rows("deliveries").len());
+        if counts.last() == Some(&5) {
+            break;
+        }
+        fs::remove_file(copy(*id)).unwrap();
+    }
+    live.down_and_check();
+    assert_eq!(live.rows("deliveries").len(), 5, "each copy alone gave {counts:?}");
 }
 
 #[test]

@@ -279,14 +279,22 @@ fn what_a_nic_does_again_after_losing_its_last_commit_is_recorded_once() {
         while !matches!(client.reply().unwrap(), Reply::Ended { .. }) {}
     };
     send();
-    [0, 4].into_iter().for_each(|id| live.kill(id));
-    // As if the leaf had not yet heard of the commit that ended the message.
+    let backups = live.backups(0);
+    [0, 4].iter().chain(&backups).for_each(|&id| live.kill(id));
+    // As if neither the leaf nor any backup had yet heard of the commit that ended the message.
     live.spoil(4, "marks", Vec::clear);
     live.spoil(0, "journal", |journal| *journal.last_mut().unwrap() ^= 1);
+    let journal = std::fs::read(live.disk(0).join("journal")).unwrap();
+    for backup in backups {
+        live.desk.write(&format!("machine-0/nodes/{backup}/backup-0"), journal.clone());
+    }
+    live.call("down").exits(0);
+    live.desk.call("check machine-0/record").exits(3).prints("0 failed, 1 unfinished");
     live.call("up scenario.toml").exits(0);
     send();
     live.down_and_check();
-    assert_eq!(live.rows("messages").len(), 1);
+    live.desk.call("check machine-0/record").exits(3).prints("0 failed, 0 unfinished");
+    assert_eq!((live.rows("messages").len(), live.rows("deliveries").len()), (1, 1));
 }
 
 #[test]
@@ -329,12 +337,10 @@ fn a_node_does_not_believe_a_corrupt_clock() {
 
 #[test]
 fn a_corrupt_diary_is_refused_by_its_node_and_by_the_record() {
-    let live = Live::up(TWO_RACKS, "");
-    live.post((0, 2), 0..5);
-    live.expect(2, 0..5);
-    // Clients' messages are not in the diary, so it needs a shutdown to have synced rows.
-    live.call("down").exits(0);
-    live.call("up").exits(0);
+    // Clients' messages are not in the diary, so the rows must come from the scenario's load.
+    let load = "[[background]]\nhosts = 4\nbytes = \"50kB\"\nload = 0.5\nduration = \"40us\"\n";
+    let live = Live::up(&format!("{TWO_RACKS}{load}"), "");
+    live.wait_for_fabric_time(300);
     live.kill(2);
     let sound = live.spoil(2, "diary", |diary| diary[30] ^= 1);
     live.call("restart 2").exits(3).complains("diary is corrupt at byte");
@@ -342,7 +348,13 @@ fn a_corrupt_diary_is_refused_by_its_node_and_by_the_record() {
 
     live.spoil(2, "diary", |diary| *diary = sound);
     live.down_and_check();
-    assert_eq!(live.rows("deliveries").len(), 5);
+    live.desk.call("run scenario.toml --out out").exits(0);
+    let measured = live.desk.run_folder("out", "pfc-only", 1).export("deliveries");
+    let mut lines = measured.lines();
+    let column = lines.next().unwrap().split(',').position(|name| name == "host").unwrap();
+    let rows = Vec::from_iter(lines);
+    assert!(rows.iter().any(|row| row.split(',').nth(column) == Some("2")), "{rows:?}");
+    assert_eq!(live.rows("deliveries"), rows);
 }
 
 #[test]
