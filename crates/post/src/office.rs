@@ -7,7 +7,7 @@ use crate::clerk::{Clerk, Effect};
 use crate::journal::{Journal, Owner};
 use crate::replication::{Dialer, Link};
 use crate::server::Server;
-use crate::{Config, Error, Parcel, Progress, Witnessed};
+use crate::{Config, Error, Parcel, Progress, Testimony, Witnessed};
 
 /// A host's post office. No call blocks for longer than a write and its fsync.
 pub struct Office {
@@ -72,6 +72,33 @@ impl Office {
     /// and lets no promise out until the mark that covers it has been witnessed.
     pub fn witnessed(&mut self, witnessed: Witnessed) -> Result<(), Error> {
         self.unless_failed(|office| office.clerk.handle_witness(witnessed))
+    }
+
+    /// While this is set, an office that is not yet serving does not begin to. It gives the caller
+    /// time to collect other hosts' testimony.
+    pub fn set_awaits_peers(&mut self, awaits_peers: bool) {
+        self.clerk.set_awaits_peers(awaits_peers);
+    }
+
+    /// Whether it has caught up, and would begin to serve if it did not await its peers.
+    pub fn is_asking_peers(&self) -> bool {
+        self.clerk.is_asking_peers()
+    }
+
+    /// Whether it has caught up, and has a journal or has been asked to serve.
+    pub fn is_in_use(&self) -> bool {
+        self.clerk.has_caught_up() && !self.clerk.is_unused()
+    }
+
+    /// What this host's journal proves about `peer`'s.
+    pub fn testimony(&self, peer: u32) -> Testimony {
+        self.clerk.testimony(peer)
+    }
+
+    /// Takes in what `peer` knows of this host. If the journal has forgotten any of it, a later
+    /// [`Self::poll`] fails.
+    pub fn hear_testimony(&mut self, peer: u32, testimony: Testimony) {
+        self.clerk.handle_testimony(peer, testimony);
     }
 
     /// A parcel has arrived whole.

@@ -1,25 +1,35 @@
 //! Where a host's post office meets its NIC: parcels both ways, and marks to and from the leaf.
 
 use std::path::Path;
+use std::time::{Duration as WallTime, Instant};
 
 use anyhow::Result;
 use fabric_model::ids::NodeId;
 use fabric_model::parcel::Parcel;
 use fabric_model::record::{Ending, Event};
 use fabric_model::units::Time;
-use fabric_post::{Config, Office, Progress};
+use fabric_post::{Config, Office, Progress, Testimony};
 
 use super::backups::dialer;
 use super::device::Device;
 use super::links::{Links, News};
 use super::lobby::listen;
-use super::wire::Message;
+use super::peer_check::PeerCheck;
+use super::wire::{Message, Socket};
 use crate::client_rows;
 use crate::plan::Plan;
 use crate::wiring::witness_of;
 
+/// A new fabric's clock may be this far ahead of what a NIC's own age and the pace account for.
+const MAX_HEAD_START: WallTime = WallTime::from_secs(1);
+
 pub(super) struct Counter {
+    host: NodeId,
     office: Office,
+    started_at: Instant,
+    /// Whether anything has shown that this may not be the NIC's first life.
+    may_have_restarted: bool,
+    peer_check: Option<PeerCheck>,
     witness: Option<NodeId>,
     /// Whether the witness has spoken on this connection, and what it has been told on it.
     has_witness_spoken: bool,
@@ -60,7 +70,11 @@ impl Counter {
         }
         let may_have_lost_history = !had_journal || office.damage().is_some();
         Ok(Self {
+            host,
             office,
+            started_at: Instant::now(),
+            may_have_restarted: had_journal,
+            peer_check: None,
             witness,
             has_witness_spoken: false,
             reported: None,
@@ -76,7 +90,7 @@ impl Counter {
 
     /// Whether it has caught up, and has a leaf to confirm what it commits.
     pub fn is_serving(&self) -> bool {
-        self.has_witness_spoken && self.office.has_caught_up()
+        self.has_witness_spoken && self.office.has_caught_up() && !self.office.is_asking_peers()
     }
 
     pub fn awaited_backup(&self) -> Option<NodeId> {
@@ -98,6 +112,29 @@ impl Counter {
             News::Progress(_) => {}
         }
         Ok(())
+    }
+
+    /// Answers a restarted NIC. If the answer is lost, that NIC calls again.
+    pub fn answer_peer(&mut self, peer: NodeId, mut socket: Socket, testimony: Testimony) {
+        self.office.hear_testimony(peer.0, testimony);
+        socket.put(&Message::Testimony(self.office.testimony(peer.0)));
+        _ = socket.flush();
+    }
+
+    /// Keeps a restarted NIC from serving until the other hosts have said what they know of it.
+    ///
+    /// Calls between all pairs of hosts would be too many in a large fabric. So none is made in a
+    /// new fabric, where nobody knows anything, or by a NIC that has no journal and no client.
+    pub fn check_with_peers(&mut self, plan: &Plan, device: &Device<'_>, links: &Links<'_>) {
+        let own_age = plan.timing.in_fabric_time(self.started_at.elapsed() + MAX_HEAD_START);
+        let is_fabric_older = links.frontier.elapsed() > own_age;
+        self.may_have_restarted |= self.has_run_before || device.has_restarted || is_fabric_older;
+        if self.may_have_restarted && self.office.is_in_use() {
+            let check = self.peer_check.get_or_insert_with(|| PeerCheck::new(plan, self.host));
+            check.advance(plan, &mut self.office, links.awake);
+        }
+        let has_heard = self.peer_check.as_ref().is_some_and(PeerCheck::has_heard_all_that_are_up);
+        self.office.set_awaits_peers(self.may_have_restarted && !has_heard);
     }
 
     /// Gives the office what the NIC has done up to `now`, and the NIC what the office would send.

@@ -7,7 +7,7 @@ use std::time::Duration as WallTime;
 use anyhow::Result;
 use fabric_model::ids::NodeId;
 use fabric_model::units::{Duration, Time};
-use fabric_post::{Progress, Witnessed};
+use fabric_post::{Progress, Testimony, Witnessed};
 use rustix::event::{Timespec, poll};
 
 use super::credentials::Key;
@@ -41,12 +41,14 @@ pub(super) struct Links<'a> {
     /// The latest time that any node is known to have reached.
     pub frontier: Time,
     /// Wall time, less any for which this process stood still. Nobody is blamed for that.
-    awake: WallTime,
+    pub awake: WallTime,
     /// What the neighbours were last told that our clock says, and when.
     told: (Time, WallTime),
     pub news: Vec<(NodeId, News)>,
     /// Connections from NICs that want this node to keep a copy of their journals.
     pub replication_calls: Vec<(NodeId, TcpStream)>,
+    /// Connections from restarted NICs that wait to hear what this host knows of them.
+    pub peer_calls: Vec<(NodeId, Socket, Testimony)>,
 }
 
 impl<'a> Links<'a> {
@@ -65,6 +67,7 @@ impl<'a> Links<'a> {
             told: (now, WallTime::ZERO),
             news: Vec::new(),
             replication_calls: Vec::new(),
+            peer_calls: Vec::new(),
         })
     }
 
@@ -103,6 +106,7 @@ impl<'a> Links<'a> {
                 match purpose {
                     Purpose::Join { earliest } => self.welcome(id, socket, earliest, now),
                     Purpose::Replicate => self.replication_calls.push((id, socket.into_stream())),
+                    Purpose::Compare(testimony) => self.peer_calls.push((id, socket, testimony)),
                 }
             }
         }

@@ -8,6 +8,7 @@ use std::time::{Duration as WallTime, Instant};
 use anyhow::{Context, Result};
 use fabric_model::ids::NodeId;
 use fabric_model::units::Time;
+use fabric_post::Testimony;
 use rustix::event::{PollFd, PollFlags};
 
 use super::credentials::{Key, Proof};
@@ -45,6 +46,8 @@ pub(super) enum Purpose {
     Join { earliest: Time },
     /// It is a NIC, and this node is one of its backups.
     Replicate,
+    /// It is a restarted NIC, which says what it knows of this host and asks the same.
+    Compare(Testimony),
 }
 
 pub(super) fn listen(address: SocketAddr) -> Result<TcpListener> {
@@ -123,6 +126,9 @@ impl Lobby {
                     socket.put(&Message::Replicate { proof });
                     socket.flush()?;
                     return Ok(Some((id, Purpose::Replicate)));
+                }
+                (Message::Compare { proof, testimony }, Some((id, wanted))) if proof == wanted => {
+                    return Ok(Some((id, Purpose::Compare(testimony))));
                 }
                 _ => return Err(violation("it is no neighbour")),
             }

@@ -7,7 +7,7 @@
 //!
 //! A caller waits in the `lobby` until it has shown its `credentials`. A host also has a post office
 //! for its clients, which meets its NIC at the `counter`. Its leaf is the `witness` of its disk,
-//! and a few other nodes are its `backups`.
+//! and a few other nodes are its `backups`. After a restart it also makes a `peer_check`.
 
 mod backups;
 mod counter;
@@ -17,6 +17,7 @@ mod links;
 mod lobby;
 mod neighbour;
 mod pacer;
+mod peer_check;
 mod syncer;
 mod wire;
 mod witness;
@@ -164,6 +165,11 @@ impl<'a> Process<'a> {
         for (host, socket) in self.links.replication_calls.drain(..) {
             self.backups.serve(host, socket);
         }
+        for (peer, socket, testimony) in self.links.peer_calls.drain(..) {
+            if let Some(counter) = &mut self.counter {
+                counter.answer_peer(peer, socket, testimony);
+            }
+        }
         if let Some(birth) = self.birth().filter(|_| self.device.is_none()) {
             self.now = birth;
             let place = (self.folder, &self.plan.fabric);
@@ -177,6 +183,7 @@ impl<'a> Process<'a> {
                 self.now = until;
             }
             if let Some(counter) = &mut self.counter {
+                counter.check_with_peers(self.plan, device, &self.links);
                 counter.serve(self.now, device, &mut self.links)?;
             }
             write_down(&mut device.out, &mut self.diary)?;

@@ -7,7 +7,7 @@ use std::time::Duration as WallTime;
 use fabric_model::ids::NodeId;
 use fabric_model::packet::Arrival;
 use fabric_model::units::Time;
-use fabric_post::{Progress, Witnessed};
+use fabric_post::{Progress, Testimony, Witnessed};
 use rustix::event::{PollFd, PollFlags};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
@@ -53,6 +53,13 @@ pub(super) enum Message {
     Replicate {
         proof: Proof,
     },
+    /// Takes the place of `Join` when a restarted NIC calls another host, to compare journals.
+    Compare {
+        proof: Proof,
+        testimony: Testimony,
+    },
+    /// The answer to `Compare`, which ends the connection.
+    Testimony(Testimony),
 }
 
 pub(super) struct Socket {

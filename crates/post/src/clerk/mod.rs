@@ -12,6 +12,7 @@ mod shipping;
 mod simulation;
 #[cfg(test)]
 mod stories;
+mod testimony;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -21,6 +22,7 @@ use recovery::Stage;
 pub use recovery::Witnessed;
 use sessions::Session;
 use shipping::Backup;
+pub use testimony::Testimony;
 
 use crate::ledger::{Entry, Ledger, Progress, StreamId};
 use crate::protocol::Reply;
@@ -61,6 +63,10 @@ pub struct Clerk {
     /// The parcels that came before it did, with their sources, and the sum of their weights.
     early_parcels: Vec<(u32, Vec<u8>)>,
     early_bytes: usize,
+    /// Whether other hosts are still being asked what they know of this one.
+    awaits_peers: bool,
+    /// What they have said, until it has been compared with the ledger.
+    testimonies: BTreeMap<u32, Testimony>,
 
     /// One for each stream that has something under way.
     couriers: BTreeMap<StreamId, Courier>,
@@ -88,6 +94,8 @@ impl Clerk {
             is_wanted: false,
             early_parcels: Vec::new(),
             early_bytes: 0,
+            awaits_peers: false,
+            testimonies: BTreeMap::new(),
             couriers: BTreeMap::new(),
             tickets: BTreeMap::new(),
             last_ticket: 0,
@@ -115,7 +123,10 @@ impl Clerk {
     /// Returns the requests for backups, and the effects that no lost disk could now take back.
     pub fn release(&mut self) -> Result<Vec<Effect>, Error> {
         assert!(self.entries.is_empty(), "entries are written before their effects are let out");
-        if let Some(evidence) = self.ledger.found_behind.clone() {
+        // A backup may have been given a later copy since, so the office first tries to catch up.
+        if self.has_caught_up()
+            && let Some(evidence) = self.ledger.found_behind.clone()
+        {
             return Err(Error::Behind { evidence });
         }
         self.count_copies();

@@ -110,18 +110,10 @@ impl Clerk {
         confirmed: u64,
         now_ns: u64,
     ) {
-        if !letter.is_sound() {
+        if !letter.is_sound() || !self.check_confirmed(stream, confirmed) {
             return;
         }
-        let StreamId { peer: src, priority } = stream;
         let Receipt { next, chain, .. } = self.ledger.inbox.receipt(stream);
-        if confirmed > next {
-            let evidence = format!(
-                "host {src} holds its receipt for {confirmed} messages at priority {priority}, \
-                 but its journal knows of {next}"
-            );
-            return self.record(Entry::FoundBehind { evidence });
-        }
         self.receipts_owed.insert(stream);
         let follows = letter.sequence == next && letter.previous == chain;
         let follows_failures = letter.sequence > next && letter.sequence == floor;
@@ -131,16 +123,10 @@ impl Clerk {
     }
 
     fn handle_receipt(&mut self, id: StreamId, receipt: Receipt, now_ns: u64) {
-        let stream = self.ledger.outbox.stream(id);
-        if !stream.agrees_with(receipt) {
-            let evidence = format!(
-                "host {} has had {} messages from it at priority {}, and its journal does not \
-                 account for them",
-                id.peer, receipt.next, id.priority
-            );
-            return self.record(Entry::FoundBehind { evidence });
+        if !self.check_receipt(id, receipt) {
+            return;
         }
-        for _ in stream.floor()..receipt.next {
+        for _ in self.ledger.outbox.stream(id).floor()..receipt.next {
             self.end_oldest(id, Outcome::Delivered, now_ns);
             self.couriers.entry(id).or_default().handle_progress();
         }

@@ -34,6 +34,8 @@ pub enum Stage {
     CatchingUp,
     /// This host has never sent or received anything. It writes nothing until it is needed.
     Unused,
+    /// The leaf and the backups know of nothing later, but other hosts may.
+    AskingPeers,
     /// The ledger is up to date, and its epoch is on its way to a backup and to the leaf.
     ReservingEpoch,
     Serving,
@@ -77,7 +79,17 @@ impl Clerk {
                 self.backups.iter_mut().for_each(|backup| backup.reset());
             }
         }
+        if self.has_caught_up() {
+            self.check_testimonies();
+        }
+        if self.ledger.found_behind.is_some() {
+            return Ok(());
+        }
         if self.stage == Stage::Unused && (self.ledger.mark > 0 || self.is_wanted) {
+            self.stage = Stage::AskingPeers;
+        }
+        // An old ledger must not get a new epoch, or it would outrank a later copy that is put back.
+        if self.stage == Stage::AskingPeers && !self.awaits_peers {
             self.stage = Stage::ReservingEpoch;
             self.record(Entry::ReserveEpoch(self.highest_epoch + 1));
         }

@@ -147,7 +147,7 @@ impl Clerk {
             backup.backlog = None;
             return Some(BackupRequest::Query);
         };
-        if self.stage == Stage::CatchingUp {
+        if matches!(self.stage, Stage::CatchingUp | Stage::AskingPeers) {
             return None;
         }
         let entries = match backup.backlog.as_mut() {

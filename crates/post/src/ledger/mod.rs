@@ -102,7 +102,8 @@ pub enum Entry {
     Received { stream: StreamId, letter: Letter, at_ns: u64 },
     /// A client is done with the inbox up to this position.
     Acknowledged { position: u64 },
-    /// A peer has shown that this ledger is behind. A restart must not forget that.
+    /// A peer has shown that this ledger is behind. A restart must not forget that. The mark does
+    /// not change, so that any later copy can still replace the ledger.
     FoundBehind { evidence: String },
 }
 
@@ -167,7 +168,7 @@ impl Ledger {
     }
 
     pub fn apply(&mut self, entry: Entry) {
-        if !matches!(entry, Entry::ReserveEpoch(_)) {
+        if !matches!(entry, Entry::ReserveEpoch(_) | Entry::FoundBehind { .. }) {
             self.mark += 1;
         }
         match entry {

@@ -231,6 +231,86 @@ fn a_journal_that_is_refused_takes_nothing_from_the_record_once_one_backups_copy
     assert_eq!(live.rows("deliveries").len(), 5, "each copy alone gave {counts:?}");
 }
 
+/// Host 0 delivers `before` messages to host 2 and then two more. The `victim`, its leaf and all its
+/// backups are then killed, and get back the disks that they had in between. This also returns
+/// the victim's latest disk.
+fn with_five_old_disks(victim: u32, before: u64) -> (Live, DiskImage) {
+    let live = Live::up(TWO_RACKS, "");
+    live.deliver((0, 2), 0..before);
+    let ids = [&[victim, 4 + victim / 2], &live.backups(victim)[..]].concat();
+    let old = Vec::from_iter(ids.iter().map(|&id| (id, live.copy_disk(id))));
+    live.deliver((0, 2), before..before + 2);
+    let latest = live.copy_disk(victim);
+    ids.iter().for_each(|&id| live.kill(id));
+    old.iter().for_each(|(id, image)| live.replace_disk(*id, image));
+    (live, latest)
+}
+
+impl Live {
+    fn restart_switches(&self) {
+        let restarts = [4, 5, 6, 7].into_iter().filter(|&id| self.node(id)["state"] == "down");
+        let restarts =
+            restarts.map(|id| self.desk.start(&format!("live restart {id} --dir machine-0")));
+        Vec::from_iter(restarts).into_iter().for_each(|restart| _ = restart.wait());
+    }
+
+    fn wait_for_refusal(&self, host: u32, evidence: &str) {
+        wait_for("it to stop", || (self.node(host)["state"] == "down").then_some(()));
+        let error = self.node(host)["error"].to_string();
+        assert!(error.contains("old or empty disk") && error.contains(evidence), "{error}");
+    }
+}
+
+#[test]
+fn a_running_sender_stops_an_old_inbox_from_being_served_though_its_leaf_and_backups_are_old() {
+    // With no message before the copy, the old disks look like those of a host that was never used.
+    for before in [1, 0] {
+        let (live, latest) = with_five_old_disks(2, before);
+        let address = live.address(2, "client");
+        // The client is there first, and the NIC cannot catch up until the switches return.
+        let restart = live.desk.start("live restart 2 --dir machine-0");
+        let mut client = wait_for("its port", || TcpStream::connect(address).ok());
+        client.write_all(b"hello 1\nrecv\n").unwrap();
+        live.restart_switches();
+        let evidence = format!("host 0 holds its receipt for {} messages", before + 2);
+        live.wait_for_refusal(2, &evidence);
+        let mut answer = Vec::new();
+        _ = client.read_to_end(&mut answer);
+        assert!(!String::from_utf8_lossy(&answer).contains("receiving"));
+        restart.wait();
+
+        // It remembers, even once the sender is gone.
+        live.kill(0);
+        live.call("restart 2").exits(3).complains(&evidence);
+        live.replace_disk(2, &latest);
+        live.call("restart 2").exits(0);
+        live.expect_unread(2, 0..before + 2);
+    }
+}
+
+#[test]
+fn a_sender_that_starts_or_wakes_later_stops_a_nic_whose_leaf_and_backups_are_old() {
+    for is_killed in [true, false] {
+        let (live, _) = with_five_old_disks(2, 1);
+        live.signal(0, if is_killed { Signal::KILL } else { Signal::STOP });
+        live.restart_switches();
+        live.call("restart 2").exits(0);
+        if is_killed {
+            live.call("restart 0").exits(0);
+        } else {
+            live.signal(0, Signal::CONT);
+        }
+        live.wait_for_refusal(2, "host 0 holds its receipt for 3 messages");
+    }
+}
+
+#[test]
+fn a_running_receiver_stops_an_old_sender_whose_leaf_and_backups_are_old() {
+    let (live, _) = with_five_old_disks(0, 1);
+    live.restart_switches();
+    live.call("restart 0").exits(3).complains("host 2 has had 3 messages");
+}
+
 #[test]
 fn a_nic_says_so_if_its_disk_its_leafs_and_its_backups_are_all_empty() {
     for with_the_rest_of_the_fabric in [false, true] {

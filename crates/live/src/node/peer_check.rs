@@ -1,0 +1,145 @@
+//! A restarted NIC's calls to all other hosts, which may know that its journal had got further.
+//!
+//! An old journal does not say who has sent to it since, so every host is called. Each call carries
+//! a [`Testimony`] both ways, so a host that starts late also exposes a NIC that is already serving.
+//! Like the connections to backups, these go straight from process to process.
+
+use std::collections::VecDeque;
+use std::io;
+use std::time::Duration as WallTime;
+
+use fabric_model::ids::NodeId;
+use fabric_post::{Office, Testimony};
+
+use super::credentials::{Key, Nonce};
+use super::wire::{Message, Socket, violation};
+use crate::plan::Plan;
+
+const MAX_OPEN_CALLS: usize = 256;
+/// How soon a host is called again while the NIC is waiting for it.
+const REDIAL_DELAY: WallTime = WallTime::from_millis(100);
+
+/// All times here are the node's waking time, so that its own pauses count against no peer.
+pub(super) struct PeerCheck {
+    host: NodeId,
+    key: Key,
+    /// A host that has not answered after this long counts as down, as a neighbour would.
+    silence: WallTime,
+    /// The hosts that have not yet answered in full are either here or in `calls`.
+    queue: VecDeque<Peer>,
+    calls: Vec<Call>,
+}
+
+#[derive(Clone, Copy)]
+struct Peer {
+    id: NodeId,
+    first_dialled_at: Option<WallTime>,
+    dial_at: WallTime,
+    /// The NIC does not wait for a host that is down, but goes on calling it.
+    is_down: bool,
+}
+
+struct Call {
+    peer: Peer,
+    socket: Socket,
+    nonce: Nonce,
+    dialled_at: WallTime,
+    has_proved_itself: bool,
+}
+
+impl PeerCheck {
+    pub fn new(plan: &Plan, host: NodeId) -> Self {
+        let others = plan.fabric.topology.hosts().filter(|&id| id != host);
+        let peer =
+            |id| Peer { id, first_dialled_at: None, dial_at: WallTime::ZERO, is_down: false };
+        let mut queue: VecDeque<_> = others.map(peer).collect();
+        // NICs that restart together would otherwise all call the same host first.
+        let first = host.index().min(queue.len());
+        queue.rotate_left(first);
+        Self { host, key: Key::of(plan), silence: plan.timing.silence, queue, calls: Vec::new() }
+    }
+
+    /// Whether every host has either answered or been found to be down.
+    pub fn has_heard_all_that_are_up(&self) -> bool {
+        let called = self.calls.iter().map(|call| &call.peer);
+        self.queue.iter().chain(called).all(|peer| peer.is_down)
+    }
+
+    /// Makes the calls that are due, and gives the office the answers. It never blocks.
+    pub fn advance(&mut self, plan: &Plan, office: &mut Office, awake: WallTime) {
+        for _ in 0..self.queue.len() {
+            if self.calls.len() < MAX_OPEN_CALLS
+                && let Some(peer) = self.queue.pop_front()
+            {
+                self.dial_if_due(plan, peer, awake);
+            }
+        }
+        for mut call in std::mem::take(&mut self.calls) {
+            match self.converse(&mut call, office, awake) {
+                Ok(Some(testimony)) => {
+                    if !testimony.is_complete {
+                        self.try_later(call.peer, false, awake);
+                    }
+                    office.hear_testimony(call.peer.id.0, testimony);
+                }
+                Ok(None) if awake < call.dialled_at + self.silence => self.calls.push(call),
+                Ok(None) => self.try_later(call.peer, false, awake),
+                Err(error) => self.try_later(call.peer, is_refusal(&error), awake),
+            }
+        }
+    }
+
+    fn dial_if_due(&mut self, plan: &Plan, mut peer: Peer, awake: WallTime) {
+        if awake < peer.dial_at {
+            return self.queue.push_back(peer);
+        }
+        peer.first_dialled_at.get_or_insert(awake);
+        match Socket::dial(plan.layout.link_address(peer.id), awake) {
+            Ok(mut socket) => {
+                let nonce = crate::random();
+                let knock = self.key.knock(self.host, peer.id, nonce);
+                socket.put(&Message::Hello { from: self.host, nonce, knock });
+                let call =
+                    Call { peer, socket, nonce, dialled_at: awake, has_proved_itself: false };
+                self.calls.push(call);
+            }
+            Err(error) => self.try_later(peer, is_refusal(&error), awake),
+        }
+    }
+
+    fn try_later(&mut self, mut peer: Peer, was_refused: bool, awake: WallTime) {
+        let is_overdue = peer.first_dialled_at.is_some_and(|at| awake >= at + self.silence);
+        peer.is_down |= was_refused || is_overdue;
+        peer.dial_at = awake + if peer.is_down { self.silence } else { REDIAL_DELAY };
+        self.queue.push_back(peer);
+    }
+
+    fn converse(
+        &self,
+        call: &mut Call,
+        office: &Office,
+        awake: WallTime,
+    ) -> io::Result<Option<Testimony>> {
+        let (host, peer) = (self.host, call.peer.id);
+        call.socket.flush()?;
+        call.socket.fill(&mut [0; 1024], awake)?;
+        match call.socket.take()? {
+            None => Ok(None),
+            Some(Message::Challenge { nonce, proof })
+                if proof == self.key.proof(peer, host, [call.nonce, nonce]) =>
+            {
+                call.has_proved_itself = true;
+                let proof = self.key.proof(host, peer, [call.nonce, nonce]);
+                call.socket.put(&Message::Compare { proof, testimony: office.testimony(peer.0) });
+                call.socket.flush().map(|()| None)
+            }
+            Some(Message::Testimony(testimony)) if call.has_proved_itself => Ok(Some(testimony)),
+            Some(_) => Err(violation("it is no host of this fabric")),
+        }
+    }
+}
+
+/// Whether the error shows that no process is listening.
+fn is_refusal(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::ConnectionRefused
+}

@@ -1,0 +1,101 @@
+//! What one host's journal proves about another's.
+//!
+//! If a NIC, its leaf and all its backups go back in time together, none of them can tell. But a
+//! host that exchanged messages with it still holds its receipts or its letters. So a NIC that has
+//! restarted compares its journal with what the other hosts hold, before it serves anyone.
+
+use std::mem;
+
+use serde::{Deserialize, Serialize};
+
+use super::Clerk;
+use super::recovery::Stage;
+use crate::ledger::{Entry, Receipt, StreamId};
+
+/// What a host knows of its streams with one peer.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Testimony {
+    /// Whether the host has caught up. If not, what it says is true, but it may soon know more.
+    pub is_complete: bool,
+    streams: Vec<StreamEvidence>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+struct StreamEvidence {
+    priority: u8,
+    /// How many of the host's letters the peer has confirmed.
+    confirmed: u64,
+    /// How far the host has got with the peer's letters.
+    receipt: Receipt,
+}
+
+impl Clerk {
+    /// What this host can tell `peer` about how far the peer's journal has been.
+    pub fn testimony(&self, peer: u32) -> Testimony {
+        let streams = (0..8).map(|priority| {
+            let stream = StreamId { peer, priority };
+            let confirmed = self.ledger.outbox.stream(stream).confirmed;
+            StreamEvidence { priority, confirmed, receipt: self.ledger.inbox.receipt(stream) }
+        });
+        let streams = streams.filter(|it| it.confirmed > 0 || it.receipt.next > 0).collect();
+        Testimony { is_complete: self.has_caught_up(), streams }
+    }
+
+    /// Keeps what `peer` has said until the ledger has caught up and can be compared with it.
+    pub fn handle_testimony(&mut self, peer: u32, testimony: Testimony) {
+        if self.config.hosts.contains(&peer) {
+            self.testimonies.insert(peer, testimony);
+        }
+    }
+
+    /// While this is set, an office that is not yet serving does not begin to.
+    pub fn set_awaits_peers(&mut self, awaits_peers: bool) {
+        self.awaits_peers = awaits_peers;
+    }
+
+    /// Whether it has caught up, and waits only to hear what its peers know.
+    pub fn is_asking_peers(&self) -> bool {
+        self.stage == Stage::AskingPeers
+    }
+
+    pub(super) fn check_testimonies(&mut self) {
+        for (peer, testimony) in mem::take(&mut self.testimonies) {
+            for StreamEvidence { priority, confirmed, receipt } in testimony.streams {
+                let stream = StreamId { peer, priority };
+                if self.ledger.found_behind.is_none() && self.check_confirmed(stream, confirmed) {
+                    self.check_receipt(stream, receipt);
+                }
+            }
+        }
+    }
+
+    /// Returns whether the inbox has had as many letters as their sender holds receipts for. If it
+    /// has not, the office stops.
+    pub(super) fn check_confirmed(&mut self, stream: StreamId, confirmed: u64) -> bool {
+        let next = self.ledger.inbox.receipt(stream).next;
+        if confirmed > next {
+            let evidence = format!(
+                "host {} holds its receipt for {confirmed} messages at priority {}, but its \
+                 journal knows of {next}",
+                stream.peer, stream.priority
+            );
+            self.record(Entry::FoundBehind { evidence });
+        }
+        confirmed <= next
+    }
+
+    /// Returns whether the outbox accounts for what its receiver has had. If it does not, the
+    /// office stops.
+    pub(super) fn check_receipt(&mut self, stream: StreamId, receipt: Receipt) -> bool {
+        let agrees = self.ledger.outbox.stream(stream).agrees_with(receipt);
+        if !agrees {
+            let evidence = format!(
+                "host {} has had {} messages from it at priority {}, and its journal does not \
+                 account for them",
+                stream.peer, receipt.next, stream.priority
+            );
+            self.record(Entry::FoundBehind { evidence });
+        }
+        agrees
+    }
+}
