@@ -75,6 +75,25 @@ The audit's `live` part passed unchanged, with 54 faults and 23,689 messages. It
 - Backups and their connections have threads, and jemalloc gave each an arena and a cache. Kestrel took 7.9 GB. Live nodes now have one arena and no thread caches.
 - The first scripted test for epochs passed with the second rule taken out. It now cuts the backups off at each step of a start.
 
+## When all five disks are old
+
+If a NIC, its leaf and all three backups go back in time together, none of them knows better. At first the NIC then served its old
+inbox in silence until a peer happened to send to it. These remedies were compared by reasoning, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Peers repeat their receipts through the fabric now and then | The NIC cannot know when it has heard them all, so it may answer a client first. It also adds traffic to what is being studied. |
+| The NIC asks the peers that its journal names | An old journal does not name a host whose first message came later. |
+| The NIC waits until every host has answered | One dead host would keep every restarted NIC from serving. |
+| **The NIC asks every host, waits for those that are up, and keeps calling the rest** | Chosen. |
+
+Each call carries the evidence both ways, so a host that starts later exposes a NIC that is already serving. The NIC asks before it reserves
+an epoch, because an old ledger in a new epoch would outrank the true copy that an operator puts back.
+
+A restart now costs one short connection to every other host, and up to `--silence` more if one of them is stopped or cut off. No call is
+made in a new fabric, or by a NIC with no journal until someone wants it. The cost on Kestrel's 2,048 hosts has not been measured.
+
 ## What remains
 
-If a NIC, its leaf and all three backups go back in time together, nothing that the NIC asks knows better. Only its peers can then notice, at their next message.
+A rollback stays undetected only if every node that ever knew of the lost changes was rolled back too, or never returns.
+While the only host that knows is down, the NIC serves its old inbox. That host's backups hold the same evidence, but they are not asked.
