@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::Duration as WallTime;
 
-use fabric_messaging::{Progress, Witnessed};
+use fabric_messaging::{Progress, Testimony, Witnessed};
 use fabric_model::ids::NodeId;
 use fabric_model::packet::Arrival;
 use fabric_model::units::Time;
@@ -53,6 +53,13 @@ pub(super) enum Message {
     Replicate {
         proof: Proof,
     },
+    /// Takes the place of `Join` when a restarted NIC calls another host, to compare journals.
+    Compare {
+        proof: Proof,
+        testimony: Testimony,
+    },
+    /// The answer to `Compare`, which ends the connection.
+    Testimony(Testimony),
 }
 
 pub(super) struct Socket {

@@ -1,7 +1,8 @@
 //! Each failed requirement names its cause, in scenarios where the cause was planted.
 
 mod campaign;
-mod planted;
+mod plan;
+mod plants;
 
 use fabric_records::Run;
 use fabric_report::Comparison;
@@ -141,6 +142,14 @@ fn a_victim_is_held_up_by_pauses_and_a_rival_by_other_traffic() {
 }
 
 #[test]
+fn a_ring_that_shares_its_connections_with_another_load_is_held_up_by_other_traffic() {
+    let loads = "[[training]]\nranks = '0-7'\nbytes = '4MB'\n\
+                 [[background]]\nhosts = '0-7'\nbytes = '1MB'\nload = 0.8\nduration = '5ms'\n";
+    let args = "--set requirements.bus_bandwidth=10GB/s --set switch.queue_limit=none";
+    assert_cause(&verdict(&[TWO_LEAVES, loads].concat(), "", args), "other_traffic");
+}
+
+#[test]
 fn pauses_queues_and_drops_lead_back_to_the_scheme_a_slow_receiver_or_a_storm() {
     let asked = "[requirements]\npaused_share = 'under 1%'\nlongest_pause = 'under 1us'\n\
                  pause_frames = 'none'\npeak_queue = 'under 100kB'\npeak_buffer = 'under 100kB'\n";
@@ -155,6 +164,13 @@ fn pauses_queues_and_drops_lead_back_to_the_scheme_a_slow_receiver_or_a_storm() 
 
     let lossy = "--set priorities.lossless=[] --set requirements.overflow=none --set requirements.drops=none";
     assert_cause(&verdict(&[TWO_LEAVES, READ].concat(), "", lossy), "congestion_control");
+}
+
+#[test]
+fn a_storm_that_blocks_only_the_acks_is_not_put_down_to_the_scheme() {
+    let storm = "[[faults]]\nkind = 'pause_storm'\na = 8\nat = '10us'\nfor = '3ms'\n";
+    let args = "--scheme hpcc,swift --set reads.servers='8' --set requirements.read_p99=200us";
+    assert_cause(&verdict(&[TWO_LEAVES, READ, storm].concat(), "", args), "fault");
 }
 
 #[test]

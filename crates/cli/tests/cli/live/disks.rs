@@ -16,7 +16,7 @@ fn star(hosts: u32) -> String {
 }
 
 impl Live {
-    fn disk(&self, id: u32) -> std::path::PathBuf {
+    pub(super) fn disk(&self, id: u32) -> std::path::PathBuf {
         self.test_dir.path(&format!("machine-0/nodes/{id}"))
     }
 
@@ -42,7 +42,7 @@ impl Live {
         ids.iter().for_each(|&id| self.replace_disk(id, &DiskImage::new()));
     }
 
-    fn backups(&self, host: u32) -> Vec<u32> {
+    pub(super) fn backups(&self, host: u32) -> Vec<u32> {
         let directory = fs::read(self.test_dir.path("machine-0/fabric.json")).unwrap();
         let directory: Value = serde_json::from_slice(&directory).unwrap();
         serde_json::from_value(directory["nodes"][host as usize]["backups"].clone()).unwrap()
@@ -192,6 +192,123 @@ fn a_nic_says_so_and_refuses_to_run_if_every_copy_is_lost() {
     live.replace_disk(2, &latest);
     live.call("restart 2").exits(0);
     live.expect_unread(2, 0..2);
+}
+
+#[test]
+fn a_journal_that_is_refused_takes_nothing_from_the_record_once_one_backups_copy_is_put_back() {
+    let live = Live::up(TWO_RACKS, "");
+    live.deliver((0, 2), 0..5);
+    let backups = live.backups(2);
+    let lost = [&[2], &backups[..]].concat();
+    lost.iter().for_each(|&id| live.kill(id));
+    // A commit needs only one backup, so the others' copies may lack the last.
+    let copy = |id: u32| live.disk(id).join("backup-2");
+    let copies = backups.iter().filter_map(|&id| Some((id, fs::read(copy(id)).ok()?)));
+    let copies = Vec::from_iter(copies);
+    fs::remove_file(live.disk(2).join("journal")).unwrap();
+    copies.iter().for_each(|(id, _)| fs::remove_file(copy(*id)).unwrap());
+    for id in &backups {
+        live.call(&format!("restart {id}")).exits(0);
+    }
+    live.call("restart 2").exits(3).complains("its leaf has seen");
+
+    // With every copy gone, the senders' rows remain, and no delivery is there to match them.
+    live.call("down").exits(0);
+    assert_eq!((live.rows("messages").len(), live.rows("deliveries").len()), (5, 0));
+    live.test_dir.call("check machine-0/record").exits(1).prints("BROKEN");
+
+    let mut counts = Vec::new();
+    for (id, bytes) in &copies {
+        fs::write(copy(*id), bytes).unwrap();
+        live.call("down").exits(0);
+        counts.push(live.rows("deliveries").len());
+        if counts.last() == Some(&5) {
+            break;
+        }
+        fs::remove_file(copy(*id)).unwrap();
+    }
+    live.down_and_check();
+    assert_eq!(live.rows("deliveries").len(), 5, "each copy alone gave {counts:?}");
+}
+
+/// Host 0 delivers `before` messages to host 2 and then two more. The `victim`, its leaf and all its
+/// backups are then killed, and get back the disks that they had in between. This also returns
+/// the victim's latest disk.
+fn with_five_old_disks(victim: u32, before: u64) -> (Live, DiskImage) {
+    let live = Live::up(TWO_RACKS, "");
+    live.deliver((0, 2), 0..before);
+    let ids = [&[victim, 4 + victim / 2], &live.backups(victim)[..]].concat();
+    let old = Vec::from_iter(ids.iter().map(|&id| (id, live.copy_disk(id))));
+    live.deliver((0, 2), before..before + 2);
+    let latest = live.copy_disk(victim);
+    ids.iter().for_each(|&id| live.kill(id));
+    old.iter().for_each(|(id, image)| live.replace_disk(*id, image));
+    (live, latest)
+}
+
+impl Live {
+    fn restart_switches(&self) {
+        let restarts = [4, 5, 6, 7].into_iter().filter(|&id| self.node(id)["state"] == "down");
+        let restarts =
+            restarts.map(|id| self.test_dir.start(&format!("live restart {id} --dir machine-0")));
+        Vec::from_iter(restarts).into_iter().for_each(|restart| _ = restart.wait());
+    }
+
+    fn wait_for_refusal(&self, host: u32, evidence: &str) {
+        wait_for("it to stop", || (self.node(host)["state"] == "down").then_some(()));
+        let error = self.node(host)["error"].to_string();
+        assert!(error.contains("old or empty disk") && error.contains(evidence), "{error}");
+    }
+}
+
+#[test]
+fn a_running_sender_stops_an_old_inbox_from_being_served_though_its_leaf_and_backups_are_old() {
+    // With no message before the copy, the old disks look like those of a host that was never used.
+    for before in [1, 0] {
+        let (live, latest) = with_five_old_disks(2, before);
+        let address = live.address(2, "client");
+        // The client is there first, and the NIC cannot catch up until the switches return.
+        let restart = live.test_dir.start("live restart 2 --dir machine-0");
+        let mut client = wait_for("its port", || TcpStream::connect(address).ok());
+        client.write_all(b"hello 1\nrecv\n").unwrap();
+        live.restart_switches();
+        let evidence = format!("host 0 holds its receipt for {} messages", before + 2);
+        live.wait_for_refusal(2, &evidence);
+        let mut answer = Vec::new();
+        _ = client.read_to_end(&mut answer);
+        assert!(!String::from_utf8_lossy(&answer).contains("receiving"));
+        restart.wait();
+
+        // It remembers, even once the sender is gone.
+        live.kill(0);
+        live.call("restart 2").exits(3).complains(&evidence);
+        live.replace_disk(2, &latest);
+        live.call("restart 2").exits(0);
+        live.expect_unread(2, 0..before + 2);
+    }
+}
+
+#[test]
+fn a_sender_that_starts_or_wakes_later_stops_a_nic_whose_leaf_and_backups_are_old() {
+    for is_killed in [true, false] {
+        let (live, _) = with_five_old_disks(2, 1);
+        live.signal(0, if is_killed { Signal::KILL } else { Signal::STOP });
+        live.restart_switches();
+        live.call("restart 2").exits(0);
+        if is_killed {
+            live.call("restart 0").exits(0);
+        } else {
+            live.signal(0, Signal::CONT);
+        }
+        live.wait_for_refusal(2, "host 0 holds its receipt for 3 messages");
+    }
+}
+
+#[test]
+fn a_running_receiver_stops_an_old_sender_whose_leaf_and_backups_are_old() {
+    let (live, _) = with_five_old_disks(0, 1);
+    live.restart_switches();
+    live.call("restart 0").exits(3).complains("host 2 has had 3 messages");
 }
 
 #[test]

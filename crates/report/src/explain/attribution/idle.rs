@@ -11,7 +11,8 @@ use fabric_records::DropCause;
 use super::bottleneck::Inspection;
 use super::costs::Costs;
 use super::failures::{Losses, describe, latest_fault};
-use super::pause_origins::slow_receiver;
+use super::pause_origins::{of_transfer, slow_receiver};
+use super::transfer::Transfer;
 use super::usage::Resource;
 use crate::explain::scene::Port;
 use crate::measure::delivered_ns;
@@ -32,6 +33,9 @@ pub(super) fn add(inspection: &Inspection, losses: Losses, costs: &mut Costs) {
     add_recovery(inspection, losses, idle_ns(costs), costs);
 
     let (src, dst) = transfer.hosts();
+    if !transfer.is_ack {
+        add_blocked_acks(inspection, idle_ns(costs), costs);
+    }
     if cx.fabric.needs.granting.is_some() && transfer.latency_ns > 0.0 && !transfer.is_ack {
         let round_trip_ns = transfer.round_trip_ns;
         costs.add(Cause::Latency, idle_ns(costs).min(round_trip_ns), || {
@@ -51,6 +55,20 @@ pub(super) fn add(inspection: &Inspection, losses: Losses, costs: &mut Costs) {
     }
     let (cause, example) = blame_for_idle_links(inspection);
     costs.add(cause, idle_ns, || example);
+}
+
+/// A sender with a window stops when a storm or a frozen node pauses the last link of its ACKs.
+fn add_blocked_acks(inspection: &Inspection, idle_ns: f64, costs: &mut Costs) {
+    let Inspection { cx, transfer, .. } = *inspection;
+    let (src, dst) = transfer.hosts();
+    let acks = Transfer { is_ack: true, ..transfer.clone() };
+    let into_sender = cx.cuts.between(dst, src).into_iter().find(|cut| cut.is_inbound);
+    if let Some(end) = into_sender.and_then(|cut| cx.cuts.links(cut).next()) {
+        let paused = of_transfer(cx, &acks, end, |_| true);
+        costs.add(Cause::Fault, paused.amount(Cause::Fault).min(idle_ns), || {
+            format!("ACKs could not reach host {src}. {}", paused.example(Cause::Fault))
+        });
+    }
 }
 
 fn add_recovery(inspection: &Inspection, losses: Losses, idle_ns: f64, costs: &mut Costs) {
@@ -102,19 +120,21 @@ fn add_recovery(inspection: &Inspection, losses: Losses, idle_ns: f64, costs: &m
     });
 }
 
-fn blame_for_idle_links(inspection: &Inspection) -> (Cause, String) {
-    let Inspection { cx, transfer, .. } = *inspection;
+fn unexplained(transfer: &Transfer, why: &str) -> (Cause, String) {
     let (src, dst) = transfer.hosts();
-    let unknown = |why: &str| {
-        (
-            Cause::Unknown,
-            format!(
-                "Traffic from host {src} to host {dst} was slower than the use of its links explains, {why}."
-            ),
-        )
-    };
-    // After a fault, and with flowlets, the records do not show which links a connection took. A
-    // deep queue on one link of a cut shows that the links were not all free.
+    let example = format!(
+        "Traffic from host {src} to host {dst} was slower than the use of its links explains, \
+         {why}."
+    );
+    (Cause::Unknown, example)
+}
+
+/// After a fault, and with flowlets, the records do not show which links a connection took. A deep
+/// queue on one link of a cut then shows that the links were not all free. Returns `None` if there
+/// is no such doubt.
+fn blame_for_unseen_links(inspection: &Inspection) -> Option<(Cause, String)> {
+    let Inspection { cx, transfer, .. } = *inspection;
+    let unknown = |why| unexplained(transfer, why);
     for occupancy in &inspection.occupancies {
         let Resource::Cut(cut) = occupancy.resource else { continue };
         if cx.cuts.links(cut).len() < 2 {
@@ -127,19 +147,19 @@ fn blame_for_idle_links(inspection: &Inspection) -> (Cause, String) {
         };
         let is_flowlet = cx.fabric.settings.routing.balance == Balance::Flowlet;
         if is_flowlet && queue.is_some_and(|&(_, port, _)| is_paused(port)) {
-            return unknown("and the records do not show which links its flowlets took");
+            return Some(unknown("and the records do not show which links its flowlets took"));
         }
         let queue = queue
             .map(|&(_, port, depth)| format!("a queue of {} built at {port}", Bytes(depth as f64)));
         match (cx.capacity_lost(cut, transfer.span), queue) {
             (Some(loss), Some(queue)) if loss.is_lasting => {
-                return (
+                return Some((
                     Cause::Fault,
                     format!("{} Traffic moved to other links, and {queue}.", describe(loss.fault)),
-                );
+                ));
             }
             (Some(loss), None) if loss.is_lasting => {
-                return unknown("and a fault has changed its path");
+                return Some(unknown("and a fault has changed its path"));
             }
             (_, Some(queue)) if is_flowlet => {
                 let mean = inspection.share_of_time(occupancy.total_ns());
@@ -149,15 +169,26 @@ fn blame_for_idle_links(inspection: &Inspection) -> (Cause, String) {
                     Cause::Unknown
                 };
                 let name = cx.cuts.name(cut);
-                return (
+                return Some((
                     cause,
                     format!(
-                        "With flowlets, {queue}, while {name} were busy for {mean} of the time on average."
+                        "With flowlets, {queue}, while {name} were busy for {mean} of the time on \
+                         average."
                     ),
-                );
+                ));
             }
             _ => {}
         }
+    }
+    None
+}
+
+fn blame_for_idle_links(inspection: &Inspection) -> (Cause, String) {
+    let Inspection { cx, transfer, .. } = *inspection;
+    let (src, dst) = transfer.hosts();
+    let unknown = |why| unexplained(transfer, why);
+    if let Some(blame) = blame_for_unseen_links(inspection) {
+        return blame;
     }
     let Some(bottleneck) = inspection.bottleneck() else {
         return unknown("and its path is not known");
@@ -169,7 +200,8 @@ fn blame_for_idle_links(inspection: &Inspection) -> (Cause, String) {
         return unknown("and this scheme never holds a sender back");
     }
     let example = format!(
-        "Host {src} had data for host {dst} for {}, but the scheme held it back: even the fullest part of its path, {}, was in use for only {} of that time.",
+        "Host {src} had data for host {dst} for {}, but the scheme held it back: even the fullest \
+         part of its path, {}, was in use for only {} of that time.",
         Nanos(inspection.length_ns()),
         cx.name(bottleneck.resource),
         inspection.share_of_time(bottleneck.total_ns())
