@@ -131,7 +131,7 @@ impl Attempts<'_> {
         let fabric = &experiment.fabric;
         let budget = match self.placement {
             &Placement::Threads(threads) => ThreadBudget { threads, ..ThreadBudget::default() },
-            &Placement::Growing { threads, max_threads: max_threads, ref spare } => {
+            &Placement::Growing { threads, max_threads, ref spare } => {
                 ThreadBudget { threads, growth: Some((max_threads, spare)), script: &[] }
             }
             Placement::ScriptedThreadCounts(script) => {

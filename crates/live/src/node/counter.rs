@@ -126,7 +126,7 @@ impl Counter {
     /// Calls between all pairs of hosts would be too many in a large fabric. So none is made in a
     /// new fabric, where nobody knows anything, or by a NIC that has no journal and no client.
     pub fn check_with_peers(&mut self, plan: &Plan, device: &Device<'_>, links: &Links<'_>) {
-        let own_age = plan.timing.in_fabric_time(self.started_at.elapsed() + MAX_HEAD_START);
+        let own_age = plan.timing.in_simulated_time(self.started_at.elapsed() + MAX_HEAD_START);
         let is_fabric_older = links.frontier.elapsed() > own_age;
         self.may_have_restarted |= self.has_run_before || device.has_restarted || is_fabric_older;
         if self.may_have_restarted && self.office.is_in_use() {
