@@ -341,7 +341,7 @@ fn a_corrupt_diary_is_refused_by_its_node_and_by_the_record() {
     // Clients' messages are not in the diary, so the rows must come from the scenario's load.
     let load = "[[background]]\nhosts = 4\nbytes = \"50kB\"\nload = 0.5\nduration = \"40us\"\n";
     let live = Live::up(&format!("{TWO_RACKS}{load}"), "");
-    live.wait_for_fabric_time(300);
+    live.wait_for_simulated_time(300);
     live.kill(2);
     let sound = live.spoil(2, "diary", |diary| diary[30] ^= 1);
     live.call("restart 2").exits(3).complains("diary is corrupt at byte");
