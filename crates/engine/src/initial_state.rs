@@ -3,7 +3,7 @@
 use fabric_model::ids::NodeId;
 use fabric_model::packet::Arrival;
 use fabric_model::units::Time;
-use fabric_model::workload::{Workload, WorkloadBuilder};
+use fabric_model::workload::Workload;
 use fabric_model::{CheckDepth, Experiment, Fabric, Node};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -32,7 +32,7 @@ impl InitialState {
     /// Every node's, by id, at the start of a run.
     pub fn of_all_nodes(experiment: &Experiment) -> Vec<Self> {
         let (dealer, nodes) =
-            (WorkloadBuilder::new(experiment), experiment.fabric.topology.node_count());
+            (experiment.workload_builder(), experiment.fabric.topology.node_count());
         let state = |id| Self::Load(Box::new(dealer.workload(NodeId(id))));
         // One host may have a large part of the load, so no other is tied to it.
         (0..nodes as u32).into_par_iter().with_max_len(1).map(state).collect()

@@ -197,7 +197,7 @@ impl Plan {
 
     /// The plan itself goes last, so that a folder which has it has everything.
     fn save(&self, folder: &Folder, experiment: &Experiment, origin: &Origin) -> Result<()> {
-        let workloads = Workload::for_all_nodes(experiment);
+        let workloads = experiment.workloads();
         ensure!(
             !workloads.iter().any(Workload::has_subscribers),
             "a message waits for something at another host, and a live fabric has no way round \

@@ -5,8 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{NodeId, Priority};
-use crate::record::PausedPort;
+use crate::ids::{NodeId, PortId, Priority};
 use crate::units::{Bytes, Time};
 
 /// A control frame between two neighbours.
@@ -56,4 +55,15 @@ pub(crate) struct Lsa {
     /// comes first, and a new LSA always replaces one from before the restart.
     pub version: (Time, u64),
     pub lost: Vec<NodeId>,
+}
+
+/// A port that is paused.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PausedPort {
+    /// Its node.
+    pub node: NodeId,
+    /// Which port.
+    pub port: PortId,
+    /// When the pause began.
+    pub since: Time,
 }

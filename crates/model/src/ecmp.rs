@@ -3,28 +3,14 @@
 mod entropy;
 mod tracer;
 
-use schemars::JsonSchema;
-use serde::{Deserialize, Serialize};
-
 use crate::context::Context;
 use crate::ids::NodeId;
 use crate::packet::{Kind, Packet};
 use crate::random::{Random, mix};
+use crate::settings::Hash;
 
 pub(crate) use entropy::{EntropyPicker, QpIdentity};
 pub use tracer::{History, Hops, Trace, Tracer};
-
-/// How switches hash a packet's addresses and ports.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-#[serde(rename_all = "kebab-case")]
-pub enum Hash {
-    /// Source ports and each switch's key are drawn from the seed.
-    #[default]
-    Seeded,
-    /// MurmurHash3 keyed by the switch's id, with source ports counted from 10000 and the
-    /// destination port 99 + seed. Seed 1 gives each flow the path that it has in HPCC's ns-3.
-    Murmur3,
-}
 
 /// A host's IPv4 address, as HPCC's ns-3 assigns it.
 pub fn address(host: NodeId) -> u32 {

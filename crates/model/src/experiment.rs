@@ -10,7 +10,7 @@ use crate::schemes::{AnyScheme, Needs};
 use crate::settings::{BaseRttCounts, Settings};
 use crate::topology::{Cable, Paths, Topology};
 use crate::units::{Bytes, Duration};
-use crate::workload::{FlowList, Load, LoadKind, Step, Traffic};
+use crate::workload::{FlowList, Load, LoadKind, Step, Traffic, Workload, WorkloadBuilder};
 
 /// One run, ready to start: a scheme and a seed on a fabric with its load.
 #[derive(Debug, Clone, PartialEq)]
@@ -89,6 +89,18 @@ impl Experiment {
         };
         compatibility::check(&mut fabric)?;
         Ok(Self { fabric, flows, steps, tags })
+    }
+
+    /// Returns what builds the workloads of single nodes, so that they can be built in parallel.
+    pub fn workload_builder(&self) -> WorkloadBuilder<'_> {
+        let Fabric { topology, seed, loads, .. } = &self.fabric;
+        WorkloadBuilder::new(topology, *seed, loads, &self.flows, &self.steps)
+    }
+
+    /// Builds the workload of every node, in the order of node ids. A switch's workload is empty.
+    pub fn workloads(&self) -> Vec<Workload> {
+        let builder = self.workload_builder();
+        self.fabric.topology.nodes().map(|node| builder.workload(node)).collect()
     }
 
     /// The most messages that its jobs and reads will make.

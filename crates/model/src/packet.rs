@@ -4,11 +4,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::control::Control;
 use crate::ids::{MessageId, NodeId, PortId, Priority, PrioritySet, QpId};
+use crate::message::{CompletionStatus, Dependency, Subscribers};
 use crate::parcel::Cargo;
 use crate::prefetch::{prefetch, prefetch_if};
-pub use crate::telemetry::{Hop, Telemetry};
+use crate::telemetry::Telemetry;
 use crate::units::{Bytes, Time};
-use crate::workload::{CompletionStatus, Dependency, Subscribers};
 
 /// Something that reaches a node. This is all that nodes ever tell each other.
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -2,10 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::control::PausedPort;
 use crate::ids::{MessageId, NodeId, PortId, Priority, QpId};
+use crate::message::Message;
+pub use crate::message::Waiting;
 use crate::tap::CapturedFrame;
 use crate::units::{Bytes, Duration, Time};
-use crate::workload::Message;
 
 /// Something that happened at a node.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -73,21 +75,6 @@ pub enum Ending {
     Unfinished(Waiting),
 }
 
-/// What an unfinished message was waiting for.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub enum Waiting {
-    /// Its start time.
-    ForItsStart,
-    /// The delivery of another message.
-    ForMessage(MessageId),
-    /// An earlier step of its collective or schedule.
-    ForEarlierStep,
-    /// The end of a pause on its sender's port.
-    ForResume(PortId),
-    /// Its packets to get through and be acknowledged.
-    ForAck,
-}
-
 /// Why a packet was thrown away.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DropCause {
@@ -131,17 +118,6 @@ pub enum WatchdogStep {
     Restore,
     /// It failed to have the port released within the bound.
     Overrun,
-}
-
-/// A port that is paused.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PausedPort {
-    /// Its node.
-    pub node: NodeId,
-    /// Which port.
-    pub port: PortId,
-    /// When the pause began.
-    pub since: Time,
 }
 
 /// What one port did in a run.

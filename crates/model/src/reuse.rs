@@ -7,7 +7,8 @@ use std::cell::RefCell;
 
 use serde::{Deserialize, Deserializer};
 
-use crate::packet::{Arrival, Frame, Packet, Telemetry};
+use crate::packet::{Arrival, Frame, Packet};
+use crate::telemetry::Telemetry;
 
 /// A node may send more than it gets.
 const MOST: usize = 4096;

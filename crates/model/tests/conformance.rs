@@ -2,8 +2,8 @@
 //!
 //! The engine's tests hold the other half of the suite, which needs a fabric.
 
-use fabric_model::packet::{Hop, Telemetry};
 use fabric_model::schemes::{Ack, AnyScheme, AnyState, CcEvent, Path, SendLimits};
+use fabric_model::telemetry::{Hop, Telemetry};
 use fabric_model::units::{Bytes, Duration, Rate, Time};
 use proptest::prelude::*;
 

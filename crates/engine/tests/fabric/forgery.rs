@@ -9,8 +9,9 @@ use fabric_engine::{
     RunControl, RunOutput,
 };
 use fabric_model::ids::{NodeId, PortId};
-use fabric_model::packet::{Arrival, Hop, Telemetry};
+use fabric_model::packet::Arrival;
 use fabric_model::record::{Event, Record};
+use fabric_model::telemetry::{Hop, Telemetry};
 use fabric_model::units::{Bytes, Duration, Time};
 use fabric_model::workload::Workload;
 use fabric_model::{Node, Outbox, ProgressCounters};
@@ -96,7 +97,7 @@ fn a_guest_that_talks_nonsense_is_lost_and_the_reason_is_given() {
 #[test]
 fn a_checkpoint_that_cannot_be_true_is_passed_over_though_its_hashes_are_right() {
     let experiment = two_messages().experiment();
-    let nodes = experiment.fabric.topology.nodes().zip(Workload::for_all_nodes(&experiment));
+    let nodes = experiment.fabric.topology.nodes().zip(experiment.workloads());
     let snapshot = |(id, load)| (id, bytes((Node::new(&experiment.fabric, id, load), vec![(); 0])));
     let sound = Vec::from_iter(nodes.map(snapshot));
     let swapped = [(0, 1), (1, 0), (2, 2)].map(|(id, other)| (NodeId(id), sound[other].1.clone()));
@@ -150,7 +151,7 @@ fn arrival(packet: impl Serialize) -> Arrival {
 /// What host 0 does in its first 100 µs, if after 5 µs it gets this packet from host 1.
 fn host_given(kind: u8, offset: u64, ext: Option<impl Serialize>) -> Outbox {
     let experiment = two_messages().experiment();
-    let (fabric, load) = (&experiment.fabric, Workload::for_all_nodes(&experiment).swap_remove(0));
+    let (fabric, load) = (&experiment.fabric, experiment.workloads().swap_remove(0));
     let packet = (
         kind, 1_u32, 0_u32, 0_u32, 0_u16, offset, 0_u32, 66_u16, 3_u8, 60_u8, false, None::<()>,
         ext,

@@ -5,7 +5,6 @@ use fabric_model::ids::{NodeId, PortId, Priority};
 use fabric_model::packet::Arrival;
 use fabric_model::parcel::Parcel;
 use fabric_model::units::Time;
-use fabric_model::workload::Workload;
 use fabric_model::{Experiment, Fabric, Node, Outbox};
 
 use super::forger::{self, Forger};
@@ -23,7 +22,7 @@ fn run(input: &[u8]) {
     let mut experiment = stage::experiment(choice / 2).clone();
     experiment.fabric.is_live = choice % 2 == 1;
     let Experiment { fabric, .. } = &experiment;
-    let loads = fabric.topology.nodes().zip(Workload::for_all_nodes(&experiment));
+    let loads = fabric.topology.nodes().zip(experiment.workloads());
     let mut nodes: Vec<_> = loads.map(|(id, load)| Node::new(fabric, id, load)).collect();
     let (mut now, mut out, mut waiting) = (Time::ZERO, Outbox::default(), Vec::new());
     if fabric.is_live {

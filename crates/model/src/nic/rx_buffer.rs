@@ -10,9 +10,10 @@ use serde::{Deserialize, Serialize};
 use crate::context::Context;
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId, Priority};
+use crate::link_credit_sizes::LinkCreditSizes;
 use crate::packet::Packet;
 use crate::port::Port;
-use crate::settings::{Headroom, LinkCreditSizes};
+use crate::settings::Headroom;
 use crate::units::{ByteTime, Bytes, Duration, Time};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

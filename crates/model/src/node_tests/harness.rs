@@ -15,7 +15,7 @@ use crate::schemes::AnyScheme;
 use crate::settings::Settings;
 use crate::topology::{Cable, Link, Topology};
 use crate::units::{Bytes, Duration, Rate, Time};
-use crate::workload::{Flow, Message, Traffic, Workload};
+use crate::workload::{Flow, Message, Traffic};
 use crate::{CheckDepth, Experiment, Fabric, Node, Outbox};
 
 pub const SWITCH: NodeId = NodeId(4);
@@ -82,7 +82,7 @@ impl NodeHarness {
     ) -> Self {
         let scheme = AnyScheme::named(scheme).unwrap();
         let experiment = Experiment::new(topology, settings, scheme, traffic.clone(), 1).unwrap();
-        let workload = Workload::for_all_nodes(&experiment).swap_remove(id.index());
+        let workload = experiment.workloads().swap_remove(id.index());
         let node = Node::new(&experiment.fabric, id, workload);
         Self { fabric: experiment.fabric, node, out: Outbox::default(), traffic, now: Time::ZERO }
     }

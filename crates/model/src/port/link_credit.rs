@@ -24,8 +24,9 @@ use super::{PfcTimer, Port};
 use crate::context::Context;
 use crate::control::Control;
 use crate::ids::{Priority, PrioritySet};
+use crate::link_credit_sizes::LinkCreditSizes;
 use crate::record::WatchdogStep;
-use crate::settings::{LinkCreditSizes, round_trip_of_pause};
+use crate::settings::round_trip_of_pause;
 use crate::timer_queue::TimerQueue;
 use crate::units::{Bytes, Duration, Time};
 

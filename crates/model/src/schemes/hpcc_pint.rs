@@ -106,7 +106,7 @@ impl Scheme for HpccPint {
 mod tests {
     use super::super::{AnyScheme, driver::Driver, path_load::trace::ack_with};
     use super::*;
-    use crate::packet::Telemetry;
+    use crate::telemetry::{Telemetry};
 
     /// The rates after successive ACKs that all say U = 2¹⁰ / 512 = 2.
     fn expect_rates(ack_stride: u32, rates: &[f64]) {

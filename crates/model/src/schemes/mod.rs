@@ -10,7 +10,7 @@ mod registry;
 
 use crate::invalid::Invalid;
 use crate::load_code::LoadCode;
-use crate::packet::Telemetry;
+use crate::telemetry::Telemetry;
 use crate::units::{Bytes, Duration, Rate, Time};
 
 /// A control law. Its fields are its parameters, and `Default` gives their published values.

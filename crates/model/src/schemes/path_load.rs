@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::packet::{Hop, Telemetry};
+use crate::telemetry::{Hop, Telemetry};
 use crate::units::Duration;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -4,7 +4,6 @@
 mod ecn;
 mod headroom;
 mod host_list;
-mod link_credit;
 mod nic;
 mod packet;
 mod priorities;
@@ -19,13 +18,12 @@ pub use ecn::{EcnAtRate, EcnSettings};
 pub use headroom::Headroom;
 pub(crate) use headroom::{arrivals_within, round_trip_of_pause};
 pub use host_list::HostList;
-pub(crate) use link_credit::LinkCreditSizes;
 pub use nic::{
     BaseRttCounts, Connections, NicSettings, Recovery, SlowReceivers, TimeoutAction, WindowCounts,
 };
 pub use packet::{PacketSettings, TelemetrySettings};
 pub use priorities::{PfcSettings, PrioritySettings};
-pub use routing::{Balance, RoutingSettings};
+pub use routing::{Balance, Hash, RoutingSettings};
 pub use switch::SwitchSettings;
 pub use watchdog::{WatchdogAction, WatchdogSettings};
 

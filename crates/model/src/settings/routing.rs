@@ -3,7 +3,6 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::ecmp::Hash;
 use crate::invalid::{Invalid, require, require_positive};
 use crate::units::Duration;
 
@@ -54,4 +53,16 @@ impl RoutingSettings {
         let fits = (1..=1 << 16).contains(&self.flowlet_entries);
         require(fits, "routing.flowlet_entries", "1 to 65536")
     }
+}
+
+/// How switches hash a packet's addresses and ports.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Hash {
+    /// Source ports and each switch's key are drawn from the seed.
+    #[default]
+    Seeded,
+    /// MurmurHash3 keyed by the switch's id, with source ports counted from 10000 and the
+    /// destination port 99 + seed. Seed 1 gives each flow the path that it has in HPCC's ns-3.
+    Murmur3,
 }

@@ -7,8 +7,9 @@ use crate::context::Context;
 use crate::ecn::PortEcn;
 use crate::fabric::Fabric;
 use crate::ids::PortId;
-use crate::packet::{Hop, Kind, Packet};
+use crate::packet::{Kind, Packet};
 use crate::random::Random;
+use crate::telemetry::Hop;
 use crate::units::{Bytes, Rate};
 
 /// The ECN marker and the INT source of one egress port.

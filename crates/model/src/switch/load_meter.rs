@@ -4,8 +4,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::load_code::LoadCode;
-use crate::packet::{Hop, Telemetry};
 use crate::random::Random;
+use crate::telemetry::{Hop, Telemetry};
 use crate::units::{Bytes, Duration, Time};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -2,56 +2,71 @@
 //! can be made side by side.
 
 use super::flow_schedule::{FlowSchedule, Task};
-use super::{Flow, Index, Step, StepId, Subscribers, Workload};
-use crate::experiment::Experiment;
+use super::{Flow, FlowList, Index, Load, Step, StepId, Subscribers, Workload};
 use crate::ids::NodeId;
 use crate::prefetch::prefetch;
+use crate::topology::Topology;
 
 /// One host's flows lie far apart in memory, so each is asked for this many before its turn.
 const AHEAD: usize = 4;
 
 /// Makes any node's [`Workload`].
 pub struct WorkloadBuilder<'a> {
-    experiment: &'a Experiment,
-    flows: &'a Index,
-    steps: Index,
+    topology: &'a Topology,
+    seed: u64,
+    loads: &'a [Load],
+    flows: &'a FlowList,
+    flow_index: &'a Index,
+    steps: &'a [Step],
+    step_index: Index,
     /// For each node, the loads that it is in, and its position in each.
     roles: Vec<Vec<(usize, u32)>>,
 }
 
 impl<'a> WorkloadBuilder<'a> {
     /// Finds who has a part in what.
-    pub fn new(experiment: &'a Experiment) -> Self {
-        let Experiment { fabric, flows, steps, .. } = experiment;
-        let mut roles = vec![Vec::new(); fabric.topology.node_count()];
-        for (number, load) in fabric.loads.iter().enumerate() {
+    pub(crate) fn new(
+        topology: &'a Topology,
+        seed: u64,
+        loads: &'a [Load],
+        flows: &'a FlowList,
+        steps: &'a [Step],
+    ) -> Self {
+        let mut roles = vec![Vec::new(); topology.node_count()];
+        for (number, load) in loads.iter().enumerate() {
             for (position, host) in (0..).zip(&load.hosts) {
                 roles[host.index()].push((number, position));
             }
         }
-        let steps = Index::of(steps.iter().map(|step| (step.host, &step.after)), flows);
-        Self { experiment, flows: flows.index(), steps, roles }
+        let step_index = Index::of(steps.iter().map(|step| (step.host, &step.after)), flows);
+        Self { topology, seed, loads, flows, flow_index: flows.index(), steps, step_index, roles }
     }
 
     /// That of `node`. A switch's is empty.
     pub fn workload(&self, node: NodeId) -> Workload {
         let mut workload = Workload { schedule: self.schedule(node), ..Workload::default() };
         for &(load, position) in &self.roles[node.index()] {
-            workload.join(&self.experiment.fabric, load, node, position);
+            workload.join(
+                &self.loads[load],
+                load,
+                position,
+                self.topology.capacity(node),
+                self.seed,
+            );
         }
         workload
     }
 
     fn schedule(&self, node: NodeId) -> FlowSchedule {
-        let Experiment { flows, steps, .. } = self.experiment;
-        let indexes = [self.flows, &self.steps];
+        let Self { flows, steps, .. } = *self;
+        let indexes = [self.flow_index, &self.step_index];
         let [own_flows, own_steps] = indexes.map(|index| index.share(node));
         let lines = own_flows.positions.len() + own_steps.positions.len();
         let mut schedule =
             FlowSchedule::with_capacity(lines, own_flows.dependencies + own_steps.dependencies);
         for (place, &position) in own_flows.positions.iter().enumerate() {
             if let Some(&[soon, .., later]) = own_flows.positions[place..].get(AHEAD..=2 * AHEAD) {
-                self.flows.prefetch(soon, later);
+                self.flow_index.prefetch(soon, later);
                 prefetch(&flows[soon as usize]);
             }
             let Flow { message, ref after, delay, .. } = flows[position as usize];

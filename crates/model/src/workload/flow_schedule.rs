@@ -4,18 +4,14 @@ use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 use super::chains::{Chain, Chains};
 use super::step::Resources;
 use super::{Action, CompletionStatus, Dependency, Message, ReadyMessage, StepId};
 use crate::ids::NodeId;
-use crate::record::Waiting;
+use crate::message::{Subscribers, Waiting};
 use crate::timer_queue::TimerQueue;
 use crate::units::{Duration, Time};
-
-/// The hosts that wait for a dependency, other than the one where it happens.
-pub(crate) type Subscribers = SmallVec<[NodeId; 4]>;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct FlowSchedule {

@@ -22,30 +22,23 @@ pub use builder::WorkloadBuilder;
 pub use collective::{Algorithm, Collective, Operation, Stragglers};
 pub(crate) use convergence::largest_incast;
 pub use flow_list::{FlowList, Tally};
-pub(crate) use flow_schedule::Subscribers;
 pub use index::Index;
 pub use reads::{Read, Reads};
-pub use step::{Action, Address, Dependency, DependencyList, Step, StepId};
-pub use traffic::{Flow, Load, LoadKind, Message, Traffic};
+pub use step::{Action, Address, DependencyList, Step};
+pub use traffic::{Flow, Load, LoadKind, Traffic};
 
-use crate::experiment::Experiment;
-use crate::fabric::Fabric;
+pub(crate) use crate::message::{CompletionStatus, Subscribers};
+pub use crate::message::{Dependency, Message, StepId};
+
 use crate::ids::{MessageId, NodeId};
+use crate::message::Waiting;
 use crate::random::Random;
-use crate::record::Waiting;
 use crate::timer_queue::TimerQueue;
-use crate::units::{Bytes, Time};
+use crate::units::{Bytes, Rate, Time};
 use background::Talker;
 use collective::Rank;
 use flow_schedule::FlowSchedule;
 use reads::Server;
-
-/// What became of a message that others wait for. The worse is the greater.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum CompletionStatus {
-    Succeeded,
-    Failed,
-}
 
 /// A message whose time has come.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -103,14 +96,8 @@ impl Role {
 }
 
 impl Workload {
-    /// Every node's workload, by id. A switch's is empty.
-    pub fn for_all_nodes(experiment: &Experiment) -> Vec<Self> {
-        let builder = WorkloadBuilder::new(experiment);
-        experiment.fabric.topology.nodes().map(|node| builder.workload(node)).collect()
-    }
-
-    fn join(&mut self, fabric: &Fabric, number: usize, host: NodeId, position: u32) {
-        let load = &fabric.loads[number];
+    /// Makes this host, whose links add up to `capacity`, member `position` of load `number`.
+    fn join(&mut self, load: &Load, number: usize, position: u32, capacity: Rate, seed: u64) {
         let (actor, start) = match &load.kind {
             LoadKind::Collective(job) => {
                 let rank = Rank::new(position as usize);
@@ -119,12 +106,12 @@ impl Workload {
             }
             LoadKind::Reads(_) => (Actor::Server(Server::new(position)), None),
             LoadKind::Background(plan) => {
-                let offered = fabric.topology.capacity(host) * plan.load;
+                let offered = capacity * plan.load;
                 // The time of one byte would be rounded too coarsely.
                 let mean_gap =
                     offered.byte_time().times(Bytes(1000)).scaled(plan.sizes.mean() / 1e3);
                 let stream = (number as u64) << 32 | u64::from(position);
-                let random = Random::new(fabric.seed, "background", stream);
+                let random = Random::new(seed, "background", stream);
                 (Actor::Talker(Talker::new(position, plan, mean_gap, random)), None)
             }
         };

@@ -8,25 +8,9 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::CompletionStatus;
-use crate::ids::{MessageId, NodeId};
+use crate::ids::NodeId;
+use crate::message::{CompletionStatus, Dependency};
 use crate::units::{Duration, Time};
-
-/// A step's position in [`super::Traffic::steps`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct StepId(pub u32);
-
-/// What a flow or a step can wait for. Other hosts than the one where it happens learn of it after
-/// the notice delay.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Dependency {
-    /// A flow's destination has all of it.
-    Delivered(MessageId),
-    /// A flow's source has its last ACK. Only that host may wait for this.
-    Acked(MessageId),
-    /// A step is done.
-    Done(StepId),
-}
 
 /// What something waits for, each named once.
 pub type DependencyList = SmallVec<[Dependency; 2]>;

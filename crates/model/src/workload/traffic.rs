@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Background, Collective, DependencyList, FlowList, Reads, Step};
 use crate::ids::{MessageId, NodeId, Priority, TagId};
+use crate::message::Message;
 use crate::units::{Bytes, Duration};
 
 /// Everything that a run sends. Message ids must not collide, and every pair of hosts that it
@@ -60,21 +61,6 @@ pub struct Flow {
     pub delay: Duration,
     /// What must happen first. There is no cycle.
     pub after: DependencyList,
-}
-
-/// What a host asks its NIC to send.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct Message {
-    /// Unique in the run.
-    pub id: MessageId,
-    /// Another host.
-    pub dst: NodeId,
-    /// Its payload. An empty message still takes a packet.
-    pub bytes: Bytes,
-    /// Its priority.
-    pub priority: Priority,
-    /// Its label.
-    pub tag: TagId,
 }
 
 impl Load {

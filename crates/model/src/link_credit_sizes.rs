@@ -1,8 +1,8 @@
 //! How large the lossless watchdog's link credits are, and how much memory it has for them.
 
-use super::round_trip_of_pause;
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId};
+use crate::settings::round_trip_of_pause;
 use crate::units::Bytes;
 
 /// Credit that is given on request leaves room for this many frames, so that the port can still be
