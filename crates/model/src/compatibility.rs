@@ -101,9 +101,10 @@ fn check_paths(fabric: &Fabric) -> Result<(), Invalid> {
 }
 
 fn check_flowlet_gap(fabric: &Fabric) -> Result<(), Invalid> {
-    let byte_times = fabric.topology.cables().map(|cable| cable.rate.byte_time());
-    let times =
-        byte_times.map(|each| fabric.settings.packet.time_on_link(fabric.largest_frame(), each));
+    let times = fabric
+        .topology
+        .cables()
+        .map(|cable| fabric.latency().serialisation(cable, fabric.largest_frame()));
     let spacing = times.min().unwrap_or_default();
     if fabric.settings.routing.flowlet_gap > spacing {
         return Ok(());

@@ -6,9 +6,10 @@ use crate::compatibility;
 use crate::ecn::EcnTable;
 use crate::fabric::Fabric;
 use crate::invalid::Invalid;
+use crate::latency::Latency;
 use crate::schemes::{AnyScheme, Needs};
-use crate::settings::{BaseRttCounts, Settings};
-use crate::topology::{Cable, Paths, Topology};
+use crate::settings::Settings;
+use crate::topology::Topology;
 use crate::units::{Bytes, Duration};
 use crate::workload::{FlowList, Load, LoadKind, Step, Traffic, Workload, WorkloadBuilder};
 
@@ -47,16 +48,8 @@ impl Experiment {
         };
         let (data_header, ack_frame) =
             (sizes.header + sizes.timestamp + telemetry, sizes.ack + telemetry);
-        let round_trip = |cable: Cable| {
-            let time = |frame| sizes.time_on_link(frame, cable.rate.byte_time());
-            let sending = match settings.nic.base_rtt_counts {
-                BaseRttCounts::Frames => time(sizes.payload + data_header) + time(ack_frame),
-                BaseRttCounts::Payload => cable.rate.byte_time().times(sizes.payload),
-            };
-            cable.delay * 2 + sending
-        };
         let longest_round_trip =
-            || Paths::new(&topology).longest(round_trip) + settings.nic.reaction;
+            || Latency::new(&settings).longest_round_trip(&topology, data_header, ack_frame);
         let base_rtt = settings.nic.base_rtt.unwrap_or_else(longest_round_trip);
         let longest_link = topology.cables().map(|cable| cable.delay).max().unwrap_or_default();
         let has_link_loss = topology.cables().any(|cable| cable.loss > 0.0);

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::ecn::EcnTable;
 use crate::fault::Fault;
 use crate::ids::{NodeId, PortId, QpId};
+use crate::latency::Latency;
 use crate::schemes::{AnyScheme, Needs};
 use crate::settings::{Settings, WindowCounts};
 use crate::topology::{Cable, Topology};
@@ -53,10 +54,14 @@ pub struct Fabric {
 }
 
 impl Fabric {
+    /// Returns the calculator of this fabric's unloaded latencies.
+    pub fn latency(&self) -> Latency<'_> {
+        Latency::new(&self.settings)
+    }
+
     /// The least time that anything takes to cross `cable`: how far one end can run ahead.
     pub fn lookahead(&self, cable: Cable) -> Duration {
-        let sizes = &self.settings.packet;
-        cable.delay + sizes.time_on_link(sizes.smallest_frame(), cable.rate.byte_time())
+        self.latency().hop(cable, self.settings.packet.smallest_frame())
     }
 
     /// No host sends a notice before this. Without dependencies, the only news is of failure.
@@ -71,16 +76,15 @@ impl Fabric {
     /// If packets wait and none has moved for this long, none ever will: every frame has landed,
     /// and every pause has been thought over and repeated.
     pub fn time_to_settle(&self) -> Duration {
-        let Settings { packet, pfc, nic, watchdog, .. } = &self.settings;
+        let Settings { pfc, nic, watchdog, .. } = &self.settings;
         let rescue = if watchdog.is_on() {
             watchdog.time_to_act() * 2 + watchdog.restoration()
         } else {
             Duration::ZERO
         };
         let exchange = |cable: Cable| {
-            let byte_time = cable.rate.byte_time();
-            let crossing = cable.delay + packet.time_on_link(self.largest_frame(), byte_time);
-            crossing * 4 + pfc.hold_time(byte_time).unwrap_or_default()
+            let crossing = self.latency().hop(cable, self.largest_frame());
+            crossing * 4 + pfc.hold_time(cable.rate.byte_time()).unwrap_or_default()
         };
         self.topology.cables().map(exchange).max().unwrap_or_default()
             + pfc.reaction

@@ -73,7 +73,10 @@ impl<'a> Messages<'a> {
             start_ns: posting.map(|posting| posting.start.as_nanos()),
             delivered_ns: delivered.map(Time::as_nanos),
             acked_ns: (ending == Ending::Acked).then(|| at.as_nanos()),
-            ideal_ns: self.paths.ideal_time(src, dst, bytes, &fabric.settings.packet).as_nanos(),
+            ideal_ns: fabric
+                .latency()
+                .ideal_completion_time(&self.paths.between(src, dst), bytes)
+                .as_nanos(),
             outcome: outcome(ending),
         }
     }

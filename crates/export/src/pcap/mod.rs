@@ -127,7 +127,7 @@ impl<'a, W: Write> Scribe<'a, W> {
             numbering: Numbering::of(run, fabric)?,
             near,
             far: (link.peer, link.peer_port),
-            delay: link.cable.delay,
+            delay: fabric.latency().fixed(link.cable),
             waiting: BTreeMap::new(),
             file: PcapWriter::with_header(out, header).map_err(unwritten)?,
         })

@@ -50,10 +50,8 @@ impl Neighbour {
         let all = (0..).map(PortId).zip(fabric.topology.ports(node));
         let (ports, cables): (Vec<_>, Vec<_>) =
             all.filter(|(_, to)| to.peer == id).map(|(port, to)| (port, to.cable)).unzip();
-        let crossings = cables.iter().map(|cable| {
-            let sizes = &fabric.settings.packet;
-            cable.delay + sizes.time_on_link(fabric.largest_frame(), cable.rate.byte_time())
-        });
+        let crossings =
+            cables.iter().map(|&cable| fabric.latency().hop(cable, fabric.largest_frame()));
         Self {
             id,
             ports,
@@ -147,7 +145,8 @@ impl Neighbour {
             return Err(violation("a frame's time is impossible"));
         }
         let cable = fabric.topology.ports(node)[frame.port.index()].cable;
-        session.next_frames[place] = frame.at + (fabric.lookahead(cable) - cable.delay);
+        session.next_frames[place] =
+            frame.at + (fabric.lookahead(cable) - fabric.latency().fixed(cable));
         self.inbox.push(frame);
         Ok(())
     }

@@ -94,7 +94,7 @@ impl Port {
             id,
             peer: attachment.peer,
             peer_port: attachment.peer_port,
-            delay: attachment.cable.delay,
+            delay: fabric.latency().fixed(attachment.cable),
             byte_time: attachment.cable.rate.byte_time(),
             exact_byte_time: (attachment.cable.rate.byte_time().whole_picos())
                 .filter(|_| fabric.settings.packet.clock_tick.is_none()),

@@ -7,8 +7,7 @@ use smallvec::SmallVec;
 
 use super::{Cable, Topology};
 use crate::ids::{NodeId, PortId};
-use crate::settings::PacketSettings;
-use crate::units::{Bytes, Duration};
+use crate::units::Duration;
 
 /// The anchor and port by which each anchor is reached from one of them.
 type Tree = Vec<Option<(u32, PortId)>>;
@@ -47,33 +46,6 @@ impl<'a> Paths<'a> {
         cables.extend(from.last_hop.map(|port| cable(from.routing_node, port)));
         cables.reverse();
         cables
-    }
-
-    /// From the start of a lone message at line rate to its last ACK, with no telemetry.
-    pub fn ideal_time(
-        &self,
-        src: NodeId,
-        dst: NodeId,
-        bytes: Bytes,
-        sizes: &PacketSettings,
-    ) -> Duration {
-        let cables = self.between(src, dst);
-        let time = |frame, cable: &Cable| sizes.time_on_link(frame, cable.rate.byte_time());
-        let full_packets = bytes.0.saturating_sub(1) / sizes.payload.0;
-        let last_frame = bytes - sizes.payload * full_packets + sizes.header;
-
-        // Times at which the first packet, the last full one and the very last leave each link,
-        // leaving out propagation, which is the same for all.
-        let (mut first, mut slowest, mut last) = (Duration::ZERO, Duration::ZERO, Duration::ZERO);
-        for cable in &cables {
-            if full_packets > 0 {
-                let full = time(sizes.payload + sizes.header, cable);
-                (first, slowest) = (first + full, slowest.max(full));
-                last = last.max(first + slowest * (full_packets - 1));
-            }
-            last += time(last_frame, cable);
-        }
-        last + cables.iter().map(|cable| cable.delay * 2 + time(sizes.ack, cable)).sum()
     }
 
     /// The most that `cost` adds up to over any shortest path between any two hosts.

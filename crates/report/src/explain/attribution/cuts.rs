@@ -103,7 +103,9 @@ impl<'a> Cuts<'a> {
                 self.has_adjacent_zones[level] |= peer_zone.is_some();
                 zone.edge.push(((node.0, port), (link.peer.0, link.peer_port.number())));
                 zone.bytes_per_ns += link.cable.rate.as_bps() / 8e9;
-                zone.min_delay_ns = zone.min_delay_ns.min(link.cable.delay.as_picos() as f64 / 1e3);
+                zone.min_delay_ns = zone
+                    .min_delay_ns
+                    .min(self.fabric.latency().fixed(link.cable).as_picos() as f64 / 1e3);
             }
         }
         self.zones.push(zone);
