@@ -4,8 +4,7 @@ use std::fs;
 use std::time::Duration as WallTime;
 
 use anyhow::{Context, Result, ensure};
-use fabric_model::ids::{NodeId, TagId};
-use fabric_model::parcel::Parcel;
+use fabric_model::ids::{MessageId, NodeId, TagId};
 use fabric_model::units::Duration;
 use fabric_model::workload::Workload;
 use fabric_model::{Experiment, Fabric};
@@ -164,7 +163,7 @@ impl Plan {
         };
         let timing = Timing::new(&draft, cores, *pace, *silence);
         let (mut experiment, scenario) = build(timing.timeouts(&draft))?;
-        experiment.fabric.is_live = true;
+        experiment.fabric.nics_can_restart = true;
         let Experiment { fabric, flows, steps, tags } = &experiment;
         let layout = Layout::new(&fabric.topology, spread, token.as_deref())?;
 
@@ -204,7 +203,7 @@ impl Plan {
              itself for that news; let messages wait only for what their own source receives"
         );
         ensure!(
-            experiment.flows.iter().all(|flow| Parcel::ticket_of(flow.message.id).is_none()),
+            experiment.flows.iter().all(|flow| flow.message.id.0 < MessageId::LIMIT),
             "in a live fabric, the ids of messages must be below 2^63"
         );
         let each = workloads.iter().map(postcard::to_stdvec).collect::<Result<Vec<_>, _>>()?;

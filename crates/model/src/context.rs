@@ -1,12 +1,13 @@
 //! What a switch or a NIC is handed while it acts: the fabric, the time, and where its output goes.
 
 use crate::fabric::Fabric;
-use crate::ids::{MessageId, NodeId, PortId, Priority};
+use crate::ids::{NodeId, PortId, Priority};
 use crate::packet::{Arrival, Frame, OutOfBandEvent, Packet};
 use crate::packet_pool::PacketPool;
 use crate::record::{DropCause, Event, Record};
 use crate::trays::Trays;
 use crate::units::Time;
+use crate::verbs::Completion;
 
 /// All that a device may know and touch, beyond itself.
 pub(crate) struct Context<'a> {
@@ -23,10 +24,8 @@ pub struct Outbox {
     pub arrivals: Trays,
     /// Each node's are in order of time.
     pub records: Vec<Record>,
-    /// The parcels that have arrived whole, each with its sender.
-    pub parcels: Vec<(NodeId, Vec<u8>)>,
-    /// In a live fabric, the messages of which more has been acknowledged, but not yet all.
-    pub moving: Vec<MessageId>,
+    /// What NICs report about work requests, in order. It stays empty unless someone posts one.
+    pub completions: Vec<Completion>,
     pub(crate) packet_pool: PacketPool,
 }
 

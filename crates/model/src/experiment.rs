@@ -73,7 +73,7 @@ impl Experiment {
             out_of_band_delay,
             needs,
             ecn,
-            is_live: false,
+            nics_can_restart: false,
             tap: None,
             data_header,
             ack_frame,

@@ -37,8 +37,10 @@ pub struct Fabric {
     pub needs: Needs,
     /// The ECN thresholds in force.
     pub ecn: EcnTable,
-    /// Whether nodes can really die, and hosts carry [`crate::parcel`]s and get no notices.
-    pub is_live: bool,
+    /// Whether a NIC may be replaced by one that remembers nothing ([`crate::Node::restarted`]). If
+    /// so, every data packet says where its QP's unfinished messages begin, and a packet of the
+    /// workload also says when its message was posted. Frames do not grow.
+    pub nics_can_restart: bool,
     /// A port, the frames on whose link are written down at both ends.
     pub tap: Option<(NodeId, PortId)>,
     /// What a data frame adds to its payload, telemetry included.

@@ -222,7 +222,7 @@ pub struct MessageId(pub u64);
 
 impl MessageId {
     /// The ids of a load stay below this, so that they fit the signed integers of other tools.
-    /// Those of [parcels](crate::parcel) begin here.
+    /// The ids from here on are free for [work requests](crate::verbs::WorkRequest).
     pub const LIMIT: u64 = 1 << 63;
 }
 

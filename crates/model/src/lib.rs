@@ -16,7 +16,8 @@
 //! 6. [`Node`] is either of them, and with [`Outbox`] is all that an engine needs. The engine also
 //!    has it check its `invariants`.
 //!
-//! [`parcel`] and `validation` serve only a live fabric, and [`tap`] only packet captures.
+//! [`verbs`] lets an application send real bytes, `validation` checks what comes from another
+//! process, and [`tap`] serves packet captures.
 //! [`prefetch()`], `packet_pool`, `reuse` and every method called `prefetch` change nothing but speed.
 
 mod compatibility;
@@ -43,7 +44,6 @@ mod node;
 mod node_tests;
 pub mod packet;
 mod packet_pool;
-pub mod parcel;
 pub mod pause_bound;
 mod port;
 mod prefetch;
@@ -60,6 +60,7 @@ pub mod topology;
 mod trays;
 pub mod units;
 mod validation;
+pub mod verbs;
 pub mod workload;
 
 pub use context::Outbox;

@@ -11,9 +11,9 @@ use crate::ingress_filter::IngressFilter;
 use crate::invariants::CheckDepth;
 use crate::nic::Nic;
 use crate::packet::{Arrival, Frame};
-use crate::parcel::{Parcel, Restart};
 use crate::switch::Switch;
 use crate::units::Time;
+use crate::verbs::{Restart, WorkRequest};
 use crate::workload::Workload;
 
 /// A switch or a NIC.
@@ -48,22 +48,43 @@ impl Node {
         Self { id, device, filter: IngressFilter::of(id, fabric).map(Box::new) }
     }
 
-    /// Node `id` of a live fabric, in the place of one that has died. It has no load of its own.
+    /// Creates node `id` as the replacement of one that has died. It remembers nothing of its
+    /// predecessor, and has no workload.
+    ///
+    /// # Panics
+    /// Unless [`Fabric::nics_can_restart`], because peers would not send what a new NIC needs.
     pub fn restarted(fabric: &Fabric, id: NodeId, restart: Restart) -> Self {
+        assert!(fabric.nics_can_restart, "the fabric does not allow for restarts");
         let mut node = Self::new(fabric, id, Workload::default());
         if let AnyDevice::Nic(nic) = &mut node.device {
-            nic.succeed(restart);
+            nic.mark_restarted(restart);
         }
         node
     }
 
-    /// Starts sending `parcel` at `now`, up to which it has lived.
+    /// Tells this node that whoever drives it will never deliver an out-of-band event. A host then
+    /// does not remember which messages were skipped, which it needs only to interpret such events.
+    /// That list would otherwise grow without bound in a run that has no end.
+    pub fn expect_no_out_of_band_events(&mut self) {
+        if let AnyDevice::Nic(nic) = &mut self.device {
+            nic.expect_no_out_of_band_events();
+        }
+    }
+
+    /// Starts sending a message with a payload at `now`, the time to which this node has advanced.
+    /// The outcome is reported later, in [`Outbox::completions`].
     ///
     /// # Panics
-    /// If it is not a host of a live fabric.
-    pub fn post(&mut self, fabric: &Fabric, now: Time, parcel: Parcel, out: &mut Outbox) {
-        let AnyDevice::Nic(nic) = &mut self.device else { panic!("only hosts send parcels") };
-        nic.post_parcel(parcel, &mut Context { fabric, node: self.id, now, out });
+    /// If this node is a switch.
+    pub fn post_send(
+        &mut self,
+        fabric: &Fabric,
+        now: Time,
+        request: WorkRequest,
+        out: &mut Outbox,
+    ) {
+        let AnyDevice::Nic(nic) = &mut self.device else { panic!("only hosts send messages") };
+        nic.post_send(request, &mut Context { fabric, node: self.id, now, out });
     }
 
     /// Which node it is.

@@ -5,10 +5,10 @@ use serde::{Deserialize, Serialize};
 use crate::control::Control;
 use crate::ids::{MessageId, NodeId, PortId, Priority, PrioritySet, QpId};
 use crate::message::{CompletionStatus, Dependency, Subscribers};
-use crate::parcel::Cargo;
 use crate::prefetch::{prefetch, prefetch_if};
 use crate::telemetry::Telemetry;
 use crate::units::{Bytes, Time};
+use crate::verbs::Payload;
 
 /// Something that reaches a node. This is all that nodes ever tell each other.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -94,8 +94,8 @@ pub(crate) struct PacketExt {
     pub escaped_from: Option<Priority>,
     /// If the scheme uses credit.
     pub demand: Demand,
-    /// On every data packet of a live fabric.
-    pub cargo: Option<Box<Cargo>>,
+    /// On the data packets of a work request, and on all data packets if NICs can restart.
+    pub payload: Option<Box<Payload>>,
     /// On a probe, which carries no data, and on the answer to one unless that is a plain ACK.
     pub probe: Option<QpProbe>,
 }

@@ -5,9 +5,9 @@ use crate::control::{Control, PfcProbe};
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId, Priority};
 use crate::packet::{Arrival, Frame, Kind, MessageTrailer, OutOfBandEvent, Packet, PacketExt};
-use crate::parcel::Cargo;
 use crate::record::{Ending, Event, Record, Waiting};
 use crate::units::{Bytes, Time};
+use crate::verbs::Payload;
 use crate::{Experiment, ProgressCounters};
 
 /// No run counts so far, and hundreds of such counts can be added up.
@@ -73,13 +73,13 @@ fn is_sound(packet: &Packet, at: NodeId, fabric: &Fabric) -> bool {
         false => topology.leads_to(at, packet.dst),
     };
     let is_ext_sound = |ext: &PacketExt| {
-        let slice_fits = match ext.cargo.as_deref() {
-            Some(Cargo::Slice(slice)) => {
-                slice.number < slice.count && slice.bytes.len() as u64 <= packet.frame().0
+        let fragment_fits = match ext.payload.as_deref() {
+            Some(Payload::Fragment(fragment)) => {
+                fragment.index < fragment.count && fragment.bytes.len() as u64 <= packet.frame().0
             }
-            Some(Cargo::Load(_)) | None => true,
+            Some(Payload::Synthetic { .. }) | None => true,
         };
-        slice_fits
+        fragment_fits
             && ext.skip_to <= Bytes::LARGEST
             && ext.trailer.iter().all(|it| is_addressed(it, fabric))
     };

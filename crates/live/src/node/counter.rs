@@ -6,9 +6,8 @@ use std::time::{Duration as WallTime, Instant};
 use anyhow::Result;
 use fabric_messaging::{Config, Office, Progress, Testimony};
 use fabric_model::ids::NodeId;
-use fabric_model::parcel::Parcel;
-use fabric_model::record::{Ending, Event};
 use fabric_model::units::Time;
+use fabric_model::verbs::Completion;
 
 use super::backups::dialer;
 use super::device::Device;
@@ -16,6 +15,7 @@ use super::links::{Links, News};
 use super::lobby::listen;
 use super::peer_check::PeerCheck;
 use super::wire::{Message, Socket};
+use super::work_requests::ticket_of;
 use crate::client_rows;
 use crate::plan::Plan;
 use crate::wiring::witness_of;
@@ -144,21 +144,21 @@ impl Counter {
         device: &mut Device<'_>,
         links: &mut Links<'_>,
     ) -> Result<()> {
-        device.out.parcels.drain(..).for_each(|(src, bytes)| self.office.receive(src.0, bytes));
-        let moving = device.out.moving.drain(..).filter_map(Parcel::ticket_of);
-        moving.for_each(|ticket| self.office.moved(ticket));
-        for record in &device.out.records {
-            if let Event::Ended { message, ending, .. } = record.event
-                && let Some(ticket) = Parcel::ticket_of(message.id)
-            {
-                self.office.sent(ticket, now.as_nanos(), ending == Ending::Acked);
+        let ticket = |id| ticket_of(id).expect("only parcels are posted as work requests");
+        // The office hears of all progress before it hears of any parcel that has ended.
+        let mut ended = Vec::new();
+        for completion in device.out.completions.drain(..) {
+            match completion {
+                Completion::Received { src, payload } => self.office.receive(src.0, payload),
+                Completion::Progress(id) => self.office.moved(ticket(id)),
+                Completion::Sent { id, is_acked } => ended.push((id, is_acked)),
             }
         }
-        for fabric_messaging::Parcel { ticket, dst, priority, bytes } in
-            self.office.poll(now.as_nanos())?
-        {
-            let priority = client_rows::priority(priority)?;
-            device.post(now, Parcel { ticket, dst: NodeId(dst), priority, bytes });
+        for (id, is_acked) in ended {
+            self.office.sent(ticket(id), now.as_nanos(), is_acked);
+        }
+        for parcel in self.office.poll(now.as_nanos())? {
+            device.post(now, parcel)?;
         }
         if let Some(progress) = self.office.replicated()
             && self.has_witness_spoken

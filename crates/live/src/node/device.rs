@@ -1,14 +1,16 @@
 //! The model's switch or NIC, kept in step with the real state of its links.
 
 use anyhow::{Result, anyhow};
+use fabric_messaging::Parcel;
 use fabric_model::fault::Change;
 use fabric_model::ids::{NodeId, PortId};
-use fabric_model::parcel::{Parcel, Restart};
 use fabric_model::units::Time;
+use fabric_model::verbs::Restart;
 use fabric_model::{CheckDepth, Fabric, Node, Outbox};
 
 use super::links::Links;
 use super::neighbour::Neighbour;
+use super::work_requests::work_request_for;
 use crate::diary::{Diary, Entry};
 use crate::folder::Folder;
 use crate::plan;
@@ -32,7 +34,7 @@ impl<'a> Device<'a> {
         diary: &mut Diary,
     ) -> Result<Self> {
         let is_first = now == Time::ZERO;
-        let node = if is_first {
+        let mut node = if is_first {
             Node::new(fabric, id, plan::workload(folder, id)?)
         } else {
             Node::restarted(
@@ -41,6 +43,8 @@ impl<'a> Device<'a> {
                 Restart { at: now, random: u32::from_le_bytes(crate::random()) },
             )
         };
+        // Out-of-band events have no cable to travel on, so `send` discards them.
+        node.expect_no_out_of_band_events();
         let cables_up = vec![is_first; links.neighbours.len()];
         let mut device =
             Self { fabric, node, cables_up, has_restarted: !is_first, out: Outbox::default() };
@@ -81,8 +85,10 @@ impl<'a> Device<'a> {
         checked.map_err(|problem| anyhow!("this node broke an invariant of the model: {problem}"))
     }
 
-    pub fn post(&mut self, now: Time, parcel: Parcel) {
-        self.node.post(self.fabric, now, parcel, &mut self.out);
+    pub fn post(&mut self, now: Time, parcel: Parcel) -> Result<()> {
+        let request = work_request_for(parcel, self.fabric)?;
+        self.node.post_send(self.fabric, now, request, &mut self.out);
+        Ok(())
     }
 
     /// Hands over the frames that it has sent. Notices have no cable, and go nowhere.

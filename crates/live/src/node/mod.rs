@@ -21,6 +21,7 @@ mod peer_check;
 mod syncer;
 mod wire;
 mod witness;
+mod work_requests;
 
 use std::fs::File;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -29,7 +30,7 @@ use std::time::{Duration as WallTime, Instant};
 use anyhow::Result;
 use fabric_model::Outbox;
 use fabric_model::ids::NodeId;
-use fabric_model::parcel::Parcel;
+
 use fabric_model::record::{Event, Record};
 use fabric_model::units::Time;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -46,6 +47,7 @@ use neighbour::Neighbour;
 use pacer::Pacer;
 use syncer::Syncer;
 use witness::Witness;
+use work_requests::ticket_of;
 
 /// The longest that clients, timeouts and signals wait for a turn.
 const LONGEST_NAP: WallTime = WallTime::from_millis(50);
@@ -246,10 +248,8 @@ impl<'a> Process<'a> {
 /// Parcels are left out: the record has the clients' messages that they carry.
 fn write_down(out: &mut Outbox, diary: &mut Diary) -> Result<()> {
     let is_of_parcel = |record: &Record| match record.event {
-        Event::Ended { message, .. } => Parcel::ticket_of(message.id).is_some(),
-        Event::Delivered { id, .. } | Event::BackedOff { id, .. } => {
-            Parcel::ticket_of(id).is_some()
-        }
+        Event::Ended { message, .. } => ticket_of(message.id).is_some(),
+        Event::Delivered { id, .. } | Event::BackedOff { id, .. } => ticket_of(id).is_some(),
         _ => false,
     };
     let records = out.records.drain(..).filter(|record| !is_of_parcel(record));

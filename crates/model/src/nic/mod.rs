@@ -8,16 +8,19 @@
 //! - probing after a timeout: `connection/probe`;
 //! - credit: `requests` and `grants`;
 //! - a slow or frozen receiver: `intake` and `relief`;
-//! - a live fabric: `packer` and `unpacker`.
+//! - work requests with a payload: `application`, `qp/payload` and `reassembler`.
 
+mod application;
+mod completion_queue;
 mod credit_requester;
 mod faults;
 mod grant_scheduler;
 mod invariants;
 mod loss_detector;
-mod packer;
+
 mod qp;
 mod rate_limiter;
+mod reassembler;
 mod receiver;
 mod recent_map;
 mod reorder_buffer;
@@ -27,7 +30,6 @@ mod send_queue;
 mod sender;
 mod throughput_meter;
 mod tx_port;
-mod unpacker;
 mod xon;
 
 use std::collections::VecDeque;
@@ -46,14 +48,16 @@ use crate::port::{PfcTimer, Port};
 use crate::record::{Ending, Event};
 use crate::timer_queue::TimerQueue;
 use crate::units::{Bytes, Time};
+use crate::verbs::{Completion, Payload};
 use crate::workload::{CompletionStatus, Dependency, ReadyMessage, Workload};
+use completion_queue::Cqe;
 use grant_scheduler::GrantScheduler;
+use reassembler::Reassembler;
 use receiver::{ReceiveOutcome, Receiver};
 use rx_buffer::RxBuffer;
 use sender::Sender;
 use throughput_meter::ThroughputMeter;
 use tx_port::{NextToSend, TxPort};
-use unpacker::Unpacker;
 
 /// In the order written, with what every packet touches first.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -65,7 +69,8 @@ pub(crate) struct Nic {
     next_slow_path_timer: Time,
     rx_buffer: Option<Box<RxBuffer>>,
     grant_scheduler: Option<Box<GrantScheduler>>,
-    unpacker: Option<Box<Unpacker>>,
+    /// Present once a fragment of a work request has arrived.
+    reassembler: Option<Box<Reassembler>>,
     receiver: Receiver,
     sender: Sender,
     changes: TimerQueue<Change>,
@@ -77,6 +82,8 @@ pub(crate) struct Nic {
     /// Replies that wait out the reaction time or a CNP interval, soonest first.
     delayed_replies: VecDeque<(Time, PortId, Box<Packet>)>,
     out_of_band_events_handled: u64,
+    /// When this NIC replaced one that died, or zero if it has run from the start.
+    started_at: Time,
 }
 
 impl Nic {
@@ -87,7 +94,7 @@ impl Nic {
         Self {
             next_slow_path_timer: workload.next_start().min(changes.next_time()),
             sender: Sender::new(fabric, id),
-            receiver: Receiver::default(),
+            receiver: Receiver::new(),
             tx_ports: ports
                 .map(|(port, link)| TxPort::new(Port::new(port, link, fabric)))
                 .collect(),
@@ -97,10 +104,11 @@ impl Nic {
             workload,
             rx_buffer: is_slow.then(|| Box::new(RxBuffer::new(fabric, id))),
             grant_scheduler: GrantScheduler::new(fabric, id).map(Box::new),
-            unpacker: fabric.is_live.then(Box::default),
+            reassembler: None,
             meter: (fabric.metered_host == Some(id)).then(Box::default),
             delayed_replies: VecDeque::new(),
             out_of_band_events_handled: 0,
+            started_at: Time::ZERO,
         }
     }
 
@@ -113,7 +121,7 @@ impl Nic {
     pub fn prefetch(&self, step: usize) {
         if step == 0 {
             crate::prefetch(&self.tx_ports);
-            crate::prefetch(&self.unpacker);
+            crate::prefetch(&self.reassembler);
         } else {
             self.tx_ports[0].prefetch(step, self.sender.recent_priority);
         }
@@ -133,7 +141,7 @@ impl Nic {
         if packet.kind != Kind::Data {
             self.sender.on_reply(&packet, &mut self.tx_ports, cx);
             cx.out.packet_pool.recycle(packet);
-        } else if self.unpacker.is_none() && self.receiver.try_fast_path(&mut packet, cx) {
+        } else if self.receiver.try_fast_path(&mut packet, cx) {
             self.queue_reply(cx.now, port, packet, cx);
         } else {
             self.receive_data(port, packet, cx);
@@ -141,14 +149,30 @@ impl Nic {
     }
 
     #[inline(never)]
-    fn receive_data(&mut self, port: PortId, data: Box<Packet>, cx: &mut Context<'_>) {
-        let ReceiveOutcome { cnp, response, delivered } = match &mut self.unpacker {
-            None => self.receiver.receive(data, cx),
-            Some(unpacker) => unpacker.receive(data, &mut self.receiver, cx),
-        };
-        cnp.into_iter().for_each(|(at, cnp)| self.queue_reply(at, port, cnp, cx));
-        response.into_iter().for_each(|response| self.queue_reply(cx.now, port, response, cx));
+    fn receive_data(&mut self, port: PortId, mut data: Box<Packet>, cx: &mut Context<'_>) {
+        let qp = (data.src, data.qp);
+        match data.ext.as_mut().and_then(|ext| ext.payload.take()).map(|payload| *payload) {
+            // This NIC's predecessor may or may not have delivered the message. Delivering it could
+            // be the second time, and acknowledging it could be false, so let its sender give up.
+            Some(Payload::Synthetic { posted_at }) if posted_at < self.started_at => return,
+            Some(Payload::Fragment(fragment)) if data.offset >= self.receiver.rcv_nxt(qp) => {
+                self.reassembler.get_or_insert_default().insert(qp, fragment, cx);
+            }
+            _ => {}
+        }
+        let ReceiveOutcome { cnp, response, delivered } = self.receiver.receive(data, cx);
+        if let Some((at, cnp)) = cnp {
+            self.queue_reply(at, port, cnp, cx);
+        }
+        if let Some(response) = response {
+            self.queue_reply(cx.now, port, response, cx);
+        }
         for trailer in delivered {
+            if let Some(reassembler) = &mut self.reassembler
+                && let Some(payload) = reassembler.take(qp, trailer.sequence)
+            {
+                cx.out.completions.push(Completion::Received { src: qp.0, payload });
+            }
             self.resolve_incoming_message(&trailer, CompletionStatus::Succeeded, cx);
             self.update_slow_path_timer();
         }
@@ -206,11 +230,14 @@ impl Nic {
     fn post_due_messages(&mut self, messages: Vec<ReadyMessage>, cx: &mut Context<'_>) {
         for due in messages {
             if due.status == CompletionStatus::Succeeded {
-                self.sender.post(due, &mut self.tx_ports, cx);
+                self.sender.post(due, None, &mut self.tx_ports, cx);
                 continue;
             }
             let ReadyMessage { message, subscribers, .. } = due;
             cx.record(Event::Ended { message, posting: None, ending: Ending::Failed });
+            let cqe =
+                Cqe { id: message.id, status: CompletionStatus::Failed, is_work_request: false };
+            self.sender.completion_queue.push(cqe);
             let trailer = MessageTrailer { id: message.id, sequence: 0, subscribers };
             cx.send_out_of_band(message.dst, OutOfBandEvent::MessageAbandoned(trailer, None));
         }
@@ -254,24 +281,6 @@ impl Nic {
         }
         self.post_due_messages(due, cx);
         self.update_slow_path_timer();
-    }
-
-    /// Tells the workload of the endings among the records from position `first` on. However one
-    /// of this host's messages ends, it is recorded.
-    #[inline(always)]
-    fn pass_on_endings(&mut self, first: usize, cx: &Context<'_>) {
-        for record in &cx.out.records[first..] {
-            if let Event::Ended { message, ending, .. } = record.event {
-                let status = if ending == Ending::Acked {
-                    CompletionStatus::Succeeded
-                } else {
-                    CompletionStatus::Failed
-                };
-                self.workload.learn_of_dependency(cx.now, Dependency::Acked(message.id), status);
-                self.sender.packer.iter_mut().for_each(|packer| packer.release(message.id));
-                self.update_slow_path_timer();
-            }
-        }
     }
 
     fn update_slow_path_timer(&mut self) {
@@ -354,7 +363,7 @@ impl Device for Nic {
         packet: Box<Packet>,
         cx: &mut Context<'_>,
     ) -> Timers {
-        let (link, first_record) = (&mut self.tx_ports[port.index()].link, cx.out.records.len());
+        let link = &mut self.tx_ports[port.index()].link;
         if link.accept_packet(&packet, cx) {
             match &mut self.rx_buffer {
                 Some(rx_buffer) if rx_buffer.delays(packet.kind == Kind::Data) => {
@@ -364,7 +373,7 @@ impl Device for Nic {
                 _ => self.handle_packet(port, packet, cx),
             }
         }
-        self.pass_on_endings(first_record, cx);
+        self.poll_completion_queue(cx);
         self.schedule_tx(cx);
         Timers::MayHaveChanged
     }
@@ -380,12 +389,11 @@ impl Device for Nic {
 
     #[inline(always)]
     fn on_timer(&mut self, cx: &mut Context<'_>) {
-        let first_record = cx.out.records.len();
         if self.next_slow_path_timer <= cx.now {
             self.run_slow_path_timers(cx);
         }
         self.sender.on_timer(&mut self.tx_ports, cx);
-        self.pass_on_endings(first_record, cx);
+        self.poll_completion_queue(cx);
         for tx_port in self.tx_ports.iter_mut().filter(|tx_port| tx_port.link.wake_time() <= cx.now)
         {
             tx_port.link.wake();

@@ -14,15 +14,33 @@ use crate::schemes::Needs;
 use crate::settings::Recovery;
 use crate::units::{Bytes, Time};
 
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+/// The sending end of a QP, as its receiver knows it: the host, and the number that it gave the QP.
+pub(super) type RemoteQp = (NodeId, QpId);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(C)]
 pub(super) struct Receiver {
-    qps: RecentMap<(NodeId, QpId), ReceiveState>,
+    qps: RecentMap<RemoteQp, ReceiveState>,
     /// Messages announced as failed, of which a packet could still turn up.
     known_failed: BTreeSet<MessageId>,
-    /// The places of messages that a later one has passed. News of their failure may be slower.
-    /// By the first place of each gap: where it ends.
-    skipped: BTreeMap<((NodeId, QpId), u64), u64>,
+    /// `None` if no sender can report a failure to this host, so that nothing would read it.
+    skipped: Option<Box<SkippedMessages>>,
+}
+
+/// The messages that were never delivered, although a later message on the same QP was. The
+/// out-of-band event that reports such a failure may arrive after the later message, and the
+/// receiver must then be able to tell that the failed message was not delivered.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+struct SkippedMessages {
+    /// Maps a QP and the first sequence number of a gap to the first sequence number after the gap.
+    gaps: BTreeMap<(RemoteQp, u64), u64>,
+}
+
+impl SkippedMessages {
+    fn contains(&self, qp: RemoteQp, sequence: u64) -> bool {
+        let gap = self.gaps.range((qp, 0)..=(qp, sequence)).next_back();
+        gap.is_some_and(|(_, &end)| sequence < end)
+    }
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -65,6 +83,19 @@ pub(super) struct ReceiveOutcome {
 }
 
 impl Receiver {
+    pub fn new() -> Self {
+        Self {
+            qps: RecentMap::default(),
+            known_failed: BTreeSet::new(),
+            skipped: Some(Box::default()),
+        }
+    }
+
+    /// Stops remembering which messages were skipped. Only [`Self::accept_failure`] needs to know.
+    pub fn stop_tracking_skipped_messages(&mut self) {
+        self.skipped = None;
+    }
+
     /// Turns `packet` into its ACK and says so, if it is the next of a message and nothing more.
     #[inline(always)]
     pub fn try_fast_path(&mut self, packet: &mut Packet, cx: &Context<'_>) -> bool {
@@ -124,8 +155,10 @@ impl Receiver {
         let mut to_report = Vec::new();
         let (src, qp) = (packet.src, packet.qp);
         for (trailer @ MessageTrailer { id, sequence, .. }, end) in delivered {
-            if sequence > state.next_sequence && !cx.fabric.is_live {
-                self.skipped.insert(((src, qp), state.next_sequence), sequence);
+            if sequence > state.next_sequence
+                && let Some(skipped) = &mut self.skipped
+            {
+                skipped.gaps.insert(((src, qp), state.next_sequence), sequence);
             }
             (state.next_sequence, state.last_message_end) = (sequence + 1, end);
             cx.record(Event::Delivered { id, src, qp, sequence });
@@ -150,7 +183,7 @@ impl Receiver {
     }
 
     /// Everything before this has arrived on a connection.
-    pub fn rcv_nxt(&self, qp: (NodeId, QpId)) -> Bytes {
+    pub fn rcv_nxt(&self, qp: RemoteQp) -> Bytes {
         self.qps.get(&qp).map_or(Bytes::ZERO, |state| state.rcv_nxt)
     }
 
@@ -177,10 +210,9 @@ impl Receiver {
     }
 
     /// Accepts that a message has failed, unless it was in fact handed over.
-    pub fn accept_failure(&mut self, trailer: &MessageTrailer, qp: (NodeId, QpId)) -> bool {
+    pub fn accept_failure(&mut self, trailer: &MessageTrailer, qp: RemoteQp) -> bool {
         let next = self.qps.get(&qp).map_or(0, |state| state.next_sequence);
-        let gap = self.skipped.range((qp, 0)..=(qp, trailer.sequence)).next_back();
-        gap.is_some_and(|(_, &end)| trailer.sequence < end)
+        self.skipped.as_ref().is_some_and(|skipped| skipped.contains(qp, trailer.sequence))
             || (trailer.sequence >= next && self.known_failed.insert(trailer.id))
     }
 }

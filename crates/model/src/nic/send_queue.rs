@@ -12,7 +12,8 @@ use crate::ids::MessageId;
 use crate::invariants::{CheckDepth, Checked, invariant};
 use crate::packet::MessageTrailer;
 use crate::units::{Bytes, Time};
-use crate::workload::{Message, Subscribers};
+use crate::verbs::WorkRequest;
+use crate::workload::{Message, ReadyMessage, Subscribers};
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct SendQueue {
@@ -39,6 +40,8 @@ pub(super) struct Wqe {
     pub subscribers: Subscribers,
     pub posted_at: Time,
     pub sequence: u64,
+    /// The request that an application posted, or `None` for a message of the workload.
+    pub work_request: Option<Box<WorkRequest>>,
     has_backed_off: bool,
     end_offset: Bytes,
 }
@@ -69,13 +72,14 @@ impl Wqe {
 impl SendQueue {
     pub fn post(
         &mut self,
-        message: Message,
-        subscribers: Subscribers,
+        ready: ReadyMessage,
+        work_request: Option<Box<WorkRequest>>,
         posted_at: Time,
         fabric: &Fabric,
     ) {
+        let ReadyMessage { message, subscribers, .. } = ready;
         self.tail_offset += fabric.stream_span(message.bytes);
-        let (sequence, end_offset, has_backed_off) = (self.next_sequence, self.tail_offset, false);
+
         if self.wqes.capacity() == 0 {
             // Most of a flow file's connections never have two messages at once.
             self.wqes.reserve_exact(1);
@@ -84,9 +88,10 @@ impl SendQueue {
             message,
             subscribers,
             posted_at,
-            sequence,
-            has_backed_off,
-            end_offset,
+            sequence: self.next_sequence,
+            work_request,
+            has_backed_off: false,
+            end_offset: self.tail_offset,
         });
         self.next_sequence += 1;
     }
@@ -106,8 +111,8 @@ impl SendQueue {
         })
     }
 
-    pub fn oldest(&mut self) -> Option<&mut Wqe> {
-        self.wqes.front_mut()
+    pub fn oldest(&self) -> Option<&Wqe> {
+        self.wqes.front()
     }
 
     pub fn is_empty(&self) -> bool {

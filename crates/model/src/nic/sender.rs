@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::packer::Packer;
+use super::completion_queue::CompletionQueue;
 use super::qp::{QpAttrs, QueuePair, SendCounters};
 use super::tx_port::TxPort;
 use crate::context::Context;
@@ -24,6 +24,7 @@ use crate::settings::Connections;
 use crate::timer_queue::TimerQueue;
 use crate::topology::Routes;
 use crate::units::Time;
+use crate::verbs::WorkRequest;
 use crate::workload::{Message, ReadyMessage};
 
 /// In the order written, with what every packet touches first.
@@ -37,7 +38,7 @@ pub(super) struct Sender {
     /// Of the connection that sent last, which is the likeliest to be needed next.
     recent_index: u32,
     pub recent_priority: Priority,
-    pub packer: Option<Box<Packer>>,
+    pub completion_queue: CompletionQueue,
     pacing_timers: TimerQueue<QpId>,
     /// One for each connection that has messages: when to check on its ACKs.
     rto_timers: TimerQueue<QpId>,
@@ -79,7 +80,7 @@ impl Sender {
             first_id: 0,
             recent_index: 0,
             recent_priority: Priority::ROCE,
-            packer: fabric.is_live.then(Box::default),
+            completion_queue: CompletionQueue::new(),
             pacing_timers: TimerQueue::default(),
             rto_timers: TimerQueue::default(),
             busy_qps: 0,
@@ -118,12 +119,18 @@ impl Sender {
         self.pacing_timers.next_time().min(self.rto_timers.next_time())
     }
 
-    pub fn post(&mut self, due: ReadyMessage, tx_ports: &mut [TxPort], cx: &mut Context<'_>) {
-        let id = self.qp_for(&due.message, due.channel, cx);
+    pub fn post(
+        &mut self,
+        ready: ReadyMessage,
+        work_request: Option<Box<WorkRequest>>,
+        tx_ports: &mut [TxPort],
+        cx: &mut Context<'_>,
+    ) {
+        let id = self.qp_for(&ready.message, ready.channel, cx);
         let entry = self.entries[id.index_from(self.first_id)].as_mut().expect("it is open");
         self.busy_qps += usize::from(entry.qp.is_idle());
         entry.note_change(&mut self.unchecked);
-        entry.qp.post(due, cx);
+        entry.qp.post(ready, work_request, cx);
         entry.leave_dead_port(tx_ports, cx);
         if !std::mem::replace(&mut entry.has_rto_timer, true) {
             let settings = &cx.fabric.settings.nic;
@@ -135,8 +142,8 @@ impl Sender {
 
     /// Takes in an ACK, a NAK, a CNP or a grant.
     pub fn on_reply(&mut self, reply: &Packet, tx_ports: &mut [TxPort], cx: &mut Context<'_>) {
-        self.update(reply.qp, tx_ports, cx, |entry, _, cx| {
-            entry.qp.on_reply(reply, cx);
+        self.update(reply.qp, tx_ports, cx, |entry, _, cq, cx| {
+            entry.qp.on_reply(reply, cq, cx);
         });
     }
 
@@ -160,9 +167,9 @@ impl Sender {
     fn run_rto_timers(&mut self, tx_ports: &mut [TxPort], cx: &mut Context<'_>) {
         while let Some(id) = self.rto_timers.take_due(cx.now) {
             let mut next_rto = Time::NEVER;
-            self.update(id, tx_ports, cx, |entry, tx_ports, cx| {
+            self.update(id, tx_ports, cx, |entry, tx_ports, cq, cx| {
                 let tx_port = &mut tx_ports[entry.qp.attrs.port.index()];
-                next_rto = entry.qp.on_rto_timer(tx_port, cx);
+                next_rto = entry.qp.on_rto_timer(tx_port, cq, cx);
                 if entry.qp.has_retried_repeatedly() {
                     entry.try_another_path(tx_ports, cx);
                 }
@@ -184,9 +191,7 @@ impl Sender {
         let (ready_at, _) = entry.qp.next_send_time(cx);
         if ready_at <= cx.now {
             let mut packet = entry.qp.send(&mut self.counters, cx);
-            if let Some(packer) = &self.packer {
-                packer.load(&mut packet, entry.qp.send_queue(), cx.fabric);
-            }
+            entry.qp.add_optional_contents(&mut packet, cx.fabric);
             tx_ports[entry.qp.attrs.port.index()].link.transmit(packet, cx);
         }
         entry.schedule(tx_ports, &mut self.pacing_timers, cx);
@@ -227,13 +232,13 @@ impl Sender {
         id: QpId,
         tx_ports: &mut [TxPort],
         cx: &mut Context<'_>,
-        change: impl FnOnce(&mut QpEntry, &mut [TxPort], &mut Context<'_>),
+        change: impl FnOnce(&mut QpEntry, &mut [TxPort], &mut CompletionQueue, &mut Context<'_>),
     ) {
         // A reply may be for a connection from before a restart.
         let Some(Some(entry)) = self.entries.get_mut(id.index_from(self.first_id)) else { return };
         let was_busy = !entry.qp.is_idle();
         entry.note_change(&mut self.unchecked);
-        change(entry, tx_ports, cx);
+        change(entry, tx_ports, &mut self.completion_queue, cx);
         if !entry.qp.is_idle() {
             return entry.schedule(tx_ports, &mut self.pacing_timers, cx);
         }

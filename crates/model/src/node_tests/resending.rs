@@ -172,11 +172,11 @@ fn a_timeout_while_a_pause_holds_all_of_it_back_is_no_setback() {
 }
 
 #[test]
-fn a_live_nic_waits_between_tries_of_its_load_as_in_a_measuring_run() {
-    let tries = |is_live| {
+fn allowing_for_restarts_does_not_change_the_wait_between_retries() {
+    let tries = |nics_can_restart| {
         let mut host =
             sender(&[(0, 1)], |it| it.nic.retransmit_timeout = Duration::from_micros(30));
-        host.fabric.is_live = is_live;
+        host.fabric.nics_can_restart = nics_can_restart;
         host.at(3000).sent_summary(0)
     };
     assert!(tries(false).matches("data#0").count() > 5);

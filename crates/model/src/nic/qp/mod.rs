@@ -1,9 +1,11 @@
 //! The sending end of one reliable connection.
 
+mod payload;
 mod probe;
 
 use serde::{Deserialize, Serialize};
 
+use super::completion_queue::{CompletionQueue, Cqe};
 use super::credit_requester::{self, CreditRequester};
 use super::rate_limiter::RateLimiter;
 use super::scoreboard::Scoreboard;
@@ -13,13 +15,14 @@ use crate::context::Context;
 use crate::ids::{NodeId, PortId, Priority, QpId};
 use crate::invariants::{CheckDepth, Checked};
 use crate::packet::{Kind, OutOfBandEvent, Packet, PacketExt, QpProbe};
-use crate::parcel::Parcel;
+
 use crate::random::Random;
 use crate::record::{Ending, Event, Posting};
 use crate::schemes::{Ack, CcEvent};
 use crate::settings::Recovery;
 use crate::units::{Bytes, Duration, Time};
-use crate::workload::ReadyMessage;
+use crate::verbs::{Completion, WorkRequest};
+use crate::workload::{CompletionStatus, ReadyMessage};
 
 /// A sender that keeps losing one packet waits up to 2 to this power round trips.
 const MAX_BACKOFF_DOUBLINGS: u32 = 8;
@@ -61,6 +64,9 @@ pub(super) struct QueuePair {
     /// Whether the latest grant held it to about half its line rate or less. It is cleared when a
     /// message finds the connection idle, because the receiver has forgotten it by then.
     is_grant_limited: bool,
+    /// Whether a work request has ever been posted to this QP. If not, the per-packet code need not
+    /// look for one in the send queue.
+    has_work_requests: bool,
 }
 
 /// What a NIC's connections have sent.
@@ -89,16 +95,23 @@ impl QueuePair {
             backoff_until: Time::ZERO,
             last_rtt: Duration::ZERO,
             is_grant_limited: false,
+            has_work_requests: false,
         }
     }
 
-    pub fn post(&mut self, due: ReadyMessage, cx: &mut Context<'_>) {
+    pub fn post(
+        &mut self,
+        ready: ReadyMessage,
+        work_request: Option<Box<WorkRequest>>,
+        cx: &mut Context<'_>,
+    ) {
         if let Some(credit_requester) = self.credit_requester.as_ref().filter(|_| self.is_idle()) {
             let up_to = self.send_queue.snd_nxt() + credit_requester.speculative_bytes;
             self.rate_limiter.signal(cx.now, CcEvent::Grant(up_to), cx.fabric);
         }
         self.is_grant_limited &= !self.is_idle();
-        self.send_queue.post(due.message, due.subscribers, cx.now, cx.fabric);
+        self.has_work_requests |= work_request.is_some();
+        self.send_queue.post(ready, work_request, cx.now, cx.fabric);
         // A connection keeps its rate between messages, so this one may start out slow.
         self.rate_limiter.catch_up(cx.now, cx.fabric);
         if self.is_grant_limited || self.rate_limiter.is_backed_off(self.last_rtt) {
@@ -201,7 +214,7 @@ impl QueuePair {
     }
 
     /// Takes in an ACK, a NAK, a CNP or a grant.
-    pub fn on_reply(&mut self, reply: &Packet, cx: &mut Context<'_>) {
+    pub fn on_reply(&mut self, reply: &Packet, cq: &mut CompletionQueue, cx: &mut Context<'_>) {
         if reply.kind == Kind::Grant {
             return self.on_grant(reply, cx);
         }
@@ -254,18 +267,23 @@ impl QueuePair {
         if self.rate_limiter.is_backed_off(rtt) {
             self.record_backoff(cx);
         }
-        let mut is_partway = cx.fabric.is_live && newly_acked > Bytes::ZERO;
+        let mut has_completed_any = false;
         while let Some(wqe) = self.send_queue.take_acked() {
-            record_ending(self.attrs, &wqe, Ending::Acked, cx);
-            is_partway = false;
+            self.complete(&wqe, CompletionStatus::Succeeded, cq, cx);
+            has_completed_any = true;
         }
-        if is_partway {
-            cx.out.moving.extend(self.send_queue.oldest().map(|oldest| oldest.message.id));
+        if self.has_work_requests && newly_acked > Bytes::ZERO && !has_completed_any {
+            self.report_progress(cx);
         }
     }
 
     /// Probes, resends or gives up if ACKs are overdue, and says when to ask again.
-    pub fn on_rto_timer(&mut self, tx_port: &mut TxPort, cx: &mut Context<'_>) -> Time {
+    pub fn on_rto_timer(
+        &mut self,
+        tx_port: &mut TxPort,
+        cq: &mut CompletionQueue,
+        cx: &mut Context<'_>,
+    ) -> Time {
         let is_port_blocked = tx_port.link.is_blocked(self.attrs.priority);
         let settings = &cx.fabric.settings.nic;
         // Waiting for its turn at a working port is no reason for a message to fail.
@@ -294,7 +312,7 @@ impl QueuePair {
             let wqe = self.send_queue.abandon_oldest(cx.fabric).expect("there is an oldest");
             self.scoreboard.iter_mut().for_each(|scoreboard| scoreboard.reset());
             self.snd_una_moved_at = cx.now;
-            record_ending(self.attrs, &wqe, Ending::Failed, cx);
+            self.complete(&wqe, CompletionStatus::Failed, cq, cx);
             let event =
                 OutOfBandEvent::MessageAbandoned(wqe.trailer(), Some((cx.node, self.attrs.id)));
             cx.send_out_of_band(self.attrs.dst, event);
@@ -315,9 +333,12 @@ impl QueuePair {
     pub fn crash(&mut self, cx: &Context<'_>) {
         self.send_queue.forget_acks_beyond(Bytes::ZERO);
         self.send_queue.go_back(cx.fabric);
-        let (send_queue, last_progress_at) =
-            (std::mem::take(&mut self.send_queue), self.last_progress_at);
-        *self = Self { send_queue, last_progress_at, ..Self::new(self.attrs, cx) };
+        *self = Self {
+            send_queue: std::mem::take(&mut self.send_queue),
+            last_progress_at: self.last_progress_at,
+            has_work_requests: self.has_work_requests,
+            ..Self::new(self.attrs, cx)
+        };
     }
 
     /// Checks its counts of bytes in flight. An `Err` goes on from "connection 0 to host 1".
@@ -351,6 +372,34 @@ impl QueuePair {
             scoreboard.on_sent(cx.now, segment.offset, segment.span);
         }
         segment
+    }
+
+    /// Ends a message that has left the send queue: records it, and adds it to the completion queue.
+    fn complete(
+        &self,
+        wqe: &Wqe,
+        status: CompletionStatus,
+        cq: &mut CompletionQueue,
+        cx: &mut Context<'_>,
+    ) {
+        let ending = match status {
+            CompletionStatus::Succeeded => Ending::Acked,
+            CompletionStatus::Failed => Ending::Failed,
+        };
+        record_ending(self.attrs, wqe, ending, cx);
+        cq.push(Cqe { id: wqe.message.id, status, is_work_request: wqe.work_request.is_some() });
+    }
+
+    /// Tells the application that the oldest message is getting through, if it is a work request.
+    fn report_progress(&self, cx: &mut Context<'_>) {
+        if let Some(request) = self.oldest_work_request() {
+            cx.out.completions.push(Completion::Progress(request.id));
+        }
+    }
+
+    /// Returns the oldest unfinished message, if an application posted it as a work request.
+    fn oldest_work_request(&self) -> Option<&WorkRequest> {
+        self.send_queue.oldest()?.work_request.as_deref()
     }
 
     fn lacks_credit(&self) -> bool {
@@ -392,10 +441,8 @@ impl QueuePair {
         if self.retry_count > 0 {
             let mut max_backoff =
                 cx.fabric.base_rtt * (1 << self.retry_count.min(MAX_BACKOFF_DOUBLINGS));
-            let oldest = self.send_queue.oldest();
-            if oldest.is_some_and(|it| Parcel::ticket_of(it.message.id).is_some()) {
-                // Hundreds of round trips would be a minute of a live client's time.
-                max_backoff = max_backoff.min(cx.fabric.settings.nic.retransmit_timeout);
+            if let Some(limit) = self.oldest_work_request().and_then(|it| it.max_retry_backoff) {
+                max_backoff = max_backoff.min(limit);
             }
             let mut random = Random::new(cx.now.as_nanos(), "setback", self.attrs.entropy.into());
             self.backoff_until = cx.now + max_backoff.scaled(random.unit());

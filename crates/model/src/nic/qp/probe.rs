@@ -59,9 +59,7 @@ impl QueuePair {
     pub(super) fn on_keepalive(&mut self, cx: &mut Context<'_>) {
         if self.retry_count == 0 {
             self.last_progress_at = cx.now;
-            if cx.fabric.is_live {
-                cx.out.moving.extend(self.send_queue.oldest().map(|oldest| oldest.message.id));
-            }
+            self.report_progress(cx);
         }
     }
 

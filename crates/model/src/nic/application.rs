@@ -1,0 +1,37 @@
+//! What the program that drives a NIC can ask of it, apart from giving it frames and time.
+
+use super::Nic;
+use crate::context::Context;
+use crate::ids::TagId;
+use crate::units::Bytes;
+use crate::verbs::{Restart, WorkRequest};
+use crate::workload::{CompletionStatus, Message, ReadyMessage, Subscribers};
+
+impl Nic {
+    /// See [`crate::Node::post_send`].
+    pub fn post_send(&mut self, request: WorkRequest, cx: &mut Context<'_>) {
+        let WorkRequest { id, dst, priority, channel, .. } = request;
+        let bytes = Bytes(request.payload.len() as u64);
+        let ready = ReadyMessage {
+            message: Message { id, dst, bytes, priority, tag: TagId(0) },
+            subscribers: Subscribers::new(),
+            status: CompletionStatus::Succeeded,
+            channel,
+        };
+        self.sender.post(ready, Some(Box::new(request)), &mut self.tx_ports, cx);
+        self.schedule_tx(cx);
+    }
+
+    /// Makes this NIC, which must not have sent anything yet, the replacement of one that has died.
+    pub fn mark_restarted(&mut self, restart: Restart) {
+        // Peers still hold state for the predecessor's QPs, so the new QPs need other numbers. These
+        // start between 2^30 and 2^31: far from the first NIC's numbers, and from overflowing.
+        self.sender.first_id = 1 << 30 | restart.random >> 2;
+        self.started_at = restart.at;
+    }
+
+    /// See [`crate::Node::expect_no_out_of_band_events`].
+    pub fn expect_no_out_of_band_events(&mut self) {
+        self.receiver.stop_tracking_skipped_messages();
+    }
+}

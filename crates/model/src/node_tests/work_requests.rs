@@ -1,0 +1,126 @@
+//! Messages with a payload, their completions, and receivers that restart.
+
+use super::harness::{NodeHarness, PAYLOAD, time};
+use crate::Node;
+use crate::ids::{MessageId, NodeId, Priority};
+use crate::packet::{Frame, Packet};
+use crate::units::Duration;
+use crate::verbs::{Completion, Restart, WorkRequest};
+use crate::workload::Workload;
+
+/// Returns host `id`, with no workload.
+fn host(id: u32, nics_can_restart: bool) -> NodeHarness {
+    let mut host = NodeHarness::host(&[], |_| {});
+    host.fabric.nics_can_restart = nics_can_restart;
+    host.node = Node::new(&host.fabric, NodeId(id), Workload::default());
+    host
+}
+
+/// Returns a request for host 1 whose payload fills two and a half packets, all different.
+fn request(number: u64) -> WorkRequest {
+    WorkRequest {
+        id: id(number),
+        dst: NodeId(1),
+        priority: Priority::ROCE,
+        channel: u8::MAX,
+        max_retry_backoff: None,
+        payload: (0..PAYLOAD.0 * 5 / 2).map(|at| ((at + number) % 251) as u8).collect(),
+    }
+}
+
+fn id(number: u64) -> MessageId {
+    MessageId(MessageId::LIMIT + number)
+}
+
+fn received(number: u64) -> Completion {
+    Completion::Received { src: NodeId(0), payload: request(number).payload }
+}
+
+fn post(sender: &mut NodeHarness, at: u64, request: WorkRequest) {
+    let NodeHarness { node, fabric, out, .. } = sender.at(at);
+    node.post_send(fabric, time(at), request, out);
+}
+
+fn carry(packets: Vec<(u64, Packet)>, to: &mut NodeHarness) {
+    for (_, packet) in packets {
+        to.receive(0, Frame::Packet(Box::new(packet)));
+    }
+}
+
+fn restart(receiver: &mut NodeHarness, at: u64) {
+    let restart = Restart { at: time(at), random: 7 };
+    receiver.node = Node::restarted(&receiver.fabric, NodeId(1), restart);
+}
+
+#[test]
+fn payloads_arrive_whole_and_progress_is_reported_only_for_acks_that_advance() {
+    for nics_can_restart in [false, true] {
+        let mut sender = host(0, nics_can_restart);
+        let mut receiver = host(1, nics_can_restart);
+        post(&mut sender, 0, request(0));
+        post(&mut sender, 0, request(1));
+        carry(sender.at(10).packets(0), receiver.at(10));
+        assert_eq!(receiver.out.completions, [received(0), received(1)]);
+
+        let mut acks = receiver.at(20).packets(0);
+        acks.insert(1, acks[0].clone());
+        carry(acks, sender.at(20));
+        let expected = [id(0), id(1)].map(|id| {
+            let sent = Completion::Sent { id, is_acked: true };
+            [Completion::Progress(id), Completion::Progress(id), sent]
+        });
+        assert_eq!(sender.out.completions, expected.concat());
+    }
+}
+
+#[test]
+fn a_request_that_is_given_up_completes_once_and_a_message_of_the_workload_does_not() {
+    let mut sender =
+        NodeHarness::host(&[(0, 1)], |it| it.nic.give_up_after = Duration::from_micros(100));
+    post(&mut sender, 0, request(0));
+    assert_eq!(sender.at(1000).out.completions, [Completion::Sent { id: id(0), is_acked: false }]);
+}
+
+#[test]
+fn a_receiver_that_has_restarted_does_not_wait_for_the_messages_that_it_had_before() {
+    let mut sender = host(0, true);
+    let mut receiver = host(1, true);
+    post(&mut sender, 0, request(0));
+    carry(sender.at(10).packets(0), receiver.at(10));
+    carry(receiver.at(20).packets(0), sender.at(20));
+
+    restart(&mut receiver, 20);
+    post(&mut sender, 30, request(1));
+    carry(sender.at(40).packets(0), receiver.at(40));
+    assert_eq!(receiver.out.completions, [received(0), received(1)]);
+}
+
+#[test]
+fn a_receiver_that_has_restarted_ignores_a_message_of_the_workload_that_was_posted_before() {
+    for (posted_at, expected_acks) in [(19, 0), (20, 1)] {
+        let mut sender = NodeHarness::host(&[(posted_at, 1)], |_| {});
+        sender.fabric.nics_can_restart = true;
+        let mut receiver = host(1, true);
+        restart(&mut receiver, 20);
+        carry(sender.at(30).packets(0), receiver.at(30));
+        assert_eq!(receiver.at(40).packets(0).len(), expected_acks);
+    }
+}
+
+#[test]
+fn a_request_that_is_lost_repeatedly_never_waits_much_longer_than_its_limit_on_backoff() {
+    let rto = Duration::from_micros(30);
+    let tries = |max_retry_backoff| {
+        let mut sender = host(0, true);
+        sender.fabric.settings.nic.retransmit_timeout = rto;
+        post(&mut sender, 0, WorkRequest { max_retry_backoff, ..request(0) });
+        sender.at(3000).packets(0)
+    };
+    let is_regular =
+        |tries: &[(u64, Packet)]| tries.windows(2).all(|pair| pair[1].0 - pair[0].0 <= 3 * 30);
+
+    let limited = tries(Some(rto));
+    assert!(limited.last().unwrap().0 > 2900);
+    assert!(is_regular(&limited));
+    assert!(!is_regular(&tries(None)));
+}
