@@ -151,6 +151,7 @@ impl Port {
         timers: &mut TimerQueue<PfcTimer>,
         cx: &mut Context<'_>,
     ) {
+        self.note_credit(priority, timers, cx);
         self.cold.credits.held.insert(priority);
         self.cold.credits.get_mut(priority).unspent = bytes;
         self.update_blocked();

@@ -68,6 +68,8 @@ pub(super) enum Action {
     CheckCredit,
     /// See [`Port::answer_request_later`].
     AnswerRequest,
+    /// See [`Port::check_cycle`].
+    CheckCycle,
 }
 
 impl Port {
@@ -179,6 +181,7 @@ impl Port {
             Action::CheckKeepalives => return self.check_keepalives(priority, cx),
             Action::EndTimedXon => self.end_timed_xon(priority),
             Action::CheckCredit => self.check_credit(priority, timers, cx),
+            Action::CheckCycle => self.check_cycle(priority, timers, cx),
             Action::AnswerRequest => return Some(WatchdogRequest::AnswerCreditRequest),
         }
         None
@@ -222,6 +225,7 @@ impl Port {
             self.cold.pfc.xon_received_at[priority.index()] = cx.now;
         }
         self.cold.pfc.paused_by_peer.remove(priority);
+        self.cold.watchdog.end_wait(priority);
         self.cold.health.awaiting_first_pfc.remove(priority);
         self.update_blocked();
         self.end_pause(priority, cx);
@@ -245,6 +249,7 @@ impl Port {
 
     pub(super) fn end_all_pauses(&mut self, cx: &mut Context<'_>) {
         for priority in PrioritySet::ALL.iter() {
+            self.cold.watchdog.end_wait(priority);
             self.end_pause(priority, cx);
         }
     }

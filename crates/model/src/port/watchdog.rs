@@ -58,6 +58,10 @@ struct PauseTimes {
     /// each pause.
     has_pause_check: bool,
     has_pausing_check: bool,
+    /// Whether a timer is set for [`Port::check_cycle`].
+    has_cycle_check: bool,
+    /// If this port has had a link credit since the peer's XOFF, when that XOFF took effect.
+    on_credit_since: Option<Time>,
     /// The start of a pause that is known to be part of a cycle.
     in_cycle: Option<Time>,
     /// When the last pause ended, if it was a long one.
@@ -78,6 +82,11 @@ struct PauseTimes {
 }
 
 impl WatchdogState {
+    /// Notes that `priority` no longer waits for an XON.
+    pub fn end_wait(&mut self, priority: Priority) {
+        self.pause_times[priority.index()].on_credit_since = None;
+    }
+
     pub fn forget_timed_xons(&mut self, priority: Priority) {
         self.pause_times[priority.index()].timed_xons = 0;
     }
@@ -91,19 +100,72 @@ impl PauseTimes {
 }
 
 impl Port {
-    /// Describes this port and its pause for a probe or a report, if `priority` is paused.
-    pub fn as_paused(&self, priority: Priority, cx: &Context<'_>) -> Option<PausedPort> {
+    /// Describes this port and its pause for a report, if `priority` is paused.
+    fn as_paused(&self, priority: Priority, cx: &Context<'_>) -> Option<PausedPort> {
         self.paused_since(priority).map(|since| PausedPort { node: cx.node, port: self.id, since })
     }
 
-    /// Whether `priority` has been paused for long enough to be part of a deadlock. The ports of a
-    /// cycle are released by the watchdog in turn, so such a release must not restart the count, or
-    /// they would never all be stuck at once.
+    /// Describes this port for a PFC probe, if `priority` is waiting for an XON.
+    pub fn as_waiting(&self, priority: Priority, cx: &Context<'_>) -> Option<PausedPort> {
+        self.waiting_since(priority).map(|since| PausedPort { node: cx.node, port: self.id, since })
+    }
+
+    /// Since when `priority` has been waiting for an XON. A link credit ends a pause, but not this wait.
+    fn waiting_since(&self, priority: Priority) -> Option<Time> {
+        let pause_times = &self.cold.watchdog.pause_times[priority.index()];
+        pause_times.on_credit_since.or(self.paused_since(priority))
+    }
+
+    /// Whether `priority` has waited for long enough to be part of a deadlock. The ports of a cycle
+    /// are released by the watchdog in turn, so such a release must not restart the count, or they
+    /// would never all be stuck at once.
     pub fn is_stuck(&self, priority: Priority, cx: &Context<'_>) -> bool {
-        self.paused_since(priority).is_some_and(|since| {
+        self.waiting_since(priority).is_some_and(|since| {
             self.cold.watchdog.pause_times[priority.index()].is_continued
                 || cx.now - since >= cx.fabric.settings.watchdog.stuck_after()
         })
+    }
+
+    /// Notes that a link credit is about to end the present pause of `priority`.
+    ///
+    /// The ports of a cycle can go on giving each other credit, so that each pause is too short to be
+    /// probed although the cycle hardly moves. So a port on credit probes by a timer of its own.
+    pub(super) fn note_credit(
+        &mut self,
+        priority: Priority,
+        timers: &mut TimerQueue<PfcTimer>,
+        cx: &Context<'_>,
+    ) {
+        let since = self.waiting_since(priority);
+        let can_be_in_cycle = self.joins_switches() && priority != Priority::ESCAPE;
+        let pause_times = &mut self.cold.watchdog.pause_times[priority.index()];
+        pause_times.on_credit_since = since;
+        if can_be_in_cycle && !std::mem::replace(&mut pause_times.has_cycle_check, true) {
+            self.set_timer(cx.now, priority, Action::CheckCycle, timers);
+        }
+    }
+
+    /// Sends a PFC probe once in each probe period, for as long as `priority` is served by credit.
+    pub(super) fn check_cycle(
+        &mut self,
+        priority: Priority,
+        timers: &mut TimerQueue<PfcTimer>,
+        cx: &Context<'_>,
+    ) {
+        let pause_times = &mut self.cold.watchdog.pause_times[priority.index()];
+        pause_times.has_cycle_check = pause_times.on_credit_since.is_some();
+        if pause_times.has_cycle_check {
+            self.send_probe(priority, cx);
+            let at = cx.now + cx.fabric.settings.watchdog.probe_period();
+            self.set_timer(at, priority, Action::CheckCycle, timers);
+        }
+    }
+
+    fn send_probe(&mut self, priority: Priority, cx: &Context<'_>) {
+        if let Some(port) = self.as_waiting(priority, cx) {
+            let probe = PfcProbe { priority, sent_at: cx.now, path: vec![port] };
+            self.send_control(Control::Probe(probe));
+        }
     }
 
     pub(super) fn note_pause_begin(&mut self, priority: Priority, cx: &Context<'_>) {
@@ -167,7 +229,7 @@ impl Port {
     /// Notes that the present pause is part of a cycle, and returns whether that was not known
     /// before.
     pub fn note_cycle(&mut self, priority: Priority) -> bool {
-        let since = self.paused_since(priority);
+        let since = self.waiting_since(priority);
         std::mem::replace(&mut self.cold.watchdog.pause_times[priority.index()].in_cycle, since)
             != since
     }
@@ -336,11 +398,7 @@ impl Port {
         if waited >= period && next_probe == cx.now + period {
             let deadline = *self.cold.watchdog.answer_by.get_or_insert(cx.now + settings.grace());
             next_check = if flushes { next_probe } else { deadline };
-            self.send_control(Control::Probe(PfcProbe {
-                priority,
-                sent_at: cx.now,
-                path: vec![port],
-            }));
+            self.send_probe(priority, cx);
         }
         self.cold.watchdog.pause_times[priority.index()].has_pause_check = true;
         self.set_timer(next_check, priority, Action::CheckPause, timers);

@@ -71,7 +71,7 @@ impl Switch {
         }
         for egress in self.stuck_ports_holding((ingress, priority), cx) {
             let link = &mut self.ports[egress.index()].link;
-            let Some(here) = link.as_paused(priority, cx) else { continue };
+            let Some(here) = link.as_waiting(priority, cx) else { continue };
             let key = (probe.sent_at, origin.node, origin.port, (egress, priority));
             if here == origin {
                 if link.note_cycle(priority) {
