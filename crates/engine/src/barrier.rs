@@ -96,7 +96,7 @@ impl DeadlockDetector {
     fn since(&mut self, progress: ProgressCounters, now: Time) -> Option<Time> {
         // What hosts tell each other moves no packet.
         let progress = ProgressCounters { waiting_hosts: 0, out_of_band_events: 0, ..progress };
-        let may_change = progress.draining_hosts + progress.expectant_nodes > 0;
+        let may_change = progress.draining_hosts + progress.nodes_with_pending_faults > 0;
         if progress != self.last_progress || may_change {
             (self.last_progress, self.since) = (progress, now);
         }
@@ -115,8 +115,8 @@ struct StallDetector {
 impl StallDetector {
     /// If every busy host waits and no fault is to come, since when none has had any news.
     fn since(&mut self, progress: ProgressCounters, now: Time) -> Option<Time> {
-        let is_idle =
-            progress.waiting_hosts == progress.busy_hosts && progress.expectant_nodes == 0;
+        let is_idle = progress.waiting_hosts == progress.busy_hosts
+            && progress.nodes_with_pending_faults == 0;
         let had_news = std::mem::replace(&mut self.out_of_band_events, progress.out_of_band_events)
             != progress.out_of_band_events;
         self.since = is_idle.then(|| self.since.filter(|_| !had_news).unwrap_or(now));

@@ -54,7 +54,7 @@ pub(crate) fn record(host: NodeId, note: &Note, tag: TagId, end: Time) -> Result
 
 /// A time from a journal. Only a forged one is beyond the longest run, and it must not overflow.
 pub(crate) fn time(nanos: u64) -> Time {
-    Time::ZERO + Duration::from_nanos(nanos.min(Duration::LONGEST.as_nanos()))
+    Time::ZERO + Duration::from_nanos(nanos.min(Duration::MAX_INPUT.as_nanos()))
 }
 
 pub(crate) fn priority(priority: u8) -> Result<Priority> {

@@ -44,7 +44,7 @@ pub struct ProgressCounters {
     /// Hosts that are working through packets that they have received.
     pub draining_hosts: u64,
     /// Nodes that know of a fault, a repair or new routes still to come.
-    pub expectant_nodes: u64,
+    pub nodes_with_pending_faults: u64,
     /// What waits in the buffers of switches that are not frozen.
     pub buffered: Bytes,
     /// Data packets, ACKs and NAKs, once for each link that they were sent on.

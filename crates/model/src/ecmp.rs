@@ -10,7 +10,7 @@ use crate::random::{Random, mix};
 use crate::settings::Hash;
 
 pub(crate) use entropy::{EntropyPicker, QpIdentity};
-pub use tracer::{History, Hops, Trace, Tracer};
+pub use tracer::{Hops, OpenedQps, Trace, Tracer};
 
 /// A host's IPv4 address, as HPCC's ns-3 assigns it.
 pub fn address(host: NodeId) -> u32 {

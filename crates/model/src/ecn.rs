@@ -8,7 +8,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::invalid::Invalid;
-use crate::schemes::Marking;
+use crate::schemes::EcnDefaults;
 use crate::settings::{EcnAtRate, EcnSettings};
 use crate::topology::Topology;
 use crate::units::{Bytes, Rate};
@@ -38,7 +38,7 @@ pub struct EcnTable {
 impl EcnTable {
     /// What the scenario has `given`, completed from the scheme's `defaults` if it uses ECN.
     pub fn new(
-        defaults: Option<Marking>,
+        defaults: Option<EcnDefaults>,
         given: &EcnSettings,
         topology: &Topology,
     ) -> Result<Self, Invalid> {
@@ -76,21 +76,22 @@ impl EcnTable {
 impl FromIterator<PortEcn> for EcnTable {
     fn from_iter<I: IntoIterator<Item = PortEcn>>(by_rate: I) -> Self {
         let by_rate = Vec::from_iter(by_rate);
-        let lowest_kmin = by_rate.iter().map(|ecn| ecn.kmin).min().unwrap_or(Bytes::LARGEST);
+        let lowest_kmin = by_rate.iter().map(|ecn| ecn.kmin).min().unwrap_or(Bytes::MAX_INPUT);
         Self { by_rate, lowest_kmin }
     }
 }
 
 impl PortEcn {
-    fn new(rate: Rate, defaults: Marking, settings: &EcnSettings) -> Result<Self, Invalid> {
+    fn new(rate: Rate, defaults: EcnDefaults, settings: &EcnSettings) -> Result<Self, Invalid> {
         let given = settings.given_for(rate);
-        let at_rate = |depth: Bytes| depth.scaled(rate.ratio(Rate::REFERENCE)).min(Bytes::LARGEST);
+        let at_rate =
+            |depth: Bytes| depth.scaled(rate.ratio(Rate::REFERENCE)).min(Bytes::MAX_INPUT);
         let (default_min, default_max) = (at_rate(defaults.min), at_rate(defaults.max));
         let ratio = defaults.max.as_f64().max(1.0) / defaults.min.as_f64().max(1.0);
         let (kmin, kmax) = match (given.min, given.max) {
             // A default must not make the one threshold that is given impossible.
             (Some(min), None) if min > default_max => {
-                (min, min.scaled(ratio).clamp(min, Bytes::LARGEST))
+                (min, min.scaled(ratio).clamp(min, Bytes::MAX_INPUT))
             }
             (None, Some(max)) if max < default_min => (max.scaled(1.0 / ratio).min(max), max),
             (min, max) => (min.unwrap_or(default_min), max.unwrap_or(default_max)),

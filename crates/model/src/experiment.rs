@@ -43,8 +43,8 @@ impl Experiment {
         let sizes = &settings.packet;
         let telemetry = match scheme.needs(Duration::ZERO) {
             Needs { telemetry: false, .. } => Bytes::ZERO,
-            Needs { load_code: Some(code), .. } => code.header(),
-            Needs { load_code: None, .. } => settings.telemetry.header,
+            Needs { pint: Some(code), .. } => code.header(),
+            Needs { pint: None, .. } => settings.telemetry.header,
         };
         let (data_header, ack_frame) =
             (sizes.header + sizes.timestamp + telemetry, sizes.ack + telemetry);
@@ -78,7 +78,7 @@ impl Experiment {
             data_header,
             ack_frame,
             has_link_loss,
-            has_dependencies: !steps.is_empty() || flows.tally().has_dependencies,
+            has_dependencies: !steps.is_empty() || flows.totals().has_dependencies,
         };
         compatibility::check(&mut fabric)?;
         Ok(Self { fabric, flows, steps, tags })
@@ -115,6 +115,6 @@ impl Experiment {
                 rates.map(|rate| rate.bytes_in(plan.until - plan.from) * plan.load).sum()
             }
         };
-        self.fabric.loads.iter().map(of_load).sum::<f64>() + self.flows.tally().payload
+        self.fabric.loads.iter().map(of_load).sum::<f64>() + self.flows.totals().payload
     }
 }

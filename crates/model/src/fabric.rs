@@ -132,7 +132,7 @@ impl Fabric {
     /// The most that one queue of `switch` can hold before PFC pauses its senders or, where no
     /// priority is lossless, before it drops. It leaves `queue_limit` out, and supposes that every
     /// other port feeds that queue and no other.
-    pub fn deepest_queue(&self, switch: NodeId) -> Bytes {
+    pub fn max_queue_depth(&self, switch: NodeId) -> Bytes {
         let settings = &self.settings.switch;
         let pool = settings.buffer.saturating_sub(self.set_aside(switch));
         if self.settings.priorities.lossless.is_empty() {

@@ -26,7 +26,7 @@ impl LinkCreditSizes {
         let (settings, topology) = (&fabric.settings, &fabric.topology);
         let link = topology.ports(node)[port.index()];
         let round_trip = round_trip_of_pause(link.cable, settings, fabric.largest_frame());
-        let window = Bytes(link.cable.rate.bytes_in(round_trip) as u64).min(Bytes::LARGEST);
+        let window = Bytes(link.cable.rate.bytes_in(round_trip) as u64).min(Bytes::MAX_INPUT);
 
         // The frames that waste most of their cells are the smallest, and the next that needs one
         // more cell. A NIC has no cells.

@@ -166,7 +166,7 @@ impl Arrival {
         {
             let hop = Packet::FULL_TTL.wrapping_sub(packet.ttl);
             prefetch_if(packet.kind == Kind::Data, &telemetry.path);
-            prefetch_if(packet.kind == Kind::Data, telemetry.place_of(hop.into()));
+            prefetch_if(packet.kind == Kind::Data, telemetry.slot_of(hop.into()));
         }
     }
 
@@ -176,7 +176,7 @@ impl Arrival {
         if let Frame::Packet(packet) = &self.frame
             && let Some(telemetry) = &packet.telemetry
         {
-            let places = [0, 2, 4].map(|hop| telemetry.place_of(hop));
+            let places = [0, 2, 4].map(|hop| telemetry.slot_of(hop));
             places.into_iter().for_each(|place| prefetch_if(packet.kind != Kind::Data, place));
         }
     }

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use crate::units::{Bytes, Rate, Time};
 
 /// The longest path in a Clos of three tiers.
-const USUAL_HOPS: usize = 5;
+const INLINE_HOPS: usize = 5;
 
 /// What the switches on a packet's way wrote in it.
 ///
@@ -17,12 +17,12 @@ const USUAL_HOPS: usize = 5;
 pub struct Telemetry {
     /// A hash of the ports that it left by.
     pub path: u32,
-    /// The load of the busiest of them, if a [`crate::load_code::LoadCode`] replaces the rest.
-    pub coded_load: u16,
+    /// The load of the busiest of them, if a [`crate::pint::PintEncoding`] replaces the rest.
+    pub pint_code: u16,
     count: u8,
     /// All the hops, once there are more than usual.
-    many: Vec<Hop>,
-    usual: [Hop; USUAL_HOPS],
+    on_heap: Vec<Hop>,
+    inline: [Hop; INLINE_HOPS],
 }
 
 /// The state of a switch's port as a packet left by it.
@@ -43,8 +43,8 @@ impl Telemetry {
     const MAX_HOPS: u8 = 64;
 
     /// That of a packet which has left by these `hops`.
-    pub fn new(path: u32, coded_load: u16, hops: &[Hop]) -> Self {
-        let mut telemetry = Self { path, coded_load, ..Self::default() };
+    pub fn new(path: u32, pint_code: u16, hops: &[Hop]) -> Self {
+        let mut telemetry = Self { path, pint_code, ..Self::default() };
         hops.iter().take(Self::MAX_HOPS.into()).for_each(|&hop| telemetry.push(hop));
         telemetry
     }
@@ -52,16 +52,16 @@ impl Telemetry {
     /// One entry for each switch, in order.
     #[inline]
     pub fn hops(&self) -> &[Hop] {
-        self.usual.get(..self.count.into()).unwrap_or(&self.many)
+        self.inline.get(..self.count.into()).unwrap_or(&self.on_heap)
     }
 
     /// Becomes a copy of `other`, quickly.
     #[inline]
     pub fn copy_from(&mut self, other: &Self) {
-        (self.path, self.coded_load, self.count) = (other.path, other.coded_load, other.count);
-        self.usual = other.usual;
-        if usize::from(other.count) > USUAL_HOPS {
-            self.many.clone_from(&other.many);
+        (self.path, self.pint_code, self.count) = (other.path, other.pint_code, other.count);
+        self.inline = other.inline;
+        if usize::from(other.count) > INLINE_HOPS {
+            self.on_heap.clone_from(&other.on_heap);
         }
     }
 
@@ -71,43 +71,43 @@ impl Telemetry {
 
     #[inline(always)]
     pub(crate) fn push(&mut self, hop: Hop) {
-        match self.usual.get_mut(usize::from(self.count)) {
-            Some(place) => *place = hop,
-            None => self.push_unusual(hop),
+        match self.inline.get_mut(usize::from(self.count)) {
+            Some(slot) => *slot = hop,
+            None => self.push_on_heap(hop),
         }
         self.count += 1;
     }
 
     #[cold]
-    fn push_unusual(&mut self, hop: Hop) {
-        if usize::from(self.count) == USUAL_HOPS {
-            self.many = self.usual.to_vec();
+    fn push_on_heap(&mut self, hop: Hop) {
+        if usize::from(self.count) == INLINE_HOPS {
+            self.on_heap = self.inline.to_vec();
         }
-        self.many.push(hop);
+        self.on_heap.push(hop);
     }
 
     pub(crate) fn clear(&mut self) {
-        (self.path, self.coded_load, self.count) = (0, 0, 0);
+        (self.path, self.pint_code, self.count) = (0, 0, 0);
     }
 
     /// Where hop `number` begins, or the last usual one. It reads nothing.
     #[inline(always)]
-    pub(crate) fn place_of(&self, number: usize) -> &Time {
-        &self.usual[number.min(USUAL_HOPS - 1)].at
+    pub(crate) fn slot_of(&self, number: usize) -> &Time {
+        &self.inline[number.min(INLINE_HOPS - 1)].at
     }
 }
 
 impl Serialize for Telemetry {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        (self.path, self.coded_load, self.hops()).serialize(to)
+        (self.path, self.pint_code, self.hops()).serialize(to)
     }
 }
 
 impl<'de> Deserialize<'de> for Telemetry {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let (path, coded_load, hops): (_, _, SmallVec<[Hop; USUAL_HOPS]>) =
+        let (path, pint_code, hops): (_, _, SmallVec<[Hop; INLINE_HOPS]>) =
             Deserialize::deserialize(from)?;
-        Ok(Self::new(path, coded_load, &hops))
+        Ok(Self::new(path, pint_code, &hops))
     }
 }
 

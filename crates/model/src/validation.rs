@@ -40,7 +40,7 @@ impl Arrival {
                 | Control::CreditReturn { priority, still_wanted: bytes } => {
                     let is_lossless = fabric.settings.priorities.lossless.contains(*priority);
                     let is_escape = *priority == Priority::ESCAPE && !topology.is_host(self.node);
-                    (is_lossless || is_escape) && *bytes <= Bytes::LARGEST
+                    (is_lossless || is_escape) && *bytes <= Bytes::MAX_INPUT
                 }
                 Control::Probe(probe) => is_path(probe),
                 Control::Cycle(cycle) => is_path(cycle) && cycle.path[0].node == self.node,
@@ -80,7 +80,7 @@ fn is_sound(packet: &Packet, at: NodeId, fabric: &Fabric) -> bool {
             Some(Payload::Synthetic { .. }) | None => true,
         };
         fragment_fits
-            && ext.skip_to <= Bytes::LARGEST
+            && ext.skip_to <= Bytes::MAX_INPUT
             && ext.trailer.iter().all(|it| is_addressed(it, fabric))
     };
     can_be_here
@@ -88,7 +88,7 @@ fn is_sound(packet: &Packet, at: NodeId, fabric: &Fabric) -> bool {
         && packet.ttl <= Packet::FULL_TTL
         && packet.own_priority() != Priority::ESCAPE
         && match packet.kind {
-            Kind::Data | Kind::Ack | Kind::Nak => packet.offset <= Bytes::LARGEST,
+            Kind::Data | Kind::Ack | Kind::Nak => packet.offset <= Bytes::MAX_INPUT,
             Kind::Cnp | Kind::Request => packet.offset == Bytes::ZERO,
             Kind::Grant => true,
         }
@@ -105,7 +105,7 @@ fn is_stamped(packet: &Packet, at: Time) -> bool {
 
 /// Each message takes at least a byte of its stream, which bounds their numbers too.
 fn is_addressed(trailer: &MessageTrailer, fabric: &Fabric) -> bool {
-    trailer.sequence <= Bytes::LARGEST.0
+    trailer.sequence <= Bytes::MAX_INPUT.0
         && (fabric.has_dependencies || trailer.subscribers.is_empty())
         && trailer.subscribers.iter().all(|&host| fabric.topology.is_host(host))
 }
@@ -124,7 +124,7 @@ impl Record {
                 Event::Ended { message, ending, .. } => {
                     is_host(self.node)
                         && is_host(message.dst)
-                        && message.bytes <= Bytes::LARGEST
+                        && message.bytes <= Bytes::MAX_INPUT
                         && (message.tag.0 as usize) < experiment.tags.len()
                         && !matches!(ending, Ending::Unfinished(Waiting::ForResume(port)) if !is_own(port))
                 }
@@ -148,8 +148,12 @@ impl Record {
 impl ProgressCounters {
     /// Whether it can be added to others.
     pub fn is_plausible(&self) -> bool {
-        let nodes =
-            [self.busy_hosts, self.waiting_hosts, self.draining_hosts, self.expectant_nodes];
+        let nodes = [
+            self.busy_hosts,
+            self.waiting_hosts,
+            self.draining_hosts,
+            self.nodes_with_pending_faults,
+        ];
         let traffic =
             [self.out_of_band_events, self.transmissions, self.buffered.0, self.payload_sent.0];
         nodes.into_iter().chain(traffic).all(|count| count <= MAX_COUNTED)

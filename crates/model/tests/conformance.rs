@@ -27,7 +27,7 @@ struct Echo {
     is_marked: bool,
     rtt: Duration,
     path: u32,
-    coded_load: u16,
+    pint_code: u16,
     /// For each hop: its queue, and what it has sent since the last ACK.
     hops: Vec<(u64, u64)>,
 }
@@ -89,7 +89,7 @@ impl Connection {
             let (queued, rate) = (Bytes(queued), self.path.line_rate);
             hops.push(Hop { at: self.now, sent: *sent, queued, rate });
         }
-        let telemetry = Telemetry::new(echo.path, echo.coded_load, &hops);
+        let telemetry = Telemetry::new(echo.path, echo.pint_code, &hops);
         let newly_acked = (self.path.packet * echo.packets).min(self.sent - self.acked);
         self.acked += newly_acked;
         self.signal(CcEvent::Ack(&Ack {
@@ -130,7 +130,7 @@ fn step() -> impl Strategy<Value = Step> {
     let echo = (0..4u64, any::<bool>(), magnitude(27), 0..8u32, magnitude(16), hops).prop_map(
         |(packets, is_marked, rtt, path, code, hops)| {
             let (rtt, path) = (Duration::from_nanos(rtt), u32::from(path == 0));
-            Step::Ack(Echo { packets, is_marked, rtt, path, coded_load: code as u16, hops })
+            Step::Ack(Echo { packets, is_marked, rtt, path, pint_code: code as u16, hops })
         },
     );
     prop_oneof![

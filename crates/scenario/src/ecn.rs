@@ -1,7 +1,7 @@
 //! How ECN thresholds pass through a scenario's layers, and how a run folder of an earlier version is
 //! read, whose thresholds were quoted for 100 Gb/s.
 
-use fabric_model::schemes::Marking;
+use fabric_model::schemes::EcnDefaults;
 use fabric_model::settings::EcnSettings;
 use fabric_model::units::Rate;
 use serde::Deserialize;
@@ -68,8 +68,12 @@ impl QuotedThresholds {
     }
 
     /// They take the place of the scheme's `defaults`, which are scaled in just that way.
-    pub fn instead_of(&self, defaults: Marking) -> Marking {
+    pub fn instead_of(&self, defaults: EcnDefaults) -> EcnDefaults {
         let EcnSettings { min, max, .. } = self.quoted;
-        Marking { min: min.unwrap_or(defaults.min), max: max.unwrap_or(defaults.max), ..defaults }
+        EcnDefaults {
+            min: min.unwrap_or(defaults.min),
+            max: max.unwrap_or(defaults.max),
+            ..defaults
+        }
     }
 }

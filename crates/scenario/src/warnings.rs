@@ -61,7 +61,7 @@ fn kmin_out_of_reach(fabric: &Fabric, label: &str) -> Vec<Warning> {
     let forwards = |&node: &NodeId| !topology.is_host(node) && topology.ports(node).len() > 1;
     let switches = topology.nodes().filter(forwards);
     let mut depths: Vec<(Bytes, NodeId)> =
-        switches.map(|it| (fabric.deepest_queue(it), it)).collect();
+        switches.map(|it| (fabric.max_queue_depth(it), it)).collect();
     depths.sort_unstable();
     let outcome = match fabric.settings.priorities.lossless.is_empty() {
         true => "packets are dropped before any is marked",

@@ -63,7 +63,7 @@ fn write_completions(run: &Run, out: &mut impl Write) -> Result<(), Error> {
         let (src, dst) = (NodeId(src), NodeId(dst));
         let fits = fabric.topology.is_host(src) && fabric.topology.is_host(dst);
         let (Some(from_port), Some(took), true) =
-            (from_port, acked.checked_sub(start), fits && Bytes(bytes) <= Bytes::LARGEST)
+            (from_port, acked.checked_sub(start), fits && Bytes(bytes) <= Bytes::MAX_INPUT)
         else {
             return Err(Error::about(&run.dir, format!("message {id} cannot be of this run")));
         };

@@ -14,7 +14,7 @@ pub fn initial_summary(experiment: &Experiment, scenario: &str, label: &str) -> 
     let mut loads: Vec<_> =
         numbered.flat_map(|(index, load)| generated(load, index, experiment)).collect();
     let tags = (0..).map(TagId).zip(&experiment.tags);
-    let listed = tags.filter(|&(id, _)| experiment.flows.tally().has_tag(id));
+    let listed = tags.filter(|&(id, _)| experiment.flows.totals().has_tag(id));
     loads.extend(listed.map(|(_, tag)| fabric_records::Load {
         tag: tag.clone(),
         kind: LoadKind::Flows,

@@ -245,6 +245,6 @@ impl<'a> Links<'a> {
     /// Clocks only ever stand at whole steps.
     fn is_plausible(&self, time: Time) -> bool {
         let (elapsed, step) = (time.elapsed(), self.plan.timing.step);
-        elapsed <= Duration::LONGEST && elapsed.as_picos().is_multiple_of(step.as_picos())
+        elapsed <= Duration::MAX_INPUT && elapsed.as_picos().is_multiple_of(step.as_picos())
     }
 }

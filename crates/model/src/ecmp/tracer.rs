@@ -21,7 +21,7 @@ pub struct Tracer<'a> {
 
 /// The connections that some senders have opened so far.
 #[derive(Default)]
-pub struct History {
+pub struct OpenedQps {
     pools: FxHashMap<(NodeId, NodeId, Priority, u8), u64>,
     entropy_pickers: FxHashMap<NodeId, EntropyPicker>,
 }
@@ -51,7 +51,7 @@ impl<'a> Tracer<'a> {
     /// route joins the two hosts.
     pub fn open(
         &self,
-        history: &mut History,
+        history: &mut OpenedQps,
         (src, dst): (NodeId, NodeId),
         priority: Priority,
         first: MessageId,

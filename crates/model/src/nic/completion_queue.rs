@@ -38,7 +38,7 @@ impl Nic {
                 let is_acked = status == CompletionStatus::Succeeded;
                 cx.out.completions.push(Completion::Sent { id, is_acked });
             } else {
-                self.workload.learn_of_dependency(cx.now, Dependency::Acked(id), status);
+                self.workload.on_dependency_resolved(cx.now, Dependency::Acked(id), status);
             }
         }
         // The workload may now have a message to start.

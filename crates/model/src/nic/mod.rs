@@ -209,7 +209,12 @@ impl Nic {
             );
         }
         let mut due = Vec::new();
-        self.workload.learn(cx.now, (trailer.id, status), &cx.fabric.loads, &mut due);
+        self.workload.on_message_completed(
+            cx.now,
+            (trailer.id, status),
+            &cx.fabric.loads,
+            &mut due,
+        );
         self.post_due_messages(due, cx);
     }
 
@@ -217,7 +222,7 @@ impl Nic {
         self.out_of_band_events_handled += 1;
         match event {
             OutOfBandEvent::DependencyResolved(dependency, status) => {
-                self.workload.learn_of_dependency(cx.now, dependency, status)
+                self.workload.on_dependency_resolved(cx.now, dependency, status)
             }
             OutOfBandEvent::MessageAbandoned(trailer, qp) => {
                 if qp.is_none_or(|sent_on| self.receiver.accept_failure(&trailer, sent_on)) {
@@ -273,7 +278,7 @@ impl Nic {
         }
         let mut due = Vec::new();
         self.workload.take_due(cx.now, &cx.fabric.loads, &mut due);
-        for (host, step, status) in self.workload.take_news() {
+        for (host, step, status) in self.workload.take_completed_steps() {
             cx.send_out_of_band(
                 host,
                 OutOfBandEvent::DependencyResolved(Dependency::Done(step), status),
@@ -415,7 +420,7 @@ impl Device for Nic {
             waiting_hosts: u64::from(is_waiting),
             out_of_band_events: self.out_of_band_events_handled,
             draining_hosts: u64::from(is_draining),
-            expectant_nodes: u64::from(self.changes.next_time() != Time::NEVER),
+            nodes_with_pending_faults: u64::from(self.changes.next_time() != Time::NEVER),
             buffered: Bytes::ZERO,
             transmissions: self.tx_ports.iter().map(TxPort::transmissions).sum(),
             payload_sent: self.sender.counters.new_payload,

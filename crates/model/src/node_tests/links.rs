@@ -105,7 +105,8 @@ fn a_switch_that_has_crashed_has_only_the_routes_of_its_configuration() {
 #[test]
 fn a_switch_has_something_to_come_until_its_last_change_and_its_last_new_routes() {
     let mut switch = NodeHarness::switch(|it| it.routing.reconvergence = Duration::from_micros(50));
-    let is_expectant = |it: &mut NodeHarness| it.node.progress(&it.fabric).expectant_nodes == 1;
+    let is_expectant =
+        |it: &mut NodeHarness| it.node.progress(&it.fabric).nodes_with_pending_faults == 1;
     assert!(is_expectant(switch.inject_fault(Cut(PortId(2)))));
     assert!(is_expectant(switch.at(24)) && !is_expectant(switch.at(51)));
 }

@@ -57,8 +57,8 @@ fn a_nak_sends_it_back_at_once_unless_an_ack_has_overtaken_it() {
 #[test]
 fn a_sender_that_keeps_losing_one_packet_waits_a_random_time_that_doubles_up_to_a_limit() {
     let mut host = sender(&[(0, 1)], |it| {
-        it.nic.retransmit_timeout = Duration::LONGEST;
-        it.nic.give_up_after = Duration::LONGEST;
+        it.nic.retransmit_timeout = Duration::MAX_INPUT;
+        it.nic.give_up_after = Duration::MAX_INPUT;
     });
     let waits = Vec::from_iter((0..40).map(|losses| {
         let now = 3000 * (losses + 1);

@@ -10,7 +10,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{SendLimits, Granting, Needs, Path, Scheme, Tunable};
+use super::{SendLimits, GrantConfig, Needs, Path, Scheme, Tunable};
 use crate::invalid::{Invalid, require};
 use crate::units::{Bytes, Duration, Time};
 
@@ -71,7 +71,7 @@ impl Scheme for Credit {
     }
 
     fn needs(&self, base_rtt: Duration) -> Needs {
-        let granting = Granting {
+        let granting = GrantConfig {
             link_share: self.link_share,
             packets: self.grant_packets,
             ahead: base_rtt.scaled(self.max_credit_bdps),
@@ -98,12 +98,12 @@ impl Scheme for Credit {
 
 #[cfg(test)]
 mod tests {
-    use super::super::{AnyScheme, CcEvent, driver::Driver};
+    use super::super::{AnyScheme, CcEvent, harness::SchemeHarness};
     use super::*;
 
     #[test]
     fn late_and_repeated_grants_add_nothing_and_a_lost_one_is_made_up_by_the_next() {
-        let mut flow = Driver::new(AnyScheme::Credit(Credit::default()));
+        let mut flow = SchemeHarness::new(AnyScheme::Credit(Credit::default()));
         assert_eq!(flow.send_limits.up_to, Bytes::ZERO);
         for (grant, up_to) in [(4000, 4000), (4000, 4000), (16_000, 16_000), (8000, 16_000)] {
             assert_eq!(flow.deliver(CcEvent::Grant(Bytes(grant))).send_limits.up_to, Bytes(up_to));

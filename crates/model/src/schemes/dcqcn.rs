@@ -7,7 +7,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{Ack, SendLimits, Marking, Needs, Path, Scheme, Tunable};
+use super::{Ack, SendLimits, EcnDefaults, Needs, Path, Scheme, Tunable};
 use crate::invalid::{Invalid, require, require_fraction, require_positive};
 use crate::units::{Bytes, Duration, Rate, Time};
 
@@ -177,7 +177,7 @@ impl Scheme for Dcqcn {
 
     fn needs(&self, _: Duration) -> Needs {
         // The thresholds in common use at 100 Gb/s, from the HPCC paper.
-        let marking = Marking { min: Bytes(400_000), max: Bytes(1_600_000), probability: 0.2 };
+        let marking = EcnDefaults { min: Bytes(400_000), max: Bytes(1_600_000), probability: 0.2 };
         let cnp_interval = self.sends_cnps.then_some(self.cnp_interval);
         Needs { marking: Some(marking), cnp_interval, ..Needs::default() }
     }
@@ -246,7 +246,7 @@ impl Scheme for Dcqcn {
 #[cfg(test)]
 mod tests {
     use super::super::CcEvent::{self, Cnp, Sent};
-    use super::super::{AnyScheme, driver::Driver};
+    use super::super::{AnyScheme, harness::SchemeHarness};
     use super::*;
 
     /// α starts at 1, and moves half way to 0 or 1 once for each chance of a cut.
@@ -255,15 +255,15 @@ mod tests {
         Dcqcn { gain: 0.5, initial_alpha: 1.0, alpha_period, ..Dcqcn::default() }
     }
 
-    fn notified_at_zero(law: Dcqcn) -> Driver {
-        let mut flow = Driver::new(AnyScheme::Dcqcn(law));
+    fn notified_at_zero(law: Dcqcn) -> SchemeHarness {
+        let mut flow = SchemeHarness::new(AnyScheme::Dcqcn(law));
         flow.deliver(Cnp);
         flow
     }
 
     #[test]
     fn the_first_cnp_about_halves_the_rate_one_period_later() {
-        let mut flow = Driver::new(AnyScheme::Dcqcn(Dcqcn::default()));
+        let mut flow = SchemeHarness::new(AnyScheme::Dcqcn(Dcqcn::default()));
         flow.at_micros(11).deliver(Cnp).expect_gbps(100.0);
         flow.at_micros(14).expect_gbps(100.0);
         // α = 1023/1024 × (1019/1024)⁴ = 0.979653708, and 100 × (1 - α/2) = 51.0173146.
@@ -338,7 +338,7 @@ mod tests {
     #[test]
     fn a_marked_ack_counts_only_where_receivers_send_no_cnps() {
         for (sends_cnps, gbps) in [(true, 100.0), (false, 75.0)] {
-            let mut flow = Driver::new(AnyScheme::Dcqcn(Dcqcn { sends_cnps, ..halving() }));
+            let mut flow = SchemeHarness::new(AnyScheme::Dcqcn(Dcqcn { sends_cnps, ..halving() }));
             flow.deliver(CcEvent::Ack(&Ack { is_marked: true, ..Ack::default() }));
             flow.at_micros(4).expect_gbps(gbps);
         }

@@ -7,7 +7,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::dcqcn::{halfway, require_increase_period};
-use super::{SendLimits, Marking, Needs, Path, Scheme, Tunable};
+use super::{SendLimits, EcnDefaults, Needs, Path, Scheme, Tunable};
 use crate::invalid::{Invalid, require_fraction, require_positive};
 use crate::units::{Bytes, Duration, Rate, Time};
 
@@ -131,7 +131,7 @@ impl Scheme for DcqcnPaper {
 
     fn needs(&self, _: Duration) -> Needs {
         // Thresholds grow with a port's rate, so these are the paper's 5 and 200 kB at 40 Gb/s.
-        let marking = Some(Marking { min: Bytes(12_500), max: Bytes(500_000), probability: 0.01 });
+        let marking = Some(EcnDefaults { min: Bytes(12_500), max: Bytes(500_000), probability: 0.01 });
         let cnp_interval = Some(self.cnp_interval);
         Needs { marking, cnp_interval, remembers_marks: true, ..Needs::default() }
     }
@@ -175,12 +175,12 @@ impl Scheme for DcqcnPaper {
 #[cfg(test)]
 mod tests {
     use super::super::CcEvent::{Cnp, Sent};
-    use super::super::{AnyScheme, driver::Driver};
+    use super::super::{AnyScheme, harness::SchemeHarness};
     use super::*;
 
     /// Cut twice at time 0: the rate is 25 Gb/s and the target 50.
-    fn cut_twice(law: DcqcnPaper) -> Driver {
-        let mut flow = Driver::new(AnyScheme::DcqcnPaper(law));
+    fn cut_twice(law: DcqcnPaper) -> SchemeHarness {
+        let mut flow = SchemeHarness::new(AnyScheme::DcqcnPaper(law));
         flow.deliver(Cnp).expect_gbps(50.0);
         flow.deliver(Cnp).expect_gbps(25.0);
         flow

@@ -59,7 +59,7 @@ impl Scheme for DcqcnWindow {
 
 #[cfg(test)]
 mod tests {
-    use super::super::{AnyScheme, CcEvent::Cnp, driver::Driver};
+    use super::super::{AnyScheme, CcEvent::Cnp, harness::SchemeHarness};
     use super::*;
 
     #[test]
@@ -70,7 +70,7 @@ mod tests {
             alpha_period: Duration::from_micros(4),
             ..Dcqcn::default()
         };
-        let mut flow = Driver::new(AnyScheme::DcqcnWindow(DcqcnWindow(law)));
+        let mut flow = SchemeHarness::new(AnyScheme::DcqcnWindow(DcqcnWindow(law)));
         flow.deliver(Cnp).expect_window(125_000.0);
         flow.at_micros(4).expect_window(93_750.0); // 75 Gb/s
         flow.at_micros(304).expect_window(109_375.0); // 87.5 Gb/s

@@ -7,7 +7,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{Ack, SendLimits, Marking, Needs, Path, Scheme, Tunable};
+use super::{Ack, SendLimits, EcnDefaults, Needs, Path, Scheme, Tunable};
 use crate::invalid::{Invalid, require_fraction, require_positive};
 use crate::units::{Bytes, Duration, Rate, Time};
 
@@ -120,7 +120,7 @@ impl Scheme for Dctcp {
     fn needs(&self, _: Duration) -> Needs {
         // K at 100 Gb/s, from the HPCC paper.
         let step = Bytes(300_000);
-        let marking = Marking { min: step, max: step, probability: 1.0 };
+        let marking = EcnDefaults { min: step, max: step, probability: 1.0 };
         Needs { marking: Some(marking), ..Needs::default() }
     }
 
@@ -166,23 +166,23 @@ impl Scheme for Dctcp {
 
 #[cfg(test)]
 mod tests {
-    use super::super::{AnyScheme, CcEvent, driver::Driver};
+    use super::super::{AnyScheme, CcEvent, harness::SchemeHarness};
     use super::*;
 
     /// Acknowledges packet `number` of a sender that has `more` in flight.
-    fn ack(flow: &mut Driver, number: u64, more: u64, is_marked: bool) -> &Driver {
+    fn ack(flow: &mut SchemeHarness, number: u64, more: u64, is_marked: bool) -> &SchemeHarness {
         let (acked, sent) = (Bytes(number * 1000), Bytes((number + more) * 1000));
         let newly_acked = Bytes(1000);
         flow.deliver(CcEvent::Ack(&Ack { acked, newly_acked, sent, is_marked, ..Ack::default() }))
     }
 
-    fn connection(law: Dctcp) -> Driver {
-        Driver::new(AnyScheme::Dctcp(law))
+    fn qp(law: Dctcp) -> SchemeHarness {
+        SchemeHarness::new(AnyScheme::Dctcp(law))
     }
 
     #[test]
     fn marks_cut_once_a_window_by_half_the_smoothed_share() {
-        let mut flow = connection(Dctcp::default());
+        let mut flow = qp(Dctcp::default());
         ack(&mut flow, 1, 2, true).expect_window(62_500.0);
         ack(&mut flow, 2, 2, false);
         ack(&mut flow, 3, 2, true).expect_window(62_500.0);
@@ -193,7 +193,7 @@ mod tests {
 
     #[test]
     fn a_round_trip_without_marks_adds_one_packet() {
-        let mut flow = connection(Dctcp::default());
+        let mut flow = qp(Dctcp::default());
         ack(&mut flow, 1, 1, true);
         for (number, window) in (2..).zip([62_500.0, 63_500.0, 63_500.0, 64_500.0]) {
             ack(&mut flow, number, 1, false).expect_window(window);
@@ -203,9 +203,9 @@ mod tests {
     #[test]
     fn only_a_full_window_grows_past_the_line_rate() {
         let capped = Dctcp { caps_window: true, ..Dctcp::default() };
-        ack(&mut connection(capped), 1, 124, false).expect_window(125_000.0);
-        ack(&mut connection(Dctcp::default()), 1, 123, false).expect_window(125_000.0);
-        let mut flow = connection(Dctcp::default());
+        ack(&mut qp(capped), 1, 124, false).expect_window(125_000.0);
+        ack(&mut qp(Dctcp::default()), 1, 123, false).expect_window(125_000.0);
+        let mut flow = qp(Dctcp::default());
         ack(&mut flow, 1, 124, false).expect_window(126_000.0);
         flow.expect_gbps(100.0);
         ack(&mut flow, 200, 10, false).expect_window(126_000.0);
@@ -213,14 +213,14 @@ mod tests {
 
     #[test]
     fn losses_halve_the_window_once() {
-        let mut flow = connection(Dctcp::default());
+        let mut flow = qp(Dctcp::default());
         ack(&mut flow, 1, 10, false);
         flow.deliver(CcEvent::Loss).deliver(CcEvent::Loss).expect_window(62_500.0);
     }
 
     #[test]
     fn endless_marks_leave_a_window_far_under_one_packet() {
-        let mut flow = connection(Dctcp::default());
+        let mut flow = qp(Dctcp::default());
         (1..20).for_each(|number| _ = ack(&mut flow, number, 0, true));
         flow.expect_window(62.5);
     }

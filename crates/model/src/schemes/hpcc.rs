@@ -127,12 +127,12 @@ impl Scheme for Hpcc {
 #[cfg(test)]
 mod tests {
     use super::super::path_load::trace::{ack, ack_on_path, hop};
-    use super::super::{AnyScheme, driver::Driver};
+    use super::super::{AnyScheme, harness::SchemeHarness};
     use super::*;
 
     /// A connection whose first ACK, which has nothing to be compared with, brought `hops`.
-    fn after_first_ack(hops: &[Hop]) -> Driver {
-        let mut flow = Driver::new(AnyScheme::Hpcc(Hpcc::default()));
+    fn after_first_ack(hops: &[Hop]) -> SchemeHarness {
+        let mut flow = SchemeHarness::new(AnyScheme::Hpcc(Hpcc::default()));
         ack(&mut flow, 1, hops).expect_gbps(100.0);
         flow.expect_window(125_000.0);
         flow

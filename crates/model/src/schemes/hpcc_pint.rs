@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::hpcc::{Hpcc, Window};
 use super::{Ack, SendLimits, Needs, Path, Scheme, Tunable};
 use crate::invalid::{Invalid, require, require_positive};
-use crate::load_code::LoadCode;
+use crate::pint::PintEncoding;
 use crate::units::{Bytes, Duration, Rate, Time};
 
 /// HPCC-PINT's parameters. The first four are HPCC's, with its paper's defaults.
@@ -58,8 +58,8 @@ impl HpccPint {
         Hpcc { target_utilisation, max_stage, additive_increase, min_rate }
     }
 
-    fn code(&self) -> LoadCode {
-        LoadCode { base: self.log_base }
+    fn code(&self) -> PintEncoding {
+        PintEncoding { base: self.log_base }
     }
 }
 
@@ -73,13 +73,13 @@ impl Scheme for HpccPint {
 
     fn validate(&self) -> Result<(), Invalid> {
         self.law().validate()?;
-        let bases = LoadCode::FINEST_BASE..=2.0;
+        let bases = PintEncoding::FINEST_BASE..=2.0;
         require(bases.contains(&self.log_base), "log_base", &format!("{} to 2", bases.start()))?;
         require_positive(self.ack_stride, "ack_stride")
     }
 
     fn needs(&self, _: Duration) -> Needs {
-        Needs { telemetry: true, load_code: Some(self.code()), ..Needs::default() }
+        Needs { telemetry: true, pint: Some(self.code()), ..Needs::default() }
     }
 
     fn start(&self, path: &Path) -> State {
@@ -93,7 +93,7 @@ impl Scheme for HpccPint {
         if state.window.round_ends_at == Bytes::ZERO {
             state.window.round_ends_at = ack.sent;
         } else {
-            state.window.adjust(&self.law(), path, self.code().decode(telemetry.coded_load), ack);
+            state.window.adjust(&self.law(), path, self.code().decode(telemetry.pint_code), ack);
         }
     }
 
@@ -104,14 +104,14 @@ impl Scheme for HpccPint {
 
 #[cfg(test)]
 mod tests {
-    use super::super::{AnyScheme, driver::Driver, path_load::trace::ack_with};
+    use super::super::{AnyScheme, harness::SchemeHarness, path_load::trace::ack_with};
     use super::*;
     use crate::telemetry::{Telemetry};
 
     /// The rates after successive ACKs that all say U = 2¹⁰ / 512 = 2.
     fn expect_rates(ack_stride: u32, rates: &[f64]) {
         let law = HpccPint { log_base: 2.0, ack_stride, ..HpccPint::default() };
-        let mut flow = Driver::new(AnyScheme::HpccPint(law));
+        let mut flow = SchemeHarness::new(AnyScheme::HpccPint(law));
         let twice_full = Telemetry::new(0, 10, &[]);
         for (number, &gbps) in (1..).zip(rates) {
             ack_with(&mut flow, number, &twice_full).expect_gbps(gbps);

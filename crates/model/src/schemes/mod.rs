@@ -4,12 +4,12 @@
 //! holds a [`Scheme::State`]. The NIC says what happened, then asks what the connection may send.
 
 #[cfg(test)]
-mod driver;
+mod harness;
 mod path_load;
 mod registry;
 
 use crate::invalid::Invalid;
-use crate::load_code::LoadCode;
+use crate::pint::PintEncoding;
 use crate::telemetry::Telemetry;
 use crate::units::{Bytes, Duration, Rate, Time};
 
@@ -128,29 +128,29 @@ impl SendLimits {
 #[derive(Debug, Clone, Copy, Default, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Needs {
     /// ECN marking, at these thresholds unless the scenario sets its own. ACKs echo the marks.
-    pub marking: Option<Marking>,
+    pub marking: Option<EcnDefaults>,
     /// A CNP for a marked packet, but for each connection at most one in this time.
     pub cnp_interval: Option<Duration>,
     /// Whether marks within that time bring one more CNP at its end, instead of being forgotten.
     pub remembers_marks: bool,
     /// Grants from receivers, for which senders ask.
-    pub granting: Option<Granting>,
+    pub granting: Option<GrantConfig>,
     /// Per-hop telemetry in every data packet, echoed in its ACK.
     pub telemetry: bool,
     /// Cuts that telemetry down to the load of the busiest hop, in this code.
-    pub load_code: Option<LoadCode>,
+    pub pint: Option<PintEncoding>,
 }
 
 impl Needs {
     /// Whether successive packets must cross the same hops, for their telemetry to be compared.
     pub fn has_per_hop_telemetry(&self) -> bool {
-        self.telemetry && self.load_code.is_none()
+        self.telemetry && self.pint.is_none()
     }
 }
 
 /// How receivers grant their links. Amounts of credit are given as time at the sender's line rate.
 #[derive(Debug, Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
-pub struct Granting {
+pub struct GrantConfig {
     /// The share of each link that is granted.
     pub link_share: f64,
     /// The most that one grant adds.
@@ -166,7 +166,7 @@ pub struct Granting {
 /// A scheme's default ECN thresholds for a 100 Gb/s port. Other ports' are in proportion to their
 /// speed. The thresholds in force are in [`crate::Fabric::ecn`].
 #[derive(Debug, Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
-pub struct Marking {
+pub struct EcnDefaults {
     /// Kmin.
     pub min: Bytes,
     /// Kmax.

@@ -6,7 +6,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{Ack, SendLimits, Marking, Needs, Path, Scheme, Tunable};
+use super::{Ack, SendLimits, EcnDefaults, Needs, Path, Scheme, Tunable};
 use crate::invalid::{Invalid, require, require_fraction};
 use crate::units::{Bytes, Duration, Rate, Time};
 
@@ -219,7 +219,7 @@ impl Scheme for Nscc {
 
     fn needs(&self, base_rtt: Duration) -> Needs {
         let bdp = Bytes(Rate::REFERENCE.bytes_in(base_rtt) as u64);
-        let marking = Marking { min: bdp.scaled(0.2), max: bdp.scaled(0.8), probability: 1.0 };
+        let marking = EcnDefaults { min: bdp.scaled(0.2), max: bdp.scaled(0.8), probability: 1.0 };
         Needs { marking: Some(marking), ..Needs::default() }
     }
 
@@ -268,7 +268,7 @@ impl Scheme for Nscc {
 
 #[cfg(test)]
 mod tests {
-    use super::super::{AnyScheme, CcEvent, driver::Driver};
+    use super::super::{AnyScheme, CcEvent, harness::SchemeHarness};
     use super::*;
 
     const MARKED: bool = true;
@@ -281,27 +281,27 @@ mod tests {
     }
 
     /// Acknowledges `packets`, of a sender that has ten more in flight.
-    fn ack(flow: &mut Driver, packets: u64, is_marked: bool, delay_micros: u64) -> &Driver {
+    fn ack(flow: &mut SchemeHarness, packets: u64, is_marked: bool, delay_micros: u64) -> &SchemeHarness {
         let (newly_acked, rtt) = (Bytes(1000 * packets), Duration::from_micros(10 + delay_micros));
         let sent = Bytes(10_000);
         flow.deliver(CcEvent::Ack(&Ack { newly_acked, sent, is_marked, rtt, ..Ack::default() }))
     }
 
     #[track_caller]
-    fn expect_cwnd(flow: &Driver, bytes: f64) {
+    fn expect_cwnd(flow: &SchemeHarness, bytes: f64) {
         flow.expect_window(bytes - 999.0);
     }
 
     /// A connection cut by 0.8 × 30 / 40, or rather by the limit of a half, to 93,750 bytes.
-    fn halved(nscc: Nscc) -> Driver {
-        let mut flow = Driver::new(AnyScheme::Nscc(nscc));
+    fn halved(nscc: Nscc) -> SchemeHarness {
+        let mut flow = SchemeHarness::new(AnyScheme::Nscc(nscc));
         ack(&mut flow, 0, MARKED, 40);
         flow
     }
 
     #[test]
     fn a_cut_needs_both_a_mark_and_delay_and_comes_once_a_round_trip() {
-        let mut flow = Driver::new(AnyScheme::Nscc(plain()));
+        let mut flow = SchemeHarness::new(AnyScheme::Nscc(plain()));
         expect_cwnd(ack(&mut flow, 1, MARKED, 9), 187_500.0);
         expect_cwnd(ack(&mut flow, 1, MARKED, 20), 112_500.0); // 1 - 0.8 × 10 / 20 = 0.6
         expect_cwnd(ack(flow.at_micros(9), 1, MARKED, 20), 112_500.0);

@@ -59,7 +59,7 @@ impl PathLoad {
 /// ACKs with telemetry, for schemes' tests.
 #[cfg(test)]
 pub(super) mod trace {
-    use super::super::{Ack, CcEvent, driver::Driver};
+    use super::super::{Ack, CcEvent, harness::SchemeHarness};
     use super::*;
     use crate::units::{Bytes, Rate, Time};
 
@@ -70,22 +70,26 @@ pub(super) mod trace {
     }
 
     /// Acknowledges packet `number` of a sender that has ten more in flight.
-    pub fn ack_with<'a>(flow: &'a mut Driver, number: u64, telemetry: &Telemetry) -> &'a Driver {
+    pub fn ack_with<'a>(
+        flow: &'a mut SchemeHarness,
+        number: u64,
+        telemetry: &Telemetry,
+    ) -> &'a SchemeHarness {
         let (acked, sent) = (Bytes(number * 1000), Bytes((number + 10) * 1000));
         let telemetry = Some(telemetry);
         flow.deliver(CcEvent::Ack(&Ack { acked, sent, telemetry, ..Ack::default() }))
     }
 
     pub fn ack_on_path<'a>(
-        flow: &'a mut Driver,
+        flow: &'a mut SchemeHarness,
         number: u64,
         path: u32,
         hops: &[Hop],
-    ) -> &'a Driver {
+    ) -> &'a SchemeHarness {
         ack_with(flow, number, &Telemetry::new(path, 0, hops))
     }
 
-    pub fn ack<'a>(flow: &'a mut Driver, number: u64, hops: &[Hop]) -> &'a Driver {
+    pub fn ack<'a>(flow: &'a mut SchemeHarness, number: u64, hops: &[Hop]) -> &'a SchemeHarness {
         ack_on_path(flow, number, 1, hops)
     }
 }

@@ -126,12 +126,12 @@ impl Scheme for PowerTcp {
 #[cfg(test)]
 mod tests {
     use super::super::path_load::trace::{ack, hop};
-    use super::super::{AnyScheme, driver::Driver};
+    use super::super::{AnyScheme, harness::SchemeHarness};
     use super::*;
 
     /// A connection at line rate that has last seen this queue.
-    fn after_first_ack(queued: u64) -> Driver {
-        let mut flow = Driver::new(AnyScheme::PowerTcp(PowerTcp::default()));
+    fn after_first_ack(queued: u64) -> SchemeHarness {
+        let mut flow = SchemeHarness::new(AnyScheme::PowerTcp(PowerTcp::default()));
         ack(&mut flow, 1, &[hop(0, 0, 0)]).expect_gbps(100.0);
         // An ACK from the same instant has no rate either, and is only remembered.
         ack(&mut flow, 1, &[hop(0, 0, queued)]).expect_gbps(100.0);
@@ -140,7 +140,7 @@ mod tests {
 
     #[test]
     fn the_first_ack_cuts_the_rate_by_the_queue_alone_and_moves_the_reference() {
-        let mut flow = Driver::new(AnyScheme::PowerTcp(PowerTcp::default()));
+        let mut flow = SchemeHarness::new(AnyScheme::PowerTcp(PowerTcp::default()));
         // Γ = 1/2 × 4, so the rate is 0.9 × (95 / 2 + 0.15) + 10.
         ack(&mut flow, 1, &[hop(0, 0, 0), hop(0, 0, 375_000)]).expect_gbps(52.885);
         // Γ is 2 again, and 0.9 × (52.885 × 0.475 + 0.15) + 5.2885 follows.

@@ -177,7 +177,7 @@ impl Scheme for Swift {
 
 #[cfg(test)]
 mod tests {
-    use super::super::{AnyScheme, CcEvent, driver::Driver};
+    use super::super::{AnyScheme, CcEvent, harness::SchemeHarness};
     use super::*;
     use crate::units::Bytes;
 
@@ -186,16 +186,16 @@ mod tests {
         Swift { scaling_range: Duration::ZERO, additive_increase: 1.0, ..Swift::default() }
     }
 
-    fn start(swift: Swift) -> Driver {
-        Driver::new(AnyScheme::Swift(swift))
+    fn start(swift: Swift) -> SchemeHarness {
+        SchemeHarness::new(AnyScheme::Swift(swift))
     }
 
-    fn ack_over(flow: &mut Driver, hops: u8, rtt_micros: u64) -> &Driver {
+    fn ack_over(flow: &mut SchemeHarness, hops: u8, rtt_micros: u64) -> &SchemeHarness {
         let rtt = Duration::from_micros(rtt_micros);
         flow.deliver(CcEvent::Ack(&Ack { newly_acked: Bytes(1000), rtt, hops, ..Ack::default() }))
     }
 
-    fn ack(flow: &mut Driver, rtt_micros: u64) -> &Driver {
+    fn ack(flow: &mut SchemeHarness, rtt_micros: u64) -> &SchemeHarness {
         ack_over(flow, 0, rtt_micros)
     }
 

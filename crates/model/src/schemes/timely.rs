@@ -152,11 +152,11 @@ impl Scheme for Timely {
 
 #[cfg(test)]
 mod tests {
-    use super::super::{AnyScheme, CcEvent, driver::Driver};
+    use super::super::{AnyScheme, CcEvent, harness::SchemeHarness};
     use super::*;
 
     /// Acknowledges `kilobytes` in all, of a sender that has 100 more in flight.
-    fn ack(flow: &mut Driver, kilobytes: u64, rtt_micros: u64) -> &Driver {
+    fn ack(flow: &mut SchemeHarness, kilobytes: u64, rtt_micros: u64) -> &SchemeHarness {
         let (acked, sent) = (Bytes(kilobytes * 1000), Bytes((kilobytes + 100) * 1000));
         let rtt = Duration::from_micros(rtt_micros);
         flow.deliver(CcEvent::Ack(&Ack { acked, sent, rtt, ..Ack::default() }))
@@ -165,7 +165,7 @@ mod tests {
     /// Checks the rate after each update, given its round trip. The first only sets the baseline.
     #[track_caller]
     fn expect_trace(law: Timely, trace: &[(u64, f64)]) {
-        let mut flow = Driver::new(AnyScheme::Timely(law));
+        let mut flow = SchemeHarness::new(AnyScheme::Timely(law));
         for (update, &(rtt_micros, gbps)) in (1..).zip(trace) {
             ack(&mut flow, update * 1000, rtt_micros).expect_gbps(gbps);
         }
@@ -206,7 +206,7 @@ mod tests {
     #[test]
     fn updates_come_once_a_segment_or_once_a_round_trip() {
         for (segment, due) in [(Some(Bytes(16_000)), 17), (None, 102)] {
-            let mut flow = Driver::new(AnyScheme::Timely(Timely { segment, ..Timely::default() }));
+            let mut flow = SchemeHarness::new(AnyScheme::Timely(Timely { segment, ..Timely::default() }));
             ack(&mut flow, 1, 1000);
             ack(&mut flow, due - 1, 1000).expect_gbps(100.0);
             ack(&mut flow, due, 1000).expect_gbps(60.0);

@@ -34,7 +34,7 @@ impl Headroom {
             Self::Fixed(size) => size,
             Self::LinkDelays(count) => Bytes((cable.rate.bytes_in(cable.delay) * count) as u64),
         };
-        headroom.min(Bytes::LARGEST)
+        headroom.min(Bytes::MAX_INPUT)
     }
 }
 
@@ -74,7 +74,7 @@ pub(crate) fn arrivals_within(
         |frame| settings.switch.in_cells(frame).as_f64() * exposed.ratio(time(frame));
     let most = awkward.chain([largest_frame.0]).map(Bytes).map(bytes_while_exposed);
     let at_line_rate = cable.rate.bytes_in(exposed);
-    Bytes(most.fold(at_line_rate, f64::max) as u64).min(Bytes::LARGEST)
+    Bytes(most.fold(at_line_rate, f64::max) as u64).min(Bytes::MAX_INPUT)
 }
 
 const FORMS: &str = "\"auto\", a share of it such as \"50%\", a size such as \"40kB\", or link \

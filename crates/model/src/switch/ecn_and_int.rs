@@ -29,7 +29,7 @@ struct ColdState {
 
 impl EcnAndInt {
     pub fn new(rate: Rate, fabric: &Fabric) -> Self {
-        let meter = fabric.needs.load_code.map(LoadMeter::new);
+        let meter = fabric.needs.pint.map(LoadMeter::new);
         let cold = ColdState { ecn: fabric.ecn.at(rate), marked_packets: 0, meter };
         Self { rate, cold: Box::new(cold) }
     }
@@ -76,7 +76,7 @@ impl EcnAndInt {
         cx: &Context<'_>,
     ) {
         let Some(telemetry) = packet.telemetry.as_mut().filter(|it| !it.is_full()) else { return };
-        if cx.fabric.needs.load_code.is_some()
+        if cx.fabric.needs.pint.is_some()
             && let Some(meter) = &mut self.cold.meter
         {
             let hop = Hop { at: cx.now, sent, queued: depth, rate: self.rate };

@@ -129,7 +129,8 @@ impl Switch {
         let link = |port: &PortId| &self.ports[port.index()].link;
         let mut usable: SmallVec<[PortId; 64]> =
             listed.iter().copied().filter(|port| link(port).is_usable()).collect();
-        let is_last_hop = topology.address(packet.dst).is_behind(topology.address(cx.node));
+        let is_last_hop =
+            topology.route_target(packet.dst).is_behind(topology.route_target(cx.node));
         if usable.is_empty() && !is_last_hop && self.router.can_reach(packet.dst, cx) {
             let is_detour = |port: &PortId| {
                 let peer = topology.ports(cx.node)[port.index()].peer;
@@ -175,7 +176,7 @@ impl Switch {
     pub(super) fn take_all(&mut self, queue: QueueId, cx: &mut Context<'_>) -> Vec<QueuedPacket> {
         let (port, priority) = queue;
         self.ports[port.index()].link.backlog.remove(priority);
-        while let Some((ingress, size)) = self.queues.move_within_limit(queue, Bytes::LARGEST) {
+        while let Some((ingress, size)) = self.queues.move_within_limit(queue, Bytes::MAX_INPUT) {
             self.buffer.move_within_limit((ingress, priority), size, &cx.fabric.settings.switch);
         }
         let mut all = Vec::new();

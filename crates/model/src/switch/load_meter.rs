@@ -3,14 +3,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::load_code::LoadCode;
+use crate::pint::PintEncoding;
 use crate::random::Random;
 use crate::telemetry::{Hop, Telemetry};
 use crate::units::{Bytes, Duration, Time};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct LoadMeter {
-    code: LoadCode,
+    code: PintEncoding,
     /// HPCC's U, for this port alone.
     load: f64,
     /// When the last data packet left, and all that the port had sent before it.
@@ -19,7 +19,7 @@ pub(super) struct LoadMeter {
 }
 
 impl LoadMeter {
-    pub fn new(code: LoadCode) -> Self {
+    pub fn new(code: PintEncoding) -> Self {
         Self { code, load: 0.0, updated_at: Time::ZERO, sent: Bytes::ZERO }
     }
 
@@ -40,7 +40,7 @@ impl LoadMeter {
         self.load = (1.0 - weight) * self.load + weight * (queued + sending);
         self.updated_at = hop.at;
         self.sent = hop.sent;
-        telemetry.coded_load = telemetry.coded_load.max(self.code.encode(self.load, random.unit()));
+        telemetry.pint_code = telemetry.pint_code.max(self.code.encode(self.load, random.unit()));
     }
 }
 
@@ -49,7 +49,7 @@ mod tests {
     use super::*;
     use crate::units::Rate;
 
-    const CODE: LoadCode = LoadCode { base: LoadCode::FINEST_BASE };
+    const CODE: PintEncoding = PintEncoding { base: PintEncoding::FINEST_BASE };
 
     /// What a packet that came with `upstream` leaves with. A round trip is 10 µs and 125,000 bytes.
     #[track_caller]
@@ -68,7 +68,7 @@ mod tests {
             Duration::from_micros(10),
             &mut Random::new(1, "test", 0),
         );
-        let load = CODE.decode(telemetry.coded_load);
+        let load = CODE.decode(telemetry.pint_code);
         assert!((load - expected).abs() < 1e-3, "{load}, expected {expected}");
     }
 

@@ -395,7 +395,7 @@ impl Device for Switch {
     fn progress(&self, _: &Fabric) -> ProgressCounters {
         let is_frozen = self.ports.first().is_some_and(|port| port.link.is_frozen());
         ProgressCounters {
-            expectant_nodes: u64::from(
+            nodes_with_pending_faults: u64::from(
                 self.changes.next_time() != Time::NEVER || self.router.install_at() != Time::NEVER,
             ),
             buffered: if is_frozen { Bytes::ZERO } else { self.buffer.held() },

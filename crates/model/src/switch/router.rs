@@ -69,7 +69,7 @@ impl Router {
         if !self.can_reach(host, cx) {
             return self.configured.ports_to(host, topology);
         }
-        let build = || Routes::up_then_down(cx.node, topology, &outages(&self.lsas, topology));
+        let build = || Routes::up_down(cx.node, topology, &outages(&self.lsas, topology));
         self.escape.get_or_insert_with(build).ports_to(host, topology)
     }
 

@@ -72,14 +72,14 @@ pub struct Attachment {
 
 /// Where routes to a node lead.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Address {
+pub(crate) struct RouteTarget {
     /// A position in the list of anchors.
     pub routing_node: u32,
     /// The anchor's port to the node, unless the node is the anchor.
     pub last_hop: Option<PortId>,
 }
 
-impl Address {
+impl RouteTarget {
     /// Whether this is a host whose only link is to `switch`.
     pub fn is_behind(self, switch: Self) -> bool {
         self.routing_node == switch.routing_node
@@ -99,10 +99,10 @@ struct RoutingNode {
 pub struct Topology {
     tiers: Vec<Tier>,
     ports: Vec<Vec<Attachment>>,
-    addresses: Vec<Address>,
+    route_targets: Vec<RouteTarget>,
     routing_nodes: Vec<RoutingNode>,
     /// For each anchor, the lowest anchor that it is joined to through switches.
-    islands: Vec<u32>,
+    components: Vec<u32>,
 }
 
 impl Topology {
@@ -122,9 +122,10 @@ impl Topology {
             ports[b.index()].push(Attachment { peer: a, peer_port: PortId(at_a as u16), cable });
         }
         let tiers = tiers(is_switch, &ports);
-        let (addresses, routing_nodes) = routing_nodes(is_switch, &ports);
-        let mut topology = Self { tiers, ports, addresses, routing_nodes, islands: Vec::new() };
-        topology.islands = topology.find_islands();
+        let (route_targets, routing_nodes) = routing_nodes(is_switch, &ports);
+        let mut topology =
+            Self { tiers, ports, route_targets, routing_nodes, components: Vec::new() };
+        topology.components = topology.find_components();
         topology
     }
 
@@ -190,20 +191,21 @@ impl Topology {
 
     /// Whether `node` is `host`, or a switch from which it can be reached.
     pub(crate) fn leads_to(&self, node: NodeId, host: NodeId) -> bool {
-        let island = |node| {
-            (!self.is_host(node)).then(|| self.islands[self.address(node).routing_node as usize])
+        let component = |node| {
+            (!self.is_host(node))
+                .then(|| self.components[self.route_target(node).routing_node as usize])
         };
-        let is_shared = |port: &Attachment| island(port.peer) == island(node);
+        let is_shared = |port: &Attachment| component(port.peer) == component(node);
         node == host || (!self.is_host(node) && self.ports(host).iter().any(is_shared))
     }
 
     /// Whether routes lead to `node` itself, and not to the one switch that it is on.
     pub fn is_routing_node(&self, node: NodeId) -> bool {
-        self.address(node).last_hop.is_none()
+        self.route_target(node).last_hop.is_none()
     }
 
-    pub(crate) fn address(&self, node: NodeId) -> Address {
-        self.addresses[node.index()]
+    pub(crate) fn route_target(&self, node: NodeId) -> RouteTarget {
+        self.route_targets[node.index()]
     }
 
     /// Walks outwards from anchor `from`, through switches only, and calls `visit(near, far, port)`
@@ -240,15 +242,15 @@ impl Topology {
         distances
     }
 
-    fn find_islands(&self) -> Vec<u32> {
-        let mut islands = vec![u32::MAX; self.routing_nodes.len()];
+    fn find_components(&self) -> Vec<u32> {
+        let mut components = vec![u32::MAX; self.routing_nodes.len()];
         for (first, routing_node) in (0..).zip(&self.routing_nodes) {
-            if islands[first as usize] == u32::MAX && !self.is_host(routing_node.node) {
-                islands[first as usize] = first;
-                self.walk_shortest_paths(first, |_, far, _| islands[far as usize] = first);
+            if components[first as usize] == u32::MAX && !self.is_host(routing_node.node) {
+                components[first as usize] = first;
+                self.walk_shortest_paths(first, |_, far, _| components[far as usize] = first);
             }
         }
-        islands
+        components
     }
 }
 
@@ -268,7 +270,7 @@ fn tiers(is_switch: &[bool], ports: &[Vec<Attachment>]) -> Vec<Tier> {
 fn routing_nodes(
     is_switch: &[bool],
     ports: &[Vec<Attachment>],
-) -> (Vec<Address>, Vec<RoutingNode>) {
+) -> (Vec<RouteTarget>, Vec<RoutingNode>) {
     let only_uplink = |node: usize| match ports[node][..] {
         [uplink] if !is_switch[node] && is_switch[uplink.peer.index()] => Some(uplink),
         _ => None,
@@ -276,11 +278,11 @@ fn routing_nodes(
     let nodes: Vec<_> = (0..ports.len()).filter(|&node| only_uplink(node).is_none()).collect();
     let routing_node_at =
         |node: NodeId| nodes.binary_search(&node.index()).ok().map(|at| at as u32);
-    let address = |node| {
+    let route_target = |node| {
         let uplink = only_uplink(node);
         let routing_node =
             routing_node_at(uplink.map_or(NodeId(node as u32), |uplink| uplink.peer));
-        Address {
+        RouteTarget {
             routing_node: routing_node.expect("a node is a routing node or is attached to one"),
             last_hop: uplink.map(|uplink| uplink.peer_port),
         }
@@ -295,5 +297,5 @@ fn routing_nodes(
         neighbours.dedup_by_key(|&mut (routing_node, _)| routing_node);
         RoutingNode { node: NodeId(node as u32), neighbours }
     };
-    ((0..ports.len()).map(address).collect(), nodes.iter().map(routing_node).collect())
+    ((0..ports.len()).map(route_target).collect(), nodes.iter().map(routing_node).collect())
 }

@@ -31,7 +31,7 @@ impl<'a> Paths<'a> {
     /// The cables from host `src` to host `dst`, in order, or none if they are not connected.
     pub fn between(&self, src: NodeId, dst: NodeId) -> SmallVec<[Cable; 8]> {
         let topology = self.topology;
-        let (from, to) = (topology.address(src), topology.address(dst));
+        let (from, to) = (topology.route_target(src), topology.route_target(dst));
         let tree = self.trees[from.routing_node as usize]
             .get_or_init(|| self.best_paths(from.routing_node));
         let cable = |routing_node, port| self.cable(routing_node, port);
@@ -53,10 +53,10 @@ impl<'a> Paths<'a> {
         let topology = self.topology;
         // For each anchor, what it costs to reach the two furthest of its hosts, furthest first.
         let mut last_hops = vec![[None; 2]; topology.routing_nodes.len()];
-        for address in topology.hosts().map(|host| topology.address(host)) {
+        for route_target in topology.hosts().map(|host| topology.route_target(host)) {
             let last_hop =
-                address.last_hop.map(|port| cost(self.cable(address.routing_node, port)));
-            let [first, second] = &mut last_hops[address.routing_node as usize];
+                route_target.last_hop.map(|port| cost(self.cable(route_target.routing_node, port)));
+            let [first, second] = &mut last_hops[route_target.routing_node as usize];
             *second = Some(last_hop.unwrap_or_default()).max(*second);
             if second > first {
                 std::mem::swap(first, second);

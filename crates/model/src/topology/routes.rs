@@ -20,12 +20,13 @@ pub(crate) struct Outages(FxHashSet<(u32, u32)>);
 
 impl Outages {
     pub fn between(pairs: impl Iterator<Item = (NodeId, NodeId)>, topology: &Topology) -> Self {
-        let routing_nodes = pairs
-            .map(|(a, b)| (topology.address(a).routing_node, topology.address(b).routing_node));
+        let routing_nodes = pairs.map(|(a, b)| {
+            (topology.route_target(a).routing_node, topology.route_target(b).routing_node)
+        });
         Self(routing_nodes.flat_map(|(a, b)| [(a, b), (b, a)]).collect())
     }
 
-    fn spare(&self, near: u32, far: u32) -> bool {
+    fn is_up(&self, near: u32, far: u32) -> bool {
         !self.0.contains(&(near, far))
     }
 }
@@ -38,7 +39,7 @@ impl Routes {
 
     /// Shortest paths in what is left of the fabric.
     pub fn around(node: NodeId, topology: &Topology, outages: &Outages) -> Self {
-        Self::along(node, topology, |near, far| outages.spare(near, far))
+        Self::along(node, topology, |near, far| outages.is_up(near, far))
     }
 
     /// Routes in what is left of the fabric that never turn from down to up, so that queues which
@@ -46,15 +47,15 @@ impl Routes {
     ///
     /// Up is towards the lowest switch still in reach. A packet goes down as soon as that can take
     /// it to its destination. Destinations that are out of reach must not be looked up.
-    pub fn up_then_down(node: NodeId, topology: &Topology, outages: &Outages) -> Self {
-        let own = topology.address(node).routing_node;
+    pub fn up_down(node: NodeId, topology: &Topology, outages: &Outages) -> Self {
+        let own = topology.route_target(node).routing_node;
         let is_host = |routing_node: u32| {
             topology.is_host(topology.routing_nodes[routing_node as usize].node)
         };
         let distances = |from| {
             topology.walk_allowed_paths(
                 from,
-                |a, b| outages.spare(a, b) && !is_host(b),
+                |a, b| outages.is_up(a, b) && !is_host(b),
                 |_, _, _| {},
             )
         };
@@ -62,12 +63,13 @@ impl Routes {
         let depths = distances(root.map_or(own, |root| root as u32));
         // Hosts have no depth, which puts them below everything.
         let is_down = |near: u32, far: u32| {
-            outages.spare(near, far) && depths[far as usize] > depths[near as usize]
+            outages.is_up(near, far) && depths[far as usize] > depths[near as usize]
         };
         let mut routes = Self::along(node, topology, is_down);
         let start = routes.ports.len() as u32;
         let ports = (0..).map(PortId).zip(topology.ports(node));
-        let up = ports.filter(|(_, port)| is_down(topology.address(port.peer).routing_node, own));
+        let up =
+            ports.filter(|(_, port)| is_down(topology.route_target(port.peer).routing_node, own));
         routes.ports.extend(up.map(|(id, _)| id));
         for range in routes.ranges.iter_mut().filter(|(start, end)| start == end) {
             *range = (start, routes.ports.len() as u32);
@@ -76,7 +78,7 @@ impl Routes {
     }
 
     fn along(node: NodeId, topology: &Topology, allows: impl Fn(u32, u32) -> bool) -> Self {
-        let own_routing_node = topology.address(node).routing_node;
+        let own_routing_node = topology.route_target(node).routing_node;
         let neighbours = &topology.routing_nodes[own_routing_node as usize].neighbours;
         let bit_of =
             |routing_node| neighbours.binary_search_by_key(&routing_node, |&(far, _)| far).ok();
@@ -101,7 +103,7 @@ impl Routes {
         let mut add_range = |bits: &[u64]| {
             let start = ports.len() as u32;
             let is_first_hop = |peer| {
-                let bit = bit_of(topology.address(peer).routing_node);
+                let bit = bit_of(topology.route_target(peer).routing_node);
                 bit.is_some_and(|bit| bits[bit / 64] & 1 << (bit % 64) != 0)
             };
             ports.extend(candidates.iter().filter(|(_, p)| is_first_hop(p.peer)).map(|(id, _)| id));
@@ -116,11 +118,11 @@ impl Routes {
     /// The ports that lead equally well to `host`; none if it is out of reach.
     #[inline(always)]
     pub fn ports_to<'a>(&'a self, host: NodeId, topology: &'a Topology) -> &'a [PortId] {
-        let address = &topology.addresses[host.index()];
-        if address.routing_node == self.own_routing_node {
-            return address.last_hop.as_slice();
+        let route_target = &topology.route_targets[host.index()];
+        if route_target.routing_node == self.own_routing_node {
+            return route_target.last_hop.as_slice();
         }
-        let (start, end) = self.ranges[address.routing_node as usize];
+        let (start, end) = self.ranges[route_target.routing_node as usize];
         &self.ports[start as usize..end as usize]
     }
 }

@@ -16,7 +16,7 @@ impl Bytes {
     /// Nothing.
     pub const ZERO: Self = Self(0);
     /// The most that an input may give: a petabyte.
-    pub const LARGEST: Self = Self(1 << 50);
+    pub const MAX_INPUT: Self = Self(1 << 50);
 
     /// The count as a real number, for control laws.
     pub fn as_f64(self) -> f64 {
@@ -66,7 +66,7 @@ const UNITS: Units = Units {
         ("KiB", 1 << 10),
         ("B", 1),
     ],
-    largest: Bytes::LARGEST.0,
+    largest: Bytes::MAX_INPUT.0,
 };
 
 counted_in!(Bytes, UNITS);

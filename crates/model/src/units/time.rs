@@ -42,7 +42,7 @@ impl Duration {
     /// No time at all.
     pub const ZERO: Self = Self(0);
     /// The longest span that an input may give, about 11 days.
-    pub const LONGEST: Self = Self(1_000_000_000_000_000_000);
+    pub const MAX_INPUT: Self = Self(1_000_000_000_000_000_000);
 
     /// A span of picoseconds.
     pub const fn from_picos(picos: u64) -> Self {
@@ -137,7 +137,7 @@ const UNITS: Units = Units {
         ("ns", 1_000),
         ("ps", 1),
     ],
-    largest: Duration::LONGEST.0,
+    largest: Duration::MAX_INPUT.0,
 };
 
 counted_in!(Duration, UNITS);

@@ -51,7 +51,7 @@ impl Sizes {
 
 /// One host's stream of messages.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) struct Talker {
+pub(super) struct BackgroundSource {
     position: u32,
     mean_gap: Duration,
     random: Random,
@@ -59,7 +59,7 @@ pub(super) struct Talker {
     last_start: Time,
 }
 
-impl Talker {
+impl BackgroundSource {
     pub fn new(position: u32, plan: &Background, mean_gap: Duration, random: Random) -> Self {
         Self { position, mean_gap, random, made: 0, last_start: plan.from }
     }

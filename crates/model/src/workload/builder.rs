@@ -2,7 +2,7 @@
 //! can be made side by side.
 
 use super::flow_schedule::{FlowSchedule, Task};
-use super::{Flow, FlowList, Index, Load, Step, StepId, Subscribers, Workload};
+use super::{Flow, FlowList, HostIndex, Load, Step, StepId, Subscribers, Workload};
 use crate::ids::NodeId;
 use crate::prefetch::prefetch;
 use crate::topology::Topology;
@@ -16,11 +16,11 @@ pub struct WorkloadBuilder<'a> {
     seed: u64,
     loads: &'a [Load],
     flows: &'a FlowList,
-    flow_index: &'a Index,
+    flow_index: &'a HostIndex,
     steps: &'a [Step],
-    step_index: Index,
+    step_index: HostIndex,
     /// For each node, the loads that it is in, and its position in each.
-    roles: Vec<Vec<(usize, u32)>>,
+    memberships: Vec<Vec<(usize, u32)>>,
 }
 
 impl<'a> WorkloadBuilder<'a> {
@@ -32,20 +32,29 @@ impl<'a> WorkloadBuilder<'a> {
         flows: &'a FlowList,
         steps: &'a [Step],
     ) -> Self {
-        let mut roles = vec![Vec::new(); topology.node_count()];
+        let mut memberships = vec![Vec::new(); topology.node_count()];
         for (number, load) in loads.iter().enumerate() {
             for (position, host) in (0..).zip(&load.hosts) {
-                roles[host.index()].push((number, position));
+                memberships[host.index()].push((number, position));
             }
         }
-        let step_index = Index::of(steps.iter().map(|step| (step.host, &step.after)), flows);
-        Self { topology, seed, loads, flows, flow_index: flows.index(), steps, step_index, roles }
+        let step_index = HostIndex::of(steps.iter().map(|step| (step.host, &step.after)), flows);
+        Self {
+            topology,
+            seed,
+            loads,
+            flows,
+            flow_index: flows.index(),
+            steps,
+            step_index,
+            memberships,
+        }
     }
 
     /// That of `node`. A switch's is empty.
     pub fn workload(&self, node: NodeId) -> Workload {
         let mut workload = Workload { schedule: self.schedule(node), ..Workload::default() };
-        for &(load, position) in &self.roles[node.index()] {
+        for &(load, position) in &self.memberships[node.index()] {
             workload.join(
                 &self.loads[load],
                 load,
@@ -60,10 +69,10 @@ impl<'a> WorkloadBuilder<'a> {
     fn schedule(&self, node: NodeId) -> FlowSchedule {
         let Self { flows, steps, .. } = *self;
         let indexes = [self.flow_index, &self.step_index];
-        let [own_flows, own_steps] = indexes.map(|index| index.share(node));
-        let lines = own_flows.positions.len() + own_steps.positions.len();
+        let [own_flows, own_steps] = indexes.map(|index| index.entries_of(node));
+        let entries = own_flows.positions.len() + own_steps.positions.len();
         let mut schedule =
-            FlowSchedule::with_capacity(lines, own_flows.dependencies + own_steps.dependencies);
+            FlowSchedule::with_capacity(entries, own_flows.dependencies + own_steps.dependencies);
         for (place, &position) in own_flows.positions.iter().enumerate() {
             if let Some(&[soon, .., later]) = own_flows.positions[place..].get(AHEAD..=2 * AHEAD) {
                 self.flow_index.prefetch(soon, later);
@@ -88,8 +97,8 @@ impl<'a> WorkloadBuilder<'a> {
 }
 
 /// Those who must be told of something that happens at `scene`.
-fn subscribers(waiters: impl Iterator<Item = NodeId>, scene: NodeId) -> Subscribers {
-    let mut subscribers: Subscribers = waiters.filter(|&host| host != scene).collect();
+fn subscribers(waiters: impl Iterator<Item = NodeId>, origin: NodeId) -> Subscribers {
+    let mut subscribers: Subscribers = waiters.filter(|&host| host != origin).collect();
     subscribers.sort_unstable();
     subscribers.dedup();
     subscribers

@@ -7,8 +7,8 @@ use std::sync::OnceLock;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::convergence::{Inflow, inflows};
-use super::{Flow, Index, Message};
+use super::incast::{Inflow, inflows};
+use super::{Flow, HostIndex, Message};
 use crate::ids::{MessageId, TagId};
 
 /// Flows, in the order of their files.
@@ -17,16 +17,16 @@ use crate::ids::{MessageId, TagId};
 pub struct FlowList {
     flows: Vec<Flow>,
     #[serde(skip)]
-    tally: OnceLock<Tally>,
+    totals: OnceLock<FlowTotals>,
     #[serde(skip)]
     positions: OnceLock<Positions>,
     #[serde(skip)]
-    index: OnceLock<Index>,
+    index: OnceLock<HostIndex>,
 }
 
 /// What all of a [`FlowList`] comes to.
 #[derive(Debug, Default)]
-pub struct Tally {
+pub struct FlowTotals {
     /// Above every id.
     pub next_id: u64,
     pub(crate) payload: f64,
@@ -47,13 +47,13 @@ enum Positions {
 
 impl FlowList {
     /// What they come to.
-    pub fn tally(&self) -> &Tally {
-        self.tally.get_or_init(|| Tally::of(&self.flows))
+    pub fn totals(&self) -> &FlowTotals {
+        self.totals.get_or_init(|| FlowTotals::of(&self.flows))
     }
 
     /// Who has a part in which.
-    pub fn index(&self) -> &Index {
-        self.index.get_or_init(|| Index::of(self.iter().map(|it| (it.src, &it.after)), self))
+    pub fn index(&self) -> &HostIndex {
+        self.index.get_or_init(|| HostIndex::of(self.iter().map(|it| (it.src, &it.after)), self))
     }
 
     /// Where the first flow with this `id` is.
@@ -88,17 +88,17 @@ impl FlowList {
     }
 }
 
-impl Tally {
+impl FlowTotals {
     fn of(flows: &[Flow]) -> Self {
-        let (mut tally, mut sources) = (Self::default(), Vec::<Vec<_>>::new());
+        let (mut totals, mut sources) = (Self::default(), Vec::<Vec<_>>::new());
         for flow @ &Flow { message: Message { id, dst, bytes, tag, .. }, .. } in flows {
-            tally.next_id = tally.next_id.max(id.0.saturating_add(1));
-            tally.payload += bytes.as_f64();
-            tally.has_dependencies |= !flow.after.is_empty();
-            *grown_to(&mut tally.is_tag_used, tag.0 as usize) = true;
+            totals.next_id = totals.next_id.max(id.0.saturating_add(1));
+            totals.payload += bytes.as_f64();
+            totals.has_dependencies |= !flow.after.is_empty();
+            *grown_to(&mut totals.is_tag_used, tag.0 as usize) = true;
             grown_to(&mut sources, dst.index()).push(flow.src);
         }
-        Self { inflows: inflows(sources), ..tally }
+        Self { inflows: inflows(sources), ..totals }
     }
 
     /// Whether any flow has this `tag`.

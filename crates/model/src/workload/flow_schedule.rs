@@ -5,8 +5,8 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::chains::{Chain, Chains};
-use super::step::Resources;
+use super::list_arena::{ListArena, ListHead};
+use super::step::HostResources;
 use super::{Action, CompletionStatus, Dependency, Message, ReadyMessage, StepId};
 use crate::ids::NodeId;
 use crate::message::{Subscribers, Waiting};
@@ -16,22 +16,22 @@ use crate::units::{Duration, Time};
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct FlowSchedule {
     /// Each is taken when it is sent or done.
-    lines: Vec<Option<Line>>,
-    lines_left: usize,
+    entries: Vec<Option<Entry>>,
+    entries_left: usize,
     /// The lines' lists, end to end.
     dependencies: Vec<Dependency>,
     subscribers: Vec<NodeId>,
     /// The first line that waits for each dependency, and the others. An entry goes once its status is known.
-    waiting: FxHashMap<Dependency, (u32, Chain)>,
-    other_waiters: Chains<u32>,
+    waiting: FxHashMap<Dependency, (u32, ListHead)>,
+    other_waiters: ListArena<u32>,
     starts: TimerQueue<u32>,
-    resources: Resources,
+    resources: HostResources,
     /// Steps that are done, and the hosts that have yet to be told.
-    pub news: Vec<(NodeId, StepId, CompletionStatus)>,
+    pub completed_steps: Vec<(NodeId, StepId, CompletionStatus)>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-struct Line {
+struct Entry {
     task: Task,
     /// Its part of [`FlowSchedule::dependencies`], which shrinks as statuses become known.
     after: Range<u32>,
@@ -49,9 +49,9 @@ pub(super) enum Task {
 
 impl FlowSchedule {
     /// For so many `lines`, which wait for so many `dependencies` between them.
-    pub fn with_capacity(lines: usize, dependencies: usize) -> Self {
+    pub fn with_capacity(entries: usize, dependencies: usize) -> Self {
         Self {
-            lines: Vec::with_capacity(lines),
+            entries: Vec::with_capacity(entries),
             dependencies: Vec::with_capacity(dependencies),
             waiting: FxHashMap::with_capacity_and_hasher(dependencies, Default::default()),
             ..Self::default()
@@ -65,24 +65,27 @@ impl FlowSchedule {
         delay: Duration,
         subscribers: &[NodeId],
     ) {
-        let number = self.lines.len() as u32;
+        let number = self.entries.len() as u32;
         for &dependency in after {
             let join = |(_, others): &mut _| self.other_waiters.add(others, number);
-            self.waiting.entry(dependency).and_modify(join).or_insert((number, Chain::default()));
+            self.waiting
+                .entry(dependency)
+                .and_modify(join)
+                .or_insert((number, ListHead::default()));
         }
         if after.is_empty() {
             self.starts.add(Time::ZERO + delay, number);
         }
         let (after, subscribers) =
             (append(&mut self.dependencies, after), append(&mut self.subscribers, subscribers));
-        self.lines.push(Some(Line {
+        self.entries.push(Some(Entry {
             task,
             after,
             delay,
             subscribers,
             status: CompletionStatus::Succeeded,
         }));
-        self.lines_left += 1;
+        self.entries_left += 1;
     }
 
     pub fn next_start(&self) -> Time {
@@ -90,29 +93,30 @@ impl FlowSchedule {
     }
 
     pub fn has_subscribers(&self) -> bool {
-        self.lines.iter().flatten().any(|line| !line.subscribers.is_empty())
+        self.entries.iter().flatten().any(|entry| !entry.subscribers.is_empty())
     }
 
     pub fn is_done(&self) -> bool {
-        self.lines_left == 0
+        self.entries_left == 0
     }
 
-    pub fn take_due(&mut self, now: Time, due: &mut Vec<ReadyMessage>) {
+    pub fn take_due(&mut self, now: Time, ready: &mut Vec<ReadyMessage>) {
         while let Some(number) = self.starts.take_due(now) {
             if !self.act(now, number) {
                 continue;
             }
-            let Line { task, subscribers, status, .. } =
-                self.lines[number as usize].take().expect("a line ends once");
-            self.lines_left -= 1;
+            let Entry { task, subscribers, status, .. } =
+                self.entries[number as usize].take().expect("the entry ends once");
+            self.entries_left -= 1;
             let subscribers = Subscribers::from_slice(&self.subscribers[widen(&subscribers)]);
             match task {
                 Task::Send(message) => {
-                    due.push(ReadyMessage { subscribers, ..ReadyMessage::new(message, status) })
+                    ready.push(ReadyMessage { subscribers, ..ReadyMessage::new(message, status) })
                 }
                 Task::Step(id, _) => {
-                    self.news.extend(subscribers.into_iter().map(|host| (host, id, status)));
-                    self.learn(now, Dependency::Done(id), status);
+                    self.completed_steps
+                        .extend(subscribers.into_iter().map(|host| (host, id, status)));
+                    self.resolve(now, Dependency::Done(id), status);
                 }
             }
         }
@@ -120,9 +124,9 @@ impl FlowSchedule {
 
     /// Does a line's action, if it has one left. Returns false if the line must wait again.
     fn act(&mut self, now: Time, number: u32) -> bool {
-        let line = self.line(number);
-        let Task::Step(_, action) = &mut line.task else { return true };
-        let status = line.status;
+        let entry = self.entry(number);
+        let Task::Step(_, action) = &mut entry.task else { return true };
+        let status = entry.status;
         match std::mem::replace(action, Action::Nothing) {
             Action::Nothing => true,
             Action::Occupy { processor, time } => {
@@ -130,28 +134,28 @@ impl FlowSchedule {
                 self.starts.add(begin, number);
                 false
             }
-            Action::Put(letter) => {
-                if let Some(taker) = self.resources.put(letter, status) {
-                    self.hand_over(now, taker, status);
+            Action::Put(token) => {
+                if let Some(taker) = self.resources.put(token, status) {
+                    self.complete_take(now, taker, status);
                 }
                 true
             }
-            Action::Take(wish) => {
-                if let Some(status) = self.resources.take(wish, number) {
-                    self.hand_over(now, number, status);
+            Action::Take(pattern) => {
+                if let Some(status) = self.resources.take(pattern, number) {
+                    self.complete_take(now, number, status);
                 }
                 false
             }
         }
     }
 
-    fn hand_over(&mut self, now: Time, taker: u32, letter: CompletionStatus) {
-        let line = self.line(taker);
-        line.status = line.status.max(letter);
+    fn complete_take(&mut self, now: Time, taker: u32, status: CompletionStatus) {
+        let entry = self.entry(taker);
+        entry.status = entry.status.max(status);
         self.starts.add(now, taker);
     }
 
-    pub fn learn(&mut self, now: Time, dependency: Dependency, status: CompletionStatus) {
+    pub fn resolve(&mut self, now: Time, dependency: Dependency, status: CompletionStatus) {
         let Some((first, mut others)) = self.waiting.remove(&dependency) else { return };
         self.release(now, first, dependency, status);
         while let Some(number) = self.other_waiters.next(&mut others) {
@@ -167,26 +171,26 @@ impl FlowSchedule {
         dependency: Dependency,
         status: CompletionStatus,
     ) {
-        let line = self.lines[number as usize].as_mut().expect("the line has not ended");
-        line.status = line.status.max(status);
-        let after = &mut self.dependencies[widen(&line.after)];
+        let entry = self.entries[number as usize].as_mut().expect("the entry has not ended");
+        entry.status = entry.status.max(status);
+        let after = &mut self.dependencies[widen(&entry.after)];
         let position = after.iter().position(|&awaited| awaited == dependency);
-        after.swap(position.expect("the line waits for it"), after.len() - 1);
-        line.after.end -= 1;
-        if line.after.is_empty() {
-            self.starts.add(now + line.delay, number);
+        after.swap(position.expect("the entry waits for it"), after.len() - 1);
+        entry.after.end -= 1;
+        if entry.after.is_empty() {
+            self.starts.add(now + entry.delay, number);
         }
     }
 
-    fn line(&mut self, number: u32) -> &mut Line {
-        self.lines[number as usize].as_mut().expect("the line has not ended")
+    fn entry(&mut self, number: u32) -> &mut Entry {
+        self.entries[number as usize].as_mut().expect("the entry has not ended")
     }
 
     /// The messages that have not started, each with one thing that it waits for.
     pub fn remaining(&self) -> impl Iterator<Item = (Message, Waiting)> {
-        self.lines.iter().flatten().filter_map(|line| {
-            let Task::Send(message) = line.task else { return None };
-            let waiting = match self.dependencies[widen(&line.after)].first() {
+        self.entries.iter().flatten().filter_map(|entry| {
+            let Task::Send(message) = entry.task else { return None };
+            let waiting = match self.dependencies[widen(&entry.after)].first() {
                 None => Waiting::ForItsStart,
                 Some(&(Dependency::Delivered(id) | Dependency::Acked(id))) => {
                     Waiting::ForMessage(id)

@@ -5,12 +5,12 @@
 
 mod background;
 mod builder;
-mod chains;
 mod collective;
-mod convergence;
 mod flow_list;
 mod flow_schedule;
-mod index;
+mod host_index;
+mod incast;
+mod list_arena;
 mod reads;
 mod step;
 mod traffic;
@@ -20,11 +20,11 @@ use serde::{Deserialize, Serialize};
 pub use background::{Background, Sizes};
 pub use builder::WorkloadBuilder;
 pub use collective::{Algorithm, Collective, Operation, Stragglers};
-pub(crate) use convergence::largest_incast;
-pub use flow_list::{FlowList, Tally};
-pub use index::Index;
+pub use flow_list::{FlowList, FlowTotals};
+pub use host_index::HostIndex;
+pub(crate) use incast::largest_incast;
 pub use reads::{Read, Reads};
-pub use step::{Action, Address, DependencyList, Step};
+pub use step::{Action, DependencyList, MatchKey, Step};
 pub use traffic::{Flow, Load, LoadKind, Traffic};
 
 pub(crate) use crate::message::{CompletionStatus, Subscribers};
@@ -35,10 +35,10 @@ use crate::message::Waiting;
 use crate::random::Random;
 use crate::timer_queue::TimerQueue;
 use crate::units::{Bytes, Rate, Time};
-use background::Talker;
+use background::BackgroundSource;
 use collective::Rank;
 use flow_schedule::FlowSchedule;
-use reads::Server;
+use reads::StorageServer;
 
 /// A message whose time has come.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -61,33 +61,35 @@ impl ReadyMessage {
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Workload {
     schedule: FlowSchedule,
-    roles: Vec<Role>,
-    /// When each role, by position, next has something to do.
-    turns: TimerQueue<u32>,
+    memberships: Vec<LoadMember>,
+    /// When each member, by position, next has something to do.
+    next_starts: TimerQueue<u32>,
 }
 
 /// A host's part in one load.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-struct Role {
+struct LoadMember {
     load: usize,
-    actor: Actor,
+    generator: Generator,
     /// The message that its next turn starts, for actors that wait for nothing.
     upcoming: Option<Message>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-enum Actor {
+enum Generator {
     Rank(Rank),
-    Server(Server),
-    Talker(Talker),
+    StorageServer(StorageServer),
+    BackgroundSource(BackgroundSource),
 }
 
-impl Role {
+impl LoadMember {
     /// Draws the message after `upcoming`, and returns its start.
-    fn look_ahead(&mut self, load: &Load) -> Option<Time> {
-        let next = match (&mut self.actor, &load.kind) {
-            (Actor::Server(server), LoadKind::Reads(plan)) => server.next(load, plan),
-            (Actor::Talker(talker), LoadKind::Background(plan)) => talker.next(load, plan),
+    fn prepare_next(&mut self, load: &Load) -> Option<Time> {
+        let next = match (&mut self.generator, &load.kind) {
+            (Generator::StorageServer(server), LoadKind::Reads(plan)) => server.next(load, plan),
+            (Generator::BackgroundSource(source), LoadKind::Background(plan)) => {
+                source.next(load, plan)
+            }
             _ => None,
         };
         self.upcoming = next.map(|(_, message)| message);
@@ -98,13 +100,13 @@ impl Role {
 impl Workload {
     /// Makes this host, whose links add up to `capacity`, member `position` of load `number`.
     fn join(&mut self, load: &Load, number: usize, position: u32, capacity: Rate, seed: u64) {
-        let (actor, start) = match &load.kind {
+        let (generator, start) = match &load.kind {
             LoadKind::Collective(job) => {
                 let rank = Rank::new(position as usize);
                 let start = rank.ready_after(job.start, job);
-                (Actor::Rank(rank), Some(start))
+                (Generator::Rank(rank), Some(start))
             }
-            LoadKind::Reads(_) => (Actor::Server(Server::new(position)), None),
+            LoadKind::Reads(_) => (Generator::StorageServer(StorageServer::new(position)), None),
             LoadKind::Background(plan) => {
                 let offered = capacity * plan.load;
                 // The time of one byte would be rounded too coarsely.
@@ -112,14 +114,19 @@ impl Workload {
                     offered.byte_time().times(Bytes(1000)).scaled(plan.sizes.mean() / 1e3);
                 let stream = (number as u64) << 32 | u64::from(position);
                 let random = Random::new(seed, "background", stream);
-                (Actor::Talker(Talker::new(position, plan, mean_gap, random)), None)
+                (
+                    Generator::BackgroundSource(BackgroundSource::new(
+                        position, plan, mean_gap, random,
+                    )),
+                    None,
+                )
             }
         };
-        let mut role = Role { load: number, actor, upcoming: None };
-        if let Some(start) = start.or_else(|| role.look_ahead(load)) {
-            self.turns.add(start, self.roles.len() as u32);
+        let mut member = LoadMember { load: number, generator, upcoming: None };
+        if let Some(start) = start.or_else(|| member.prepare_next(load)) {
+            self.next_starts.add(start, self.memberships.len() as u32);
         }
-        self.roles.push(role);
+        self.memberships.push(member);
     }
 
     /// Whether some host must be told, outside the fabric, how this one is getting on.
@@ -128,72 +135,76 @@ impl Workload {
     }
 
     pub(crate) fn next_start(&self) -> Time {
-        self.schedule.next_start().min(self.turns.next_time())
+        self.schedule.next_start().min(self.next_starts.next_time())
     }
 
     /// Whether it will never make another message.
     pub(crate) fn is_done(&self, loads: &[Load]) -> bool {
-        let has_ended = |role: &Role| match (&role.actor, &loads[role.load].kind) {
-            (Actor::Rank(rank), LoadKind::Collective(job)) => rank.is_done(job),
-            _ => role.upcoming.is_none(),
+        let has_ended = |member: &LoadMember| match (&member.generator, &loads[member.load].kind) {
+            (Generator::Rank(rank), LoadKind::Collective(job)) => rank.is_done(job),
+            _ => member.upcoming.is_none(),
         };
-        self.schedule.is_done() && self.roles.iter().all(has_ended)
+        self.schedule.is_done() && self.memberships.iter().all(has_ended)
     }
 
     /// Adds to `due` the messages that start by `now`.
-    pub(crate) fn take_due(&mut self, now: Time, loads: &[Load], due: &mut Vec<ReadyMessage>) {
-        self.schedule.take_due(now, due);
-        while let Some(number) = self.turns.take_due(now) {
-            let role = &mut self.roles[number as usize];
-            let load = &loads[role.load];
-            due.extend(
-                role.upcoming
+    pub(crate) fn take_due(&mut self, now: Time, loads: &[Load], ready: &mut Vec<ReadyMessage>) {
+        self.schedule.take_due(now, ready);
+        while let Some(number) = self.next_starts.take_due(now) {
+            let member = &mut self.memberships[number as usize];
+            let load = &loads[member.load];
+            ready.extend(
+                member
+                    .upcoming
                     .map(|message| ReadyMessage::new(message, CompletionStatus::Succeeded)),
             );
-            let next_turn = match (&mut role.actor, &load.kind) {
-                (Actor::Rank(rank), LoadKind::Collective(job)) => rank.begin(now, load, job, due),
-                _ => role.look_ahead(load),
+            let next_start = match (&mut member.generator, &load.kind) {
+                (Generator::Rank(rank), LoadKind::Collective(job)) => {
+                    rank.begin(now, load, job, ready)
+                }
+                _ => member.prepare_next(load),
             };
-            next_turn.into_iter().for_each(|at| self.turns.add(at, number));
+            next_start.into_iter().for_each(|at| self.next_starts.add(at, number));
         }
     }
 
     /// The steps that [`Self::take_due`] has done, each with another host that waits for it.
-    pub(crate) fn take_news(&mut self) -> Vec<(NodeId, StepId, CompletionStatus)> {
-        std::mem::take(&mut self.schedule.news)
+    pub(crate) fn take_completed_steps(&mut self) -> Vec<(NodeId, StepId, CompletionStatus)> {
+        std::mem::take(&mut self.schedule.completed_steps)
     }
 
     /// Learns of any dependency but the delivery of a message to this host.
-    pub(crate) fn learn_of_dependency(
+    pub(crate) fn on_dependency_resolved(
         &mut self,
         now: Time,
         dependency: Dependency,
         status: CompletionStatus,
     ) {
-        self.schedule.learn(now, dependency, status);
+        self.schedule.resolve(now, dependency, status);
     }
 
     /// Learns the status of a message to this host, exactly once, and adds to `due` whatever that
     /// starts at once.
-    pub(crate) fn learn(
+    pub(crate) fn on_message_completed(
         &mut self,
         now: Time,
         (id, status): (MessageId, CompletionStatus),
         loads: &[Load],
-        due: &mut Vec<ReadyMessage>,
+        ready: &mut Vec<ReadyMessage>,
     ) {
-        self.schedule.learn(now, Dependency::Delivered(id), status);
-        for (number, role) in (0..).zip(&mut self.roles) {
-            let load = &loads[role.load];
-            let (Actor::Rank(rank), LoadKind::Collective(job)) = (&mut role.actor, &load.kind)
+        self.schedule.resolve(now, Dependency::Delivered(id), status);
+        for (number, member) in (0..).zip(&mut self.memberships) {
+            let load = &loads[member.load];
+            let (Generator::Rank(rank), LoadKind::Collective(job)) =
+                (&mut member.generator, &load.kind)
             else {
                 continue;
             };
             let ids = u64::from(job.iterations()) * job.ids_per_iteration(load.hosts.len());
             if (load.first_id.0..load.first_id.0 + ids).contains(&id.0)
-                && let Some(at) = rank.receive(now, (id, status), load, job, due)
+                && let Some(at) = rank.receive(now, (id, status), load, job, ready)
             {
-                self.turns.add(at, number);
+                self.next_starts.add(at, number);
             }
         }
     }
@@ -202,17 +213,21 @@ impl Workload {
     /// Background traffic is left out, since there is no bound on how much of it is yet to come.
     pub(crate) fn into_remaining(self, loads: &[Load]) -> Vec<(Message, Waiting)> {
         let mut remaining: Vec<_> = self.schedule.remaining().collect();
-        for mut role in
-            self.roles.into_iter().filter(|role| !matches!(role.actor, Actor::Talker(_)))
+        for mut member in self
+            .memberships
+            .into_iter()
+            .filter(|member| !matches!(member.generator, Generator::BackgroundSource(_)))
         {
-            let load = &loads[role.load];
-            if let (Actor::Rank(rank), LoadKind::Collective(job)) = (&role.actor, &load.kind) {
+            let load = &loads[member.load];
+            if let (Generator::Rank(rank), LoadKind::Collective(job)) =
+                (&member.generator, &load.kind)
+            {
                 let steps = rank.remaining(load, job).into_iter();
                 remaining.extend(steps.map(|message| (message, Waiting::ForEarlierStep)));
             }
-            while let Some(message) = role.upcoming {
+            while let Some(message) = member.upcoming {
                 remaining.push((message, Waiting::ForItsStart));
-                role.look_ahead(load);
+                member.prepare_next(load);
             }
         }
         remaining

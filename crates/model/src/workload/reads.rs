@@ -31,12 +31,12 @@ pub struct Read {
 
 /// One server's progress through the reads.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) struct Server {
+pub(super) struct StorageServer {
     position: u32,
     next_read: usize,
 }
 
-impl Server {
+impl StorageServer {
     pub fn new(position: u32) -> Self {
         Self { position, next_read: 0 }
     }

@@ -41,14 +41,14 @@ pub enum Action {
         time: Duration,
     },
     /// It leaves a letter in one of the host's mailboxes, and is done at once.
-    Put(Address),
+    Put(MatchKey),
     /// It is done when it has taken the oldest letter that fits. Earlier takers choose first.
-    Take(Address),
+    Take(MatchKey),
 }
 
 /// What is written on a letter, or what a taker asks for. A taker's `None` fits anything.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Address {
+pub struct MatchKey {
     /// Which mailbox.
     pub mailbox: u32,
     /// Who it is from.
@@ -57,7 +57,7 @@ pub struct Address {
     pub tag: Option<u64>,
 }
 
-impl Address {
+impl MatchKey {
     /// Everything that a taker could ask for and get this letter. Some may be the same.
     pub fn patterns(self) -> [Self; 4] {
         let any_sender = Self { sender: None, ..self };
@@ -67,18 +67,18 @@ impl Address {
 
 /// What the steps of one host share. Takers are known by their line in its schedule.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(super) struct Resources {
+pub(super) struct HostResources {
     free_at: FxHashMap<u32, Time>,
     mailboxes: FxHashMap<u32, Mailbox>,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 struct Mailbox {
-    letters: VecDeque<(Address, CompletionStatus)>,
-    takers: VecDeque<(Address, u32)>,
+    tokens: VecDeque<(MatchKey, CompletionStatus)>,
+    takers: VecDeque<(MatchKey, u32)>,
 }
 
-impl Resources {
+impl HostResources {
     /// Books the next turn on `processor`, and says when it begins.
     pub fn occupy(&mut self, now: Time, processor: u32, time: Duration) -> Time {
         let free_at = self.free_at.entry(processor).or_insert(now);
@@ -88,24 +88,24 @@ impl Resources {
     }
 
     /// Gives the letter to a taker that waits for it, or else keeps it.
-    pub fn put(&mut self, letter: Address, status: CompletionStatus) -> Option<u32> {
-        let Mailbox { letters, takers } = self.mailboxes.entry(letter.mailbox).or_default();
-        let Some(first) = takers.iter().position(|(wish, _)| letter.patterns().contains(wish))
+    pub fn put(&mut self, token: MatchKey, status: CompletionStatus) -> Option<u32> {
+        let Mailbox { tokens, takers } = self.mailboxes.entry(token.mailbox).or_default();
+        let Some(first) = takers.iter().position(|(pattern, _)| token.patterns().contains(pattern))
         else {
-            letters.push_back((letter, status));
+            tokens.push_back((token, status));
             return None;
         };
         takers.remove(first).map(|(_, taker)| taker)
     }
 
     /// Takes a letter and tells its status, or else leaves `taker` waiting for one.
-    pub fn take(&mut self, wish: Address, taker: u32) -> Option<CompletionStatus> {
-        let Mailbox { letters, takers } = self.mailboxes.entry(wish.mailbox).or_default();
-        let Some(first) = letters.iter().position(|(letter, _)| letter.patterns().contains(&wish))
+    pub fn take(&mut self, pattern: MatchKey, taker: u32) -> Option<CompletionStatus> {
+        let Mailbox { tokens, takers } = self.mailboxes.entry(pattern.mailbox).or_default();
+        let Some(first) = tokens.iter().position(|(token, _)| token.patterns().contains(&pattern))
         else {
-            takers.push_back((wish, taker));
+            takers.push_back((pattern, taker));
             return None;
         };
-        letters.remove(first).map(|(_, status)| status)
+        tokens.remove(first).map(|(_, status)| status)
     }
 }

@@ -1,6 +1,6 @@
 //! A run's connections: what each carried when, and which way it went.
 
-use fabric_model::ecmp::{History, Tracer};
+use fabric_model::ecmp::{OpenedQps, Tracer};
 use fabric_model::ids::{MessageId, NodeId, PortId};
 use fabric_records::{Error, MessageRow, Records, Summary, Table};
 use rayon::prelude::*;
@@ -135,7 +135,7 @@ impl<'a> Flows<'a> {
         by_sender.par_sort_unstable_by_key(|&(src, place, _)| (src, place));
 
         let of_sender = |flows: &mut [(u32, u32, &mut Flow)]| {
-            let (mut history, mut passages) = (History::default(), Vec::new());
+            let (mut history, mut passages) = (OpenedQps::default(), Vec::new());
             // These rows lie far apart. A loop that does nothing else waits for many at once.
             let firsts = flows.iter().map(|(.., flow)| flow.messages[0].row);
             let firsts = Vec::from_iter(firsts.map(|row| (row.id, row.dst, row.priority)));

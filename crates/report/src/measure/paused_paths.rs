@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use fabric_model::Fabric;
-use fabric_model::ecmp::{History, Tracer};
+use fabric_model::ecmp::{OpenedQps, Tracer};
 use fabric_model::ids::{MessageId, NodeId};
 use fabric_records::{Error, MessageRow, PortRow, Records, Tier};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -42,7 +42,7 @@ impl PausedPaths {
         let indices =
             FxHashMap::from_iter(paused.iter().enumerate().map(|(i, it)| ((it.node, it.port), i)));
         let tracer = fabric.and_then(Tracer::new);
-        let mut history = History::default();
+        let mut history = OpenedQps::default();
         let mut graph = Graph::of(records);
         let mut between_switches = FxHashMap::default();
         let mut all = Self::default();

@@ -139,7 +139,7 @@ impl Listed {
         require((1..=MOST).contains(&self.times), "times", &format!("1 to {MOST}"))?;
         require(self.times == 1 || self.every.is_some(), "times", "1, or give `every` too")?;
         let every = self.every.unwrap_or_default();
-        require(every * self.times.into() <= Duration::LONGEST, "every", "shorter")?;
+        require(every * self.times.into() <= Duration::MAX_INPUT, "every", "shorter")?;
         let kind = self.kind.of_node().map_or_else(|| self.links(topology), Ok)?;
         let Self { a: node, at, lasts, .. } = *self;
         Ok((0..self.times).map(move |turn| {

@@ -38,7 +38,7 @@ pub(super) fn check(flows: &FlowList, place_of: impl Fn(usize) -> Place) -> Resu
             // A flow that waits for a step waits for nothing else, and is checked with the steps.
             let Some(Dependency::Delivered(id)) = flow.after.get(*done) else {
                 let start = *latest + flow.delay;
-                if start > Duration::LONGEST {
+                if start > Duration::MAX_INPUT {
                     let problem =
                         format!("with the delays before it, this flow starts after {start}");
                     return refuse(problem, "keep the run within about 11 days");

@@ -84,7 +84,7 @@ pub(crate) fn import<'a>(
     }
     let flows = FlowList::from(std::mem::take(&mut listing.flows));
     let check = || dependencies::check(&flows, |position| listing.place_of(position));
-    rayon::join(check, || rayon::join(|| flows.tally(), || flows.index())).0?;
+    rayon::join(check, || rayon::join(|| flows.totals(), || flows.index())).0?;
     let steps = listing.steps.finish(&flows)?;
     Ok(Traffic { tags: listing.tags.into(), loads: Vec::new(), flows: flows.into(), steps })
 }
@@ -134,8 +134,8 @@ impl Listing<'_> {
                 "use ids below 2^63",
             ));
         }
-        if message.bytes > Bytes::LARGEST {
-            let remedy = format!("send at most {} bytes", Bytes::LARGEST.0);
+        if message.bytes > Bytes::MAX_INPUT {
+            let remedy = format!("send at most {} bytes", Bytes::MAX_INPUT.0);
             return Err(Error::new("this message is too large", remedy));
         }
         self.next_id = self.next_id.max(MessageId(message.id.0 + 1));
@@ -157,7 +157,7 @@ pub(crate) fn start(text: &str, unit: &str) -> Result<Duration, Error> {
     // Most are whole nanoseconds, and a file may have millions.
     if let ("ns", Ok(nanos)) = (unit, text.parse().map(Duration::from_nanos))
         && text.starts_with(|first: char| first.is_ascii_digit())
-        && nanos <= Duration::LONGEST
+        && nanos <= Duration::MAX_INPUT
     {
         return Ok(nanos);
     }

@@ -2,7 +2,7 @@
 
 use fabric_model::ids::NodeId;
 use fabric_model::units::Duration;
-use fabric_model::workload::{Action, Address, Dependency, Flow, Step, StepId};
+use fabric_model::workload::{Action, Dependency, Flow, MatchKey, Step, StepId};
 use rustc_hash::FxHashMap;
 
 use crate::error::Error;
@@ -51,12 +51,12 @@ impl Steps {
             step.after.sort_unstable();
             step.after.dedup();
             total += step.delay;
-            if total > Duration::LONGEST {
+            if total > Duration::MAX_INPUT {
                 let problem = "by here, the computing of all ranks adds up to over 11 days";
                 return Err(Error::new(problem, "`calc` is in nanoseconds").at(place));
             }
         }
-        if let Some(position) = first_without_a_letter(&self.steps) {
+        if let Some(position) = first_without_a_token(&self.steps) {
             let remedy = "add a send with its source and tag, or remove it";
             let error = Error::new("no send is left to match this receive", remedy);
             return Err(error.at(&self.places[position]));
@@ -69,18 +69,18 @@ impl Steps {
     }
 }
 
-/// What steps and flows wait for, if a letter could be taken any number of times.
+/// What steps and flows wait for, if a token could be taken any number of times.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Event {
     Dependency(Dependency),
-    Letter(NodeId, Address),
+    Letter(NodeId, MatchKey),
 }
 
-/// The first taker that asks for more letters of some kind than are ever put.
-fn first_without_a_letter(steps: &[Step]) -> Option<usize> {
+/// The first taker that asks for more tokens of some kind than are ever put.
+fn first_without_a_token(steps: &[Step]) -> Option<usize> {
     let mut supply = FxHashMap::<_, usize>::default();
-    for letter in steps.iter().flat_map(letters) {
-        *supply.entry(letter).or_default() += 1;
+    for token in steps.iter().flat_map(tokens) {
+        *supply.entry(token).or_default() += 1;
     }
     steps.iter().position(|step| {
         let Action::Take(wish) = step.action else { return false };
@@ -90,9 +90,9 @@ fn first_without_a_letter(steps: &[Step]) -> Option<usize> {
 }
 
 /// The wishes that `step` can grant.
-fn letters(step: &Step) -> Vec<Event> {
-    let Action::Put(letter) = step.action else { return Vec::new() };
-    let mut patterns = letter.patterns().to_vec();
+fn tokens(step: &Step) -> Vec<Event> {
+    let Action::Put(token) = step.action else { return Vec::new() };
+    let mut patterns = token.patterns().to_vec();
     patterns.dedup();
     patterns.into_iter().map(|pattern| Event::Letter(step.host, pattern)).collect()
 }
@@ -108,20 +108,20 @@ fn first_stuck(steps: &[Step], flows: &[Flow]) -> Option<usize> {
         steps.iter().map(|step| &step.after).chain(flows.iter().map(|flow| &flow.after));
     let (mut waiting, mut missing) = (FxHashMap::<_, Vec<_>>::default(), Vec::new());
     for (position, dependencies) in dependencies.enumerate() {
-        let letter = steps.get(position).and_then(|step| match step.action {
+        let token = steps.get(position).and_then(|step| match step.action {
             Action::Take(wish) => Some(Event::Letter(step.host, wish)),
             _ => None,
         });
-        for event in dependencies.iter().copied().map(Event::Dependency).chain(letter) {
+        for event in dependencies.iter().copied().map(Event::Dependency).chain(token) {
             waiting.entry(event).or_default().push(position);
         }
-        missing.push(dependencies.len() + usize::from(letter.is_some()));
+        missing.push(dependencies.len() + usize::from(token.is_some()));
     }
 
     let mut ready: Vec<_> = (0..missing.len()).filter(|&position| missing[position] == 0).collect();
     while let Some(position) = ready.pop() {
         let events = if let Some(step) = steps.get(position) {
-            [letters(step), vec![Event::Dependency(Dependency::Done(StepId(position as u32)))]]
+            [tokens(step), vec![Event::Dependency(Dependency::Done(StepId(position as u32)))]]
                 .concat()
         } else {
             let id = flows[position - steps.len()].message.id;

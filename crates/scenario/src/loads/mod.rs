@@ -86,7 +86,7 @@ impl Generators {
             pool: Pool::new(topology, claims, Random::new(seed, "placement", 0)),
             tags: Tags::starting_with(&listed.tags),
             loads: Vec::new(),
-            next_id: listed.flows.tally().next_id,
+            next_id: listed.flows.totals().next_id,
             messages: 0,
         };
         for (jobs, table) in self.training.iter().zip(root.items("training")) {
@@ -136,5 +136,5 @@ impl Draft<'_> {
 
 /// Refuses a load that runs for `span` from `start` if that ends too late, and blames `key`.
 fn check_end(start: Duration, span: Duration, key: &str) -> Result<(), Invalid> {
-    require(span <= Duration::LONGEST - start, key, "short enough to end within about 11 days")
+    require(span <= Duration::MAX_INPUT - start, key, "short enough to end within about 11 days")
 }

@@ -64,7 +64,8 @@ fn check(points: &[Point], place_of: impl Fn(usize) -> Place, end: &Place) -> Re
         if position == 0 && percent != 0.0 {
             return refuse("the first point is not at 0%", "start with the smallest size and 0");
         }
-        if !(before.0..=Bytes::LARGEST).contains(&size) || !(before.1..=100.0).contains(&percent) {
+        if !(before.0..=Bytes::MAX_INPUT).contains(&size) || !(before.1..=100.0).contains(&percent)
+        {
             let remedy =
                 "let sizes rise, to a petabyte at most, and percentages rise from 0 to 100";
             return refuse("this point is out of order or out of range", remedy);

@@ -28,7 +28,7 @@ pub(crate) fn check_named_loads(
             generated.loads.iter().any(|load| load.tag == id && is_kind(&load.kind))
         };
         let has_reads = has(|kind| matches!(kind, LoadKind::Reads(_)));
-        let has_flows = listed.flows.tally().has_tag(id);
+        let has_flows = listed.flows.totals().has_tag(id);
         let (is_measurable, needed) = match requirement.metric {
             Metric::ReadP50 | Metric::ReadP99 | Metric::ReadMax => (has_reads, "[[reads]]"),
             Metric::CollectiveTime | Metric::BusBandwidth | Metric::BusBandwidthMin => {

@@ -96,7 +96,7 @@ fn ecn_axes(fabric: &Fabric) -> Vec<Axis> {
             format!("{BY_RATE}{}", EcnSettings::key_for(rate))
         };
         let speed = rate.ratio(Rate::REFERENCE);
-        let limit = fabric.settings.switch.queue_limit.unwrap_or(Bytes::LARGEST);
+        let limit = fabric.settings.switch.queue_limit.unwrap_or(Bytes::MAX_INPUT);
         let reach = limit.scaled(MAX_SHARE_OF_QUEUE_LIMIT);
         // A low limit moves both ranges down, so that they keep their widths and their overlap.
         let factor = speed.min(reach.as_f64() / KMIN_RANGE[1].as_f64()).max(MIN_RANGE_FACTOR);

@@ -1,27 +1,27 @@
 //! All-to-all: every rank sends one nth of its buffer to each of the others, all at once.
 
-use super::pattern::{Indices, Pattern, Span, Transfer};
+use super::pattern::{BufferSlice, Indices, Pattern, Transfer};
 
 pub(super) struct Direct {
     pub ranks: usize,
 }
 
 impl Pattern for Direct {
-    fn most_sends(&self) -> u32 {
+    fn max_sends(&self) -> u32 {
         self.ranks as u32 - 1
     }
 
-    fn transfer(&self, rank: usize, index: u32, buffer: Span) -> Transfer {
+    fn transfer(&self, rank: usize, index: u32, buffer: BufferSlice) -> Transfer {
         // Each starts with its own neighbour, so that they do not all begin on rank 0.
         let to = (rank + 1 + index as usize) % self.ranks;
         Transfer { to, data: buffer.part(to, self.ranks) }
     }
 
-    fn needs(&self, _: usize, _: u32) -> u32 {
+    fn prerequisite_count(&self, _: usize, _: u32) -> u32 {
         0
     }
 
-    fn unlocks(&self, _: usize, _: u32) -> Indices {
+    fn dependents(&self, _: usize, _: u32) -> Indices {
         Indices::new()
     }
 }

@@ -5,7 +5,7 @@
 //! (an all-gather) goes back through the levels, and sends all that the rank has.
 
 use super::Operation;
-use super::pattern::{Indices, Pattern, Span, Transfer};
+use super::pattern::{BufferSlice, Indices, Pattern, Transfer};
 
 pub(super) struct HalvingDoubling {
     pub ranks: usize,
@@ -14,7 +14,7 @@ pub(super) struct HalvingDoubling {
 
 impl HalvingDoubling {
     /// What `rank` still sums after halving at `level`.
-    fn kept(&self, rank: usize, level: u32, buffer: Span) -> Span {
+    fn kept(&self, rank: usize, level: u32, buffer: BufferSlice) -> BufferSlice {
         let block = rank.reverse_bits() >> (usize::BITS - 1 - level);
         let parts = self.ranks >> (level + 1);
         buffer.parts(block * parts..(block + 1) * parts, self.ranks)
@@ -22,23 +22,23 @@ impl HalvingDoubling {
 }
 
 impl Pattern for HalvingDoubling {
-    fn most_sends(&self) -> u32 {
+    fn max_sends(&self) -> u32 {
         self.operation.phases() * self.ranks.ilog2()
     }
 
-    fn transfer(&self, rank: usize, step: u32, buffer: Span) -> Transfer {
+    fn transfer(&self, rank: usize, step: u32, buffer: BufferSlice) -> Transfer {
         let is_halving = self.operation != Operation::AllGather && step < self.ranks.ilog2();
-        let level = if is_halving { step } else { self.most_sends() - 1 - step };
+        let level = if is_halving { step } else { self.max_sends() - 1 - step };
         let to = rank ^ (1 << level);
         Transfer { to, data: self.kept(if is_halving { to } else { rank }, level, buffer) }
     }
 
     /// Each step hears from another rank, so receipts can come in any order, and all count.
-    fn needs(&self, _: usize, step: u32) -> u32 {
+    fn prerequisite_count(&self, _: usize, step: u32) -> u32 {
         step
     }
 
-    fn unlocks(&self, _: usize, step: u32) -> Indices {
-        (step + 1..self.most_sends()).collect()
+    fn dependents(&self, _: usize, step: u32) -> Indices {
+        (step + 1..self.max_sends()).collect()
     }
 }

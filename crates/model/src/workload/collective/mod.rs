@@ -157,7 +157,7 @@ impl Collective {
     }
 
     fn ids_per_rank(&self, ranks: usize) -> u64 {
-        self.pattern_for(self.largest(), ranks).most_sends().into()
+        self.pattern_for(self.largest(), ranks).max_sends().into()
     }
 
     fn largest(&self) -> Bytes {

@@ -13,17 +13,17 @@ use crate::units::Bytes;
 /// message, and that is then also when its first rank was ready.
 pub(super) trait Pattern {
     /// The most transfers that any rank sends.
-    fn most_sends(&self) -> u32;
+    fn max_sends(&self) -> u32;
     /// How many transfers `rank` sends, which is also how many it receives.
     fn sends(&self, _rank: usize) -> u32 {
-        self.most_sends()
+        self.max_sends()
     }
     /// Transfer `index` of `rank`, when the pattern works on `buffer`.
-    fn transfer(&self, rank: usize, index: u32, buffer: Span) -> Transfer;
+    fn transfer(&self, rank: usize, index: u32, buffer: BufferSlice) -> Transfer;
     /// How many receipts transfer `index` of `rank` waits for.
-    fn needs(&self, rank: usize, index: u32) -> u32;
+    fn prerequisite_count(&self, rank: usize, index: u32) -> u32;
     /// The receiver's transfers that wait for transfer `index` of `sender`.
-    fn unlocks(&self, sender: usize, index: u32) -> Indices;
+    fn dependents(&self, sender: usize, index: u32) -> Indices;
 }
 
 pub(super) type Indices = SmallVec<[u32; 4]>;
@@ -31,17 +31,17 @@ pub(super) type Indices = SmallVec<[u32; 4]>;
 /// One message of one rank.
 pub(super) struct Transfer {
     pub to: usize,
-    pub data: Span,
+    pub data: BufferSlice,
 }
 
 /// A stretch of the buffer.
 #[derive(Debug, Clone, Copy)]
-pub(super) struct Span {
+pub(super) struct BufferSlice {
     pub offset: Bytes,
     pub bytes: Bytes,
 }
 
-impl Span {
+impl BufferSlice {
     /// Some adjacent parts out of `count` even ones, of which the first few take the remainder.
     pub fn parts(self, parts: Range<usize>, count: usize) -> Self {
         let (each, remainder) = (self.bytes.0 / count as u64, self.bytes.0 % count as u64);
@@ -67,8 +67,8 @@ impl Channels {
         index % self.count
     }
 
-    pub fn most_sends(&self) -> u32 {
-        self.pattern.most_sends() * self.count
+    pub fn max_sends(&self) -> u32 {
+        self.pattern.max_sends() * self.count
     }
 
     pub fn sends(&self, rank: usize) -> u32 {
@@ -76,17 +76,17 @@ impl Channels {
     }
 
     pub fn transfer(&self, rank: usize, index: u32) -> Transfer {
-        let buffer = Span { offset: Bytes::ZERO, bytes: self.bytes };
+        let buffer = BufferSlice { offset: Bytes::ZERO, bytes: self.bytes };
         let share = buffer.part(self.channel(index) as usize, self.count as usize);
         self.pattern.transfer(rank, index / self.count, share)
     }
 
-    pub fn needs(&self, rank: usize, index: u32) -> u32 {
-        self.pattern.needs(rank, index / self.count)
+    pub fn prerequisite_count(&self, rank: usize, index: u32) -> u32 {
+        self.pattern.prerequisite_count(rank, index / self.count)
     }
 
-    pub fn unlocks(&self, sender: usize, index: u32) -> impl Iterator<Item = u32> {
-        let unlocked = self.pattern.unlocks(sender, index / self.count).into_iter();
+    pub fn dependents(&self, sender: usize, index: u32) -> impl Iterator<Item = u32> {
+        let unlocked = self.pattern.dependents(sender, index / self.count).into_iter();
         unlocked.map(move |next| next * self.count + self.channel(index))
     }
 }

@@ -17,7 +17,7 @@ pub(in crate::workload) struct Rank {
     iteration: u32,
     is_computing: bool,
     /// For this iteration's transfers that still wait: how many receipts each of them lacks.
-    lacking: BTreeMap<u32, u32>,
+    missing_receipts: BTreeMap<u32, u32>,
     /// Which of this iteration's transfers have been made.
     made: Vec<bool>,
     received: usize,
@@ -33,7 +33,7 @@ impl Rank {
             rank,
             iteration: 0,
             is_computing: true,
-            lacking: BTreeMap::new(),
+            missing_receipts: BTreeMap::new(),
             made: Vec::new(),
             received: 0,
             early: Vec::new(),
@@ -56,18 +56,18 @@ impl Rank {
         now: Time,
         load: &Load,
         job: &Collective,
-        due: &mut Vec<ReadyMessage>,
+        ready: &mut Vec<ReadyMessage>,
     ) -> Option<Time> {
         let pattern = self.pattern(load, job);
         self.is_computing = false;
         self.made = vec![false; pattern.sends(self.rank) as usize];
         for index in 0..pattern.sends(self.rank) {
-            if pattern.needs(self.rank, index) == 0 {
-                self.make(index, &pattern, load, job, due);
+            if pattern.prerequisite_count(self.rank, index) == 0 {
+                self.make(index, &pattern, load, job, ready);
             }
         }
         for (id, status) in std::mem::take(&mut self.early) {
-            self.take_in(id, status, load, job, due);
+            self.count_receipt(id, status, load, job, ready);
         }
         self.complete(now, job)
     }
@@ -80,9 +80,9 @@ impl Rank {
         (id, status): (MessageId, CompletionStatus),
         load: &Load,
         job: &Collective,
-        due: &mut Vec<ReadyMessage>,
+        ready: &mut Vec<ReadyMessage>,
     ) -> Option<Time> {
-        self.take_in(id, status, load, job, due);
+        self.count_receipt(id, status, load, job, ready);
         self.complete(now, job)
     }
 
@@ -105,13 +105,13 @@ impl Rank {
         job.pattern(self.iteration, load.hosts.len())
     }
 
-    fn take_in(
+    fn count_receipt(
         &mut self,
         id: MessageId,
         status: CompletionStatus,
         load: &Load,
         job: &Collective,
-        due: &mut Vec<ReadyMessage>,
+        ready: &mut Vec<ReadyMessage>,
     ) {
         let (number, sends) = (id.0 - load.first_id.0, job.ids_per_rank(load.hosts.len()));
         let (index, turn) = ((number % sends) as u32, (number / sends) as usize);
@@ -122,10 +122,14 @@ impl Rank {
         self.received += 1;
         self.status = self.status.max(status);
         let pattern = self.pattern(load, job);
-        for next in pattern.unlocks(sender, index) {
-            match self.lacking.remove(&next).unwrap_or_else(|| pattern.needs(self.rank, next)) {
-                1 => self.make(next, &pattern, load, job, due),
-                lacking => _ = self.lacking.insert(next, lacking - 1),
+        for next in pattern.dependents(sender, index) {
+            match self
+                .missing_receipts
+                .remove(&next)
+                .unwrap_or_else(|| pattern.prerequisite_count(self.rank, next))
+            {
+                1 => self.make(next, &pattern, load, job, ready),
+                missing_receipts => _ = self.missing_receipts.insert(next, missing_receipts - 1),
             }
         }
     }
@@ -144,11 +148,11 @@ impl Rank {
         pattern: &Channels,
         load: &Load,
         job: &Collective,
-        due: &mut Vec<ReadyMessage>,
+        ready: &mut Vec<ReadyMessage>,
     ) {
         self.made[index as usize] = true;
         let message = self.message(self.iteration, index, pattern, load, job);
-        due.push(ReadyMessage {
+        ready.push(ReadyMessage {
             channel: pattern.channel(index) as u8,
             ..ReadyMessage::new(message, self.status)
         });

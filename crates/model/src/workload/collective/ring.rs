@@ -3,7 +3,7 @@
 //! A reduce-scatter or an all-gather takes n - 1 steps, and an all-reduce takes both.
 
 use super::Operation;
-use super::pattern::{Indices, Pattern, Span, Transfer};
+use super::pattern::{BufferSlice, Indices, Pattern, Transfer};
 
 pub(super) struct Ring {
     pub ranks: usize,
@@ -11,20 +11,20 @@ pub(super) struct Ring {
 }
 
 impl Pattern for Ring {
-    fn most_sends(&self) -> u32 {
+    fn max_sends(&self) -> u32 {
         self.operation.phases() * (self.ranks as u32 - 1)
     }
 
-    fn transfer(&self, rank: usize, step: u32, buffer: Span) -> Transfer {
+    fn transfer(&self, rank: usize, step: u32, buffer: BufferSlice) -> Transfer {
         let part = (rank + 2 * self.ranks - step as usize) % self.ranks;
         Transfer { to: (rank + 1) % self.ranks, data: buffer.part(part, self.ranks) }
     }
 
-    fn needs(&self, _: usize, step: u32) -> u32 {
+    fn prerequisite_count(&self, _: usize, step: u32) -> u32 {
         u32::from(step > 0)
     }
 
-    fn unlocks(&self, _: usize, step: u32) -> Indices {
-        Some(step + 1).filter(|&next| next < self.most_sends()).into_iter().collect()
+    fn dependents(&self, _: usize, step: u32) -> Indices {
+        Some(step + 1).filter(|&next| next < self.max_sends()).into_iter().collect()
     }
 }

@@ -2,14 +2,14 @@
 
 use proptest::prelude::*;
 
-use super::pattern::{Span, Transfer};
+use super::pattern::{BufferSlice, Transfer};
 use super::*;
 use crate::random::Random;
 
 /// For each byte of a buffer, the set of ranks whose contributions it holds.
 type Buffer = Vec<u128>;
 
-fn bytes_of(span: Span) -> std::ops::Range<usize> {
+fn bytes_of(span: BufferSlice) -> std::ops::Range<usize> {
     span.offset.0 as usize..(span.offset + span.bytes).0 as usize
 }
 
@@ -17,16 +17,19 @@ fn bytes_of(span: Span) -> std::ops::Range<usize> {
 /// Also returns the payload that each rank sent.
 fn play(pattern: &Channels, mut buffers: Vec<Buffer>, seed: u64) -> (Vec<Buffer>, Vec<u64>) {
     let ranks = buffers.len();
-    let needs = |rank| (0..pattern.sends(rank)).map(|index| pattern.needs(rank, index)).collect();
-    let mut lacking: Vec<Vec<u32>> = (0..ranks).map(needs).collect();
+    let needs = |rank| {
+        (0..pattern.sends(rank)).map(|index| pattern.prerequisite_count(rank, index)).collect()
+    };
+    let mut missing_receipts: Vec<Vec<u32>> = (0..ranks).map(needs).collect();
     let make = |rank: usize, index, buffers: &[Buffer]| {
         (rank, index, buffers[rank][bytes_of(pattern.transfer(rank, index).data)].to_vec())
     };
     let mut in_flight = Vec::new();
-    for (rank, lacking) in lacking.iter().enumerate() {
-        assert!(lacking.contains(&0), "rank {rank} sends nothing when it is ready");
-        assert!(pattern.sends(rank) <= pattern.most_sends());
-        let ready = (0..).zip(lacking).filter(|(_, lacking)| **lacking == 0);
+    for (rank, missing_receipts) in missing_receipts.iter().enumerate() {
+        assert!(missing_receipts.contains(&0), "rank {rank} sends nothing when it is ready");
+        assert!(pattern.sends(rank) <= pattern.max_sends());
+        let ready =
+            (0..).zip(missing_receipts).filter(|(_, missing_receipts)| **missing_receipts == 0);
         in_flight.extend(ready.map(|(index, _)| make(rank, index, &buffers)));
     }
     let (mut sent, mut receipts) = (vec![0; ranks], vec![0; ranks]);
@@ -42,13 +45,17 @@ fn play(pattern: &Channels, mut buffers: Vec<Buffer>, seed: u64) -> (Vec<Buffer>
         }
         sent[sender] += data.bytes.0;
         receipts[to] += 1;
-        for next in pattern.unlocks(sender, index) {
-            let lacking = &mut lacking[to][next as usize];
-            *lacking = lacking.checked_sub(1).expect("it is unlocked no more than it needs");
-            in_flight.extend((*lacking == 0).then(|| make(to, next, &buffers)));
+        for next in pattern.dependents(sender, index) {
+            let missing_receipts = &mut missing_receipts[to][next as usize];
+            *missing_receipts =
+                missing_receipts.checked_sub(1).expect("it is unlocked no more than it needs");
+            in_flight.extend((*missing_receipts == 0).then(|| make(to, next, &buffers)));
         }
     }
-    assert!(lacking.iter().flatten().all(|&lacking| lacking == 0), "a transfer waits for ever");
+    assert!(
+        missing_receipts.iter().flatten().all(|&missing_receipts| missing_receipts == 0),
+        "a transfer waits for ever"
+    );
     assert!((0..ranks).all(|rank| receipts[rank] == pattern.sends(rank)));
     (buffers, sent)
 }
@@ -57,7 +64,9 @@ fn play(pattern: &Channels, mut buffers: Vec<Buffer>, seed: u64) -> (Vec<Buffer>
 fn owners(pattern: &Channels, ranks: usize) -> Buffer {
     let mut owners = vec![0; pattern.bytes.0 as usize];
     for rank in 0..ranks {
-        for index in (0..pattern.sends(rank)).filter(|&index| pattern.needs(rank, index) == 0) {
+        for index in
+            (0..pattern.sends(rank)).filter(|&index| pattern.prerequisite_count(rank, index) == 0)
+        {
             bytes_of(pattern.transfer(rank, index).data).for_each(|at| owners[at] |= 1 << rank);
         }
     }

@@ -10,7 +10,7 @@
 
 use smallvec::SmallVec;
 
-use super::pattern::{Indices, Pattern, Span, Transfer};
+use super::pattern::{BufferSlice, Indices, Pattern, Transfer};
 use crate::units::Bytes;
 
 const TREES: usize = 2;
@@ -36,13 +36,13 @@ impl DoubleTree {
         Self { ranks, chunks: bytes.0.div_ceil(TREES as u64 * chunk.0) as u32 }
     }
 
-    fn first_place(&self) -> usize {
+    fn first_position(&self) -> usize {
         self.ranks % 2
     }
 
     /// The second tree is the first one mirrored or, for an odd number of ranks, shifted by one.
-    fn place_of(&self, rank: usize, tree: usize) -> usize {
-        match (tree, self.first_place()) {
+    fn position_of(&self, rank: usize, tree: usize) -> usize {
+        match (tree, self.first_position()) {
             (0, first) => first + rank,
             (_, 0) => self.ranks - 1 - rank,
             _ if rank == 0 => self.ranks,
@@ -50,23 +50,23 @@ impl DoubleTree {
         }
     }
 
-    fn rank_at(&self, place: usize, tree: usize) -> usize {
-        match (tree, self.first_place()) {
-            (0, first) => place - first,
-            (_, 0) => self.ranks - 1 - place,
-            _ => place % self.ranks,
+    fn rank_at(&self, position: usize, tree: usize) -> usize {
+        match (tree, self.first_position()) {
+            (0, first) => position - first,
+            (_, 0) => self.ranks - 1 - position,
+            _ => position % self.ranks,
         }
     }
 
     fn edges(&self, rank: usize) -> SmallVec<[Edge; MAX_EDGES]> {
-        let places = self.first_place()..self.first_place() + self.ranks;
+        let positions = self.first_position()..self.first_position() + self.ranks;
         let mut edges = SmallVec::new();
         for tree in 0..TREES {
-            let place = self.place_of(rank, tree);
-            let edge = |place, is_up| Edge { tree, to: self.rank_at(place, tree), is_up };
-            let up = parent(place, places.end).filter(|parent| places.contains(parent));
+            let position = self.position_of(rank, tree);
+            let edge = |position, is_up| Edge { tree, to: self.rank_at(position, tree), is_up };
+            let up = parent(position, positions.end).filter(|parent| positions.contains(parent));
             edges.extend(up.map(|parent| edge(parent, true)));
-            edges.extend(children(place, places.end).map(|child| edge(child, false)));
+            edges.extend(children(position, positions.end).map(|child| edge(child, false)));
         }
         edges
     }
@@ -88,21 +88,22 @@ impl DoubleTree {
     }
 }
 
-fn parent(place: usize, end: usize) -> Option<usize> {
-    let bit = (place > 0).then(|| 1 << place.trailing_zeros())?;
-    Some(Some((place ^ bit) | bit << 1).filter(|&above| above < end).unwrap_or(place ^ bit))
+fn parent(position: usize, end: usize) -> Option<usize> {
+    let bit = (position > 0).then(|| 1 << position.trailing_zeros())?;
+    Some(Some((position ^ bit) | bit << 1).filter(|&above| above < end).unwrap_or(position ^ bit))
 }
 
-fn children(place: usize, end: usize) -> impl Iterator<Item = usize> {
-    let height = if place == 0 { end.next_power_of_two().ilog2() } else { place.trailing_zeros() };
+fn children(position: usize, end: usize) -> impl Iterator<Item = usize> {
+    let height =
+        if position == 0 { end.next_power_of_two().ilog2() } else { position.trailing_zeros() };
     let mut gaps = (0..height).rev().map(|level| 1 << level);
-    let left = gaps.clone().next().and_then(|gap| place.checked_sub(gap));
-    let right = gaps.find(|gap| place + gap < end).map(|gap| place + gap);
+    let left = gaps.clone().next().and_then(|gap| position.checked_sub(gap));
+    let right = gaps.find(|gap| position + gap < end).map(|gap| position + gap);
     left.into_iter().chain(right)
 }
 
 impl Pattern for DoubleTree {
-    fn most_sends(&self) -> u32 {
+    fn max_sends(&self) -> u32 {
         MAX_EDGES as u32 * self.chunks
     }
 
@@ -110,13 +111,13 @@ impl Pattern for DoubleTree {
         self.edges(rank).len() as u32 * self.chunks
     }
 
-    fn transfer(&self, rank: usize, index: u32, buffer: Span) -> Transfer {
+    fn transfer(&self, rank: usize, index: u32, buffer: BufferSlice) -> Transfer {
         let (chunk, edge) = self.locate(rank, index);
         let half = buffer.part(edge.tree, TREES);
         Transfer { to: edge.to, data: half.part(chunk as usize, self.chunks as usize) }
     }
 
-    fn needs(&self, rank: usize, index: u32) -> u32 {
+    fn prerequisite_count(&self, rank: usize, index: u32) -> u32 {
         let (_, edge) = self.locate(rank, index);
         if !self.carries_own_sum(rank, edge) {
             return 1;
@@ -124,7 +125,7 @@ impl Pattern for DoubleTree {
         self.edges(rank).iter().filter(|down| down.tree == edge.tree && !down.is_up).count() as u32
     }
 
-    fn unlocks(&self, sender: usize, index: u32) -> Indices {
+    fn dependents(&self, sender: usize, index: u32) -> Indices {
         let (chunk, Edge { tree, to, is_up }) = self.locate(sender, index);
         let edges = self.edges(to);
         (chunk * edges.len() as u32..)

@@ -1,7 +1,7 @@
 //! GOAL schedules, as LogGOPSim and ATLAHS write them.
 //!
 //! An operation starts when a step of its own gets a turn on its `cpu`. A `calc` ends after its
-//! time, a `send` with its last ACK, and a `recv` when it takes a letter from its rank's mailbox.
+//! time, a `send` with its last ACK, and a `recv` when it takes a token from its rank's mailbox.
 
 mod syntax;
 
@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use fabric_model::ids::NodeId;
 use fabric_model::units::Duration;
-use fabric_model::workload::{Action, Address, Dependency, Flow, Message};
+use fabric_model::workload::{Action, Dependency, Flow, MatchKey, Message};
 use rustc_hash::FxHashMap;
 
 use super::fields::truncated;
@@ -120,11 +120,11 @@ impl Schedule<'_, '_> {
             Kind::Recv { from, tag } => {
                 let sender = (from.text != ANY).then(|| self.ranks.read(from, self.rank_count));
                 let sender = sender.transpose()?.map(|(rank, _)| rank);
-                steps.add(verb, host, [start], Action::Take(Address { mailbox, sender, tag }))
+                steps.add(verb, host, [start], Action::Take(MatchKey { mailbox, sender, tag }))
             }
             Kind::Send { bytes, to, tag } => {
                 let (_, dst) = self.ranks.read(to, self.rank_count)?;
-                let put = Action::Put(Address { mailbox, sender: Some(rank), tag: Some(tag) });
+                let put = Action::Put(MatchKey { mailbox, sender: Some(rank), tag: Some(tag) });
                 if dst == host {
                     return Ok(Milestones { start, end: steps.add(verb, host, [start], put) });
                 }

@@ -1,8 +1,8 @@
-//! A trigger is a mailbox: each firing puts a letter in it, and flows start as letters are taken.
+//! A trigger is a mailbox: each firing puts a token in it, and flows start as tokens are taken.
 
 use std::collections::BTreeMap;
 
-use fabric_model::workload::{Action, Address, Dependency};
+use fabric_model::workload::{Action, Dependency, MatchKey};
 
 use crate::error::Error;
 use crate::flows::Listing;
@@ -84,7 +84,7 @@ impl Trigger<'_> {
     fn add_steps(&self, listing: &mut Listing) -> Result<(), Error> {
         let firings_needed = self.firings_needed()?;
         let home = listing.flows[self.starts[0]].src;
-        let address = Address { mailbox: listing.steps.new_name(), sender: None, tag: None };
+        let address = MatchKey { mailbox: listing.steps.new_name(), sender: None, tag: None };
         let Listing { flows, steps, .. } = listing;
         for flow in self.fired_when_acked.iter().map(|&position| &flows[position]) {
             let acked = [Dependency::Acked(flow.message.id)];

@@ -9,12 +9,12 @@ const RANGE: f64 = 512.0;
 
 /// A scale on which each code stands for a fixed multiple of the one before.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct LoadCode {
+pub struct PintEncoding {
     /// That multiple. At least 1.0002.
     pub base: f64,
 }
 
-impl LoadCode {
+impl PintEncoding {
     /// A finer scale than this would soon outgrow two bytes.
     pub(crate) const FINEST_BASE: f64 = 1.0002;
 
@@ -46,7 +46,7 @@ impl LoadCode {
 mod tests {
     use super::*;
 
-    const ONE_BYTE: LoadCode = LoadCode { base: 1.05 };
+    const ONE_BYTE: PintEncoding = PintEncoding { base: 1.05 };
 
     #[test]
     fn a_coded_load_is_within_one_step_and_right_on_average() {
@@ -63,7 +63,7 @@ mod tests {
     fn loads_beyond_the_scale_stop_at_its_ends_which_fit_the_header() {
         assert_eq!((ONE_BYTE.encode(0.0, 0.0), ONE_BYTE.encode(1e9, 0.5)), (0, 255));
         assert_eq!(ONE_BYTE.header(), Bytes(1));
-        let finest = LoadCode { base: LoadCode::FINEST_BASE };
+        let finest = PintEncoding { base: PintEncoding::FINEST_BASE };
         assert_eq!((finest.encode(1e9, 0.5), finest.header()), (62_389, Bytes(2)));
     }
 }

@@ -39,7 +39,7 @@ pub(crate) fn largest_incast(loads: &[Load], flows: &FlowList) -> Option<NodeId>
             plan.reads.iter().for_each(|read| add(read.client, each));
         }
     }
-    for (receiver, &listed) in (0..).map(NodeId).zip(&flows.tally().inflows) {
+    for (receiver, &listed) in (0..).map(NodeId).zip(&flows.totals().inflows) {
         add(receiver, listed);
     }
     let incasts = inflows.into_iter().filter(|(_, inflow)| inflow.senders > 1);

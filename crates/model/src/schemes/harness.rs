@@ -11,14 +11,14 @@ const PATH: Path = Path {
 };
 
 /// One connection on [`PATH`], with a clock that starts at zero.
-pub(super) struct Driver {
+pub(super) struct SchemeHarness {
     scheme: AnyScheme,
     state: AnyState,
     now: Time,
     pub send_limits: SendLimits,
 }
 
-impl Driver {
+impl SchemeHarness {
     pub fn new(scheme: AnyScheme) -> Self {
         scheme.validate().expect("the parameters can work");
         let (state, send_limits) = scheme.start(&PATH);
