@@ -1,4 +1,5 @@
-//! Carries a run through, starting again from its last checkpoint when a process is lost.
+//! Sets a run up and retries it. An *attempt* builds an executor and runs the coordinator on it. If
+//! a subprocess is lost, the next attempt resumes from the last checkpoint.
 
 use std::sync::atomic::Ordering;
 use std::time::Instant;
@@ -10,21 +11,24 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use crate::barrier::BarrierState;
 use crate::batcher::RecordBatcher;
 use crate::checkpoint::{Checkpoint, Checkpointer, Checkpoints};
+use crate::control::{RunControl, RunOutput};
 use crate::coordinator::Coordinator;
+use crate::error::Error;
 use crate::initial_state::InitialState;
 use crate::machines::MachineExecutor;
 use crate::partitioning::Partitioning;
+use crate::placement::Placement;
 use crate::processes::ProcessExecutor;
 use crate::recorder::Recorder;
-use crate::threads::{self, ThreadBudget};
-use crate::{Error, Placement, RunControl};
+use crate::threads::{self, Growth, ThreadBudget};
 
-/// How many times a run is started before lost processes leave it incomplete.
+/// After this many attempts have each lost a subprocess, the run is left incomplete.
 const MAX_ATTEMPTS: u32 = 3;
 
-/// More were no quicker at writing records, and took more memory.
+/// The largest thread pool for writing records. Larger pools were no faster, and took more memory.
 const MAX_POOL_THREADS: usize = 16;
 
+/// The inputs that all the attempts at one run share.
 pub(crate) struct Attempts<'a> {
     pub experiment: &'a Experiment,
     pub placement: &'a Placement,
@@ -33,12 +37,15 @@ pub(crate) struct Attempts<'a> {
 }
 
 impl Attempts<'_> {
-    pub fn run(&self, mut writer: RunWriter, initial_summary: Summary) -> Result<Summary, Error> {
+    /// Makes attempts until the run has an outcome, then writes the final summary and returns it.
+    pub fn run(&self, output: RunOutput) -> Result<Summary, Error> {
+        let RunOutput { mut writer, summary: initial_summary } = output;
         let started = Instant::now();
         let pool = &self.pool();
         let last = self.checkpoints.and_then(|checkpoints| checkpoints.list().next());
         let earlier_wall_time = last.map(|last| last.manifest.wall_time).unwrap_or_default();
-        let (earlier_attempts, mut attempts) = (initial_summary.attempts, 1);
+        let earlier_attempts = initial_summary.attempts;
+        let mut attempts = 1;
         let mut summary = loop {
             let lost = match self.attempt(&mut writer, &initial_summary, pool) {
                 Err(error @ (Error::ProcessLost(_) | Error::TooManyUnsentMessages)) => {
@@ -66,7 +73,8 @@ impl Attempts<'_> {
         Ok(summary)
     }
 
-    /// Threads that work only while the nodes stand still, on the cores that the nodes were given.
+    /// Builds the thread pool that creates workloads, restores checkpoints and writes records. The
+    /// pool works only while no node runs, so it can use the cores that the placement was given.
     fn pool(&self) -> ThreadPool {
         let wanted = match *self.placement {
             Placement::Threads(count)
@@ -79,7 +87,7 @@ impl Attempts<'_> {
         ThreadPoolBuilder::new().num_threads(count).build().expect("threads can be started")
     }
 
-    /// Starts from the newest checkpoint that is whole, or else from the beginning.
+    /// Makes one attempt, from the newest checkpoint that can be restored, or else from time zero.
     fn attempt(
         &self,
         writer: &mut RunWriter,
@@ -104,6 +112,8 @@ impl Attempts<'_> {
         self.run_from(None, pool.install(|| InitialState::of_all_nodes(experiment)), recorder, pool)
     }
 
+    /// Runs the nodes from `states`, which were restored from the checkpoint `from` if there is
+    /// one.
     fn run_from(
         &self,
         from: Option<Checkpoint>,
@@ -122,6 +132,7 @@ impl Attempts<'_> {
         })
     }
 
+    /// Builds the executor that the placement asks for, and runs the `coordinator` on it.
     fn execute(
         &self,
         states: Vec<InitialState>,
@@ -132,34 +143,30 @@ impl Attempts<'_> {
         let budget = match self.placement {
             &Placement::Threads(threads) => ThreadBudget { threads, ..ThreadBudget::default() },
             &Placement::Growing { threads, max_threads, ref spare } => {
-                ThreadBudget { threads, growth: Some((max_threads, spare)), script: &[] }
+                let growth = Some(Growth { max_threads, spare });
+                ThreadBudget { threads, growth, script: &[] }
             }
             Placement::ScriptedThreadCounts(script) => {
-                let threads = *script.iter().max().expect("a rota has a team");
+                let threads = *script.iter().max().expect("the script has a thread count");
                 ThreadBudget { threads, growth: None, script }
             }
             Placement::Processes { count, command, dir } => {
                 let partitioning =
                     Partitioning::exactly(&fabric.topology, count.unwrap_or(usize::MAX));
-                let barrier = control.should_stop;
                 let mut executor = ProcessExecutor::launch(
                     experiment,
                     &partitioning,
                     states,
                     command,
                     dir,
-                    barrier,
+                    control.should_stop,
                 )?;
                 return coordinator.coordinate(&mut executor);
             }
             Placement::Machines(mesh) => {
                 let partitioning = Partitioning::exactly(&fabric.topology, mesh.size());
-                return coordinator.coordinate(&mut MachineExecutor::new(
-                    mesh,
-                    experiment,
-                    &partitioning,
-                    states,
-                )?);
+                let mut executor = MachineExecutor::new(mesh, experiment, &partitioning, states)?;
+                return coordinator.coordinate(&mut executor);
             }
         };
         threads::with_executor(fabric, budget, states, |executor| coordinator.coordinate(executor))

@@ -1,47 +1,54 @@
-//! The simulated times at which all nodes stand still, and whether a run ends at one.
+//! When the next global barrier falls, and whether the run ends at the current one.
+//!
+//! A run normally ends when every message has been acknowledged or has failed. It also ends if it
+//! can be shown that nothing will ever progress, because of a PFC deadlock or because the remaining
+//! messages wait for something that will never happen.
 
 use fabric_model::pause_bound::SafeBound;
 use fabric_model::units::{Bytes, Duration, Time};
 use fabric_model::{Fabric, ProgressCounters};
 use serde::{Deserialize, Serialize};
 
-use crate::executor::BarrierReport;
+use crate::barrier_report::BarrierReport;
 
-/// Runs stop only at multiples of this, so that where they end does not depend on placement.
+/// Barriers fall only at multiples of this simulated time. A run ends at a barrier, so the time at
+/// which it ends does not depend on the placement.
 pub(crate) const EPOCH: Duration = Duration::from_micros(100);
 
-/// Why a run stopped.
+/// Why a run ended.
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub(crate) enum EndReason {
     /// Every message has been acknowledged or has failed.
     Drained,
-    /// Packets wait in buffers, and none will ever move.
+    /// Packets wait in switch buffers, and none of them will ever move.
     Deadlock,
-    /// Messages or steps remain, and none will ever start.
+    /// Messages or steps of a schedule remain, and none of them will ever start.
     Stalled,
-    /// A pause has exceeded the watchdog's bound, and this load needs the bound that is given.
+    /// A pause has exceeded the watchdog's bound, which is too tight for this load. The value is
+    /// the bound that the load needs.
     Refused(SafeBound),
-    /// The user asked.
+    /// The caller cancelled the run.
     Interrupted,
 }
 
-/// All that the conductor remembers from one stop to the next.
+/// The state that the coordinator carries from one barrier to the next. A checkpoint stores it.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct BarrierState {
-    /// Nothing is due before this.
+    /// The start of the next epoch. No node has an event before this time.
     pub from: Time,
-    /// Where everyone stops next.
+    /// The time of the next barrier.
     pub until: Time,
     deadlock_detector: DeadlockDetector,
     stall_detector: StallDetector,
 }
 
-/// How long nothing must happen, for it to be certain that nothing will.
+/// How long a fabric must make no progress before it is certain that it never will.
 #[derive(Clone, Copy)]
 pub(crate) struct QuietPeriods {
-    /// To packets in buffers.
+    /// If no buffered packet has moved for this long, the fabric is deadlocked.
     deadlock: Duration,
-    /// To hosts that wait for each other: every notice has come, and every timeout has run out.
+    /// If all unfinished hosts have been waiting for each other for this long, the run has stalled.
+    /// By then every out-of-band event has arrived and every retransmission timeout has expired.
     stall: Duration,
 }
 
@@ -54,12 +61,15 @@ impl QuietPeriods {
 }
 
 impl BarrierState {
-    /// Whether the conductor could have come to it.
+    /// Returns whether the coordinator could have produced this state. It validates a state that
+    /// was read from a checkpoint.
     pub fn is_valid(&self) -> bool {
         self.from < Time::NEVER && self.until == self.from.next_multiple(EPOCH)
     }
 
-    /// Given how things stand here, says why the run is over, or else moves on to the next stop.
+    /// Examines the `report` from the barrier at `self.until`. If the run is over, returns the
+    /// reason. Otherwise moves on to the first barrier after the next event, which skips idle
+    /// epochs.
     pub fn advance(
         &mut self,
         report: &BarrierReport,
@@ -77,35 +87,39 @@ impl BarrierState {
         {
             Some(EndReason::Stalled)
         } else {
-            (self.from, self.until) = (next_event, next_event.next_multiple(EPOCH));
+            self.from = next_event;
+            self.until = next_event.next_multiple(EPOCH);
             None
         }
     }
 }
 
-/// Notices a fabric in which packets wait and nothing moves.
+/// Detects a PFC deadlock: packets are buffered, and the progress counters have stopped changing.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct DeadlockDetector {
     last_progress: ProgressCounters,
-    /// The first stop at which the census was as it is.
+    /// The first barrier at which the counters had the values in `last_progress`.
     since: Time,
 }
 
 impl DeadlockDetector {
-    /// If packets wait and nobody expects a change, since when nothing has moved.
+    /// Updates the detector at the barrier at `now`, and returns the time since which no packet has
+    /// moved. Returns `None` if no packet is buffered, or if a node still expects a change, such as
+    /// the repair of a link.
     fn since(&mut self, progress: ProgressCounters, now: Time) -> Option<Time> {
-        // What hosts tell each other moves no packet.
+        // Out-of-band events between hosts move no packet, so their counters are ignored.
         let progress = ProgressCounters { waiting_hosts: 0, out_of_band_events: 0, ..progress };
         let may_change = progress.draining_hosts + progress.nodes_with_pending_faults > 0;
         if progress != self.last_progress || may_change {
-            (self.last_progress, self.since) = (progress, now);
+            self.last_progress = progress;
+            self.since = now;
         }
         (progress.buffered > Bytes::ZERO && !may_change).then_some(self.since)
     }
 }
 
-/// Notices hosts that all wait for each other. Events need not run out then, since a node that
-/// pauses its peers for ever keeps repeating itself.
+/// Detects that all unfinished hosts are waiting for each other. The engine cannot simply wait for
+/// the events to run out, because a node in a pause storm sends XOFF frames for ever.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct StallDetector {
     out_of_band_events: u64,
@@ -113,13 +127,19 @@ struct StallDetector {
 }
 
 impl StallDetector {
-    /// If every busy host waits and no fault is to come, since when none has had any news.
+    /// Updates the detector at the barrier at `now`, and returns the time since which every
+    /// unfinished host has been waiting and none has received an out-of-band event. Returns `None`
+    /// if some host can still act, or if a fault or a repair is still to come.
     fn since(&mut self, progress: ProgressCounters, now: Time) -> Option<Time> {
         let is_idle = progress.waiting_hosts == progress.busy_hosts
             && progress.nodes_with_pending_faults == 0;
-        let had_news = std::mem::replace(&mut self.out_of_band_events, progress.out_of_band_events)
-            != progress.out_of_band_events;
-        self.since = is_idle.then(|| self.since.filter(|_| !had_news).unwrap_or(now));
+        let has_new_events = self.out_of_band_events != progress.out_of_band_events;
+        self.out_of_band_events = progress.out_of_band_events;
+        if !is_idle {
+            self.since = None;
+        } else if has_new_events || self.since.is_none() {
+            self.since = Some(now);
+        }
         self.since
     }
 }

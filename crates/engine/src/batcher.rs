@@ -1,23 +1,27 @@
-//! Gets records written with as little of the run's time as it can.
+//! Collects records into batches, so that writing them takes little of the run's wall time.
 //!
-//! A thread that wrote beside the run would hold up whichever shard lost its core, and so all of
-//! them. Instead records pile up, and at one stop in many all the run's cores work through them.
+//! A background thread that wrote records during the simulation would take a core from one
+//! partition, and all the other partitions would wait for that one. Instead, records accumulate
+//! over many epochs. When there are enough, all the run's cores write them in parallel during a
+//! barrier.
 
 use rayon::ThreadPool;
 use rayon::prelude::*;
 
-use crate::Error;
 use crate::checkpoint::Checkpointer;
+use crate::error::Error;
 use crate::recorder::{EpochRecords, Recorder};
 
-/// Some milliseconds of work, which is enough to be worth waking threads for.
+/// A batch of this many records takes some milliseconds to write, which is enough to be worth
+/// waking the pool's threads.
 const RECORDS_PER_BATCH: usize = 1 << 17;
 
+/// Buffers the records of successive epochs, and passes them on in sorted batches.
 pub(crate) struct RecordBatcher<'a> {
     pub recorder: Recorder<'a>,
     pub checkpointer: Option<Checkpointer>,
     pool: &'a ThreadPool,
-    /// What has yet to be written.
+    /// The records that have not been written yet, epoch by epoch.
     pending: Vec<EpochRecords>,
     pending_records: usize,
 }
@@ -31,20 +35,26 @@ impl<'a> RecordBatcher<'a> {
         Self { recorder, checkpointer, pool, pending: Vec::new(), pending_records: 0 }
     }
 
-    /// Takes all the records of one stretch of simulated time.
-    pub fn add(&mut self, pieces: EpochRecords) -> Result<(), Error> {
-        self.pending_records += pieces.iter().map(Vec::len).sum::<usize>();
-        self.pending.extend((!pieces.is_empty()).then_some(pieces));
+    /// Adds all the records of one epoch, and writes the batch if it is now large enough.
+    pub fn add(&mut self, records: EpochRecords) -> Result<(), Error> {
+        self.pending_records += records.iter().map(Vec::len).sum::<usize>();
+        if !records.is_empty() {
+            self.pending.push(records);
+        }
         if self.pending_records < RECORDS_PER_BATCH { Ok(()) } else { self.flush() }
     }
 
-    /// Passes all that it has to the recorder, and to the keeper's log.
+    /// Sorts all pending records, and passes them to the recorder and to the checkpoints' log.
     pub fn flush(&mut self) -> Result<(), Error> {
         let Self { recorder, checkpointer, pool, pending, pending_records } = self;
         *pending_records = 0;
         Ok(pool.install(|| {
             let sorted = Recorder::sort(pending);
-            let log = || checkpointer.iter_mut().for_each(|checkpointer| checkpointer.log(&sorted));
+            let log = || {
+                if let Some(checkpointer) = checkpointer {
+                    checkpointer.log(&sorted);
+                }
+            };
             let written = rayon::join(|| recorder.write(&sorted), log).0;
             pending.par_drain(..).for_each(drop);
             written

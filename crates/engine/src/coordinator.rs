@@ -1,4 +1,7 @@
-//! Takes a run from stop to stop. At each it collects the records, and may take a checkpoint.
+//! The main loop of a run, which advances the executor from barrier to barrier.
+//!
+//! At each barrier the coordinator collects the nodes' records, reports progress, decides whether
+//! the run is over, and takes a checkpoint if one is due.
 
 use std::sync::atomic::Ordering;
 use std::time::UNIX_EPOCH;
@@ -8,14 +11,17 @@ use fabric_records::Summary;
 
 use crate::barrier::{BarrierState, EndReason, QuietPeriods};
 use crate::batcher::RecordBatcher;
+use crate::control::RunControl;
+use crate::error::Error;
 use crate::executor::Executor;
 use crate::pause_bound_check::PauseBoundCheck;
-use crate::{Error, RunControl};
 
-/// At its end a run lists every message that it has yet to send. For a long one that is stopped
-/// early, that would take minutes and all the memory there is.
+/// When a run ends, it writes a row for every message that it has not sent. For a long run that is
+/// cancelled early, that would take minutes and exhaust the memory. So a cancelled run that has
+/// more messages than this writes no tables.
 const MAX_LISTED_WHEN_STOPPED: u64 = 1 << 24;
 
+/// Drives one attempt at a run, from the given `barrier` state to the end.
 pub(crate) struct Coordinator<'a> {
     pub experiment: &'a Experiment,
     pub batcher: RecordBatcher<'a>,
@@ -24,6 +30,7 @@ pub(crate) struct Coordinator<'a> {
 }
 
 impl Coordinator<'_> {
+    /// Advances `executor` until the run ends, and returns the run's summary.
     pub fn coordinate(self, executor: &mut dyn Executor) -> Result<Summary, Error> {
         let Self { experiment, mut batcher, control, mut barrier } = self;
         let payload = experiment.expected_payload().max(1.0);
@@ -44,16 +51,12 @@ impl Coordinator<'_> {
                 break (end, progress, now);
             }
             let should_stop = control.should_stop.load(Ordering::Relaxed);
-            if batcher
-                .checkpointer
-                .as_mut()
-                .is_some_and(|checkpointer| should_stop || checkpointer.is_due())
-            {
+            if batcher.checkpointer.as_mut().is_some_and(|it| should_stop || it.is_due()) {
+                // A checkpoint's log must hold every record up to this barrier.
                 batcher.flush()?;
-                batcher
-                    .checkpointer
-                    .iter_mut()
-                    .try_for_each(|checkpointer| checkpointer.take(executor, barrier))?;
+                if let Some(checkpointer) = &mut batcher.checkpointer {
+                    checkpointer.take(executor, barrier)?;
+                }
             }
             if should_stop {
                 break (EndReason::Interrupted, progress, now);
@@ -63,7 +66,7 @@ impl Coordinator<'_> {
         {
             return Err(Error::TooManyUnsentMessages);
         }
-        // No checkpoint follows, so the log can end here.
+        // No more checkpoints will be taken, so the final records need not be added to their log.
         batcher.checkpointer = None;
         let last = executor.finish(now)?;
         last.ensure_no_violation(&experiment.fabric, now)?;

@@ -1,4 +1,4 @@
-//! What a node starts from: its load, or a snapshot taken earlier in any placement.
+//! What a scheduler builds a node from, and the snapshots that checkpoints store.
 
 use fabric_model::ids::NodeId;
 use fabric_model::packet::Arrival;
@@ -10,17 +10,31 @@ use serde::{Deserialize, Serialize};
 
 use crate::violation::catching_panics;
 
+/// The state from which a scheduler starts one node.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum InitialState {
+    /// The run starts at time zero, and this is the node's share of the load.
     Load(Box<Workload>),
+    /// The run resumes from a checkpoint, which may have been taken in any placement.
     Snapshot(Snapshot),
-    /// From another thread of this process, with its arrivals.
+    /// The node is migrating from another thread of this process, with its pending arrivals.
     Moved(Node, Vec<Arrival>),
 }
 
-/// A node at one of the conductor's stops, and all that is on its way to it.
+/// A node that one thread has given up, so that the nodes can be repartitioned.
+pub(crate) struct MigratingNode {
+    pub id: NodeId,
+    pub state: InitialState,
+    /// The number of windows and arrivals that the node had on that thread, as a measure of its
+    /// load.
+    pub events: u64,
+}
+
+/// The serialised state of one node at a barrier, including the arrivals that are on their way to
+/// it.
 ///
-/// It is encoded and decoded where the node lives, so that work is spread as the nodes are.
+/// A snapshot is encoded by the partition that runs the node, and is decoded by the one that takes
+/// it over, so that this work is done in parallel.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Snapshot {
     pub node: NodeId,
@@ -29,30 +43,31 @@ pub(crate) struct Snapshot {
 }
 
 impl InitialState {
-    /// Every node's, by id, at the start of a run.
+    /// Returns the state of every node at time zero, in order of node id.
     pub fn of_all_nodes(experiment: &Experiment) -> Vec<Self> {
-        let (dealer, nodes) =
-            (experiment.workload_builder(), experiment.fabric.topology.node_count());
-        let state = |id| Self::Load(Box::new(dealer.workload(NodeId(id))));
-        // One host may have a large part of the load, so no other is tied to it.
+        let builder = experiment.workload_builder();
+        let nodes = experiment.fabric.topology.node_count();
+        let state = |id| Self::Load(Box::new(builder.workload(NodeId(id))));
+        // One host may have a large share of the load, so each node is a task of its own.
         (0..nodes as u32).into_par_iter().with_max_len(1).map(state).collect()
     }
 
-    /// The node, and its arrivals in no order.
+    /// Builds the node, and returns it with its pending arrivals in no particular order.
     pub fn into_node(self, fabric: &Fabric, id: NodeId) -> (Node, Vec<Arrival>) {
         match self {
             Self::Load(workload) => (Node::new(fabric, id, *workload), Vec::new()),
             Self::Moved(node, arrivals) => (node, arrivals),
             Self::Snapshot(Snapshot { bytes, .. }) => {
-                postcard::from_bytes(&bytes).expect("it was just taken, or has been found sound")
+                postcard::from_bytes(&bytes).expect("the snapshot has been validated")
             }
         }
     }
 }
 
 impl Snapshot {
-    /// Whether it holds its node and frames for that, the node keeps all the invariants of the model,
-    /// and nothing is due before `from`.
+    /// Returns whether a run can safely resume from this snapshot at time `from`. It must decode to
+    /// the node that it names, that node must keep all the model's invariants, its arrivals must be
+    /// well formed and addressed to it, and no arrival or timer may be due before `from`.
     pub fn is_valid(&self, fabric: &Fabric, from: Time) -> bool {
         let is_due_here = |it: &Arrival| it.node == self.node && it.at >= from;
         postcard::from_bytes(&self.bytes).is_ok_and(|(mut node, arrivals): (Node, Vec<Arrival>)| {
@@ -63,6 +78,7 @@ impl Snapshot {
         })
     }
 
+    /// Takes a snapshot of `node` and its pending `arrivals`.
     pub fn of<'a>(node: &Node, arrivals: impl Iterator<Item = &'a Arrival>) -> Self {
         let bytes = postcard::to_stdvec(&(node, arrivals.collect::<Vec<_>>()));
         Self { node: node.id(), bytes: bytes.expect("a node is plain data") }

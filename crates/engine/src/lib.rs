@@ -1,25 +1,73 @@
-//! Virtual time, and the placement of nodes on threads, processes and machines.
+//! A conservative parallel discrete-event simulator for the switches and NICs of `fabric-model`.
 //!
-//! Nothing that a node sends arrives sooner than one link delay later, so nodes can live through a
-//! *window* of that length without hearing from each other. Windows differ between placements;
-//! nothing that is recorded does.
+//! # The problem
 //!
-//! From the top down:
+//! A run on a fabric of a few thousand nodes has hundreds of millions of link transmissions. It
+//! must be fast, and it must give exactly the same records on one thread, on many threads, in a
+//! process for each node and on several machines, so that a result can be reproduced anywhere.
 //!
-//! 1. [`run`] makes an `attempt`, and another from the last `checkpoint` if a process is lost.
-//! 2. The `conductor` takes the run from one `stop` to the next. There it hands the nodes' records
-//!    to the `clerk`, who saves them up for the `recorder` to turn into tables and a digest.
-//! 3. It drives a `crew`, which is `threads`, `processes` or `machines`, as the [`Placement`] says.
-//!    Each deals the nodes by a `partition`, and keeps the parts in step in its own way.
-//! 4. A `shard` runs one part window by window, as far as `lookahead` allows. Its nodes start from
-//!    an `origin`: a load, a snapshot, or another thread. At every stop it checks the invariants of
-//!    the nodes that have run, and a `violation` ends the run.
+//! # The option that was rejected
+//!
+//! ns-3 keeps one priority queue of events for the whole simulation and pops them in order of time.
+//! Consecutive events then belong to different nodes, so almost every event misses the cache. That
+//! design was built for this model too, and it was three times slower on one thread
+//! (`journal/001-time-model.md`). It would also have needed a second mechanism for running in
+//! parallel.
+//!
+//! # The design
+//!
+//! A frame takes at least a link's propagation delay, plus the time to serialise the smallest
+//! frame, to reach the other end. That time is the link's *lookahead*. If all the neighbours of a
+//! node have reached time `t`, nothing that they have yet to send can arrive before `t` plus the
+//! lookahead, which is the node's *safe time*. The node can therefore process all its events before
+//! the safe time, a *time window*, without consulting any other node, while its state stays in the
+//! cache. Each node has its own inbox of arrivals and its own timers. There is no global event
+//! queue and no rollback.
+//!
+//! The nodes are divided into *partitions*, one for each thread, process or machine. The nodes of
+//! one tier (hosts, leaves, spines or core switches) in one partition share a clock, and form a
+//! *logical process* (LP). The same windows that make one thread fast keep the partitions in step:
+//!
+//! | [`Placement`] | How partitions synchronise |
+//! |---|---|
+//! | threads | Each LP publishes its clock in shared memory, which serves as a Chandy-Misra null message. |
+//! | processes | A spanning tree agrees on each window. While the fabric is busy, neighbours synchronise in pairs instead. |
+//! | machines | After each window, every machine tells every other the time of its next event. |
+//!
+//! All partitions meet at a *barrier* at each multiple of 100 µs of simulated time, except where
+//! nothing has happened since the last one. The time between two barriers is an *epoch*. Only at a
+//! barrier does the engine collect records, check invariants, report progress, take a checkpoint or
+//! end the run.
+//!
+//! # Why every placement gives the same result
+//!
+//! The windows depend on the placement, but nothing that a node can observe does. A node handles
+//! its arrivals in order of time and port, wherever the windows begin and end. Barriers fall at the
+//! same simulated times in every placement, so a run always ends at the same time. Records are
+//! sorted by time and node before they are written. The *digest* in a run's summary is a hash of
+//! the results, and the tests compare it between placements.
+//!
+//! # The modules, from the top down
+//!
+//! 1. [`run`] makes an `attempt`. If a process is lost, it makes another from the last
+//!    `checkpoint`.
+//! 2. The `coordinator` is the main loop. At each `barrier` it decides whether the run is over, and
+//!    passes the nodes' records through the `batcher` to the `recorder`, which writes the tables.
+//! 3. An `executor` advances all nodes to the next barrier and returns a `barrier_report`. There
+//!    are three: `threads`, `processes` and `machines`. Each divides the nodes by a `partitioning`.
+//!    The last two exchange messages in the `wire` format, which the `validator` checks.
+//! 4. A `scheduler` runs the LPs of one partition window by window, as far as the `lookahead`
+//!    allows. It builds each node from an `initial_state`, and reports a broken invariant as a
+//!    `violation`.
 
 mod attempt;
 mod barrier;
+mod barrier_report;
 mod batcher;
 mod checkpoint;
+mod control;
 mod coordinator;
+mod error;
 mod executor;
 mod initial_state;
 mod lookahead;
@@ -37,13 +85,13 @@ mod validator;
 mod violation;
 mod wire;
 
-use std::sync::atomic::AtomicBool;
-
 use fabric_model::Experiment;
 use fabric_model::record::Record;
-use fabric_records::{RunWriter, Summary};
+use fabric_records::Summary;
 
 pub use checkpoint::{CheckpointFolder, CheckpointStore, Checkpoints};
+pub use control::{RunControl, RunOutput};
+pub use error::Error;
 pub use machines::{Mesh, PeerConnection, serve_as_follower};
 pub use partitioning::{lookahead_between_processes, useful_threads};
 pub use placement::Placement;
@@ -55,72 +103,41 @@ pub use spare_cores::SpareCores;
 use attempt::Attempts;
 use recorder::Recorder;
 
-/// How a caller follows a run and stops it.
-pub struct RunControl<'a> {
-    /// Told from time to time what share of the payload has been sent.
-    pub on_progress: &'a dyn Fn(f64),
-    /// Once set, the run ends soon, as incomplete.
-    pub should_stop: &'a AtomicBool,
-}
-
-/// The run folder that a run writes into.
-pub struct RunOutput {
-    /// Writes the folder's tables.
-    pub writer: RunWriter,
-    /// The summary that the folder was created with; see [`initial_summary`].
-    pub summary: Summary,
-}
-
-/// Why a run could not be carried through. Its folder says `incomplete`.
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    /// The run folder could not be written.
-    #[error(transparent)]
-    Records(#[from] fabric_records::Error),
-    /// A process could not be started, died or fell silent.
-    #[error("{0}")]
-    ProcessLost(String),
-    /// It was stopped with too much still to do. Callers see only its summary.
-    #[error("it has too many messages to list the unsent ones, so its tables are empty")]
-    TooManyUnsentMessages,
-    /// Another machine hung up or fell silent. The run can go on from a checkpoint, on a new mesh.
-    #[error("{0}")]
-    MachineLost(String),
-    /// A node's state became impossible. Callers of [`run`] see only its summary.
-    #[error("{0}")]
-    InvariantViolated(String),
-}
-
-/// Runs `experiment` into a run folder that was begun with `outline`, and returns its summary.
+/// Runs `experiment` into the run folder `output`, and returns the run's final summary.
+///
+/// A run that deadlocks, stalls or is cancelled is not an error: its summary gives the reason.
 pub fn run(
     experiment: &Experiment,
     placement: &Placement,
-    RunOutput { writer, summary: initial_summary }: RunOutput,
+    output: RunOutput,
     control: &RunControl<'_>,
 ) -> Result<Summary, Error> {
-    Attempts { experiment, placement, checkpoints: None, control }.run(writer, initial_summary)
+    Attempts { experiment, placement, checkpoints: None, control }.run(output)
 }
 
-/// As [`run`], but starts from the last of `checkpoints`, if there is one, and takes more.
+/// Runs `experiment` as [`run`] does, but resumes from the newest valid checkpoint in
+/// `checkpoints`, if there is one, and takes new checkpoints as it goes.
 pub fn run_with_checkpoints(
     experiment: &Experiment,
     placement: &Placement,
-    RunOutput { writer, summary: initial_summary }: RunOutput,
+    output: RunOutput,
     control: &RunControl<'_>,
     checkpoints: Checkpoints<'_>,
 ) -> Result<Summary, Error> {
-    Attempts { experiment, placement, checkpoints: Some(checkpoints), control }
-        .run(writer, initial_summary)
+    Attempts { experiment, placement, checkpoints: Some(checkpoints), control }.run(output)
 }
 
-/// Fills a run folder with what nodes wrote down elsewhere. `summary` says all but the totals.
+/// Writes a run folder from `records` that nodes produced outside this engine, as those of a live
+/// fabric do.
+///
+/// The summary in `output` must be complete, except for the totals that the records add up to.
 pub fn write_records(
     experiment: &Experiment,
     records: Vec<Record>,
-    RunOutput { writer, summary }: RunOutput,
+    output: RunOutput,
 ) -> Result<(), Error> {
-    let mut recorder = Recorder::new(experiment, &writer, summary)?;
+    let mut recorder = Recorder::new(experiment, &output.writer, output.summary)?;
     recorder.write(&Recorder::sort(&[vec![records]]))?;
     let summary = recorder.into_summary();
-    Ok(writer.finish(&summary)?)
+    Ok(output.writer.finish(&summary)?)
 }

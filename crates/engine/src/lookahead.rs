@@ -1,7 +1,13 @@
-//! How far the nodes of one tier, in one part, may run ahead of those that they hear from.
+//! Logical processes, and the lookahead between them.
 //!
-//! Such nodes are a *band*, and share a clock. In a Clos no link joins a band to itself, so bands
-//! leapfrog: one that is a link delay behind its neighbours can run until it is one ahead.
+//! A *logical process* (LP) is the nodes of one tier in one partition, which share a clock. An LP
+//! may run until its *safe time*: the minimum, over the LPs that can send to it, of their clock
+//! plus the lookahead from them.
+//!
+//! Tiers are used because no link in a Clos joins two nodes of the same tier. Neighbouring LPs can
+//! therefore leapfrog: an LP that is one lookahead behind its neighbours can run until it is one
+//! lookahead ahead of them, which makes its windows twice as long as a common clock would allow. If
+//! a topology does link a tier to itself, that LP is simply one of its own inputs.
 
 use std::collections::BTreeMap;
 
@@ -12,38 +18,45 @@ use fabric_model::units::{Duration, Time};
 
 use crate::partitioning::Partitioning;
 
-/// A part's bands, in the order in which they take turns: first one side of every link, then the
-/// other.
+/// The tier of each LP in a partition. An LP is identified by its index here, and the LPs run in
+/// this order. In a Clos every link joins one of the first two tiers to one of the last two, so one
+/// end of every link runs, and then the other.
 pub(crate) const LP_TIERS: [Tier; 4] = [Tier::Host, Tier::Spine, Tier::Leaf, Tier::Core];
 
-/// The place of the hosts in [`LP_TIERS`].
+/// The index in [`LP_TIERS`] of the LP that holds a partition's hosts.
 pub(crate) const HOST_LP: usize = 0;
 
-/// The place in [`LP_TIERS`] of the band that `node` is in.
+/// Returns the index in [`LP_TIERS`] of the LP that `node` belongs to.
 pub(crate) fn lp_of(node: NodeId, fabric: &Fabric) -> usize {
     let tier = fabric.topology.tier(node);
-    LP_TIERS.iter().position(|&lp| lp == tier).expect("every tier has a band")
+    LP_TIERS.iter().position(|&it| it == tier).expect("every tier has an LP")
 }
 
-/// A band that another hears from.
+/// An input of an LP: all the links on which one other LP can send to it, or the path of
+/// out-of-band events from the hosts of one partition.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct InputChannel {
+    /// The partition of the sending LP.
     pub partition: usize,
+    /// The sending LP's index in [`LP_TIERS`].
     pub lp: usize,
-    /// It sends nothing before this.
+    /// The sender is known to send nothing on this channel before this time, whatever its clock
+    /// says.
     silent_until: Time,
-    /// The least time that anything takes to come from it.
+    /// The minimum time from sending to arrival on this channel.
     pub lookahead: Duration,
 }
 
 impl InputChannel {
-    /// Nothing that it sends from `clock` on arrives before this.
+    /// Returns the earliest time at which anything can still arrive on this channel, given the
+    /// sender's `clock`.
     pub fn safe_time(&self, clock: Time) -> Time {
         clock.max(self.silent_until) + self.lookahead
     }
 }
 
-/// What each of the bands made of `nodes` hears from, in their own part and in others.
+/// Returns the input channels of each LP in the partition that consists of `nodes`. They include
+/// channels from the partition's own LPs.
 pub(crate) fn inputs(
     fabric: &Fabric,
     partitioning: &Partitioning,
@@ -64,7 +77,8 @@ pub(crate) fn inputs(
     for ((own, (partition, lp)), lookahead) in shortest {
         inputs[own].push(InputChannel { partition, lp, silent_until: Time::ZERO, lookahead });
     }
-    // Any host may send a notice to any other. Most runs never do, and are not held back by it.
+    // Any host may send an out-of-band event to any other, so the hosts of every partition are an
+    // input. Most runs send none for a long time, and until then these channels hold nobody back.
     let (silent_until, lookahead) = (fabric.earliest_out_of_band_event(), fabric.out_of_band_delay);
     let senders = (0..partitioning.partitions()).filter(|_| has_hosts);
     inputs[HOST_LP].extend(senders.map(|partition| InputChannel {

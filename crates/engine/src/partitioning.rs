@@ -1,4 +1,8 @@
-//! Dealing nodes out to threads or processes.
+//! Assigns nodes to partitions, one for each thread, process or machine.
+//!
+//! Partitions wait for each other only because of the links that run between them. A good
+//! partitioning therefore cuts long links and keeps short ones inside a partition, while giving
+//! every partition about the same work. It affects only the speed of a run.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -10,28 +14,30 @@ use fabric_model::topology::{Tier, Topology};
 use fabric_model::units::Duration;
 use serde::{Deserialize, Serialize};
 
-/// With fewer ports than this for each thread, meeting takes longer than working.
+/// With fewer ports than this for each thread, the threads spend more time synchronising than
+/// simulating.
 const PORTS_PER_THREAD: usize = 96;
 
-/// An event takes a NIC about this many times as long as a switch.
+/// An event at a NIC takes about this many times as long to simulate as one at a switch.
 const HOST_EVENT_COST: u64 = 2;
 
-/// Nodes are dealt by their events only if a deal by ports has a part this much heavier.
+/// Partitioning by measured events replaces partitioning by ports only if the latter's heaviest
+/// partition has this many times the load of the former's.
 const MAX_IMBALANCE: f64 = 1.5;
 
-/// The most threads that are likely to make a run on `topology` faster.
+/// Returns the largest number of threads that is likely to make a run on `topology` faster.
 pub fn useful_threads(topology: &Topology) -> usize {
     (topology.cables().count() / PORTS_PER_THREAD).max(1)
 }
 
-/// How far `count` processes or machines can run without hearing from each other. `None` is one for
-/// each node.
+/// Returns the lookahead between `count` processes or machines: the simulated time for which they
+/// can run without exchanging messages. A `count` of `None` means one process for each node.
 pub fn lookahead_between_processes(fabric: &Fabric, count: Option<usize>) -> Duration {
     Partitioning::exactly(&fabric.topology, count.unwrap_or(usize::MAX))
         .lookahead_between_partitions(fabric)
 }
 
-/// Which part each node is in. No part is empty.
+/// An assignment of every node to a partition. No partition is empty.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Partitioning {
     partition_of: Vec<u32>,
@@ -39,21 +45,26 @@ pub(crate) struct Partitioning {
 }
 
 impl Partitioning {
-    /// At most `parts` parts, none of which parts a leaf from its hosts. Those links are the
-    /// busiest and the shortest, and only links that are cut make parts wait for each other.
+    /// Makes at most `partitions` partitions, balanced by their numbers of ports, and keeps each
+    /// leaf with its hosts. The links inside a rack are the busiest and the shortest, so cutting
+    /// them would cost the most synchronisation.
     pub fn by_rack(topology: &Topology, partitions: usize) -> Self {
         Self::by_weight(topology, partitions, weigh(topology, &vec![0; topology.node_count()]))
     }
 
-    /// The same, for nodes that have lately had so many `events` each. A deal by ports gives each
-    /// part its share of every tier, and tiers take turns, so it stays unless it is far more uneven.
+    /// Makes at most `partitions` partitions of whole racks, given the number of `events` that each
+    /// node has had recently.
+    ///
+    /// The tiers run in turn, so each partition should have its share of every tier, which
+    /// balancing by ports achieves. That partitioning is therefore kept, unless it is less even
+    /// than one by events by more than [`MAX_IMBALANCE`].
     pub fn by_events(topology: &Topology, partitions: usize, events: &[u64]) -> Self {
         let weight = weigh(topology, events);
         let heaviest = |partitioning: &Self| {
             let mut loads = vec![0; partitioning.partitions];
-            topology
-                .nodes()
-                .for_each(|node| loads[partitioning.partition_of(node)] += weight(node));
+            for node in topology.nodes() {
+                loads[partitioning.partition_of(node)] += weight(node);
+            }
             loads.into_iter().max().unwrap_or(0) as f64
         };
         let by_ports = Self::by_rack(topology, partitions);
@@ -78,7 +89,8 @@ impl Partitioning {
         Self::assign(topology, racks, partitions)
     }
 
-    /// `parts` parts, or one for each node if that is fewer.
+    /// Makes exactly `partitions` partitions, or one for each node if there are fewer nodes. Racks
+    /// are split only if there are too few of them.
     pub fn exactly(topology: &Topology, partitions: usize) -> Self {
         let nodes = topology.node_count();
         if partitions >= nodes {
@@ -96,8 +108,9 @@ impl Partitioning {
         Self::assign(topology, topology.nodes().map(alone).collect(), partitions)
     }
 
-    /// Gives each group, heaviest first, to the part that has least so far: one of its home parts,
-    /// unless they are full.
+    /// Assigns the groups greedily, heaviest first. A group goes to the lightest of its preferred
+    /// partitions. It goes to the lightest partition overall if the preferred one is overloaded, or
+    /// if a partition would otherwise be left empty.
     fn assign(topology: &Topology, mut groups: Vec<Group>, partitions: usize) -> Self {
         groups.sort_by_key(|group| Reverse(group.weight));
         let fair_share = groups.iter().map(|group| group.weight).sum::<u64>() / partitions as u64;
@@ -107,7 +120,7 @@ impl Partitioning {
         for Group { nodes, weight, preferred } in groups {
             let lightest =
                 |partitions: Range<usize>| partitions.min_by_key(|&partition| loads[partition]);
-            let anywhere = lightest(0..partitions).expect("there is a part");
+            let anywhere = lightest(0..partitions).expect("there is a partition");
             let is_needed = loads.iter().filter(|&&load| load == 0).count() >= left;
             let has_room = |&partition: &usize| loads[partition] + weight <= fair_share;
             let is_as_good = |&partition: &usize| loads[partition] <= loads[anywhere] + weight / 2;
@@ -121,6 +134,7 @@ impl Partitioning {
         Self { partition_of, partitions }
     }
 
+    /// Returns the number of partitions.
     pub fn partitions(&self) -> usize {
         self.partitions
     }
@@ -129,12 +143,15 @@ impl Partitioning {
         self.partition_of[node.index()] as usize
     }
 
-    /// Whether it deals all of `topology` to at most `most` parts, and just these `nodes` to `part`.
+    /// Validates a partitioning that came from another machine. Returns whether it assigns all of
+    /// `topology` to at most `max_partitions` partitions, and assigns exactly `nodes`, of which
+    /// there must be at least one, to `partition`.
     pub fn assigns_exactly(
         &self,
         topology: &Topology,
         max_partitions: usize,
-        (partition, nodes): (usize, impl Iterator<Item = NodeId>),
+        partition: usize,
+        nodes: impl Iterator<Item = NodeId>,
     ) -> bool {
         let own = || topology.nodes().filter(|&node| self.partition_of(node) == partition);
         self.partitions <= max_partitions
@@ -144,7 +161,8 @@ impl Partitioning {
             && own().eq(nodes)
     }
 
-    /// Sorts one value for each node, by id, into a list for each part.
+    /// Distributes one value for each node, given in order of node id, into one list for each
+    /// partition.
     pub fn split<T>(&self, by_node: Vec<T>) -> Vec<Vec<(NodeId, T)>> {
         let mut partitions: Vec<_> = (0..self.partitions).map(|_| Vec::new()).collect();
         for (node, value) in (0..).map(NodeId).zip(by_node) {
@@ -153,7 +171,8 @@ impl Partitioning {
         partitions
     }
 
-    /// How far parts can run without hearing from each other.
+    /// Returns the minimum lookahead between any two partitions, over the links that are cut and
+    /// the delay of out-of-band events.
     pub fn lookahead_between_partitions(&self, fabric: &Fabric) -> Duration {
         let topology = &fabric.topology;
         let ports = |node| topology.ports(node).iter().map(move |port| (node, port));
@@ -165,21 +184,23 @@ impl Partitioning {
     }
 }
 
-/// The most parts that [`Partitioning::by_rack`] can make.
+/// Returns the largest number of partitions that [`Partitioning::by_rack`] can make.
 pub(crate) fn rack_count(topology: &Topology) -> usize {
     BTreeSet::from_iter(topology.nodes().map(|node| rack_of(node, topology))).len()
 }
 
-/// A host is in the rack of the node that its best link leads to. A switch has its own.
+/// Returns the node that identifies the rack of `node`. For a host that is the peer on its
+/// preferred link, usually its leaf. Each switch identifies a rack of its own.
 fn rack_of(node: NodeId, topology: &Topology) -> NodeId {
     let links = topology.ports(node).iter().filter(|_| topology.is_host(node));
     let uplink = links.min_by_key(|link| (link.cable.preference(), link.peer));
     uplink.map_or(node, |uplink| uplink.peer)
 }
 
-/// How much work each node is likely to be, given its recent `events`.
+/// Returns a function that estimates the work of simulating a node, from its recent `events` and
+/// its number of ports.
 fn weigh<'a>(topology: &'a Topology, events: &'a [u64]) -> impl Fn(NodeId) -> u64 + 'a {
-    // A node that has been idle may not stay so.
+    // A node that has been idle may become busy, so each port also counts for a few events.
     let per_port = events.iter().sum::<u64>() / (topology.cables().count() as u64 * 16 + 1) + 1;
     move |node| {
         let expected = events[node.index()] + per_port * topology.ports(node).len() as u64;
@@ -187,17 +208,18 @@ fn weigh<'a>(topology: &'a Topology, events: &'a [u64]) -> impl Fn(NodeId) -> u6
     }
 }
 
-/// Nodes that are not to be parted.
+/// A set of nodes that must be in the same partition.
 #[derive(Clone, Default)]
 struct Group {
     nodes: Vec<NodeId>,
     weight: u64,
-    /// The parts that it would best be in.
+    /// The partitions to which the group should be assigned if they have room.
     preferred: Range<usize>,
 }
 
-/// Makes a share of the parts home to each pod, by its weight. Cables within a pod are short, so
-/// the fewer parts it is spread over, the fewer must keep closely in step.
+/// Gives each pod a range of preferred partitions, in proportion to its weight. Cables within a pod
+/// are short, so the partitions that share a pod must synchronise often, and there should be few of
+/// them.
 fn keep_pods_together(groups: &mut [Group], topology: &Topology, partitions: usize) {
     let pods = pods(topology);
     let mut members: Vec<_> = (groups.iter_mut())
@@ -217,7 +239,8 @@ fn keep_pods_together(groups: &mut [Group], topology: &Topology, partitions: usi
     }
 }
 
-/// For each node below the core, the lowest node that it can reach without going up there.
+/// Labels each node with its pod, which is the lowest node id that it can reach without crossing a
+/// core switch. Core switches are in no pod.
 fn pods(topology: &Topology) -> Vec<Option<NodeId>> {
     let mut pods = vec![None; topology.node_count()];
     for first in topology.nodes() {
@@ -238,7 +261,8 @@ mod tests {
 
     use super::*;
 
-    /// How many of eight parts share Kestrel's first pod, if its hosts are so many times busier.
+    /// Returns how many of eight partitions share Kestrel's first pod, if that pod's hosts have
+    /// `times_busier` times as many events as other nodes.
     fn partitions_with_the_first_pod(times_busier: f64) -> usize {
         let request = Request { scenario: Some("kestrel".into()), ..Request::default() };
         let topology = Scenario::load(&request).unwrap().build("hpcc", 1).unwrap().fabric.topology;

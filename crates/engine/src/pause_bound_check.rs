@@ -1,4 +1,5 @@
-//! Refuses a run whose load makes the watchdog's bound impossible to keep.
+//! Ends a run whose load makes it impossible for the PFC watchdog to keep the requested bound on
+//! pauses.
 
 use std::cell::OnceCell;
 
@@ -6,13 +7,14 @@ use fabric_model::Experiment;
 use fabric_model::pause_bound::SafeBound;
 use fabric_model::record::{Event, Record, WatchdogStep};
 
-/// Watches a run's records for a pause that has exceeded a bound which was never safe.
+/// Looks in a run's records for a pause that has exceeded a bound which was too tight for the load.
 ///
-/// A pause that exceeds a safe bound is a defect of the watchdog. That run goes on, so that `check`
-/// reports the broken promise, and the user's scenario is not blamed for it.
+/// If the bound was long enough for the load, a longer pause is a defect of the watchdog and not of
+/// the user's scenario. That run continues, so that `check` reports the broken promise.
 pub(crate) struct PauseBoundCheck<'a> {
     experiment: &'a Experiment,
-    /// Working it out reads the whole load, so that is left until a pause has exceeded the bound.
+    /// The bound that this load needs, if that is above the requested one. Computing it reads the
+    /// whole load, so that is put off until a pause has exceeded the bound.
     safe: OnceCell<Option<SafeBound>>,
 }
 
@@ -21,7 +23,8 @@ impl<'a> PauseBoundCheck<'a> {
         Self { experiment, safe: OnceCell::new() }
     }
 
-    /// The bound to name instead, if these records show that the run must be refused.
+    /// Returns the bound that the user should set instead, if `records` show that the run must be
+    /// refused.
     pub fn check(&self, records: &[Vec<Record>]) -> Option<SafeBound> {
         let is_overrun = |record: &Record| {
             matches!(record.event, Event::WatchdogActed { step: WatchdogStep::Overrun, .. })

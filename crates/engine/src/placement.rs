@@ -1,4 +1,4 @@
-//! Where the nodes of a run can be put.
+//! The choice of running a simulation on threads, in processes or on several machines.
 
 use std::ffi::OsString;
 use std::path::PathBuf;
@@ -6,32 +6,38 @@ use std::path::PathBuf;
 use crate::machines::Mesh;
 use crate::spare_cores::SpareCores;
 
-/// Where the nodes run. It changes how long a run takes, and nothing else.
+/// Where the nodes of a run execute. The placement affects only the run's wall time, never its
+/// results.
 pub enum Placement {
-    /// In this process, on at most this many threads.
+    /// In this process, on at most this many threads. The engine uses fewer while that is faster.
     Threads(usize),
-    /// The same, but it takes on more threads as other runs leave their cores.
+    /// In this process, on a number of threads that can grow as other runs finish and give up their
+    /// cores.
     Growing {
-        /// How many it has to begin with.
+        /// The number of threads that the run starts with.
         threads: usize,
-        /// How many it could use.
+        /// The largest number of threads that the run may grow to.
         max_threads: usize,
-        /// Where it finds the cores, and leaves them when it has done.
+        /// The pool from which the run borrows more cores, and to which it returns them when it
+        /// ends.
         spare: SpareCores,
     },
-    /// Only for this crate's tests, since a small fabric is soon left to one thread: on teams of
-    /// these sizes in turn, one for each stop, however slow that is. There must be one at least.
+    /// For this crate's tests only: uses these numbers of threads in rotation, one for each epoch,
+    /// however slow that is. Otherwise a fabric as small as a test's would soon be running on one
+    /// thread. The list must not be empty.
     #[doc(hidden)]
     ScriptedThreadCounts(Vec<usize>),
-    /// In other processes, joined by sockets.
+    /// In subprocesses on this machine, connected by Unix sockets.
     Processes {
-        /// At most this many; `None` is one for each node.
+        /// The largest number of subprocesses. `None` means one for each node.
         count: Option<usize>,
-        /// The program and arguments that call [`crate::serve_as_subprocess`] on the folder that follows.
+        /// The program and arguments that start a subprocess. The engine appends the path of a
+        /// folder, which the program must pass to [`crate::serve_as_subprocess`].
         command: Vec<OsString>,
-        /// Where each process gets a folder of its own.
+        /// The folder in which each subprocess gets a folder of its own.
         dir: PathBuf,
     },
-    /// Here and on the machines that this one leads, each of which calls [`crate::serve_as_follower`].
+    /// On this machine, which is the leader, and on the other machines of the mesh, each of which
+    /// calls [`crate::serve_as_follower`].
     Machines(Mesh),
 }

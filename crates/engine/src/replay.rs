@@ -1,4 +1,5 @@
-//! Lives through a run again, for a caller who wants to see what its tap sees.
+//! Simulates a run again in order to capture the frames on one link. Runs are deterministic, so
+//! these are exactly the frames of the original run.
 
 use fabric_model::Experiment;
 use fabric_model::ids::NodeId;
@@ -7,20 +8,23 @@ use fabric_model::tap::CapturedFrame;
 use fabric_model::units::Time;
 use fabric_records::PortRow;
 
-use crate::Error;
 use crate::barrier::EPOCH;
+use crate::error::Error;
 use crate::initial_state::InitialState;
 use crate::recorder::{Recorder, port_row};
 use crate::threads::{ThreadBudget, with_executor};
 
-/// Runs `experiment` until `end` and writes nothing. `on_sighting` hears, in order of time, when
-/// each frame on the tapped link reached which end. Returns the `ports` table that the run would
-/// have had.
+/// Runs `experiment`, which should have a tap on one link, until `end`, without writing a run
+/// folder.
+///
+/// `on_frame` is called for each frame on the tapped link, in order of time, with the time of its
+/// arrival and the node that received it. Returns the rows that the run's `ports` table would have
+/// had.
 pub fn replay<E: From<Error>>(
     experiment: &Experiment,
     threads: usize,
     end: Time,
-    mut on_sighting: impl FnMut(Time, NodeId, CapturedFrame) -> Result<(), E>,
+    mut on_frame: impl FnMut(Time, NodeId, CapturedFrame) -> Result<(), E>,
 ) -> Result<Vec<PortRow>, E> {
     let topology = &experiment.fabric.topology;
     let budget = ThreadBudget { threads, ..ThreadBudget::default() };
@@ -31,8 +35,8 @@ pub fn replay<E: From<Error>>(
             let report = executor.advance(from, until)?;
             report.ensure_no_violation(&experiment.fabric, until)?;
             for record in Recorder::sort(&[report.records]) {
-                if let Event::FrameCaptured(sighting) = &record.event {
-                    on_sighting(record.at, record.node, **sighting)?;
+                if let Event::FrameCaptured(frame) = &record.event {
+                    on_frame(record.at, record.node, **frame)?;
                 }
             }
             from = report.next_event;

@@ -1,5 +1,8 @@
-//! Checks on what another process or machine says. It is the same program, so nonsense means a bug
-//! or a forger. Either way the attempt ends with a reason. See `docs/bad-input.md`.
+//! Validates the arrivals and commands that a partition receives from another process or machine.
+//!
+//! The peer runs the same program, so an invalid message means a bug or an attacker. In both cases
+//! the attempt must end with an error that gives the reason, and not with a panic or a hang. See
+//! `docs/bad-input.md`.
 
 use std::io;
 
@@ -10,19 +13,15 @@ use fabric_model::units::Time;
 use crate::barrier::EPOCH;
 use crate::partitioning::Partitioning;
 use crate::scheduler::Scheduler;
+use crate::wire::ensure;
 
-/// Stands between one part's links and its shard.
+/// Checks what one partition receives, before it reaches that partition's scheduler.
 pub(crate) struct Validator<'a> {
     fabric: &'a Fabric,
     partitioning: &'a Partitioning,
     partition: usize,
-    /// The shard has run until this.
+    /// The time up to which the scheduler has run. Any arrival before it would violate causality.
     pub clock: Time,
-}
-
-/// An error unless it `is_so`.
-pub(crate) fn expect(is_so: bool, otherwise: &str) -> io::Result<()> {
-    if is_so { Ok(()) } else { Err(io::Error::new(io::ErrorKind::InvalidData, otherwise)) }
 }
 
 impl<'a> Validator<'a> {
@@ -30,24 +29,29 @@ impl<'a> Validator<'a> {
         Self { fabric, partitioning, partition, clock: Time::ZERO }
     }
 
-    /// The part that `arrival` is for.
+    /// Checks that `arrival` is well formed and not in the past, and returns the partition that it
+    /// is addressed to.
     pub fn destination(&self, arrival: &Arrival) -> io::Result<usize> {
-        expect(arrival.is_well_formed(self.fabric), "a frame is malformed")?;
-        expect(arrival.at >= self.clock, "a frame came too late")?;
+        ensure(arrival.is_well_formed(self.fabric), "a frame is malformed")?;
+        ensure(arrival.at >= self.clock, "a frame came too late")?;
         Ok(self.partitioning.partition_of(arrival.node))
     }
 
-    /// Gives `shard` mail that must all be its own.
+    /// Checks that each of the `arrivals` is valid and addressed to this partition, and passes it
+    /// to the `scheduler`.
     pub fn deliver(&self, arrivals: Vec<Arrival>, scheduler: &mut Scheduler<'_>) -> io::Result<()> {
-        arrivals.into_iter().try_for_each(|arrival| {
-            expect(self.destination(&arrival)? == self.partition, "a frame is for another part")?;
+        for arrival in arrivals {
+            let is_ours = self.destination(&arrival)? == self.partition;
+            ensure(is_ours, "a frame is for another partition")?;
             scheduler.accept(arrival);
-            Ok(())
-        })
+        }
+        Ok(())
     }
 
-    /// Checks the stretch of time that an order names. No stop is more than an epoch after the next
-    /// event, so no order can keep the shard busy for longer than that.
+    /// Checks the span of simulated time that a command asks the scheduler to run.
+    ///
+    /// A genuine barrier is never more than [`EPOCH`] after the next event. Rejecting later times
+    /// ensures that no command can keep the scheduler busy for more than one epoch.
     pub fn check_command(
         &self,
         from: Time,
@@ -55,6 +59,6 @@ impl<'a> Validator<'a> {
         scheduler: &mut Scheduler<'_>,
     ) -> io::Result<()> {
         let latest = from.min(scheduler.next_event()) + EPOCH;
-        expect([self.clock, from, until, latest].is_sorted(), "an order's time is impossible")
+        ensure([self.clock, from, until, latest].is_sorted(), "a command's time is impossible")
     }
 }

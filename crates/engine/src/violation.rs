@@ -1,8 +1,8 @@
-//! A node whose state has become impossible: one of its invariants is broken, or it has panicked.
+//! What happens when a node breaks one of the model's invariants, or panics.
 //!
-//! The model is deterministic, so another attempt would only fail in the same way. The node is
-//! stopped, the others run on to the next barrier, and there the run ends as incomplete. That makes
-//! the message the same in every placement.
+//! The model is deterministic, so another attempt would only fail in the same way. The failed node
+//! is never run again, the other nodes continue to the next barrier, and there the run ends as
+//! incomplete. Barriers do not depend on the placement, so neither does the error message.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -11,9 +11,10 @@ use fabric_model::ids::NodeId;
 use fabric_model::units::Time;
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
+use crate::error::Error;
 
-/// Of several that are found at one barrier, the least is reported.
+/// A broken invariant at one node. If several are found by the same barrier, the one that sorts
+/// first, by node id, is reported.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Violation {
     pub node: NodeId,
@@ -21,7 +22,7 @@ pub(crate) struct Violation {
 }
 
 impl Violation {
-    /// The error that ends a run at the barrier at `now`.
+    /// Returns the error that ends the run at the barrier at `now`.
     pub fn to_error(&self, fabric: &Fabric, now: Time) -> Error {
         let Self { node, problem } = self;
         let kind = if fabric.topology.is_host(*node) { "host" } else { "switch" };
@@ -32,7 +33,7 @@ impl Violation {
         ))
     }
 
-    /// Makes `found` the one to report, unless a lesser one is `kept` already.
+    /// Replaces `kept` with `found`, unless `kept` already holds a violation that sorts first.
     pub fn keep_least(kept: &mut Option<Box<Self>>, found: Option<Box<Self>>) {
         if found.is_some() && (kept.is_none() || found < *kept) {
             *kept = found;
@@ -40,8 +41,9 @@ impl Violation {
     }
 }
 
-/// Does some `work` on a node. If it panics, as it does when a count of bytes would wrap, the panic's
-/// message becomes the `Err`. The node must not be used after that.
+/// Runs `work` on a node, and turns a panic into an `Err` with the panic's message. The model
+/// panics, for example, when a count of bytes would wrap. A node that has panicked must not be run
+/// again.
 #[inline(always)]
 pub(crate) fn catching_panics(work: impl FnOnce() -> Result<(), String>) -> Result<(), String> {
     catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| Err(message_of(panic)))

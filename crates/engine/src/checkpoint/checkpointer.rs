@@ -1,4 +1,5 @@
-//! Takes checkpoints. The run stands still only for the snapshots; a thread of its own stores them.
+//! Decides when to take checkpoints, and takes them. The simulation pauses only while the nodes are
+//! serialised. A background thread then writes the blobs to the store.
 
 use std::io;
 use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
@@ -10,33 +11,43 @@ use fabric_model::record::Record;
 use rayon::prelude::*;
 
 use super::{BLOB_BYTES, Checkpoint, Checkpoints, Manifest};
-use crate::Error;
 use crate::barrier::BarrierState;
+use crate::error::Error;
 use crate::executor::Executor;
 use crate::initial_state::Snapshot;
 
-/// The run waits for the store only once this many pieces of the log are waiting for it.
+/// The capacity of the writer thread's queue. The simulation waits for the store only when the
+/// queue is full.
 const MAX_TASKS: usize = 8;
-/// Entries of the log are encoded side by side.
+/// The log is cut into entries of this many records, so that they can be encoded in parallel.
 const RECORDS_PER_ENTRY: usize = 1 << 12;
-/// A run goes on for this many times as long as it last stood still.
+/// The adaptive interval is at least this many times as long as the last checkpoint paused the
+/// simulation.
 const INTERVAL_PER_SNAPSHOT_TIME: u32 = 50;
-/// The store rests for this many times as long as it last took. Most of that time is waiting.
+/// The adaptive interval is also at least this many times as long as the last checkpoint took to
+/// store. This factor is smaller, because storing is mostly waiting for I/O in the background.
 const INTERVAL_PER_STORE_TIME: u32 = 10;
 
+/// The coordinator's side of checkpointing, which sends records and snapshots to the
+/// [`CheckpointWriter`].
 pub(crate) struct Checkpointer {
+    /// The fixed interval between checkpoints, or `None` if the interval is adaptive.
     interval: Option<Duration>,
-    /// Unless the interval is fixed, this is `None` until the last checkpoint has been stored.
+    /// When the next checkpoint is due. With an adaptive interval, this is `None` while the
+    /// previous checkpoint is being stored.
     due: Option<Instant>,
     began: Instant,
     earlier_wall_time: Duration,
     tasks: SyncSender<Task>,
+    /// After each checkpoint, the writer sends the time at which the adaptive interval ends.
     next_due: Receiver<Instant>,
 }
 
+/// A piece of work for the writer thread.
 enum Task {
-    /// Some entries of the log.
+    /// Appends these encoded entries to the log.
     Log(Vec<Vec<u8>>),
+    /// Stores and publishes a checkpoint, whose log is everything that has been appended so far.
     Checkpoint {
         barrier: BarrierState,
         snapshots: Vec<Snapshot>,
@@ -46,13 +57,15 @@ enum Task {
 }
 
 impl Checkpointer {
-    /// Carries on from `last`. All that it was given is stored by the end of `scope`.
+    /// Starts the writer thread, which continues the log of the `last` checkpoint if there is one.
+    /// The thread has finished all its tasks by the end of `scope`.
     pub fn start<'scope>(
         scope: &'scope Scope<'scope, '_>,
         checkpoints: Checkpoints<'scope>,
         last: Option<Checkpoint>,
     ) -> Self {
-        let ((tasks, to_do), (done, next_due)) = (sync_channel(MAX_TASKS), channel());
+        let (tasks, to_do) = sync_channel(MAX_TASKS);
+        let (done, next_due) = channel();
         let (log, earlier_wall_time) = match &last {
             Some(last) => (last.manifest.log.clone(), last.manifest.wall_time),
             None => Default::default(),
@@ -65,7 +78,7 @@ impl Checkpointer {
         Self { interval, due, began, earlier_wall_time, tasks, next_due }
     }
 
-    /// Adds records to the log, in the order in which they are written.
+    /// Appends `records` to the log. They must be in the order in which the recorder gets them.
     pub fn log(&mut self, records: &[&Record]) {
         let encode = |records| postcard::to_stdvec(records).expect("records are plain data");
         self.send(Task::Log(records.par_chunks(RECORDS_PER_ENTRY).map(encode).collect()));
@@ -77,6 +90,8 @@ impl Checkpointer {
         self.due.is_some_and(|due| due <= Instant::now())
     }
 
+    /// Takes a checkpoint at the current barrier. All records up to the barrier must already be in
+    /// the log.
     pub fn take(
         &mut self,
         executor: &mut dyn Executor,
@@ -96,21 +111,23 @@ impl Checkpointer {
     }
 
     fn send(&self, task: Task) {
-        // If the scribe has given up, the run goes on with the checkpoints that it has.
+        // Sending fails if the writer has given up. The run then continues without new checkpoints.
         _ = self.tasks.send(task);
     }
 }
 
+/// The state of the background thread that writes to the store.
 struct CheckpointWriter<'a> {
     checkpoints: Checkpoints<'a>,
     log: Vec<Hash>,
-    /// The end of the log, which is not yet in a blob.
+    /// The end of the log, which has not been stored in a blob yet.
     tail: Vec<u8>,
     last: Option<Checkpoint>,
 }
 
 impl CheckpointWriter<'_> {
-    /// Gives up if a piece of the log cannot be stored, since every later checkpoint needs it.
+    /// Performs `tasks` until the checkpointer is dropped. Gives up if a blob of the log cannot be
+    /// stored, because every later checkpoint would need that blob.
     fn work(mut self, tasks: Receiver<Task>, next_due: &Sender<Instant>) -> io::Result<()> {
         for task in tasks {
             match task {
@@ -125,7 +142,7 @@ impl CheckpointWriter<'_> {
                 Task::Checkpoint { barrier, snapshots, wall_time, snapshot_time } => {
                     self.store_tail()?;
                     let started = Instant::now();
-                    // The next one may have better luck.
+                    // Later checkpoints do not depend on this one, so a failure is ignored.
                     _ = self.store(barrier, snapshots, wall_time);
                     let interval = (snapshot_time * INTERVAL_PER_SNAPSHOT_TIME)
                         .max(started.elapsed() * INTERVAL_PER_STORE_TIME);
@@ -143,7 +160,8 @@ impl CheckpointWriter<'_> {
         Ok(())
     }
 
-    /// Keeps the one before as well, in case this one gets damaged.
+    /// Stores a checkpoint and publishes it. The previous checkpoint stays published too, in case
+    /// the new one is damaged.
     fn store(
         &mut self,
         barrier: BarrierState,

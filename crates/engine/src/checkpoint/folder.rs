@@ -1,4 +1,5 @@
-//! Checkpoints in a folder: a file for each blob, and the list `latest`.
+//! A checkpoint store on the local disk. Each blob is a file named by its hash, and the file
+//! `latest` lists the published checkpoints.
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
@@ -12,33 +13,35 @@ use super::{BLOB_BYTES, CheckpointStore};
 
 const LIST: &str = "latest";
 
-/// The folder `checkpoints` in a run's folder. It appears with the first blob.
+/// The folder `checkpoints` inside a run folder. It is created when the first blob is stored.
 pub struct CheckpointFolder(PathBuf);
 
 impl CheckpointFolder {
-    /// That of the run in `run_dir`.
+    /// Returns the checkpoint folder of the run in `run_dir`.
     pub fn of(run_dir: &Path) -> Self {
         Self(run_dir.join("checkpoints"))
     }
 
-    /// Removes it, once its run has a result.
+    /// Deletes the folder, which is no longer needed once the run has a result.
     pub fn remove(self) {
         // If this fails, only disk space is lost.
         _ = fs::remove_dir_all(self.0);
     }
 
-    /// Whether a blob is there. It may be damaged.
+    /// Returns whether a file exists for the blob `hash`. Its contents are not verified.
     pub fn has(&self, hash: Hash) -> bool {
         self.0.join(hash.to_string()).exists()
     }
 
-    /// No more of a file than a blob can hold.
+    /// Reads the file `name`. At most one blob's worth is read, so a huge file cannot exhaust the
+    /// memory.
     fn read(&self, name: &str) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::new();
         File::open(self.0.join(name))?.take(BLOB_BYTES as u64).read_to_end(&mut bytes)?;
         Ok(bytes)
     }
 
+    /// Replaces the file `name` atomically, by writing a temporary file and renaming it.
     fn write(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         fs::create_dir_all(&self.0)?;
         let unfinished = self.0.join(name).with_extension("unfinished");
@@ -48,6 +51,7 @@ impl CheckpointFolder {
         fs::rename(unfinished, self.0.join(name))
     }
 
+    /// Syncs the directory, which makes the renames in it durable.
     fn sync_names(&self) -> io::Result<()> {
         File::open(&self.0)?.sync_all()
     }

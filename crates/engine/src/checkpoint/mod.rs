@@ -1,8 +1,10 @@
-//! Checkpoints: all that a run needs to go on from one of the conductor's stops, in any placement.
+//! Checkpoints, which hold everything that a run needs to resume from a barrier, in any placement.
 //!
-//! A checkpoint is a [`Manifest`] that names blobs by their hashes. Some hold a snapshot of every
-//! node. The others are the *log* of all that nodes have written down, which successive checkpoints
-//! share. Playing the log to a fresh recorder makes the tables, the totals and the digest again.
+//! A checkpoint is a [`Manifest`] that names blobs in a content-addressed store. Some of the blobs
+//! hold a snapshot of every node. The others hold the *log* of all the records so far, of which
+//! successive checkpoints share the older blobs. Replaying the log into a new recorder rebuilds the
+//! tables, the totals and the digest, so none of those needs to be saved. See
+//! `docs/checkpoints.md`.
 
 mod checkpointer;
 mod folder;
@@ -25,19 +27,23 @@ use crate::barrier::BarrierState;
 use crate::initial_state::{InitialState, Snapshot};
 use crate::recorder::Recorder;
 
+/// The largest size of a blob.
 const BLOB_BYTES: usize = 4 << 20;
 
-/// Where one run's checkpoints are kept. Nothing that it returns is trusted before it is checked.
+/// A content-addressed store for the checkpoints of one run. The engine verifies everything that it
+/// reads back, so a store that loses or damages data costs only time.
 pub trait CheckpointStore: Sync {
-    /// Keeps a blob of at most 4 MiB under its BLAKE3 hash.
+    /// Stores a blob of at most 4 MiB under its BLAKE3 hash.
     fn put(&self, hash: Hash, bytes: &[u8]) -> io::Result<()>;
-    /// Reads a blob back.
+    /// Reads the blob that was stored under `hash`.
     fn get(&self, hash: Hash) -> io::Result<Vec<u8>>;
-    /// Replaces the list of checkpoints, newest first. Only the `needed` blobs matter afterwards.
+    /// Replaces the list of available `checkpoints`, which are the hashes of manifests, newest
+    /// first. Afterwards the store may delete every blob that is not in `needed`.
     fn publish(&self, checkpoints: &[Hash], needed: &[Hash]) -> io::Result<()>;
-    /// The checkpoints that were last published, in any order.
+    /// Returns the list of checkpoints that was last published, in any order.
     fn published(&self) -> Vec<Hash>;
-    /// A run that is shorter than this is cheaper to do again than to keep here.
+    /// Returns the shortest wall time between checkpoints, unless the caller fixes the interval.
+    /// Repeating less work than this is cheaper than saving it in this store.
     fn min_interval(&self) -> Duration {
         Duration::from_secs(10)
     }
@@ -46,25 +52,30 @@ pub trait CheckpointStore: Sync {
 /// Where and when a run takes checkpoints.
 #[derive(Clone, Copy)]
 pub struct Checkpoints<'a> {
-    /// Where they go, and where the run looks for one to start from.
+    /// The store to which the run writes checkpoints, and in which it looks for one to resume from.
     pub store: &'a dyn CheckpointStore,
-    /// Stands for the inputs and the build. A checkpoint with another key is passed over.
+    /// Identifies the run's inputs and the build of the simulator. A checkpoint with a different
+    /// key is ignored.
     pub key: &'a str,
-    /// The wall time between them. With `None` they are paced to cost next to nothing.
+    /// The wall time between checkpoints. With `None`, the interval adapts to what checkpoints
+    /// cost, so that they pause the run for at most about 2% of its time.
     pub interval: Option<Duration>,
 }
 
+/// The root of a checkpoint, which names all its other blobs. It is stored after the run's key.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Manifest {
     pub barrier: BarrierState,
-    /// How long it took to get there.
+    /// The wall time that the run took to reach this checkpoint, including that of the checkpoint
+    /// it resumed from.
     pub wall_time: Duration,
+    /// The blobs that, when concatenated, hold all the records so far.
     log: Vec<Hash>,
-    /// The pieces of one list of snapshots.
+    /// The blobs that, when concatenated, hold the list of all nodes' snapshots.
     nodes: Vec<Hash>,
 }
 
-/// A checkpoint that is in the store.
+/// A manifest that is in the store, and the hash under which it is stored.
 #[derive(Clone)]
 pub(crate) struct Checkpoint {
     hash: Hash,
@@ -72,7 +83,8 @@ pub(crate) struct Checkpoint {
 }
 
 impl Checkpoints<'_> {
-    /// Those that belong to this run, newest first.
+    /// Returns the published checkpoints that have a valid manifest and this run's key, newest
+    /// first.
     pub(crate) fn list(&self) -> impl Iterator<Item = Checkpoint> {
         let published =
             HashSet::<Hash>::from_iter(self.store.published()).into_iter().filter_map(|hash| {
@@ -86,8 +98,10 @@ impl Checkpoints<'_> {
         checkpoints.into_iter()
     }
 
-    /// Plays the log to `recorder` and returns the nodes, by id. If a blob is missing or damaged it
-    /// returns `None`, and the recorder is spoilt.
+    /// Replays the checkpoint's log into `recorder`, and returns the nodes' states in order of id.
+    ///
+    /// Returns `None` if a blob is missing, damaged or invalid. The recorder may then have received
+    /// some of the log, so the caller must discard it and its tables.
     pub(crate) fn restore(
         &self,
         manifest: &Manifest,
@@ -99,7 +113,7 @@ impl Checkpoints<'_> {
         for &hash in &manifest.log {
             let Some(blob) = self.read(hash) else { return Ok(None) };
             log.extend(blob);
-            // What is left over runs on into the next blob.
+            // A log entry can span blobs, so undecoded bytes are kept and joined to the next blob.
             let mut unread = log.as_slice();
             while let Ok((records, rest)) = postcard::take_from_bytes::<Vec<Record>>(unread) {
                 if !records.iter().all(|record| record.is_well_formed(experiment)) {
@@ -113,6 +127,8 @@ impl Checkpoints<'_> {
         Ok(log.is_empty().then_some(states))
     }
 
+    /// Reads the checkpoint's snapshots. Returns `None` unless there is exactly one valid snapshot
+    /// for each node.
     fn read_nodes(
         &self,
         manifest: &Manifest,
@@ -131,6 +147,7 @@ impl Checkpoints<'_> {
         is_whole.then(|| snapshots.into_iter().map(InitialState::Snapshot).collect())
     }
 
+    /// Reads a blob, and returns `None` if it is missing or does not match its hash.
     fn read(&self, hash: Hash) -> Option<Vec<u8>> {
         self.store.get(hash).ok().filter(|bytes| blake3::hash(bytes) == hash)
     }
@@ -146,7 +163,8 @@ impl Checkpoints<'_> {
 }
 
 impl Manifest {
-    /// One that named a blob over and over could ask for any amount of memory.
+    /// Returns whether the barrier state is valid and no blob is named twice. A forged manifest
+    /// that repeated a blob could otherwise make the reader allocate any amount of memory.
     fn is_valid(&self) -> bool {
         let mut seen = HashSet::new();
         self.barrier.is_valid() && self.log.iter().chain(&self.nodes).all(|hash| seen.insert(hash))
@@ -154,6 +172,7 @@ impl Manifest {
 }
 
 impl Checkpoint {
+    /// Returns the hashes of all the blobs that this checkpoint needs, including its manifest.
     fn blobs(&self) -> impl Iterator<Item = Hash> {
         self.manifest.log.iter().chain(&self.manifest.nodes).copied().chain([self.hash])
     }

@@ -1,7 +1,8 @@
-//! A connection each way to every other machine of a run.
+//! The connections from one machine to all the other machines of a run.
 //!
-//! A thread reads each, so a write waits only for the network and never for the peer's work. Another
-//! sends empty messages, so a peer that is busy can be told from one that is stopped or cut off.
+//! Each connection has a thread that reads from it, so a write waits only for the network and never
+//! for the peer to finish simulating. One more thread sends heartbeats, which are empty messages,
+//! so that a busy peer can be told apart from one that has stopped or is unreachable.
 
 use std::io::{self, BufReader, Read, Write};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
@@ -15,28 +16,31 @@ use serde::de::DeserializeOwned;
 use crate::wire;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
-/// A peer waits for an answer after three messages at most.
+/// The capacity of the queue of received messages from one peer. A peer sends at most three
+/// messages before it waits for an answer, so an honest one never fills the queue.
 const MAX_UNREAD: usize = 4;
 
-/// The way to one other machine. Reads and writes must fail after [`PeerConnection::IDLE_TIMEOUT`].
+/// A connection to one other machine. The caller must set the streams up so that a read or a write
+/// fails after [`PeerConnection::IDLE_TIMEOUT`].
 pub struct PeerConnection {
-    /// What people call the machine.
+    /// The peer's name, for error messages.
     pub name: String,
-    /// From it.
+    /// The stream from the peer.
     pub incoming: Box<dyn Read + Send>,
-    /// To it.
+    /// The stream to the peer.
     pub outgoing: Box<dyn Write + Send>,
 }
 
 impl PeerConnection {
-    /// A peer that sends nothing for this long is lost.
+    /// A peer that sends nothing for this long, not even a heartbeat, is considered lost.
     pub const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 }
 
-/// One machine's links to all the others. Dropping it hangs up.
+/// One machine's connections to all the other machines of a run. Dropping it closes the streams to
+/// them.
 pub struct Mesh {
     partition: usize,
-    /// In order of part, without this one.
+    /// The other machines, in order of their partition numbers.
     peers: Vec<Peer>,
 }
 
@@ -49,7 +53,8 @@ pub(super) struct Peer {
 type Outgoing = Mutex<Box<dyn Write + Send>>;
 
 impl Mesh {
-    /// For machine number `part`, given its links in order of the others' numbers. Number 0 leads.
+    /// Builds the mesh of the machine that runs `partition`, from its `connections` in order of the
+    /// other machines' partition numbers. The machine with partition 0 is the leader.
     pub fn new(partition: usize, connections: Vec<PeerConnection>) -> io::Result<Self> {
         let peers = connections.into_iter().map(|PeerConnection { name, incoming, outgoing }| {
             let (messages, received) = sync_channel(MAX_UNREAD);
@@ -66,12 +71,12 @@ impl Mesh {
         self.partition
     }
 
-    /// How many machines it joins, this one included.
+    /// Returns the number of machines in the mesh, including this one.
     pub fn size(&self) -> usize {
         self.peers.len() + 1
     }
 
-    /// The others among the first `parts`, each with its number.
+    /// Returns the peers whose partition numbers are below `partitions`, each with its number.
     pub(super) fn peers(&self, partitions: usize) -> impl Iterator<Item = (usize, &Peer)> {
         (0..partitions).filter(|&partition| partition != self.partition).zip(&self.peers)
     }
@@ -97,7 +102,7 @@ impl Peer {
         io::Error::other(match error.kind() {
             TimedOut | WouldBlock => format!("{} fell silent", self.name),
             BrokenPipe | ConnectionReset | UnexpectedEof => format!("{} hung up", self.name),
-            _ => format!("the link to {} failed: {error}", self.name),
+            _ => format!("the connection to {} failed: {error}", self.name),
         })
     }
 }
@@ -108,6 +113,8 @@ fn write(stream: &mut impl Write, message: &impl Serialize) -> io::Result<()> {
     stream.write_all(&frame).and_then(|()| stream.flush())
 }
 
+/// Forwards each message on `stream`, except heartbeats, until the stream fails or the mesh is
+/// dropped.
 fn read_messages(stream: impl Read, messages: &SyncSender<io::Result<Vec<u8>>>) {
     let mut stream = BufReader::new(stream);
     loop {
@@ -120,7 +127,10 @@ fn read_messages(stream: impl Read, messages: &SyncSender<io::Result<Vec<u8>>>) 
     }
 }
 
-/// A link that is being written to needs no pulse, and one that fails is noticed by its user.
+/// Sends a heartbeat on every connection at regular intervals, until the mesh is dropped.
+///
+/// A locked connection is being written to, so it needs no heartbeat. Errors are ignored here,
+/// because the next real message on that connection will meet them too.
 fn send_heartbeats(connections: &[Weak<Outgoing>]) {
     while connections.iter().any(|connection| connection.strong_count() > 0) {
         for connection in connections.iter().filter_map(Weak::upgrade) {

@@ -1,9 +1,12 @@
-//! A shard on each of several machines.
+//! The executor that runs one partition on each of several machines.
 //!
-//! After each window every machine sends every other its mail and the time of its next event, and
-//! all work out the same next window. That costs one trip across the network, where a tree would
-//! cost at least two. The first machine also conducts. Who makes the links, and how they are
-//! secured, is the caller's business.
+//! All machines run the same time windows. After each window, every machine sends every other one
+//! the arrivals for it and the time of its own next event. Each can then compute the start of the
+//! next window for itself. This all-to-all exchange costs one network latency for each window,
+//! where a reduction over a tree would cost at least two.
+//!
+//! Machine 0 is the *leader*, which also runs the coordinator, and the others are *followers*. The
+//! caller sets up the connections between the machines, and is responsible for securing them.
 
 mod mesh;
 
@@ -18,14 +21,17 @@ use serde::{Deserialize, Serialize};
 
 pub use mesh::{Mesh, PeerConnection};
 
-use crate::Error;
-use crate::executor::{BarrierReport, Executor, count_with_noun};
+use crate::barrier_report::BarrierReport;
+use crate::error::Error;
+use crate::executor::{Executor, count_with_noun};
 use crate::initial_state::{InitialState, Snapshot};
 use crate::partitioning::Partitioning;
 use crate::scheduler::Scheduler;
-use crate::validator::{Validator, expect};
+use crate::validator::Validator;
+use crate::wire::ensure;
 
-/// What a machine is told first, unless the fabric is too small to need it.
+/// The leader's first message to a follower, which describes the follower's partition. If there are
+/// more machines than nodes, the surplus followers are sent `None` instead.
 #[derive(Serialize, Deserialize)]
 struct Assignment<'a> {
     fabric: Cow<'a, Fabric>,
@@ -33,7 +39,8 @@ struct Assignment<'a> {
     states: Vec<(NodeId, InitialState)>,
 }
 
-/// It is answered by a [`BarrierReport`].
+/// A command from the leader, which each follower answers with a [`BarrierReport`]. The variants
+/// correspond to the methods of [`Executor`].
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum Command {
     Advance { from: Time, until: Time },
@@ -41,39 +48,44 @@ enum Command {
     Finish { now: Time },
 }
 
-/// What every machine tells every other after a window: its next event, and its mail. `None` says
-/// that it has carried out the order. So machines that have fallen out of step find out, and do not
-/// wait for each other for ever.
+/// The message that every machine sends every other after a window: the time of its next event, and
+/// the arrivals for the receiver.
+///
+/// `None` is the *done marker*, which says that the sender has completed the current command. If
+/// machines disagree on the number of windows, one gets a marker where it expects a window, or the
+/// reverse, and fails instead of waiting for ever.
 type WindowMessage<Arrivals> = Option<(Time, Arrivals)>;
 
 const OUT_OF_STEP: &str = "the machines are out of step";
 
-/// The first machine, which stands for the whole [`Executor`].
+/// The [`Executor`] on the leader. It runs partition 0 and sends commands to the followers.
 pub(crate) struct MachineExecutor<'a> {
     experiment: &'a Experiment,
     machine: Machine<'a>,
 }
 
-/// One machine's part.
+/// The partition on one machine, whether that is the leader or a follower.
 struct Machine<'a> {
     mesh: &'a Mesh,
     validator: Validator<'a>,
     scheduler: Scheduler<'a>,
+    /// The length of a window, which is the minimum lookahead between partitions.
     window: Duration,
-    /// For each part.
+    /// The arrivals that the current window has produced for other machines, indexed by partition.
     arrivals: Vec<Vec<Arrival>>,
 }
 
-/// Runs the nodes that the leader of `mesh` sends, until the run ends or a machine is lost.
+/// Runs the partition that the leader of `mesh` assigns to this machine, until the run ends or a
+/// machine is lost.
 pub fn serve_as_follower(mesh: &Mesh) -> io::Result<()> {
-    expect((1..mesh.size()).contains(&mesh.partition()), "a guest has no such number")?;
+    ensure((1..mesh.size()).contains(&mesh.partition()), "a follower has no such number")?;
     let Some(Assignment { fabric, partitioning, states }) = mesh.leader().receive()? else {
         return Ok(());
     };
     let nodes = states.iter().map(|&(id, _)| id);
-    expect(
-        partitioning.assigns_exactly(&fabric.topology, mesh.size(), (mesh.partition(), nodes)),
-        "a share is malformed",
+    ensure(
+        partitioning.assigns_exactly(&fabric.topology, mesh.size(), mesh.partition(), nodes),
+        "an assignment is malformed",
     )?;
     let mut machine = Machine::new(mesh, &fabric, &partitioning, states);
     loop {
@@ -87,7 +99,7 @@ pub fn serve_as_follower(mesh: &Mesh) -> io::Result<()> {
 }
 
 impl<'a> MachineExecutor<'a> {
-    /// Sends the other machines their shares.
+    /// Sends each follower its [`Assignment`], and builds the leader's own partition.
     pub fn new(
         mesh: &'a Mesh,
         experiment: &'a Experiment,
@@ -96,7 +108,7 @@ impl<'a> MachineExecutor<'a> {
     ) -> Result<Self, Error> {
         let fabric = &experiment.fabric;
         let mut assignments = partitioning.split(states).into_iter();
-        let own = assignments.next().expect("there is a part");
+        let own = assignments.next().expect("there is a partition");
         for (_, peer) in mesh.peers(mesh.size()) {
             let (fabric, partitioning) = (Cow::Borrowed(fabric), Cow::Borrowed(partitioning));
             let assignment =
@@ -106,6 +118,7 @@ impl<'a> MachineExecutor<'a> {
         Ok(Self { experiment, machine: Machine::new(mesh, fabric, partitioning, own) })
     }
 
+    /// Executes `command` on every machine, including this one, and merges their reports.
     fn broadcast(&mut self, command: Command) -> io::Result<BarrierReport> {
         let (mesh, partitions) = (self.machine.mesh, self.machine.arrivals.len());
         mesh.peers(partitions).try_for_each(|(_, peer)| peer.send(&command))?;
@@ -136,6 +149,7 @@ impl<'a> Machine<'a> {
         }
     }
 
+    /// Executes `command` on this machine's partition, and then sends every peer the done marker.
     fn execute(&mut self, command: Command) -> io::Result<BarrierReport> {
         let report = match command {
             Command::Advance { mut from, until } => {
@@ -148,7 +162,8 @@ impl<'a> Machine<'a> {
             Command::Save => self.scheduler.save(),
             Command::Finish { now } => {
                 self.validator.check_command(now, now, &mut self.scheduler)?;
-                // Hanging up says that it is done.
+                // No done marker is needed after the last command, since the connections are
+                // closed.
                 return Ok(self.scheduler.finish(now));
             }
         };
@@ -158,15 +173,17 @@ impl<'a> Machine<'a> {
         Ok(report)
     }
 
-    /// A guest has sent its survey by now, so this adds no trip across the network.
+    /// Reads the done marker from every peer. A follower calls this after it has sent its report,
+    /// so the wait adds no network latency to the run.
     fn wait_for_done_markers(&self) -> io::Result<()> {
         let mut peers = self.mesh.peers(self.arrivals.len());
         peers.try_for_each(|(_, peer)| {
-            expect(peer.receive::<WindowMessage<()>>()?.is_none(), OUT_OF_STEP)
+            ensure(peer.receive::<WindowMessage<()>>()?.is_none(), OUT_OF_STEP)
         })
     }
 
-    /// Returns the time of the next event on any machine.
+    /// Runs one window that ends at `until`, and exchanges arrivals with every peer. Returns the
+    /// time of the next event on any machine.
     fn run_window(&mut self, until: Time) -> io::Result<Time> {
         let mut next_event = Time::NEVER;
         self.scheduler.run(until, |partition, arrival| {
@@ -182,7 +199,7 @@ impl<'a> Machine<'a> {
         for (_, peer) in self.mesh.peers(self.arrivals.len()) {
             let message: WindowMessage<Vec<Arrival>> = peer.receive()?;
             let (theirs, arrivals) = message.ok_or_else(|| io::Error::other(OUT_OF_STEP))?;
-            expect(theirs >= until, "an event is in the past")?;
+            ensure(theirs >= until, "an event is in the past")?;
             next_event = next_event.min(theirs);
             self.validator.deliver(arrivals, &mut self.scheduler)?;
         }

@@ -1,7 +1,8 @@
-//! Keeps the processes of a rack on the same few cores.
+//! Sets CPU affinity so that the subprocesses of one rack stay on the same few cores.
 //!
-//! A leaf and its NICs wake each other a million times, for microseconds each. Left to itself, Linux
-//! moves them all over the machine, and little that they share is ever in the cache.
+//! A leaf and its NICs wake each other a million times in a run, for a few microseconds each time.
+//! Without affinity, Linux moves them all over the machine, and the data that they exchange is
+//! rarely in the cache.
 
 use std::process::Child;
 
@@ -12,16 +13,21 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::partitioning::Partitioning;
 
-/// With two, a process can still avoid a core that some other program keeps busy.
+/// Each rack is confined to a group of about this many cores. With two, a subprocess can still
+/// avoid a core that another program keeps busy.
 const CORES_PER_GROUP: usize = 2;
 
+/// An assignment of racks to groups of cores.
 pub(super) struct RackAffinity {
+    /// The cores that this process may use.
     cores: Vec<usize>,
+    /// The group of each node, expressed as a partitioning with one partition for each group.
     racks: Partitioning,
 }
 
 impl RackAffinity {
-    /// `None` unless every node has a process, and there are enough racks to keep all cores busy.
+    /// Assigns the racks to groups of cores. Returns `None` unless every node has its own
+    /// subprocess and there are enough racks to keep all the groups busy.
     pub fn plan(topology: &Topology, processes: usize) -> Option<Self> {
         let allowed = sched_getaffinity(None).ok()?;
         let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)));
@@ -31,7 +37,8 @@ impl RackAffinity {
         is_worthwhile.then(|| Self { cores, racks: Partitioning::by_rack(topology, groups) })
     }
 
-    /// If the system refuses, that costs only time.
+    /// Confines the `process` that runs `node` to the cores of its rack. A failure is ignored,
+    /// because it costs only speed.
     pub fn assign(&self, node: NodeId, process: &Child) {
         let first_core = |group| group * self.cores.len() / self.racks.partitions();
         let (group, mut cores) = (self.racks.partition_of(node), CpuSet::new());

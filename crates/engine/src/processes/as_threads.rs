@@ -1,4 +1,5 @@
-//! The processes of a run, played by threads, so that a fuzzer can come between them.
+//! Runs the protocol of the subprocesses on threads of this process, so that the fuzzer can corrupt
+//! the messages between them.
 
 use std::collections::BTreeMap;
 use std::os::unix::net::UnixStream;
@@ -10,24 +11,28 @@ use fabric_records::Summary;
 use super::ProcessExecutor;
 use super::channel::Channel;
 use super::protocol::{Assignment, Plan};
-use super::router::{LAUNCHER, Router};
+use super::sockets::{LAUNCHER, Sockets};
 use super::subprocess::serve;
 use super::sync_mode::SyncModeSelector;
 use crate::barrier::BarrierState;
 use crate::batcher::RecordBatcher;
+use crate::control::{RunControl, RunOutput};
 use crate::coordinator::Coordinator;
+use crate::error::Error;
 use crate::initial_state::InitialState;
 use crate::partitioning::Partitioning;
 use crate::recorder::Recorder;
-use crate::{Error, RunControl, RunOutput};
 
-/// Runs `experiment` in so many `parts`. `pipe` makes each socket: its reading end, and its
-/// writing end.
+/// For the fuzzer only: runs `experiment` in `partitions` partitions, with a thread in place of
+/// each subprocess.
+///
+/// `pipe` is called for each direction of each channel, and returns the reading end and the writing
+/// end.
 #[doc(hidden)]
 pub fn run_subprocesses_as_threads(
     experiment: &Experiment,
     partitions: usize,
-    RunOutput { writer, summary: initial_summary }: RunOutput,
+    output: RunOutput,
     control: &RunControl<'_>,
     mut pipe: impl FnMut() -> (UnixStream, UnixStream),
 ) -> Result<Summary, Error> {
@@ -47,17 +52,20 @@ pub fn run_subprocesses_as_threads(
             channels[peer].insert(partition, far);
         }
     }
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("one can start");
-    let batcher =
-        RecordBatcher::new(Recorder::new(experiment, &writer, initial_summary)?, None, &pool);
+    let pool =
+        rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started");
+    let recorder = Recorder::new(experiment, &output.writer, output.summary)?;
+    let batcher = RecordBatcher::new(recorder, None, &pool);
     std::thread::scope(|scope| {
         let assignments = partitioning.split(InitialState::of_all_nodes(experiment)).into_iter();
         for (partition, (states, channels)) in assignments.zip(channels).enumerate() {
-            let router = Router::over(&plan.tree, partition, channels);
-            scope.spawn(move || serve(plan, Assignment { partition, states }, router));
+            let sockets = Sockets::over(&plan.tree, partition, channels);
+            scope.spawn(move || serve(plan, Assignment { partition, states }, sockets));
         }
-        // It has no folder, and nothing can be below this.
-        let (sync_mode, dir) = (SyncModeSelector::new(plan), PathBuf::from("/dev/null"));
+        let sync_mode = SyncModeSelector::new(plan);
+        // This executor has no folder. It deletes a file in `dir` when it is dropped, and no file
+        // can exist under this path.
+        let dir = PathBuf::from("/dev/null");
         let mut executor = ProcessExecutor {
             experiment,
             root,

@@ -1,15 +1,17 @@
-//! Starts every process of a run with its code at the same addresses.
+//! Turns off address space layout randomisation (ASLR) for the subprocesses of a run.
 //!
-//! A core runs dozens of them in turn, for microseconds each, and predicts branches by address. They
-//! hear only from each other, so random addresses would protect nothing.
+//! One core runs dozens of subprocesses in turn, for microseconds each, and its branch predictor is
+//! indexed by address. If they all have their code at the same addresses, they share its
+//! predictions. The subprocesses receive input only from each other, so ASLR would protect nothing.
 
 use nix::sys::personality::{self, Persona};
 
-/// Holds for the processes that this thread starts until it is dropped.
+/// A guard that disables ASLR for the processes that this thread starts, until it is dropped.
 pub(super) struct AslrDisabled(Persona);
 
 impl AslrDisabled {
-    /// Containers often forbid it, which only makes the run a little slower.
+    /// Disables ASLR. Returns `None` if that is forbidden, as it often is in containers, which only
+    /// makes the run a little slower.
     pub fn begin() -> Option<Self> {
         let before = personality::get().ok()?;
         personality::set(before | Persona::ADDR_NO_RANDOMIZE).ok().map(Self)

@@ -1,7 +1,8 @@
-//! Messages between two processes.
+//! A bidirectional message channel between two processes, over Unix sockets.
 //!
-//! Each direction has a socket of its own. With one for both, Linux wakes a process that waits to
-//! read whenever its peer reads, only to say that there is room to write.
+//! Between subprocesses, each direction has a socket of its own. If one socket carried both, Linux
+//! would wake a process that waits to read whenever its peer reads, only to signal that there is
+//! room to write.
 
 use std::io::{self, BufReader, Write};
 use std::os::unix::net::UnixStream;
@@ -18,7 +19,8 @@ pub(super) struct Channel {
     incoming: BufReader<UnixStream>,
     outgoing: UnixStream,
     buffer: Vec<u8>,
-    /// Busy with the end of the last message, if the socket could not take it all.
+    /// The thread that is sending the rest of the last message, if the socket could not take all of
+    /// it.
     writer: Option<JoinHandle<io::Result<()>>>,
 }
 
@@ -27,14 +29,14 @@ impl Channel {
         Self { incoming: BufReader::new(incoming), outgoing, buffer: Vec::new(), writer: None }
     }
 
-    /// Sends a message to a peer that is waiting for it.
+    /// Sends a message, and blocks while the socket is full. The peer must be about to read it.
     pub fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
         wire::encode(message, &mut self.buffer)?;
         self.outgoing.write_all(&self.buffer)
     }
 
-    /// Sends a message that the peer will read later. If the socket is full, a thread sends the
-    /// rest, so that two processes never wait for each other to read.
+    /// Sends a message that the peer will only read later. If the socket is full, a background
+    /// thread sends the rest, so that two processes can never deadlock by writing to each other.
     pub fn send_without_waiting(&mut self, message: &impl Serialize) -> io::Result<()> {
         if let Some(writer) = self.writer.take() {
             writer.join().expect("writing does not panic")?;
@@ -56,7 +58,8 @@ impl Channel {
         wire::decode(&self.buffer)
     }
 
-    /// Waits up to a second for a message or for the peer to go, and says whether either happened.
+    /// Waits up to one second for a message to arrive or for the peer to disconnect, and returns
+    /// whether either happened.
     pub fn is_readable(&self) -> bool {
         let mut sockets = [PollFd::new(self.incoming.get_ref(), PollFlags::IN)];
         let second = Timespec { tv_sec: 1, tv_nsec: 0 };

@@ -1,8 +1,9 @@
-//! A shard in each of several processes, down to one for every switch and NIC.
+//! The executor that runs each partition in a subprocess, down to one for every switch and NIC.
 //!
-//! The launcher, which is the user's process, runs no node. It gives its orders to the root of the
-//! `tree` and is told when the next event is. Packets go from process to process, and `pace`
-//! chooses how those keep in step.
+//! The user's own process is the *launcher*, which runs the coordinator and no node. The
+//! subprocesses form a spanning `tree`. The launcher sends each command to the root, and gets back
+//! one reply for the whole tree, which includes the time of the next event. Packets go directly
+//! from one subprocess to another, and `sync_mode` chooses how the subprocesses synchronise.
 
 mod affinity;
 mod as_threads;
@@ -10,7 +11,7 @@ mod as_threads;
 mod aslr;
 mod channel;
 mod protocol;
-mod router;
+mod sockets;
 mod subprocess;
 mod sync_mode;
 mod tree;
@@ -33,34 +34,39 @@ use fabric_model::units::Time;
 pub use as_threads::run_subprocesses_as_threads;
 pub use subprocess::serve_as_subprocess;
 
-use crate::Error;
-use crate::executor::{BarrierReport, Executor, count_with_noun};
+use crate::barrier_report::BarrierReport;
+use crate::error::Error;
+use crate::executor::{Executor, count_with_noun};
 use crate::initial_state::{InitialState, Snapshot};
 use crate::partitioning::Partitioning;
-use crate::validator::expect;
+use crate::wire::ensure;
 use affinity::RackAffinity;
 use channel::Channel;
 use protocol::{ASSIGNMENT_FILE, Assignment, Command, PLAN_FILE, Plan, Reply, write_file};
 use sync_mode::SyncModeSelector;
 
-/// A window takes milliseconds. After this long without an answer, some process is stopped.
+/// A window takes milliseconds of wall time, so no reply for this long means that a subprocess has
+/// stopped.
 const REPLY_TIMEOUT_SECONDS: u32 = 30;
 
-/// How long a process that has closed its sockets is given to end.
+/// How long to wait for a subprocess to exit after it has closed its sockets.
 const EXIT_TIMEOUT_MILLIS: u32 = 2_000;
 
-/// Starts the processes of one run, and gives them their orders. Dropping it ends them all.
+/// The [`Executor`] in the launcher. It starts the subprocesses and sends them commands. Dropping
+/// it kills them.
 pub(crate) struct ProcessExecutor<'a> {
     experiment: &'a Experiment,
+    /// The channel to the subprocess at the root of the tree.
     root: Channel,
     sync_mode: SyncModeSelector,
+    /// Each subprocess, with the number of its partition.
     subprocesses: Vec<(usize, Child)>,
     dir: PathBuf,
     should_stop: &'a AtomicBool,
 }
 
 impl<'a> ProcessExecutor<'a> {
-    /// Starts `command` once for each part, in the folders `dir/0`, `dir/1` and so on.
+    /// Starts `program` once for each partition, with the folders `dir/0`, `dir/1` and so on.
     pub fn launch(
         experiment: &'a Experiment,
         partitioning: &Partitioning,
@@ -103,7 +109,7 @@ impl<'a> ProcessExecutor<'a> {
         if self.dir.exists() {
             fs::remove_dir_all(&self.dir)?;
         }
-        // The sockets are inside, and only this user may reach them.
+        // The sockets are inside this folder, and only this user may connect to them.
         fs::DirBuilder::new().mode(0o700).create(&self.dir)?;
         write_file(&self.dir.join(PLAN_FILE), plan)?;
 
@@ -124,12 +130,13 @@ impl<'a> ProcessExecutor<'a> {
                 .stdin(root_input.take().unwrap_or_else(Stdio::null))
                 .stdout(Stdio::null())
                 .stderr(fs::File::create(folder.join("log"))?)
-                // Ctrl-C then reaches only the launcher, which ends the run in good order.
+                // In a process group of its own, a subprocess does not get Ctrl-C. Only the
+                // launcher does, and it ends the run cleanly.
                 .process_group(0)
                 .spawn()?;
-            affinity
-                .iter()
-                .for_each(|affinity| affinity.assign(assignment.states[0].0, &subprocess));
+            if let Some(affinity) = &affinity {
+                affinity.assign(assignment.states[0].0, &subprocess);
+            }
             let pid = subprocess.id();
             self.subprocesses.push((partition, subprocess));
             fs::write(folder.join("pid"), format!("{pid}\n"))?;
@@ -139,6 +146,8 @@ impl<'a> ProcessExecutor<'a> {
         Ok(())
     }
 
+    /// Sends `command` to the tree and returns the reply. On failure, names the subprocess that was
+    /// killed, if one was.
     fn request(&mut self, command: Command) -> Result<BarrierReport, Error> {
         self.try_request(command).map_err(|error| {
             let logs =
@@ -147,9 +156,10 @@ impl<'a> ProcessExecutor<'a> {
         })
     }
 
-    /// Says which process was killed, if one was. The others end with an error of their own.
+    /// Describes the subprocess that was ended by a signal, if there is one. That is the cause of
+    /// the failure, because the others exit with an error when they lose a neighbour.
     fn find_killed(&mut self) -> Option<String> {
-        // A dying process closes its sockets some time before it can be reaped.
+        // A dying process closes its sockets some time before it can be reaped, so keep polling.
         for _ in 0..EXIT_TIMEOUT_MILLIS {
             let mut is_any_alive = false;
             for (partition, subprocess) in &mut self.subprocesses {
@@ -172,14 +182,16 @@ impl<'a> ProcessExecutor<'a> {
         for waited in 0..REPLY_TIMEOUT_SECONDS {
             if self.root.is_readable() {
                 let report = self.root.receive::<Reply>()?.report;
-                let is_done = !matches!(command, Command::RunWindow { until, .. } if report.next_event < until);
-                expect(is_done, "an event is in the past")?;
+                if let Command::RunWindow { until, .. } = command {
+                    ensure(report.next_event >= until, "an event is in the past")?;
+                }
                 return report.validated_for(self.experiment);
             }
             if waited > 0 && self.should_stop.load(Ordering::Relaxed) {
                 return Err(io::ErrorKind::Interrupted.into());
             }
-            // One that dies before it has connected closes no socket.
+            // A subprocess that dies before it has connected closes no socket, so its neighbours
+            // would not notice.
             for (partition, subprocess) in &mut self.subprocesses {
                 if let Some(status) = subprocess.try_wait()?.filter(|status| !status.success()) {
                     return Err(io::Error::other(format!(
@@ -198,12 +210,13 @@ impl Executor for ProcessExecutor<'_> {
             let command = self.sync_mode.command(from, until);
             let next_event = self.request(command)?.next_event;
             from = match command {
-                // Mail that went by in a stride still counts towards the next event.
+                // The reported time can be too early, because it includes arrivals that were
+                // forwarded and then handled during the pairwise run.
                 Command::RunPairwise { until, .. } => next_event.max(until),
                 _ => next_event,
             };
         }
-        self.request(Command::BarrierReport { now: until })
+        self.request(Command::Report { now: until })
             .inspect(|report| self.sync_mode.observe(report.progress, until))
     }
 
@@ -222,7 +235,7 @@ impl Executor for ProcessExecutor<'_> {
 
 impl Drop for ProcessExecutor<'_> {
     fn drop(&mut self) {
-        // None of these can fail in a way that leaves anything to be done.
+        // Errors are ignored, since nothing more could be done about any of them.
         self.subprocesses.iter_mut().for_each(|(_, subprocess)| _ = subprocess.kill());
         self.subprocesses.iter_mut().for_each(|(_, subprocess)| _ = subprocess.wait());
         _ = fs::remove_file(self.dir.join(PLAN_FILE));

@@ -1,4 +1,4 @@
-//! What the processes of a run say to each other, and the files that they start from.
+//! The messages between the processes of a run, and the files from which each subprocess starts.
 
 use std::borrow::Cow;
 use std::io;
@@ -12,25 +12,27 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::tree::Tree;
-use crate::executor::BarrierReport;
+use crate::barrier_report::BarrierReport;
 use crate::initial_state::InitialState;
 use crate::partitioning::Partitioning;
 
-/// Beside the processes' folders: the [`Plan`].
+/// The file that holds the [`Plan`], in the parent of the subprocesses' folders.
 pub(super) const PLAN_FILE: &str = "plan.bin";
-/// In a process's folder: its [`Assignment`].
-pub(super) const ASSIGNMENT_FILE: &str = "share.bin";
-/// In a process's folder, until its neighbours have connected.
+/// The file in a subprocess's folder that holds its [`Assignment`].
+pub(super) const ASSIGNMENT_FILE: &str = "assignment.bin";
+/// The listening socket in a subprocess's folder. It is deleted once all the neighbours have
+/// connected.
 pub(super) const SOCKET_FILE: &str = "link.sock";
 
-/// What every process is told.
+/// The description of a run that all its subprocesses share.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Plan<'a> {
     pub fabric: Cow<'a, Fabric>,
     pub partitioning: Cow<'a, Partitioning>,
     pub tree: Tree,
+    /// The length of a window, which is the minimum lookahead between partitions.
     pub window: Duration,
-    /// The process that started them.
+    /// The process id of the launcher.
     pub launcher: u32,
 }
 
@@ -46,61 +48,59 @@ impl<'a> Plan<'a> {
     }
 }
 
-/// What only one process is told.
+/// The partition that one subprocess runs, and the initial states of its nodes.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Assignment {
     pub partition: usize,
     pub states: Vec<(NodeId, InitialState)>,
 }
 
-/// Goes down the tree with mail. It is answered by a [`Reply`].
+/// A command that travels down the tree, together with the arrivals for each subtree. A child
+/// answers it with a [`Reply`].
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(super) enum Command {
-    /// Live through one window.
-    RunWindow {
-        until: Time,
-        route: Route,
-    },
-    /// Live through all this time, waiting only for neighbours. No notice may be sent in it.
-    RunPairwise {
-        from: Time,
-        until: Time,
-    },
-    BarrierReport {
-        now: Time,
-    },
+    /// Runs one window, which ends at `until`.
+    RunWindow { until: Time, route: Route },
+    /// Runs all the windows from `from` to `until`, synchronising only with neighbours. This is
+    /// safe only while no host can send an out-of-band event.
+    RunPairwise { from: Time, until: Time },
+    /// Reports the records and the progress counters at the barrier at `now`.
+    Report { now: Time },
+    /// Takes a snapshot of every node.
     Save,
-    Finish {
-        now: Time,
-    },
+    /// Ends the run at `now`.
+    Finish { now: Time },
 }
 
 impl Command {
-    /// The first and the last time that it names.
+    /// Returns the first and the last simulated time that the command names, for validation.
     pub fn times(self) -> Option<(Time, Time)> {
         match self {
             Self::RunPairwise { from, until } => Some((from, until)),
-            Self::RunWindow { until: now, .. }
-            | Self::BarrierReport { now }
-            | Self::Finish { now } => Some((now, now)),
+            Self::RunWindow { until: now, .. } | Self::Report { now } | Self::Finish { now } => {
+                Some((now, now))
+            }
             Self::Save => None,
         }
     }
 }
 
-/// Which way packets go.
+/// The sockets over which packets travel between subprocesses during a window.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Route {
-    /// Each by the socket of its link, so siblings write to each other even with nothing to say.
+    /// Each packet uses the socket that corresponds to its link. Siblings must then exchange a
+    /// message in every window, even an empty one.
     Links,
-    /// Only along the tree, so that nobody with nothing to do is woken.
+    /// All packets follow the tree. They take more hops, but idle subprocesses are not woken.
     Tree,
 }
 
-/// Goes up the tree, for a process and all below it.
+/// The answer to a [`Command`], which travels up the tree and covers a subprocess and its whole
+/// subtree.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Reply {
     pub report: BarrierReport,
+    /// The arrivals that are addressed to partitions outside the subtree.
     pub arrivals: Vec<Arrival>,
 }
 

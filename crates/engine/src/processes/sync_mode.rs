@@ -1,29 +1,39 @@
-//! Chooses how the processes keep in step, by how busy they have just been.
+//! Chooses how the subprocesses synchronise in each epoch, from how busy the fabric was in the last
+//! one.
 //!
-//! A busy fabric *strides*: its processes wait only for their neighbours, and skip no time. A quiet
-//! one agrees on each window through the tree, which skips idle time and lets idle processes sleep.
+//! In a quiet fabric, the subprocesses agree on each window through the tree. That skips idle time
+//! and lets idle subprocesses sleep, but it costs a round trip through the tree for every window.
+//! In a busy fabric there is little idle time to skip, so they synchronise *pairwise*: each waits
+//! only for its neighbours, and runs every window.
 
 use fabric_model::ProgressCounters;
 use fabric_model::units::{Duration, Time};
 
 use super::protocol::{Command, Plan, Route};
 
-/// A fabric is busy if each window has a transmission for about this many sockets off the tree.
+/// A fabric counts as busy if an average window has at least one transmission for each this many
+/// sockets between siblings.
 const SOCKETS_PER_TRANSMISSION: usize = 32;
 
-/// The launcher hears nothing during a stride, and takes a long silence for a lost process. Over
-/// short cables, the way to the next stop can be a hundred thousand windows.
+/// The largest number of windows in one pairwise command. The launcher gets no reply until the
+/// command is complete, and treats a long silence as a lost subprocess. With short cables, one
+/// epoch can be a hundred thousand windows.
 const MAX_PAIRWISE_WINDOWS: u64 = 256;
 
+/// Produces the commands that take the subprocesses from one barrier to the next.
 pub(super) struct SyncModeSelector {
     window: Duration,
-    /// Notices can go from any host to any other within one window, so they need the tree.
+    /// Pairwise synchronisation is safe only until this time. An out-of-band event can go from any
+    /// host to any other within one window, which needs the tree. The time is zero if the
+    /// subprocesses cannot take turns, because their graph is not bipartite.
     pairwise_allowed_until: Time,
     busy_transmissions_per_window: f64,
+    /// The total number of transmissions at the last barrier.
     transmissions: u64,
-    /// Between the last two stops, once there have been two.
+    /// The number of transmissions in the last epoch. It starts at the maximum, so that the first
+    /// epoch counts as busy.
     recent_transmissions: u64,
-    /// Chosen at the first order after a stop.
+    /// The route for the current epoch, which is chosen at the epoch's first command.
     route: Option<Route>,
 }
 
@@ -45,15 +55,18 @@ impl SyncModeSelector {
         }
     }
 
-    /// Takes note of the stop at `now`.
+    /// Notes the `progress` at the barrier at `now`, from which the mode of the next epoch is
+    /// chosen.
     pub fn observe(&mut self, progress: ProgressCounters, now: Time) {
         if now > Time::ZERO {
             self.recent_transmissions = progress.transmissions.saturating_sub(self.transmissions);
         }
-        (self.transmissions, self.route) = (progress.transmissions, None);
+        self.transmissions = progress.transmissions;
+        self.route = None;
     }
 
-    /// The next order on the way to the stop at `until`. Nothing is due before `from`.
+    /// Returns the next command on the way to the barrier at `until`, given that no node has an
+    /// event before `from`.
     pub fn command(&mut self, from: Time, until: Time) -> Command {
         let enough = (until - from).ratio(self.window) * self.busy_transmissions_per_window;
         let is_busy = self.recent_transmissions as f64 >= enough;

@@ -1,9 +1,9 @@
-//! Who talks to whom.
+//! The graph of the subprocesses, and a spanning tree over it.
 //!
-//! Two processes share a socket if a link joins their nodes. Some of those sockets form a tree,
-//! down which each window is announced and up which the time of the next event is gathered. A
-//! NIC's only socket is on the tree, so its packets ride with those messages, and while it has
-//! nothing to do it is left asleep.
+//! Two subprocesses are neighbours if a link joins their nodes. The end of each window is broadcast
+//! down the tree, and the time of the next event is reduced up it. A NIC's only neighbour is its
+//! parent, so its packets travel inside those same messages, and it is not woken while it has no
+//! event. Neighbours that are not joined by an edge of the tree are called *siblings*.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -12,17 +12,20 @@ use serde::{Deserialize, Serialize};
 
 use crate::partitioning::Partitioning;
 
+/// A breadth-first spanning tree of the partitions.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Tree {
-    /// Every part, each after its parent. The first is the root.
+    /// All the partitions, each after its parent. The first is the root.
     pub top_down: Vec<usize>,
     pub parents: Vec<Option<usize>>,
-    /// For each part, its neighbours that are neither its parent nor its children.
+    /// For each partition, its neighbours that are neither its parent nor its children.
     pub siblings: Vec<Vec<usize>>,
-    /// For each part, whether it or one below it has siblings, and so is needed in every window
-    /// in which packets go by their links.
+    /// For each partition, whether any partition in its subtree has siblings. Siblings exchange a
+    /// message in every window in which packets follow their links, so such a subtree can never be
+    /// skipped then.
     pub is_always_needed: Vec<bool>,
-    /// For each part, whether it or one below it has a meter to read at every stop.
+    /// For each partition, whether its subtree contains the metered host, whose meter must be read
+    /// at every barrier.
     pub is_metered: Vec<bool>,
 }
 
@@ -37,14 +40,16 @@ impl Tree {
             neighbours[partition].extend(peers.filter(|&peer| peer != partition));
         }
 
-        // Top switches have the highest ids, and starting from one keeps the tree shallow.
+        // The top switches have the highest ids, and starting from one of them keeps the tree
+        // shallow.
         let (mut top_down, mut parents) = (Vec::<usize>::new(), vec![None; partitions]);
         let mut is_reached = vec![false; partitions];
         for start in (0..partitions).rev() {
             if std::mem::replace(&mut is_reached[start], true) {
                 continue;
             }
-            // An island hangs on the root by a socket that stands for no link.
+            // A disconnected part of the fabric is attached to the root by a socket that
+            // corresponds to no link.
             parents[start] = top_down.first().copied();
             let mut frontier = VecDeque::from([start]);
             while let Some(partition) = frontier.pop_front() {
@@ -82,23 +87,24 @@ impl Tree {
         (0..self.parents.len()).filter(move |&child| self.parents[child] == Some(partition))
     }
 
-    /// Its parent, children and siblings.
+    /// Returns the parent, the children and the siblings of `partition`.
     pub fn neighbours(&self, partition: usize) -> BTreeSet<usize> {
         let siblings = self.siblings[partition].iter().copied();
         self.children(partition).chain(siblings).chain(self.parents[partition]).collect()
     }
 
-    /// Whether its parent is its only neighbour.
+    /// Returns whether `partition` has no neighbour other than its parent.
     pub fn is_terminal(&self, partition: usize) -> bool {
         self.siblings[partition].is_empty() && self.children(partition).next().is_none()
     }
 
-    /// Whether it is an odd or an even number of steps from the root.
+    /// Returns the depth of `partition` in the tree, modulo 2.
     pub fn parity(&self, partition: usize) -> usize {
         std::iter::successors(self.parents[partition], |&below| self.parents[below]).count() % 2
     }
 
-    /// Whether all neighbours differ in parity, as the tiers of a Clos do.
+    /// Returns whether all neighbours differ in parity, as the tiers of a Clos do. Pairwise
+    /// synchronisation needs this, so that neighbours can take turns.
     pub fn is_bipartite(&self) -> bool {
         let mut partitions = self.siblings.iter().enumerate();
         partitions.all(|(partition, all)| {
@@ -106,7 +112,7 @@ impl Tree {
         })
     }
 
-    /// The child of `part` that `target` is, or is below.
+    /// Returns the child of `partition` whose subtree contains `target`, if there is one.
     pub fn child_towards(&self, partition: usize, target: usize) -> Option<usize> {
         let mut ancestors = std::iter::successors(Some(target), |&below| self.parents[below]);
         ancestors.find(|&below| self.parents[below] == Some(partition))

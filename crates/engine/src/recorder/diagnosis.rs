@@ -1,4 +1,5 @@
-//! Says what waits for what, in a run that could not finish.
+//! Explains a run that deadlocked or stalled, by finding a cycle of paused queues and listing what
+//! the unfinished messages wait for.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -6,17 +7,20 @@ use fabric_model::ids::{NodeId, PortId, Priority};
 use fabric_model::record::Waiting;
 use fabric_model::workload::Message;
 
-/// How many messages of each kind of wait are named. The `messages` table has the rest.
+/// The number of messages that are named for each kind of wait. The `messages` table lists the
+/// others.
 const EXAMPLES: usize = 4;
 
-/// A paused queue.
+/// A paused egress queue.
 type Queue = (NodeId, PortId, Priority);
 
 #[derive(Default)]
 pub(super) struct Diagnosis {
-    /// For each paused queue, the paused queues of the next switch that hold its packets.
+    /// The wait-for graph: for each paused queue, the paused queues at the next switch that hold
+    /// packets from it.
     waits: BTreeMap<Queue, BTreeSet<Queue>>,
-    /// By kind of wait, closest to the cause first: some lines, and how many there could be.
+    /// For each kind of wait, starting with the kind that is closest to the cause: the lines for a
+    /// few examples, and the number of messages in all.
     messages: [(Vec<String>, u64); 5],
 }
 
@@ -43,7 +47,8 @@ impl Diagnosis {
         }
     }
 
-    /// Switches that each wait for the next, or none.
+    /// Returns the ids of the switches in one cycle of the wait-for graph, or an empty list if
+    /// there is no cycle.
     pub fn cycle(&self) -> Vec<u32> {
         find_cycle(self.waits.clone()).into_iter().flatten().map(|(node, ..)| node.0).collect()
     }
@@ -66,7 +71,7 @@ impl Diagnosis {
 }
 
 fn find_cycle(mut waits: BTreeMap<Queue, BTreeSet<Queue>>) -> Option<Vec<Queue>> {
-    // Follow waits depth first, forgetting each queue that turns out to lead nowhere.
+    // This is a depth-first search, which removes each queue that turns out to lead to no cycle.
     let mut trail = Vec::new();
     loop {
         let Some(&last) = trail.last() else {

@@ -1,11 +1,13 @@
-//! The hash over every message's outcome and times, and every port's counters.
+//! The digest of a run: a hash of every message's outcome and times, and of every port's counters.
+//! Comparing digests shows whether two runs had the same results.
 
 use fabric_model::record::{Event, PortTotals, Record};
 use fabric_model::units::Time;
 
 use super::messages::{Pair, outcome};
 
-/// BLAKE3 is many times faster on long pieces.
+/// Input is buffered up to this size before it is hashed, because BLAKE3 is many times faster on
+/// long inputs.
 const PIECE_BYTES: usize = 1 << 16;
 
 #[derive(Default)]
@@ -15,7 +17,8 @@ pub(super) struct Digest {
 }
 
 impl Digest {
-    /// The `pairs` are those of the `records`.
+    /// Adds `records` to the hash. `pairs` must hold one entry for each of them that ends a
+    /// message, in the same order.
     pub fn add(&mut self, records: &[&Record], pairs: &[Pair<'_>]) {
         let mut deliveries = pairs.iter().map(|&(_, delivered)| delivered);
         for &&Record { at, node, ref event } in records {

@@ -1,4 +1,5 @@
-//! The rows that are only copies of records. Their tables are written side by side.
+//! Writes the tables in which each row is a direct copy of one record. They need no shared state,
+//! so they are written in parallel.
 
 use fabric_model::Fabric;
 use fabric_model::record::{Event, Record};
@@ -7,7 +8,7 @@ use rayon::prelude::*;
 
 use super::RECORDS_PER_TASK;
 
-/// Those of some records.
+/// The rows for one chunk of records.
 struct Rows {
     deliveries: Vec<DeliveryRow>,
     queues: Vec<QueueRow>,

@@ -1,4 +1,4 @@
-//! The rows for faults, and for what watchdogs made of them.
+//! Writes the `faults` table, and the `watchdog` table of what the PFC watchdogs detected and did.
 
 use fabric_model::fault::FaultKind;
 use fabric_model::ids::{PortId, Priority};
@@ -9,7 +9,7 @@ use fabric_records::{self as rows, Error};
 use super::totals::Totals;
 
 impl Totals<'_> {
-    /// Writes down every fault of the scenario.
+    /// Writes a row for every fault in the scenario.
     pub(super) fn write_faults(&mut self) -> Result<(), Error> {
         self.fabric.faults.iter().try_for_each(|fault| {
             let (kind, b, port) = match fault.kind {

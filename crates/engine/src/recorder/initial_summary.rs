@@ -1,4 +1,4 @@
-//! What a summary says before the run has begun.
+//! The part of a run's summary that is known before the run starts.
 
 use fabric_model::Experiment;
 use fabric_model::ecn::PortEcn;
@@ -7,7 +7,8 @@ use fabric_model::units::{Bytes, Rate};
 use fabric_model::workload::{self, Load};
 use fabric_records::{EcnThresholds, LoadKind, PauseTotals, Summary};
 
-/// The summary of a run that has not begun, under the scenario's name and the scheme's label.
+/// Returns the summary of a run that has not started, with which its run folder is created.
+/// `scenario` is the scenario's name, and `label` names the scheme.
 pub fn initial_summary(experiment: &Experiment, scenario: &str, label: &str) -> Summary {
     let fabric = &experiment.fabric;
     let numbered = (0..).zip(&fabric.loads);
@@ -57,7 +58,8 @@ fn thresholds(ecn: &PortEcn) -> EcnThresholds {
     }
 }
 
-/// A job that sweeps through sizes is described as one load for each.
+/// Describes a generated load for the summary. A collective job that sweeps through several sizes
+/// is described as one load for each size.
 fn generated(load: &Load, index: u32, experiment: &Experiment) -> Vec<fabric_records::Load> {
     let kinds = match &load.kind {
         workload::LoadKind::Collective(job) => {

@@ -1,4 +1,5 @@
-//! The `messages` table, whose rows join what a sender and a receiver wrote down.
+//! Writes the `messages` table. Each row joins the sender's record of a message's end with the
+//! receiver's record of its delivery.
 
 use std::sync::Arc;
 
@@ -14,17 +15,19 @@ use rustc_hash::FxHashMap;
 
 use super::RECORDS_PER_TASK;
 
-/// Each thread has its own copies. Counting the owners of shared ones would make them take turns.
+/// The names of tags, by id. Each thread has its own copies, because threads would contend for the
+/// reference counts of shared ones.
 type Tags = FxHashMap<u32, Arc<str>>;
 
 pub(super) struct Messages<'a> {
     experiment: &'a Experiment,
     paths: Paths<'a>,
-    /// When receivers handed over the messages whose senders do not know it yet.
+    /// The delivery times of the messages whose senders have not yet recorded their end.
     delivered: FxHashMap<MessageId, Time>,
 }
 
-/// The record of a message's end, and when the message was delivered.
+/// The sender's record of a message's end, and the time of the message's delivery if it was
+/// delivered.
 pub(super) type Pair<'a> = (&'a Record, Option<Time>);
 
 impl<'a> Messages<'a> {
@@ -33,8 +36,10 @@ impl<'a> Messages<'a> {
         Self { experiment, paths, delivered: FxHashMap::default() }
     }
 
-    /// For each of the `records` that ends a message. Most end soon after their delivery, and are
-    /// paired side by side.
+    /// Returns a [`Pair`] for each of the `records` that ends a message, in order.
+    ///
+    /// Most messages end soon after their delivery, so chunks of records are first paired in
+    /// parallel. Only the pairs that span chunks are then completed one after another.
     pub fn pair<'r>(&mut self, records: &[&'r Record]) -> Vec<Pair<'r>> {
         let pieces: Vec<_> = records.par_chunks(RECORDS_PER_TASK).map(pair_within).collect();
         let mut all = Vec::with_capacity(pieces.iter().map(|(pairs, _)| pairs.len()).sum());
@@ -82,7 +87,8 @@ impl<'a> Messages<'a> {
     }
 }
 
-/// Also returns the deliveries that are left over.
+/// Pairs the ends and deliveries within one chunk of `records`. Also returns the deliveries whose
+/// end is not in the chunk.
 fn pair_within<'r>(records: &[&'r Record]) -> (Vec<Pair<'r>>, FxHashMap<MessageId, Time>) {
     let (mut pairs, mut delivered) = (Vec::with_capacity(records.len()), FxHashMap::default());
     for &record in records {

@@ -1,4 +1,5 @@
-//! Turns what the nodes wrote down into tables, totals and the digest.
+//! Turns the nodes' records into the tables of the run folder, the totals in its summary, and the
+//! digest.
 
 mod diagnosis;
 mod digest;
@@ -24,13 +25,14 @@ use digest::Digest;
 use messages::Messages;
 use totals::Totals;
 
-/// The records of one stretch of simulated time, in a piece from each shard that wrote any.
+/// The records of one epoch, in one list for each partition that produced any.
 pub(crate) type EpochRecords = Vec<Vec<Record>>;
 
-/// A thread takes so many records at a time, which fit in its cache.
+/// The number of records in one parallel task, chosen so that they fit in a core's cache.
 const RECORDS_PER_TASK: usize = 1 << 12;
 
-/// Its parts work side by side, since the run stands still meanwhile.
+/// Consumes the records of one run. The simulation is paused while records are written, so the
+/// recorder's components work in parallel.
 pub(crate) struct Recorder<'a> {
     totals: Totals<'a>,
     messages: Messages<'a>,
@@ -50,9 +52,11 @@ impl<'a> Recorder<'a> {
         Ok(Self { totals, messages: Messages::new(experiment), digest: Digest::default() })
     }
 
-    /// Puts the records of successive stretches in order, without moving them. It is stable, so that
-    /// each node's own order stands. This is what makes the order of the rows, and with it the
-    /// digest, the same in every placement.
+    /// Returns references to the records of successive `epochs`, sorted by time and node within
+    /// each epoch.
+    ///
+    /// The sort is stable, so one node's records of the same instant keep their order. This is what
+    /// makes the order of the rows, and therefore the digest, the same in every placement.
     pub fn sort(epochs: &[EpochRecords]) -> Vec<&Record> {
         let length = |epoch: &EpochRecords| epoch.iter().map(Vec::len).sum::<usize>();
         let mut records = Vec::with_capacity(epochs.iter().map(length).sum());
@@ -63,7 +67,7 @@ impl<'a> Recorder<'a> {
         records
     }
 
-    /// Writes records that have been through [`Self::sort`].
+    /// Writes `records`, which must be in the order that [`Self::sort`] gives.
     pub fn write(&mut self, records: &[&Record]) -> Result<(), Error> {
         let Self { totals, messages, digest } = self;
         let (fabric, writer) = (totals.fabric, totals.writer);
@@ -78,14 +82,17 @@ impl<'a> Recorder<'a> {
         messages.and(totalled).and(direct)
     }
 
+    /// Returns the summary with the totals so far, and with no status or digest added.
     pub fn into_summary(self) -> Summary {
         self.totals.summary
     }
 
+    /// Returns the final summary of a run that ended for the reason `end`, at the barrier at `now`.
     pub fn conclude(self, end: EndReason, progress: ProgressCounters, now: Time) -> Summary {
         let Totals { fabric, mut summary, diagnosis, .. } = self.totals;
-        // If other traffic never lets the fabric fall still, a cycle shows only once its senders
-        // have given up.
+        // If other traffic keeps moving, the deadlock detector never fires. The senders behind a
+        // cycle of pauses then give up, and the run seems to have drained. Without a watchdog, that
+        // is still reported as a deadlock.
         let is_locked = summary.messages.failed > 0 && !diagnosis.cycle().is_empty();
         let is_unwatched = !fabric.settings.watchdog.is_on();
         let end = if end == EndReason::Drained && is_unwatched && is_locked {

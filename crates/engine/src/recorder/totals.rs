@@ -1,4 +1,5 @@
-//! The records that add to the summary, and so are taken one after another.
+//! Handles the records that add to the totals in the summary. They update shared state, so they are
+//! processed sequentially.
 
 use fabric_model::Fabric;
 use fabric_model::ids::{NodeId, PortId, Priority};
@@ -15,12 +16,14 @@ pub(super) struct Totals<'a> {
     pub writer: &'a RunWriter,
     pub summary: Summary,
     pub diagnosis: Diagnosis,
-    /// How many reports and actions the `watchdog` table has so far.
+    /// The number of reports and actions in the `watchdog` table so far, which numbers the next
+    /// one.
     pub watchdog_reports: u64,
 }
 
 impl Totals<'_> {
-    /// Counts a record. Unless it is a message's, its row is written too.
+    /// Adds `record` to the totals and writes its row, unless its table is one that `messages` or
+    /// `direct_rows` writes.
     pub fn write(&mut self, record: &Record) -> Result<(), Error> {
         let (at, at_ns, node) = (record.at, record.at.as_nanos(), record.node);
         match record.event {
@@ -84,7 +87,8 @@ impl Totals<'_> {
             DropCause::Ttl => (&mut drops.ttl, rows::DropCause::Ttl),
             DropCause::LinkError => (&mut drops.link_error, rows::DropCause::LinkError),
         };
-        // The causes that bear on promise 1 count only lossless packets.
+        // The counts that bear on promise 1 (no loss on lossless priorities) include only lossless
+        // packets.
         *count += u64::from(
             is_lossless || matches!(cause, rows::DropCause::Lossy | rows::DropCause::LinkError),
         );

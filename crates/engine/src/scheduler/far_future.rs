@@ -1,4 +1,5 @@
-//! Hands out a node's arrivals a window at a time, and keeps a crowd of distant ones out of the way.
+//! Hands out a node's arrivals a window at a time, and keeps a crowd of distant ones out of the
+//! way.
 
 use std::collections::BTreeMap;
 

@@ -13,8 +13,8 @@ use fabric_model::packet::Arrival;
 use fabric_model::units::Time;
 use fabric_model::{CheckDepth, Fabric, Node, Outbox, ProgressCounters, Trays};
 
-use crate::executor::BarrierReport;
-use crate::initial_state::{InitialState, Snapshot};
+use crate::barrier_report::BarrierReport;
+use crate::initial_state::{InitialState, MigratingNode, Snapshot};
 use crate::lookahead::{HOST_LP, InputChannel, LP_TIERS, inputs, lp_of};
 use crate::partitioning::Partitioning;
 use crate::violation::{Violation, catching_panics};
@@ -261,7 +261,8 @@ impl<'a> Scheduler<'a> {
         self.next_events.schedule(index, node.next_timer().min(next_arrival));
     }
 
-    /// Calls `work` with each position in `places`. If it fails or panics, the node at that place is
+    /// Calls `work` with each position in `places`. If it fails or panics, the node at that place
+    /// is
     /// stopped, and the others still have their turns. One guard serves them all, which is cheaper.
     #[inline(always)]
     fn for_each_node(
@@ -288,7 +289,8 @@ impl<'a> Scheduler<'a> {
     #[cold]
     fn fail(&mut self, index: usize, problem: String) {
         let slot = &mut self.slots[index];
-        // Only a counted node is tested for failure before it runs, which saves a test in each window.
+        // Only a counted node is tested for failure before it runs, which saves a test in each
+        // window.
         slot.is_unchanged = true;
         if !std::mem::replace(&mut slot.has_failed, true) {
             let violation = Violation { node: slot.node.id(), problem };
@@ -315,7 +317,8 @@ impl<'a> Scheduler<'a> {
         }
     }
 
-    /// Checks the invariants of the nodes that have run since the last stop, and brings their census
+    /// Checks the invariants of the nodes that have run since the last stop, and brings their
+    /// census
     /// up to date. In a quiet stretch that takes few nodes.
     fn update_progress(&mut self) {
         let mut indices = std::mem::take(&mut self.changed);
@@ -342,11 +345,11 @@ impl<'a> Scheduler<'a> {
     }
 
     /// Gives up its nodes to be dealt again, each with how many events it has had here.
-    pub fn into_nodes(mut self) -> Vec<(NodeId, InitialState, u64)> {
+    pub fn into_nodes(mut self) -> Vec<MigratingNode> {
         let leave = |(index, NodeSlot { node, mut far_future, events, .. })| {
             let mut arrivals = std::mem::take(&mut self.outbox.arrivals[index]);
             far_future.restore(&mut arrivals, Time::NEVER);
-            (node.id(), InitialState::Moved(node, arrivals), events)
+            MigratingNode { id: node.id(), state: InitialState::Moved(node, arrivals), events }
         };
         self.slots.into_iter().enumerate().map(leave).collect()
     }

@@ -1,4 +1,5 @@
-//! What threads pass to each other as they run: mail, and how far their bands have got.
+//! The shared memory through which threads communicate within an epoch: a ring of arrivals from
+//! each thread to each other thread, and the published clock of every logical process (LP).
 
 use std::sync::Arc;
 
@@ -13,25 +14,27 @@ use super::ring::{Reader, Writer, rings};
 use crate::lookahead::LP_TIERS;
 use crate::partitioning::Partitioning;
 
-/// Enough for most windows. More would only push other things out of the cache.
+/// A ring has this many slots for each link between its two partitions, which is enough for most
+/// windows. Larger rings would only evict other data from the cache.
 const CAPACITY_PER_LINK: usize = 16;
 const MIN_CAPACITY: usize = 64;
 
+/// The published clocks of one partition's LPs, each in a cache line of its own.
 type Clocks = [CachePadded<AtomicCell<Time>>; LP_TIERS.len()];
 
-/// One thread's ends of the rings between all of them.
+/// One thread's ends of the rings to and from all threads, and its view of all their clocks.
 pub(super) struct Channels {
     partition: usize,
-    /// By part.
+    /// The published clocks, indexed by partition.
     clocks: Arc<[Clocks]>,
     outgoing: Vec<Writer>,
     incoming: Vec<Reader>,
-    /// What found its ring full, and for which part it is.
+    /// The arrivals that did not fit in their ring, with the partition that they are for.
     unsent: Vec<(usize, Vec<Arrival>)>,
 }
 
 impl Channels {
-    /// One for each part.
+    /// Creates the rings between all partitions, and returns the ends for each partition in order.
     pub fn between(topology: &Topology, partitioning: &Partitioning) -> Vec<Self> {
         let partitions = partitioning.partitions();
         let mut links = vec![vec![0; partitions]; partitions];
@@ -65,14 +68,18 @@ impl Channels {
         self.clocks.len()
     }
 
-    /// Empties `mail` into the ring to `part`, or keeps what does not fit.
+    /// Moves `arrivals` into the ring to `partition`. Those that do not fit are kept until
+    /// [`Self::flush`].
     #[inline]
     pub fn send(&mut self, partition: usize, arrivals: &mut Vec<Arrival>) {
         self.outgoing[partition].write(arrivals);
-        self.unsent.extend((!arrivals.is_empty()).then(|| (partition, arrivals.split_off(0))));
+        if !arrivals.is_empty() {
+            self.unsent.push((partition, arrivals.split_off(0)));
+        }
     }
 
-    /// Tries again with what found its ring full, and says whether all has now gone.
+    /// Retries the arrivals that did not fit in their rings, and returns whether all have now been
+    /// sent.
     pub fn flush(&mut self) -> bool {
         for (partition, mut arrivals) in std::mem::take(&mut self.unsent) {
             self.send(partition, &mut arrivals);
@@ -80,23 +87,26 @@ impl Channels {
         self.unsent.is_empty()
     }
 
-    /// Tells the others that all that `band` sends before `clock` is in their rings.
+    /// Promises the other threads that everything which this partition's `lp` sends before `clock`
+    /// is already in their rings.
     pub fn publish_clock(&self, lp: usize, clock: Time) {
         prefetch(&*self.clocks[self.partition][lp]);
         self.clocks[self.partition][lp].store(clock);
     }
 
-    /// What `part` last announced. Collect its mail after asking this, not before.
+    /// Returns the clock that `lp` of `partition` last published. Read the clock first and collect
+    /// the arrivals afterwards, or arrivals that the clock covers could be missed.
     pub fn clock(&self, partition: usize, lp: usize) -> Time {
         self.clocks[partition][lp].load()
     }
 
-    /// Starts loading the mail from `part` into the cache.
+    /// Starts loading the arrivals from `partition` into the cache.
     #[inline]
     pub fn prefetch(&self, partition: usize) {
         self.incoming[partition].prefetch();
     }
 
+    /// Passes `accept` all the arrivals that are in the ring from `partition`.
     #[inline]
     pub fn collect(&mut self, partition: usize, accept: impl FnMut(Arrival)) {
         self.incoming[partition].read(accept);

@@ -1,24 +1,27 @@
-//! Keeps this process's busy threads on different cores.
+//! Keeps the simulation threads of this process on different cores, without pinning them.
 //!
-//! When nearly every core is busy, Linux stops looking for an idle one, and wakes a thread beside
-//! another. The two then take turns, and the whole team goes at half speed. Pinning would prevent
-//! that, but two commands would then fight over the same cores while others stood idle. So a
-//! thread goes wherever the system puts it, unless another of ours is there.
+//! When nearly every core is busy, Linux stops searching for an idle one, and may wake a thread on
+//! a core that another is using. The two then take turns, and since all threads wait for the
+//! slowest, the whole run goes at half speed. Pinning would prevent that, but two separate commands
+//! would then compete for the same cores while others stood idle. So a thread stays wherever the
+//! kernel puts it, unless another thread of this process has claimed that core.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
+/// For each core, whether a thread of this process has claimed it.
 static TAKEN: [AtomicBool; CpuSet::MAX_CPU] = [const { AtomicBool::new(false) }; CpuSet::MAX_CPU];
 
-/// One thread's claim to a core, which ends when it is dropped.
+/// One thread's claim to a core, if it has one. Dropping it releases the core.
 #[derive(Default)]
 pub(super) struct CoreClaim(Option<ClaimedCore>);
 
 struct ClaimedCore(usize);
 
 impl CoreClaim {
-    /// Claims the core that this thread is on. If that is taken, it moves to one that is not.
+    /// Claims the core that this thread is running on. If another thread has claimed that core,
+    /// moves this thread back to the core that it claimed before, or else to an unclaimed one.
     pub fn refresh(&mut self) {
         let here = sched_getcpu();
         if self.0.as_ref().is_some_and(|claim| claim.0 == here) {
@@ -30,12 +33,15 @@ impl CoreClaim {
             let mut cores = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core));
             let kept = self.0.take().filter(|claim| allowed.is_set(claim.0));
             self.0 = kept.or_else(|| cores.find_map(ClaimedCore::to));
-            self.0.iter().for_each(|claim| move_to(claim.0, &allowed));
+            if let Some(claim) = &self.0 {
+                move_to(claim.0, &allowed);
+            }
         }
     }
 }
 
-/// If the system refuses, that costs only time.
+/// Migrates this thread to `core`, and then allows it all the `allowed` cores again. A failure is
+/// ignored, because it costs only speed.
 fn move_to(core: usize, allowed: &CpuSet) {
     let mut only = CpuSet::new();
     only.set(core);
@@ -60,7 +66,7 @@ mod tests {
 
     use super::*;
 
-    /// Claims are the whole process's, so these tests take turns.
+    /// Claims are global to the process, so these tests must not run concurrently.
     static SERIAL: Mutex<()> = Mutex::new(());
 
     fn allowed_cores() -> Vec<usize> {

@@ -1,7 +1,9 @@
-//! What one band has heard from other threads.
+//! Computes the safe time of one logical process (LP) from the clocks of its inputs on other
+//! threads.
 //!
-//! Another core's clock and mail are slow to read, and reading a clock slows its owner too. So a
-//! band that waits watches one clock, and reads the rest only when it is about to run.
+//! Reading a clock or a ring that another core has written is a cache miss, and it also slows the
+//! writer's next store. So an LP that is waiting polls only the clock of its slowest input, and
+//! reads the others only when that one would let it run.
 
 use std::ops::RangeInclusive;
 
@@ -11,24 +13,28 @@ use fabric_model::units::{Duration, Time};
 use super::channels::Channels;
 use crate::lookahead::InputChannel;
 
+/// What one LP knows about its inputs on other threads.
 pub(super) struct InputClocks {
     remotes: Vec<RemoteInput>,
-    /// All mail that is due before this has been collected.
+    /// Every arrival from another thread that is due before this time has been collected.
     safe_time: Time,
     min_window: Duration,
-    /// The speaker that it last waited for.
+    /// The index in `remotes` of the input that had the earliest safe time when all were last read.
     slowest: usize,
 }
 
+/// One input channel from an LP on another thread.
 struct RemoteInput {
     input: InputChannel,
-    /// All that it sends to arrive before this is in its ring, or has been collected.
+    /// The channel's safe time when the sender's clock was last read. Every arrival that is due
+    /// before it is in the ring or has been collected.
     published: Time,
+    /// The value of `published` when the ring was last emptied.
     collected: Time,
 }
 
 impl InputClocks {
-    /// For a band that hears from these `sources` on other threads.
+    /// Creates the state for an LP that has these `inputs` on other threads.
     pub fn new(inputs: &[InputChannel]) -> Self {
         let remote = |&input| RemoteInput { input, published: Time::ZERO, collected: Time::ZERO };
         let remotes: Vec<_> = inputs.iter().map(remote).collect();
@@ -41,22 +47,33 @@ impl InputClocks {
         }
     }
 
+    /// Returns the shortest lookahead of any input, or `None` if the LP has no input on another
+    /// thread.
     pub fn shortest_lookahead(&self) -> Option<Duration> {
         (!self.remotes.is_empty()).then_some(self.min_window)
     }
 
+    /// Returns the safe time that the last poll found, without reading any clock.
     pub fn safe_time(&self) -> Time {
         self.safe_time
     }
 
-    /// A band that ran whenever it could would take ever smaller steps. It can always wait for one
-    /// of this length, since whichever band is furthest behind can take one.
+    /// Returns the length of the shortest window that is worth running, which is the shortest
+    /// lookahead.
+    ///
+    /// An LP that ran whenever it could would run ever shorter windows. Waiting for a window of
+    /// this length cannot deadlock, because the LP that is furthest behind can always run one.
     pub fn min_window(&self) -> Duration {
         self.min_window
     }
 
-    /// Returns how far other threads let the band run, and hands `accept` the mail until then. It
-    /// looks no further than is `wanted`, and does not bother with less. No clock is before `from`.
+    /// Returns the LP's safe time with respect to other threads, and passes `accept` all their
+    /// arrivals that are due before it.
+    ///
+    /// The caller wants to run until some time in `wanted`. If the safe time would be before that
+    /// range, nothing is collected and the previous safe time is returned. An input that is already
+    /// known to be past the range is not read. No event is due before `from`, so an earlier clock
+    /// counts as `from`.
     pub fn poll(
         &mut self,
         channels: &mut Channels,
@@ -71,17 +88,16 @@ impl InputClocks {
             return self.safe_time;
         }
         let safe_times = self.remotes.iter_mut().map(|remote| remote.read(channels, from, latest));
-        let (end, slowest) = safe_times.zip(0..).min().expect("it hears from somebody");
+        let (end, slowest) = safe_times.zip(0..).min().expect("the LP has a remote input");
         self.slowest = slowest;
         if end < earliest {
             return self.safe_time;
         }
-        // Looking at every ring before emptying any has the loads under way together.
+        // Prefetching all the rings before emptying any of them lets their cache misses overlap.
         let is_behind = |remote: &RemoteInput| remote.collected < end;
-        self.remotes
-            .iter()
-            .filter(|it| is_behind(it))
-            .for_each(|it| channels.prefetch(it.input.partition));
+        for remote in self.remotes.iter().filter(|it| is_behind(it)) {
+            channels.prefetch(remote.input.partition);
+        }
         for remote in self.remotes.iter_mut().filter(|it| is_behind(it)) {
             remote.collected = remote.published;
             channels.collect(remote.input.partition, &mut accept);
@@ -92,7 +108,8 @@ impl InputClocks {
 }
 
 impl RemoteInput {
-    /// How far it has posted. Its clock is read only if that is not known to be `enough`.
+    /// Returns this channel's safe time. The sender's clock is read only if the cached value is
+    /// less than `enough`.
     fn read(&mut self, channels: &Channels, from: Time, enough: Time) -> Time {
         if self.published < enough {
             let InputChannel { partition, lp, .. } = self.input;
@@ -113,12 +130,12 @@ mod tests {
 
     const SWITCH: NodeId = NodeId(2);
 
-    /// A switch that hears from two hosts, each in a part of its own.
+    /// A switch with two hosts, in which each node is in a partition of its own.
     struct Star {
         input_clocks: InputClocks,
         all_channels: Vec<Channels>,
         host_lp: usize,
-        /// A little over the microsecond of a cable.
+        /// The lookahead of a link, which is a little more than its delay of 1 µs.
         lookahead: Duration,
     }
 
@@ -151,7 +168,8 @@ mod tests {
                 .for_each(|(it, at)| it.publish_clock(self.host_lp, at));
         }
 
-        /// How far the switch may run, and when the mail that it was handed is due.
+        /// Returns the switch's safe time, and the times of the arrivals that were collected for
+        /// it.
         fn poll(&mut self, from: Time, wanted: RangeInclusive<Time>) -> (Time, Vec<Time>) {
             let (channels, mut arrivals) = (&mut self.all_channels[SWITCH.index()], Vec::new());
             (

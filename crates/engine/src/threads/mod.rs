@@ -1,9 +1,10 @@
-//! A shard on each of a team of threads.
+//! The executor that runs one partition on each of several threads.
 //!
-//! The caller's thread is the first of them, and gives the others their orders. Between two of the
-//! conductor's stops they keep in step by themselves (`stepper`): mail and clocks pass through the
-//! `post`, and `hearing` says how far they let a band run. At a stop the `foreman` may ask for a
-//! larger or smaller team, and the nodes are then dealt again.
+//! The caller's thread runs partition 0, and sends commands to the other threads. Within an epoch
+//! each thread's `worker` synchronises conservatively with the others, without any barrier.
+//! Arrivals and clocks pass through the `channels`, and `input_clocks` turns the clocks into a safe
+//! time for each logical process. At a barrier, the `tuner` may ask for more or fewer threads, and
+//! the nodes are then repartitioned.
 
 mod channels;
 mod core_claim;
@@ -26,73 +27,104 @@ use fabric_model::Fabric;
 use fabric_model::ids::NodeId;
 use fabric_model::units::Time;
 
-use crate::executor::{BarrierReport, Executor, count_with_noun};
-use crate::initial_state::{InitialState, Snapshot};
+use crate::barrier_report::BarrierReport;
+use crate::error::Error;
+use crate::executor::{Executor, count_with_noun};
+use crate::initial_state::{InitialState, MigratingNode, Snapshot};
 use crate::partitioning::{Partitioning, rack_count};
-use crate::{Error, SpareCores};
+use crate::spare_cores::SpareCores;
 use channels::Channels;
 use spin_wait::receive;
 use tuner::{CpuUsage, Sample, ThreadTuner};
 use worker::PartitionWorker;
 
+/// A command to one thread. `Advance`, `Save` and `Finish` correspond to the methods of
+/// [`Executor`].
 enum Command {
-    Load { partitioning: Arc<Partitioning>, nodes: Vec<(NodeId, InitialState)>, channels: Channels },
-    Advance { from: Time, until: Time },
+    /// Builds a partition from these nodes.
+    Load {
+        partitioning: Arc<Partitioning>,
+        nodes: Vec<(NodeId, InitialState)>,
+        channels: Channels,
+    },
+    Advance {
+        from: Time,
+        until: Time,
+    },
     Save,
+    /// Gives up the partition, and returns its nodes so that they can be repartitioned.
     Unload,
-    Finish { now: Time },
+    Finish {
+        now: Time,
+    },
 }
 
-/// The answer to any order. What does not apply is empty.
+/// A thread's answer to any [`Command`]. The fields that do not apply to the command are empty.
 struct Reply {
     report: BarrierReport,
-    /// Each with how many events it has had since it was dealt.
-    nodes: Vec<(NodeId, InitialState, u64)>,
+    /// The nodes that the thread has given up, in answer to [`Command::Unload`].
+    nodes: Vec<MigratingNode>,
     usage: CpuUsage,
 }
 
-/// One thread, whether or not it is in the team.
+/// The state of one thread. It has a worker only while it is one of the active threads.
 struct ThreadState<'a> {
     fabric: &'a Fabric,
     worker: Option<PartitionWorker<'a>>,
     has_peer_panicked: &'a AtomicBool,
 }
 
+/// The [`Executor`] on the caller's thread.
 struct ThreadExecutor<'a> {
     own: ThreadState<'a>,
+    /// The ends of the command and reply channels of every other thread, whether or not it is
+    /// active.
     others: Vec<(Sender<Command>, Receiver<Reply>)>,
-    /// Starts another thread.
+    /// Starts another thread, and returns the ends of its channels.
     spawn: &'a dyn Fn() -> (Sender<Command>, Receiver<Reply>),
     borrowed: BorrowedCores,
+    /// The number of threads that have a partition, including the caller's. The others are idle.
     active: usize,
     tuner: ThreadTuner,
     script: Cycle<Iter<'a, usize>>,
-    /// What the foreman has asked for. It is put off until the run is known to go on.
+    /// The number of threads that the tuner has asked for. Repartitioning is put off until the next
+    /// epoch starts, because the run may end at this barrier.
     next_active: Option<usize>,
+    /// The wall time that the last repartitioning took.
     resize_time: Duration,
+    /// The total number of transmissions at the last barrier.
     transmissions: Option<u64>,
 }
 
-/// The cores that a team has taken on since it began.
+/// The cores that a run has borrowed from a pool of spare cores. Dropping this returns them.
 #[derive(Default)]
 struct BorrowedCores {
     spare: SpareCores,
     taken: usize,
-    max_threads: usize,
+    /// The largest number of cores that the run may borrow.
+    max: usize,
 }
 
-/// How many threads a run may have.
+/// The limits on the number of threads that a run uses.
 #[derive(Default)]
 pub(crate) struct ThreadBudget<'a> {
-    /// The most that it begins with.
+    /// The largest number of threads that the run starts with.
     pub threads: usize,
-    /// The most that it may grow to, on cores that it finds here.
-    pub growth: Option<(usize, &'a SpareCores)>,
-    /// Sizes that overrule the foreman, if there are any.
+    /// Set if the run may add threads later.
+    pub growth: Option<Growth<'a>>,
+    /// If not empty, the numbers of threads to use in successive epochs, whatever the tuner asks
+    /// for.
     pub script: &'a [usize],
 }
 
-/// Deals the nodes to a team of threads, and lends that to `conduct`.
+/// Permission for a run to grow to `max_threads` threads, by borrowing `spare` cores.
+pub(crate) struct Growth<'a> {
+    pub max_threads: usize,
+    pub spare: &'a SpareCores,
+}
+
+/// Starts the threads, distributes the nodes among them, and calls `coordinate` with the executor.
+/// The threads end when that call returns.
 pub(crate) fn with_executor<T>(
     fabric: &Fabric,
     ThreadBudget { threads, growth, script }: ThreadBudget<'_>,
@@ -103,20 +135,21 @@ pub(crate) fn with_executor<T>(
     let active = partitioning.partitions();
     let has_peer_panicked = &AtomicBool::new(false);
     let thread = || ThreadState { fabric, worker: None, has_peer_panicked };
-    let borrowed = growth.filter(|&(max_threads, _)| max_threads > active).map_or_else(
-        BorrowedCores::default,
-        |(max_threads, spare)| {
+    let borrowed = match growth {
+        Some(Growth { max_threads, spare }) if max_threads > active => {
             let max_threads = max_threads.min(cores()).min(rack_count(&fabric.topology));
             BorrowedCores {
                 spare: spare.clone(),
                 taken: 0,
-                max_threads: max_threads.saturating_sub(active),
+                max: max_threads.saturating_sub(active),
             }
-        },
-    );
+        }
+        _ => BorrowedCores::default(),
+    };
     std::thread::scope(|scope| {
         let spawn = &|| {
-            let ((commands, command_receiver), (reply_sender, replies)) = (channel(), channel());
+            let (commands, command_receiver) = channel();
+            let (reply_sender, replies) = channel();
             let mut thread = thread();
             scope.spawn(move || {
                 while let Some(command) = receive(&command_receiver) {
@@ -142,7 +175,8 @@ pub(crate) fn with_executor<T>(
     })
 }
 
-/// How many this process may use. Finding out reads several files.
+/// Returns the number of cores that this process may use. Finding that out reads several files, so
+/// avoid calling this often.
 pub(crate) fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
@@ -150,8 +184,9 @@ pub(crate) fn cores() -> usize {
 impl ThreadState<'_> {
     fn execute(&mut self, command: Command) -> Reply {
         let began = ThreadTime::now();
-        let (mut report, mut nodes, mut busy_time) =
-            (BarrierReport::empty(), Vec::new(), Duration::ZERO);
+        let mut report = BarrierReport::empty();
+        let mut nodes = Vec::new();
+        let mut busy_time = Duration::ZERO;
         match (command, &mut self.worker) {
             (Command::Load { partitioning, nodes, channels }, worker) => {
                 *worker = Some(PartitionWorker::new(
@@ -169,9 +204,11 @@ impl ThreadState<'_> {
             (Command::Save, Some(worker)) => report = worker.scheduler.save(),
             (Command::Finish { now }, Some(worker)) => report = worker.scheduler.finish(now),
             (Command::Unload, worker) => {
-                nodes = worker.take().map_or(nodes, |it| it.scheduler.into_nodes())
+                if let Some(worker) = worker.take() {
+                    nodes = worker.scheduler.into_nodes();
+                }
             }
-            (_, None) => unreachable!("only the team gets orders"),
+            (_, None) => unreachable!("only active threads get commands"),
         }
         let cpu_time = began.elapsed();
         Reply { report, nodes, usage: CpuUsage { cpu_time, min_cpu_time: cpu_time, busy_time } }
@@ -191,9 +228,10 @@ impl Drop for BorrowedCores {
 }
 
 impl ThreadExecutor<'_> {
-    /// Starts a thread for each spare core that it can use, and lets the foreman try them.
+    /// Borrows as many spare cores as the budget allows, starts a thread for each, and lets the
+    /// tuner use them.
     fn grow(&mut self) {
-        let cores = self.borrowed.spare.take(self.borrowed.max_threads - self.borrowed.taken);
+        let cores = self.borrowed.spare.take(self.borrowed.max - self.borrowed.taken);
         if cores > 0 {
             self.borrowed.taken += cores;
             self.others.extend((0..cores).map(|_| (self.spawn)()));
@@ -201,10 +239,14 @@ impl ThreadExecutor<'_> {
         }
     }
 
-    /// Has each of the team carry out the next of `orders`, all at once, and adds up their reports.
+    /// Calls `commands` once for each active thread, executes those commands in parallel, and
+    /// merges the replies.
     fn broadcast(&mut self, mut commands: impl FnMut() -> Command) -> Reply {
-        let (own_command, others) = (commands(), &self.others[..self.active - 1]);
-        others.iter().for_each(|(other, _)| _ = other.send(commands()));
+        let own_command = commands();
+        let others = &self.others[..self.active - 1];
+        for (sender, _) in others {
+            _ = sender.send(commands());
+        }
         let mut total = self.own.execute(own_command);
         for (_, replies) in others {
             let mut reply = receive(replies).expect("no thread of this run has panicked");
@@ -215,22 +257,26 @@ impl ThreadExecutor<'_> {
         total
     }
 
+    /// Gives each partition of `partitioning` to one thread. The `states` are in order of node id.
     fn distribute(&mut self, partitioning: Partitioning, states: Vec<InitialState>) {
         let all_channels = Channels::between(&self.own.fabric.topology, &partitioning);
         let mut assignments = partitioning.split(states).into_iter().zip(all_channels);
         self.active = partitioning.partitions();
         let partitioning = Arc::new(partitioning);
         self.broadcast(|| {
-            let (nodes, channels) = assignments.next().expect("there is a share for each");
+            let (nodes, channels) = assignments.next().expect("each thread has a partition");
             Command::Load { partitioning: partitioning.clone(), nodes, channels }
         });
     }
 
+    /// Repartitions the nodes over at most `active` threads, using the number of events that each
+    /// node has had.
     fn resize(&mut self, active: usize) {
         let began = Instant::now();
         let mut nodes = self.broadcast(|| Command::Unload).nodes;
-        nodes.sort_unstable_by_key(|&(id, ..)| id);
-        let (states, events): (_, Vec<_>) = nodes.into_iter().map(|(_, a, b)| (a, b)).unzip();
+        nodes.sort_unstable_by_key(|node| node.id);
+        let (states, events): (_, Vec<_>) =
+            nodes.into_iter().map(|node| (node.state, node.events)).unzip();
         self.distribute(
             Partitioning::by_events(&self.own.fabric.topology, active, &events),
             states,
@@ -252,7 +298,8 @@ impl Executor for ThreadExecutor<'_> {
         let Reply { report, usage, .. } = self.broadcast(|| Command::Advance { from, until });
         let sent = report.progress.transmissions;
         if let Some(before) = self.transmissions.replace(sent) {
-            let (transmissions, wall) = (sent.saturating_sub(before), began.elapsed());
+            let transmissions = sent.saturating_sub(before);
+            let wall = began.elapsed();
             let epoch = Sample { epochs: 1, transmissions, wall, usage };
             self.next_active = self.tuner.observe(epoch, self.resize_time);
         }
@@ -264,7 +311,8 @@ impl Executor for ThreadExecutor<'_> {
     }
 
     fn finish(&mut self, now: Time) -> Result<BarrierReport, Error> {
-        // After a quiet tail, one thread would have every connection to free.
+        // After a quiet end to the run, few threads are active. Freeing the state of every queue
+        // pair is then worth spreading over all the threads again.
         if self.active * 4 <= self.tuner.max_threads() {
             self.resize(self.tuner.max_threads());
         }

@@ -1,7 +1,8 @@
-//! Rings that carry arrivals from each of several threads to one.
+//! Lock-free single-producer, single-consumer ring buffers that carry arrivals between threads.
 //!
-//! A library's ring has its end in a cache line of its own, and the reader of 32 must then fetch 32
-//! lines to learn what has come. Here they share two. See `journal/040-threads-again.md`.
+//! A library's ring keeps its write counter in a cache line of its own, so a thread that reads 32
+//! rings must fetch 32 lines to learn what has arrived. Here the counters of one reader's rings are
+//! packed together, and 32 of them take two lines. See `journal/040-threads-again.md`.
 //!
 //! After any change, run `cargo +nightly miri test -p fabric-engine --lib threads::ring`.
 
@@ -16,32 +17,36 @@ use fabric_model::packet::Arrival;
 use fabric_model::prefetch;
 
 const COUNTERS_PER_CACHE_LINE: usize = 16;
-/// The processor finds the rest of a longer run of slots by itself.
+/// Only this many slots are prefetched, because the hardware prefetcher picks up the rest of a
+/// longer sequence.
 const MAX_PREFETCHED_SLOTS: u32 = 16;
 
-/// The one end that fills a ring. Counts wrap.
+/// The producer's end of a ring. Its counters count slots since the ring was created, and wrap
+/// around.
 pub(super) struct Writer {
     ring: Ring,
     written: u32,
-    /// What the reader had read, when it last looked.
+    /// A cached copy of the reader's counter, which is reloaded only when the ring seems too full.
     read: u32,
 }
 
-/// The one end that empties it.
+/// The consumer's end of a ring.
 pub(super) struct Reader {
     ring: Ring,
     read: u32,
 }
 
-/// The slots from the reader's count up to the writer's are the reader's, and the rest are the
-/// writer's. Each hands slots over by storing its count.
+/// The memory that both ends share. The slots from the read counter up to the write counter belong
+/// to the reader, and the others belong to the writer. Each end hands slots to the other by storing
+/// its counter with release ordering.
 #[derive(Clone)]
 struct Ring {
-    /// A power of two of them.
+    /// The slots, whose number is a power of two.
     slots: Arc<[Slot]>,
     read: Arc<CachePadded<AtomicU32>>,
-    /// How much has been written to each of the reader's rings, and which of those this is.
+    /// The write counters of all the rings that have the same reader.
     write_counters: Arc<[WriteCounters]>,
+    /// The index of this ring's counter in `write_counters`.
     number: usize,
 }
 
@@ -53,16 +58,17 @@ struct WriteCounters([AtomicU32; COUNTERS_PER_CACHE_LINE]);
 #[repr(align(32))]
 struct Slot(UnsafeCell<Option<Arrival>>);
 
-// SAFETY: a slot is one end's at a time, as `Ring` says, and an arrival may change threads.
+// SAFETY: a slot belongs to one end at a time, as `Ring` explains, and an arrival may be sent to
+// another thread.
 unsafe impl Sync for Slot where Arrival: Send {}
 
-/// Makes one reader's rings, each with at least so much room.
+/// Creates all the rings of one reader, with at least the given `capacities`.
 pub(super) fn rings(capacities: &[usize]) -> Vec<(Writer, Reader)> {
     let write_counters: Arc<[_]> =
         capacities.chunks(COUNTERS_PER_CACHE_LINE).map(|_| WriteCounters::default()).collect();
-    let ring = |(number, &room): (usize, &usize)| {
-        assert!(room <= 1 << 31, "counts must not wrap right round");
-        let slots = (0..room.next_power_of_two()).map(|_| Slot::default()).collect();
+    let ring = |(number, &capacity): (usize, &usize)| {
+        assert!(capacity <= 1 << 31, "the difference of the counters must fit in 32 bits");
+        let slots = (0..capacity.next_power_of_two()).map(|_| Slot::default()).collect();
         let ring =
             Ring { slots, read: Arc::default(), write_counters: write_counters.clone(), number };
         (Writer { ring: ring.clone(), written: 0, read: 0 }, Reader { ring, read: 0 })
@@ -84,7 +90,7 @@ impl Ring {
 }
 
 impl Writer {
-    /// Takes as much of `mail` as there is room for.
+    /// Moves as many of the `arrivals` into the ring as fit, and leaves the rest in the vector.
     #[inline]
     pub fn write(&mut self, arrivals: &mut Vec<Arrival>) {
         let room = |read| self.ring.slots.len() - self.written.wrapping_sub(read) as usize;
@@ -92,7 +98,7 @@ impl Writer {
             self.read = self.ring.read.load(Ordering::Acquire);
         }
         let staying = arrivals.len().saturating_sub(room(self.read));
-        // Stores wait for their lines one after another, and prefetches all at once.
+        // Stores wait for their cache lines one after another, whereas prefetches overlap.
         prefetch(self.ring.written());
         for arrival in arrivals.drain(staying..) {
             let slot = self.ring.slot(self.written);
@@ -107,14 +113,14 @@ impl Writer {
 }
 
 impl Reader {
-    /// Starts loading what waits into the cache.
+    /// Starts loading the filled slots into the cache.
     #[inline]
     pub fn prefetch(&self) {
         let waiting = self.waiting().min(MAX_PREFETCHED_SLOTS);
         (0..waiting).step_by(2).for_each(|it| prefetch(self.ring.slot(self.read.wrapping_add(it))));
     }
 
-    /// Hands `accept` all that waits.
+    /// Empties the ring, and passes each arrival to `accept`.
     #[inline]
     pub fn read(&mut self, mut accept: impl FnMut(Arrival)) {
         let waiting = self.waiting();
@@ -165,7 +171,9 @@ mod tests {
         let (mut writers, mut readers): (Vec<_>, Vec<_>) = rings(&[1, 8, 30]).into_iter().unzip();
         let late = u32::MAX - EACH / 2;
         for (writer, reader) in writers.iter_mut().zip(&mut readers) {
-            (writer.written, writer.read, reader.read) = (late, late, late);
+            writer.written = late;
+            writer.read = late;
+            reader.read = late;
             writer.ring.written().store(late, Ordering::Relaxed);
             writer.ring.read.store(late, Ordering::Relaxed);
         }

@@ -1,20 +1,24 @@
-//! How a thread waits for another. Most waits are shorter than it takes to wake a sleeper.
+//! Busy-waiting for another thread. Most waits are shorter than the time that the kernel takes to
+//! wake a sleeping thread, so a thread first spins, and then yields its core.
 
 use std::sync::mpsc::{Receiver, TryRecvError};
 
-/// Some tens of microseconds.
+/// The number of spins before a thread starts to yield, which take some tens of microseconds.
 const SPINS: u32 = 1_000;
-/// About a millisecond more, in which any other thread that wants this core gets it.
+/// The number of yields before [`receive`] goes to sleep. They take about a millisecond, during
+/// which any other thread that needs this core gets it.
 const YIELDS: u32 = 2_000;
 const SPINS_BETWEEN_HOUSEKEEPING: u32 = 256;
 
+/// The state of one wait.
 #[derive(Default)]
 pub(super) struct SpinWait {
     iterations: u32,
 }
 
 impl SpinWait {
-    /// Waits a moment. Now and then it says that it is time to see to other things.
+    /// Spins or yields once. Returns `true` when the wait has lasted long enough that the caller
+    /// should do its housekeeping, such as emptying its rings.
     pub fn wait(&mut self) -> bool {
         self.iterations = self.iterations.saturating_add(1);
         if self.iterations < SPINS {
@@ -26,7 +30,8 @@ impl SpinWait {
     }
 }
 
-/// The next message, unless its sender has gone. It sleeps only if that takes long.
+/// Returns the next message, or `None` if the sender has been dropped. It busy-waits first, and
+/// sleeps only if the wait is long.
 pub(super) fn receive<T>(receiver: &Receiver<T>) -> Option<T> {
     let mut spin_wait = SpinWait::default();
     while spin_wait.iterations < SPINS + YIELDS {

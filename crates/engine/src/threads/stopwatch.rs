@@ -1,8 +1,9 @@
-//! Adds up the time for which a thread is at work.
+//! Measures the wall time that a thread spends simulating, as opposed to waiting for other threads.
 
 use std::time::{Duration, Instant};
 
-/// Starting or stopping it a second time costs nothing.
+/// Accumulates wall time over several intervals. Starting a running stopwatch, or stopping a
+/// stopped one, does not read the clock, so it is cheap in a loop.
 #[derive(Default)]
 pub(super) struct Stopwatch {
     total: Duration,
@@ -14,11 +15,13 @@ impl Stopwatch {
         self.since.get_or_insert_with(Instant::now);
     }
 
-    pub fn barrier(&mut self) {
-        self.total += self.since.take().map_or(Duration::ZERO, |since| since.elapsed());
+    pub fn stop(&mut self) {
+        if let Some(since) = self.since.take() {
+            self.total += since.elapsed();
+        }
     }
 
-    /// Until it was last stopped.
+    /// Returns the time accumulated up to the last call of [`Self::stop`].
     pub fn total(&self) -> Duration {
         self.total
     }

@@ -1,31 +1,40 @@
-//! Finds how many threads make a run fastest, as it goes.
+//! Finds, while a run is in progress, the number of threads that makes it fastest.
 //!
-//! That depends on how busy the fabric is, how short its cables are and who else uses the machine,
-//! and all of these can change. So from time to time it tries another number for a moment, and
-//! keeps the faster. A trial that loses time puts off the next in proportion.
+//! The best number depends on how busy the fabric is, how short its cables are and what else runs
+//! on the machine, and the first and last can change during a run. So the tuner climbs hills: from
+//! time to time it runs a short *trial* with another number of threads, and keeps whichever was
+//! faster. After a failed trial it backs off in proportion to the time that the trial wasted, which
+//! bounds the cost of trials.
 
 use std::time::Duration;
 
-/// The shortest time over which a speed is measured.
+/// The shortest wall time over which a speed is measured.
 const MIN_SAMPLE_TIME: Duration = Duration::from_millis(20);
-/// A new team is not timed at first, while its threads wake up and fill their caches.
+/// The wall time after a change in the number of threads that is not measured, because the threads
+/// are still waking up and filling their caches.
 const WARM_UP: Duration = Duration::from_millis(8);
-/// How many times as long as a trial lost it waits before the next: usually, and if the fabric has
-/// since become [`LOAD_CHANGE_FACTOR`] times busier or quieter.
+/// After a trial that wasted time `t`, the tuner normally waits `BACKOFF_FACTOR × t` before the
+/// next.
 const BACKOFF_FACTOR: u32 = 60;
+/// Replaces [`BACKOFF_FACTOR`] if the load has changed since the last trial, or if a thread is
+/// starved.
 const SHORT_BACKOFF_FACTOR: u32 = 8;
+/// The load has changed if the work in an epoch has grown or shrunk by this factor.
 const LOAD_CHANGE_FACTOR: f64 = 3.0;
-/// Speeds differ this much by chance, and too few threads cost more than too many.
+/// A trial of fewer threads must be this much faster to succeed. Measured speeds differ by this
+/// much by chance, and having too few threads costs more than having too many.
 const MIN_GAIN_FOR_FEWER_THREADS: f64 = 1.15;
-/// A thread that gets less than this share of a core is in another's way, and holds up the rest.
+/// A thread that gets less than this fraction of a core is *starved*: it shares its core, and the
+/// other threads wait for it.
 const STARVED_BELOW: f64 = 0.7;
-/// Threads that are at work for this share of the time can hardly be beaten by fewer.
+/// If the threads simulate, rather than wait, for more than this fraction of the time, fewer
+/// threads are unlikely to be faster.
 const BUSY_ABOVE: f64 = 0.45;
-/// Transmissions a second that one thread might match. A slower team tries a single thread first,
-/// and half its size next.
+/// A speed, in transmissions per second of wall time, that a single thread might reach. A run that
+/// is slower than this tries one thread first, and half its threads next.
 const SINGLE_THREAD_SPEED: f64 = 2e7;
 
-/// What a team has done in some stretches of simulated time.
+/// The work that the threads did in one or more epochs, and the time that it took.
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Sample {
     pub epochs: u64,
@@ -34,24 +43,24 @@ pub(super) struct Sample {
     pub usage: CpuUsage,
 }
 
-/// How some threads spent their time.
+/// How a set of threads spent their time.
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct CpuUsage {
-    /// How long they had a core in all, whether they worked or waited.
+    /// The CPU time of all the threads together, including the time that they spent busy-waiting.
     pub cpu_time: Duration,
-    /// The same for whichever had least in each stretch.
+    /// The CPU time of the thread that got the least in each epoch, summed over the epochs.
     pub min_cpu_time: Duration,
-    /// In all, without their waiting.
+    /// The wall time that all the threads together spent simulating rather than waiting.
     pub busy_time: Duration,
 }
 
 impl CpuUsage {
-    /// With that of `other` threads in the same stretch.
+    /// Combines this usage with that of `other` threads in the same epoch.
     pub fn with_other_threads(self, other: Self) -> Self {
         Self { min_cpu_time: self.min_cpu_time.min(other.min_cpu_time), ..self.followed_by(other) }
     }
 
-    /// With that of the same threads in a `later` stretch.
+    /// Combines this usage with that of the same threads in a `later` epoch.
     fn followed_by(self, later: Self) -> Self {
         Self {
             cpu_time: self.cpu_time + later.cpu_time,
@@ -62,7 +71,8 @@ impl CpuUsage {
 }
 
 impl Sample {
-    /// Each stretch counts a little, so that one in which only timers run has a speed too.
+    /// Returns the work done, in transmissions. Each epoch also counts for a few, so that one in
+    /// which only timers fire still has a speed.
     fn work(&self) -> f64 {
         (self.transmissions + self.epochs * 10) as f64
     }
@@ -76,24 +86,32 @@ impl Sample {
     }
 }
 
+/// Chooses the number of threads for each epoch, from measurements of the earlier ones.
 pub(super) struct ThreadTuner {
     max_threads: usize,
+    /// The number of threads in use now.
     threads: usize,
     time_since_resize: Duration,
+    /// The measurements since the tuner's last decision.
     sample: Sample,
-    /// During a trial: the team before it, and its last shift.
+    /// During a trial: the number of threads before the trial, and the last sample with that
+    /// number.
     baseline: Option<(usize, Sample)>,
+    /// Whether the next trial should use more threads rather than fewer.
     tries_more: bool,
-    /// How often a trial of fewer threads has failed in a row, and one of more.
+    /// The number of consecutive failed trials with fewer threads (index 0) and with more (index
+    /// 1).
     failures: [u32; 2],
-    /// What the last trial cost, how busy the fabric was then, and how long ago that is.
+    /// The wall time that the last trial wasted.
     trial_cost: Duration,
+    /// The load just before the last trial, for detecting that it has changed.
     work_per_epoch: f64,
     time_since_trial: Duration,
 }
 
 impl ThreadTuner {
-    /// For a run that begins on `team` threads, and is to go on with at `most` so many.
+    /// Creates the tuner for a run that starts on `threads` threads and may use at most
+    /// `max_threads`.
     pub fn new(threads: usize, max_threads: usize) -> Self {
         Self {
             max_threads,
@@ -113,7 +131,8 @@ impl ThreadTuner {
         self.max_threads
     }
 
-    /// Allows so many more threads. A team that had nearly all it was allowed is to take them now.
+    /// Raises the limit by `extra` threads. A run that was using nearly all its threads should take
+    /// the new ones at once, so for such a run this returns the new number of threads.
     pub fn allow_more(&mut self, extra: usize) -> Option<usize> {
         let threads =
             self.baseline.map_or(self.threads, |(baseline, _)| baseline.max(self.threads));
@@ -126,8 +145,8 @@ impl ThreadTuner {
         })
     }
 
-    /// Takes note of one stretch, and says if the next should have another team. The last change
-    /// of team took `changeover`.
+    /// Records the measurements of one `epoch`, and returns the number of threads for the next
+    /// epoch if that should change. `resize_time` is the wall time that the last change took.
     pub fn observe(&mut self, epoch: Sample, resize_time: Duration) -> Option<usize> {
         self.time_since_resize += epoch.wall;
         if self.time_since_resize < WARM_UP && self.threads <= self.max_threads {
@@ -144,7 +163,7 @@ impl ThreadTuner {
             return None;
         } else {
             match self.baseline.take() {
-                Some(baseline) => self.finish_trial(baseline, resize_time),
+                Some((baseline, before)) => self.finish_trial(baseline, before, resize_time),
                 None => self.consider_trial(),
             }
         };
@@ -152,22 +171,27 @@ impl ThreadTuner {
         if threads == self.threads {
             return None;
         }
-        (self.threads, self.time_since_resize) = (threads, Duration::ZERO);
+        self.threads = threads;
+        self.time_since_resize = Duration::ZERO;
         Some(threads)
     }
 
-    fn finish_trial(
-        &mut self,
-        (baseline, before): (usize, Sample),
-        resize_time: Duration,
-    ) -> usize {
+    /// Compares the trial with the sample from `before` it, which had `baseline` threads, and
+    /// returns the number of threads to continue with.
+    fn finish_trial(&mut self, baseline: usize, before: Sample, resize_time: Duration) -> usize {
         let gain = self.sample.speed() / before.speed();
         let failures = &mut self.failures[usize::from(self.threads > baseline)];
-        // If the fabric changed during the trial, that proved nothing, and the next comes soon.
-        (self.work_per_epoch, self.time_since_trial) = (before.work_per_epoch(), Duration::ZERO);
-        if gain >= if self.threads > baseline { 1.0 } else { MIN_GAIN_FOR_FEWER_THREADS } {
-            // The load may have eased during the trial, so fewer must win the return match too.
-            (*failures, self.trial_cost, self.tries_more) = (0, Duration::ZERO, true);
+        // If the load changed during the trial, the comparison proved nothing. Remembering the load
+        // from before the trial makes that change shorten the next backoff.
+        self.work_per_epoch = before.work_per_epoch();
+        self.time_since_trial = Duration::ZERO;
+        let needed_gain = if self.threads > baseline { 1.0 } else { MIN_GAIN_FOR_FEWER_THREADS };
+        if gain >= needed_gain {
+            *failures = 0;
+            self.trial_cost = Duration::ZERO;
+            // Fewer threads may have won only because the load eased during the trial, so the next
+            // trial is always of more threads.
+            self.tries_more = true;
             return self.threads;
         }
         *failures += 1;
@@ -176,6 +200,7 @@ impl ThreadTuner {
         baseline
     }
 
+    /// Starts a trial if one is due, and returns the number of threads to continue with.
     fn consider_trial(&mut self) -> usize {
         self.time_since_trial += self.sample.wall;
         let change = self.sample.work_per_epoch() / self.work_per_epoch;
@@ -196,12 +221,13 @@ impl ThreadTuner {
             return self.threads;
         }
         if has_load_changed {
-            (self.tries_more, self.failures) = (change > 1.0, [0; 2]);
+            self.tries_more = change > 1.0;
+            self.failures = [0; 2];
         }
         self.baseline = Some((self.threads, self.sample));
         let may_grow = self.threads < self.max_threads && !is_starved;
         let tries_more = self.threads == 1 || (may_grow && (self.tries_more || is_efficient));
-        // The boldest step comes first, then smaller ones, then the boldest again.
+        // The largest step is tried first, then two smaller ones, and then the largest again.
         let attempt = self.failures[usize::from(tries_more)] % 3;
         if tries_more {
             let step = (self.threads as f64 * change.max(1.0)) as usize;
@@ -223,8 +249,8 @@ impl ThreadTuner {
 mod tests {
     use super::*;
 
-    /// A stretch of 100 windows, on a machine where a meeting costs 5 µs if everyone has a core and
-    /// 2 ms if not.
+    /// Models an epoch of 100 windows, on a machine where synchronising after a window costs 5 µs
+    /// if every thread has a core, and 2 ms otherwise.
     fn epoch(transmissions: u64, threads: usize, free_cores: usize) -> Sample {
         let synchronisation = match threads {
             1 => 0,
@@ -244,8 +270,8 @@ mod tests {
         }
     }
 
-    /// How much longer it takes than with the best team for each phase of (stretches, their
-    /// transmissions, free cores).
+    /// Returns how many times longer a run takes with the tuner than with the best number of
+    /// threads for each phase. A phase is (epochs, transmissions in each epoch, free cores).
     fn slowdown(phases: &[(u64, u64, usize)]) -> f64 {
         let resize_time = Duration::from_millis(1);
         let (mut tuner, mut threads) = (ThreadTuner::new(32, 32), 32);
@@ -257,7 +283,8 @@ mod tests {
                 taken += wall(threads);
                 let done = epoch(transmissions, threads, free_cores);
                 if let Some(next) = tuner.observe(done, resize_time) {
-                    (threads, taken) = (next, taken + resize_time);
+                    threads = next;
+                    taken += resize_time;
                 }
             }
         }

@@ -1,7 +1,10 @@
-//! One thread's shard, kept in step with the others.
+//! Runs one thread's partition through an epoch, synchronised with the other threads.
 //!
-//! There is no meeting. Each band runs as far as the clocks of the bands that it hears from allow
-//! (Chandy and Misra, 1979), so a short cable holds back only those at its two ends.
+//! Synchronisation is conservative (Chandy and Misra, 1979), with no barrier inside an epoch. Each
+//! logical process (LP) runs as far as the clocks of its inputs allow, and then publishes its own
+//! clock, which serves as a null message. A short cable therefore slows only the LPs at its two
+//! ends. Every lookahead is positive, so the LP that is furthest behind can always run, and the
+//! threads cannot deadlock.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -20,16 +23,23 @@ use crate::lookahead::{HOST_LP, LP_TIERS};
 use crate::partitioning::Partitioning;
 use crate::scheduler::Scheduler;
 
+/// One thread's scheduler, with all that it needs to synchronise with the other threads.
 pub(super) struct PartitionWorker<'a> {
     pub scheduler: Scheduler<'a>,
     channels: Channels,
     core_claim: CoreClaim,
     input_clocks: [InputClocks; LP_TIERS.len()],
-    /// A band whose cables are much longer than another's has time in hand. It runs when there is
-    /// nothing else to do, in slices this long, so that those who wait for the other need not.
+    /// For each LP with a much longer lookahead than another in this partition, the longest window
+    /// that it may run at once.
+    ///
+    /// Such an LP has slack, whereas other threads are soon waiting for the LP with the short
+    /// lookahead. So it runs only when no LP before it had work, and in short slices, so that it
+    /// delays the urgent LP little.
     slices: [Option<Duration>; LP_TIERS.len()],
+    /// The clock that each LP last published.
     published_clocks: [Time; LP_TIERS.len()],
-    /// Set if another thread has panicked, and will never catch up.
+    /// Set if another thread has panicked. That thread's clocks will never advance, so waiting for
+    /// them would hang.
     has_peer_panicked: &'a AtomicBool,
 }
 
@@ -44,7 +54,8 @@ impl<'a> PartitionWorker<'a> {
         let scheduler = Scheduler::new(fabric, partitioning, nodes);
         let input_clocks = std::array::from_fn(|lp| InputClocks::new(scheduler.remote_inputs(lp)));
         let mut lookaheads = input_clocks.each_ref().map(InputClocks::shortest_lookahead);
-        // Hosts keep in step with their leaves, whoever else they hear from.
+        // Hosts must stay in step with their leaves, whatever their remote inputs are, so they are
+        // never run in slices.
         lookaheads[HOST_LP] = None;
         let slice = lookaheads.iter().flatten().min().map(|&shortest| shortest * 2);
         let slices = lookaheads.map(|own| slice.filter(|&slice| own > Some(slice * 2)));
@@ -59,12 +70,15 @@ impl<'a> PartitionWorker<'a> {
         }
     }
 
-    /// Runs until `until`, and takes in all that the others send until then. Nothing is due
-    /// anywhere before `from`. Returns how long it was at work.
+    /// Runs the partition up to the barrier at `until`, waits for the other threads to reach it,
+    /// and collects all that they have sent. No node in the fabric has an event before `from`.
+    ///
+    /// Returns the wall time for which this thread was simulating rather than waiting.
     pub fn run(&mut self, from: Time, until: Time) -> std::time::Duration {
         self.core_claim.refresh();
         self.scheduler.skip_idle_time(from.min(until));
-        let (mut spin_wait, mut stopwatch) = (SpinWait::default(), Stopwatch::default());
+        let mut spin_wait = SpinWait::default();
+        let mut stopwatch = Stopwatch::default();
         stopwatch.start();
         while !self.scheduler.has_reached(until) {
             let mut has_worked = false;
@@ -85,7 +99,7 @@ impl<'a> PartitionWorker<'a> {
                 spin_wait = SpinWait::default();
             } else {
                 if self.channels.partitions() > 1 {
-                    stopwatch.barrier();
+                    stopwatch.stop();
                 }
                 let safe_time =
                     self.input_clocks.iter().map(InputClocks::safe_time).fold(until, Time::min);
@@ -93,7 +107,7 @@ impl<'a> PartitionWorker<'a> {
                 self.wait(&mut spin_wait);
             }
         }
-        stopwatch.barrier();
+        stopwatch.stop();
         (0..LP_TIERS.len()).for_each(|lp| self.publish_clock(lp));
         for partition in 0..self.channels.partitions() {
             while (0..LP_TIERS.len()).any(|lp| self.channels.clock(partition, lp) < until) {
@@ -104,12 +118,15 @@ impl<'a> PartitionWorker<'a> {
         stopwatch.total()
     }
 
-    /// How far `band` can run now, if that is worth a window. Its mail until then is collected.
+    /// Returns the end of the window that `lp` can run now, and collects its arrivals up to that
+    /// time. Returns `None` if the LP should wait, because the window would be empty or too short
+    /// to be worthwhile.
     fn next_window(&mut self, lp: usize, from: Time, until: Time) -> Option<Time> {
         let (clock, input_clocks) = (self.scheduler.clock(lp), &mut self.input_clocks[lp]);
         let wanted = self.scheduler.safe_time(lp).min(until);
-        // Notices hold hosts to steps of half the length that their leaves allow. Unless the leaves
-        // wait to be overtaken, every switch takes the short steps too.
+        // Out-of-band events between hosts limit the hosts' windows to half the length that their
+        // leaves would allow. A leaf therefore waits until its hosts' clock has passed its own.
+        // Otherwise the short windows would spread to all the switches.
         let awaits_hosts = LP_TIERS[lp] == Tier::Leaf && self.scheduler.clock(HOST_LP) <= clock;
         if wanted <= clock || awaits_hosts {
             return None;
@@ -120,7 +137,9 @@ impl<'a> PartitionWorker<'a> {
         (end >= earliest).then_some(end.min(wanted))
     }
 
-    /// The same, but no more than a `slice` of it.
+    /// Returns the end of the next window for an LP that runs in slices, which is at most `slice`
+    /// after its clock. Other threads' clocks are read only when the safe time that is already
+    /// known has been used up.
     fn next_slice(&mut self, lp: usize, from: Time, until: Time, slice: Duration) -> Option<Time> {
         let clock = self.scheduler.clock(lp);
         let allowed =
@@ -129,6 +148,8 @@ impl<'a> PartitionWorker<'a> {
         Some(end.min(clock + slice))
     }
 
+    /// Publishes the clock of `lp` if it has advanced. The clock promises that everything sent
+    /// before it is in the rings, so any arrivals that did not fit are flushed first.
     fn publish_clock(&mut self, lp: usize) {
         let clock = self.scheduler.clock(lp);
         if std::mem::replace(&mut self.published_clocks[lp], clock) < clock {
@@ -140,10 +161,13 @@ impl<'a> PartitionWorker<'a> {
         }
     }
 
+    /// Waits briefly for another thread, and from time to time empties this thread's incoming
+    /// rings.
     fn wait(&mut self, spin_wait: &mut SpinWait) {
         if spin_wait.wait() {
             self.core_claim.refresh();
-            // Whoever it waits for may itself be waiting for room in a ring.
+            // The thread that this one waits for may itself be waiting for room in a ring to this
+            // one.
             for partition in 0..self.channels.partitions() {
                 self.channels.collect(partition, |arrival| self.scheduler.accept(arrival));
             }

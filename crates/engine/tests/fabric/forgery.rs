@@ -75,12 +75,12 @@ fn a_guest_that_talks_nonsense_is_lost_and_the_reason_is_given() {
     };
     let done = || bytes(None::<()>);
     for (said, reason) in [
-        (vec![survey(u64::MAX, &[])], "a census is impossible"),
+        (vec![survey(u64::MAX, &[])], "a progress counter is impossible"),
         (vec![survey(1, &[wild_record()])], "a record is malformed"),
         (vec![survey(1, &[]), window(at(9), 99, 0)], "a frame is malformed"),
         (vec![survey(1, &[]), window(at(9), 2, 99)], "a frame is malformed"),
         (vec![survey(1, &[]), window(at(0), 2, 0)], "a frame came too late"),
-        (vec![survey(1, &[]), window(at(9), 1, 0)], "a frame is for another part"),
+        (vec![survey(1, &[]), window(at(9), 1, 0)], "a frame is for another partition"),
         (vec![survey(1, &[]), bytes(Some((Time::ZERO, vec![(); 0])))], "an event is in the past"),
         (vec![survey(1, &[]), done()], "the machines are out of step"),
     ] {
@@ -196,7 +196,8 @@ fn an_ack_from_the_future_or_with_absurd_telemetry_is_malformed() {
 fn a_guest_refuses_a_number_or_a_share_that_it_cannot_have() {
     let fabric = two_messages().experiment().fabric;
     let share = bytes(Some((&fabric, (vec![0_u32, 1, 0], usize::MAX), vec![(); 0])));
-    for (part, reason) in [(2, "a guest has no such number"), (1, "a share is malformed")] {
+    for (part, reason) in [(2, "a follower has no such number"), (1, "an assignment is malformed")]
+    {
         let mesh =
             Mesh::new(part, vec![link_to_one_who_says(std::slice::from_ref(&share))]).unwrap();
         assert_eq!(fabric_engine::serve_as_follower(&mesh).unwrap_err().to_string(), reason);

@@ -1,5 +1,6 @@
 //! Our own credit scheme keeps the last link of uet-htsim's large incast full, evenly and with next
-//! to no queue. Any such scheme ends at the same time, so this does not show that it acts like RCCC.
+//! to no queue. Any such scheme ends at the same time, so this does not show that it acts like
+//! RCCC.
 
 use fabric_records::{DeliveryRow, PortRow};
 

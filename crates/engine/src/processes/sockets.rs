@@ -1,4 +1,5 @@
-//! One process's sockets, and the mail that waits to go out on each.
+//! The sockets from one subprocess to its neighbours, and the choice of socket for each outgoing
+//! arrival.
 
 use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
@@ -15,47 +16,57 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use super::channel::Channel;
 use super::protocol::{Command, Route, SOCKET_FILE};
 use super::tree::Tree;
-use crate::validator::expect;
+use crate::wire::ensure;
 
-/// Stands for the launcher, which is the root's parent.
+/// The partition number that stands for the launcher, which is the parent of the tree's root.
 pub(super) const LAUNCHER: usize = usize::MAX;
 
-pub(super) struct Router<'a> {
+/// All the neighbours of the subprocess that runs `partition`.
+pub(super) struct Sockets<'a> {
     tree: &'a Tree,
     partition: usize,
-    /// In order of part.
+    /// The neighbours, in order of partition number.
     pub neighbours: Vec<Neighbour>,
+    /// The index in `neighbours` of the parent, or of the launcher if this is the root.
     parent: usize,
 }
 
+/// A process with which this one shares a pair of sockets.
 pub(super) struct Neighbour {
     partition: usize,
     pub relation: Relation,
     pub channel: Channel,
+    /// The arrivals that will go with the next message to this neighbour.
     pub outgoing: Vec<Arrival>,
-    /// For a child: the next event at or below it, counting `mail`.
+    /// For a child: the time of the next event in its subtree, including the arrivals in
+    /// `outgoing`.
     pub next_event: Time,
-    /// For a child: whether it owes a report.
+    /// For a child: whether it has been sent a command to which it has not yet replied.
     pub owes_reply: bool,
-    /// For a child: its census at the last stop, unless it has had an order since.
+    /// For a child: the progress counters of its subtree at the last barrier, unless it has been
+    /// sent a command since.
     pub progress: Option<ProgressCounters>,
 }
 
+/// Where a neighbour is in the spanning tree, relative to this subprocess.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Relation {
     Launcher,
     Parent,
-    /// A child with other neighbours too.
+    /// A child that has other neighbours besides this subprocess.
     Inner,
-    /// A child with no other neighbour, such as a NIC.
+    /// A child whose only neighbour is this subprocess, such as a NIC under its leaf.
     Terminal,
+    /// A neighbour across a link that is not an edge of the tree.
     Sibling,
 }
 
-impl<'a> Router<'a> {
-    /// Of two neighbours the lower calls the higher, once for each direction.
+impl<'a> Sockets<'a> {
+    /// Connects to all the neighbours of `partition`. In each pair, the subprocess with the lower
+    /// number connects to the other twice, to get one socket for each direction.
     pub fn connect(tree: &'a Tree, partition: usize) -> io::Result<Self> {
-        // A switch has sockets for each neighbour, which can be more than the usual soft limit.
+        // A switch has two sockets for each neighbour, which can exceed the usual soft limit on
+        // open files.
         let maximum = getrlimit(Resource::Nofile).maximum;
         _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
         let listener = UnixListener::bind(SOCKET_FILE)?;
@@ -70,7 +81,7 @@ impl<'a> Router<'a> {
         let mut first_sockets = BTreeMap::new();
         while channels.len() < peers.len() {
             let (caller, socket) = accept_from(&listener)?;
-            expect(caller < partition && peers.contains(&caller), "a caller is no neighbour")?;
+            ensure(caller < partition && peers.contains(&caller), "a caller is no neighbour")?;
             match first_sockets.remove(&caller) {
                 None => _ = first_sockets.insert(caller, socket),
                 Some(first) => _ = channels.insert(caller, Channel::new(socket, first)),
@@ -84,7 +95,8 @@ impl<'a> Router<'a> {
         Ok(Self::over(tree, partition, channels))
     }
 
-    /// Given a channel to each neighbour, by its part.
+    /// Wraps `channels` that are already connected, which are keyed by the neighbour's partition
+    /// number.
     pub fn over(tree: &'a Tree, partition: usize, channels: BTreeMap<usize, Channel>) -> Self {
         let relation = |peer| match peer {
             LAUNCHER => Relation::Launcher,
@@ -98,18 +110,23 @@ impl<'a> Router<'a> {
         let parent = neighbours
             .iter()
             .position(|it| matches!(it.relation, Relation::Parent | Relation::Launcher));
-        Self { tree, partition, parent: parent.expect("it has one or the other"), neighbours }
+        let parent = parent.expect("the root has the launcher, and all others have a parent");
+        Self { tree, partition, parent, neighbours }
     }
 
     pub fn parent(&mut self) -> &mut Neighbour {
         &mut self.neighbours[self.parent]
     }
 
-    pub fn all(&mut self, relation: &[Relation]) -> impl Iterator<Item = &mut Neighbour> {
-        self.neighbours.iter_mut().filter(|neighbour| relation.contains(&neighbour.relation))
+    /// Returns the neighbours that have one of the given `relations` to this subprocess.
+    pub fn all(&mut self, relations: &[Relation]) -> impl Iterator<Item = &mut Neighbour> {
+        self.neighbours.iter_mut().filter(|neighbour| relations.contains(&neighbour.relation))
     }
 
-    /// Notices keep to the tree, whose mail all lands before the next window however far it goes.
+    /// Queues `arrival` for the neighbour that is the next hop towards partition `to`.
+    ///
+    /// Out-of-band events always follow the tree. They may have to cross several subprocesses, and
+    /// whatever is sent along the tree arrives before the next window, however far it goes.
     pub fn forward(&mut self, to: usize, arrival: Arrival, route: Route) {
         let find =
             |partition| self.neighbours.binary_search_by_key(&partition, |it| it.partition).ok();
@@ -122,16 +139,18 @@ impl<'a> Router<'a> {
         neighbour.outgoing.push(arrival);
     }
 
-    /// Passes `order`, with their mail, to those children of this `kin` that it concerns.
-    pub fn pass_down(&mut self, command: Command, relation: &[Relation]) -> io::Result<()> {
+    /// Sends `command`, with the arrivals queued for them, to the children that have one of the
+    /// given `relations`. A child for which the command would change nothing is skipped, so that it
+    /// stays asleep.
+    pub fn pass_down(&mut self, command: Command, relations: &[Relation]) -> io::Result<()> {
         let tree = self.tree;
-        for child in self.all(relation) {
+        for child in self.all(relations) {
             let may_skip = match command {
                 Command::RunWindow { until, route } => {
                     child.next_event >= until
                         && (route == Route::Tree || !tree.is_always_needed[child.partition])
                 }
-                Command::BarrierReport { .. } => {
+                Command::Report { .. } => {
                     child.progress.is_some()
                         && child.outgoing.is_empty()
                         && !tree.is_metered[child.partition]
@@ -143,14 +162,16 @@ impl<'a> Router<'a> {
             }
             child.channel.send(&(command, &child.outgoing))?;
             child.clear_outgoing();
-            (child.next_event, child.owes_reply, child.progress) = (Time::NEVER, true, None);
+            child.next_event = Time::NEVER;
+            child.owes_reply = true;
+            child.progress = None;
         }
         Ok(())
     }
 }
 
 impl Neighbour {
-    /// Once it has been sent.
+    /// Empties `outgoing` after it has been sent, and recycles the packets' memory.
     pub fn clear_outgoing(&mut self) {
         self.outgoing.drain(..).for_each(Arrival::recycle);
     }
@@ -168,7 +189,8 @@ impl Neighbour {
     }
 }
 
-/// Connects to process `peer`, which may not be listening yet, and says who calls.
+/// Connects to the subprocess `peer` and sends it the number of the `caller`. Retries until the
+/// peer is listening.
 fn connect_to(peer: usize, caller: usize) -> io::Result<UnixStream> {
     use io::ErrorKind::{ConnectionRefused, NotFound};
     let address = Path::new("..").join(peer.to_string()).join(SOCKET_FILE);
@@ -185,6 +207,7 @@ fn connect_to(peer: usize, caller: usize) -> io::Result<UnixStream> {
     }
 }
 
+/// Accepts one connection, and returns it with the partition number that the caller sent.
 fn accept_from(listener: &UnixListener) -> io::Result<(usize, UnixStream)> {
     let (mut socket, mut caller) = (listener.accept()?.0, [0; size_of::<usize>()]);
     socket.read_exact(&mut caller)?;

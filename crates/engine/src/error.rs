@@ -1,0 +1,25 @@
+//! The ways in which a run can fail.
+
+/// Why a run could not be completed. The summary in its folder then says `incomplete`.
+///
+/// [`run`](crate::run) returns only `Records` and `MachineLost`. It reports the others as the
+/// reason in the summary.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The run folder could not be written.
+    #[error(transparent)]
+    Records(#[from] fabric_records::Error),
+    /// A subprocess could not be started, died, stopped answering or sent an invalid message.
+    #[error("{0}")]
+    ProcessLost(String),
+    /// The run was cancelled, and it has too many messages to write a row for each unsent one.
+    #[error("it has too many messages to list the unsent ones, so its tables are empty")]
+    TooManyUnsentMessages,
+    /// Another machine disconnected, stopped answering or sent an invalid message. The run can
+    /// resume from a checkpoint on a new [`Mesh`](crate::Mesh).
+    #[error("{0}")]
+    MachineLost(String),
+    /// A node broke an invariant of the model or panicked, which is a bug in the simulator.
+    #[error("{0}")]
+    InvariantViolated(String),
+}
