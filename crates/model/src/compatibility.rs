@@ -27,7 +27,7 @@ fn check_buffers(fabric: &Fabric) -> Result<(), Invalid> {
     require(are_hosts, "nic.slow_receivers", "a list that names only hosts")?;
 
     for node in fabric.topology.nodes().filter(|&node| !fabric.topology.is_host(node)) {
-        let needed = fabric.set_aside(node);
+        let needed = fabric.reserved_buffer(node);
         if needed > switch.buffer.saturating_sub(frame) {
             let ports = fabric.topology.ports(node).len();
             return Err(Invalid::new(

@@ -54,7 +54,7 @@ impl Context<'_> {
     }
 
     pub fn record_drop(&mut self, port: PortId, packet: &Packet, cause: DropCause) {
-        let (priority, src, dst) = (packet.own_priority(), packet.src, packet.dst);
+        let (priority, src, dst) = (packet.original_priority(), packet.src, packet.dst);
         self.record(Event::Dropped { port, priority, src, dst, cause });
     }
 

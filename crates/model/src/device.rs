@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::fabric::Fabric;
-use crate::fault::Change;
+use crate::fault::FaultEvent;
 use crate::ids::PortId;
 use crate::packet::{Frame, Packet};
 use crate::units::{Bytes, Time};
@@ -19,7 +19,7 @@ pub(crate) trait Device {
     fn next_timer(&self) -> Time;
     /// Does at least one thing that is due at `cx.now`, which is `next_timer`.
     fn on_timer(&mut self, cx: &mut Context<'_>);
-    fn schedule(&mut self, at: Time, change: Change);
+    fn schedule(&mut self, at: Time, change: FaultEvent);
     fn progress(&self, fabric: &Fabric) -> ProgressCounters;
     /// Writes down its totals, and whatever is left undone.
     fn finish(self, cx: &mut Context<'_>);

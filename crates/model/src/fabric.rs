@@ -113,7 +113,7 @@ impl Fabric {
     }
 
     /// What `switch` sets aside for its ports, which the shared pool cannot use.
-    pub(crate) fn set_aside(&self, switch: NodeId) -> Bytes {
+    pub(crate) fn reserved_buffer(&self, switch: NodeId) -> Bytes {
         let reserve = self.settings.switch.reserve;
         let ports = self.headrooms(switch).into_iter();
         let each = ports.fold(0u64, |sum, headroom| sum.saturating_add((headroom + reserve).0));
@@ -134,7 +134,7 @@ impl Fabric {
     /// other port feeds that queue and no other.
     pub fn max_queue_depth(&self, switch: NodeId) -> Bytes {
         let settings = &self.settings.switch;
-        let pool = settings.buffer.saturating_sub(self.set_aside(switch));
+        let pool = settings.buffer.saturating_sub(self.reserved_buffer(switch));
         if self.settings.priorities.lossless.is_empty() {
             return pool.scaled(settings.lossy_alpha / (1.0 + settings.lossy_alpha));
         }

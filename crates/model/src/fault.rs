@@ -43,9 +43,9 @@ pub enum FaultKind {
 /// A change in a node's circumstances. Those of one instant come in this order, so that a fault
 /// that begins as another ends leaves no gap.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Change {
+pub enum FaultEvent {
     /// One more cause keeps the link at this port down.
-    Cut(PortId),
+    LinkDown(PortId),
     /// The node loses everything that is not on its disk.
     Crash,
     /// One more cause keeps the node frozen.
@@ -55,9 +55,9 @@ pub enum Change {
     /// Undoes a `StartStorm`.
     EndStorm,
     /// Undoes a `Freeze`.
-    Thaw,
+    Unfreeze,
     /// Undoes a `Cut`.
-    Mend(PortId),
+    LinkUp(PortId),
 }
 
 impl Fault {
@@ -79,10 +79,14 @@ impl Fault {
 }
 
 /// What `faults` will do to `node`. Both ends of a link see it go and return at the same instant.
-pub(crate) fn changes(faults: &[Fault], node: NodeId, topology: &Topology) -> TimerQueue<Change> {
+pub(crate) fn changes(
+    faults: &[Fault],
+    node: NodeId,
+    topology: &Topology,
+) -> TimerQueue<FaultEvent> {
     let mut changes = TimerQueue::default();
     for fault in faults {
-        let mut add = |begin, end: Option<Change>| {
+        let mut add = |begin, end: Option<FaultEvent>| {
             changes.add(fault.from, begin);
             if let Some(end) = end.filter(|_| fault.until != Time::NEVER) {
                 changes.add(fault.until, end);
@@ -90,13 +94,13 @@ pub(crate) fn changes(faults: &[Fault], node: NodeId, topology: &Topology) -> Ti
         };
         let ports = (0..topology.ports(node).len() as u16).map(PortId);
         for port in ports.filter(|&port| fault.cuts(node, port, topology)) {
-            add(Change::Cut(port), Some(Change::Mend(port)));
+            add(FaultEvent::LinkDown(port), Some(FaultEvent::LinkUp(port)));
         }
         match fault.kind {
             _ if fault.node != node => {}
-            FaultKind::Crash => add(Change::Crash, None),
-            FaultKind::Freeze => add(Change::Freeze, Some(Change::Thaw)),
-            FaultKind::PauseStorm => add(Change::StartStorm, Some(Change::EndStorm)),
+            FaultKind::Crash => add(FaultEvent::Crash, None),
+            FaultKind::Freeze => add(FaultEvent::Freeze, Some(FaultEvent::Unfreeze)),
+            FaultKind::PauseStorm => add(FaultEvent::StartStorm, Some(FaultEvent::EndStorm)),
             FaultKind::LinkDown { .. } | FaultKind::Isolate => {}
         }
     }

@@ -31,16 +31,16 @@ impl IngressFilter {
     /// Whether `arrival` is lost on its link. The tap sees it either way.
     pub fn should_drop(&mut self, arrival: &Arrival, cx: &mut Context<'_>) -> bool {
         if self.tapped == Some(arrival.port)
-            && let Some(sighting) = sight(arrival, cx.fabric)
+            && let Some(frame) = capture(arrival, cx.fabric)
         {
-            cx.record(Event::FrameCaptured(Box::new(sighting)));
+            cx.record(Event::FrameCaptured(Box::new(frame)));
         }
         self.errors.as_mut().is_some_and(|errors| errors.should_drop(arrival, cx))
     }
 }
 
 /// All that captures know of how frames are laid out in memory.
-fn sight(arrival: &Arrival, fabric: &Fabric) -> Option<CapturedFrame> {
+fn capture(arrival: &Arrival, fabric: &Fabric) -> Option<CapturedFrame> {
     let packet = match &arrival.frame {
         Frame::Packet(packet) => packet,
         Frame::Pfc(pfc) => {
@@ -57,7 +57,7 @@ fn sight(arrival: &Arrival, fabric: &Fabric) -> Option<CapturedFrame> {
         kind: packet.kind,
         src: packet.src,
         dst: packet.dst,
-        connection: fabric.qp_number(sender, packet.qp),
+        qp: fabric.qp_number(sender, packet.qp),
         entropy: packet.entropy,
         offset: packet.offset,
         frame: packet.frame(),

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::context::{Context, Outbox};
 use crate::device::{Device, ProgressCounters, Timers};
 use crate::fabric::Fabric;
-use crate::fault::Change;
+use crate::fault::FaultEvent;
 use crate::ids::{NodeId, PortId};
 use crate::ingress_filter::IngressFilter;
 use crate::invariants::CheckDepth;
@@ -134,7 +134,7 @@ impl Node {
 
     /// Makes something happen to it at `at`, which it has not yet lived through, as a fault of the
     /// scenario would.
-    pub fn schedule(&mut self, at: Time, change: Change) {
+    pub fn schedule(&mut self, at: Time, change: FaultEvent) {
         match &mut self.device {
             AnyDevice::Nic(nic) => nic.schedule(at, change),
             AnyDevice::Switch(switch) => switch.schedule(at, change),

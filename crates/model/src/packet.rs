@@ -69,7 +69,7 @@ pub enum Kind {
     Nak,
     /// Tells of a packet that arrived marked.
     Cnp,
-    /// Asks for credit, with a `Demand`.
+    /// Asks for credit, with a `CreditDemand`.
     Request,
     /// Gives credit up to `offset`. Its `stamp` is how many nanoseconds the next may take.
     Grant,
@@ -93,7 +93,7 @@ pub(crate) struct PacketExt {
     /// The priority that it had before the watchdog moved it to the escape class.
     pub escaped_from: Option<Priority>,
     /// If the scheme uses credit.
-    pub demand: Demand,
+    pub demand: CreditDemand,
     /// On the data packets of a work request, and on all data packets if NICs can restart.
     pub payload: Option<Box<Payload>>,
     /// On a probe, which carries no data, and on the answer to one unless that is a plain ACK.
@@ -111,7 +111,7 @@ pub(crate) enum QpProbe {
 
 /// A sender's credit and backlog, as places in its stream.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct Demand {
+pub(crate) struct CreditDemand {
     /// It needs no grant for anything before this.
     pub held: Bytes,
     pub wanted: Bytes,
@@ -145,7 +145,7 @@ pub(crate) enum OutOfBandEvent {
 
 impl Arrival {
     /// A pause frame that asks for nothing, for tests of what carries arrivals.
-    pub fn blank(at: Time, node: NodeId, port: PortId) -> Self {
+    pub fn empty_pfc(at: Time, node: NodeId, port: PortId) -> Self {
         let frame = PfcFrame { pause: PrioritySet::EMPTY, resume: PrioritySet::EMPTY };
         Self { at, node, port, frame: Frame::Pfc(Box::new(frame)) }
     }
@@ -164,7 +164,7 @@ impl Arrival {
         if let Frame::Packet(packet) = &self.frame
             && let Some(telemetry) = &packet.telemetry
         {
-            let hop = Packet::FULL_TTL.wrapping_sub(packet.ttl);
+            let hop = Packet::INITIAL_TTL.wrapping_sub(packet.ttl);
             prefetch_if(packet.kind == Kind::Data, &telemetry.path);
             prefetch_if(packet.kind == Kind::Data, telemetry.slot_of(hop.into()));
         }
@@ -190,10 +190,10 @@ impl Packet {
     }
 
     /// The TTL with which every packet starts.
-    pub const FULL_TTL: u8 = 64;
+    pub const INITIAL_TTL: u8 = 64;
 
     /// The priority that its sender gave it.
-    pub fn own_priority(&self) -> Priority {
+    pub fn original_priority(&self) -> Priority {
         self.ext.as_ref().and_then(|ext| ext.escaped_from).unwrap_or(self.priority)
     }
 

@@ -32,7 +32,7 @@ pub struct Headers {
     /// The host that it is for.
     pub dst: NodeId,
     /// As [`crate::Fabric::qp_number`] gives it, the same in both directions.
-    pub connection: u64,
+    pub qp: u64,
     /// The UDP source port.
     pub entropy: u16,
     /// Data: where it starts in the connection's stream. ACK or NAK: what the receiver wants next.

@@ -85,8 +85,8 @@ fn is_sound(packet: &Packet, at: NodeId, fabric: &Fabric) -> bool {
     };
     can_be_here
         && (least..=fabric.largest_frame()).contains(&packet.frame())
-        && packet.ttl <= Packet::FULL_TTL
-        && packet.own_priority() != Priority::ESCAPE
+        && packet.ttl <= Packet::INITIAL_TTL
+        && packet.original_priority() != Priority::ESCAPE
         && match packet.kind {
             Kind::Data | Kind::Ack | Kind::Nak => packet.offset <= Bytes::MAX_INPUT,
             Kind::Cnp | Kind::Request => packet.offset == Bytes::ZERO,

@@ -77,7 +77,7 @@ mod tests {
             let key = |&(draw, port): &(u64, u16)| (at(draw % (window * windows)), PortId(port));
             let mut expected: Vec<_> = drawn.iter().map(key).collect();
             let (mut far_future, mut sorter) = (FarFutureQueue::default(), Sorter::default());
-            let blank = |&(at, port)| Arrival::blank(at, NodeId(0), port);
+            let blank = |&(at, port)| Arrival::empty_pfc(at, NodeId(0), port);
             let mut tray: Vec<_> = expected.iter().map(blank).collect();
             expected.sort_unstable();
 

@@ -157,7 +157,7 @@ mod tests {
         }
 
         fn send(&mut self, host: usize, at: Time) {
-            let arrival = Arrival::blank(at, SWITCH, PortId(host as u16));
+            let arrival = Arrival::empty_pfc(at, SWITCH, PortId(host as u16));
             self.all_channels[host].send(SWITCH.index(), &mut vec![arrival]);
         }
 

@@ -149,7 +149,7 @@ mod tests {
     use super::*;
 
     fn numbered(numbers: std::ops::Range<u32>) -> Vec<Arrival> {
-        numbers.map(|number| Arrival::blank(Time::ZERO, NodeId(number), PortId(0))).collect()
+        numbers.map(|number| Arrival::empty_pfc(Time::ZERO, NodeId(number), PortId(0))).collect()
     }
 
     #[test]

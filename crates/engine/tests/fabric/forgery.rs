@@ -71,7 +71,7 @@ fn a_guest_that_talks_nonsense_is_lost_and_the_reason_is_given() {
         ))
     };
     let window = |at, node, port| {
-        bytes(Some((Time::NEVER, vec![Arrival::blank(at, NodeId(node), PortId(port))])))
+        bytes(Some((Time::NEVER, vec![Arrival::empty_pfc(at, NodeId(node), PortId(port))])))
     };
     let done = || bytes(None::<()>);
     for (said, reason) in [

@@ -65,9 +65,9 @@ impl Numbering {
     }
 
     pub fn place_of(&self, packet: &Headers) -> Result<Place, Error> {
-        let unknown = || Error::Diverged(format!("it has a connection {}", packet.connection));
+        let unknown = || Error::Diverged(format!("it has a connection {}", packet.qp));
         let Connection { queue_pair, boundaries } =
-            self.connections.get(&packet.connection).ok_or_else(unknown)?;
+            self.connections.get(&packet.qp).ok_or_else(unknown)?;
         let message = boundaries.partition_point(|begin| begin.offset <= packet.offset) - 1;
         let (begin, end) = (boundaries[message], boundaries.get(message + 1));
         let packets_within = (packet.offset - begin.offset).0 / self.full_span.0;

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, anyhow};
 use fabric_messaging::Parcel;
-use fabric_model::fault::Change;
+use fabric_model::fault::FaultEvent;
 use fabric_model::ids::{NodeId, PortId};
 use fabric_model::units::Time;
 use fabric_model::verbs::Restart;
@@ -107,7 +107,7 @@ impl<'a> Device<'a> {
     }
 
     fn switch(&mut self, neighbour: &Neighbour, at: Time, is_up: bool) {
-        let change = if is_up { Change::Mend } else { Change::Cut };
+        let change = if is_up { FaultEvent::LinkUp } else { FaultEvent::LinkDown };
         neighbour.ports.iter().for_each(|&port| self.node.schedule(at, change(port)));
     }
 }

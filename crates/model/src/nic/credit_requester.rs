@@ -1,6 +1,6 @@
 //! The sender's side of credit: telling the receiver what it wants, and asking again.
 //!
-//! Every data packet carries the [`Demand`]. Only a connection that is out of credit sends a
+//! Every data packet carries the [`CreditDemand`]. Only a connection that is out of credit sends a
 //! request, if it wants more than it has said or if a grant is overdue.
 
 use serde::{Deserialize, Serialize};
@@ -10,7 +10,7 @@ use super::send_queue::SendQueue;
 use crate::context::Context;
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, QpId};
-use crate::packet::{Demand, Kind, Packet};
+use crate::packet::{CreditDemand, Kind, Packet};
 use crate::units::{Bytes, Duration, Rate, Time};
 
 /// Unanswered requests are at most this share of `nic.give_up_after` apart.
@@ -65,13 +65,13 @@ impl CreditRequester {
     }
 
     /// What to write in a packet that leaves `now`, having been granted `up_to`.
-    pub fn make_demand(&mut self, send_queue: &SendQueue, up_to: Bytes, now: Time) -> Demand {
+    pub fn make_demand(&mut self, send_queue: &SendQueue, up_to: Bytes, now: Time) -> CreditDemand {
         // The last packet may run past the credit, and the next grant pays for that. Anything
         // further was given up, or was sent on credit that has been forgotten.
         let held = up_to.max(send_queue.snd_nxt().saturating_sub(self.packet));
         let wanted = self.wanted(send_queue);
         (self.max_requested, self.last_contact) = (self.max_requested.max(wanted), now);
-        Demand { held, wanted }
+        CreditDemand { held, wanted }
     }
 
     /// Notes a grant, which promised the next within this time.
@@ -94,7 +94,7 @@ impl CreditRequester {
         send_queue: &SendQueue,
         up_to: Bytes,
         now: Time,
-    ) -> Option<Demand> {
+    ) -> Option<CreditDemand> {
         if self.wanted(send_queue) <= self.max_requested {
             if now < self.next_retry() {
                 return None;
@@ -132,7 +132,7 @@ pub(super) fn control_packet(
         stamp: 0,
         frame_bytes: cx.fabric.settings.packet.cnp.0 as u16,
         priority: cx.fabric.settings.nic.cnp_priority,
-        ttl: Packet::FULL_TTL,
+        ttl: Packet::INITIAL_TTL,
         is_marked: false,
         telemetry: None,
         ext: None,

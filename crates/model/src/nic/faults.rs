@@ -8,26 +8,26 @@ use super::Nic;
 use super::grant_scheduler::GrantScheduler;
 use super::rx_buffer::RxBuffer;
 use crate::context::Context;
-use crate::fault::Change;
+use crate::fault::FaultEvent;
 use crate::ids::PortId;
 use crate::port::{PfcTimer, WatchdogRequest};
 use crate::record::DropCause;
 
 impl Nic {
-    pub(super) fn undergo(&mut self, change: Change, cx: &mut Context<'_>) {
+    pub(super) fn undergo(&mut self, change: FaultEvent, cx: &mut Context<'_>) {
         match change {
-            Change::Cut(port) | Change::Mend(port) => {
+            FaultEvent::LinkDown(port) | FaultEvent::LinkUp(port) => {
                 self.tx_ports[port.index()].link.apply_change(change, &mut self.pfc_timers, cx);
                 self.leave_dead_ports(cx);
                 self.on_link_credits_settled(port, cx);
             }
-            Change::Crash => self.crash(cx),
+            FaultEvent::Crash => self.crash(cx),
             _ => self
                 .tx_ports
                 .iter_mut()
                 .for_each(|tx_port| tx_port.link.apply_change(change, &mut self.pfc_timers, cx)),
         }
-        if matches!(change, Change::Freeze | Change::Thaw) {
+        if matches!(change, FaultEvent::Freeze | FaultEvent::Unfreeze) {
             let is_frozen = self.tx_ports.iter().any(|tx_port| tx_port.link.is_frozen());
             let rx_buffer =
                 self.rx_buffer.get_or_insert_with(|| Box::new(RxBuffer::new(cx.fabric, cx.node)));

@@ -1,6 +1,6 @@
 //! The receiver's side of credit: each link is granted to the connections that want it, in turn.
 //!
-//! A grant names the place in the stream up to which the sender may go, and a [`Demand`] says all
+//! A grant names the place in the stream up to which the sender may go, and a [`CreditDemand`] says all
 //! that the receiver needs to know. So any of them can be lost, late or repeated, and a receiver
 //! that has forgotten everything carries on from the next demand.
 
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::context::Context;
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId, QpId};
-use crate::packet::{Demand, Kind, Packet};
+use crate::packet::{CreditDemand, Kind, Packet};
 use crate::units::{ByteTime, Bytes, Duration, Rate, Time};
 
 type Peer = (NodeId, QpId);
@@ -93,7 +93,7 @@ impl GrantScheduler {
         Some(self.current_grant(peer))
     }
 
-    fn record_demand(&mut self, peer: Peer, way: (PortId, u16), demand: Demand, now: Time) {
+    fn record_demand(&mut self, peer: Peer, way: (PortId, u16), demand: CreditDemand, now: Time) {
         let state = self.peers.entry(peer).or_default();
         (state.port, state.entropy) = way;
         state.granted = state.granted.max(demand.held);
@@ -167,7 +167,7 @@ mod tests {
         held: u64,
         wanted: u64,
     ) {
-        let demand = Demand { held: Bytes(held), wanted: Bytes(wanted) };
+        let demand = CreditDemand { held: Bytes(held), wanted: Bytes(wanted) };
         let now = Time::ZERO + Duration::from_micros(micros);
         scheduler.record_demand((NodeId(host), QpId(0)), (PortId(port), 0), demand, now);
     }

@@ -41,7 +41,7 @@ use crate::context::Context;
 use crate::control::Control;
 use crate::device::{Device, ProgressCounters, Timers};
 use crate::fabric::Fabric;
-use crate::fault::{self, Change};
+use crate::fault::{self, FaultEvent};
 use crate::ids::{NodeId, PortId};
 use crate::packet::{Frame, Kind, MessageTrailer, OutOfBandEvent, Packet};
 use crate::port::{PfcTimer, Port};
@@ -73,7 +73,7 @@ pub(crate) struct Nic {
     reassembler: Option<Box<Reassembler>>,
     receiver: Receiver,
     sender: Sender,
-    changes: TimerQueue<Change>,
+    changes: TimerQueue<FaultEvent>,
     pfc_timers: TimerQueue<PfcTimer>,
     /// Notices from different hosts can arrive together, and this puts them in order.
     out_of_band_events: TimerQueue<Box<OutOfBandEvent>>,
@@ -406,7 +406,7 @@ impl Device for Nic {
         self.schedule_tx(cx);
     }
 
-    fn schedule(&mut self, at: Time, change: Change) {
+    fn schedule(&mut self, at: Time, change: FaultEvent) {
         self.changes.add(at, change);
         self.update_slow_path_timer();
     }

@@ -275,7 +275,7 @@ fn reply(kind: Kind, data: &Packet, offset: Bytes, cx: &Context<'_>) -> Packet {
         offset,
         frame_bytes: frame.0 as u16,
         priority,
-        ttl: Packet::FULL_TTL,
+        ttl: Packet::INITIAL_TTL,
         telemetry: None,
         ext: None,
         ..*data

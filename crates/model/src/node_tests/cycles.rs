@@ -2,7 +2,7 @@
 
 use super::harness::{FRAME, NodeHarness, control, lost, pause, pfc, resume, time};
 use crate::control::{Control, PfcProbe};
-use crate::fault::Change;
+use crate::fault::FaultEvent;
 use crate::ids::{NodeId, PortId, Priority};
 use crate::packet::Frame;
 use crate::record::Incident::Deadlock;
@@ -110,7 +110,7 @@ fn a_probe_stops_at_a_port_that_is_not_pausing_or_may_yet_drain_or_is_frozen() {
     assert!(passes_on(&mut draining, 400, probe(398, &[NEIGHBOUR])));
 
     let mut frozen = holding(2, Lossless);
-    assert!(!passes_on(frozen.inject_fault(Change::Freeze), 200, probe(198, &[NEIGHBOUR])));
+    assert!(!passes_on(frozen.inject_fault(FaultEvent::Freeze), 200, probe(198, &[NEIGHBOUR])));
 }
 
 #[test]
@@ -191,7 +191,7 @@ fn what_has_escaped_when_routes_change_keeps_no_port_paused_and_leaves_room_for_
     });
     // Two frames and the headroom.
     switch.receive(0, pause()).at(2).receive_data_as(Priority::ESCAPE, 9, 2, 0);
-    switch.at(10).inject_fault(Change::Cut(PortId(3))).at(20).receive_data_as(
+    switch.at(10).inject_fault(FaultEvent::LinkDown(PortId(3))).at(20).receive_data_as(
         Priority::ESCAPE,
         2,
         2,

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use crate::control::{Control, Lsa, PfcProbe};
-use crate::fault::Change;
+use crate::fault::FaultEvent;
 use crate::ids::{MessageId, NodeId, PortId, Priority, PrioritySet, QpId, TagId};
 use crate::packet::{Arrival, Frame, Kind, Packet, PfcFrame};
 use crate::record::{DropCause, Event, Incident};
@@ -147,7 +147,7 @@ impl NodeHarness {
         self
     }
 
-    pub fn inject_fault(&mut self, change: Change) -> &mut Self {
+    pub fn inject_fault(&mut self, change: FaultEvent) -> &mut Self {
         self.node.schedule(self.now, change);
         self
     }
@@ -220,7 +220,7 @@ pub fn packet(kind: Kind, (src, dst): (u32, u32), number: u64) -> Packet {
         stamp: 0,
         frame_bytes: FRAME.0 as u16,
         priority: Priority::ROCE,
-        ttl: Packet::FULL_TTL,
+        ttl: Packet::INITIAL_TTL,
         is_marked: false,
         telemetry: None,
         ext: None,

@@ -3,7 +3,7 @@
 use super::harness::{FRAME, NodeHarness, SPAN, control, pause, resume};
 use super::pauses::congested;
 use crate::control::Control;
-use crate::fault::Change;
+use crate::fault::FaultEvent;
 use crate::ids::{PortId, Priority};
 use crate::packet::Frame;
 use crate::record::{Event, WatchdogStep};
@@ -93,9 +93,9 @@ fn no_xon_is_sent_until_the_credit_has_come_back_or_is_lost_with_its_link() {
         assert_eq!(switch.sent_summary(0), "1 pause, 701 credit(1)");
         if is_link_lost {
             switch
-                .inject_fault(Change::Cut(PortId(0)))
+                .inject_fault(FaultEvent::LinkDown(PortId(0)))
                 .at(751)
-                .inject_fault(Change::Mend(PortId(0)));
+                .inject_fault(FaultEvent::LinkUp(PortId(0)));
             switch.at(760).receive(0, control(Control::Hello { is_answer: true }));
         } else {
             switch.at(760).receive(0, credit_return(0));
@@ -119,7 +119,7 @@ fn a_port_with_nothing_to_send_or_on_a_frozen_node_returns_its_credit_after_one_
         let mut host = NodeHarness::host(&[(1, 5)][..usize::from(is_frozen)], |_| {});
         host.receive(0, pause()).at(2);
         if is_frozen {
-            host.inject_fault(Change::Freeze);
+            host.inject_fault(FaultEvent::Freeze);
         }
         assert_eq!(host.at(100).receive(0, credit(1)).at(200).sent_summary(0), "101 return(0)");
     }

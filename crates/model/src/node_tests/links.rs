@@ -2,7 +2,7 @@
 
 use super::harness::{FRAME, NodeHarness, control, lost, packet, pause, pfc, resume};
 use crate::control::Control;
-use crate::fault::Change::{Crash, Cut, Freeze, Mend, StartStorm, Thaw};
+use crate::fault::FaultEvent::{Crash, Freeze, LinkDown, LinkUp, StartStorm, Unfreeze};
 use crate::ids::{PortId, Priority};
 use crate::packet::{Frame, Kind, Packet};
 use crate::record::DropCause::{CrashedOrCut, Ttl};
@@ -15,7 +15,7 @@ fn hello(is_answer: bool) -> Frame {
 
 /// The link at `port` is down from 10 until 20.
 fn flap(switch: &mut NodeHarness, port: u16) -> &mut NodeHarness {
-    switch.at(10).inject_fault(Cut(PortId(port))).at(20).inject_fault(Mend(PortId(port)))
+    switch.at(10).inject_fault(LinkDown(PortId(port))).at(20).inject_fault(LinkUp(PortId(port)))
 }
 
 #[test]
@@ -65,10 +65,10 @@ fn only_switches_are_told_what_links_are_down() {
 #[test]
 fn nothing_is_sent_on_a_link_until_the_last_of_its_faults_has_ended() {
     let mut switch = NodeHarness::switch(|_| {});
-    switch.inject_fault(Cut(PortId(2)));
+    switch.inject_fault(LinkDown(PortId(2)));
     flap(&mut switch, 2).at(30).inject_fault(StartStorm).at(40);
     assert_eq!(switch.sent_summary(2), "");
-    assert!(switch.inject_fault(Mend(PortId(2))).at(50).sent_summary(2).starts_with("40 hello"));
+    assert!(switch.inject_fault(LinkUp(PortId(2))).at(50).sent_summary(2).starts_with("40 hello"));
 }
 
 #[test]
@@ -82,7 +82,7 @@ fn a_pause_that_had_yet_to_be_obeyed_is_forgotten_with_its_link() {
 #[test]
 fn a_packet_whose_way_is_down_goes_to_another_switch_and_never_to_a_host() {
     let mut switch = NodeHarness::switch(|_| {});
-    switch.inject_fault(Cut(PortId(2))).at(10).receive_data(1, 0, 2).at(20);
+    switch.inject_fault(LinkDown(PortId(2))).at(10).receive_data(1, 0, 2).at(20);
     assert_eq!(
         [switch.sent_summary(0), switch.sent_summary(1), switch.sent_summary(3)],
         ["", "", "0 lost[5], 10 data#0"]
@@ -107,7 +107,7 @@ fn a_switch_has_something_to_come_until_its_last_change_and_its_last_new_routes(
     let mut switch = NodeHarness::switch(|it| it.routing.reconvergence = Duration::from_micros(50));
     let is_expectant =
         |it: &mut NodeHarness| it.node.progress(&it.fabric).nodes_with_pending_faults == 1;
-    assert!(is_expectant(switch.inject_fault(Cut(PortId(2)))));
+    assert!(is_expectant(switch.inject_fault(LinkDown(PortId(2)))));
     assert!(is_expectant(switch.at(24)) && !is_expectant(switch.at(51)));
 }
 
@@ -129,14 +129,14 @@ fn a_flood_of_lsas_holds_up_neither_a_probe_nor_its_answer() {
     // A switch that has thawed takes back the news of its freeze.
     switch.at(300).inject_fault(Freeze).at(310).frames(2);
     flood(&mut switch);
-    let said = switch.inject_fault(Thaw).at(320).sent_summary(2);
+    let said = switch.inject_fault(Unfreeze).at(320).sent_summary(2);
     assert!(said.contains("escape, 310 alive") && !said.contains("silence"), "{said}");
 }
 
 #[test]
 fn under_the_shipping_watchdog_a_packet_goes_on_until_its_ttl_runs_out_by_a_detour_or_not() {
     let mut switch = NodeHarness::switch(|it| it.watchdog.action = WatchdogAction::Drop);
-    switch.inject_fault(Cut(PortId(2))).at(10);
+    switch.inject_fault(LinkDown(PortId(2))).at(10);
     for (ttl, dst) in [(2, 2), (1, 2), (2, 3), (1, 3)] {
         switch
             .receive(0, Frame::Packet(Box::new(Packet { ttl, ..packet(Kind::Data, (0, dst), 0) })));

@@ -2,7 +2,7 @@
 
 use super::harness::{FRAME, NodeHarness, control, pause, pfc, resume, time};
 use crate::control::{Control, PfcProbe};
-use crate::fault::Change;
+use crate::fault::FaultEvent;
 use crate::ids::{NodeId, PortId, Priority};
 use crate::packet::Frame;
 use crate::record::Incident::Storm;
@@ -71,7 +71,9 @@ fn a_pause_of_another_priority_does_not_move_the_time_to_answer() {
 
 #[test]
 fn a_node_answers_probes_only_while_it_is_healthy_and_says_when_it_has_recovered() {
-    for (begin, end) in [(Change::Freeze, Change::Thaw), (Change::StartStorm, Change::EndStorm)] {
+    for (begin, end) in
+        [(FaultEvent::Freeze, FaultEvent::Unfreeze), (FaultEvent::StartStorm, FaultEvent::EndStorm)]
+    {
         for mut node in [NodeHarness::switch(|_| {}), NodeHarness::host(&[], |_| {})] {
             assert_eq!(node.receive(0, probe_from(0)).at(10).sent_summary(0), "0 alive");
             // Two faults overlap.
@@ -87,7 +89,7 @@ fn a_node_answers_probes_only_while_it_is_healthy_and_says_when_it_has_recovered
 #[test]
 fn a_storm_pauses_all_that_each_peer_can_stop_until_it_ends() {
     let mut switch = NodeHarness::switch(|_| {});
-    switch.inject_fault(Change::StartStorm).at(900).inject_fault(Change::EndStorm).at(2000);
+    switch.inject_fault(FaultEvent::StartStorm).at(900).inject_fault(FaultEvent::EndStorm).at(2000);
     assert_eq!(switch.sent_summary(0), "0 pause, 900 resume, 900 alive");
     let to_a_switch = switch.sent_summary(2).replace("0 lost[], ", "");
     assert_eq!(to_a_switch, "0 pause+pause/escape, 900 resume+resume/escape, 900 alive");
@@ -96,16 +98,16 @@ fn a_storm_pauses_all_that_each_peer_can_stop_until_it_ends() {
 #[test]
 fn a_storm_that_returns_at_once_must_first_let_two_frames_in() {
     let mut switch = NodeHarness::switch(|_| {});
-    switch.inject_fault(Change::StartStorm).at(100).inject_fault(Change::EndStorm);
+    switch.inject_fault(FaultEvent::StartStorm).at(100).inject_fault(FaultEvent::EndStorm);
     assert_eq!(switch.at(101).sent_summary(0), "0 pause, 100 resume, 100 alive");
-    assert_eq!(next_pause(switch.inject_fault(Change::StartStorm).at(200)), 102);
+    assert_eq!(next_pause(switch.inject_fault(FaultEvent::StartStorm).at(200)), 102);
 }
 
 #[test]
 fn only_switches_miss_a_frozen_switchs_keepalives_and_only_under_the_lossless_watchdog() {
     for (action, is_missed) in [(WatchdogAction::Lossless, true), (WatchdogAction::Drop, false)] {
         let mut switch = NodeHarness::switch(|it| it.watchdog.action = action);
-        switch.inject_fault(Change::Freeze).at(10);
+        switch.inject_fault(FaultEvent::Freeze).at(10);
         assert_eq!(
             [0, 2].map(|port| switch.sent_summary(port).contains("0 silence")),
             [false, is_missed]
@@ -221,9 +223,9 @@ fn a_frozen_switch_lets_nothing_in_until_it_thaws_and_then_at_once_if_its_pause_
         let mut switch = congested(100);
         switch
             .at(2)
-            .inject_fault(Change::Freeze)
+            .inject_fault(FaultEvent::Freeze)
             .run_with_keepalives_until(thaws_at)
-            .inject_fault(Change::Thaw);
+            .inject_fault(FaultEvent::Unfreeze);
         let said = switch
             .run_with_keepalives_until(950)
             .sent_summary(0)
@@ -235,8 +237,8 @@ fn a_frozen_switch_lets_nothing_in_until_it_thaws_and_then_at_once_if_its_pause_
 #[test]
 fn a_storm_does_not_cut_short_an_ordinary_release_by_a_switch_that_has_been_ill() {
     let mut switch = congested(100);
-    switch.at(2).inject_fault(Change::Freeze).at(3).inject_fault(Change::Thaw).at(10);
+    switch.at(2).inject_fault(FaultEvent::Freeze).at(3).inject_fault(FaultEvent::Unfreeze).at(10);
     // It resumes when only one of its 17 packets is left.
     assert!(switch.receive(2, resume()).at(26).sent_summary(0).ends_with("25 resume"));
-    assert_eq!(next_pause(switch.inject_fault(Change::StartStorm).at(100)), 27);
+    assert_eq!(next_pause(switch.inject_fault(FaultEvent::StartStorm).at(100)), 27);
 }

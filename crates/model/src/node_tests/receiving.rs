@@ -2,7 +2,7 @@
 
 use super::harness::{FRAME, NodeHarness, SPAN, packet};
 use super::link_credits::credit_return;
-use crate::fault::Change;
+use crate::fault::FaultEvent;
 use crate::ids::{MessageId, NodeId, PortId, Priority, QpId};
 use crate::packet::{Frame, Kind, MessageTrailer, OutOfBandEvent, Packet, PacketExt};
 use crate::record::{DropCause, Event};
@@ -80,7 +80,7 @@ fn a_message_that_was_given_up_is_never_handed_over_after_a_later_one() {
     for mut host in [NodeHarness::host(&[], |_| {}), selective()] {
         arrive(&mut host, 0, &[1]).at(10).receive(0, data_skipping(2, 2));
         // Even a crash does not make it wait for that message again.
-        arrive(host.inject_fault(Change::Crash), 20, &[0, 1, 2, 3]);
+        arrive(host.inject_fault(FaultEvent::Crash), 20, &[0, 1, 2, 3]);
         assert_eq!(handed_over(&host), [(50, 1)]);
     }
 }
@@ -89,7 +89,7 @@ fn a_message_that_was_given_up_is_never_handed_over_after_a_later_one() {
 fn a_crash_forgets_half_a_message_and_none_that_was_handed_over() {
     let mut host = NodeHarness::host(&[], |_| {});
     arrive(&mut host, 0, &[0, 1, 2]).at(25).frames(0);
-    host.inject_fault(Change::Crash).at(26).inject_fault(Change::Crash);
+    host.inject_fault(FaultEvent::Crash).at(26).inject_fault(FaultEvent::Crash);
     let said = arrive(&mut host, 30, &[3, 1, 2, 3]).sent_summary(0);
     assert_eq!(said, "30 nak#2, 40 ack#2, 50 ack#3, 60 ack#4");
     assert_eq!(handed_over(&host), [(10, 0), (60, 1)]);
@@ -116,7 +116,7 @@ fn those_who_wait_for_a_message_hear_of_it_once_whether_it_or_its_failure_comes_
     assert_eq!(told(arrive(&mut late, 10, &[0, 1])), [CompletionStatus::Failed]);
 
     let mut in_time = NodeHarness::host(&[], |_| {});
-    give_up(arrive(&mut in_time, 0, &[0, 1]).inject_fault(Change::Crash).at(20));
+    give_up(arrive(&mut in_time, 0, &[0, 1]).inject_fault(FaultEvent::Crash).at(20));
     assert_eq!(told(&mut in_time), [CompletionStatus::Succeeded]);
 }
 
@@ -128,7 +128,7 @@ fn acks_and_cnps_start_afresh_at_priorities_of_their_own() {
     let marked = Packet { is_marked: true, ttl: 1, ..packet(Kind::Data, (1, 0), 0) };
     let replies = host.receive(0, Frame::Packet(Box::new(marked))).at(10).packets(0).into_iter();
     let replies = Vec::from_iter(replies.map(|(_, it)| (it.kind, it.priority.index(), it.ttl)));
-    assert_eq!(replies, [(Kind::Cnp, 6, Packet::FULL_TTL), (Kind::Ack, 5, Packet::FULL_TTL)]);
+    assert_eq!(replies, [(Kind::Cnp, 6, Packet::INITIAL_TTL), (Kind::Ack, 5, Packet::INITIAL_TTL)]);
 }
 
 /// It has room for ten packets and headroom for seven more, and takes one in every `micros`.
@@ -185,11 +185,11 @@ fn near_the_bound_it_gives_credit_for_a_frame_while_its_headroom_is_in_use() {
 fn a_frozen_host_keeps_packets_until_it_thaws_and_a_crash_loses_them() {
     for (has_crashed, said, drops) in [(false, "20 ack#1, 20 ack#2", 0), (true, "", 2)] {
         let mut host = NodeHarness::host(&[], |_| {});
-        host.inject_fault(Change::Freeze).at(1).receive_data(2, 0, 0).at(10);
+        host.inject_fault(FaultEvent::Freeze).at(1).receive_data(2, 0, 0).at(10);
         if has_crashed {
-            host.inject_fault(Change::Crash);
+            host.inject_fault(FaultEvent::Crash);
         }
-        let answered = host.at(20).inject_fault(Change::Thaw).at(30).sent_summary(0);
+        let answered = host.at(20).inject_fault(FaultEvent::Unfreeze).at(30).sent_summary(0);
         assert_eq!(answered.trim_start_matches("20 alive").trim_start_matches(", "), said);
         assert_eq!(host.drops().len(), drops);
     }
@@ -206,6 +206,8 @@ fn a_slow_receiver_is_slow_only_with_data() {
 #[test]
 fn data_that_comes_as_a_host_thaws_goes_behind_what_has_waited() {
     let mut host = NodeHarness::host(&[], |_| {});
-    arrive(host.inject_fault(Change::Freeze), 10, &[0]).at(20).inject_fault(Change::Thaw);
+    arrive(host.inject_fault(FaultEvent::Freeze), 10, &[0])
+        .at(20)
+        .inject_fault(FaultEvent::Unfreeze);
     assert_eq!(handed_over(arrive(&mut host, 20, &[1]).at(30)), [(20, 0)]);
 }

@@ -1,7 +1,7 @@
 //! When a sender goes back, repeats one packet, or gives up.
 
 use super::harness::{NodeHarness, SPAN, packet, pause, resume};
-use crate::fault::Change;
+use crate::fault::FaultEvent;
 use crate::ids::Priority;
 use crate::packet::{Frame, Kind, Packet, QpProbe};
 use crate::record::{Ending, Event};
@@ -149,7 +149,10 @@ fn a_message_is_noted_once_when_its_scheme_first_holds_it_back() {
 fn after_a_crash_it_sends_its_messages_from_their_beginnings_and_gets_no_more_time_for_them() {
     let mut host = sender(&[(0, 1), (0, 2)], |_| {});
     host.at(10).receive(0, ack(2, 1)).at(20).frames(0);
-    assert_eq!(host.inject_fault(Change::Crash).at(100).sent_summary(0), "20 data#1, 21 data#2");
+    assert_eq!(
+        host.inject_fault(FaultEvent::Crash).at(100).sent_summary(0),
+        "20 data#1, 21 data#2"
+    );
     assert_eq!(endings(host.at(5000)), [(10, Ending::Acked), (3510, Ending::Failed)]);
 }
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::{PfcTimer, Port};
 use crate::context::Context;
 use crate::control::Control;
-use crate::fault::Change;
+use crate::fault::FaultEvent;
 use crate::ids::{Priority, PrioritySet};
 use crate::timer_queue::TimerQueue;
 use crate::units::Time;
@@ -70,26 +70,26 @@ impl Port {
     /// Applies the start or the end of a fault to the port's link or to its node.
     pub fn apply_change(
         &mut self,
-        change: Change,
+        change: FaultEvent,
         timers: &mut TimerQueue<PfcTimer>,
         cx: &mut Context<'_>,
     ) {
         let (was_up, was_healthy) = (self.is_up(), self.is_healthy());
         let health = &mut self.cold.health;
         match change {
-            Change::Cut(_) => health.cuts += 1,
-            Change::Mend(_) => health.cuts = health.cuts.saturating_sub(1),
-            Change::Freeze => health.freezes += 1,
-            Change::Thaw => health.freezes -= 1,
-            Change::StartStorm => health.storms += 1,
-            Change::EndStorm => health.storms -= 1,
-            Change::Crash => {}
+            FaultEvent::LinkDown(_) => health.cuts += 1,
+            FaultEvent::LinkUp(_) => health.cuts = health.cuts.saturating_sub(1),
+            FaultEvent::Freeze => health.freezes += 1,
+            FaultEvent::Unfreeze => health.freezes -= 1,
+            FaultEvent::StartStorm => health.storms += 1,
+            FaultEvent::EndStorm => health.storms -= 1,
+            FaultEvent::Crash => {}
         }
-        health.has_ever_hung |= matches!(change, Change::Freeze | Change::StartStorm);
-        if change == Change::Freeze {
+        health.has_ever_hung |= matches!(change, FaultEvent::Freeze | FaultEvent::StartStorm);
+        if change == FaultEvent::Freeze {
             self.stop_keepalives_if_frozen(cx);
         }
-        if matches!(change, Change::StartStorm | Change::EndStorm) {
+        if matches!(change, FaultEvent::StartStorm | FaultEvent::EndStorm) {
             self.queue_pfc_frame(self.pausable(cx));
         }
         match (was_up, self.is_up()) {

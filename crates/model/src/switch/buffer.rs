@@ -82,7 +82,7 @@ impl SharedBuffer {
             pgs[(port, Priority::ESCAPE)] =
                 IngressPg { headroom_size, escape_xoff, ..IngressPg::default() };
         }
-        let pool = settings.buffer - fabric.set_aside(id);
+        let pool = settings.buffer - fabric.reserved_buffer(id);
         Self {
             pool,
             free: pool,

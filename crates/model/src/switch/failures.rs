@@ -8,7 +8,7 @@ use super::port_priority_table::QueueId;
 use super::queues::QueuedPacket;
 use crate::context::Context;
 use crate::control::{Control, Lsa};
-use crate::fault::Change;
+use crate::fault::FaultEvent;
 use crate::ids::{NodeId, PortId, Priority, PrioritySet};
 use crate::packet::Packet;
 use crate::record::DropCause;
@@ -21,19 +21,19 @@ impl Switch {
     pub(super) fn apply_changes(&mut self, cx: &mut Context<'_>) {
         while let Some(change) = self.changes.take_due(cx.now) {
             match change {
-                Change::Cut(port) | Change::Mend(port) => {
+                FaultEvent::LinkDown(port) | FaultEvent::LinkUp(port) => {
                     self.ports[port.index()].link.apply_change(change, &mut self.pfc_timers, cx)
                 }
                 // A crash also takes all links down, which empties every queue, so only the routes
                 // are left to reset.
-                Change::Crash => self.router.crash(),
+                FaultEvent::Crash => self.router.crash(),
                 _ => {
                     for port in &mut self.ports {
                         port.link.apply_change(change, &mut self.pfc_timers, cx);
                     }
                 }
             }
-            if let Change::Cut(port) = change {
+            if let FaultEvent::LinkDown(port) = change {
                 self.flush_port(port, cx);
                 self.settle_lost_credits(port, cx);
             }

@@ -30,7 +30,7 @@ use serde::{Deserialize, Serialize};
 use crate::context::Context;
 use crate::device::{Device, ProgressCounters, Timers};
 use crate::fabric::Fabric;
-use crate::fault::{self, Change};
+use crate::fault::{self, FaultEvent};
 use crate::ids::{NodeId, PortId, Priority};
 use crate::packet::{Frame, Kind, Packet};
 use crate::port::{PfcTimer, Port};
@@ -58,7 +58,7 @@ pub(crate) struct Switch {
     random: Random,
     wakes: TimerQueue<PortId>,
     pfc_timers: TimerQueue<PfcTimer>,
-    changes: TimerQueue<Change>,
+    changes: TimerQueue<FaultEvent>,
     probe_cache: watchdog::ProbeCache,
     /// Whether link credits have ever been in use here. Until then a departure need not look for them.
     has_used_credits: bool,
@@ -388,7 +388,7 @@ impl Device for Switch {
         }
     }
 
-    fn schedule(&mut self, at: Time, change: Change) {
+    fn schedule(&mut self, at: Time, change: FaultEvent) {
         self.changes.add(at, change);
     }
 

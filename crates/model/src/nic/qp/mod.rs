@@ -205,7 +205,7 @@ impl QueuePair {
             stamp: cx.now.as_nanos() as u32,
             frame_bytes: frame.0 as u16,
             priority: self.attrs.priority,
-            ttl: Packet::FULL_TTL,
+            ttl: Packet::INITIAL_TTL,
             is_marked: false,
             telemetry: None,
             ext,
@@ -254,7 +254,7 @@ impl QueuePair {
                     sent: self.send_queue.snd_nxt(),
                     is_marked: reply.is_marked,
                     rtt,
-                    hops: Packet::FULL_TTL - reply.ttl,
+                    hops: Packet::INITIAL_TTL - reply.ttl,
                     telemetry: reply.telemetry.as_deref(),
                 };
                 self.rate_limiter.signal(cx.now, CcEvent::Ack(&ack), cx.fabric);

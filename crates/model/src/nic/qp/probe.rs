@@ -86,7 +86,7 @@ impl QueuePair {
                 QpProbe::Loss => self.attrs.priority,
                 QpProbe::Keepalive => cx.fabric.settings.nic.cnp_priority,
             },
-            ttl: Packet::FULL_TTL,
+            ttl: Packet::INITIAL_TTL,
             is_marked: false,
             telemetry: None,
             ext: Some(Box::new(PacketExt { probe: Some(probe), ..PacketExt::default() })),

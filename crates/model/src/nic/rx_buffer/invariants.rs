@@ -78,13 +78,13 @@ impl RxBuffer {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fault::Change;
+    use crate::fault::FaultEvent;
     use crate::node_tests::harness::{FRAME, NodeHarness};
 
     /// A frozen NIC counts this much for the two packets that wait in it.
     fn counting(held: Bytes) -> NodeHarness {
         let mut stage = NodeHarness::host(&[], |it| it.nic.receive_buffer = FRAME * 10);
-        stage.inject_fault(Change::Freeze).at(1).receive_data(2, 0, 0);
+        stage.inject_fault(FaultEvent::Freeze).at(1).receive_data(2, 0, 0);
         let rx_buffer = stage.node.as_nic().rx_buffer.as_mut().unwrap();
         rx_buffer.ports[0].held[Priority::ROCE.index()] = held;
         stage

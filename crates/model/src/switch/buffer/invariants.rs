@@ -96,7 +96,7 @@ impl SharedBuffer {
     pub fn check_structure(&self, fabric: &Fabric, id: NodeId) -> Checked {
         invariant!(
             self.pgs.is_for(fabric.topology.ports(id).len())
-                && self.pool + fabric.set_aside(id) == fabric.settings.switch.buffer,
+                && self.pool + fabric.reserved_buffer(id) == fabric.settings.switch.buffer,
             "its buffer is not the one that is configured"
         );
         Ok(())
