@@ -55,7 +55,7 @@ pub(crate) struct QuietPeriods {
 impl QuietPeriods {
     pub fn of(fabric: &Fabric) -> Self {
         let deadlock = fabric.time_to_settle();
-        let stall = deadlock + fabric.out_of_band_delay + fabric.settings.nic.retransmit_timeout;
+        let stall = deadlock + fabric.out_of_band_delay + fabric.settings.nic.rto;
         Self { deadlock, stall }
     }
 }

@@ -75,7 +75,7 @@ impl Timing {
         // A real NIC's timeout outlasts any queue. Ours is hundreds of times shorter, so that a loss
         // costs seconds of wall time, and senders must not take its expiry for a loss. A scenario
         // that chooses its own timeout gets what it would get in a measuring run.
-        if fabric.settings.nic.retransmit_timeout == NicSettings::default().retransmit_timeout {
+        if fabric.settings.nic.rto == NicSettings::default().rto {
             assignments.push("nic.timeout_action=probe".to_owned());
         }
         assignments
@@ -85,7 +85,7 @@ impl Timing {
     pub fn describe_timeouts(&self, fabric: &Fabric) -> impl Iterator<Item = String> {
         let (settings, nic) = (&fabric.settings, &fabric.settings.nic);
         let (reconvergence, bound) = (settings.routing.reconvergence, settings.watchdog.bound);
-        let values = [reconvergence, nic.retransmit_timeout, bound, nic.give_up_after];
+        let values = [reconvergence, nic.rto, bound, nic.give_up_after];
         TIMEOUTS.iter().zip(values).map(|((key, ..), value)| {
             format!("{key} = {value} ({:.1} s)", self.in_wall_time(value).as_secs_f64())
         })
@@ -107,8 +107,7 @@ pub(crate) fn scaled_down(experiment: Experiment, scale: u32) -> Result<Experime
     settings.nic.slow_receivers.iter_mut().for_each(|slow| slow.rate = slow.rate * factor);
     let (switch, nic) = (&mut settings.switch, &mut settings.nic);
     let always = [&mut switch.buffer, &mut nic.receive_buffer, &mut settings.records.queue_floor];
-    for size in always.into_iter().chain(&mut switch.queue_limit).chain(&mut switch.pause_threshold)
-    {
+    for size in always.into_iter().chain(&mut switch.queue_limit).chain(&mut switch.xoff) {
         *size = Bytes(size.0 / u64::from(scale));
     }
     switch.ecn = switch.ecn.scaled(factor);

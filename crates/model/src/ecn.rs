@@ -60,13 +60,13 @@ impl EcnTable {
     /// Settings that give exactly these thresholds, whatever the scheme's defaults are.
     pub fn as_settings(&self) -> EcnSettings {
         let given = |ecn: &PortEcn| EcnAtRate {
-            min: Some(ecn.kmin),
-            max: Some(ecn.kmax),
-            probability: Some(ecn.pmax),
+            kmin: Some(ecn.kmin),
+            kmax: Some(ecn.kmax),
+            pmax: Some(ecn.pmax),
         };
         if let [only] = &self.by_rate[..] {
-            let EcnAtRate { min, max, probability } = given(only);
-            return EcnSettings { min, max, probability, ..EcnSettings::default() };
+            let EcnAtRate { kmin, kmax, pmax } = given(only);
+            return EcnSettings { kmin, kmax, pmax, ..EcnSettings::default() };
         }
         let tables = self.by_rate.iter().map(|ecn| (EcnSettings::key_for(ecn.rate), given(ecn)));
         EcnSettings { by_rate: tables.collect(), ..EcnSettings::default() }
@@ -88,7 +88,7 @@ impl PortEcn {
             |depth: Bytes| depth.scaled(rate.ratio(Rate::REFERENCE)).min(Bytes::MAX_INPUT);
         let (default_min, default_max) = (at_rate(defaults.min), at_rate(defaults.max));
         let ratio = defaults.max.as_f64().max(1.0) / defaults.min.as_f64().max(1.0);
-        let (kmin, kmax) = match (given.min, given.max) {
+        let (kmin, kmax) = match (given.kmin, given.kmax) {
             // A default must not make the one threshold that is given impossible.
             (Some(min), None) if min > default_max => {
                 (min, min.scaled(ratio).clamp(min, Bytes::MAX_INPUT))
@@ -105,7 +105,7 @@ impl PortEcn {
                 format!("set `{table}.min` no higher than `{table}.max`"),
             ));
         }
-        Ok(Self { rate, kmin, kmax, pmax: given.probability.unwrap_or(defaults.probability) })
+        Ok(Self { rate, kmin, kmax, pmax: given.pmax.unwrap_or(defaults.probability) })
     }
 }
 

@@ -55,7 +55,7 @@ impl Experiment {
         let has_link_loss = topology.cables().any(|cable| cable.loss > 0.0);
         let needs = scheme.needs(base_rtt);
         let ecn = EcnTable::new(needs.marking, &settings.switch.ecn, &topology)?;
-        let out_of_band_delay = settings.dependencies.notice_delay;
+        let out_of_band_delay = settings.dependencies.out_of_band_delay;
         let out_of_band_delay =
             out_of_band_delay.unwrap_or(longest_link.max(Duration::from_nanos(1)));
 

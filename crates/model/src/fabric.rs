@@ -126,7 +126,7 @@ impl Fabric {
         let (switch, rates) = (&self.settings.switch, self.topology.switch_port_rates());
         let is_scaled = rates.iter().any(|&rate| switch.alpha_at(rate) != switch.alpha);
         let each = rates.iter().map(|&rate| format!("{} on {rate} ports", switch.alpha_at(rate)));
-        (is_scaled && switch.pause_threshold.is_none()).then(|| Vec::from_iter(each).join(" and "))
+        (is_scaled && switch.xoff.is_none()).then(|| Vec::from_iter(each).join(" and "))
     }
 
     /// The most that one queue of `switch` can hold before PFC pauses its senders or, where no
@@ -140,7 +140,7 @@ impl Fabric {
         }
         let ports = self.topology.ports(switch);
         let feeders = ports.len().saturating_sub(1) as u64;
-        let from_pool = match settings.pause_threshold {
+        let from_pool = match settings.xoff {
             Some(xoff) => pool.min(xoff * feeders),
             None => {
                 // The most is taken if ports fill one after another, each up to alpha times what it

@@ -15,7 +15,7 @@ use crate::experiment::Experiment;
 use crate::fabric::Fabric;
 use crate::fault::FaultKind;
 use crate::ids::{NodeId, Priority};
-use crate::settings::{Balance, Connections, WatchdogSettings, round_trip_of_pause};
+use crate::settings::{Balance, QpCount, WatchdogSettings, round_trip_of_pause};
 use crate::units::{Duration, Rate, Time};
 use crate::workload::{Algorithm, LoadKind};
 
@@ -126,9 +126,8 @@ fn bottlenecks(experiment: &Experiment) -> Vec<Bottleneck> {
 
     // The ports that wait are those of the hosts, or once the hosts have sent everything, those of
     // the switches on their paths.
-    let paths_per_sender = match (fabric.settings.routing.balance, fabric.settings.nic.connections)
-    {
-        (Balance::Ecmp, Connections::PerPair(count)) if fabric.faults.is_empty() => count.into(),
+    let paths_per_sender = match (fabric.settings.routing.balance, fabric.settings.nic.qps) {
+        (Balance::Ecmp, QpCount::PerPair(count)) if fabric.faults.is_empty() => count.into(),
         _ => u64::MAX,
     };
     let waiting = |hosts: u64, paths_each: u64| {

@@ -48,7 +48,7 @@ words! {
         /// A switch that hosts are attached to.
         Leaf = "leaf",
         /// A switch above the leaves.
-        Aggregation = "aggregation",
+        Spine = "aggregation",
         /// A switch above those.
         Core = "core",
     }

@@ -60,7 +60,7 @@ impl QuotedThresholds {
         }
         let Some(table) = file.get_mut(TABLE) else { return Ok(None) };
         let quoted = EcnSettings::deserialize(&*table)?;
-        if quoted.min.is_none() && quoted.max.is_none() {
+        if quoted.kmin.is_none() && quoted.kmax.is_none() {
             return Ok(None);
         }
         *table = table.only(|key| key == "probability");
@@ -69,10 +69,10 @@ impl QuotedThresholds {
 
     /// They take the place of the scheme's `defaults`, which are scaled in just that way.
     pub fn instead_of(&self, defaults: EcnDefaults) -> EcnDefaults {
-        let EcnSettings { min, max, .. } = self.quoted;
+        let EcnSettings { kmin, kmax, .. } = self.quoted;
         EcnDefaults {
-            min: min.unwrap_or(defaults.min),
-            max: max.unwrap_or(defaults.max),
+            min: kmin.unwrap_or(defaults.min),
+            max: kmax.unwrap_or(defaults.max),
             ..defaults
         }
     }

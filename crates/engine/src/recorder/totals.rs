@@ -127,7 +127,7 @@ impl Totals<'_> {
         let tier = match self.fabric.topology.tier(node) {
             Tier::Host => rows::Tier::Host,
             Tier::Leaf => rows::Tier::Leaf,
-            Tier::Spine => rows::Tier::Aggregation,
+            Tier::Spine => rows::Tier::Spine,
             Tier::Core => rows::Tier::Core,
         };
         let (node, buffer_bytes, peak_buffer_bytes) = (node.0, buffer.0, peak.0);

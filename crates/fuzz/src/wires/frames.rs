@@ -34,7 +34,7 @@ fn run(input: &[u8]) {
                 dst: NodeId(dst),
                 priority: Priority::ROCE,
                 channel: u8::MAX,
-                max_retry_backoff: Some(fabric.settings.nic.retransmit_timeout),
+                max_retry_backoff: Some(fabric.settings.nic.rto),
                 payload: vec![0x80; 2500],
             };
             nodes[src].post_send(fabric, now, request, &mut out);

@@ -56,7 +56,7 @@ impl Counter {
             backups: plan.backups_of(host).iter().map(|id| id.0).collect(),
             leaf: witness.map(|id| id.0),
             fabric_id: plan.id,
-            resend_after_ns: (nic.retransmit_timeout * 2).as_nanos(),
+            resend_after_ns: (nic.rto * 2).as_nanos(),
             give_up_after_ns: nic.give_up_after.as_nanos(),
             token: plan.token.clone(),
         };

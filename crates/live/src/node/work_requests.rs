@@ -20,7 +20,7 @@ pub(super) fn work_request_for(parcel: Parcel, fabric: &Fabric) -> Result<WorkRe
         priority: client_rows::priority(parcel.priority)?,
         channel: CLIENT_CHANNEL,
         // The NIC's own limit is hundreds of round trips, which is a minute of a client's wall time.
-        max_retry_backoff: Some(fabric.settings.nic.retransmit_timeout),
+        max_retry_backoff: Some(fabric.settings.nic.rto),
         payload: parcel.bytes,
     })
 }

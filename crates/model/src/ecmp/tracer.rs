@@ -8,7 +8,7 @@ use smallvec::{SmallVec, smallvec};
 use super::{EntropyPicker, Header, QpIdentity, key_of};
 use crate::fabric::Fabric;
 use crate::ids::{MessageId, NodeId, PortId, Priority};
-use crate::settings::{Balance, Connections};
+use crate::settings::{Balance, QpCount};
 use crate::topology::Routes;
 use crate::workload::LoadKind;
 
@@ -61,9 +61,9 @@ impl<'a> Tracer<'a> {
         {
             return None;
         }
-        let purpose = match settings.nic.connections {
-            Connections::PerMessage => QpIdentity::Message(first),
-            Connections::PerPair(_) => {
+        let purpose = match settings.nic.qps {
+            QpCount::PerMessage => QpIdentity::Message(first),
+            QpCount::PerPair(_) => {
                 let channel = self.channel_of(first);
                 let turn = history.pools.entry((src, dst, priority, channel)).or_default();
                 QpIdentity::Pool { turn: std::mem::replace(turn, *turn + 1), priority, channel }

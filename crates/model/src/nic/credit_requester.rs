@@ -46,7 +46,7 @@ impl CreditRequester {
         let packet = fabric.settings.packet.payload + fabric.stream_overhead();
         let in_whole_packets =
             |span| Bytes((line_rate.bytes_in(span).ceil() as u64).next_multiple_of(packet.0));
-        let max_timeout = nic.give_up_after.scaled(MAX_TIMEOUT_SHARE).min(nic.retransmit_timeout);
+        let max_timeout = nic.give_up_after.scaled(MAX_TIMEOUT_SHARE).min(nic.rto);
         let max_timeout = max_timeout.max(Duration::from_micros(1));
         let min_timeout = granting.retry_after.min(max_timeout);
         Some(Self {

@@ -20,7 +20,7 @@ use crate::packet::Packet;
 use crate::prefetch;
 use crate::random::mix;
 use crate::record::{Ending, Waiting};
-use crate::settings::Connections;
+use crate::settings::QpCount;
 use crate::timer_queue::TimerQueue;
 use crate::topology::Routes;
 use crate::units::Time;
@@ -134,8 +134,7 @@ impl Sender {
         entry.leave_dead_port(tx_ports, cx);
         if !std::mem::replace(&mut entry.has_rto_timer, true) {
             let settings = &cx.fabric.settings.nic;
-            self.rto_timers
-                .add(cx.now + settings.retransmit_timeout.min(settings.give_up_after), id);
+            self.rto_timers.add(cx.now + settings.rto.min(settings.give_up_after), id);
         }
         entry.schedule(tx_ports, &mut self.pacing_timers, cx);
     }
@@ -243,7 +242,7 @@ impl Sender {
             return entry.schedule(tx_ports, &mut self.pacing_timers, cx);
         }
         self.busy_qps -= usize::from(was_busy);
-        if cx.fabric.settings.nic.connections == Connections::PerMessage {
+        if cx.fabric.settings.nic.qps == QpCount::PerMessage {
             self.entries[id.index_from(self.first_id)] = None;
         }
     }
@@ -252,7 +251,7 @@ impl Sender {
         let id = QpId(self.first_id + self.entries.len() as u32);
         let (dst, priority) = (message.dst, message.priority);
         let mut purpose = QpIdentity::Message(message.id);
-        if let Connections::PerPair(count) = cx.fabric.settings.nic.connections {
+        if let QpCount::PerPair(count) = cx.fabric.settings.nic.qps {
             let pool = self.pools.entry((dst, priority, channel)).or_default();
             let turn = pool.messages % u64::from(count);
             pool.messages += 1;

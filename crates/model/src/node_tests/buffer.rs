@@ -16,7 +16,7 @@ fn blocked(adjust: impl FnOnce(&mut SwitchSettings)) -> NodeHarness {
     let mut switch = NodeHarness::switch(|settings| {
         let it = &mut settings.switch;
         (it.reserve, it.headroom) = (FRAME * 2, Headroom::Fixed(FRAME * 5));
-        (it.buffer, it.alpha, it.resume_gap) = (FRAME * (100 + 4 * 7), 1.0, FRAME * 4);
+        (it.buffer, it.alpha, it.xon_offset) = (FRAME * (100 + 4 * 7), 1.0, FRAME * 4);
         adjust(it);
     });
     let both = || pfc(&[Priority::ROCE, LOSSY], &[]);
@@ -55,7 +55,7 @@ fn alpha_can_be_quoted_for_100_gbps() {
 
 #[test]
 fn a_static_threshold_holds_only_as_far_as_the_pool_goes() {
-    let mut switch = blocked(|it| it.pause_threshold = Some(FRAME * 70));
+    let mut switch = blocked(|it| it.xoff = Some(FRAME * 70));
     assert_eq!(until_paused(&mut switch, 0, 2), 2 + 70);
     assert_eq!(until_dropped(&mut switch, Priority::ROCE, 1, 2), 2 + 30 + 5);
 }

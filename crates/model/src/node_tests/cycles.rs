@@ -38,7 +38,7 @@ fn probe(sent_at: u64, path: &[Paused]) -> Frame {
 /// Port 3 is paused from the start, and holds so many packets of port 2. Two make that pause.
 fn holding(packets: u64, action: WatchdogAction) -> NodeHarness {
     let mut switch = NodeHarness::switch(|it| {
-        (it.switch.reserve, it.switch.pause_threshold) = (Bytes::ZERO, Some(FRAME * 2));
+        (it.switch.reserve, it.switch.xoff) = (Bytes::ZERO, Some(FRAME * 2));
         it.watchdog.action = action;
     });
     switch.receive(3, pause()).at(1).receive_data(packets, 2, 3);

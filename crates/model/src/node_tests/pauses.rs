@@ -177,7 +177,7 @@ pub(super) fn congested(pool: u64) -> NodeHarness {
     let mut switch = NodeHarness::switch(|settings| {
         let it = &mut settings.switch;
         (it.reserve, it.headroom) = (Bytes::ZERO, Headroom::Fixed(FRAME * 7));
-        (it.buffer, it.pause_threshold) = (FRAME * (4 * 7 + 10 + pool), Some(FRAME * 10));
+        (it.buffer, it.xoff) = (FRAME * (4 * 7 + 10 + pool), Some(FRAME * 10));
         it.lossy_alpha = 1000.0;
     });
     switch.receive(2, pause()).at(1).receive_data(10 + 7, 0, 2);

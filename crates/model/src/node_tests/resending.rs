@@ -12,7 +12,7 @@ use crate::units::Duration;
 fn sender(messages: &[(u64, u64)], adjust: impl FnOnce(&mut Settings)) -> NodeHarness {
     NodeHarness::host(messages, |it| {
         it.nic.base_rtt = Some(Duration::from_micros(10));
-        it.nic.retransmit_timeout = Duration::from_micros(1000);
+        it.nic.rto = Duration::from_micros(1000);
         it.nic.give_up_after = Duration::from_micros(3500);
         adjust(it);
     })
@@ -57,7 +57,7 @@ fn a_nak_sends_it_back_at_once_unless_an_ack_has_overtaken_it() {
 #[test]
 fn a_sender_that_keeps_losing_one_packet_waits_a_random_time_that_doubles_up_to_a_limit() {
     let mut host = sender(&[(0, 1)], |it| {
-        it.nic.retransmit_timeout = Duration::MAX_INPUT;
+        it.nic.rto = Duration::MAX_INPUT;
         it.nic.give_up_after = Duration::MAX_INPUT;
     });
     let waits = Vec::from_iter((0..40).map(|losses| {
@@ -177,8 +177,7 @@ fn a_timeout_while_a_pause_holds_all_of_it_back_is_no_setback() {
 #[test]
 fn allowing_for_restarts_does_not_change_the_wait_between_retries() {
     let tries = |nics_can_restart| {
-        let mut host =
-            sender(&[(0, 1)], |it| it.nic.retransmit_timeout = Duration::from_micros(30));
+        let mut host = sender(&[(0, 1)], |it| it.nic.rto = Duration::from_micros(30));
         host.fabric.nics_can_restart = nics_can_restart;
         host.at(3000).sent_summary(0)
     };
@@ -272,7 +271,7 @@ fn gap(next: u64, left: u32) -> Frame {
 #[test]
 fn a_sender_that_probes_resends_only_when_a_gap_is_reported_and_once_for_all_its_probes() {
     let mut host = sender(&[(0, 2)], |it| {
-        it.nic.retransmit_timeout = Duration::from_micros(100);
+        it.nic.rto = Duration::from_micros(100);
         it.nic.timeout_action = TimeoutAction::Probe;
     });
     host.at(10).packets(0);
@@ -291,7 +290,7 @@ fn a_sender_that_probes_resends_only_when_a_gap_is_reported_and_once_for_all_its
 #[test]
 fn where_a_probe_may_overtake_data_a_gap_must_last_before_it_counts() {
     let mut host = sender(&[(0, 1)], |it| {
-        it.nic.retransmit_timeout = Duration::from_micros(100);
+        it.nic.rto = Duration::from_micros(100);
         it.nic.timeout_action = TimeoutAction::Probe;
         it.nic.recovery = Recovery::SelectiveRepeat;
         it.routing.balance = Balance::Spray;

@@ -112,7 +112,7 @@ fn a_request_that_is_lost_repeatedly_never_waits_much_longer_than_its_limit_on_b
     let rto = Duration::from_micros(30);
     let tries = |max_retry_backoff| {
         let mut sender = host(0, true);
-        sender.fabric.settings.nic.retransmit_timeout = rto;
+        sender.fabric.settings.nic.rto = rto;
         post(&mut sender, 0, WorkRequest { max_retry_backoff, ..request(0) });
         sender.at(3000).packets(0)
     };

@@ -14,12 +14,15 @@ use crate::units::{Bytes, Rate};
 pub struct EcnSettings {
     /// Kmin: nothing is marked up to this depth. If it is unset and its default is above the `max`
     /// that you give, it keeps the scheme's ratio to that `max`.
-    pub min: Option<Bytes>,
+    #[serde(rename = "min")]
+    pub kmin: Option<Bytes>,
     /// Kmax: everything is marked above this depth. If it is unset and its default is below the
     /// `min` that you give, it keeps the scheme's ratio to that `min`.
-    pub max: Option<Bytes>,
+    #[serde(rename = "max")]
+    pub kmax: Option<Bytes>,
     /// Pmax: the share marked just under `max`.
-    pub probability: Option<f64>,
+    #[serde(rename = "probability")]
+    pub pmax: Option<f64>,
     /// Thresholds for the ports of one speed, as in `[switch.ecn.by_rate.400Gbps]`. They replace
     /// those of `[switch.ecn]` on such ports, unless a later `--set` gives those again.
     pub by_rate: BTreeMap<String, EcnAtRate>,
@@ -30,11 +33,14 @@ pub struct EcnSettings {
 #[serde(default, deny_unknown_fields)]
 pub struct EcnAtRate {
     /// Kmin on these ports.
-    pub min: Option<Bytes>,
+    #[serde(rename = "min")]
+    pub kmin: Option<Bytes>,
     /// Kmax on these ports.
-    pub max: Option<Bytes>,
+    #[serde(rename = "max")]
+    pub kmax: Option<Bytes>,
     /// Pmax on these ports.
-    pub probability: Option<f64>,
+    #[serde(rename = "probability")]
+    pub pmax: Option<f64>,
 }
 
 impl EcnSettings {
@@ -60,9 +66,9 @@ impl EcnSettings {
     pub(crate) fn given_for(&self, rate: Rate) -> EcnAtRate {
         let own = self.table_for(rate).map(|(_, table)| *table).unwrap_or_default();
         EcnAtRate {
-            min: own.min.or(self.min),
-            max: own.max.or(self.max),
-            probability: own.probability.or(self.probability),
+            kmin: own.kmin.or(self.kmin),
+            kmax: own.kmax.or(self.kmax),
+            pmax: own.pmax.or(self.pmax),
         }
     }
 
@@ -70,19 +76,19 @@ impl EcnSettings {
     pub fn scaled(&self, factor: f64) -> Self {
         let scaled = |depth: Option<Bytes>| depth.map(|depth| depth.scaled(factor));
         let by_rate = self.by_rate.iter().filter_map(|(key, table)| {
-            let table = EcnAtRate { min: scaled(table.min), max: scaled(table.max), ..*table };
+            let table = EcnAtRate { kmin: scaled(table.kmin), kmax: scaled(table.kmax), ..*table };
             Some((Self::key_for(key.parse::<Rate>().ok()? * factor), table))
         });
         Self {
-            min: scaled(self.min),
-            max: scaled(self.max),
-            probability: self.probability,
+            kmin: scaled(self.kmin),
+            kmax: scaled(self.kmax),
+            pmax: self.pmax,
             by_rate: by_rate.collect(),
         }
     }
 
     pub(super) fn validate(&self) -> Result<(), Invalid> {
-        require_fraction(self.probability.unwrap_or(1.0), "switch.ecn.probability")?;
+        require_fraction(self.pmax.unwrap_or(1.0), "switch.ecn.probability")?;
         let mut spellings = BTreeMap::new();
         for (key, table) in &self.by_rate {
             let path = format!("switch.ecn.by_rate.{key}");
@@ -94,7 +100,7 @@ impl EcnSettings {
                 let problem = format!("`{other}` and `{key}` are the same port speed");
                 return Err(Invalid::new(&[&path], problem, "spell it in one way"));
             }
-            require_fraction(table.probability.unwrap_or(1.0), &format!("{path}.probability"))?;
+            require_fraction(table.pmax.unwrap_or(1.0), &format!("{path}.probability"))?;
         }
         Ok(())
     }

@@ -19,7 +19,7 @@ pub use headroom::Headroom;
 pub(crate) use headroom::{arrivals_within, round_trip_of_pause};
 pub use host_list::HostList;
 pub use nic::{
-    BaseRttCounts, Connections, NicSettings, Recovery, SlowReceivers, TimeoutAction, WindowCounts,
+    BaseRttCounts, NicSettings, QpCount, Recovery, SlowReceivers, TimeoutAction, WindowCounts,
 };
 pub use packet::{PacketSettings, TelemetrySettings};
 pub use priorities::{PfcSettings, PrioritySettings};
@@ -62,7 +62,8 @@ pub struct Settings {
 pub struct DependencySettings {
     /// How long a host takes to learn, outside the fabric, of a delivery at another host. By
     /// default, the longest link's delay.
-    pub notice_delay: Option<Duration>,
+    #[serde(rename = "notice_delay")]
+    pub out_of_band_delay: Option<Duration>,
 }
 
 /// What is written down.
@@ -92,7 +93,7 @@ impl Settings {
         self.routing.validate()?;
         self.nic.validate()?;
         self.watchdog.validate()?;
-        if let Some(delay) = self.dependencies.notice_delay {
+        if let Some(delay) = self.dependencies.out_of_band_delay {
             require_positive(delay, "dependencies.notice_delay")?;
         }
         // A run can neither write its samples out nor be stopped more often than every 100 µs.

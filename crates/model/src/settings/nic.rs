@@ -18,7 +18,8 @@ pub struct NicSettings {
     /// How many connections carry the messages of one source, destination and priority, in turn.
     /// A collective splits each transfer among them.
     /// With "per-message", each message opens its own and so starts at line rate.
-    pub connections: Connections,
+    #[serde(rename = "connections")]
+    pub qps: QpCount,
     /// How long a receiver takes to answer a packet with an ACK, NAK or CNP.
     pub reaction: Duration,
     /// The priority of ACKs and NAKs. Unset, it is that of the data, as in RoCE.
@@ -41,7 +42,8 @@ pub struct NicSettings {
     /// lost. By default that follows from how paths are chosen and whether losses are expected.
     pub reorder_window: Option<Duration>,
     /// How long a sender waits for an ACK before it goes back. The default is 4.096 µs × 2¹⁴.
-    pub retransmit_timeout: Duration,
+    #[serde(rename = "retransmit_timeout")]
+    pub rto: Duration,
     /// What a sender does when that time has passed.
     pub timeout_action: TimeoutAction,
     /// How long a sender retries without progress before a message fails.
@@ -55,7 +57,7 @@ pub struct NicSettings {
 impl Default for NicSettings {
     fn default() -> Self {
         Self {
-            connections: Connections::PerPair(1),
+            qps: QpCount::PerPair(1),
             reaction: Duration::ZERO,
             ack_priority: None,
             cnp_priority: Priority::CNP,
@@ -66,7 +68,7 @@ impl Default for NicSettings {
             base_rtt_counts: BaseRttCounts::Frames,
             recovery: Recovery::GoBackN,
             reorder_window: None,
-            retransmit_timeout: Duration::from_nanos(4096 << 14),
+            rto: Duration::from_nanos(4096 << 14),
             timeout_action: TimeoutAction::Resend,
             give_up_after: Duration::from_millis(1000),
             receive_buffer: Bytes(256 << 10),
@@ -129,14 +131,14 @@ pub enum BaseRttCounts {
 /// How messages share connections.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
-pub enum Connections {
+pub enum QpCount {
     /// This many for each source, destination and priority. They keep their rate state.
     PerPair(u16),
     /// A fresh one for each message.
     PerMessage,
 }
 
-impl Connections {
+impl QpCount {
     /// How many a pair of hosts keeps open, counting those of single messages as one.
     pub fn per_pair(self) -> u16 {
         match self {
@@ -146,9 +148,9 @@ impl Connections {
     }
 }
 
-const CONNECTIONS_FORMS: &str = "1 to 65535, or \"per-message\"";
+const QP_COUNT_FORMS: &str = "1 to 65535, or \"per-message\"";
 
-impl FromStr for Connections {
+impl FromStr for QpCount {
     type Err = ParseError;
 
     fn from_str(text: &str) -> Result<Self, ParseError> {
@@ -156,13 +158,13 @@ impl FromStr for Connections {
             Ok(count @ 1..) => Ok(Self::PerPair(count)),
             _ if text == "per-message" => Ok(Self::PerMessage),
             _ => Err(ParseError(format!(
-                "`{text}` is not a number of connections; write {CONNECTIONS_FORMS}"
+                "`{text}` is not a number of connections; write {QP_COUNT_FORMS}"
             ))),
         }
     }
 }
 
-impl fmt::Display for Connections {
+impl fmt::Display for QpCount {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::PerPair(count) => count.fmt(f),
@@ -172,8 +174,8 @@ impl fmt::Display for Connections {
 }
 
 written_as_text!(
-    Connections,
-    schemars::json_schema!({ "type": ["integer", "string"], "description": CONNECTIONS_FORMS })
+    QpCount,
+    schemars::json_schema!({ "type": ["integer", "string"], "description": QP_COUNT_FORMS })
 );
 
 impl NicSettings {
@@ -184,8 +186,8 @@ impl NicSettings {
 
     pub(super) fn validate(&self) -> Result<(), Invalid> {
         let shortest = Duration::from_micros(1);
-        require(self.retransmit_timeout >= shortest, "nic.retransmit_timeout", "at least 1us")?;
-        let is_short = self.reorder_window.is_none_or(|window| window < self.retransmit_timeout);
+        require(self.rto >= shortest, "nic.retransmit_timeout", "at least 1us")?;
+        let is_short = self.reorder_window.is_none_or(|window| window < self.rto);
         require(is_short, "nic.reorder_window", "shorter than `nic.retransmit_timeout`")?;
         require(self.give_up_after >= shortest, "nic.give_up_after", "at least 1us")?;
         require(self.base_rtt != Some(Duration::ZERO), "nic.base_rtt", "above 0")?;

@@ -33,9 +33,11 @@ pub struct SwitchSettings {
     /// `alpha` itself. The `hpcc-ns3` profile sets it.
     pub alpha_scales_with_rate: bool,
     /// A static threshold, which replaces `alpha`.
-    pub pause_threshold: Option<Bytes>,
+    #[serde(rename = "pause_threshold")]
+    pub xoff: Option<Bytes>,
     /// How far under its threshold a paused port must fall to be resumed.
-    pub resume_gap: Bytes,
+    #[serde(rename = "resume_gap")]
+    pub xon_offset: Bytes,
     /// A lossy queue drops once it holds this share of what is still free in the pool.
     pub lossy_alpha: f64,
     /// Memory is handed out in cells of this size.
@@ -57,8 +59,8 @@ impl Default for SwitchSettings {
             reserve: Bytes(4096),
             alpha: 0.125,
             alpha_scales_with_rate: false,
-            pause_threshold: None,
-            resume_gap: Bytes(8192),
+            xoff: None,
+            xon_offset: Bytes(8192),
             lossy_alpha: 1.0,
             cell: Bytes(1),
             ecn: EcnSettings::default(),

@@ -296,7 +296,7 @@ impl SharedBuffer {
         let in_pool = pg.in_pool(settings);
         !pg.uses_headroom()
             && (in_pool == Bytes::ZERO
-                || in_pool + settings.resume_gap <= pg.threshold(self.free, settings))
+                || in_pool + settings.xon_offset <= pg.threshold(self.free, settings))
     }
 
     fn hold(&mut self, size: Bytes) {
@@ -314,7 +314,7 @@ impl IngressPg {
     /// The XOFF threshold: the static one if there is one, and otherwise alpha times the `free`
     /// pool.
     fn threshold(&self, free: Bytes, settings: &SwitchSettings) -> Bytes {
-        settings.pause_threshold.unwrap_or_else(|| free.scaled(self.alpha))
+        settings.xoff.unwrap_or_else(|| free.scaled(self.alpha))
     }
 
     #[inline(always)]

@@ -90,7 +90,7 @@ impl Generators {
             messages: 0,
         };
         for (jobs, table) in self.training.iter().zip(root.items("training")) {
-            jobs.add_to(&mut draft, table, nic.connections.per_pair(), seed)?;
+            jobs.add_to(&mut draft, table, nic.qps.per_pair(), seed)?;
         }
         reads::add_all(&self.reads, root.items("reads"), seed, &mut draft)?;
         background::add_all(&self.background, root.items("background"), &mut draft)?;

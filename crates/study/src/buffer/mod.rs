@@ -154,8 +154,7 @@ impl Sizer<'_> {
     ) -> Result<Candidate, fabric_scenario::Error> {
         let SizedScheme { scheme, switch, .. } = sized;
         let share = size.as_f64() / switch.buffer.as_f64();
-        let limits =
-            [("queue_limit", switch.queue_limit), ("pause_threshold", switch.pause_threshold)];
+        let limits = [("queue_limit", switch.queue_limit), ("pause_threshold", switch.xoff)];
         let limits = limits.into_iter().filter(|_| self.sizing.scales_limits);
         let limits = limits.filter_map(|(key, limit)| Some((key, limit?.scaled(share))));
         let sizes = [("buffer", size)].into_iter().chain(limits);

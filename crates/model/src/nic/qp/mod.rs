@@ -290,7 +290,7 @@ impl QueuePair {
         if !self.send_queue.awaits_ack() && !is_port_blocked && !self.lacks_credit() {
             self.last_progress_at = cx.now;
         }
-        if self.rto_started_at + settings.retransmit_timeout <= cx.now {
+        if self.rto_started_at + settings.rto <= cx.now {
             self.rto_started_at = cx.now;
             if !self.send_probes(tx_port, cx) {
                 if self.send_queue.in_flight() > Bytes::ZERO {
@@ -307,7 +307,7 @@ impl QueuePair {
         while let Some(oldest) = self.send_queue.oldest() {
             let deadline = oldest.posted_at.max(self.last_progress_at) + settings.give_up_after;
             if deadline > cx.now {
-                return deadline.min(self.rto_started_at + settings.retransmit_timeout);
+                return deadline.min(self.rto_started_at + settings.rto);
             }
             let wqe = self.send_queue.abandon_oldest(cx.fabric).expect("there is an oldest");
             self.scoreboard.iter_mut().for_each(|scoreboard| scoreboard.reset());

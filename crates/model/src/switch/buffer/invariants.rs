@@ -133,7 +133,7 @@ impl IngressPg {
         );
         // A dynamic threshold falls as other ports fill the pool, so a PG may be above it.
         invariant!(
-            settings.pause_threshold.is_none_or(|xoff| self.in_pool(settings) <= xoff),
+            settings.xoff.is_none_or(|xoff| self.in_pool(settings) <= xoff),
             "has {} B in the pool, which is over the XOFF threshold",
             self.in_pool(settings).0
         );
@@ -189,7 +189,7 @@ mod tests {
             it.buffer.pgs[PAUSING].headroom_size = Bytes(1);
         });
         let mut stage = congested();
-        stage.fabric.settings.switch.pause_threshold = Some(Bytes(1));
+        stage.fabric.settings.switch.xoff = Some(Bytes(1));
         stage.assert_violation(CheckDepth::Counters, "over the XOFF threshold");
     }
 

@@ -75,7 +75,7 @@ fn add_recovery(inspection: &Inspection, losses: Losses, idle_ns: f64, costs: &m
     let Inspection { cx, transfer, .. } = *inspection;
     let Some((at_ns, node, first_cause)) = losses.first else { return };
     let count = losses.to_faults + losses.to_overflow + losses.to_watchdog;
-    let timeout_ns = cx.fabric.settings.nic.retransmit_timeout.as_nanos();
+    let timeout_ns = cx.fabric.settings.nic.rto.as_nanos();
     let has_timed_out =
         transfer.span.length_ns() >= timeout_ns || delivered_ns(&transfer.message).is_none();
     let queueing_ns = transfer.deepest_queue.map_or(0.0, |(.., time_ns)| time_ns);
