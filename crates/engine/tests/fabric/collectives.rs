@@ -36,7 +36,7 @@ fn span_ns(messages: &[MessageRow]) -> Range<u64> {
     first.unwrap()..messages.iter().filter_map(|message| message.delivered_ns).max().unwrap()
 }
 
-/// When a rank first sends.
+/// Returns the time at which `rank` first sends.
 fn begins_ns(messages: &[MessageRow], rank: u32) -> u64 {
     let own = messages.iter().filter(|message| message.src == rank);
     own.filter_map(|message| message.start_ns).min().unwrap()
@@ -65,7 +65,7 @@ fn a_large_collective_keeps_its_links_nearly_full() {
 }
 
 #[test]
-fn each_channel_keeps_to_a_connection_of_its_own() {
+fn each_channel_keeps_to_a_queue_pair_of_its_own() {
     let messages = on_a_star("bytes = '96kB', channels = 3").deliver().messages();
     let own: Vec<_> = messages.iter().filter(|message| message.src == 0).collect();
     assert_eq!(own.len(), 3 * 14);

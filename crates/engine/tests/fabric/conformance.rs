@@ -1,6 +1,6 @@
 //! What every registered scheme must do on a fabric, with its default parameters.
 //!
-//! The model's tests hold the other half of the suite, which needs none.
+//! The other half of this suite needs no fabric, and is among the model's tests.
 
 use fabric_model::schemes::AnyScheme;
 use fabric_records::DropCounts;

@@ -47,7 +47,7 @@ fn the_same_ring_drains_if_it_never_has_to_pause() {
 }
 
 #[test]
-fn a_cycle_is_still_a_deadlock_when_other_traffic_outlasts_its_senders_patience() {
+fn a_cycle_is_still_a_deadlock_when_other_traffic_outlasts_its_senders_retries() {
     let elsewhere = "hosts = '0-1', bytes = '64B', load = 0.001, duration = '3ms', priority = 1";
     let impatient = ring().set("watchdog.action", "off").set("nic.give_up_after", "1ms");
     let results = impatient.load("background", elsewhere).run();

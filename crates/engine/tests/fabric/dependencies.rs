@@ -17,7 +17,7 @@ fn the_receiver_of_a_message_follows_it_at_once() {
 }
 
 #[test]
-fn any_other_host_follows_it_after_the_notice_delay() {
+fn any_other_host_follows_it_after_the_out_of_band_delay() {
     assert_eq!(wait_ns(&[flow(0, 1, 10_000)], flow(2, 3, 64)), 7_000);
     assert_eq!(wait_ns(&[flow(0, 1, 10_000)], flow(0, 3, 64)), 7_000);
 }

@@ -130,7 +130,7 @@ fn a_short_freeze_only_delays_packets() {
 }
 
 #[test]
-fn windows_too_small_to_fill_a_frozen_spine_find_another_path_after_their_timeouts() {
+fn congestion_windows_too_small_to_fill_a_frozen_spine_find_another_path_after_their_timeouts() {
     let freeze = format!("kind = 'freeze', a = {SPINE}, at = '20us'");
     let unwatched = busy_clos().scheme("hpcc").set("watchdog.action", "drop");
     let results = unwatched.load("faults", &freeze).deliver();
@@ -174,7 +174,7 @@ fn random_faults_follow_the_seed_and_not_the_scheme() {
 }
 
 #[test]
-fn a_resend_after_a_timeout_does_not_wait_for_a_pace_that_would_outlast_the_message() {
+fn a_resend_after_a_timeout_does_not_wait_for_a_pacing_gap_that_would_outlast_the_message() {
     // A millionth of a packet in each 4 µs round trip is one packet in 4 s.
     Setup::incast(1, 4096)
         .scheme("swift")

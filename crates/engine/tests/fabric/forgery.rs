@@ -1,5 +1,5 @@
-//! What a forger can do with a link or a checkpoint: end an attempt, and no more. Postcard writes a
-//! struct as it does a tuple, so that is how these are forged.
+//! A forged message or checkpoint can end an attempt, but can do no other harm. Postcard encodes a
+//! struct and a tuple in the same way, so these tests forge private structs as tuples.
 
 use std::io::{self, Cursor};
 use std::sync::atomic::AtomicBool;
@@ -48,20 +48,20 @@ fn run(placement: &Placement, store: &dyn CheckpointStore) -> Result<Summary, Er
     )
 }
 
-fn link_to_one_who_says(said: &[Vec<u8>]) -> PeerConnection {
-    let framed = said.iter().map(|it| [&(it.len() as u32).to_le_bytes()[..], it].concat());
+fn peer_that_sends(messages: &[Vec<u8>]) -> PeerConnection {
+    let framed = messages.iter().map(|it| [&(it.len() as u32).to_le_bytes()[..], it].concat());
     let incoming = Box::new(Cursor::new(Vec::from_iter(framed.flatten())));
     PeerConnection { name: "peer".into(), incoming, outgoing: Box::new(io::sink()) }
 }
 
-fn wild_record() -> Record {
+fn record_of_unknown_node() -> Record {
     let event = Event::NodeTotals { buffer: Bytes(0), peak_buffer: Bytes(0), resent_packets: 0 };
     Record { at: Time::ZERO, node: NodeId(99), event }
 }
 
 #[test]
-fn a_guest_that_talks_nonsense_is_lost_and_the_reason_is_given() {
-    let survey = |busy_hosts, records: &[Record]| {
+fn a_follower_that_sends_invalid_messages_is_lost_and_the_reason_is_given() {
+    let report = |busy_hosts, records: &[Record]| {
         bytes((
             Time::ZERO,
             ProgressCounters { busy_hosts, ..ProgressCounters::default() },
@@ -74,19 +74,19 @@ fn a_guest_that_talks_nonsense_is_lost_and_the_reason_is_given() {
         bytes(Some((Time::NEVER, vec![Arrival::empty_pfc(at, NodeId(node), PortId(port))])))
     };
     let done = || bytes(None::<()>);
-    for (said, reason) in [
-        (vec![survey(u64::MAX, &[])], "a progress counter is impossible"),
-        (vec![survey(1, &[wild_record()])], "a record is malformed"),
-        (vec![survey(1, &[]), window(at(9), 99, 0)], "a frame is malformed"),
-        (vec![survey(1, &[]), window(at(9), 2, 99)], "a frame is malformed"),
-        (vec![survey(1, &[]), window(at(0), 2, 0)], "a frame came too late"),
-        (vec![survey(1, &[]), window(at(9), 1, 0)], "a frame is for another partition"),
-        (vec![survey(1, &[]), bytes(Some((Time::ZERO, vec![(); 0])))], "an event is in the past"),
-        (vec![survey(1, &[]), done()], "the machines are out of step"),
+    for (messages, reason) in [
+        (vec![report(u64::MAX, &[])], "a progress counter is impossible"),
+        (vec![report(1, &[record_of_unknown_node()])], "a record is malformed"),
+        (vec![report(1, &[]), window(at(9), 99, 0)], "a frame is malformed"),
+        (vec![report(1, &[]), window(at(9), 2, 99)], "a frame is malformed"),
+        (vec![report(1, &[]), window(at(0), 2, 0)], "a frame came too late"),
+        (vec![report(1, &[]), window(at(9), 1, 0)], "a frame is for another partition"),
+        (vec![report(1, &[]), bytes(Some((Time::ZERO, vec![(); 0])))], "an event is in the past"),
+        (vec![report(1, &[]), done()], "the machines are out of step"),
     ] {
-        let link = link_to_one_who_says(&[vec![done()], said].concat());
+        let peer = peer_that_sends(&[vec![done()], messages].concat());
         let (dir, placement) =
-            (tempfile::tempdir().unwrap(), Placement::Machines(Mesh::new(0, vec![link]).unwrap()));
+            (tempfile::tempdir().unwrap(), Placement::Machines(Mesh::new(0, vec![peer]).unwrap()));
 
         let outcome = run(&placement, &CheckpointFolder::of(dir.path()));
 
@@ -95,27 +95,27 @@ fn a_guest_that_talks_nonsense_is_lost_and_the_reason_is_given() {
 }
 
 #[test]
-fn a_checkpoint_that_cannot_be_true_is_passed_over_though_its_hashes_are_right() {
+fn an_impossible_checkpoint_is_ignored_though_its_hashes_are_right() {
     let experiment = two_messages().experiment();
     let nodes = experiment.fabric.topology.nodes().zip(experiment.workloads());
     let snapshot = |(id, load)| (id, bytes((Node::new(&experiment.fabric, id, load), vec![(); 0])));
-    let sound = Vec::from_iter(nodes.map(snapshot));
-    let swapped = [(0, 1), (1, 0), (2, 2)].map(|(id, other)| (NodeId(id), sound[other].1.clone()));
+    let valid = Vec::from_iter(nodes.map(snapshot));
+    let swapped = [(0, 1), (1, 0), (2, 2)].map(|(id, other)| (NodeId(id), valid[other].1.clone()));
     // The switch is from a fabric with a larger buffer, so its pool has bytes that do not exist.
     let larger = two_messages().set("switch.buffer", "1GB").experiment().fabric;
-    let mut inflated = sound.clone();
+    let mut inflated = valid.clone();
     inflated[2].1 = bytes((Node::new(&larger, NodeId(2), Workload::default()), vec![(); 0]));
-    let (no_records, wild) = (bytes(vec![(); 0]), bytes(vec![wild_record()]));
-    for (until, log, nodes, is_believed) in [
-        (at(100), vec![&no_records], &sound[..], true),
-        (Time::NEVER, vec![&no_records], &sound[..], false),
-        (at(100), vec![&no_records; 1000], &sound[..], false),
-        (at(100), vec![&wild], &sound[..], false),
-        (at(100), vec![&no_records], &sound[1..], false),
+    let (no_records, malformed) = (bytes(vec![(); 0]), bytes(vec![record_of_unknown_node()]));
+    for (until, log, nodes, is_accepted) in [
+        (at(100), vec![&no_records], &valid[..], true),
+        (Time::NEVER, vec![&no_records], &valid[..], false),
+        (at(100), vec![&no_records; 1000], &valid[..], false),
+        (at(100), vec![&malformed], &valid[..], false),
+        (at(100), vec![&no_records], &valid[1..], false),
         (at(100), vec![&no_records], &swapped[..], false),
         (at(100), vec![&no_records], &inflated[..], false),
         // The first message is due long before this checkpoint's time.
-        (at(300), vec![&no_records], &sound[..], false),
+        (at(300), vec![&no_records], &valid[..], false),
     ] {
         let dir = tempfile::tempdir().unwrap();
         let (store, mut blobs) = (CheckpointFolder::of(dir.path()), Vec::new());
@@ -130,25 +130,26 @@ fn a_checkpoint_that_cannot_be_true_is_passed_over_though_its_hashes_are_right()
         let (log, nodes) =
             (Vec::from_iter(log.into_iter().map(&mut put)), vec![put(&bytes(nodes))]);
         let from = if until == at(300) { at(200) } else { Time::ZERO };
-        let stop = (from, until, ProgressCounters::default(), Time::ZERO, 0_u64, None::<()>);
-        let manifest = put(&bytes(("key", stop, std::time::Duration::MAX, log, nodes)));
+        let barrier = (from, until, ProgressCounters::default(), Time::ZERO, 0_u64, None::<()>);
+        let manifest = put(&bytes(("key", barrier, std::time::Duration::MAX, log, nodes)));
         store.publish(&[manifest], &blobs).unwrap();
 
         let summary = run(&Placement::Threads(1), &store).unwrap();
 
         assert_eq!(
             (summary.resumed_from_ns.is_some(), summary.messages.delivered),
-            (is_believed, 2)
+            (is_accepted, 2)
         );
     }
 }
 
-/// At host 0, after 5 µs.
+/// Returns an arrival of `packet` at host 0, at a time of 5 µs.
 fn arrival(packet: impl Serialize) -> Arrival {
     postcard::from_bytes(&bytes((at(5), 0_u32, 0_u16, 0_u8, packet))).unwrap()
 }
 
-/// What host 0 does in its first 100 µs, if after 5 µs it gets this packet from host 1.
+/// Returns what host 0 sends and records in its first 100 µs, if at 5 µs it receives a packet with
+/// these fields from host 1.
 fn host_given(kind: u8, offset: u64, ext: Option<impl Serialize>) -> Outbox {
     let experiment = two_messages().experiment();
     let (fabric, load) = (&experiment.fabric, experiment.workloads().swap_remove(0));
@@ -186,20 +187,21 @@ fn an_ack_from_the_future_or_with_absurd_telemetry_is_malformed() {
     {
         let hop = Hop { sent: Bytes(sent), ..Hop::default() };
         let telemetry = Some(Telemetry::new(0, 0, &[hop]));
-        let heading = (1_u8, 1_u32, 0_u32, 0_u32, 0_u16, 0_u64, stamp);
-        let packet = (heading, 66_u16, 3_u8, 60_u8, false, telemetry, None::<()>);
+        let header = (1_u8, 1_u32, 0_u32, 0_u32, 0_u16, 0_u64, stamp);
+        let packet = (header, 66_u16, 3_u8, 60_u8, false, telemetry, None::<()>);
         assert_eq!(arrival(packet).is_well_formed(&fabric), is_well_formed);
     }
 }
 
 #[test]
-fn a_guest_refuses_a_number_or_a_share_that_it_cannot_have() {
+fn a_follower_refuses_a_number_or_an_assignment_that_it_cannot_have() {
     let fabric = two_messages().experiment().fabric;
-    let share = bytes(Some((&fabric, (vec![0_u32, 1, 0], usize::MAX), vec![(); 0])));
-    for (part, reason) in [(2, "a follower has no such number"), (1, "an assignment is malformed")]
+    let assignment = bytes(Some((&fabric, (vec![0_u32, 1, 0], usize::MAX), vec![(); 0])));
+    for (partition, reason) in
+        [(2, "a follower has no such number"), (1, "an assignment is malformed")]
     {
         let mesh =
-            Mesh::new(part, vec![link_to_one_who_says(std::slice::from_ref(&share))]).unwrap();
+            Mesh::new(partition, vec![peer_that_sends(std::slice::from_ref(&assignment))]).unwrap();
         assert_eq!(fabric_engine::serve_as_follower(&mesh).unwrap_err().to_string(), reason);
     }
 }

@@ -29,7 +29,7 @@ impl Setup {
         Self { toml, scheme, sets: Vec::new(), files: Vec::new() }
     }
 
-    /// Hosts on one switch, whose id is `hosts`.
+    /// A star of `hosts` hosts on one switch. The switch's id is `hosts`.
     pub fn star(hosts: u32) -> Self {
         Self::new(&format!("topology = {{ kind = 'star', hosts = {hosts} }}"))
     }
@@ -57,13 +57,14 @@ impl Setup {
         Self { scheme: name.to_owned(), ..self }
     }
 
-    /// As `--set key=value`.
+    /// Overrides a setting, as `--set key=value` does.
     pub fn set(mut self, key: &str, value: impl Display) -> Self {
         self.sets.push(format!("{key}={value}"));
         self
     }
 
-    /// Adds a `[[kind]]` table, written as the keys of an inline table. Once for each kind.
+    /// Adds a `[[kind]]` table, written as the keys of an inline table. Call this at most once for
+    /// each kind.
     pub fn load(mut self, kind: &str, keys: &str) -> Self {
         self.toml += &format!("\n{kind} = [{{ {keys} }}]");
         self
@@ -100,7 +101,7 @@ impl Setup {
         scenario.build(&self.scheme, scenario.seed()).unwrap()
     }
 
-    /// Runs it to whatever end it comes to.
+    /// Runs the scenario on one thread, whether or not it finishes.
     pub fn run(&self) -> Results {
         self.run_on(&Placement::Threads(1))
     }
@@ -112,7 +113,7 @@ impl Setup {
         Results { run: Run::open(&dir).unwrap(), _folder: folder }
     }
 
-    /// Runs it, and checks that every message was handed over exactly once and in order.
+    /// Runs the scenario, and checks that every message was delivered exactly once and in order.
     #[track_caller]
     pub fn deliver(&self) -> Results {
         let results = self.run();
@@ -122,16 +123,11 @@ impl Setup {
 
     fn run_into(&self, dir: &Path, placement: &Placement) {
         let experiment = self.experiment();
-        let outline = fabric_engine::initial_summary(&experiment, "test", &self.scheme);
-        let writer = RunWriter::create(dir, &outline, &self.toml).unwrap();
+        let summary = fabric_engine::initial_summary(&experiment, "test", &self.scheme);
+        let writer = RunWriter::create(dir, &summary, &self.toml).unwrap();
         let control = RunControl { on_progress: &|_| {}, should_stop: &AtomicBool::new(false) };
-        fabric_engine::run(
-            &experiment,
-            placement,
-            RunOutput { writer, summary: outline },
-            &control,
-        )
-        .unwrap();
+        fabric_engine::run(&experiment, placement, RunOutput { writer, summary }, &control)
+            .unwrap();
     }
 }
 
@@ -165,7 +161,7 @@ impl Flow {
     }
 }
 
-/// A run's folder, which goes when this does.
+/// The folder of a run that has ended. Dropping this deletes the folder.
 pub struct Results {
     run: Run,
     _folder: TempDir,
@@ -180,7 +176,7 @@ impl Results {
         self.run.rows().unwrap().map(Result::unwrap).collect()
     }
 
-    /// In order of id.
+    /// Returns the rows of the `messages` table, in order of id.
     pub fn messages(&self) -> Vec<MessageRow> {
         let mut messages = self.rows::<MessageRow>();
         messages.sort_by_key(|message| message.id);
@@ -209,15 +205,15 @@ impl Results {
         for MessageRow { connection, dst, id, .. } in posted {
             expected.entry(connection).or_default().push((dst, id));
         }
-        let mut handed_over = BTreeMap::<_, Vec<_>>::new();
+        let mut delivered = BTreeMap::<_, Vec<_>>::new();
         for DeliveryRow { connection, host, id, .. } in self.rows() {
-            handed_over.entry(Some(connection)).or_default().push((host, id));
+            delivered.entry(Some(connection)).or_default().push((host, id));
         }
-        assert_eq!(handed_over, expected);
+        assert_eq!(delivered, expected);
     }
 }
 
-/// From a message's start to its last ACK.
+/// Returns a message's completion time, from its start to its last ACK.
 pub fn took_ns(message: &MessageRow) -> u64 {
     message.acked_ns.expect("it was acknowledged") - message.start_ns.expect("it started")
 }

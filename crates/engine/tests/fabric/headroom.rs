@@ -84,7 +84,7 @@ proptest! {
 }
 
 #[test]
-fn half_of_it_drops_and_messages_still_arrive_once_and_in_order() {
+fn half_the_computed_headroom_drops_and_messages_still_arrive_once_and_in_order() {
     for (rate, delay) in [("25Gbps", "5us"), ("100Gbps", "1us"), ("400Gbps", "500ns")] {
         let setup = Setup::star(17)
             .set("topology.rate", rate)

@@ -1,4 +1,4 @@
-//! What the receiver of the largest incast writes down about its senders.
+//! What the receiver of the largest incast records about its senders.
 
 use std::collections::BTreeSet;
 

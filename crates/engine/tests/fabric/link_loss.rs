@@ -5,7 +5,7 @@ use fabric_records::{DropCause, DropRow, PortRow};
 use crate::harness::{Setup, assert_within, flow};
 
 #[test]
-fn a_link_loses_its_share_of_packets_and_each_is_written_down() {
+fn a_link_loses_its_share_of_packets_and_each_is_recorded() {
     let star = Setup::star(2).set("topology.loss", 0.01).set("nic.retransmit_timeout", "50us");
     let results = star.flows(vec![flow(0, 1, 100_000); 200]).deliver();
     let ports = results.rows::<PortRow>();
@@ -27,7 +27,7 @@ fn a_topology_file_gives_each_link_its_own_loss() {
     assert_eq!(places, [(1, 1), (2, 2)]);
 }
 
-/// A lost pause would let its sender overrun the headroom.
+/// A lost XOFF would let its sender overrun the headroom.
 #[test]
 fn pause_frames_are_never_lost() {
     let incast = Setup::incast(8, 2_000_000).set("switch.pause_threshold", "30kB");

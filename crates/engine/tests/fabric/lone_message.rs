@@ -29,7 +29,7 @@ fn on_a_star_one_full_packet_is_stored_and_forwarded() {
 }
 
 #[test]
-fn across_a_three_tier_clos_five_are() {
+fn across_a_three_tier_clos_five_full_packets_are_stored_and_forwarded() {
     let clos = Setup::clos("hosts_per_leaf = 1, leaves = 2, aggregation = 4, core = 4, pods = 2");
     assert_takes(clos, 10_000, (7 * 4178 + 1890) * 80 + 6_000_000, 6 * (86 * 80 + 1_000_000));
 }
@@ -50,12 +50,12 @@ fn only_a_scheme_that_needs_telemetry_pays_for_its_header() {
     }
 }
 
-/// Stepping through the hour, window by window, would never end.
+/// Simulating the hour one time window after another would take far too long.
 #[test]
 fn an_idle_hour_is_skipped_and_changes_nothing() {
     const HOUR_NS: u64 = 3_600_000_000_000;
     for scheme in ["pfc-only", "dcqcn", "hpcc"] {
-        // The second goes the other way, so that it too has a fresh connection.
+        // The second goes the other way, so that it too has a fresh queue pair.
         let flows = [flow(0, 1, 10_000), flow(1, 0, 10_000).start_ns(HOUR_NS)];
         let messages = Setup::star(2).scheme(scheme).flows(flows).deliver().messages();
         assert_eq!(messages[1].start_ns, Some(HOUR_NS));

@@ -61,7 +61,7 @@ fn a_lossy_priority_drops_instead_of_pausing_and_still_delivers_everything() {
 }
 
 #[test]
-fn going_back_never_falls_into_step_with_a_full_queue() {
+fn go_back_n_never_synchronises_with_a_full_queue() {
     // At some pairs of rates, the resent packet would meet the queue at its fullest every time.
     for gbps in [25, 40, 50, 56, 75] {
         for limit in ["10kB", "20kB", "30kB"] {

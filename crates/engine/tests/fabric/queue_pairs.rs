@@ -1,11 +1,11 @@
-//! Pacing, windows and the state that a connection keeps.
+//! Pacing, congestion windows and the state that a queue pair keeps.
 
 use fabric_records::{BackoffRow, QueueRow};
 
 use crate::harness::{Setup, assert_within, flow, slowdown, took_ns};
 
 #[test]
-fn windows_under_one_packet_keep_the_queue_under_one_packet_a_sender() {
+fn congestion_windows_under_one_packet_keep_the_queue_under_one_packet_a_sender() {
     let results =
         Setup::incast(64, 1_000_000).scheme("hpcc").set("records.queue_floor", "1B").deliver();
     // The path holds 14 packets, so a packet from each sender would keep 50 in the queue.
@@ -18,7 +18,7 @@ fn windows_under_one_packet_keep_the_queue_under_one_packet_a_sender() {
 }
 
 #[test]
-fn a_connection_keeps_its_rate_for_the_next_message_unless_each_opens_its_own() {
+fn a_queue_pair_keeps_its_rate_for_the_next_message_unless_each_opens_its_own() {
     let afterwards = |connections| {
         let incast = (0..8).map(|src| flow(src, 8, 2_000_000));
         let flows = incast.chain([flow(0, 8, 200_000).after(0..8)]);
@@ -35,7 +35,7 @@ fn a_connection_keeps_its_rate_for_the_next_message_unless_each_opens_its_own() 
 }
 
 #[test]
-fn messages_take_a_pairs_connections_in_turn() {
+fn messages_between_two_hosts_take_their_queue_pairs_in_turn() {
     let star = Setup::star(2).set("nic.connections", 2);
     let messages = star.flows(vec![flow(0, 1, 1000); 4]).deliver().messages();
     let [a, b, c, d] = [0, 1, 2, 3].map(|id| messages[id].connection);

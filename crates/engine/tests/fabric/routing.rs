@@ -6,14 +6,14 @@ use fabric_records::PortRow;
 
 use crate::harness::{Results, Setup, assert_within, flow};
 
-/// 4,000 packets from host 0 to host 1, each on a connection of its own.
+/// 4,000 packets from host 0 to host 1, each on a queue pair of its own.
 fn spray(fabric: Setup) -> Results {
     fabric.set("nic.connections", "per-message").flows(vec![flow(0, 1, 1000); 4000]).deliver()
 }
 
-/// Four ways take 1,000 packets each, give or take four standard deviations.
+/// Checks that four paths take 1,000 packets each, to within four standard deviations.
 #[track_caller]
-fn assert_four_even_ways(ports: &[PortRow]) {
+fn assert_four_even_paths(ports: &[PortRow]) {
     assert_eq!(ports.len(), 4);
     ports.iter().for_each(|port| assert_within(port.sent_packets, 890..1110));
 }
@@ -23,19 +23,19 @@ fn four_parallel_uplinks() -> Setup {
 }
 
 #[test]
-fn connections_spread_evenly_over_parallel_links() {
+fn queue_pairs_spread_evenly_over_parallel_links() {
     let results = spray(four_parallel_uplinks());
-    assert_four_even_ways(&results.ports(2, 4));
-    assert_four_even_ways(&results.ports(4, 3));
+    assert_four_even_paths(&results.ports(2, 4));
+    assert_four_even_paths(&results.ports(4, 3));
 }
 
 #[test]
-fn one_connection_keeps_to_one_path() {
+fn one_queue_pair_keeps_to_one_path() {
     let results = four_parallel_uplinks().flows(vec![flow(0, 1, 1000); 100]).deliver();
     assert_eq!(results.ports(2, 4).iter().filter(|port| port.sent_packets > 0).count(), 1);
 }
 
-/// If a leaf and an aggregation switch made the same choice, two of the cores would get nothing.
+/// If a leaf and a spine made the same choice, two of the cores would get nothing.
 #[test]
 fn tiers_choose_independently() {
     let shape = "hosts_per_leaf = 1, leaves = 2, aggregation = 4, core = 4, pods = 2";
@@ -43,14 +43,14 @@ fn tiers_choose_independently() {
         spray(Setup::clos(&format!("{shape}, leaf_uplinks = 2, aggregation_uplinks = 2")));
     let mut upwards = results.rows::<PortRow>();
     upwards.retain(|port| [4, 5].contains(&port.node) && port.peer >= 8);
-    assert_four_even_ways(&upwards);
+    assert_four_even_paths(&upwards);
 }
 
 #[test]
 fn a_host_with_several_links_uses_them_all_at_once() {
     let rails = (2..6).flat_map(|switch| [0, 1].map(|host| format!("{host} {switch} 100Gbps 1us")));
     let results = spray(Setup::graph(2, 4, &rails.collect::<Vec<_>>()));
-    assert_four_even_ways(&Vec::from_iter((2..6).flat_map(|switch| results.ports(0, switch))));
+    assert_four_even_paths(&Vec::from_iter((2..6).flat_map(|switch| results.ports(0, switch))));
     assert_within(results.last_delivery_ns(), ..1110 * 1082 * 80 / 1000 + 2_100);
 }
 
@@ -63,7 +63,7 @@ fn a_host_with_several_links_is_never_a_short_cut() {
     assert_eq!(results.ports(5, 6)[0].sent_packets, 1);
 }
 
-/// Forty bursts of ten packets on one connection, 20 µs apart. How many go up each link?
+/// Forty bursts of ten packets on one queue pair, 20 µs apart. Returns how many take each uplink.
 fn bursts_by_uplink(gap: &str) -> Vec<u64> {
     let bursts = (0..40).map(|burst| flow(0, 1, 40_960).start_ns(burst * 20_000));
     let fabric = four_parallel_uplinks().set("routing.balance", "flowlet");
@@ -88,7 +88,7 @@ fn ring_slowdown(sets: &[(&str, &str)]) -> f64 {
 }
 
 #[test]
-fn a_ring_gains_from_several_connections_and_most_from_spraying() {
+fn a_ring_gains_from_several_queue_pairs_and_most_from_spraying() {
     let [one, four, sixteen] =
         ["1", "4", "16"].map(|count| ring_slowdown(&[("nic.connections", count)]));
     let sprayed =
@@ -99,7 +99,7 @@ fn a_ring_gains_from_several_connections_and_most_from_spraying() {
 }
 
 #[test]
-fn a_collective_puts_a_part_of_each_transfer_on_each_connection() {
+fn a_collective_puts_a_part_of_each_transfer_on_each_queue_pair() {
     let ring = Setup::star(2).load("training", "ranks = 2, bytes = '80kB'");
     let mut messages = ring.set("nic.connections", 4).deliver().messages();
     messages.retain(|message| message.src == 0 && message.start_ns == Some(0));

@@ -10,7 +10,7 @@ fn on_star(text: &str) -> Setup {
     Setup::star(6).load("flows", "file = 'f'").file("f", text.to_owned())
 }
 
-/// A schedule with these blocks, whose statements are parted by semicolons.
+/// A schedule with these blocks, whose statements are separated by semicolons.
 fn goal(ranks: &[&str]) -> Setup {
     let block = |(rank, body): (usize, &&str)| format!("rank {rank} {{\n{body}\n}}\n");
     let blocks: String = ranks.iter().enumerate().map(block).collect();
@@ -150,14 +150,14 @@ fn a_schedule_that_can_never_end_stalls() {
 }
 
 #[test]
-fn it_stalls_even_if_a_bystander_sends_pause_frames_for_ever() {
+fn a_schedule_stalls_even_if_a_bystander_sends_pause_frames_for_ever() {
     let storm = "kind = 'pause_storm', a = 5, at = '0us'";
     let results = a_wildcard_takes_the_wrong_message().load("faults", storm).run();
     assert_eq!(results.summary().reason.as_deref(), Some("stalled"));
 }
 
 #[test]
-fn hosts_that_only_wait_for_slow_news_of_failures_have_not_stalled() {
+fn hosts_that_only_wait_for_slow_out_of_band_events_about_failures_have_not_stalled() {
     let link = |id: u64| flow(1 + id as u32 % 4, 0, 1000).after(id.checked_sub(1));
     let results = (Setup::star(6).flows((0..8).map(link)))
         .load("faults", "kind = 'crash', a = 0, at = '0us'")

@@ -17,8 +17,8 @@ fn resent(results: &Results) -> u64 {
     results.rows::<NodeRow>().iter().map(|node| node.resent_packets).sum()
 }
 
-/// Hosts 0 and 1, joined by a short way and a way that is `detour` longer.
-fn two_unequal_ways(detour_us: u32) -> Setup {
+/// Hosts 0 and 1, joined by a short path and a path that is `detour_us` longer.
+fn two_unequal_paths(detour_us: u32) -> Setup {
     let links = ["0 2", "1 3", "2 4", "4 3", "2 5"].map(|ends| format!("{ends} 100Gbps 1us"));
     Setup::graph(2, 4, &[&links[..], &[format!("5 3 100Gbps {}us", 1 + detour_us)]].concat())
 }
@@ -62,7 +62,7 @@ fn goodput_falls_quickly_with_loss_under_go_back_n_and_slowly_under_selective_re
 #[test]
 fn lost_tails_resends_and_acks_are_made_good_long_before_the_timeout() {
     let lone_packets = (0..200).map(|n| flow(0, 1, 1000).start_ns(n * 10_000_000));
-    let fabric = two_unequal_ways(0).set("topology.loss", 0.03).flows(lone_packets);
+    let fabric = two_unequal_paths(0).set("topology.loss", 0.03).flows(lone_packets);
     for setup in [selective(fabric.clone()), sprayed(fabric)] {
         let results = setup.deliver();
         assert_within(resent(&results), 30..);
@@ -71,15 +71,15 @@ fn lost_tails_resends_and_acks_are_made_good_long_before_the_timeout() {
 }
 
 #[test]
-fn a_window_stays_open_behind_a_hole() {
+fn the_congestion_window_stays_open_behind_a_hole() {
     let star = selective(Setup::star(2)).scheme("hpcc").flows([flow(0, 1, 20_000_000)]);
     let took = |loss| took_ns(&star.clone().set("topology.loss", loss).deliver().messages()[0]);
     assert_within(took(0.01) as f64 / took(0.0) as f64, 1.0..1.1);
 }
 
 #[test]
-fn spraying_uses_every_way_and_resends_nothing_however_unequal_they_are() {
-    let results = sprayed(two_unequal_ways(200)).flows(vec![flow(0, 1, 40_960); 100]).deliver();
+fn spraying_uses_every_path_and_resends_nothing_however_unequal_they_are() {
+    let results = sprayed(two_unequal_paths(200)).flows(vec![flow(0, 1, 40_960); 100]).deliver();
     assert_within(results.ports(2, 4)[0].sent_packets, 430..570);
     assert_eq!(resent(&results), 0);
 }
@@ -94,14 +94,14 @@ fn spraying_resends_nothing_when_pauses_hold_some_paths() {
 
 #[test]
 fn a_sprayed_sender_tells_losses_from_reordering() {
-    let fabric = sprayed(two_unequal_ways(10)).set("topology.loss", 0.001);
+    let fabric = sprayed(two_unequal_paths(10)).set("topology.loss", 0.001);
     let results = fabric.flows([flow(0, 1, 40_000_000)]).deliver();
     assert_within(resent(&results), 1..=results.summary().drops.link_error);
     assert_within(slowdown(&results.messages()[0]), ..1.05);
 }
 
 #[test]
-fn the_patience_learnt_in_an_incast_wears_off() {
+fn the_reorder_window_learnt_in_an_incast_shrinks_again() {
     let incast = (0..8).map(|src| flow(src, 8, 4_000_000));
     let afterwards = (0..200).map(|n| flow(0, 8, 20_000).start_ns((20 + n) * 1_000_000));
     let fabric = sprayed(three_leaves()).set("switch.queue_limit", "1MB");
@@ -112,7 +112,7 @@ fn the_patience_learnt_in_an_incast_wears_off() {
 
 #[test]
 fn a_reorder_window_that_is_too_short_resends_needlessly() {
-    let fabric = sprayed(two_unequal_ways(10)).set("nic.reorder_window", "1us");
+    let fabric = sprayed(two_unequal_paths(10)).set("nic.reorder_window", "1us");
     assert_within(resent(&fabric.flows([flow(0, 1, 4_096_000)]).deliver()), 100..);
 }
 
@@ -135,9 +135,9 @@ fn the_timeout_repairs_what_a_sprayed_sender_did_not_expect_to_lose() {
 }
 
 #[test]
-fn messages_behind_one_that_was_given_up_are_still_handed_over_once_and_in_order() {
+fn messages_behind_one_that_was_given_up_are_still_delivered_once_and_in_order() {
     let flows = (0..400).map(|n| flow(0, 1, 20_000).start_ns(n * 5_000));
-    let fabric = sprayed(two_unequal_ways(3)).set("topology.loss", 0.02);
+    let fabric = sprayed(two_unequal_paths(3)).set("topology.loss", 0.02);
     let results = fabric.set("nic.give_up_after", "40us").flows(flows).run();
     assert_eq!(results.summary().status, Status::Finished);
     let handed_over: Vec<_> = results.rows::<DeliveryRow>().iter().map(|row| row.id).collect();

@@ -1,5 +1,5 @@
-//! Teams of threads give the records that one thread gives. Left to itself, a run on a fabric this
-//! small would soon do without them.
+//! Any number of threads gives the same records as one thread. The tuner would soon reduce a fabric
+//! this small to one thread, so these tests script the number of threads.
 
 use std::ops::Range;
 
@@ -10,25 +10,28 @@ use crate::harness::{Results, Setup, flow};
 
 const SCHEMES: [&str; 4] = ["dcqcn", "hpcc", "credit", "pfc-only"];
 const RATES: [&str; 3] = ["25Gbps", "100Gbps", "400Gbps"];
-/// On a busy machine each crossing of the shortest cable between threads can cost a time slice.
+/// The delays of cables between switches. They are not shorter, because on a busy machine each
+/// lookahead between threads can cost a time slice of the kernel's scheduler.
 const DELAYS: [&str; 4] = ["400ns", "1us", "3us", "20us"];
 const HOST_DELAYS: [&str; 3] = ["0ns", "10ns", "1us"];
 const HOSTS: u32 = 12;
 
-/// Runs on one thread, on four throughout, and on a team that is dealt anew at every stop.
+/// Checks that the digest is the same on one thread, on four, and on a number of threads that
+/// changes at every barrier, and returns the results.
 #[track_caller]
-fn same_on_every_team(setup: &Setup) -> Results {
+fn same_on_every_thread_count(setup: &Setup) -> Results {
     let alone = setup.run();
     assert!(alone.summary().digest.is_some());
-    for rota in [vec![4], vec![3, 2, 4, 1]] {
-        let together = setup.run_on(&Placement::ScriptedThreadCounts(rota.clone()));
+    for counts in [vec![4], vec![3, 2, 4, 1]] {
+        let together = setup.run_on(&Placement::ScriptedThreadCounts(counts.clone()));
         assert_eq!(together.summary().placement, "4 threads");
-        assert_eq!(together.summary().digest, alone.summary().digest, "on teams of {rota:?}");
+        assert_eq!(together.summary().digest, alone.summary().digest, "on {counts:?} threads");
     }
     alone
 }
 
-/// Four leaves under two or three spines, with no two cables alike, and sometimes a short cut.
+/// Four leaves under two or three spines, with no two cables alike, and sometimes a link between
+/// two leaves.
 fn uneven_fabric(rng: &mut Rng) -> Setup {
     let (leaves, spines) = (HOSTS..HOSTS + 4, HOSTS + 4..HOSTS + rng.u32(6..8));
     let mut ends = Vec::from_iter((0..HOSTS).map(|host| (host, HOSTS + host % 4)));
@@ -41,8 +44,9 @@ fn uneven_fabric(rng: &mut Rng) -> Setup {
     Setup::graph(HOSTS, spines.end - HOSTS, &Vec::from_iter(ends.into_iter().map(cable)))
 }
 
-/// Without dependencies, hosts are trusted to send no notice until the first can give up.
-fn troubled_scenario(seed: u64) -> Setup {
+/// A random scenario with faults. Every third seed has no dependencies between flows, because the
+/// engine then relies on there being no out-of-band event until a sender can first give up.
+fn scenario_with_faults(seed: u64) -> Setup {
     let (rng, has_dependencies) = (&mut Rng::with_seed(seed), !seed.is_multiple_of(3));
     let fabric = uneven_fabric(rng).scheme(SCHEMES[seed as usize % SCHEMES.len()]);
     let flows = Vec::from_iter((0..60).map(|id| {
@@ -64,17 +68,17 @@ fn troubled_scenario(seed: u64) -> Setup {
         .set("dependencies.notice_delay", rng.choice(DELAYS).unwrap())
 }
 
-/// `TEAM_SEEDS=1000` tries more.
+/// The seeds to try. Set `THREAD_COUNT_SEEDS=1000` in the environment to try more.
 fn seeds() -> Range<u64> {
-    0..std::env::var("TEAM_SEEDS").map_or(6, |count| count.parse().unwrap())
+    0..std::env::var("THREAD_COUNT_SEEDS").map_or(6, |count| count.parse().unwrap())
 }
 
 #[test]
-fn uneven_cables_dependencies_and_faults_give_the_same_records_on_every_team() {
+fn uneven_cables_dependencies_and_faults_give_the_same_records_on_every_thread_count() {
     let (mut failed, mut delivered) = (0, 0);
     for seed in seeds() {
         println!("seed {seed}");
-        let results = same_on_every_team(&troubled_scenario(seed));
+        let results = same_on_every_thread_count(&scenario_with_faults(seed));
         failed += results.summary().messages.failed;
         delivered += results.summary().messages.delivered;
     }
@@ -92,11 +96,11 @@ fn threads_that_send_each_other_more_than_their_rings_hold_lose_nothing() {
         .set("packet.payload", "256B")
         .set("switch.buffer", "256MB");
 
-    assert_eq!(same_on_every_team(&setup).summary().messages.delivered, 4);
+    assert_eq!(same_on_every_thread_count(&setup).summary().messages.delivered, 4);
 }
 
 #[test]
-fn the_first_news_of_a_failure_is_in_time_though_it_outruns_every_cable() {
+fn the_first_out_of_band_event_is_in_time_though_it_is_faster_than_every_cable() {
     let cables = (0..4).flat_map(|host| [(host, 4 + host), (4 + host, 8)]);
     let cables = cables.map(|(a, b)| format!("{a} {b} 100Gbps 20us"));
     let setup = Setup::graph(4, 5, &Vec::from_iter(cables))
@@ -106,13 +110,13 @@ fn the_first_news_of_a_failure_is_in_time_though_it_outruns_every_cable() {
         .set("nic.give_up_after", "250us")
         .set("dependencies.notice_delay", "1us");
 
-    let results = same_on_every_team(&setup);
+    let results = same_on_every_thread_count(&setup);
     assert_eq!(results.summary().messages.failed, results.summary().messages.total);
 }
 
 #[test]
-fn a_run_that_takes_on_spare_cores_gives_the_same_records_and_leaves_them_again() {
-    let (setup, spare) = (troubled_scenario(1), SpareCores::default());
+fn a_run_that_borrows_spare_cores_gives_the_same_records_and_returns_the_cores() {
+    let (setup, spare) = (scenario_with_faults(1), SpareCores::default());
     spare.give(5);
 
     let grown =

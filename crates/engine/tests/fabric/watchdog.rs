@@ -65,14 +65,14 @@ fn a_ring_that_locks_again_and_again_is_freed_each_time() {
 }
 
 #[test]
-fn the_shipping_watchdog_flushes_queues_on_healthy_switches() {
+fn the_dropping_watchdog_flushes_queues_on_healthy_switches() {
     let results = looping_clos().set("watchdog.action", "drop").deliver();
     assert_within(results.summary().watchdog.deadlocks, 1..);
     assert_within(results.summary().drops.watchdog, 1..);
 }
 
 #[test]
-fn looping_packets_expire_only_under_the_shipping_watchdog() {
+fn looping_packets_expire_only_under_the_dropping_watchdog() {
     let expired = |action| {
         let light = looping_clos().scheme("hpcc").set("switch.pause_threshold", "none");
         light.set("watchdog.action", action).deliver().summary().drops.ttl
@@ -233,30 +233,30 @@ fn a_storm_that_begins_late_in_an_ordinary_pause_does_not_stretch_it_past_the_bo
 }
 
 #[test]
-fn a_node_that_is_well_only_for_blinks_between_faults_cannot_keep_a_port_paused() {
+fn a_node_that_is_well_only_for_moments_between_faults_cannot_keep_a_port_paused() {
     for (kind, node) in [("pause_storm", 0), ("pause_storm", 3), ("freeze", 0), ("freeze", 3)] {
         let blinking = format!(
             "kind = '{kind}', a = {node}, at = '5us', for = '2999900ns', every = '3ms', times = 9"
         );
         let star = Setup::star(3).flows([flow(1, 0, 20_000_000), flow(2, 0, 20_000_000)]);
-        assert_bounded_across_blinks(&star.load("faults", &blinking).deliver());
+        assert_bounded_across_short_gaps(&star.load("faults", &blinking).deliver());
     }
 }
 
 #[test]
-fn being_cut_off_for_a_blink_does_not_buy_a_frozen_switch_a_fresh_bound() {
+fn being_cut_off_for_a_moment_does_not_give_a_frozen_switch_a_fresh_bound() {
     let spans = [(5_000, 3_000_000), (3_005_010, 3_403_430), (6_408_450, 8_000_000)];
     let freezes =
         spans.map(|(at, ns)| format!("kind = 'freeze', a = 5, at = '{at}ns', for = '{ns}ns'"));
     let pairs = [(1, 0), (2, 0), (3, 0), (4, 0), (0, 2), (2, 4), (3, 1)];
     let star = Setup::star(5).set("switch.buffer", "4MB").set("switch.queue_limit", "200kB");
     let star = star.flows(pairs.map(|(src, dst)| flow(src, dst, 4_000_000)));
-    assert_bounded_across_blinks(&star.load("faults", &freezes.join(" }, { ")).deliver());
+    assert_bounded_across_short_gaps(&star.load("faults", &freezes.join(" }, { ")).deliver());
 }
 
-/// Pauses with less than a frame between them count as one.
+/// Checks the bound on pauses, counting pauses with less than a frame between them as one.
 #[track_caller]
-fn assert_bounded_across_blinks(results: &Results) {
+fn assert_bounded_across_short_gaps(results: &Results) {
     let mut pauses = results.rows::<PauseRow>();
     pauses.sort_by_key(|pause| (pause.node, pause.port, pause.from_ns));
     let is_one_pause = |a: &PauseRow, b: &PauseRow| {

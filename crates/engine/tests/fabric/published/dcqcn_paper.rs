@@ -23,7 +23,8 @@ fn up_to_eight_senders_keep_the_link_full_and_two_keep_the_queue_short() {
     assert_within(two.1, ..=100_000);
 }
 
-/// The rest does not. These bounds are ours, and keep what the docs say of the miss true.
+/// The rest of §6.1 does not reproduce. These bounds are ours, and keep what the docs say of the
+/// miss true.
 #[test]
 fn unlike_the_papers_hardware_nineteen_senders_hold_the_queue_at_kmax() {
     let (gbps, queued) = many_to_one("dcqcn-paper", 19);

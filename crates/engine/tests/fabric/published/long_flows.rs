@@ -9,7 +9,7 @@ use crate::harness::{Flow, Results, Setup, flow};
 /// A flow is cut into messages of this size, whose deliveries show its progress.
 const MESSAGE: u64 = 20_000;
 
-/// One connection's worth of `megabytes`, all ready from the start.
+/// Returns messages that add up to `megabytes` on one queue pair, all ready from the start.
 pub fn long_flow(src: u32, dst: u32, megabytes: u64) -> impl Iterator<Item = Flow> {
     (0..megabytes * 1_000_000 / MESSAGE).map(move |_| flow(src, dst, MESSAGE))
 }
@@ -26,9 +26,9 @@ pub fn goodput_gbps(messages: &[MessageRow], src: u32, millis: &Range<u64>) -> f
 /// Long flows from the first hosts of a star to its last.
 #[derive(Debug)]
 pub struct Bottleneck {
-    /// Payload only.
+    /// The goodput of all senders together, which counts payload only.
     pub total_gbps: f64,
-    /// The 95th percentile over time.
+    /// The 95th percentile over time of the bottleneck's queue.
     pub queue_bytes: u64,
 }
 

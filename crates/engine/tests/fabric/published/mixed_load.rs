@@ -12,7 +12,8 @@ pub fn background() -> Setup {
         .load("background", &format!("hosts = 'all', {sizes}, load = 0.3, duration = '3ms'"))
 }
 
-/// The same, with the paper's incasts: 60 senders of 500 kB each, for 2% of all capacity.
+/// The background traffic, together with the paper's incasts: 60 senders of 500 kB each, for 2% of
+/// all capacity.
 pub fn with_incasts() -> Setup {
     let reads = "servers = '0-59', clients = '60-63', bytes = '500kB', count = 2, every = '1875us'";
     background().load("reads", reads)
@@ -21,9 +22,9 @@ pub fn with_incasts() -> Setup {
 /// How a scheme fared. A tail is the 95th-percentile slowdown of background messages.
 #[derive(Debug)]
 pub struct Fared {
-    /// Under 10 kB.
+    /// The tail of messages under 10 kB.
     pub short_tail: f64,
-    /// Over 1 MB.
+    /// The tail of messages over 1 MB.
     pub long_tail: f64,
     pub paused_ns: u64,
 }

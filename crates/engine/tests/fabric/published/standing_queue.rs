@@ -8,7 +8,7 @@ use crate::harness::Setup;
 pub struct Bottleneck {
     /// The mean wait in its queue, from 20% to 60% of the time that the incast needs.
     pub wait_micros: f64,
-    /// The share of it that was used, from the start to the last delivery.
+    /// The share of its capacity that was used, from the start to the last delivery.
     pub used: f64,
 }
 
