@@ -10,6 +10,7 @@ use serde::Serialize;
 use super::document::{document, navigation};
 use super::sweep_points::{Point, SweepSummary, decisive_metrics};
 use crate::phrases::counted;
+use crate::verdict::WatchdogActions;
 use crate::{Better, Figure, Metric, MetricKey, Metrics, Requirement, Sources, Unit, maximum_note};
 
 /// The runs of a sweep or a search.
@@ -43,6 +44,22 @@ pub struct SweepRun {
     pub sources: Sources,
     /// What its scenario requires, which a sweep may vary too.
     pub requirements: Vec<Requirement>,
+    /// What its watchdog did.
+    pub watchdog: WatchdogActions,
+}
+
+impl Sweep {
+    /// Says in how many runs the lossless watchdog acted, if it did in any.
+    pub fn watchdog_note(&self) -> Option<String> {
+        let helped = self.runs.iter().filter(|run| run.watchdog.lossless_count() > 0).count();
+        (helped > 0).then(|| {
+            format!(
+                "The lossless watchdog acted in {helped} of {}, which no switch on sale would do. \
+                 The column `watchdog_actions` of sweep.csv says in which.",
+                crate::counted(self.runs.len() as u64, "run")
+            )
+        })
+    }
 }
 
 #[derive(Serialize)]
@@ -220,6 +237,7 @@ impl Sweep {
                         }
                     }
                     @if let Some(summary) = &summary { (requirements(summary)) }
+                    @if let Some(note) = self.watchdog_note() { p.caption { (note) } }
                     @if troubled > 0 {
                         aside {
                             "Incomplete, deadlocked or with a broken promise: " (counted(troubled, "run")) ". A point with such a run is \

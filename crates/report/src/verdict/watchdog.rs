@@ -23,7 +23,8 @@ pub struct WatchdogActions {
 }
 
 impl WatchdogActions {
-    pub(super) fn of(summary: &Summary) -> Self {
+    /// What the watchdog did in the run with this `summary`.
+    pub fn of(summary: &Summary) -> Self {
         let WatchdogCounts { storms, releases, escapes, flushes, .. } = summary.watchdog;
         let is_lossless = summary.watchdog_action.as_deref() == Some("lossless");
         Self { releases, escapes, cut_offs: if is_lossless { storms } else { 0 }, flushes }
@@ -36,6 +37,11 @@ impl WatchdogActions {
             cut_offs: sum.cut_offs.saturating_add(next.cut_offs),
             flushes: sum.flushes.saturating_add(next.flushes),
         })
+    }
+
+    /// How often the lossless watchdog did something that no switch on sale would have done.
+    pub fn lossless_count(self) -> u64 {
+        self.releases.saturating_add(self.escapes).saturating_add(self.cut_offs)
     }
 
     /// What the lossless watchdog did, if it did anything.
@@ -51,7 +57,7 @@ impl WatchdogActions {
 
 /// The sentence that is added to the verdict itself, if the lossless watchdog has acted.
 pub(super) fn caution(standings: &[Standing]) -> Option<String> {
-    let helped = standings.iter().filter(|it| it.watchdog.lossless_deeds().is_some());
+    let helped = standings.iter().filter(|it| it.watchdog.lossless_count() > 0);
     let schemes = listed(helped.map(|standing| &standing.scheme))?;
     Some(format!("The lossless watchdog acted under {schemes}, which no switch on sale would do."))
 }

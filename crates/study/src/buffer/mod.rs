@@ -3,6 +3,7 @@
 mod output;
 mod size_search;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use fabric_model::settings::SwitchSettings;
@@ -51,6 +52,8 @@ pub struct SizedScheme {
     pub search: SizeSearch,
     /// Why the size that was found will not do on the fresh seeds, if it will not.
     fresh_fault: Option<String>,
+    /// The sizes with which the lossless watchdog acted.
+    sizes_with_watchdog: BTreeSet<Bytes>,
     /// As the scenario has them.
     switch: SwitchSettings,
     most: Bytes,
@@ -80,6 +83,7 @@ impl Sizing {
                 scheme: label.clone(),
                 search: SizeSearch::default(),
                 fresh_fault: None,
+                sizes_with_watchdog: BTreeSet::new(),
                 switch,
                 most,
             });
@@ -140,6 +144,9 @@ impl Sizer<'_> {
             }
             for ((owner, size), runs) in tried.into_iter().zip(rounds.run(&choices)?) {
                 let fault = self.fault(&runs);
+                if runs.iter().any(|run| run.trial().watchdog.lossless_count() > 0) {
+                    self.schemes[owner].sizes_with_watchdog.insert(size);
+                }
                 self.schemes[owner].search.0.insert(size, fault);
             }
         }

@@ -67,6 +67,10 @@ impl SizedScheme {
                 size(least)
             ),
         };
+        if self.sizes_with_watchdog.contains(&least) {
+            text +=
+                "\n  With that size the lossless watchdog acted, which no switch on sale would do.";
+        }
         let lucky = search.0.range(..least).filter(|(_, fault)| fault.is_none());
         let lucky: Vec<_> = lucky.map(|(&bytes, _)| size(bytes)).collect();
         if !lucky.is_empty() {

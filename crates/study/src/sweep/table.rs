@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
+use fabric_report::verdict::WatchdogActions;
 use fabric_report::{Metric, MetricKey, Requirement, SweepRun, maximum_note, show};
 
 use super::parquet;
@@ -85,6 +86,10 @@ impl Row<'_> {
         describe_ecn(&self.outcome.measured()?.summary.ecn)
     }
 
+    fn watchdog(&self) -> WatchdogActions {
+        self.outcome.measured().map(|it| WatchdogActions::of(&it.summary)).unwrap_or_default()
+    }
+
     fn status(&self) -> String {
         self.trouble().unwrap_or_else(|| "finished".into())
     }
@@ -94,8 +99,12 @@ impl Table<'_> {
     /// For a terminal: which points meet the requirements, and then the runs, with these `metrics` or
     /// else the usual ones. It has no final newline.
     pub fn text(&self, metrics: &[MetricKey]) -> String {
-        let table = self.runs_text(metrics);
-        let Some(summary) = self.page().summary() else { return table };
+        let page = self.page();
+        let mut table = self.runs_text(metrics);
+        if let Some(note) = page.watchdog_note() {
+            table += &format!("\n\n{note}");
+        }
+        let Some(summary) = page.summary() else { return table };
         let findings = summary.findings.iter().map(|finding| format!("  - {finding}"));
         let lines = [summary.headline.clone()].into_iter().chain(findings).chain(summary.remarks);
         // Values and tags come from the user's files, and must not send commands to the terminal.
@@ -199,12 +208,14 @@ impl Table<'_> {
         let figures = self.measured().into_iter().map(|key| {
             (key.to_string(), Cells::Real(self.rows().map(|row| row.figure(key)).collect()))
         });
+        let actions = |row: Row| row.watchdog().lossless_count() as i64;
         let names = [
             ("broken_promises", text(&|row| row.broken_promises())),
             ("digest", text(&|row| row.outcome.measured()?.summary.digest.clone())),
             ("run", text(&|row| Some(row.job.key.to_string()))),
             ("requirements", text(&|row| row.mark())),
             ("ecn", text(&|row| row.ecn())),
+            ("watchdog_actions", Cells::Whole(self.rows().map(actions).collect())),
         ];
         let owned = |(name, cells): (&str, Cells)| (name.to_owned(), cells);
         varied.chain(run).map(owned).chain(figures).chain(names.map(owned)).collect()
@@ -221,6 +232,7 @@ impl Table<'_> {
             metrics: row.outcome.measured().map(|it| it.metrics.clone()).unwrap_or_default(),
             sources: row.outcome.measured().map(|it| it.sources.clone()).unwrap_or_default(),
             requirements: row.requirements().to_vec(),
+            watchdog: row.watchdog(),
         });
         let BatchManifest { name, varied, .. } = self.outline;
         fabric_report::Sweep { title: name.clone(), settings: varied.clone(), runs: runs.collect() }

@@ -121,6 +121,18 @@ fn the_verdict_says_that_the_lossless_watchdog_acted_only_if_it_did() {
 }
 
 #[test]
+fn a_sweep_and_a_buffer_search_say_so_too() {
+    let test_dir = TestDir::with_scenario(&SLOW_RECEIVER.replace("40MB", "2MB"));
+    let sweep = test_dir.call("sweep scenario.toml --vary watchdog.bound=200us,10ms --out sweep");
+    let note = "The lossless watchdog acted in 1 of 2 runs";
+    sweep.exits(0).prints(note);
+    assert!(std::fs::read_to_string(test_dir.path("sweep/report.html")).unwrap().contains(note));
+
+    let search = test_dir.call("buffer scenario.toml --set watchdog.bound=200us --out buffer");
+    search.exits(0).prints("the lossless watchdog acted");
+}
+
+#[test]
 fn the_timers_of_the_dropping_watchdog_are_not_ignored_under_another() {
     let test_dir = TestDir::with_scenario(SLOW_RECEIVER);
     let refused = test_dir.call("run scenario.toml --set watchdog.detection_time=200ms").exits(2);
