@@ -63,14 +63,19 @@ impl SafeBound {
         };
 
         let stalled = recurring_stalls(fabric);
+        let mut is_receiver_named = false;
         for Bottleneck { ports, rate, efficiency, slow_receiver } in bottlenecks(experiment) {
             let frame =
                 fabric.settings.packet.time_on_link(fabric.largest_frame(), rate.byte_time());
             let round = frame.scaled((ports * FRAMES_PER_RELEASE) as f64 / efficiency);
             let bound = (round + stalled).scaled(1.0 / WatchdogSettings::RELIEF_SHARE);
-            if bound > safe.bound {
-                safe = Self { bound, limit: Limit::FanIn { ports, rate, slow_receiver, stalled } };
+            // The count of ports for a link is only an upper limit, so a slow receiver that needs more
+            // than the requested bound is the likelier reason, even if it needs less than a link.
+            if bound > safe.bound && (slow_receiver.is_some() || !is_receiver_named) {
+                safe.limit = Limit::FanIn { ports, rate, slow_receiver, stalled };
+                is_receiver_named = slow_receiver.is_some() && bound > fabric.promised_bound;
             }
+            safe.bound = safe.bound.max(bound);
         }
         Self { bound: rounded_up(safe.bound), ..safe }
     }
@@ -91,7 +96,8 @@ impl fmt::Display for Limit {
                 let plural = if ports == 1 { "" } else { "s" };
                 write!(
                     f,
-                    "up to {ports} paused port{plural} must each send a frame within every bound"
+                    "the watchdog releases a paused port after 0.7 of the bound, so up to {ports} \
+                     port{plural} can each send a frame that often"
                 )?;
                 match slow_receiver {
                     Some(host) => write!(f, ", and host {host} takes frames in at only {rate}")?,
@@ -115,6 +121,7 @@ struct Bottleneck {
     slow_receiver: Option<NodeId>,
 }
 
+/// The slow receivers, and then the links.
 fn bottlenecks(experiment: &Experiment) -> Vec<Bottleneck> {
     let (fabric, topology) = (&experiment.fabric, &experiment.fabric.topology);
     let senders = senders_by_receiver(experiment);

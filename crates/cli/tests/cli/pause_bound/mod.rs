@@ -80,7 +80,7 @@ fn an_impossible_bound_is_refused_with_one_that_holds() {
         let refused = test_dir.call(&format!("run scenario.toml --out {out} {placement}")).exits(2);
         assert_eq!(refused.stdout, "", "a refused scenario has no verdict");
         refused
-            .complains("up to 32 paused ports")
+            .complains("up to 32 ports")
             .complains("host 0 takes frames in at only 1Gbps")
             .complains("set `watchdog.bound` to 3.1ms or more");
     }
@@ -89,6 +89,16 @@ fn an_impossible_bound_is_refused_with_one_that_holds() {
     assert_eq!(run.summary()["status"], "incomplete");
     assert_eq!(run.summary()["reason"], "bound_too_tight");
     keeps_its_promises(&test_dir, "--set watchdog.bound=3.1ms", "pfc-only", 1);
+}
+
+#[test]
+fn a_refusal_names_the_slow_receiver_though_a_link_could_need_a_longer_bound() {
+    let test_dir = TestDir::with_scenario(IMPOSSIBLE);
+    let clos =
+        "{kind='clos',hosts_per_leaf=17,leaves=2,aggregation=1,leaf_uplinks=1,rate='1.5Gbps'}";
+    test_dir.write("scenario.toml", IMPOSSIBLE.replace(r#"{ kind = "star", hosts = 33 }"#, clos));
+    let described = test_dir.call("describe scenario.toml --set watchdog.bound=1ms").exits(0);
+    described.prints("host 0 takes frames in at only 1Gbps");
 }
 
 #[test]
