@@ -30,6 +30,9 @@ fn every_accepted_scenario_keeps_its_bound_and_every_refusal_names_one_that_hold
 }
 
 fn try_scenario(test_dir: &TestDir, drawn: &Drawn) -> Result<Troubles, String> {
+    if let Some(ring) = &drawn.ring {
+        test_dir.write("topology.txt", ring);
+    }
     let load = |bound_us, buffer_kb| load_with_limits(test_dir, &drawn.text, bound_us, buffer_kb);
     load(100_000, 100 * AMPLE_BUFFER_KB)?;
     let buffer_kb = least_from(drawn.buffer_kb, |kb| load(100_000, kb).is_ok());
@@ -77,6 +80,7 @@ fn try_scenario(test_dir: &TestDir, drawn: &Drawn) -> Result<Troubles, String> {
             !is_refused && drawn.round_us > bound_us as f64,
         ),
         ("accepted, and served by the watchdog", !is_refused && last.summary.watchdog.releases > 0),
+        ("deadlock reported", last.summary.watchdog.deadlocks > 0),
         ("slow receiver", drawn.has_slow_receiver),
         ("over 100 hosts", drawn.hosts > 100),
         ("several lossless priorities", drawn.priorities > 1),

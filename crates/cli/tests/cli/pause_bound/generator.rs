@@ -19,6 +19,8 @@ const OVERHEAD_BYTES: u32 = 82;
 /// A scenario that lacks only its `watchdog.bound` and `switch.buffer`.
 pub struct Drawn {
     pub text: String,
+    /// The contents of `topology.txt`, if the fabric is a ring.
+    pub ring: Option<String>,
     pub scheme: &'static str,
     pub bound_us: u64,
     /// The buffer to try first, which is raised until it holds the headroom.
@@ -29,6 +31,16 @@ pub struct Drawn {
     pub has_faults: bool,
     pub priorities: usize,
     pub hosts: u32,
+}
+
+/// What the loads are drawn for. The first `clients` hosts read `total_bytes` in about `seconds`.
+struct Load {
+    hosts: u32,
+    clients: u32,
+    gbps: f64,
+    lossless: &'static [u8],
+    seconds: f64,
+    total_bytes: f64,
 }
 
 struct Draw(Rng);
@@ -65,6 +77,20 @@ impl Draw {
         (text, leaves * per_leaf)
     }
 
+    /// Returns the topology file of a ring of switches, and how many hosts it has. Shortest paths
+    /// round a ring wait for each other, so it can deadlock without any fault.
+    fn ring(&mut self, gbps: f64) -> (String, u32) {
+        let switches = self.0.u32(5..=8);
+        let hosts = switches * self.0.u32(1..=6);
+        let ids: String = (hosts..hosts + switches).map(|id| format!("{id} ")).collect();
+        let mut file = format!("{0} {switches} {0}\n{ids}\n", hosts + switches);
+        for node in 0..hosts + switches {
+            let switch = if node < hosts { node } else { node - hosts + 1 } % switches;
+            file += &format!("{node} {} {gbps}Gbps 1us 0\n", hosts + switch);
+        }
+        (file, hosts)
+    }
+
     fn settings(&mut self, scheme: &AnyScheme) -> String {
         let can_spray = !scheme.needs(Duration::ZERO).has_per_hop_telemetry();
         let (balance, recovery) = self.pick(&[
@@ -91,6 +117,34 @@ impl Draw {
         text
     }
 
+    /// Reads from all other hosts on every priority, and sometimes background traffic.
+    fn loads(&mut self, load: &Load) -> String {
+        let Load { hosts, clients, gbps, lossless, seconds, total_bytes } = *load;
+        let within_us = (seconds * 1e6 * self.pick(&[0.0, 0.01, 0.3])).max(1.0);
+        // Priority 7 is lossy, and in some scenarios it goes before all the lossless ones.
+        let lossy = (self.0.u8(..5) == 0).then_some(7);
+        let priorities = Vec::from_iter(lossless.iter().copied().chain(lossy));
+        let mut text = String::new();
+        for priority in &priorities {
+            let count = self.0.u32(1..=3);
+            let answers = (hosts - clients) * count * priorities.len() as u32;
+            text += &format!(
+                "[[reads]]\nclients = '0-{}'\nservers = '{clients}-{}'\ncount = {count}\n\
+                 within = '{within_us:.0}us'\nbytes = '{:.0}B'\npriority = {priority}\n",
+                clients - 1,
+                hosts - 1,
+                (total_bytes / f64::from(answers)).max(1.0),
+            );
+        }
+        if self.0.u8(..3) == 0 {
+            // It adds up to a third of the reads' bytes.
+            let duration_us = within_us.max(100.0);
+            let capacity_bytes = f64::from(hosts) * gbps * 1e3 / 8.0 * duration_us;
+            text += &background(total_bytes / 3.0 / capacity_bytes, duration_us, lossless[0]);
+        }
+        text
+    }
+
     fn faults(&mut self, within_us: f64) -> String {
         format!(
             "[[random_faults]]\ncount = {}\nwithin = '{within_us:.0}us'\nlongest = '{}'\n",
@@ -113,7 +167,13 @@ pub fn draw(seed: u64) -> Drawn {
     let mut draw = Draw(Rng::with_seed(seed));
     let scheme = AnyScheme::all().swap_remove(draw.0.usize(..AnyScheme::all().len()));
     let gbps = draw.pick(&[10.0, 25.0, 100.0, 100.0, 400.0]);
-    let (topology, hosts) = draw.topology(gbps);
+    let ring = (seed % 5 == 4).then(|| draw.ring(gbps));
+    let (topology, hosts) = match ring {
+        Some((_, hosts)) => {
+            ("[topology]\nkind = 'file'\nfile = 'topology.txt'\n".to_owned(), hosts)
+        }
+        None => draw.topology(gbps),
+    };
     let payload = draw.pick(&[1024, 4096, 4096, 9000]);
     let lossless = draw.pick::<&[u8]>(&[&[3], &[3], &[3, 4], &[0, 1, 2], &[0, 1, 2, 5]]);
     let bound_us = draw.log_uniform(BOUNDS_US);
@@ -147,26 +207,15 @@ pub fn draw(seed: u64) -> Drawn {
 
     let seconds = (bound_us / 1e6 * draw.log_uniform(5.0..=300.0)).min(MAX_DRAIN_SECONDS);
     let total_bytes = (seconds * drain_gbps * 1e9 / 8.0).min(MAX_PACKETS * f64::from(payload));
-    let within_us = (seconds * 1e6 * draw.pick(&[0.0, 0.01, 0.3])).max(1.0);
-    // Priority 7 is lossy, and in some scenarios it goes before all the lossless ones.
-    let lossy = (draw.0.u8(..5) == 0).then_some(7);
-    let priorities = Vec::from_iter(lossless.iter().copied().chain(lossy));
-    for priority in &priorities {
-        let count = draw.0.u32(1..=3);
-        let answers = (hosts - clients) * count * priorities.len() as u32;
+    let load = Load { hosts, clients, gbps, lossless, seconds, total_bytes };
+    text += &draw.loads(&load);
+    if ring.is_some() {
+        // Every rank sends this much to the slow receiver, too.
+        let bytes = (total_bytes / 4.0).min(MAX_PACKETS * f64::from(payload) / f64::from(hosts));
         text += &format!(
-            "[[reads]]\nclients = '0-{}'\nservers = '{clients}-{}'\ncount = {count}\n\
-             within = '{within_us:.0}us'\nbytes = '{:.0}B'\npriority = {priority}\n",
-            clients - 1,
-            hosts - 1,
-            (total_bytes / f64::from(answers)).max(1.0),
+            "[[training]]\ncollective = 'all-to-all'\nranks = 'all'\nbytes = '{bytes:.0}B'\npriority = {}\n",
+            lossless[0]
         );
-    }
-    if draw.0.u8(..3) == 0 {
-        // It adds up to a third of the reads' bytes.
-        let duration_us = within_us.max(100.0);
-        let capacity_bytes = f64::from(hosts) * gbps * 1e3 / 8.0 * duration_us;
-        text += &background(total_bytes / 3.0 / capacity_bytes, duration_us, lossless[0]);
     }
     let has_faults = draw.0.u8(..4) == 0;
     if has_faults {
@@ -174,6 +223,7 @@ pub fn draw(seed: u64) -> Drawn {
     }
     Drawn {
         text,
+        ring: ring.map(|(file, _)| file),
         scheme: scheme.name(),
         bound_us: bound_us as u64,
         buffer_kb: draw.log_uniform(300.0..=32_000.0) as u64,
