@@ -91,7 +91,9 @@ Each call carries the evidence both ways, so a host that starts later exposes a 
 an epoch, because an old ledger in a new epoch would outrank the true copy that an operator puts back.
 
 A restart now costs one short connection to every other host, and up to `--silence` more if one of them is stopped or cut off. No call is
-made in a new fabric, or by a NIC with no journal until someone wants it. The cost on Kestrel's 2,048 hosts has not been measured.
+made in a new fabric, or by a NIC with no journal until someone wants it. With 512 hosts, `live restart` took 0.85 to 0.95 s for a NIC that
+made the calls, and 0.50 to 0.76 s for an unused one that made none (three runs each, development build, 32 cores at a load of about 300).
+The cost on Kestrel's 2,048 hosts has not been measured. The audit's `live` part passed afterwards, with 57 faults and 28,385 messages.
 
 ## What remains
 
