@@ -1,7 +1,9 @@
-//! The sender's side of credit: telling the receiver what it wants, and asking again.
+//! The sender's side of receiver-driven congestion control (the `credit` scheme): telling the
+//! receiver how much a QP wants to send, and asking again if no grant comes.
 //!
-//! Every data packet carries the [`CreditDemand`]. Only a connection that is out of credit sends a
-//! request, if it wants more than it has said or if a grant is overdue.
+//! Every data packet carries the QP's current [`CreditDemand`], so a QP that is sending needs no
+//! other request. A QP that has run out of credit sends a separate request packet if it wants more
+//! than it has asked for, or if a grant is overdue. The receiver's side is in `grant_scheduler.rs`.
 
 use serde::{Deserialize, Serialize};
 
@@ -13,34 +15,38 @@ use crate::ids::{NodeId, QpId};
 use crate::packet::{CreditDemand, Kind, Packet};
 use crate::units::{Bytes, Duration, Rate, Time};
 
-/// Unanswered requests are at most this share of `nic.give_up_after` apart.
+/// The wait between unanswered requests grows to at most this share of `nic.give_up_after`, so that
+/// a QP asks many times before its message fails.
 const MAX_TIMEOUT_SHARE: f64 = 1.0 / 16.0;
 
+/// One QP's state for requesting credit. Offsets and sizes are in the bytes of its send queue.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct CreditRequester {
-    /// What an idle connection may send unasked.
+    /// How much an idle QP may send of a new message before its first grant arrives.
     pub speculative_bytes: Bytes,
-    /// How far beyond what it has sent it asks.
+    /// How far beyond `snd_nxt` the QP asks for credit.
     request_ahead_bytes: Bytes,
-    /// What a full packet takes of the stream.
+    /// How many bytes of the send queue a full packet takes.
     packet: Bytes,
-    /// How long a full grant takes to send.
+    /// How long the QP needs to send one full grant at line rate.
     grant_time: Duration,
+    /// The limits of `retry_timeout`.
     min_timeout: Duration,
     max_timeout: Duration,
-    /// The most that it has asked for.
+    /// The highest offset up to which the QP has asked for credit.
     max_requested: Bytes,
-    /// When it last told or heard anything, and how long it lets the receiver be silent.
+    /// When the QP last sent a demand or received a grant.
     last_contact: Time,
+    /// How long after `last_contact` a QP without credit repeats its request.
     timeout: Duration,
-    /// How long it will wait for an answer to its next repeated request.
+    /// The wait after a repeated request. It doubles with each repeat, and a grant resets it.
     retry_timeout: Duration,
-    /// How often it has asked again since it last heard anything.
+    /// How many times the QP has repeated its request since it last received a grant.
     pub retry_count: u32,
 }
 
 impl CreditRequester {
-    /// A new connection's, if the scheme needs credit.
+    /// Returns the state for a new QP, or `None` if the scheme does not use credit.
     pub fn new(line_rate: Rate, fabric: &Fabric) -> Option<Self> {
         let (granting, nic) = (fabric.needs.granting?, &fabric.settings.nic);
         let packet = fabric.settings.packet.payload + fabric.stream_overhead();
@@ -64,31 +70,35 @@ impl CreditRequester {
         })
     }
 
-    /// What to write in a packet that leaves `now`, having been granted `up_to`.
+    /// Returns the demand to put in a packet that is sent `now`, and notes that it has been sent.
+    /// The QP has credit for the offsets below `up_to`.
     pub fn make_demand(&mut self, send_queue: &SendQueue, up_to: Bytes, now: Time) -> CreditDemand {
-        // The last packet may run past the credit, and the next grant pays for that. Anything
-        // further was given up, or was sent on credit that has been forgotten.
+        // A packet may end beyond the credit, and the next grant pays for that excess. If `snd_nxt`
+        // is more than a packet beyond the credit, the bytes before it were abandoned, or were sent
+        // on credit that a crash has erased, so the receiver need not grant them.
         let held = up_to.max(send_queue.snd_nxt().saturating_sub(self.packet));
         let wanted = self.wanted(send_queue);
         (self.max_requested, self.last_contact) = (self.max_requested.max(wanted), now);
         CreditDemand { held, wanted }
     }
 
-    /// Notes a grant, which promised the next within this time.
+    /// Notes a grant, in which the receiver said that the next one will come within `next_within`.
     pub fn on_grant(&mut self, next_within: Duration, cx: &Context<'_>) {
-        // However long the line, it must hear from the receiver again before it would give up.
+        // However many senders the receiver serves, the QP must hear from it again before its
+        // message would fail, so the wait is capped.
         let at_most = cx.fabric.settings.nic.give_up_after.scaled(0.5);
         self.timeout = self.min_timeout + (next_within * 2).min(at_most);
         (self.last_contact, self.retry_timeout, self.retry_count) = (cx.now, self.min_timeout, 0);
     }
 
-    /// Whether grants this far apart hold it to about half its line rate or less. A receiver's
-    /// promise has a turn to spare.
+    /// Returns whether grants that come `next_within` apart hold the QP to about half its line rate
+    /// or less. The receiver's estimate includes one spare grant time, which is allowed for here.
     pub fn is_grant_limited(&self, next_within: Duration) -> bool {
         next_within >= self.grant_time + self.grant_time.scaled(1.0 / BACKED_OFF_SHARE)
     }
 
-    /// For a connection that is out of credit: what to send in a request, if one is due.
+    /// For a QP that has run out of credit, returns the demand to send in a request packet, or
+    /// `None` if it has already asked for all that it wants and it is too early to ask again.
     pub fn request_if_due(
         &mut self,
         send_queue: &SendQueue,
@@ -106,16 +116,19 @@ impl CreditRequester {
         Some(self.make_demand(send_queue, up_to, now))
     }
 
+    /// Returns when a QP without credit should repeat its request.
     pub fn next_retry(&self) -> Time {
         self.last_contact + self.timeout
     }
 
+    /// Returns the offset up to which the QP wants credit.
     fn wanted(&self, send_queue: &SendQueue) -> Bytes {
         send_queue.tail_offset().min(send_queue.snd_nxt() + self.request_ahead_bytes)
     }
 }
 
-/// A request or a grant with nothing in it yet. They travel as CNPs do.
+/// Returns a request or a grant packet without its demand or offset. Both kinds have the size and
+/// the priority of a CNP.
 pub(super) fn control_packet(
     kind: Kind,
     (dst, qp): (NodeId, QpId),

@@ -1,8 +1,9 @@
-//! A NIC through faults: links that die, freezes and crashes.
+//! How a NIC reacts to faults (links that fail, freezes and crashes) and to its ports' PFC timers.
 //!
-//! A host's disk holds its messages with their numbers, and how many it has received on each
-//! connection. A crash loses the rest. Its applications' clocks run on while it is down, so that the
-//! messages of a host that never returns end as failed, like those addressed to it.
+//! A crashed host is assumed to recover from its disk. The disk holds its unfinished outgoing
+//! messages with their sequence numbers, and the number of messages that it has received on each
+//! QP. Everything else is lost. The host's workload and its timeouts keep running while it is down,
+//! so if it never returns, its messages end as failed, like the messages addressed to it.
 
 use super::Nic;
 use super::grant_scheduler::GrantScheduler;
@@ -49,7 +50,8 @@ impl Nic {
         }
     }
 
-    /// Drops the replies that wait for ports that are not usable, and moves connections off them.
+    /// Drops the replies that are queued for unusable ports, and moves the QPs of those ports to
+    /// working ones, if there are any.
     pub(super) fn leave_dead_ports(&mut self, cx: &mut Context<'_>) {
         for (port, tx_port) in (0..).map(PortId).zip(&mut self.tx_ports) {
             if !tx_port.link.is_usable() {
@@ -61,6 +63,7 @@ impl Nic {
         self.sender.leave_dead_ports(&mut self.tx_ports, cx);
     }
 
+    /// Discards everything that a host does not keep on its disk.
     fn crash(&mut self, cx: &mut Context<'_>) {
         while let Some((port, packet)) =
             self.rx_buffer.as_mut().and_then(|rx_buffer| rx_buffer.take(cx))

@@ -1,8 +1,10 @@
-//! The receiver's side of credit: each link is granted to the connections that want it, in turn.
+//! The receiver's side of receiver-driven congestion control (the `credit` scheme). The bandwidth
+//! of each of the host's links is granted round-robin to the QPs that want to send over it.
 //!
-//! A grant names the place in the stream up to which the sender may go, and a [`CreditDemand`] says all
-//! that the receiver needs to know. So any of them can be lost, late or repeated, and a receiver
-//! that has forgotten everything carries on from the next demand.
+//! A grant is cumulative: it names the offset up to which the sender may send. A [`CreditDemand`]
+//! is cumulative too, and says all that the receiver needs to know about the sender. Either can
+//! therefore be lost, late or duplicated without harm, and a receiver that has lost its state
+//! carries on from the next demand. The sender's side is in `credit_requester.rs`.
 
 use std::collections::VecDeque;
 
@@ -15,36 +17,46 @@ use crate::ids::{NodeId, PortId, QpId};
 use crate::packet::{CreditDemand, Kind, Packet};
 use crate::units::{ByteTime, Bytes, Duration, Rate, Time};
 
+/// A sending host, and the number that it gave its QP.
 type Peer = (NodeId, QpId);
 
+/// Decides when each sender to this host gets its next grant.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct GrantScheduler {
     peers: FxHashMap<Peer, PeerState>,
-    /// By port.
+    /// One pacer for each port of the host.
     pacers: Vec<GrantPacer>,
-    /// The most that one grant adds.
+    /// The most credit that one grant adds.
     quantum: Bytes,
 }
 
+/// What the receiver knows about one sending QP.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 struct PeerState {
+    /// The offset up to which the sender has credit.
     granted: Bytes,
+    /// The offset up to which the sender has asked for credit.
     wanted: Bytes,
+    /// Whether the QP is in the round-robin queue of a pacer.
     is_queued: bool,
-    /// Where the sender was last heard, which is the link that its data will take.
+    /// The port on which the sender's last packet arrived. Its next data will use the same link.
     port: PortId,
     entropy: u16,
 }
 
+/// Spaces the grants for one link, so that the data they allow arrives no faster than the link can
+/// carry it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 struct GrantPacer {
-    /// What a byte of stream takes of the link.
+    /// How long the pacer waits for each byte of credit that it grants.
     byte_time: ByteTime,
+    /// The earliest time of the next grant.
     free_at: Time,
     round_robin: VecDeque<Peer>,
 }
 
-/// Credit for a connection, and how long until more is due.
+/// A grant that is ready to be sent: the offset up to which a QP may send, and how long the QP may
+/// have to wait for its next grant.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Grant {
     peer: Peer,
@@ -55,7 +67,7 @@ pub(super) struct Grant {
 }
 
 impl GrantScheduler {
-    /// Host `id`'s, if the scheme needs any.
+    /// Returns the scheduler of host `id`, or `None` if the scheme does not use credit.
     pub fn new(fabric: &Fabric, id: NodeId) -> Option<Self> {
         let granting = fabric.needs.granting?;
         let sizes = &fabric.settings.packet;
@@ -79,15 +91,17 @@ impl GrantScheduler {
         Self { peers: FxHashMap::default(), pacers: rates.map(pacer).collect(), quantum }
     }
 
-    /// Notes what a data packet or a request asks for. A request is answered with what has been
-    /// granted so far, which replaces a lost grant and shows that this host is alive.
+    /// Notes the demand in a data packet or a request. For a request, returns a grant that repeats
+    /// the credit given so far. That replaces a grant that was lost, and shows that this host is
+    /// alive.
     pub fn on_demand(&mut self, port: PortId, packet: &Packet, now: Time) -> Option<Grant> {
         let peer = (packet.src, packet.qp);
         self.record_demand(peer, (port, packet.entropy), packet.ext.as_ref()?.demand, now);
         if packet.kind != Kind::Request {
             return None;
         }
-        // Requests take the link too, and a crowd's would leave a queue of data behind.
+        // Requests use the link too. If they were not charged to the pacer, the requests of many
+        // senders would make data queue up in the last switch.
         let pacer = &mut self.pacers[port.index()];
         pacer.free_at = pacer.free_at.max(now) + pacer.byte_time.times(packet.frame());
         Some(self.current_grant(peer))
@@ -103,11 +117,12 @@ impl GrantScheduler {
         }
     }
 
+    /// Returns when the next grant is due on any port.
     pub fn next_due(&self) -> Time {
         self.pacers.iter().map(GrantPacer::next_due).min().unwrap_or(Time::NEVER)
     }
 
-    /// The next grant, if one is due by `now`.
+    /// Issues the next grant, if one is due by `now`.
     pub fn take_due(&mut self, now: Time) -> Option<Grant> {
         let pacer = self.pacers.iter_mut().find(|pacer| pacer.next_due() <= now)?;
         let peer = pacer.round_robin.pop_front()?;
@@ -122,6 +137,7 @@ impl GrantScheduler {
         Some(self.current_grant(peer))
     }
 
+    /// Returns a grant for all the credit that `peer` has been given so far.
     fn current_grant(&self, peer: Peer) -> Grant {
         let PeerState { granted: up_to, port, entropy, .. } = self.peers[&peer];
         let pacer = &self.pacers[port.index()];
@@ -155,7 +171,8 @@ impl Grant {
 mod tests {
     use super::*;
 
-    /// Two links, on each of which a full grant of 4,000 bytes takes 4 µs.
+    /// Returns the scheduler of a host with two links. On each, a full grant of 4,000 bytes takes 4
+    /// µs.
     fn receiver() -> GrantScheduler {
         GrantScheduler::paced_at([Rate::from_gbps(8.0); 2].into_iter(), Bytes(4000))
     }
@@ -172,7 +189,8 @@ mod tests {
         scheduler.record_demand((NodeId(host), QpId(0)), (PortId(port), 0), demand, now);
     }
 
-    /// Every grant that follows: when in µs, to which host, and up to where.
+    /// Issues all the remaining grants, and returns the time in µs, the host and the offset of
+    /// each.
     fn drain(scheduler: &mut GrantScheduler) -> Vec<(u64, u32, u64)> {
         let next = || {
             let now = Some(scheduler.next_due()).filter(|&due| due < Time::NEVER)?;

@@ -1,4 +1,5 @@
-//! The invariants of a NIC: its bytes in flight, and its receive buffer.
+//! Checks the invariants of a NIC: its ports and timers here, its receive buffer in
+//! `rx_buffer/invariants.rs`, and its QPs in `sender/invariants.rs`.
 
 use super::Nic;
 use crate::fabric::Fabric;
@@ -17,7 +18,8 @@ impl Nic {
         self.sender.check_invariants(self.tx_ports.len(), depth)
     }
 
-    /// Checks the number of its ports, and its timers.
+    /// Checks that the NIC has the ports that the topology gives it, and that its timer queues are
+    /// sound.
     #[inline(never)]
     fn check_structure(&self, fabric: &Fabric, id: NodeId) -> Checked {
         let ports = fabric.topology.ports(id).len();

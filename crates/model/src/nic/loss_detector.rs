@@ -1,8 +1,9 @@
-//! When selective repeat takes a packet for lost, after TCP's RACK and tail loss probe (RFC 8985).
+//! Loss detection for selective repeat, modelled on TCP's RACK and tail loss probe (RFC 8985).
 //!
-//! A packet is lost once one that left later has been acknowledged, and reordering can no longer
-//! explain that. Going by time rather than by place in the stream finds lost resends too.
-//! journal/007-paths.md has the rules that were tried.
+//! A packet counts as lost once a packet that was sent after it has been acknowledged, and so much
+//! time has passed that reordering cannot be the explanation. The rule compares send times and not
+//! offsets, so it also detects the loss of a retransmission. journal/007-paths.md compares the
+//! rules that were tried.
 
 use serde::{Deserialize, Serialize};
 
@@ -11,26 +12,35 @@ use crate::ids::Priority;
 use crate::settings::Balance;
 use crate::units::{Duration, Time};
 
-/// Each round trip leaves this much of the reordering seen, so that one bad moment soon wears off.
+/// The estimate of reordering is multiplied by this once in each round trip, so that one bad moment
+/// does not delay loss detection for long.
 const REORDERING_DECAY: f64 = 7.0 / 8.0;
-/// By then the retransmission timeout has long taken over.
+/// How often the wait for a tail loss probe may double. The limit only prevents overflow, because
+/// the RTO expires long before it is reached.
 const MAX_DOUBLINGS: u32 = 16;
 
+/// The RACK state of one QP.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct LossDetector {
-    /// If not, a missing packet is far likelier to be paused than lost.
+    /// False if the QP's data and ACKs are lossless, no link corrupts packets and no reorder window
+    /// is set. A missing packet is then far more likely to be held by a pause than to be lost.
     expects_loss: bool,
-    /// Of the packets acknowledged, when the last to leave left, and its round trip.
+    /// The send time of the most recently sent packet that has been acknowledged (RACK's
+    /// `xmit_ts`).
     newest_sent_at: Time,
+    /// The round-trip time of the packet that was sent at `newest_sent_at`.
     newest_rtt: Duration,
-    /// How much longer an overtaken packet has been seen to take.
+    /// The estimate of reordering: how much longer than `newest_rtt` an overtaken packet has taken.
     reordering: Duration,
-    /// The present round trip ends with the ACK of a packet that left at this time or later.
+    /// When the current round trip began. It ends with the ACK of a packet sent at this time or
+    /// later.
     round_started_at: Time,
-    /// The last time that a packet left or an ACK came.
+    /// When the QP last sent a packet or received an ACK.
     last_activity_at: Time,
+    /// How many tail loss probes have been sent since the last ACK.
     unanswered_probes: u32,
-    /// Losses among the packets that left before this have been reported.
+    /// When the scheme was last told of a loss. Losses of packets sent before this belong to the
+    /// same congestion event, and are not reported again.
     reported_until: Time,
 }
 
@@ -55,7 +65,8 @@ impl LossDetector {
         self.last_activity_at = now;
     }
 
-    /// `rtt` is in whole nanoseconds, as packets carry it.
+    /// Notes an ACK for a packet that was sent `rtt` ago. Packets carry their send time in whole
+    /// nanoseconds, so `rtt` is a whole number of nanoseconds too.
     pub fn on_ack(&mut self, now: Time, rtt: Duration) {
         (self.last_activity_at, self.unanswered_probes) = (now, 0);
         let sent_at = Time::ZERO + Duration::from_nanos(now.as_nanos() - rtt.as_nanos());
@@ -71,7 +82,8 @@ impl LossDetector {
         }
     }
 
-    /// Returns whether this loss starts a round. Schemes hear of one in each, as under go-back-N.
+    /// Notes that the packet sent at `sent_at` is lost, and returns whether to tell the scheme. A
+    /// scheme is told of at most one loss in each round trip, as it is under go-back-N.
     pub fn on_loss(&mut self, sent_at: Time, now: Time) -> bool {
         let starts_round = sent_at >= self.reported_until;
         if starts_round {
@@ -84,7 +96,8 @@ impl LossDetector {
         self.unanswered_probes += 1;
     }
 
-    /// When a packet that is still in flight is lost, as things stand.
+    /// Returns when an unacknowledged packet that was sent at `sent_at` will count as lost, unless
+    /// an ACK changes the picture first. That is never, if no later packet has been acknowledged.
     pub fn lost_at(&self, sent_at: Time, fabric: &Fabric) -> Time {
         match self.reorder_window(fabric) {
             Some(window) if sent_at < self.newest_sent_at => sent_at + self.newest_rtt + window,
@@ -92,7 +105,9 @@ impl LossDetector {
         }
     }
 
-    /// When to break a silence by resending one packet, whose ACK will show up a lost tail.
+    /// Returns when to send a tail loss probe. If the last packets of a burst are lost, no later
+    /// ACK reveals it. After a silence the sender therefore resends one packet, whose ACK will do
+    /// so.
     pub fn probe_at(&self, fabric: &Fabric) -> Time {
         let Some(window) = self.reorder_window(fabric).filter(|_| self.expects_loss) else {
             return Time::NEVER;
@@ -101,8 +116,9 @@ impl LossDetector {
         self.last_activity_at + probe_timeout * (1 << self.unanswered_probes.min(MAX_DOUBLINGS))
     }
 
-    /// How far a packet may fall behind a later one. A pause can hold one path for any time, so
-    /// there is no limit where paths vary and nothing should be lost.
+    /// Returns how far a packet may fall behind a later one before it counts as lost, or `None` for
+    /// no limit. PFC can delay one path for any time, so if packets take different paths and no
+    /// loss is expected, reordering is never treated as loss.
     fn reorder_window(&self, fabric: &Fabric) -> Option<Duration> {
         fabric.settings.nic.reorder_window.or(match fabric.settings.routing.balance {
             Balance::Ecmp => Some(Duration::ZERO),

@@ -1,14 +1,20 @@
-//! A host: its applications, and the NIC that carries their messages.
+//! A host: its workload, and the RoCEv2 NIC that carries the workload's messages.
 //!
-//! The `sender` has a `connection` for each peer, which cuts packets from a `stream` as fast as its
-//! `throttle` allows. They leave by an `outlet`, and the peer's `receiver` answers them. The rest is
-//! there only when a run needs it:
+//! To send a message, the `sender` posts it to the `send_queue` of a queue pair (`qp`). Whenever
+//! the QP's `rate_limiter` allows, the QP waits for its turn at a `tx_port`, and then sends one
+//! packet. At the other host the packet follows the `rx_path` to the `receiver`, which answers with
+//! an ACK, a NAK or a CNP. When the last ACK is back, the message goes to the `completion_queue`,
+//! and the messages that waited for it can start (`dependencies`).
+//!
+//! The other modules are used only when a run needs them:
 //!
 //! - selective repeat: `scoreboard`, `loss_detector` and `reorder_buffer`;
-//! - probing after a timeout: `connection/probe`;
-//! - credit: `requests` and `grants`;
-//! - a slow or frozen receiver: `intake` and `relief`;
-//! - work requests with a payload: `application`, `qp/payload` and `reassembler`.
+//! - probing instead of resending after an RTO: `qp/probe`;
+//! - receiver-driven congestion control: `credit_requester` and `grant_scheduler`;
+//! - a slow or frozen receiver that pauses its link: `rx_buffer` and `xon`;
+//! - failed links, freezes and crashes: `faults`;
+//! - messages with real contents: `application`, `qp/payload` and `reassembler`;
+//! - the throughput of each sender in an incast: `throughput_meter`.
 
 mod application;
 mod completion_queue;
@@ -59,27 +65,38 @@ use sender::Sender;
 use throughput_meter::ThroughputMeter;
 use tx_port::{NextToSend, TxPort};
 
-/// In the order written, with what every packet touches first.
+/// The state of one host.
+///
+/// The fields that every packet touches come first, and `repr(C)` keeps that order, so that they
+/// fill as few cache lines as possible.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(C, align(64))]
 pub(crate) struct Nic {
     tx_ports: SmallVec<[TxPort; 1]>,
-    /// The earliest time in `changes`, `pfc_timers`, `notices`, `workload`, `intake`, `grants` and
-    /// `delayed`, which few packets touch.
+    /// The earliest time at which `changes`, `pfc_timers`, `out_of_band_events`, `workload`,
+    /// `rx_buffer`, `grant_scheduler` or `delayed_replies` needs attention. Few packets affect
+    /// those, so caching the minimum saves reading them all after each packet.
     next_slow_path_timer: Time,
+    /// Present if the NIC is a slow receiver, or has ever been frozen.
     rx_buffer: Option<Box<RxBuffer>>,
+    /// Present if the scheme uses credit.
     grant_scheduler: Option<Box<GrantScheduler>>,
     /// Present once a fragment of a work request has arrived.
     reassembler: Option<Box<Reassembler>>,
     receiver: Receiver,
     sender: Sender,
+    /// The faults and repairs that are still to happen to this host or its links.
     changes: TimerQueue<FaultEvent>,
     pfc_timers: TimerQueue<PfcTimer>,
-    /// Notices from different hosts can arrive together, and this puts them in order.
+    /// Out-of-band events with equal timestamps arrive in an order that depends on how the nodes
+    /// are partitioned. They wait here and are handled sorted by content, which keeps runs
+    /// deterministic.
     out_of_band_events: TimerQueue<Box<OutOfBandEvent>>,
     workload: Workload,
+    /// Present only at [`Fabric::metered_host`].
     meter: Option<Box<ThroughputMeter>>,
-    /// Replies that wait out the reaction time or a CNP interval, soonest first.
+    /// Replies that may not be sent yet, because of the NIC's reaction time or the minimum interval
+    /// between CNPs. They are sorted by the time at which they become due.
     delayed_replies: VecDeque<(Time, PortId, Box<Packet>)>,
     out_of_band_events_handled: u64,
     /// When this NIC replaced one that died, or zero if it has run from the start.
@@ -112,6 +129,7 @@ impl Nic {
         }
     }
 
+    /// See [`crate::Node::read_meter`].
     pub fn read_meter(&mut self, cx: &mut Context<'_>) {
         self.meter.iter_mut().for_each(|meter| meter.read_if_due(&self.receiver, cx));
     }
@@ -129,6 +147,7 @@ impl Nic {
         self.sender.prefetch(step);
     }
 
+    /// Acts on a packet that has arrived on `port` and does not have to wait in the receive buffer.
     #[inline(always)]
     fn handle_packet(&mut self, port: PortId, mut packet: Box<Packet>, cx: &mut Context<'_>) {
         if let Some(grant_scheduler) = &mut self.grant_scheduler {
@@ -148,6 +167,8 @@ impl Nic {
         }
     }
 
+    /// Handles a data packet that [`super::receiver::Receiver::try_fast_path`] has declined, and
+    /// delivers the messages that it completes.
     #[inline(never)]
     fn receive_data(&mut self, port: PortId, mut data: Box<Packet>, cx: &mut Context<'_>) {
         let qp = (data.src, data.qp);
@@ -178,6 +199,7 @@ impl Nic {
         }
     }
 
+    /// Queues a reply for `port`, to be sent once the NIC's reaction time has passed after `due`.
     #[inline(always)]
     fn queue_reply(&mut self, due: Time, port: PortId, reply: Box<Packet>, cx: &Context<'_>) {
         let at = due + cx.fabric.settings.nic.reaction;
@@ -195,7 +217,9 @@ impl Nic {
         self.next_slow_path_timer = self.next_slow_path_timer.min(at);
     }
 
-    /// Tells everyone who waits for a message to this host what became of it.
+    /// Announces that a message to this host has been delivered or has failed. Other hosts that
+    /// wait for the message get an out-of-band event, and this host starts its own messages that
+    /// waited.
     fn resolve_incoming_message(
         &mut self,
         trailer: &MessageTrailer,
@@ -232,6 +256,8 @@ impl Nic {
         }
     }
 
+    /// Posts the messages whose dependencies are met. A message that depended on a failed one fails
+    /// too, without being sent, and its destination is told so out of band.
     fn post_due_messages(&mut self, messages: Vec<ReadyMessage>, cx: &mut Context<'_>) {
         for due in messages {
             if due.status == CompletionStatus::Succeeded {
@@ -248,6 +274,8 @@ impl Nic {
         }
     }
 
+    /// Does everything that is due among the things that `next_slow_path_timer` covers. The order
+    /// decides ties, so changing it changes results.
     #[inline(never)]
     fn run_slow_path_timers(&mut self, cx: &mut Context<'_>) {
         while let Some(change) = self.changes.take_due(cx.now) {
@@ -288,6 +316,7 @@ impl Nic {
         self.update_slow_path_timer();
     }
 
+    /// Recomputes `next_slow_path_timer`, after any change to one of the things that it covers.
     fn update_slow_path_timer(&mut self) {
         self.next_slow_path_timer = (self.pfc_timers.next_time())
             .min(self.changes.next_time())
@@ -300,7 +329,8 @@ impl Nic {
             .min(self.delayed_replies.front().map_or(Time::NEVER, |&(at, ..)| at));
     }
 
-    /// Starts a frame on every idle port that has one, and arranges to come back for the rest.
+    /// Starts a frame on each idle port that has one ready, and sets a timer on each busy port that
+    /// has more to send.
     #[inline(always)]
     fn schedule_tx(&mut self, cx: &mut Context<'_>) {
         if self.tx_ports.iter().any(TxPort::needs_scheduling) {

@@ -1,4 +1,5 @@
-//! A connection's scheme, and the pacer and window that enforce what it allows.
+//! Congestion control on one QP: the state of its scheme, and the pacer and congestion window that
+//! enforce the limits which the scheme sets.
 
 use serde::{Deserialize, Serialize};
 
@@ -6,15 +7,19 @@ use crate::fabric::Fabric;
 use crate::schemes::{AnyState, CcEvent, Path, SendLimits};
 use crate::units::{Bytes, Duration, Rate, Time};
 
-/// DCQCN's first cut leaves a hair over half the line rate, and that counts as backing off.
+/// A QP counts as having backed off if it is held to this share of its line rate or less. The share
+/// is a little over a half because DCQCN's first cut leaves slightly more than half, and that cut
+/// should count.
 pub(super) const BACKED_OFF_SHARE: f64 = 0.55;
 
+/// Passes a QP's events to its scheme, and says when the QP may send.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct RateLimiter {
     send_limits: SendLimits,
-    /// When the last packet started, and its frame. Waiting beyond the pace earns no credit.
+    /// When the last packet started, and the size of its frame. The pacer counts only from that
+    /// packet, so a QP that has been idle cannot send a burst.
     last_sent: Option<(Time, Bytes)>,
-    /// When the pacer lets the next packet start.
+    /// The earliest time at which the pacer lets the next packet start.
     paced_until: Time,
     path: Path,
     state: AnyState,
@@ -28,7 +33,8 @@ impl RateLimiter {
         Self { send_limits, last_sent: None, paced_until: Time::ZERO, path, state }
     }
 
-    /// Runs the scheme's ticks that have come due since it was last looked at.
+    /// Runs the scheme's timer ticks that have come due since the last call, each at its own time.
+    /// Running them late like this saves waking the NIC for a QP that is not waiting to send.
     #[inline(always)]
     pub fn catch_up(&mut self, now: Time, fabric: &Fabric) {
         while self.send_limits.next_tick <= now {
@@ -41,13 +47,15 @@ impl RateLimiter {
         self.on_event(self.send_limits.next_tick, CcEvent::Tick, fabric);
     }
 
+    /// Tells the scheme of an event, after any ticks that were due before it.
     #[inline(always)]
     pub fn signal(&mut self, now: Time, event: CcEvent<'_>, fabric: &Fabric) {
         self.catch_up(now, fabric);
         self.on_event(now, event, fabric);
     }
 
-    /// Notes that a `frame` has started, which takes `span` of the window.
+    /// Notes that a packet has started. Its `frame` counts for the pacer, and its `span` counts for
+    /// the congestion window.
     #[inline(always)]
     pub fn on_sent(&mut self, now: Time, frame: Bytes, span: Bytes, fabric: &Fabric) {
         self.send_limits =
@@ -61,24 +69,27 @@ impl RateLimiter {
         (self.last_sent, self.paced_until) = (None, Time::ZERO);
     }
 
-    /// When the next packet may start, as things stand. A shut window waits for an ACK.
+    /// Returns when the next packet may start under the current limits. If the congestion window is
+    /// full, that is [`Time::NEVER`], and the QP has to wait for an ACK or a tick.
     pub fn ready_at(&self, in_flight: Bytes) -> Time {
-        // A fraction of a byte does not let another packet go.
+        // The congestion window is fractional, and less than one byte of room does not count.
         let has_room = in_flight.as_f64() + 1.0 <= self.send_limits.window;
         if has_room || in_flight == Bytes::ZERO { self.paced_until } else { Time::NEVER }
     }
 
-    /// The place in the stream at which credit runs out.
+    /// Returns the offset in the send queue at which the QP's credit runs out.
     pub fn up_to(&self) -> Bytes {
         self.send_limits.up_to
     }
 
-    /// When the scheme may change its mind without hearing anything.
+    /// Returns when the scheme's timer next ticks, which may change its limits.
     pub fn next_tick(&self) -> Time {
         self.send_limits.next_tick
     }
 
-    /// A window that fills a path whose `rtt` is under the fabric's longest holds nothing back.
+    /// Returns whether the scheme holds the QP to [`BACKED_OFF_SHARE`] of its line rate or less, by
+    /// its rate or by its congestion window. A short path needs only a small window, so the window
+    /// is judged against the QP's own `rtt` if that is less than the fabric's base round trip.
     pub fn is_backed_off(&self, rtt: Duration) -> bool {
         let slow = self.path.line_rate * BACKED_OFF_SHARE;
         let small = slow.bytes_in(rtt.min(self.path.base_rtt));
@@ -94,6 +105,7 @@ impl RateLimiter {
         }
     }
 
+    /// Works out when the next packet may start, from the last packet and the current rate.
     fn pace(&mut self, fabric: &Fabric) {
         let Some((at, frame)) = self.last_sent else { return };
         let byte_time = self.send_limits.rate.byte_time();

@@ -1,4 +1,5 @@
-//! The receiving end of every connection to a host: ordering, ACKs, NAKs and CNPs.
+//! The receiving end of every QP that sends to a host. It checks the order of data packets,
+//! delivers complete messages, and answers with ACKs, NAKs and CNPs.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,11 +18,13 @@ use crate::units::{Bytes, Time};
 /// The sending end of a QP, as its receiver knows it: the host, and the number that it gave the QP.
 pub(super) type RemoteQp = (NodeId, QpId);
 
+/// The receive state of all the QPs that send to one host.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(C)]
 pub(super) struct Receiver {
     qps: RecentMap<RemoteQp, ReceiveState>,
-    /// Messages announced as failed, of which a packet could still turn up.
+    /// Messages that have been announced as failed, although their last packet could still arrive.
+    /// If it does, the message is not announced a second time.
     known_failed: BTreeSet<MessageId>,
     /// `None` if no sender can report a failure to this host, so that nothing would read it.
     skipped: Option<Box<SkippedMessages>>,
@@ -43,23 +46,30 @@ impl SkippedMessages {
     }
 }
 
+/// The receiver's state for one QP. Offsets are those of the sender's send queue.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 struct ReceiveState {
-    /// Everything before this has arrived in order.
+    /// The next offset expected, as in TCP. Everything before it has arrived in order or was
+    /// abandoned.
     rcv_nxt: Bytes,
-    /// Where the last message ended that was handed over or skipped. This survives a crash.
+    /// The end of the last message that was delivered or skipped. After a crash, `rcv_nxt` returns
+    /// to this.
     last_message_end: Bytes,
-    /// The last packet beyond the present gap, or zero if there is no gap.
+    /// Under go-back-N, the offset of the last packet that arrived beyond the current gap, or zero
+    /// if there is no gap.
     last_out_of_order: Bytes,
-    /// Every message before this one has been handed over or skipped.
+    /// The sequence number of the next message. All earlier ones have been delivered or skipped.
     next_sequence: u64,
+    /// The earliest time at which the next CNP may be sent for this QP.
     next_cnp_at: Time,
-    /// Only under selective repeat, once a packet has come early.
+    /// Present only under selective repeat, once a packet has arrived out of order.
     reorder_buffer: Option<Box<ReorderBuffer>>,
 }
 
 impl ReceiveState {
-    /// When to send a CNP for a packet that has just arrived marked, if at all.
+    /// Returns when to send a CNP for an ECN-marked packet that has just arrived, or `None` to send
+    /// none. CNPs must be a minimum interval apart. A mark within that interval is ignored, unless
+    /// the scheme remembers marks, in which case one more CNP is sent when the interval ends.
     fn schedule_cnp(&mut self, now: Time, needs: &Needs) -> Option<Time> {
         let interval = needs.cnp_interval?;
         let latest = if needs.remembers_marks { now + interval } else { now };
@@ -71,14 +81,14 @@ impl ReceiveState {
     }
 }
 
-/// What a data packet leads to.
+/// What the NIC has to do after [`Receiver::receive`] has processed a data packet.
 #[derive(Default)]
 pub(super) struct ReceiveOutcome {
-    /// A CNP, and when it is due.
+    /// A CNP to send, and the time at which it is due.
     pub cnp: Option<(Time, Box<Packet>)>,
-    /// An ACK or a NAK.
+    /// An ACK or a NAK to send.
     pub response: Option<Box<Packet>>,
-    /// The messages that it completed, and whose status is news.
+    /// The messages that the packet completed, except any that were already announced as failed.
     pub delivered: Vec<MessageTrailer>,
 }
 
@@ -96,7 +106,9 @@ impl Receiver {
         self.skipped = None;
     }
 
-    /// Turns `packet` into its ACK and says so, if it is the next of a message and nothing more.
+    /// Handles the common case of a data packet that is in order, has no ECN mark and no extension,
+    /// and so does not end a message. Turns such a packet into its ACK and returns true. Any other
+    /// packet is left as it is, for [`Self::receive`].
     #[inline(always)]
     pub fn try_fast_path(&mut self, packet: &mut Packet, cx: &Context<'_>) -> bool {
         let state = self.qps.get_or_default((packet.src, packet.qp));
@@ -111,6 +123,7 @@ impl Receiver {
         is_fast_path
     }
 
+    /// Processes any data packet or probe.
     pub fn receive(&mut self, mut packet: Box<Packet>, cx: &mut Context<'_>) -> ReceiveOutcome {
         let state = self.qps.get_or_default((packet.src, packet.qp));
         if packet.probe().is_some() {
@@ -182,12 +195,13 @@ impl Receiver {
         }
     }
 
-    /// Everything before this has arrived on a connection.
+    /// Returns the next offset expected from `qp`. Everything before it has arrived or was
+    /// abandoned.
     pub fn rcv_nxt(&self, qp: RemoteQp) -> Bytes {
         self.qps.get(&qp).map_or(Bytes::ZERO, |state| state.rcv_nxt)
     }
 
-    /// How much has arrived in order from each sender, over all its connections.
+    /// Returns how many bytes have arrived in order from each sender, summed over its QPs.
     pub fn arrived_by_sender(&self) -> BTreeMap<NodeId, Bytes> {
         let mut arrived = BTreeMap::new();
         for ((src, _), state) in self.qps.iter() {
@@ -196,7 +210,8 @@ impl Receiver {
         arrived
     }
 
-    /// Forgets every message that was only partly received.
+    /// Forgets every partly received message, as a crash does. Delivered messages are remembered,
+    /// so that none is delivered twice.
     pub fn crash(&mut self) {
         for state in self.qps.values_mut() {
             let ReceiveState { last_message_end, next_sequence, .. } = *state;
@@ -209,7 +224,9 @@ impl Receiver {
         }
     }
 
-    /// Accepts that a message has failed, unless it was in fact handed over.
+    /// Handles a sender's report that it has given up on a message, and returns whether to announce
+    /// the message as failed. A message whose ACKs alone were lost has been delivered, and has not
+    /// failed.
     pub fn accept_failure(&mut self, trailer: &MessageTrailer, qp: RemoteQp) -> bool {
         let next = self.qps.get(&qp).map_or(0, |state| state.next_sequence);
         self.skipped.as_ref().is_some_and(|skipped| skipped.contains(qp, trailer.sequence))
@@ -218,13 +235,14 @@ impl Receiver {
 }
 
 impl ReceiveState {
-    /// Notes that the next `span` of the stream has come.
+    /// Notes that the next `span` bytes have arrived in order, which closes any gap.
     #[inline(always)]
     fn advance(&mut self, span: Bytes) {
         (self.rcv_nxt, self.last_out_of_order) = (self.rcv_nxt + span, Bytes::ZERO);
     }
 
-    /// A loss probe gets an ACK if everything that was sent before it has arrived, and else a NAK.
+    /// Turns a probe into its answer. A keepalive always gets an ACK. A loss probe gets an ACK if
+    /// everything that was sent before it has arrived, and otherwise a NAK.
     #[cold]
     fn answer_probe(&self, mut probe: Box<Packet>, cx: &Context<'_>) -> Box<Packet> {
         if probe.probe() == Some(QpProbe::Keepalive) {
@@ -239,7 +257,10 @@ impl ReceiveState {
         probe
     }
 
-    /// One NAK for a gap, and another each time the sender goes back and loses it again.
+    /// Under go-back-N, discards a packet that arrived beyond a gap, and returns a NAK if one is
+    /// due. The first packet beyond a gap causes a NAK. So does a packet whose offset is no higher
+    /// than the one before, because the sender has then gone back and lost the missing packet
+    /// again.
     fn discard(&mut self, packet: &Packet, cx: &Context<'_>) -> Option<Box<Packet>> {
         let needs_nak =
             self.last_out_of_order <= self.rcv_nxt || packet.offset <= self.last_out_of_order;
@@ -248,19 +269,21 @@ impl ReceiveState {
     }
 }
 
-/// What a data packet takes of its stream.
+/// Returns how many bytes of its sender's send queue a data packet takes.
 #[inline(always)]
 fn span(data: &Packet, cx: &Context<'_>) -> Bytes {
     data.frame() - cx.fabric.data_header + cx.fabric.stream_overhead()
 }
 
-/// Makes a data packet into its ACK.
+/// Turns a data packet into its ACK in place, which saves an allocation. The ACK echoes the
+/// packet's ECN mark, timestamp and INT.
 #[inline(always)]
 fn turn_into_ack(packet: &mut Packet, rcv_nxt: Bytes, cx: &Context<'_>) {
     let telemetry = packet.telemetry.take();
     *packet = Packet { telemetry, ..reply(Kind::Ack, packet, rcv_nxt, cx) };
 }
 
+/// Returns a reply of this `kind` to the sender of `data`.
 #[inline(always)]
 fn reply(kind: Kind, data: &Packet, offset: Bytes, cx: &Context<'_>) -> Packet {
     let settings = &cx.fabric.settings;

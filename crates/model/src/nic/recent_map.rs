@@ -1,4 +1,5 @@
-//! A map that finds the key last asked for without hashing. Packets come in trains.
+//! A hash map that remembers its most recently used entry. Consecutive packets often belong to the
+//! same QP, so most lookups need no hashing.
 
 use std::hash::Hash;
 
@@ -7,8 +8,9 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct RecentMap<K: Eq + Hash, V> {
-    /// In the order in which they were added.
+    /// The entries, in the order in which they were added.
     entries: Vec<(K, V)>,
+    /// The index in `entries` of the most recently used entry.
     recent: usize,
     indexes: FxHashMap<K, usize>,
 }
@@ -48,7 +50,7 @@ impl<K: Copy + Eq + Hash, V: Default> RecentMap<K, V> {
         self.entries.iter_mut().map(|(_, value)| value)
     }
 
-    /// Starts loading the entry last asked for into the cache.
+    /// Prefetches the most recently used entry into the CPU's cache.
     pub fn prefetch(&self) {
         self.entries.get(self.recent).map(crate::prefetch);
     }

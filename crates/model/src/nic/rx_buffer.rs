@@ -1,5 +1,9 @@
-//! The buffer of a NIC that is slow or frozen: packets wait here, and it pauses its link when too
-//! many do.
+//! The receive buffer of a NIC that is slow or frozen.
+//!
+//! A healthy NIC processes each packet as it arrives, and needs no buffer. In a slow or frozen one,
+//! packets wait in a single queue. When the packets of one port and priority exceed
+//! `nic.receive_buffer`, the NIC sends an XOFF, and headroom holds what is still on its way.
+//! `xon.rs` decides when the peer may send again.
 
 mod invariants;
 
@@ -16,27 +20,36 @@ use crate::port::Port;
 use crate::settings::Headroom;
 use crate::units::{ByteTime, Bytes, Duration, Time};
 
+/// The packets that a NIC has received and not yet processed.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct RxBuffer {
-    /// None for a NIC that takes packets in at once when it is not frozen.
+    /// How long the NIC takes to process each byte. It is `None` if the NIC is not slow, and needs
+    /// this buffer only because it has been frozen.
     byte_time: Option<ByteTime>,
     is_frozen: bool,
+    /// The waiting packets, in the order in which they will be processed, with their ingress ports.
     packets: VecDeque<(PortId, Box<Packet>)>,
-    /// How many of them, from the front, are expedited or were being taken in when others were.
+    /// How many packets at the front of `packets` have been expedited; see [`Self::expedite`]. This
+    /// includes the packet that was being processed when others were moved up behind it.
     expedited_count: usize,
-    /// When the first of them will have been taken in.
+    /// When the NIC will have processed the first packet, or never if it is frozen or has none.
     next_done: Time,
     ports: Vec<PortOccupancy>,
+    /// The most that any one port and priority has held.
     peak: Bytes,
 }
 
+/// How much of the buffer one port uses, and how far it may exceed `nic.receive_buffer`.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 struct PortOccupancy {
+    /// Room for the packets of a lossless priority that arrive after an XOFF has been sent.
     headroom: Bytes,
-    /// What a priority may hold beyond its headroom while it is served by link credits.
+    /// What a priority may hold beyond its headroom while the lossless watchdog gives its peer link
+    /// credits.
     watchdog_memory: Bytes,
+    /// The bytes that are waiting, for each priority.
     held: [Bytes; Priority::COUNT],
-    /// The part of `held` that is expedited.
+    /// The part of `held` that has been expedited.
     expedited: [Bytes; Priority::COUNT],
 }
 
@@ -68,7 +81,8 @@ impl RxBuffer {
         self.peak
     }
 
-    /// Whether a packet must wait here. A slow NIC is slow only with data.
+    /// Returns whether a packet has to wait in this buffer. A frozen NIC holds every packet, but a
+    /// slow one holds only data.
     pub fn delays(&self, is_data: bool) -> bool {
         self.is_frozen || (is_data && self.byte_time.is_some())
     }
@@ -79,6 +93,8 @@ impl RxBuffer {
         }
     }
 
+    /// Queues a packet that has arrived on `port`, or drops it if there is no room. Pauses the peer
+    /// if the packet takes its priority over `nic.receive_buffer`.
     pub fn add(
         &mut self,
         port: PortId,
@@ -107,8 +123,9 @@ impl RxBuffer {
         }
     }
 
-    /// Whether what waits from `port` is within this `share` of the buffer. Up to all of it, the
-    /// headroom is free, and the peer can safely be resumed.
+    /// Returns whether the bytes that wait from `port` at `priority` are within this `share` of
+    /// `nic.receive_buffer`. With a share of 1 or less, that means that the headroom is free, so an
+    /// XON is safe.
     pub fn is_within(
         &self,
         share: f64,
@@ -120,7 +137,7 @@ impl RxBuffer {
         self.ports[port.index()].held[priority.index()] <= capacity.scaled(share)
     }
 
-    /// How much more may come from `port` on link credits.
+    /// Returns how many more bytes the buffer can take from `port` at `priority` on link credit.
     pub fn room_for_link_credit(
         &self,
         port: PortId,
@@ -133,18 +150,25 @@ impl RxBuffer {
         limit - occupancy.held[priority.index()]
     }
 
-    /// What waits from `port` and is not expedited.
+    /// Returns the bytes from `port` at `priority` that are waiting and have not been expedited.
     pub fn unexpedited(&self, port: PortId, priority: Priority) -> Bytes {
         let occupancy = &self.ports[port.index()];
         occupancy.held[priority.index()] - occupancy.expedited[priority.index()]
     }
 
-    /// Moves the oldest packets from `port` forward, until no more than `baseline` is left behind.
+    /// Moves the oldest packets from `port` at `priority` ahead of other traffic, until at most
+    /// `baseline` bytes of them are left behind.
+    ///
+    /// The baseline is what was waiting when the first link credit of this pause was given.
+    /// Expediting as many bytes as have arrived since then frees the room for the next link credit,
+    /// however much other ports and priorities have queued. Moving the oldest packets keeps each
+    /// QP's packets in order.
     pub fn expedite(&mut self, port: PortId, priority: Priority, baseline: Bytes) {
         let mut at = self.expedited_count;
         while self.unexpedited(port, priority) > baseline {
             let (from, packet) = &self.packets[at];
-            // The first packet is being taken in, so it keeps its place whoever sent it.
+            // The first packet is already being processed, so it stays first, whichever port it is
+            // from.
             if at == 0 || (*from, packet.priority) == (port, priority) {
                 self.ports[from.index()].expedited[packet.priority.index()] += packet.frame();
                 let entry = self.packets.remove(at).expect("it was just looked at");
@@ -155,7 +179,7 @@ impl RxBuffer {
         }
     }
 
-    /// Removes the first packet, whether or not its time has come.
+    /// Removes the first packet, even if the time to process it has not passed, as after a crash.
     pub fn take(&mut self, cx: &Context<'_>) -> Option<(PortId, Box<Packet>)> {
         let (port, packet) = self.packets.pop_front()?;
         let occupancy = &mut self.ports[port.index()];
@@ -168,6 +192,7 @@ impl RxBuffer {
         Some((port, packet))
     }
 
+    /// Starts processing the first packet, and works out when that will be done.
     fn schedule_next(&mut self, cx: &Context<'_>) {
         self.next_done = match self.packets.front().filter(|_| !self.is_frozen) {
             None => Time::NEVER,

@@ -1,7 +1,8 @@
-//! Selective repeat at the sender: what has become of each packet beyond the cumulative ACK.
+//! Selective repeat at the sender: which packets beyond `snd_una` are in flight, have arrived or
+//! are lost. This is the equivalent of TCP's SACK scoreboard.
 //!
-//! What the receiver reports out of order is only a hint. After a timeout the connection forgets
-//! it all and goes back, so a receiver may forget too.
+//! A selective ACK is only a hint. After an RTO the QP clears its scoreboard and goes back to
+//! `snd_una`, so a receiver is free to discard packets that it has acknowledged selectively.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -13,17 +14,20 @@ use crate::ids::Priority;
 use crate::invariants::{CheckDepth, Checked, invariant};
 use crate::units::{Bytes, Duration, Time};
 
+/// The state of one QP's packets that have been sent and not cumulatively acknowledged.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Scoreboard {
-    /// By offset.
+    /// The packets beyond the cumulative ACK, sorted by offset.
     packets: VecDeque<SentPacket>,
-    /// When the packets in flight left, and their offsets, oldest first. Those that have arrived
-    /// go when they reach the front.
+    /// The send time and offset of each packet in flight, oldest first. A packet that has arrived
+    /// is removed only when it reaches the front.
     send_order: VecDeque<(Time, Bytes)>,
-    /// The offsets of the packets to send again.
+    /// The offsets of the packets that count as lost and have not been resent yet.
     lost: BTreeSet<Bytes>,
+    /// The bytes of the packets that are not known to have arrived or to be lost.
     in_flight: Bytes,
-    /// Whether the next packet is to break a silence, and so may go through a shut window.
+    /// Whether the next packet is a tail loss probe, which may be sent even if the congestion
+    /// window is full.
     is_probing: bool,
     detector: LossDetector,
 }
@@ -47,7 +51,9 @@ impl Scoreboard {
         }
     }
 
-    /// What counts against the window: packets not known to have arrived or to be lost.
+    /// Returns the bytes that count against the congestion window: those not known to have arrived
+    /// or to be lost. It is zero while a tail loss probe is due, so that the window cannot block
+    /// the probe.
     pub fn in_flight(&self) -> Bytes {
         if self.is_probing { Bytes::ZERO } else { self.in_flight }
     }
@@ -56,7 +62,7 @@ impl Scoreboard {
         !self.lost.is_empty()
     }
 
-    /// The offset of the first packet to send again.
+    /// Returns the offset of the first lost packet, which the caller must now resend.
     pub fn take_lost(&mut self) -> Option<Bytes> {
         self.lost.pop_first()
     }
@@ -71,8 +77,8 @@ impl Scoreboard {
         self.detector.on_sent(now);
     }
 
-    /// Notes that the receiver has everything before `acked`, and the packet at `early`. Returns
-    /// how much of that is news.
+    /// Notes an ACK, which says that the receiver has everything before `acked`, and also the
+    /// packet at the offset `early`. Returns how many bytes it acknowledges for the first time.
     pub fn on_ack(
         &mut self,
         now: Time,
@@ -93,7 +99,8 @@ impl Scoreboard {
         newly_acked
     }
 
-    /// Takes overdue packets for lost. Returns whether the scheme should hear of it.
+    /// Marks overdue packets as lost, and picks a tail loss probe if one is due. Returns whether
+    /// the scheme should be told of a loss.
     pub fn find_losses(&mut self, now: Time, fabric: &Fabric) -> bool {
         let mut starts_round = false;
         while let Some((sent_at, packet)) = self.oldest_in_flight() {
@@ -112,14 +119,14 @@ impl Scoreboard {
         starts_round
     }
 
-    /// When to call [`Self::find_losses`] again, if nothing happens before.
+    /// Returns when [`Self::find_losses`] must be called again, if no packet or ACK comes first.
     pub fn next_deadline(&self, fabric: &Fabric) -> Time {
         let Some(&(sent_at, _)) = self.send_order.front() else { return Time::NEVER };
         let probe_at = if self.is_probing { Time::NEVER } else { self.detector.probe_at(fabric) };
         self.detector.lost_at(sent_at, fabric).min(probe_at)
     }
 
-    /// Starts afresh, because the connection goes back to its cumulative ACK.
+    /// Forgets all packets, because the QP is going back to `snd_una`.
     pub fn reset(&mut self) {
         self.packets.clear();
         self.send_order.clear();
@@ -127,7 +134,8 @@ impl Scoreboard {
         (self.in_flight, self.is_probing) = (Bytes::ZERO, false);
     }
 
-    /// Checks its count of bytes in flight, given how many are beyond the cumulative ACK.
+    /// Checks the count of bytes in flight. `unacknowledged` is the distance from `snd_una` to
+    /// `snd_nxt`.
     pub fn check_invariants(&self, unacknowledged: Bytes, depth: CheckDepth) -> Checked {
         invariant!(
             self.in_flight <= unacknowledged,
@@ -149,6 +157,8 @@ impl Scoreboard {
         Ok(())
     }
 
+    /// Takes an acknowledged packet out of the packets in flight or lost. Returns its size, or zero
+    /// if it had been acknowledged before.
     fn count_arrival(&mut self, packet: SentPacket) -> Bytes {
         if packet.has_arrived {
             return Bytes::ZERO;
@@ -198,7 +208,8 @@ mod tests {
         assert!(corrupt.check_invariants(SPAN * 5, CheckDepth::Full).is_err());
         assert!(corrupt.check_invariants(SPAN, CheckDepth::Counters).is_err());
 
-        // The copies leave after the scheme has heard, and the first is lost too.
+        // The retransmissions are sent after the scheme was told of the loss, so losing the first
+        // of them is a new loss.
         for at in [20, 21] {
             let offset = scoreboard.take_lost().unwrap();
             scoreboard.on_sent(time(at), offset, SPAN);

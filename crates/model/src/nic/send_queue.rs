@@ -1,7 +1,13 @@
-//! A connection's messages laid end to end, and how far through them the sender is.
+//! The send queue of a QP: its unfinished messages, and how far they have been sent and
+//! acknowledged.
 //!
-//! Places in the stream are counted in the bytes that windows count. They stand in for RoCE's
-//! packet sequence numbers: a message is always cut into the same packets.
+//! The messages are laid end to end in one byte stream, and a packet is identified by its offset in
+//! that stream. Offsets take the place of RoCE's packet sequence numbers (PSNs), which works
+//! because a message is always cut into the same packets. They count the same bytes as congestion
+//! windows do, so they include each packet's headers if `nic.window_counts` says so.
+//!
+//! The offsets have TCP's names, and `head_offset <= snd_una <= snd_nxt <= snd_max <= tail_offset`
+//! always holds.
 
 use std::collections::VecDeque;
 
@@ -15,51 +21,64 @@ use crate::units::{Bytes, Time};
 use crate::verbs::WorkRequest;
 use crate::workload::{Message, ReadyMessage, Subscribers};
 
+/// The unfinished messages of one QP, and its offsets in them.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct SendQueue {
-    /// The messages that are not yet acknowledged.
+    /// The messages that are not yet fully acknowledged, oldest first.
     wqes: VecDeque<Wqe>,
-    /// Which of them holds `next`; their number if all have been sent.
+    /// The index in `wqes` of the message that contains `snd_nxt`, or the length of `wqes` if
+    /// everything has been sent.
     cursor: usize,
-    /// Where the oldest of them begins.
+    /// The offset at which the oldest message in `wqes` begins.
     head_offset: Bytes,
+    /// The first offset that has not been acknowledged.
     snd_una: Bytes,
+    /// The offset of the next packet to send. Go-back-N moves it back to `snd_una`.
     snd_nxt: Bytes,
-    /// The furthest that `next` has been.
+    /// The highest value that `snd_nxt` has had. A packet below it is a retransmission.
     snd_max: Bytes,
+    /// The offset at which the newest message ends.
     tail_offset: Bytes,
-    /// Everything before this has been given up, and the receiver should not wait for it.
+    /// The end of the last message that was abandoned. The receiver must not wait for anything
+    /// before it.
     abandoned_until: Bytes,
+    /// The sequence number that the next message will get.
     next_sequence: u64,
 }
 
-/// A message on a connection.
+/// A work queue entry (WQE): one message in a send queue.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Wqe {
     pub message: Message,
+    /// The other hosts that wait for this message to be delivered.
     pub subscribers: Subscribers,
     pub posted_at: Time,
+    /// The position of the message among all those of its QP, from 0.
     pub sequence: u64,
     /// The request that an application posted, or `None` for a message of the workload.
     pub work_request: Option<Box<WorkRequest>>,
+    /// Whether it has been recorded that congestion control slowed this message down.
     has_backed_off: bool,
     end_offset: Bytes,
 }
 
-/// One packet's worth of the stream.
+/// The part of a message that one packet carries.
 pub(super) struct Segment {
     pub offset: Bytes,
     pub payload: Bytes,
-    /// What it takes of the stream.
+    /// How many bytes of the stream the packet takes: its payload, and its headers if offsets count
+    /// them.
     pub span: Bytes,
     pub is_resent: bool,
-    /// If it ends a message.
+    /// Present if this is the last packet of its message.
     pub trailer: Option<MessageTrailer>,
-    /// If the receiver may still be waiting for something that was given up.
+    /// Present if the receiver may still be waiting for an abandoned message. It is the offset at
+    /// which the receiver should continue.
     pub skip_to: Option<Bytes>,
 }
 
 impl Wqe {
+    /// Returns what the receiver needs to know in order to deliver this message.
     pub fn trailer(&self) -> MessageTrailer {
         MessageTrailer {
             id: self.message.id,
@@ -81,7 +100,8 @@ impl SendQueue {
         self.tail_offset += fabric.stream_span(message.bytes);
 
         if self.wqes.capacity() == 0 {
-            // Most of a flow file's connections never have two messages at once.
+            // With a flow file, most QPs never hold two messages at once, so do not allocate room
+            // for more.
             self.wqes.reserve_exact(1);
         }
         self.wqes.push_back(Wqe {
@@ -96,13 +116,13 @@ impl SendQueue {
         self.next_sequence += 1;
     }
 
-    /// Starts loading the oldest message into the cache. It is usually the only one.
+    /// Prefetches the oldest message, which is usually the only one, into the CPU's cache.
     pub fn prefetch(&self) {
         self.wqes.front().map(|oldest| &oldest.end_offset).map(crate::prefetch);
     }
 
-    /// Marks the messages that have not yet seen a back-off, and returns their ids. They are always
-    /// the newest ones.
+    /// Marks as backed off the messages that are not marked yet, and returns their ids. Each call
+    /// marks all messages, so the unmarked ones are always the newest.
     pub fn mark_backed_off(&mut self) -> impl Iterator<Item = MessageId> {
         let unmarked = self.wqes.iter().rev().take_while(|it| !it.has_backed_off).count();
         self.wqes.range_mut(self.wqes.len() - unmarked..).map(|wqe| {
@@ -123,7 +143,8 @@ impl SendQueue {
         self.snd_nxt < self.tail_offset
     }
 
-    /// Whether anything has been sent, at any time, that is not acknowledged.
+    /// Returns whether any packet has been sent and is not acknowledged. Unlike
+    /// [`Self::in_flight`], this still counts the packets that were sent before the QP went back.
     pub fn awaits_ack(&self) -> bool {
         self.snd_una < self.snd_max
     }
@@ -140,11 +161,12 @@ impl SendQueue {
         self.tail_offset
     }
 
+    /// Returns the bytes between `snd_una` and `snd_nxt`.
     pub fn in_flight(&self) -> Bytes {
         self.snd_nxt - self.snd_una
     }
 
-    /// Cuts off the next packet. There must be something unsent.
+    /// Returns the packet at `snd_nxt`, and advances `snd_nxt`. [`Self::has_unsent`] must be true.
     #[inline(always)]
     pub fn take_segment(&mut self, fabric: &Fabric) -> Segment {
         let segment = self.segment_at(&self.wqes[self.cursor], self.snd_nxt, fabric);
@@ -154,18 +176,19 @@ impl SendQueue {
         segment
     }
 
-    /// The packet at `offset` once more. It must not have been acknowledged.
+    /// Returns the packet at `offset` again, for selective repeat. That packet must not have been
+    /// acknowledged.
     pub fn resend_segment(&self, offset: Bytes, fabric: &Fabric) -> Segment {
         let index = self.wqes.partition_point(|wqe| wqe.end_offset <= offset);
         self.segment_at(&self.wqes[index], offset, fabric)
     }
 
-    /// Where the oldest message begins that is not wholly acknowledged.
+    /// Returns the offset at which the oldest unfinished message begins.
     pub fn head_offset(&self) -> Bytes {
         self.head_offset
     }
 
-    /// The message that holds `offset`, and how far into it that is.
+    /// Returns the message that contains `offset`, and how far into that message the offset lies.
     pub fn locate(&self, offset: Bytes) -> (&Wqe, Bytes) {
         let index = self.wqes.partition_point(|wqe| wqe.end_offset <= offset);
         let head_offset =
@@ -184,7 +207,7 @@ impl SendQueue {
         Segment { offset, payload: span - overhead, span, is_resent, trailer, skip_to }
     }
 
-    /// Notes that the receiver has everything before `offset`, and returns how much of it is news.
+    /// Advances `snd_una` to the `offset` of a cumulative ACK, and returns how far it moved.
     pub fn acknowledge(&mut self, offset: Bytes, fabric: &Fabric) -> Bytes {
         let newly_acked = offset.saturating_sub(self.snd_una);
         self.snd_una += newly_acked;
@@ -194,7 +217,7 @@ impl SendQueue {
         newly_acked
     }
 
-    /// Removes the oldest message if all of it has been acknowledged.
+    /// Removes and returns the oldest message, if all of it has been acknowledged.
     pub fn take_acked(&mut self) -> Option<Wqe> {
         let wqe = self.wqes.pop_front_if(|oldest| oldest.end_offset <= self.snd_una)?;
         self.cursor -= 1;
@@ -202,10 +225,12 @@ impl SendQueue {
         Some(wqe)
     }
 
-    /// Sends again from the first byte that is not acknowledged.
+    /// Moves `snd_nxt` to `snd_una`, so that everything unacknowledged is sent again.
     #[cold]
     pub fn go_back(&mut self, fabric: &Fabric) {
-        // Only a forged ACK is beyond what was sent, or in the middle of a packet.
+        // A forged ACK can lie beyond what was sent, or in the middle of a packet. Move `snd_una`
+        // back to the start of a packet that was sent, so that messages are still cut in the same
+        // places.
         self.snd_una = self.snd_una.min(self.snd_max);
         self.cursor = self.wqes.partition_point(|wqe| wqe.end_offset <= self.snd_una);
         if self.cursor < self.wqes.len() {
@@ -216,13 +241,14 @@ impl SendQueue {
         self.snd_nxt = self.snd_una;
     }
 
-    /// Takes back the ACKs beyond `offset`, because one end has crashed and forgotten that data.
-    /// Those for whole messages stand.
+    /// Moves `snd_una` back to `offset`, because one end has crashed and lost the data beyond it.
+    /// Messages that have already completed stay completed.
     pub fn forget_acks_beyond(&mut self, offset: Bytes) {
         self.snd_una = self.snd_una.min(offset).max(self.head_offset);
     }
 
-    /// Gives up the oldest message. Those behind it stay, so none is ever sent under two numbers.
+    /// Gives up the oldest message, and returns it. Later messages keep their offsets and sequence
+    /// numbers, so that no message is ever sent under two different numbers.
     pub fn abandon_oldest(&mut self, fabric: &Fabric) -> Option<Wqe> {
         self.abandoned_until = self.wqes.front()?.end_offset;
         self.snd_max = self.snd_max.max(self.abandoned_until);
@@ -231,7 +257,7 @@ impl SendQueue {
         self.take_acked()
     }
 
-    /// Checks that its offsets are in order, and that they agree with its messages.
+    /// Checks that the offsets are in order, and that they agree with the messages in the queue.
     #[inline]
     pub fn check_invariants(&self, depth: CheckDepth) -> Checked {
         let Self { head_offset, snd_una, snd_nxt, snd_max, tail_offset, .. } = *self;

@@ -1,7 +1,8 @@
-//! A NIC's connections, and whose turn it is.
+//! The sending half of a NIC: it opens QPs, runs their timers, and decides which one sends next.
 //!
-//! A connection that may send stands in line at its port, and goes to the back after each packet.
-//! One that waits for its pacer has an alarm. One that waits for an ACK costs nothing.
+//! A QP that may send waits in a round-robin queue at its port, and goes to the back of that queue
+//! after each packet. A QP that waits for its pacer has a pacing timer instead. A QP that waits for
+//! an ACK is in no queue, and costs nothing until the ACK arrives or its RTO timer fires.
 
 mod invariants;
 
@@ -27,48 +28,63 @@ use crate::units::Time;
 use crate::verbs::WorkRequest;
 use crate::workload::{Message, ReadyMessage};
 
-/// In the order written, with what every packet touches first.
+/// All the QPs on which one NIC sends.
+///
+/// The fields that every packet touches come first, and `repr(C)` keeps that order, so that they
+/// fill as few cache lines as possible.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(C)]
 pub(super) struct Sender {
-    /// By id. A connection that was opened for one message goes when that has ended.
+    /// The QPs, indexed by id minus `first_id`. A QP that was opened for a single message becomes
+    /// `None` when that message ends.
     entries: Vec<Option<Box<QpEntry>>>,
-    /// The id of the first of them. Only a NIC that has restarted does not count from 0.
+    /// The id of the first QP. It is 0 unless the NIC has restarted.
     pub first_id: u32,
-    /// Of the connection that sent last, which is the likeliest to be needed next.
+    /// The index of the QP that sent last. That QP is the likeliest to be needed next, so it is
+    /// prefetched.
     recent_index: u32,
+    /// The priority of the QP that sent last, whose queue at the port is prefetched too.
     pub recent_priority: Priority,
     pub completion_queue: CompletionQueue,
+    /// When to look again at each QP that cannot send yet, because of its pacer or another timer.
     pacing_timers: TimerQueue<QpId>,
-    /// One for each connection that has messages: when to check on its ACKs.
+    /// When to check each QP for an RTO or a message that has failed. A QP with messages has
+    /// exactly one such timer, which is not moved when an ACK arrives: it is set again when it
+    /// fires.
     rto_timers: TimerQueue<QpId>,
-    /// How many connections have messages.
+    /// How many QPs have unfinished messages.
     busy_qps: usize,
     pub counters: SendCounters,
-    /// The connections that have changed since the invariants were last checked.
+    /// The QPs that have changed since the invariants were last checked.
     unchecked: SmallVec<[QpId; 4]>,
+    /// The long-lived QPs for each destination, priority and channel.
     pools: FxHashMap<(NodeId, Priority, u8), QpPool>,
     entropy_picker: EntropyPicker,
-    /// Only a host with several links has a choice.
+    /// The ports that lead to each destination. It is `None` if the host has only one port.
     routes: Option<Box<Routes>>,
 }
 
+/// A QP, with what the sender needs to schedule it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(align(64))]
 struct QpEntry {
+    /// Whether the QP is in the round-robin queue of its port.
     is_queued: bool,
+    /// Whether the QP is in [`Sender::rto_timers`].
     has_rto_timer: bool,
-    /// Whether it is in [`Sender::unchecked`].
+    /// Whether the QP is in [`Sender::unchecked`].
     is_unchecked: bool,
-    /// Its earliest alarm. Later ones may be left over, and are ignored.
+    /// When the QP's earliest pacing timer fires. Timers are never cancelled, so one that fires at
+    /// any other time is stale and is ignored.
     pacing_timer_at: Time,
     qp: QueuePair,
 }
 
-/// The connections that share the messages of one destination, priority and channel.
+/// The QPs over which the messages of one destination, priority and channel are spread in turn.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 struct QpPool {
     qps: SmallVec<[QpId; 2]>,
+    /// How many messages have been posted to these QPs.
     messages: u64,
 }
 
@@ -119,6 +135,7 @@ impl Sender {
         self.pacing_timers.next_time().min(self.rto_timers.next_time())
     }
 
+    /// Posts a message to the QP that should carry it, and schedules that QP.
     pub fn post(
         &mut self,
         ready: ReadyMessage,
@@ -139,14 +156,14 @@ impl Sender {
         entry.schedule(tx_ports, &mut self.pacing_timers, cx);
     }
 
-    /// Takes in an ACK, a NAK, a CNP or a grant.
+    /// Passes an ACK, a NAK, a CNP or a grant to its QP.
     pub fn on_reply(&mut self, reply: &Packet, tx_ports: &mut [TxPort], cx: &mut Context<'_>) {
         self.update(reply.qp, tx_ports, cx, |entry, _, cq, cx| {
             entry.qp.on_reply(reply, cq, cx);
         });
     }
 
-    /// Acts on the alarms and checks that are due.
+    /// Runs the pacing timers and the RTO timers that are due.
     #[inline(always)]
     pub fn on_timer(&mut self, tx_ports: &mut [TxPort], cx: &mut Context<'_>) {
         while let Some(id) = self.pacing_timers.take_due(cx.now) {
@@ -180,7 +197,8 @@ impl Sender {
         }
     }
 
-    /// Sends a packet of connection `id`, whose turn has come at its idle port, if it still may.
+    /// Sends one packet of the QP `id`, which its idle port has just dequeued. The QP's limits may
+    /// have tightened while it waited, in which case it sends nothing and is scheduled again.
     pub fn send_from(&mut self, id: QpId, tx_ports: &mut [TxPort], cx: &mut Context<'_>) {
         let Some(entry) = &mut self.entries[id.index_from(self.first_id)] else { return };
         entry.note_change(&mut self.unchecked);
@@ -196,7 +214,8 @@ impl Sender {
         entry.schedule(tx_ports, &mut self.pacing_timers, cx);
     }
 
-    /// Moves connections off the ports that are not usable, whose lines have been cleared.
+    /// Moves the QPs of unusable ports to other ports. The caller must have cleared the queues of
+    /// the unusable ports.
     pub fn leave_dead_ports(&mut self, tx_ports: &mut [TxPort], cx: &Context<'_>) {
         for entry in self.entries.iter_mut().flatten() {
             if !tx_ports[entry.qp.attrs.port.index()].link.is_usable() {
@@ -215,7 +234,8 @@ impl Sender {
         }
     }
 
-    /// Ends the run: writes down the messages that are still on connections.
+    /// Records the messages that are still unfinished at the end of the run, with what each waits
+    /// for.
     pub fn finish(self, tx_ports: &[TxPort], cx: &mut Context<'_>) {
         for entry in self.entries.into_iter().flatten() {
             let QpAttrs { port, priority, .. } = entry.qp.attrs;
@@ -225,7 +245,9 @@ impl Sender {
         }
     }
 
-    /// Makes a `change` that may end messages, if the connection is still open.
+    /// Applies a `change` that may end messages to the QP `id`, if that QP is still open.
+    /// Afterwards the QP is scheduled if it has messages left, or closed if it was opened for a
+    /// single message.
     fn update(
         &mut self,
         id: QpId,
@@ -233,7 +255,8 @@ impl Sender {
         cx: &mut Context<'_>,
         change: impl FnOnce(&mut QpEntry, &mut [TxPort], &mut CompletionQueue, &mut Context<'_>),
     ) {
-        // A reply may be for a connection from before a restart.
+        // A reply may arrive for a QP that has been closed, or that was opened before this NIC
+        // restarted.
         let Some(Some(entry)) = self.entries.get_mut(id.index_from(self.first_id)) else { return };
         let was_busy = !entry.qp.is_idle();
         entry.note_change(&mut self.unchecked);
@@ -247,6 +270,7 @@ impl Sender {
         }
     }
 
+    /// Returns the QP that should carry `message`, and opens it if it is new.
     fn qp_for(&mut self, message: &Message, channel: u8, cx: &Context<'_>) -> QpId {
         let id = QpId(self.first_id + self.entries.len() as u32);
         let (dst, priority) = (message.dst, message.priority);
@@ -285,8 +309,9 @@ impl QpEntry {
         }
     }
 
-    /// Takes another source port, as an application does that reconnects, and any link that works.
-    /// Nothing else gets a connection past a switch that swallows packets without pausing.
+    /// Gives the QP a new UDP source port and any of the host's ports that works, as an application
+    /// does when it reconnects. Nothing else gets a QP past a switch that accepts packets without
+    /// pausing and never forwards them. A QP that is waiting in a port's queue stays where it is.
     fn try_another_path(&mut self, tx_ports: &[TxPort], cx: &Context<'_>) {
         let (attrs, topology) = (&mut self.qp.attrs, &cx.fabric.topology);
         let links = tx_ports.iter().map(|tx_port| &tx_port.link).zip(topology.ports(cx.node));
@@ -300,7 +325,8 @@ impl QpEntry {
         }
     }
 
-    /// Puts the connection in line if it may send once its port is free, or else sets its alarm.
+    /// Queues the QP at its port, if it may send as soon as that port is free. Otherwise, sets its
+    /// pacing timer for the next time at which that could change.
     fn schedule(
         &mut self,
         tx_ports: &mut [TxPort],

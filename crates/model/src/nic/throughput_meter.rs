@@ -1,7 +1,8 @@
-//! How much each sender gets through to the receiver of the load's largest incast.
+//! Measures how much each sender delivers to the receiver of the workload's largest incast, which
+//! shows how fairly a scheme shares a link.
 //!
-//! The meter is read when the engine has stopped everyone anyway. It sets no timer and sees no
-//! packet, so it cannot change a run and costs a packet nothing.
+//! The engine reads the meter at its barriers, when all nodes are stopped anyway. The meter sets no
+//! timer and sees no packet, so it cannot change a run and adds no work for each packet.
 
 use std::collections::BTreeMap;
 
@@ -13,14 +14,16 @@ use crate::ids::NodeId;
 use crate::record::Event;
 use crate::units::{Bytes, Time};
 
-/// Readings are at least this share of the meter's age apart, so a long run has few more of them.
+/// The interval between readings is at least this share of the time since the first data arrived.
+/// Intervals therefore grow with the run, and a long run has few more readings than a short one.
 const MIN_INTERVAL_SHARE: f64 = 0.02;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct ThroughputMeter {
-    /// The first reading at which anything had arrived.
+    /// The time of the first reading at which any data had arrived.
     started_at: Option<Time>,
     last_reading: Time,
+    /// How much had arrived from each sender at the last reading.
     arrived: BTreeMap<NodeId, Bytes>,
 }
 
@@ -34,11 +37,12 @@ impl ThroughputMeter {
         }
     }
 
+    /// Records how much has arrived from each sender since the last reading.
     pub fn read(&mut self, receiver: &Receiver, cx: &mut Context<'_>) {
         let since = std::mem::replace(&mut self.last_reading, cx.now);
         let arrived = receiver.arrived_by_sender();
         for (&src, total) in &arrived {
-            // A crash forgets part of what had arrived.
+            // A total can fall, because a crash discards partly received messages.
             let bytes = total.saturating_sub(self.arrived.get(&src).copied().unwrap_or_default());
             if bytes > Bytes::ZERO {
                 self.started_at.get_or_insert(cx.now);

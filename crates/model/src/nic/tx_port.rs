@@ -1,4 +1,7 @@
-//! A NIC's port, with what waits to leave by it. Replies go before data of the same priority.
+//! The transmit side of one port of a NIC: the replies and QPs that wait to send on it.
+//!
+//! The port chooses a priority. Within that priority, replies go first, and then the QPs take
+//! turns.
 
 use std::collections::VecDeque;
 
@@ -11,23 +14,29 @@ use crate::port::Port;
 use crate::prefetch::{prefetch, prefetch_start};
 use crate::units::Time;
 
+/// One port of a NIC, with its transmit queues.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct TxPort {
     pub link: Port,
-    /// ACKs that go first and ignore pauses, if the settings ask for that.
+    /// The ACKs and NAKs that go before all other packets and ignore PFC. It is empty unless
+    /// `nic.acks_ignore_pause` is set.
     unpausable_acks: VecDeque<Box<Packet>>,
+    /// How many CNPs, credit requests and grants the port has sent.
     control_sent: u64,
     queues: Box<[TxQueue; Priority::COUNT]>,
 }
 
+/// What waits to be sent at one priority.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[repr(align(64))]
 struct TxQueue {
+    /// Packets that are already made: ACKs, NAKs, CNPs, credit requests, grants and probes.
     replies: VecDeque<Box<Packet>>,
+    /// The QPs that may send, in round-robin order. A QP makes its packet only when its turn comes.
     qps: VecDeque<QpId>,
 }
 
-/// What is to leave next.
+/// What a port should send next: a packet that is already made, or the next packet of a QP.
 pub(super) enum NextToSend {
     Reply(Box<Packet>),
     QueuePair(QpId),
@@ -52,7 +61,8 @@ impl TxPort {
         }
     }
 
-    /// Queues a reply. None is made for a port that is not usable.
+    /// Queues a reply. If the port is not usable, the reply is discarded without being recorded as
+    /// a drop.
     #[inline(always)]
     pub fn add_reply(&mut self, reply: Box<Packet>, cx: &Context<'_>) {
         if !self.link.is_usable() {
@@ -65,8 +75,8 @@ impl TxPort {
         self.queues[reply.priority.index()].replies.push_back(reply);
     }
 
-    /// Queues a probe, unless its priority is blocked: the next timeout will bring another. Unlike
-    /// an ACK it never ignores a pause, since it travels as data.
+    /// Queues a probe, or discards it if its priority is blocked, since the next RTO will bring
+    /// another. A probe travels as data, so unlike an ACK it never ignores a pause.
     pub fn add_probe(&mut self, probe: Box<Packet>) {
         if self.link.is_blocked(probe.priority) {
             return;
@@ -86,7 +96,7 @@ impl TxPort {
         self.link.transmit(reply, cx);
     }
 
-    /// How many data packets, ACKs and NAKs it has sent.
+    /// Returns how many data packets, ACKs and NAKs the port has sent.
     pub fn transmissions(&self) -> u64 {
         self.link.traffic().sent_packets - self.control_sent
     }
@@ -95,7 +105,7 @@ impl TxPort {
         self.link.has_work() || self.has_unpausable_ack()
     }
 
-    /// Whether it has work, and nobody is coming back for it.
+    /// Returns whether the port has something to send, and no timer is set to send it.
     #[inline(always)]
     pub fn needs_scheduling(&self) -> bool {
         self.link.wake_time() == Time::NEVER && self.has_work()
@@ -105,7 +115,7 @@ impl TxPort {
         !self.unpausable_acks.is_empty() && !self.link.is_frozen()
     }
 
-    /// Empties every line, and returns the replies that waited.
+    /// Empties all the port's queues, and returns the replies that were in them.
     pub fn clear(&mut self) -> Vec<Packet> {
         self.link.backlog = PrioritySet::EMPTY;
         let queues = std::mem::take(&mut *self.queues).into_iter();
@@ -116,6 +126,8 @@ impl TxPort {
             .collect()
     }
 
+    /// Removes and returns what should be sent next, or `None` if every priority is empty or
+    /// paused.
     #[inline(always)]
     pub fn dequeue(&mut self, cx: &Context<'_>) -> Option<NextToSend> {
         if self.has_unpausable_ack() {

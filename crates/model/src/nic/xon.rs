@@ -1,15 +1,17 @@
-//! When a NIC whose receive buffer has filled lets its peer send again.
+//! Decides when a NIC that has paused its peer, because its receive buffer filled, lets the peer
+//! send again. Normally it sends an XON once the buffer is half empty. Under the lossless watchdog
+//! it may have to act sooner, with an early XON or a link credit (see `port/link_credit.rs`).
 
 use super::Nic;
 use crate::context::Context;
 use crate::ids::{PortId, Priority};
 use crate::record::WatchdogStep;
 
-/// The share of the receive buffer under which a NIC sends an XON.
+/// A NIC sends an XON once its receive buffer has drained to this share of `nic.receive_buffer`.
 const XON_SHARE: f64 = 0.5;
 
 impl Nic {
-    /// Sends an XON if the receive buffer has drained far enough, or else answers the peer's
+    /// Sends an XON if the receive buffer has drained far enough. Otherwise, answers the peer's
     /// request for a link credit, if it has made one.
     pub(super) fn resume_or_give_link_credit(
         &mut self,
@@ -24,10 +26,10 @@ impl Nic {
         }
     }
 
-    /// Releases a peer that has been paused for nearly the watchdog's bound.
+    /// Releases a peer that has been paused for nearly as long as the watchdog allows.
     ///
-    /// Once the headroom is free an XON is safe. But a slow receiver on a long cable may need
-    /// longer than the bound to drain its headroom, and until then it gives credit for one frame.
+    /// If the headroom is free, an XON is safe. But a slow receiver on a long cable may need longer
+    /// than the bound to drain its headroom, and until then it gives a link credit for one frame.
     pub(super) fn release_before_bound(
         &mut self,
         port: PortId,
@@ -49,7 +51,7 @@ impl Nic {
         }
     }
 
-    /// Grants as much of the peer's request for credit as there is room for.
+    /// Grants as much of the peer's request for link credit as the receive buffer has room for.
     pub(super) fn answer_link_credit_request(
         &mut self,
         port: PortId,
@@ -66,7 +68,9 @@ impl Nic {
         }
     }
 
-    /// Goes on with the priorities of `port` whose credits have come back, or were lost with the link.
+    /// Runs when the peer on `port` has returned a link credit, or when credits were lost with the
+    /// link. For each priority that is served by link credits, it expedites as many bytes as
+    /// arrived on credit, and then considers an XON or another credit.
     pub(super) fn on_link_credits_settled(&mut self, port: PortId, cx: &mut Context<'_>) {
         for priority in cx.fabric.settings.priorities.lossless.iter() {
             if let Some(rx_buffer) = &mut self.rx_buffer
@@ -78,8 +82,9 @@ impl Nic {
         }
     }
 
-    /// Whether what waits from `port` is within this `share` of the receive buffer, and no credit
-    /// could add to what an XON lets in.
+    /// Returns whether an XON is allowed. The bytes that wait from `port` must be within this
+    /// `share` of the receive buffer. No link credit may be outstanding either, because its packets
+    /// would come on top of those that the XON lets in.
     fn may_resume(&self, share: f64, port: PortId, priority: Priority, cx: &Context<'_>) -> bool {
         self.rx_buffer
             .as_ref()

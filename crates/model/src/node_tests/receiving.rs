@@ -1,4 +1,5 @@
-//! What a receiver answers and hands over, and when a slow one pauses its link.
+//! Tests of how a receiver answers packets and delivers messages, and of when a slow receiver
+//! pauses its link.
 
 use super::harness::{FRAME, NodeHarness, SPAN, packet};
 use super::link_credits::credit_return;
@@ -10,7 +11,7 @@ use crate::settings::{HostList, Recovery, SlowReceivers};
 use crate::units::Rate;
 use crate::workload::CompletionStatus;
 
-/// Host 2 waits for every message.
+/// Returns the trailer of a message for whose delivery host 2 waits.
 fn trailer(sequence: u64) -> MessageTrailer {
     MessageTrailer {
         id: MessageId(sequence),
@@ -19,7 +20,8 @@ fn trailer(sequence: u64) -> MessageTrailer {
     }
 }
 
-/// Every message has two packets. The sender has given up all before the packet `skip_to`.
+/// Returns data packet `number` of a QP whose messages have two packets each. It says that the
+/// sender has abandoned everything before packet `skip_to`.
 fn data_skipping(number: u64, skip_to: u64) -> Frame {
     let trailer = (number % 2 == 1).then(|| trailer(number / 2));
     let ext = (trailer.is_some() || skip_to > 0)
@@ -27,7 +29,7 @@ fn data_skipping(number: u64, skip_to: u64) -> Frame {
     Frame::Packet(Box::new(Packet { ext, ..packet(Kind::Data, (1, 0), number) }))
 }
 
-/// These packets arrive, ten apart, from `start` on.
+/// Gives `host` the packets with these `numbers`, 10 µs apart, from `start` on.
 fn arrive<'a>(host: &'a mut NodeHarness, start: u64, numbers: &[u64]) -> &'a mut NodeHarness {
     for (at, &number) in (start..).step_by(10).zip(numbers) {
         host.at(at).receive(0, data_skipping(number, 0));
@@ -79,7 +81,7 @@ fn under_selective_repeat_early_packets_wait_for_their_turn_and_their_acks_name_
 fn a_message_that_was_given_up_is_never_handed_over_after_a_later_one() {
     for mut host in [NodeHarness::host(&[], |_| {}), selective()] {
         arrive(&mut host, 0, &[1]).at(10).receive(0, data_skipping(2, 2));
-        // Even a crash does not make it wait for that message again.
+        // Even after a crash, the receiver does not wait for the abandoned message again.
         arrive(host.inject_fault(FaultEvent::Crash), 20, &[0, 1, 2, 3]);
         assert_eq!(handed_over(&host), [(50, 1)]);
     }
@@ -131,7 +133,8 @@ fn acks_and_cnps_start_afresh_at_priorities_of_their_own() {
     assert_eq!(replies, [(Kind::Cnp, 6, Packet::INITIAL_TTL), (Kind::Ack, 5, Packet::INITIAL_TTL)]);
 }
 
-/// It has room for ten packets and headroom for seven more, and takes one in every `micros`.
+/// Returns a slow receiver that needs `micros` to process a packet. It has room for ten packets,
+/// and headroom for seven more.
 fn slow(micros: f64) -> NodeHarness {
     NodeHarness::host(&[], |it| {
         let (hosts, rate) = (HostList::parse("0").unwrap(), Rate::from_gbps(8.0 / micros));
@@ -161,7 +164,7 @@ fn lossy_packets_have_no_headroom_there_and_pause_nobody() {
 
 #[test]
 fn near_the_bound_it_resumes_if_its_headroom_is_free() {
-    // The last packet that is too many is taken in at 592. Half would be gone only at 1,577.
+    // The headroom is free from 592 µs on, but the buffer would be half empty only at 1,577 µs.
     let mut host = slow(197.0);
     host.at(1).receive_data(13, 0, 0).at(1000);
     assert_eq!(without_acks(&host.sent_summary(0)), "1 pause, 701 resume");
@@ -169,7 +172,8 @@ fn near_the_bound_it_resumes_if_its_headroom_is_free() {
 
 #[test]
 fn near_the_bound_it_gives_credit_for_a_frame_while_its_headroom_is_in_use() {
-    // The last packet that is too many is taken in at 789, and the one sent on credit at 986.
+    // The packets in the headroom take until 789 µs to drain, and the one sent on link credit until
+    // 986 µs.
     let mut host = slow(197.0);
     host.at(1)
         .receive_data(14, 0, 0)

@@ -1,4 +1,4 @@
-//! When a sender goes back, repeats one packet, or gives up.
+//! Tests of when a sender goes back to `snd_una`, resends a single packet, probes or gives up.
 
 use super::harness::{NodeHarness, SPAN, packet, pause, resume};
 use crate::fault::FaultEvent;
@@ -8,7 +8,8 @@ use crate::record::{Ending, Event};
 use crate::settings::{Balance, Recovery, Settings, TimeoutAction};
 use crate::units::Duration;
 
-/// The base round trip is 10, the timeout 1,000, and it gives up after 3,500.
+/// Returns a sending host. Its base round trip is 10 µs, its RTO is 1,000 µs, and it gives up on a
+/// message after 3,500 µs.
 fn sender(messages: &[(u64, u64)], adjust: impl FnOnce(&mut Settings)) -> NodeHarness {
     NodeHarness::host(messages, |it| {
         it.nic.base_rtt = Some(Duration::from_micros(10));
@@ -18,7 +19,8 @@ fn sender(messages: &[(u64, u64)], adjust: impl FnOnce(&mut Settings)) -> NodeHa
     })
 }
 
-/// It asks for the packet `next`, in answer to one that `left` at that time.
+/// Returns a reply that asks for packet number `next`, and answers a packet that was sent at
+/// `sent_at` µs.
 fn reply(kind: Kind, next: u64, left: u32) -> Packet {
     Packet { stamp: left * 1000, ..packet(kind, (1, 0), next) }
 }
@@ -31,7 +33,7 @@ fn nak(next: u64, left: u32) -> Frame {
     Frame::Packet(Box::new(reply(Kind::Nak, next, left)))
 }
 
-/// The packet `early` has arrived before `next`.
+/// Returns a selective ACK, which says that packet `early` has arrived and packet `next` has not.
 fn sack(next: u64, early: u64, left: u32) -> Frame {
     let mut ack = reply(Kind::Ack, next, left);
     ack.ext.get_or_insert_default().early = Some(SPAN * early);
@@ -111,12 +113,12 @@ fn packets_tell_the_receiver_what_was_given_up_until_it_is_heard_to_have_got_fur
 fn a_receiver_that_says_less_about_a_later_packet_has_restarted_and_gets_the_message_again() {
     let mut host = sender(&[(0, 1), (0, 2), (20, 1)], |_| {});
     host.at(10).receive(0, ack(2, 1)).at(30).frames(0);
-    // The first message has been handed over, and is never sent again.
+    // The first message has completed, so it is never sent again.
     assert_eq!(
         host.receive(0, nak(0, 20)).at(40).sent_summary(0),
         "30 data#1, 31 data#2, 32 data#3"
     );
-    // That NAK once more is no news.
+    // A duplicate of that NAK is stale, and is ignored.
     assert_eq!(host.receive(0, nak(0, 20)).at(100).sent_summary(0), "");
 }
 
@@ -185,7 +187,8 @@ fn allowing_for_restarts_does_not_change_the_wait_between_retries() {
     assert_eq!(tries(true), tries(false));
 }
 
-/// It has sent so many packets, at 0, 1 and so on, under selective repeat.
+/// Returns a host under selective repeat that has sent this many `packets`, one each microsecond
+/// from time 0.
 fn selective(packets: u64, adjust: impl FnOnce(&mut Settings)) -> NodeHarness {
     let mut host = sender(&[(0, packets)], |it| {
         it.nic.recovery = Recovery::SelectiveRepeat;
@@ -219,7 +222,8 @@ fn the_reorder_window_is_waited_out_first() {
         selective(2, window).at(11).receive(0, sack(0, 1, 1)).at(20).sent_summary(0),
         "17 data#0"
     );
-    // Where paths vary it is at least the base round trip, or endless if nothing should be lost.
+    // With spraying, the reorder window is at least the base round trip, and it has no limit if no
+    // loss is expected.
     let said =
         selective(2, sprayed_and_lossy).at(11).receive(0, sack(0, 1, 1)).at(30).sent_summary(0);
     assert_eq!(said, "20 data#0");
@@ -233,7 +237,7 @@ fn the_reorder_window_grows_to_twice_the_reordering_seen_and_fades_by_an_eighth_
         it.nic.recovery = Recovery::SelectiveRepeat;
         sprayed_and_lossy(it);
     });
-    // The first packet takes 8 longer than the second.
+    // The first packet takes 8 µs longer than the second.
     host.at(11).receive(0, sack(0, 1, 1)).at(18).receive(0, ack(2, 0)).at(111).frames(0);
     assert_eq!(host.receive(0, sack(2, 3, 101)).at(130).sent_summary(0), "124 data#2");
 }
@@ -257,11 +261,11 @@ fn the_timeout_forgets_what_was_acknowledged_out_of_order() {
     let mut host = selective(3, |_| {});
     host.at(11).receive(0, sack(0, 1, 1)).at(20).frames(0);
     assert_eq!(host.at(1012).sent_summary(0), "1000 data#0, 1001 data#1, 1002 data#2");
-    // The receiver has forgotten it too, and the copy is lost.
+    // The receiver has also forgotten packet 1, and its retransmission is lost.
     assert_eq!(host.receive(0, sack(1, 2, 1002)).at(1100).sent_summary(0), "1012 data#1");
 }
 
-/// The NAK that answers a probe.
+/// Returns the NAK that answers a loss probe.
 fn gap(next: u64, left: u32) -> Frame {
     let mut nak = reply(Kind::Nak, next, left);
     nak.ext.get_or_insert_default().probe = Some(QpProbe::Loss);
@@ -325,7 +329,8 @@ fn acks_of_its_own_duplicates_keep_a_message_from_failing_but_only_while_they_la
     let mut host = sender(&[(0, 2)], |_| {});
     host.at(3300).receive(0, ack(1, 0));
     host.at(6000).receive(0, ack(1, 1000)).at(9000).receive(0, ack(1, 2000));
-    // This one answers a packet that left after the last progress, so it shows nothing new.
+    // This ACK answers a packet that was sent after `snd_una` last moved, so it does not count as
+    // progress.
     host.at(10_000).receive(0, ack(1, 9500)).at(20_000);
     assert_eq!(endings(&host), [(12_500, Ending::Failed)]);
 }

@@ -1,4 +1,8 @@
-//! The sending end of one reliable connection.
+//! The sending end of one queue pair (QP), with the reliable connected transport of RoCEv2.
+//!
+//! This file has the normal path: posting messages, making packets and processing ACKs. Timeouts
+//! and go-back-N are in `retry`, the alternative to resending is in `probe`, and the handling of
+//! grants is in `credit`. The receiving end of a QP is in `nic/receiver.rs`.
 
 mod payload;
 mod probe;
@@ -24,54 +28,64 @@ use crate::units::{Bytes, Duration, Time};
 use crate::verbs::{Completion, WorkRequest};
 use crate::workload::{CompletionStatus, ReadyMessage};
 
-/// A sender that keeps losing one packet waits up to 2 to this power round trips.
+/// A QP that keeps losing the same packet waits a random time before each retry. The longest wait
+/// is 2 to this power base round trips.
 const MAX_BACKOFF_DOUBLINGS: u32 = 8;
 
-/// What stays the same for all of a connection's packets.
+/// The attributes of a QP that address its packets and choose their path.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(super) struct QpAttrs {
     pub id: QpId,
     pub dst: NodeId,
     pub priority: Priority,
+    /// The host's port that the QP sends on. It changes only if the QP tries another path.
     pub port: PortId,
+    /// The UDP source port, which switches hash to choose a path. It changes along with `port`.
     pub entropy: u16,
 }
 
+/// The sender's state for one QP.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct QueuePair {
     pub attrs: QpAttrs,
     send_queue: SendQueue,
     rate_limiter: RateLimiter,
-    /// Only under selective repeat.
+    /// Present only under selective repeat.
     scoreboard: Option<Box<Scoreboard>>,
+    /// Present only if the scheme uses credit.
     credit_requester: Option<Box<CreditRequester>>,
-    /// The retransmission timer runs from here.
+    /// When the retransmission timer was last restarted.
     rto_started_at: Time,
-    /// The last time that the receiver was heard to have got further, or that nothing was amiss.
+    /// The last time that an ACK advanced, or that the QP was waiting for a harmless reason such as
+    /// its turn at the port. A message fails `nic.give_up_after` after this, or after it was posted
+    /// if that is later.
     last_progress_at: Time,
-    /// When the stream's acknowledged place last moved.
+    /// When `snd_una` last moved, in either direction.
     snd_una_moved_at: Time,
-    /// How many times it has gone back since it last got further.
+    /// How many times the QP has gone back to `snd_una` since `snd_una` last advanced.
     retry_count: u32,
-    /// When it last went back. A probe that left before then asked about packets since resent.
+    /// When the QP last went back to `snd_una`. A loss probe that was sent before then asked about
+    /// packets that have since been resent, so its NAK is stale.
     went_back_at: Time,
-    /// Whether its retransmission timer has ever run out, so that duplicates may be in flight.
+    /// Whether the QP has ever resent after an RTO, in which case duplicates may be in flight.
     has_timed_out: bool,
-    /// After repeated setbacks it sends nothing until this.
+    /// The QP sends no data before this time. It is set after repeated losses of the same packet.
     backoff_until: Time,
-    /// The round trip of the latest reply, or zero before the first.
+    /// The round-trip time measured by the latest ACK, NAK or CNP, or zero before the first.
     last_rtt: Duration,
-    /// Whether the latest grant held it to about half its line rate or less. It is cleared when a
-    /// message finds the connection idle, because the receiver has forgotten it by then.
+    /// Whether the latest grant held the QP to about half its line rate or less. It is cleared when
+    /// a message is posted to an idle QP, because the receiver is no longer scheduling the QP by
+    /// then.
     is_grant_limited: bool,
     /// Whether a work request has ever been posted to this QP. If not, the per-packet code need not
     /// look for one in the send queue.
     has_work_requests: bool,
 }
 
-/// What a NIC's connections have sent.
+/// Totals of what all the QPs of a NIC have sent.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct SendCounters {
+    /// The payload that has been sent for the first time.
     pub new_payload: Bytes,
     pub resent_packets: u64,
 }
@@ -99,6 +113,7 @@ impl QueuePair {
         }
     }
 
+    /// Appends a message to the send queue. `work_request` is `None` for a message of the workload.
     pub fn post(
         &mut self,
         ready: ReadyMessage,
@@ -112,7 +127,8 @@ impl QueuePair {
         self.is_grant_limited &= !self.is_idle();
         self.has_work_requests |= work_request.is_some();
         self.send_queue.post(ready, work_request, cx.now, cx.fabric);
-        // A connection keeps its rate between messages, so this one may start out slow.
+        // A QP keeps its congestion-control state between messages, so a new message may be held
+        // back from its start. If so, that is recorded now.
         self.rate_limiter.catch_up(cx.now, cx.fabric);
         if self.is_grant_limited || self.rate_limiter.is_backed_off(self.last_rtt) {
             self.record_backoff(cx);
@@ -123,12 +139,16 @@ impl QueuePair {
         &self.send_queue
     }
 
-    /// Whether every message on it has ended.
+    /// Returns whether every message that was posted to this QP has ended.
     pub fn is_idle(&self) -> bool {
         self.send_queue.is_empty()
     }
 
-    /// When it may next send if nothing changes, and when something may change by itself.
+    /// Returns two times. The first is when the QP may send its next packet if nothing changes. The
+    /// second is when a timer of its scheme or its loss detector expires, which may change the
+    /// first. Either may be [`Time::NEVER`].
+    ///
+    /// This first runs those timers if they are overdue, so it needs `&mut self`.
     #[inline(always)]
     pub fn next_send_time(&mut self, cx: &Context<'_>) -> (Time, Time) {
         let mut has_work = self.send_queue.has_unsent() && !self.lacks_credit();
@@ -149,7 +169,8 @@ impl QueuePair {
         (ready_at.max(self.backoff_until), self.rate_limiter.next_tick().min(deadline))
     }
 
-    /// Sends a request if it lacks credit and one is due, and says when to look again.
+    /// Queues a request for credit at `tx_port`, if the QP has run out of credit and a request is
+    /// due. Returns when to call this again.
     pub fn request_credit_if_due(&mut self, tx_port: &mut TxPort, cx: &Context<'_>) -> Time {
         let lacks_credit = self.credit_requester.is_some() && self.lacks_credit();
         let Some(credit_requester) = self.credit_requester.as_mut().filter(|_| lacks_credit) else {
@@ -166,7 +187,7 @@ impl QueuePair {
         credit_requester.next_retry()
     }
 
-    /// Makes the next packet, which [`Self::outlook`] has allowed.
+    /// Makes the next data packet. [`Self::next_send_time`] must have allowed it.
     pub fn send(&mut self, counters: &mut SendCounters, cx: &mut Context<'_>) -> Box<Packet> {
         if self.send_queue.in_flight() == Bytes::ZERO {
             self.rto_started_at = cx.now;
@@ -213,7 +234,7 @@ impl QueuePair {
         cx.out.packet_pool.allocate(packet, cx.fabric.needs.telemetry)
     }
 
-    /// Takes in an ACK, a NAK, a CNP or a grant.
+    /// Processes an ACK, a NAK, a CNP or a grant, and adds the messages that it completes to `cq`.
     pub fn on_reply(&mut self, reply: &Packet, cq: &mut CompletionQueue, cx: &mut Context<'_>) {
         if reply.kind == Kind::Grant {
             return self.on_grant(reply, cx);
@@ -227,8 +248,9 @@ impl QueuePair {
             (self.rto_started_at, self.last_progress_at, self.retry_count) = (cx.now, cx.now, 0);
             self.snd_una_moved_at = cx.now;
         }
-        // An answer to a packet that left after the last news can only say less if the receiver
-        // has restarted. Any other that says less has been overtaken.
+        // An ACK or NAK below `snd_una` is normally stale. But if it answers a packet that was sent
+        // after `snd_una` last moved, the receiver has lost its state, so rewind to the offset that
+        // it asks for.
         let is_below_snd_una = reply.offset < self.send_queue.snd_una();
         match reply.kind {
             Kind::Ack | Kind::Nak if is_below_snd_una && cx.now - rtt > self.snd_una_moved_at => {
@@ -241,10 +263,11 @@ impl QueuePair {
                     let early = reply.ext.as_ref().and_then(|ext| ext.early);
                     newly_acked = scoreboard.on_ack(cx.now, rtt, reply.offset, early);
                 }
-                // Where queues hold packets for longer than the timeout, senders resend what was
-                // never lost, and then wait behind their own duplicates. The ACK of a packet that
-                // left before the last progress shows that the path still drains. There are only so
-                // many such packets, so a message that is truly stuck still fails.
+                // If queues hold packets for longer than the RTO, a sender resends packets that
+                // were never lost, and then waits behind its own duplicates. The ACK of a packet
+                // that was sent before `snd_una` last moved shows that the path is still draining,
+                // so it counts as progress. The number of such packets is finite, so a message that
+                // is really stuck still fails.
                 if self.has_timed_out && cx.now - rtt <= self.snd_una_moved_at {
                     self.last_progress_at = cx.now;
                 }
@@ -277,7 +300,10 @@ impl QueuePair {
         }
     }
 
-    /// Probes, resends or gives up if ACKs are overdue, and says when to ask again.
+    /// Runs when the QP's RTO timer fires. If the RTO has expired, the QP sends probes or goes back
+    /// to `snd_una`. Messages that have made no progress for `nic.give_up_after` fail, and are
+    /// added to `cq`. Returns when the timer should fire next, which is never if no message is
+    /// left.
     pub fn on_rto_timer(
         &mut self,
         tx_port: &mut TxPort,
@@ -286,7 +312,8 @@ impl QueuePair {
     ) -> Time {
         let is_port_blocked = tx_port.link.is_blocked(self.attrs.priority);
         let settings = &cx.fabric.settings.nic;
-        // Waiting for its turn at a working port is no reason for a message to fail.
+        // If the QP awaits no ACK, has credit and its port is not blocked, it is only waiting for
+        // its pacer or its turn. That must not make a message fail.
         if !self.send_queue.awaits_ack() && !is_port_blocked && !self.lacks_credit() {
             self.last_progress_at = cx.now;
         }
@@ -297,8 +324,9 @@ impl QueuePair {
                     self.has_timed_out = true;
                     self.go_back(cx);
                 }
-                // A scheme may pace packets so far apart that the message would fail between two
-                // tries.
+                // A scheme may have cut the rate so far that the message would fail before the
+                // pacer allowed a retransmission, so the retransmission does not wait for the
+                // pacer.
                 if self.send_queue.awaits_ack() {
                     self.rate_limiter.skip_pacing_delay();
                 }
@@ -320,7 +348,8 @@ impl QueuePair {
         Time::NEVER
     }
 
-    /// Whether it has timed out on the same packet, or the same request, more than once.
+    /// Returns whether the QP has retried the same packet, or the same request for credit, more
+    /// than once. Its path is then probably broken.
     pub fn has_retried_repeatedly(&self) -> bool {
         self.retry_count > 1
             || self
@@ -329,7 +358,9 @@ impl QueuePair {
                 .is_some_and(|credit_requester| credit_requester.retry_count > 1)
     }
 
-    /// Loses its rate state, and its place within the messages that are not yet acknowledged.
+    /// Resets the QP after its host has crashed. The unfinished messages stay, with their
+    /// deadlines, and are sent again from their first bytes. The congestion-control state starts
+    /// afresh.
     pub fn crash(&mut self, cx: &Context<'_>) {
         self.send_queue.forget_acks_beyond(Bytes::ZERO);
         self.send_queue.go_back(cx.fabric);
@@ -341,7 +372,8 @@ impl QueuePair {
         };
     }
 
-    /// Checks its counts of bytes in flight. An `Err` goes on from "connection 0 to host 1".
+    /// Checks the QP's offsets and its count of bytes in flight. The text of an error lacks a
+    /// subject, and the caller puts "QP 0 to host 1" before it.
     #[inline]
     pub fn check_invariants(&self, depth: CheckDepth) -> Checked {
         self.send_queue.check_invariants(depth)?;
@@ -356,13 +388,14 @@ impl QueuePair {
         self.send_queue.corrupt_bytes_in_flight();
     }
 
-    /// Ends the run: writes down the messages that are still on it.
+    /// Records every message that is still in the send queue at the end of the run, with this
+    /// `ending`.
     pub fn finish(self, ending: Ending, cx: &mut Context<'_>) {
         let attrs = self.attrs;
         self.send_queue.into_wqes().for_each(|wqe| record_ending(attrs, &wqe, ending, cx));
     }
 
-    /// Lost packets go before new ones.
+    /// Chooses what to send next. Under selective repeat, lost packets go before new ones.
     fn take_segment(&mut self, cx: &Context<'_>) -> Segment {
         let segment = match self.scoreboard.as_mut().and_then(|scoreboard| scoreboard.take_lost()) {
             Some(offset) => self.send_queue.resend_segment(offset, cx.fabric),
@@ -402,13 +435,17 @@ impl QueuePair {
         self.send_queue.oldest()?.work_request.as_deref()
     }
 
+    /// Returns whether the QP has data to send and has used up its credit. That is never so if the
+    /// scheme does not use credit.
     fn lacks_credit(&self) -> bool {
         (self.rate_limiter.up_to()..self.send_queue.tail_offset())
             .contains(&self.send_queue.snd_nxt())
     }
 
+    /// Processes a grant of credit from the receiver.
     fn on_grant(&mut self, grant: &Packet, cx: &mut Context<'_>) {
-        // Waiting in line at a receiver that answers is no reason for a message to fail.
+        // A grant shows that the receiver is alive. A QP that awaits no ACK is then only waiting
+        // for its share of the receiver's link, which must not make a message fail.
         if !self.send_queue.awaits_ack() {
             self.last_progress_at = cx.now;
         }
@@ -423,21 +460,24 @@ impl QueuePair {
         self.rate_limiter.signal(cx.now, CcEvent::Grant(grant.offset), cx.fabric);
     }
 
-    /// Records a back-off for each message on the connection that does not have one yet, because
-    /// those that wait their turn are held back as much as the one being sent.
+    /// Records that congestion control has slowed the QP down, for each of its messages that has no
+    /// such record yet. Messages that wait in the send queue are delayed as much as the one being
+    /// sent.
     fn record_backoff(&mut self, cx: &mut Context<'_>) {
         for id in self.send_queue.mark_backed_off() {
             cx.record(Event::BackedOff { id, qp: self.attrs.id });
         }
     }
 
+    /// Go-back-N: resumes sending from `snd_una`, and tells the scheme of the loss.
     fn go_back(&mut self, cx: &Context<'_>) {
         self.went_back_at = cx.now;
         self.send_queue.go_back(cx.fabric);
         self.scoreboard.iter_mut().for_each(|scoreboard| scoreboard.reset());
         self.rate_limiter.signal(cx.now, CcEvent::Loss, cx.fabric);
-        // Resending at once can meet a full queue at the same point of its cycle for ever. A
-        // second loss of the same packet therefore waits a random time, doubling as Ethernet did.
+        // If every retry followed at once, it could reach a full queue at the same point of that
+        // queue's cycle for ever. From the second loss of the same packet on, the QP therefore
+        // waits for a random time whose range doubles, like Ethernet's binary exponential back-off.
         if self.retry_count > 0 {
             let mut max_backoff =
                 cx.fabric.base_rtt * (1 << self.retry_count.min(MAX_BACKOFF_DOUBLINGS));

@@ -1,14 +1,15 @@
-//! Probing after a timeout, instead of resending (`nic.timeout_action = "probe"`).
+//! Probing after an RTO, instead of resending (`nic.timeout_action = "probe"`).
 //!
 //! A timer cannot tell a lost packet from one that waits in a long queue, and on a lossless fabric
-//! the wait grows with the fan-in. So the sender asks, with data packets that have no payload, like
-//! zero-length RDMA writes. See journal/054.
+//! that wait grows with the number of senders. So the sender asks the receiver, with data packets
+//! that have no payload, like zero-length RDMA writes. journal/054 has the measurements. There are
+//! two kinds of probe:
 //!
-//! - A loss probe follows the connection's data through the same queues. When it arrives, whatever
+//! - A loss probe follows the QP's data through the same queues. When it arrives, everything that
 //!   was sent before it has either arrived or been lost. The receiver answers with an ACK or a NAK
 //!   accordingly, and only a NAK makes the sender go back.
-//! - A keepalive takes the same path at the priority of CNPs, and so passes the queues. Its answer
-//!   shows that the data is only waiting, so that the message should not be given up.
+//! - A keepalive takes the same path at the priority of CNPs, so it overtakes the queued data. Its
+//!   answer shows that the path works and the data is only waiting, so the message should not fail.
 
 use super::QueuePair;
 use crate::context::Context;
@@ -17,17 +18,18 @@ use crate::packet::{Kind, Packet, PacketExt, QpProbe};
 use crate::settings::{Balance, TimeoutAction, WatchdogAction};
 use crate::units::{Bytes, Duration};
 
-/// The shares of `nic.give_up_after` without progress after which a sender sends keepalives, and
-/// after which it resends even though no loss has been reported.
+/// A QP sends keepalives once it has made no progress for this share of `nic.give_up_after`.
 const KEEPALIVE_AFTER: f64 = 0.125;
+/// A QP resends, even though no loss has been reported, once it has made no progress for this share
+/// of `nic.give_up_after`.
 const RESEND_AFTER: f64 = 0.5;
-/// Where a probe may overtake data on another path, a gap must have lasted for this many of the
-/// probe's round trips before it counts as a loss.
+/// With flowlets or spraying, a loss probe may overtake data that took another path. Its NAK then
+/// counts as a loss only if the QP has made no progress for this many of the probe's round trips.
 const ROUND_TRIPS_FOR_REORDERING: u64 = 4;
 
 impl QueuePair {
-    /// Sends the probes that are due at a timeout. Returns whether a loss probe takes the place of
-    /// resending.
+    /// Sends the probes that are due when the RTO expires. Returns true if a loss probe was due, in
+    /// which case the caller must not resend.
     #[cold]
     pub(super) fn send_probes(&self, tx_port: &mut TxPort, cx: &mut Context<'_>) -> bool {
         let settings = &cx.fabric.settings;
@@ -36,15 +38,15 @@ impl QueuePair {
         }
         let (stalled_for, give_up_after) =
             (cx.now - self.last_progress_at, settings.nic.give_up_after);
-        // Only the lossless watchdog ensures that queued data moves on in the end. Without it,
-        // keepalives could keep a deadlocked message alive for ever.
+        // Only the lossless watchdog guarantees that queued data moves on in the end. Without it,
+        // keepalives could keep a deadlocked message from ever failing.
         if settings.watchdog.action == WatchdogAction::Lossless
             && stalled_for >= give_up_after.scaled(KEEPALIVE_AFTER)
         {
             tx_port.add_probe(self.make_probe(QpProbe::Keepalive, cx));
         }
-        // A frozen switch swallows probes too. So a sender that hears nothing at all resends in
-        // the end, which also makes it try another path.
+        // A frozen switch holds probes as well as data. A sender that hears nothing at all must
+        // therefore resend in the end, and repeated resending also makes it try another path.
         let is_probing = self.send_queue.in_flight() > Bytes::ZERO
             && stalled_for < give_up_after.scaled(RESEND_AFTER);
         if is_probing {
@@ -53,8 +55,8 @@ impl QueuePair {
         is_probing
     }
 
-    /// A keepalive was answered, so the path works. Data that is not known to be lost is then
-    /// waiting in a queue, which is no reason for a message to fail.
+    /// Processes the answer to a keepalive, which shows that the path works. Unless the QP is
+    /// recovering from a loss, its data is only waiting in a queue, so this counts as progress.
     #[cold]
     pub(super) fn on_keepalive(&mut self, cx: &mut Context<'_>) {
         if self.retry_count == 0 {
@@ -63,7 +65,9 @@ impl QueuePair {
         }
     }
 
-    /// Whether a NAK, which took `rtt`, is a reason to go back. Only that of a probe may not be.
+    /// Returns whether a NAK, whose round trip took `rtt`, should make the QP go back. An ordinary
+    /// NAK always should. The NAK of a loss probe should not if the QP has gone back since it sent
+    /// the probe, or if the probe may merely have overtaken the data.
     #[cold]
     pub(super) fn shows_loss(&self, nak: &Packet, rtt: Duration, cx: &Context<'_>) -> bool {
         let is_stale = rtt >= cx.now - self.went_back_at;

@@ -1,4 +1,4 @@
-//! The invariants of a NIC's receive buffer.
+//! Checks the invariants of a NIC's receive buffer.
 
 use super::RxBuffer;
 use crate::fabric::Fabric;
@@ -8,7 +8,8 @@ use crate::nic::tx_port::TxPort;
 use crate::units::Bytes;
 
 impl RxBuffer {
-    /// Checks that no count is over its limit, and that each agrees with its port's pauses.
+    /// Checks that no port holds more than it has room for, that a port over its XOFF threshold has
+    /// paused its peer, and that an empty one has not.
     #[inline(never)]
     pub fn check_invariants(
         &self,
@@ -81,7 +82,8 @@ mod tests {
     use crate::fault::FaultEvent;
     use crate::node_tests::harness::{FRAME, NodeHarness};
 
-    /// A frozen NIC counts this much for the two packets that wait in it.
+    /// Returns a frozen NIC with two packets in its buffer, whose count of bytes is overwritten
+    /// with `held`.
     fn counting(held: Bytes) -> NodeHarness {
         let mut stage = NodeHarness::host(&[], |it| it.nic.receive_buffer = FRAME * 10);
         stage.inject_fault(FaultEvent::Freeze).at(1).receive_data(2, 0, 0);

@@ -1,4 +1,4 @@
-//! The invariants of a NIC's connections.
+//! Checks the invariants of the QPs on which a NIC sends.
 
 use smallvec::SmallVec;
 
@@ -7,7 +7,7 @@ use crate::ids::QpId;
 use crate::invariants::{CheckDepth, Checked, invariant};
 
 impl Sender {
-    /// Checks the connections that have changed, or all of them if the `depth` is full.
+    /// Checks the QPs that have changed since the last check, or every QP if `depth` is full.
     #[inline]
     pub fn check_invariants(&mut self, ports: usize, depth: CheckDepth) -> Checked {
         while let Some(id) = self.unchecked.pop() {
@@ -50,7 +50,7 @@ impl Sender {
 }
 
 impl QpEntry {
-    /// Makes sure that the next check of the invariants looks at this connection.
+    /// Makes sure that the next check of the invariants includes this QP.
     #[inline(always)]
     pub(super) fn note_change(&mut self, unchecked: &mut SmallVec<[QpId; 4]>) {
         if !self.is_unchecked {
