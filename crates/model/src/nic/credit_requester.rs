@@ -48,7 +48,8 @@ pub(super) struct CreditRequester {
 impl CreditRequester {
     /// Returns the state for a new QP, or `None` if the scheme does not use credit.
     pub fn new(line_rate: Rate, fabric: &Fabric) -> Option<Self> {
-        let (granting, nic) = (fabric.needs.granting?, &fabric.settings.nic);
+        let granting = fabric.needs.granting?;
+        let nic = &fabric.settings.nic;
         let packet = fabric.settings.packet.payload + fabric.stream_overhead();
         let in_whole_packets =
             |span| Bytes((line_rate.bytes_in(span).ceil() as u64).next_multiple_of(packet.0));
@@ -78,7 +79,8 @@ impl CreditRequester {
         // on credit that a crash has erased, so the receiver need not grant them.
         let held = up_to.max(send_queue.snd_nxt().saturating_sub(self.packet));
         let wanted = self.wanted(send_queue);
-        (self.max_requested, self.last_contact) = (self.max_requested.max(wanted), now);
+        self.max_requested = self.max_requested.max(wanted);
+        self.last_contact = now;
         CreditDemand { held, wanted }
     }
 
@@ -88,7 +90,9 @@ impl CreditRequester {
         // message would fail, so the wait is capped.
         let at_most = cx.fabric.settings.nic.give_up_after.scaled(0.5);
         self.timeout = self.min_timeout + (next_within * 2).min(at_most);
-        (self.last_contact, self.retry_timeout, self.retry_count) = (cx.now, self.min_timeout, 0);
+        self.last_contact = cx.now;
+        self.retry_timeout = self.min_timeout;
+        self.retry_count = 0;
     }
 
     /// Returns whether grants that come `next_within` apart hold the QP to about half its line rate
@@ -131,7 +135,8 @@ impl CreditRequester {
 /// the priority of a CNP.
 pub(super) fn control_packet(
     kind: Kind,
-    (dst, qp): (NodeId, QpId),
+    dst: NodeId,
+    qp: QpId,
     entropy: u16,
     cx: &Context<'_>,
 ) -> Packet {

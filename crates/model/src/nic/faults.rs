@@ -23,10 +23,11 @@ impl Nic {
                 self.on_link_credits_settled(port, cx);
             }
             FaultEvent::Crash => self.crash(cx),
-            _ => self
-                .tx_ports
-                .iter_mut()
-                .for_each(|tx_port| tx_port.link.apply_change(change, &mut self.pfc_timers, cx)),
+            _ => {
+                for tx_port in &mut self.tx_ports {
+                    tx_port.link.apply_change(change, &mut self.pfc_timers, cx);
+                }
+            }
         }
         if matches!(change, FaultEvent::Freeze | FaultEvent::Unfreeze) {
             let is_frozen = self.tx_ports.iter().any(|tx_port| tx_port.link.is_frozen());
@@ -65,9 +66,7 @@ impl Nic {
 
     /// Discards everything that a host does not keep on its disk.
     fn crash(&mut self, cx: &mut Context<'_>) {
-        while let Some((port, packet)) =
-            self.rx_buffer.as_mut().and_then(|rx_buffer| rx_buffer.take(cx))
-        {
+        while let Some((port, packet)) = self.rx_buffer.as_mut().and_then(|it| it.take(cx)) {
             self.tx_ports[port.index()].link.set_pausing(packet.priority, false);
             cx.record_drop(port, &packet, DropCause::CrashedOrCut);
         }

@@ -96,7 +96,7 @@ impl GrantScheduler {
     /// alive.
     pub fn on_demand(&mut self, port: PortId, packet: &Packet, now: Time) -> Option<Grant> {
         let peer = (packet.src, packet.qp);
-        self.record_demand(peer, (port, packet.entropy), packet.ext.as_ref()?.demand, now);
+        self.record_demand(peer, port, packet.entropy, packet.ext.as_ref()?.demand, now);
         if packet.kind != Kind::Request {
             return None;
         }
@@ -107,9 +107,17 @@ impl GrantScheduler {
         Some(self.current_grant(peer))
     }
 
-    fn record_demand(&mut self, peer: Peer, way: (PortId, u16), demand: CreditDemand, now: Time) {
+    fn record_demand(
+        &mut self,
+        peer: Peer,
+        port: PortId,
+        entropy: u16,
+        demand: CreditDemand,
+        now: Time,
+    ) {
         let state = self.peers.entry(peer).or_default();
-        (state.port, state.entropy) = way;
+        state.port = port;
+        state.entropy = entropy;
         state.granted = state.granted.max(demand.held);
         state.wanted = state.wanted.max(demand.wanted);
         if state.wanted > state.granted && !std::mem::replace(&mut state.is_queued, true) {
@@ -126,7 +134,7 @@ impl GrantScheduler {
     pub fn take_due(&mut self, now: Time) -> Option<Grant> {
         let pacer = self.pacers.iter_mut().find(|pacer| pacer.next_due() <= now)?;
         let peer = pacer.round_robin.pop_front()?;
-        let state = self.peers.get_mut(&peer).expect("it stood in line");
+        let state = self.peers.get_mut(&peer).expect("a queued peer has a state");
         let amount = state.wanted.saturating_sub(state.granted).min(self.quantum);
         state.granted += amount;
         pacer.free_at = now + pacer.byte_time.times(amount);
@@ -161,9 +169,9 @@ impl GrantPacer {
 impl Grant {
     pub fn into_packet(self, cx: &Context<'_>) -> Packet {
         let stamp = u32::try_from(self.next_within.as_nanos()).unwrap_or(u32::MAX);
-        let blank =
-            super::credit_requester::control_packet(Kind::Grant, self.peer, self.entropy, cx);
-        Packet { offset: self.up_to, stamp, ..blank }
+        let (dst, qp) = self.peer;
+        let grant = super::credit_requester::control_packet(Kind::Grant, dst, qp, self.entropy, cx);
+        Packet { offset: self.up_to, stamp, ..grant }
     }
 }
 
@@ -186,7 +194,7 @@ mod tests {
     ) {
         let demand = CreditDemand { held: Bytes(held), wanted: Bytes(wanted) };
         let now = Time::ZERO + Duration::from_micros(micros);
-        scheduler.record_demand((NodeId(host), QpId(0)), (PortId(port), 0), demand, now);
+        scheduler.record_demand((NodeId(host), QpId(0)), PortId(port), 0, demand, now);
     }
 
     /// Issues all the remaining grants, and returns the time in µs, the host and the offset of

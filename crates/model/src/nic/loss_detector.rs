@@ -46,7 +46,8 @@ pub(super) struct LossDetector {
 
 impl LossDetector {
     pub fn new(priority: Priority, fabric: &Fabric) -> Self {
-        let (nic, lossless) = (&fabric.settings.nic, fabric.settings.priorities.lossless);
+        let nic = &fabric.settings.nic;
+        let lossless = fabric.settings.priorities.lossless;
         let is_lossless =
             lossless.contains(priority) && lossless.contains(nic.ack_priority.unwrap_or(priority));
         Self {
@@ -68,15 +69,17 @@ impl LossDetector {
     /// Notes an ACK for a packet that was sent `rtt` ago. Packets carry their send time in whole
     /// nanoseconds, so `rtt` is a whole number of nanoseconds too.
     pub fn on_ack(&mut self, now: Time, rtt: Duration) {
-        (self.last_activity_at, self.unanswered_probes) = (now, 0);
+        self.last_activity_at = now;
+        self.unanswered_probes = 0;
         let sent_at = Time::ZERO + Duration::from_nanos(now.as_nanos() - rtt.as_nanos());
         let rtt = now - sent_at;
         if sent_at >= self.round_started_at {
-            (self.round_started_at, self.reordering) =
-                (now, self.reordering.scaled(REORDERING_DECAY));
+            self.round_started_at = now;
+            self.reordering = self.reordering.scaled(REORDERING_DECAY);
         }
         if sent_at >= self.newest_sent_at {
-            (self.newest_sent_at, self.newest_rtt) = (sent_at, rtt);
+            self.newest_sent_at = sent_at;
+            self.newest_rtt = rtt;
         } else {
             self.reordering = self.reordering.max(rtt - self.newest_rtt);
         }

@@ -19,10 +19,12 @@
 mod application;
 mod completion_queue;
 mod credit_requester;
+mod dependencies;
 mod faults;
 mod grant_scheduler;
 mod invariants;
 mod loss_detector;
+mod rx_path;
 
 mod qp;
 mod rate_limiter;
@@ -49,17 +51,15 @@ use crate::device::{Device, ProgressCounters, Timers};
 use crate::fabric::Fabric;
 use crate::fault::{self, FaultEvent};
 use crate::ids::{NodeId, PortId};
-use crate::packet::{Frame, Kind, MessageTrailer, OutOfBandEvent, Packet};
+use crate::packet::{Frame, Kind, OutOfBandEvent, Packet};
 use crate::port::{PfcTimer, Port};
 use crate::record::{Ending, Event};
 use crate::timer_queue::TimerQueue;
 use crate::units::{Bytes, Time};
-use crate::verbs::{Completion, Payload};
-use crate::workload::{CompletionStatus, Dependency, ReadyMessage, Workload};
-use completion_queue::Cqe;
+use crate::workload::{Dependency, Workload};
 use grant_scheduler::GrantScheduler;
 use reassembler::Reassembler;
-use receiver::{ReceiveOutcome, Receiver};
+use receiver::Receiver;
 use rx_buffer::RxBuffer;
 use sender::Sender;
 use throughput_meter::ThroughputMeter;
@@ -131,7 +131,9 @@ impl Nic {
 
     /// See [`crate::Node::read_meter`].
     pub fn read_meter(&mut self, cx: &mut Context<'_>) {
-        self.meter.iter_mut().for_each(|meter| meter.read_if_due(&self.receiver, cx));
+        if let Some(meter) = &mut self.meter {
+            meter.read_if_due(&self.receiver, cx);
+        }
     }
 
     /// See [`crate::Node::prefetch`].
@@ -147,133 +149,6 @@ impl Nic {
         self.sender.prefetch(step);
     }
 
-    /// Acts on a packet that has arrived on `port` and does not have to wait in the receive buffer.
-    #[inline(always)]
-    fn handle_packet(&mut self, port: PortId, mut packet: Box<Packet>, cx: &mut Context<'_>) {
-        if let Some(grant_scheduler) = &mut self.grant_scheduler {
-            let response = grant_scheduler.on_demand(port, &packet, cx.now);
-            self.next_slow_path_timer = self.next_slow_path_timer.min(grant_scheduler.next_due());
-            if let Some(response) = response {
-                return self.queue_reply(cx.now, port, Box::new(response.into_packet(cx)), cx);
-            }
-        }
-        if packet.kind != Kind::Data {
-            self.sender.on_reply(&packet, &mut self.tx_ports, cx);
-            cx.out.packet_pool.recycle(packet);
-        } else if self.receiver.try_fast_path(&mut packet, cx) {
-            self.queue_reply(cx.now, port, packet, cx);
-        } else {
-            self.receive_data(port, packet, cx);
-        }
-    }
-
-    /// Handles a data packet that [`super::receiver::Receiver::try_fast_path`] has declined, and
-    /// delivers the messages that it completes.
-    #[inline(never)]
-    fn receive_data(&mut self, port: PortId, mut data: Box<Packet>, cx: &mut Context<'_>) {
-        let qp = (data.src, data.qp);
-        match data.ext.as_mut().and_then(|ext| ext.payload.take()).map(|payload| *payload) {
-            // This NIC's predecessor may or may not have delivered the message. Delivering it could
-            // be the second time, and acknowledging it could be false, so let its sender give up.
-            Some(Payload::Synthetic { posted_at }) if posted_at < self.started_at => return,
-            Some(Payload::Fragment(fragment)) if data.offset >= self.receiver.rcv_nxt(qp) => {
-                self.reassembler.get_or_insert_default().insert(qp, fragment, cx);
-            }
-            _ => {}
-        }
-        let ReceiveOutcome { cnp, response, delivered } = self.receiver.receive(data, cx);
-        if let Some((at, cnp)) = cnp {
-            self.queue_reply(at, port, cnp, cx);
-        }
-        if let Some(response) = response {
-            self.queue_reply(cx.now, port, response, cx);
-        }
-        for trailer in delivered {
-            if let Some(reassembler) = &mut self.reassembler
-                && let Some(payload) = reassembler.take(qp, trailer.sequence)
-            {
-                cx.out.completions.push(Completion::Received { src: qp.0, payload });
-            }
-            self.resolve_incoming_message(&trailer, CompletionStatus::Succeeded, cx);
-            self.update_slow_path_timer();
-        }
-    }
-
-    /// Queues a reply for `port`, to be sent once the NIC's reaction time has passed after `due`.
-    #[inline(always)]
-    fn queue_reply(&mut self, due: Time, port: PortId, reply: Box<Packet>, cx: &Context<'_>) {
-        let at = due + cx.fabric.settings.nic.reaction;
-        if at == cx.now {
-            self.tx_ports[port.index()].add_reply(reply, cx);
-        } else {
-            self.delay_reply(at, port, reply);
-        }
-    }
-
-    #[inline(never)]
-    fn delay_reply(&mut self, at: Time, port: PortId, reply: Box<Packet>) {
-        let index = self.delayed_replies.partition_point(|&(other, ..)| other <= at);
-        self.delayed_replies.insert(index, (at, port, reply));
-        self.next_slow_path_timer = self.next_slow_path_timer.min(at);
-    }
-
-    /// Announces that a message to this host has been delivered or has failed. Other hosts that
-    /// wait for the message get an out-of-band event, and this host starts its own messages that
-    /// waited.
-    fn resolve_incoming_message(
-        &mut self,
-        trailer: &MessageTrailer,
-        status: CompletionStatus,
-        cx: &mut Context<'_>,
-    ) {
-        for &host in &trailer.subscribers {
-            cx.send_out_of_band(
-                host,
-                OutOfBandEvent::DependencyResolved(Dependency::Delivered(trailer.id), status),
-            );
-        }
-        let mut due = Vec::new();
-        self.workload.on_message_completed(
-            cx.now,
-            (trailer.id, status),
-            &cx.fabric.loads,
-            &mut due,
-        );
-        self.post_due_messages(due, cx);
-    }
-
-    fn handle_out_of_band_event(&mut self, event: OutOfBandEvent, cx: &mut Context<'_>) {
-        self.out_of_band_events_handled += 1;
-        match event {
-            OutOfBandEvent::DependencyResolved(dependency, status) => {
-                self.workload.on_dependency_resolved(cx.now, dependency, status)
-            }
-            OutOfBandEvent::MessageAbandoned(trailer, qp) => {
-                if qp.is_none_or(|sent_on| self.receiver.accept_failure(&trailer, sent_on)) {
-                    self.resolve_incoming_message(&trailer, CompletionStatus::Failed, cx);
-                }
-            }
-        }
-    }
-
-    /// Posts the messages whose dependencies are met. A message that depended on a failed one fails
-    /// too, without being sent, and its destination is told so out of band.
-    fn post_due_messages(&mut self, messages: Vec<ReadyMessage>, cx: &mut Context<'_>) {
-        for due in messages {
-            if due.status == CompletionStatus::Succeeded {
-                self.sender.post(due, None, &mut self.tx_ports, cx);
-                continue;
-            }
-            let ReadyMessage { message, subscribers, .. } = due;
-            cx.record(Event::Ended { message, posting: None, ending: Ending::Failed });
-            let cqe =
-                Cqe { id: message.id, status: CompletionStatus::Failed, is_work_request: false };
-            self.sender.completion_queue.push(cqe);
-            let trailer = MessageTrailer { id: message.id, sequence: 0, subscribers };
-            cx.send_out_of_band(message.dst, OutOfBandEvent::MessageAbandoned(trailer, None));
-        }
-    }
-
     /// Does everything that is due among the things that `next_slow_path_timer` covers. The order
     /// decides ties, so changing it changes results.
     #[inline(never)]
@@ -284,16 +159,13 @@ impl Nic {
         while let Some(timer) = self.pfc_timers.take_due(cx.now) {
             self.on_pfc_timer(timer, cx);
         }
-        while let Some(rx_buffer) =
-            self.rx_buffer.as_mut().filter(|rx_buffer| rx_buffer.next_done() <= cx.now)
+        while let Some(rx_buffer) = self.rx_buffer.as_mut().filter(|it| it.next_done() <= cx.now)
             && let Some((port, packet)) = rx_buffer.take(cx)
         {
             self.resume_or_give_link_credit(port, packet.priority, cx);
             self.handle_packet(port, packet, cx);
         }
-        while let Some(grant) =
-            self.grant_scheduler.as_mut().and_then(|scheduler| scheduler.take_due(cx.now))
-        {
+        while let Some(grant) = self.grant_scheduler.as_mut().and_then(|it| it.take_due(cx.now)) {
             self.queue_reply(cx.now, grant.port, Box::new(grant.into_packet(cx)), cx);
         }
         while let Some((_, port, reply)) =
@@ -322,10 +194,8 @@ impl Nic {
             .min(self.changes.next_time())
             .min(self.out_of_band_events.next_time())
             .min(self.workload.next_start())
-            .min(self.rx_buffer.as_ref().map_or(Time::NEVER, |rx_buffer| rx_buffer.next_done()))
-            .min(
-                self.grant_scheduler.as_ref().map_or(Time::NEVER, |scheduler| scheduler.next_due()),
-            )
+            .min(self.rx_buffer.as_ref().map_or(Time::NEVER, |it| it.next_done()))
+            .min(self.grant_scheduler.as_ref().map_or(Time::NEVER, |it| it.next_due()))
             .min(self.delayed_replies.front().map_or(Time::NEVER, |&(at, ..)| at));
     }
 
@@ -339,7 +209,8 @@ impl Nic {
     }
 
     fn transmit_on_idle_ports(&mut self, cx: &mut Context<'_>) {
-        let (tx_ports, mut has_sent_pfc) = (&mut self.tx_ports[..], false);
+        let tx_ports = &mut self.tx_ports[..];
+        let mut has_sent_pfc = false;
         for port in 0..tx_ports.len() {
             while let tx_port = &mut tx_ports[port]
                 && tx_port.link.is_idle(cx.now)
@@ -442,8 +313,9 @@ impl Device for Nic {
     }
 
     fn progress(&self, fabric: &Fabric) -> ProgressCounters {
-        let is_draining = self.rx_buffer.as_ref().is_some_and(|i| i.next_done() != Time::NEVER);
-        let (is_sending, has_more) = (self.sender.is_busy(), !self.workload.is_done(&fabric.loads));
+        let is_draining = self.rx_buffer.as_ref().is_some_and(|it| it.next_done() != Time::NEVER);
+        let is_sending = self.sender.is_busy();
+        let has_more = !self.workload.is_done(&fabric.loads);
         let is_waiting = has_more && !is_sending && self.workload.next_start() == Time::NEVER;
         ProgressCounters {
             busy_hosts: u64::from(is_sending || has_more),
@@ -458,7 +330,9 @@ impl Device for Nic {
     }
 
     fn finish(mut self, cx: &mut Context<'_>) {
-        self.meter.iter_mut().for_each(|meter| meter.read(&self.receiver, cx));
+        if let Some(meter) = &mut self.meter {
+            meter.read(&self.receiver, cx);
+        }
         let resent_packets = self.sender.counters.resent_packets;
         self.sender.finish(&self.tx_ports, cx);
         for (message, waiting) in self.workload.into_remaining(&cx.fabric.loads) {

@@ -66,7 +66,8 @@ impl RateLimiter {
 
     /// Lets the next packet start without waiting for the pacer.
     pub fn skip_pacing_delay(&mut self) {
-        (self.last_sent, self.paced_until) = (None, Time::ZERO);
+        self.last_sent = None;
+        self.paced_until = Time::ZERO;
     }
 
     /// Returns when the next packet may start under the current limits. If the congestion window is

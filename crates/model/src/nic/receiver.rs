@@ -166,14 +166,16 @@ impl Receiver {
         }
 
         let mut to_report = Vec::new();
-        let (src, qp) = (packet.src, packet.qp);
+        let src = packet.src;
+        let qp = packet.qp;
         for (trailer @ MessageTrailer { id, sequence, .. }, end) in delivered {
             if sequence > state.next_sequence
                 && let Some(skipped) = &mut self.skipped
             {
                 skipped.gaps.insert(((src, qp), state.next_sequence), sequence);
             }
-            (state.next_sequence, state.last_message_end) = (sequence + 1, end);
+            state.next_sequence = sequence + 1;
+            state.last_message_end = end;
             cx.record(Event::Delivered { id, src, qp, sequence });
             to_report.extend((!self.known_failed.remove(&id)).then_some(trailer));
         }
@@ -238,7 +240,8 @@ impl ReceiveState {
     /// Notes that the next `span` bytes have arrived in order, which closes any gap.
     #[inline(always)]
     fn advance(&mut self, span: Bytes) {
-        (self.rcv_nxt, self.last_out_of_order) = (self.rcv_nxt + span, Bytes::ZERO);
+        self.rcv_nxt = self.rcv_nxt + span;
+        self.last_out_of_order = Bytes::ZERO;
     }
 
     /// Turns a probe into its answer. A keepalive always gets an ACK. A loss probe gets an ACK if
@@ -246,7 +249,8 @@ impl ReceiveState {
     #[cold]
     fn answer_probe(&self, mut probe: Box<Packet>, cx: &Context<'_>) -> Box<Packet> {
         if probe.probe() == Some(QpProbe::Keepalive) {
-            let (ext, priority) = (probe.ext.take(), probe.priority);
+            let ext = probe.ext.take();
+            let priority = probe.priority;
             *probe = Packet { ext, priority, ..reply(Kind::Ack, &probe, self.rcv_nxt, cx) };
         } else if probe.offset > self.rcv_nxt {
             let ext = probe.ext.take();

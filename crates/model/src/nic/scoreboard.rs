@@ -131,7 +131,8 @@ impl Scoreboard {
         self.packets.clear();
         self.send_order.clear();
         self.lost.clear();
-        (self.in_flight, self.is_probing) = (Bytes::ZERO, false);
+        self.in_flight = Bytes::ZERO;
+        self.is_probing = false;
     }
 
     /// Checks the count of bytes in flight. `unacknowledged` is the distance from `snd_una` to
@@ -195,7 +196,8 @@ mod tests {
         let mut scoreboard = Scoreboard::new(Priority::ROCE, &fabric);
         (0..5).for_each(|number| scoreboard.on_sent(time(number), SPAN * number, SPAN));
         let starts_round = |scoreboard: &mut Scoreboard, number: u64, left: u64| {
-            let (rtt, early) = (Duration::from_micros(10), Some(SPAN * number));
+            let rtt = Duration::from_micros(10);
+            let early = Some(SPAN * number);
             assert_eq!(scoreboard.on_ack(time(left + 10), rtt, Bytes::ZERO, early), SPAN);
             scoreboard.find_losses(time(left + 10), &fabric)
         };

@@ -191,9 +191,9 @@ impl SendQueue {
     /// Returns the message that contains `offset`, and how far into that message the offset lies.
     pub fn locate(&self, offset: Bytes) -> (&Wqe, Bytes) {
         let index = self.wqes.partition_point(|wqe| wqe.end_offset <= offset);
-        let head_offset =
+        let message_start =
             index.checked_sub(1).map_or(self.head_offset, |before| self.wqes[before].end_offset);
-        (&self.wqes[index], offset - head_offset)
+        (&self.wqes[index], offset - message_start)
     }
 
     #[inline(always)]
@@ -234,9 +234,10 @@ impl SendQueue {
         self.snd_una = self.snd_una.min(self.snd_max);
         self.cursor = self.wqes.partition_point(|wqe| wqe.end_offset <= self.snd_una);
         if self.cursor < self.wqes.len() {
-            let into = self.locate(self.snd_una).1;
-            self.snd_una -=
-                into - into.rounded_down(fabric.settings.packet.payload + fabric.stream_overhead());
+            let into_message = self.locate(self.snd_una).1;
+            self.snd_una -= into_message
+                - into_message
+                    .rounded_down(fabric.settings.packet.payload + fabric.stream_overhead());
         }
         self.snd_nxt = self.snd_una;
     }

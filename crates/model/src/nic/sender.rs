@@ -144,7 +144,7 @@ impl Sender {
         cx: &mut Context<'_>,
     ) {
         let id = self.qp_for(&ready.message, ready.channel, cx);
-        let entry = self.entries[id.index_from(self.first_id)].as_mut().expect("it is open");
+        let entry = self.entries[id.index_from(self.first_id)].as_mut().expect("the QP is open");
         self.busy_qps += usize::from(entry.qp.is_idle());
         entry.note_change(&mut self.unchecked);
         entry.qp.post(ready, work_request, cx);
@@ -273,7 +273,8 @@ impl Sender {
     /// Returns the QP that should carry `message`, and opens it if it is new.
     fn qp_for(&mut self, message: &Message, channel: u8, cx: &Context<'_>) -> QpId {
         let id = QpId(self.first_id + self.entries.len() as u32);
-        let (dst, priority) = (message.dst, message.priority);
+        let dst = message.dst;
+        let priority = message.priority;
         let mut purpose = QpIdentity::Message(message.id);
         if let QpCount::PerPair(count) = cx.fabric.settings.nic.qps {
             let pool = self.pools.entry((dst, priority, channel)).or_default();
@@ -313,7 +314,8 @@ impl QpEntry {
     /// does when it reconnects. Nothing else gets a QP past a switch that accepts packets without
     /// pausing and never forwards them. A QP that is waiting in a port's queue stays where it is.
     fn try_another_path(&mut self, tx_ports: &[TxPort], cx: &Context<'_>) {
-        let (attrs, topology) = (&mut self.qp.attrs, &cx.fabric.topology);
+        let attrs = &mut self.qp.attrs;
+        let topology = &cx.fabric.topology;
         let links = tx_ports.iter().map(|tx_port| &tx_port.link).zip(topology.ports(cx.node));
         let working =
             links.filter(|(link, to)| link.is_usable() && topology.leads_to(to.peer, attrs.dst));

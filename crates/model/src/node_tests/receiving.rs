@@ -37,7 +37,7 @@ fn arrive<'a>(host: &'a mut NodeHarness, start: u64, numbers: &[u64]) -> &'a mut
     host
 }
 
-fn handed_over(host: &NodeHarness) -> Vec<(u64, u64)> {
+fn delivered(host: &NodeHarness) -> Vec<(u64, u64)> {
     host.recorded(|event| match event {
         Event::Delivered { sequence, .. } => Some(*sequence),
         _ => None,
@@ -49,56 +49,56 @@ fn selective() -> NodeHarness {
 }
 
 #[test]
-fn a_gap_earns_one_nak_and_another_each_time_the_sender_goes_back_and_loses_it_again() {
+fn a_gap_causes_one_nak_and_another_each_time_the_sender_goes_back_and_loses_it_again() {
     let mut host = NodeHarness::host(&[], |_| {});
-    let said = arrive(&mut host, 0, &[0, 2, 3, 4, 2, 2, 3, 1, 4]).sent_summary(0);
-    assert_eq!(said, "0 ack#1, 10 nak#1, 40 nak#1, 50 nak#1, 70 ack#2, 80 nak#2");
-    assert_eq!(handed_over(&host), [(70, 0)]);
+    let sent = arrive(&mut host, 0, &[0, 2, 3, 4, 2, 2, 3, 1, 4]).sent_summary(0);
+    assert_eq!(sent, "0 ack#1, 10 nak#1, 40 nak#1, 50 nak#1, 70 ack#2, 80 nak#2");
+    assert_eq!(delivered(&host), [(70, 0)]);
 }
 
 #[test]
-fn a_copy_is_acknowledged_again_and_not_handed_over() {
+fn a_duplicate_is_acknowledged_again_and_not_delivered() {
     for mut host in [NodeHarness::host(&[], |_| {}), selective()] {
         assert_eq!(
             arrive(&mut host, 0, &[0, 1, 0, 1]).sent_summary(0),
             "0 ack#1, 10 ack#2, 20 ack#2, 30 ack#2"
         );
-        assert_eq!(handed_over(&host), [(10, 0)]);
+        assert_eq!(delivered(&host), [(10, 0)]);
     }
 }
 
 #[test]
-fn under_selective_repeat_early_packets_wait_for_their_turn_and_their_acks_name_them() {
+fn under_selective_repeat_out_of_order_packets_are_buffered_and_acknowledged_selectively() {
     let mut host = selective();
     let acks = arrive(&mut host, 0, &[3, 1, 0, 2]).packets(0).into_iter();
     let acks = acks.map(|(_, ack)| (ack.offset, ack.ext.and_then(|ext| ext.early)));
     let expected = [(0, Some(3)), (0, Some(1)), (2, None), (4, None)];
     assert!(acks.eq(expected.map(|(next, early)| (SPAN * next, early.map(|it| SPAN * it)))));
-    assert_eq!(handed_over(&host), [(20, 0), (30, 1)]);
+    assert_eq!(delivered(&host), [(20, 0), (30, 1)]);
 }
 
 #[test]
-fn a_message_that_was_given_up_is_never_handed_over_after_a_later_one() {
+fn a_message_that_was_given_up_is_never_delivered_after_a_later_one() {
     for mut host in [NodeHarness::host(&[], |_| {}), selective()] {
         arrive(&mut host, 0, &[1]).at(10).receive(0, data_skipping(2, 2));
         // Even after a crash, the receiver does not wait for the abandoned message again.
         arrive(host.inject_fault(FaultEvent::Crash), 20, &[0, 1, 2, 3]);
-        assert_eq!(handed_over(&host), [(50, 1)]);
+        assert_eq!(delivered(&host), [(50, 1)]);
     }
 }
 
 #[test]
-fn a_crash_forgets_half_a_message_and_none_that_was_handed_over() {
+fn a_crash_forgets_half_a_message_and_none_that_was_delivered() {
     let mut host = NodeHarness::host(&[], |_| {});
     arrive(&mut host, 0, &[0, 1, 2]).at(25).frames(0);
     host.inject_fault(FaultEvent::Crash).at(26).inject_fault(FaultEvent::Crash);
-    let said = arrive(&mut host, 30, &[3, 1, 2, 3]).sent_summary(0);
-    assert_eq!(said, "30 nak#2, 40 ack#2, 50 ack#3, 60 ack#4");
-    assert_eq!(handed_over(&host), [(10, 0), (60, 1)]);
+    let sent = arrive(&mut host, 30, &[3, 1, 2, 3]).sent_summary(0);
+    assert_eq!(sent, "30 nak#2, 40 ack#2, 50 ack#3, 60 ack#4");
+    assert_eq!(delivered(&host), [(10, 0), (60, 1)]);
 }
 
 #[test]
-fn those_who_wait_for_a_message_hear_of_it_once_whether_it_or_its_failure_comes_first() {
+fn subscribers_hear_of_a_message_once_whether_it_or_its_failure_comes_first() {
     let give_up = |host: &mut NodeHarness| {
         let news = OutOfBandEvent::MessageAbandoned(trailer(0), Some((NodeId(1), QpId(0))));
         host.receive(PortId::OUT_OF_BAND.0, Frame::OutOfBand(Box::new(news)));
@@ -123,7 +123,7 @@ fn those_who_wait_for_a_message_hear_of_it_once_whether_it_or_its_failure_comes_
 }
 
 #[test]
-fn acks_and_cnps_start_afresh_at_priorities_of_their_own() {
+fn acks_and_cnps_have_a_full_ttl_and_priorities_of_their_own() {
     let ack_priority = Priority::try_from(5).ok();
     let mut host =
         NodeHarness::host(&[], |it| it.nic.ack_priority = ack_priority).with_scheme("dcqcn");
@@ -143,8 +143,8 @@ fn slow(micros: f64) -> NodeHarness {
     })
 }
 
-fn without_acks(said: &str) -> String {
-    Vec::from_iter(said.split(", ").filter(|it| !it.contains("ack"))).join(", ")
+fn without_acks(sent: &str) -> String {
+    Vec::from_iter(sent.split(", ").filter(|it| !it.contains("ack"))).join(", ")
 }
 
 #[test]
@@ -156,14 +156,14 @@ fn a_slow_receiver_pauses_when_its_buffer_is_full_and_resumes_when_it_is_half_em
 }
 
 #[test]
-fn lossy_packets_have_no_headroom_there_and_pause_nobody() {
+fn lossy_packets_have_no_headroom_in_a_nic_and_pause_nobody() {
     let mut host = slow(10.0);
     host.receive_data_as(Priority::CNP, 11, 0, 0).at(5);
     assert_eq!((host.sent_summary(0), host.drops()), (String::new(), vec![(0, DropCause::Lossy)]));
 }
 
 #[test]
-fn near_the_bound_it_resumes_if_its_headroom_is_free() {
+fn near_the_watchdogs_bound_a_slow_receiver_resumes_if_its_headroom_is_free() {
     // The headroom is free from 592 µs on, but the buffer would be half empty only at 1,577 µs.
     let mut host = slow(197.0);
     host.at(1).receive_data(13, 0, 0).at(1000);
@@ -171,7 +171,8 @@ fn near_the_bound_it_resumes_if_its_headroom_is_free() {
 }
 
 #[test]
-fn near_the_bound_it_gives_credit_for_a_frame_while_its_headroom_is_in_use() {
+fn near_the_watchdogs_bound_a_slow_receiver_gives_link_credit_for_a_frame_while_its_headroom_is_in_use()
+ {
     // The packets in the headroom take until 789 µs to drain, and the one sent on link credit until
     // 986 µs.
     let mut host = slow(197.0);
@@ -187,14 +188,14 @@ fn near_the_bound_it_gives_credit_for_a_frame_while_its_headroom_is_in_use() {
 
 #[test]
 fn a_frozen_host_keeps_packets_until_it_thaws_and_a_crash_loses_them() {
-    for (has_crashed, said, drops) in [(false, "20 ack#1, 20 ack#2", 0), (true, "", 2)] {
+    for (has_crashed, sent, drops) in [(false, "20 ack#1, 20 ack#2", 0), (true, "", 2)] {
         let mut host = NodeHarness::host(&[], |_| {});
         host.inject_fault(FaultEvent::Freeze).at(1).receive_data(2, 0, 0).at(10);
         if has_crashed {
             host.inject_fault(FaultEvent::Crash);
         }
         let answered = host.at(20).inject_fault(FaultEvent::Unfreeze).at(30).sent_summary(0);
-        assert_eq!(answered.trim_start_matches("20 alive").trim_start_matches(", "), said);
+        assert_eq!(answered.trim_start_matches("20 alive").trim_start_matches(", "), sent);
         assert_eq!(host.drops().len(), drops);
     }
 }
@@ -213,5 +214,5 @@ fn data_that_comes_as_a_host_thaws_goes_behind_what_has_waited() {
     arrive(host.inject_fault(FaultEvent::Freeze), 10, &[0])
         .at(20)
         .inject_fault(FaultEvent::Unfreeze);
-    assert_eq!(handed_over(arrive(&mut host, 20, &[1]).at(30)), [(20, 0)]);
+    assert_eq!(delivered(arrive(&mut host, 20, &[1]).at(30)), [(20, 0)]);
 }

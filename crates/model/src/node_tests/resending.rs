@@ -21,21 +21,21 @@ fn sender(messages: &[(u64, u64)], adjust: impl FnOnce(&mut Settings)) -> NodeHa
 
 /// Returns a reply that asks for packet number `next`, and answers a packet that was sent at
 /// `sent_at` µs.
-fn reply(kind: Kind, next: u64, left: u32) -> Packet {
-    Packet { stamp: left * 1000, ..packet(kind, (1, 0), next) }
+fn reply(kind: Kind, next: u64, sent_at: u32) -> Packet {
+    Packet { stamp: sent_at * 1000, ..packet(kind, (1, 0), next) }
 }
 
-fn ack(next: u64, left: u32) -> Frame {
-    Frame::Packet(Box::new(reply(Kind::Ack, next, left)))
+fn ack(next: u64, sent_at: u32) -> Frame {
+    Frame::Packet(Box::new(reply(Kind::Ack, next, sent_at)))
 }
 
-fn nak(next: u64, left: u32) -> Frame {
-    Frame::Packet(Box::new(reply(Kind::Nak, next, left)))
+fn nak(next: u64, sent_at: u32) -> Frame {
+    Frame::Packet(Box::new(reply(Kind::Nak, next, sent_at)))
 }
 
 /// Returns a selective ACK, which says that packet `early` has arrived and packet `next` has not.
-fn sack(next: u64, early: u64, left: u32) -> Frame {
-    let mut ack = reply(Kind::Ack, next, left);
+fn sack(next: u64, early: u64, sent_at: u32) -> Frame {
+    let mut ack = reply(Kind::Ack, next, sent_at);
     ack.ext.get_or_insert_default().early = Some(SPAN * early);
     Frame::Packet(Box::new(ack))
 }
@@ -48,7 +48,7 @@ fn endings(host: &NodeHarness) -> Vec<(u64, Ending)> {
 }
 
 #[test]
-fn a_nak_sends_it_back_at_once_unless_an_ack_has_overtaken_it() {
+fn a_nak_makes_the_sender_go_back_at_once_unless_an_ack_has_overtaken_it() {
     let mut host = sender(&[(0, 4)], |_| {});
     assert_eq!(host.at(10).sent_summary(0), "0 data#0, 1 data#1, 2 data#2, 3 data#3");
     assert_eq!(host.receive(0, nak(2, 3)).at(20).sent_summary(0), "10 data#2, 11 data#3");
@@ -74,7 +74,7 @@ fn a_sender_that_keeps_losing_one_packet_waits_a_random_time_that_doubles_up_to_
 }
 
 #[test]
-fn the_timeout_runs_from_the_last_ack_that_was_news() {
+fn the_rto_runs_from_the_last_ack_that_advanced_snd_una() {
     let mut host = sender(&[(0, 2)], |_| {});
     host.at(300).receive(0, ack(1, 0)).at(600).receive(0, ack(1, 0)).frames(0);
     assert_eq!(host.at(2000).sent_summary(0), "1300 data#1");
@@ -88,7 +88,7 @@ fn later_packets_do_not_put_off_the_timeout_but_an_idle_time_does() {
 }
 
 #[test]
-fn a_message_fails_once_it_has_waited_so_long_since_its_start_and_since_any_progress() {
+fn a_message_fails_when_give_up_after_has_passed_since_both_its_start_and_the_last_progress() {
     let mut host = sender(&[(0, 2), (2000, 1)], |_| {});
     host.at(300).receive(0, ack(1, 0)).at(600).receive(0, ack(1, 0)).at(10_000);
     assert_eq!(endings(&host), [(3800, Ending::Failed), (5500, Ending::Failed)]);
@@ -102,7 +102,7 @@ fn a_message_that_is_held_by_a_pause_from_its_start_fails_too() {
 }
 
 #[test]
-fn packets_tell_the_receiver_what_was_given_up_until_it_is_heard_to_have_got_further() {
+fn packets_tell_the_receiver_what_was_given_up_until_an_ack_advances() {
     let mut host = sender(&[(0, 2), (4000, 1), (4100, 1)], |_| {});
     host.at(4010).receive(0, ack(3, 4000)).at(4200);
     let skips = host.packets(0).into_iter().filter_map(|(at, it)| Some((at, it.ext?.skip_to)));
@@ -110,7 +110,7 @@ fn packets_tell_the_receiver_what_was_given_up_until_it_is_heard_to_have_got_fur
 }
 
 #[test]
-fn a_receiver_that_says_less_about_a_later_packet_has_restarted_and_gets_the_message_again() {
+fn a_reply_below_snd_una_to_a_later_packet_means_a_restart_and_the_message_is_resent() {
     let mut host = sender(&[(0, 1), (0, 2), (20, 1)], |_| {});
     host.at(10).receive(0, ack(2, 1)).at(30).frames(0);
     // The first message has completed, so it is never sent again.
@@ -130,7 +130,7 @@ fn a_sender_takes_another_path_when_it_has_timed_out_twice_on_one_packet() {
 }
 
 #[test]
-fn so_does_one_whose_requests_for_credit_go_unanswered() {
+fn a_sender_takes_another_path_when_its_requests_for_credit_go_unanswered() {
     let mut host = sender(&[(0, 100)], |_| {}).with_scheme("credit");
     let unasked = host.at(20).packets(0).into_iter().filter(|(_, it)| it.kind == Kind::Data);
     let sent = host.receive(0, ack(unasked.count() as u64, 0)).at(3400).packets(0);
@@ -139,7 +139,7 @@ fn so_does_one_whose_requests_for_credit_go_unanswered() {
 }
 
 #[test]
-fn a_message_is_noted_once_when_its_scheme_first_holds_it_back() {
+fn a_backoff_is_recorded_once_when_the_scheme_first_slows_a_message_down() {
     let mut host = sender(&[(0, 1000)], |_| {}).with_scheme("dcqcn");
     host.at(10).receive(0, Frame::Packet(Box::new(reply(Kind::Cnp, 0, 0))));
     (1..4).for_each(|next| _ = host.at(20 + next).receive(0, ack(next, 0)));
@@ -148,7 +148,7 @@ fn a_message_is_noted_once_when_its_scheme_first_holds_it_back() {
 }
 
 #[test]
-fn after_a_crash_it_sends_its_messages_from_their_beginnings_and_gets_no_more_time_for_them() {
+fn after_a_crash_a_host_sends_its_messages_from_their_beginnings_and_gets_no_more_time_for_them() {
     let mut host = sender(&[(0, 1), (0, 2)], |_| {});
     host.at(10).receive(0, ack(2, 1)).at(20).frames(0);
     assert_eq!(
@@ -166,7 +166,7 @@ fn a_message_that_is_posted_after_a_long_rest_has_a_timeout_too() {
 }
 
 #[test]
-fn a_timeout_while_a_pause_holds_all_of_it_back_is_no_setback() {
+fn an_rto_while_a_pause_holds_back_every_packet_does_not_count_as_a_retry() {
     let mut host = sender(&[(10, 1)], |_| {});
     host.receive(0, pause())
         .run_with_keepalives_until(3100)
@@ -216,7 +216,7 @@ fn on_one_path_a_packet_is_resent_as_soon_as_a_later_one_is_acknowledged_and_so_
 }
 
 #[test]
-fn the_reorder_window_is_waited_out_first() {
+fn a_packet_is_resent_only_after_the_reorder_window_has_passed() {
     let window = |it: &mut Settings| it.nic.reorder_window = Some(Duration::from_micros(7));
     assert_eq!(
         selective(2, window).at(11).receive(0, sack(0, 1, 1)).at(20).sent_summary(0),
@@ -224,9 +224,9 @@ fn the_reorder_window_is_waited_out_first() {
     );
     // With spraying, the reorder window is at least the base round trip, and it has no limit if no
     // loss is expected.
-    let said =
+    let sent =
         selective(2, sprayed_and_lossy).at(11).receive(0, sack(0, 1, 1)).at(30).sent_summary(0);
-    assert_eq!(said, "20 data#0");
+    assert_eq!(sent, "20 data#0");
     let mut lossless = selective(2, |it| it.routing.balance = Balance::Spray);
     assert_eq!(lossless.at(11).receive(0, sack(0, 1, 1)).at(999).sent_summary(0), "");
 }
@@ -251,7 +251,7 @@ fn where_losses_are_expected_a_silence_of_two_round_trips_resends_one_packet_eve
 }
 
 #[test]
-fn that_silence_is_counted_from_the_last_ack_in_round_trips_as_long_as_its_own() {
+fn the_tail_loss_probe_waits_two_of_the_latest_round_trips_after_the_last_ack() {
     let mut host = selective(2, lossy_acks);
     assert_eq!(host.at(15).receive(0, ack(1, 0)).at(60).sent_summary(0), "45 data#1");
 }
@@ -266,8 +266,8 @@ fn the_timeout_forgets_what_was_acknowledged_out_of_order() {
 }
 
 /// Returns the NAK that answers a loss probe.
-fn gap(next: u64, left: u32) -> Frame {
-    let mut nak = reply(Kind::Nak, next, left);
+fn gap(next: u64, sent_at: u32) -> Frame {
+    let mut nak = reply(Kind::Nak, next, sent_at);
     nak.ext.get_or_insert_default().probe = Some(QpProbe::Loss);
     Frame::Packet(Box::new(nak))
 }

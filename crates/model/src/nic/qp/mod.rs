@@ -4,33 +4,29 @@
 //! and go-back-N are in `retry`, the alternative to resending is in `probe`, and the handling of
 //! grants is in `credit`. The receiving end of a QP is in `nic/receiver.rs`.
 
+mod credit;
 mod payload;
 mod probe;
+mod retry;
 
 use serde::{Deserialize, Serialize};
 
 use super::completion_queue::{CompletionQueue, Cqe};
-use super::credit_requester::{self, CreditRequester};
+use super::credit_requester::CreditRequester;
 use super::rate_limiter::RateLimiter;
 use super::scoreboard::Scoreboard;
 use super::send_queue::{Segment, SendQueue, Wqe};
-use super::tx_port::TxPort;
 use crate::context::Context;
 use crate::ids::{NodeId, PortId, Priority, QpId};
 use crate::invariants::{CheckDepth, Checked};
-use crate::packet::{Kind, OutOfBandEvent, Packet, PacketExt, QpProbe};
+use crate::packet::{Kind, Packet, PacketExt, QpProbe};
 
-use crate::random::Random;
 use crate::record::{Ending, Event, Posting};
 use crate::schemes::{Ack, CcEvent};
 use crate::settings::Recovery;
 use crate::units::{Bytes, Duration, Time};
 use crate::verbs::{Completion, WorkRequest};
 use crate::workload::{CompletionStatus, ReadyMessage};
-
-/// A QP that keeps losing the same packet waits a random time before each retry. The longest wait
-/// is 2 to this power base round trips.
-const MAX_BACKOFF_DOUBLINGS: u32 = 8;
 
 /// The attributes of a QP that address its packets and choose their path.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -159,7 +155,8 @@ impl QueuePair {
                 self.rate_limiter.signal(cx.now, CcEvent::Loss, cx.fabric);
             }
             has_work |= scoreboard.has_lost();
-            (in_flight, deadline) = (scoreboard.in_flight(), scoreboard.next_deadline(cx.fabric));
+            in_flight = scoreboard.in_flight();
+            deadline = scoreboard.next_deadline(cx.fabric);
         }
         if !has_work {
             return (Time::NEVER, deadline);
@@ -167,24 +164,6 @@ impl QueuePair {
         self.rate_limiter.catch_up(cx.now, cx.fabric);
         let ready_at = self.rate_limiter.ready_at(in_flight);
         (ready_at.max(self.backoff_until), self.rate_limiter.next_tick().min(deadline))
-    }
-
-    /// Queues a request for credit at `tx_port`, if the QP has run out of credit and a request is
-    /// due. Returns when to call this again.
-    pub fn request_credit_if_due(&mut self, tx_port: &mut TxPort, cx: &Context<'_>) -> Time {
-        let lacks_credit = self.credit_requester.is_some() && self.lacks_credit();
-        let Some(credit_requester) = self.credit_requester.as_mut().filter(|_| lacks_credit) else {
-            return Time::NEVER;
-        };
-        if let Some(demand) =
-            credit_requester.request_if_due(&self.send_queue, self.rate_limiter.up_to(), cx.now)
-        {
-            let QpAttrs { id, dst, entropy, .. } = self.attrs;
-            let request = credit_requester::control_packet(Kind::Request, (dst, id), entropy, cx);
-            let ext = Some(Box::new(PacketExt { demand, ..PacketExt::default() }));
-            tx_port.add_reply(Box::new(Packet { ext, ..request }), cx);
-        }
-        credit_requester.next_retry()
     }
 
     /// Makes the next data packet. [`Self::next_send_time`] must have allowed it.
@@ -208,7 +187,8 @@ impl QueuePair {
         let demand = credit_requester
             .map(|it| it.make_demand(&self.send_queue, self.rate_limiter.up_to(), cx.now));
         let ext = (has_ext || demand.is_some()).then(|| {
-            let (trailer, skip_to) = (segment.trailer, segment.skip_to.unwrap_or_default());
+            let trailer = segment.trailer;
+            let skip_to = segment.skip_to.unwrap_or_default();
             Box::new(PacketExt {
                 trailer,
                 skip_to,
@@ -245,7 +225,9 @@ impl QueuePair {
         let rtt = Duration::from_nanos((cx.now.as_nanos() as u32).wrapping_sub(reply.stamp).into());
         let mut newly_acked = self.send_queue.acknowledge(reply.offset, cx.fabric);
         if newly_acked > Bytes::ZERO {
-            (self.rto_started_at, self.last_progress_at, self.retry_count) = (cx.now, cx.now, 0);
+            self.rto_started_at = cx.now;
+            self.last_progress_at = cx.now;
+            self.retry_count = 0;
             self.snd_una_moved_at = cx.now;
         }
         // An ACK or NAK below `snd_una` is normally stale. But if it answers a packet that was sent
@@ -300,78 +282,6 @@ impl QueuePair {
         }
     }
 
-    /// Runs when the QP's RTO timer fires. If the RTO has expired, the QP sends probes or goes back
-    /// to `snd_una`. Messages that have made no progress for `nic.give_up_after` fail, and are
-    /// added to `cq`. Returns when the timer should fire next, which is never if no message is
-    /// left.
-    pub fn on_rto_timer(
-        &mut self,
-        tx_port: &mut TxPort,
-        cq: &mut CompletionQueue,
-        cx: &mut Context<'_>,
-    ) -> Time {
-        let is_port_blocked = tx_port.link.is_blocked(self.attrs.priority);
-        let settings = &cx.fabric.settings.nic;
-        // If the QP awaits no ACK, has credit and its port is not blocked, it is only waiting for
-        // its pacer or its turn. That must not make a message fail.
-        if !self.send_queue.awaits_ack() && !is_port_blocked && !self.lacks_credit() {
-            self.last_progress_at = cx.now;
-        }
-        if self.rto_started_at + settings.rto <= cx.now {
-            self.rto_started_at = cx.now;
-            if !self.send_probes(tx_port, cx) {
-                if self.send_queue.in_flight() > Bytes::ZERO {
-                    self.has_timed_out = true;
-                    self.go_back(cx);
-                }
-                // A scheme may have cut the rate so far that the message would fail before the
-                // pacer allowed a retransmission, so the retransmission does not wait for the
-                // pacer.
-                if self.send_queue.awaits_ack() {
-                    self.rate_limiter.skip_pacing_delay();
-                }
-            }
-        }
-        while let Some(oldest) = self.send_queue.oldest() {
-            let deadline = oldest.posted_at.max(self.last_progress_at) + settings.give_up_after;
-            if deadline > cx.now {
-                return deadline.min(self.rto_started_at + settings.rto);
-            }
-            let wqe = self.send_queue.abandon_oldest(cx.fabric).expect("there is an oldest");
-            self.scoreboard.iter_mut().for_each(|scoreboard| scoreboard.reset());
-            self.snd_una_moved_at = cx.now;
-            self.complete(&wqe, CompletionStatus::Failed, cq, cx);
-            let event =
-                OutOfBandEvent::MessageAbandoned(wqe.trailer(), Some((cx.node, self.attrs.id)));
-            cx.send_out_of_band(self.attrs.dst, event);
-        }
-        Time::NEVER
-    }
-
-    /// Returns whether the QP has retried the same packet, or the same request for credit, more
-    /// than once. Its path is then probably broken.
-    pub fn has_retried_repeatedly(&self) -> bool {
-        self.retry_count > 1
-            || self
-                .credit_requester
-                .as_ref()
-                .is_some_and(|credit_requester| credit_requester.retry_count > 1)
-    }
-
-    /// Resets the QP after its host has crashed. The unfinished messages stay, with their
-    /// deadlines, and are sent again from their first bytes. The congestion-control state starts
-    /// afresh.
-    pub fn crash(&mut self, cx: &Context<'_>) {
-        self.send_queue.forget_acks_beyond(Bytes::ZERO);
-        self.send_queue.go_back(cx.fabric);
-        *self = Self {
-            send_queue: std::mem::take(&mut self.send_queue),
-            last_progress_at: self.last_progress_at,
-            has_work_requests: self.has_work_requests,
-            ..Self::new(self.attrs, cx)
-        };
-    }
-
     /// Checks the QP's offsets and its count of bytes in flight. The text of an error lacks a
     /// subject, and the caller puts "QP 0 to host 1" before it.
     #[inline]
@@ -391,13 +301,14 @@ impl QueuePair {
     /// Records every message that is still in the send queue at the end of the run, with this
     /// `ending`.
     pub fn finish(self, ending: Ending, cx: &mut Context<'_>) {
-        let attrs = self.attrs;
-        self.send_queue.into_wqes().for_each(|wqe| record_ending(attrs, &wqe, ending, cx));
+        for wqe in self.send_queue.into_wqes() {
+            record_ending(self.attrs, &wqe, ending, cx);
+        }
     }
 
     /// Chooses what to send next. Under selective repeat, lost packets go before new ones.
     fn take_segment(&mut self, cx: &Context<'_>) -> Segment {
-        let segment = match self.scoreboard.as_mut().and_then(|scoreboard| scoreboard.take_lost()) {
+        let segment = match self.scoreboard.as_mut().and_then(|it| it.take_lost()) {
             Some(offset) => self.send_queue.resend_segment(offset, cx.fabric),
             None => self.send_queue.take_segment(cx.fabric),
         };
@@ -435,31 +346,6 @@ impl QueuePair {
         self.send_queue.oldest()?.work_request.as_deref()
     }
 
-    /// Returns whether the QP has data to send and has used up its credit. That is never so if the
-    /// scheme does not use credit.
-    fn lacks_credit(&self) -> bool {
-        (self.rate_limiter.up_to()..self.send_queue.tail_offset())
-            .contains(&self.send_queue.snd_nxt())
-    }
-
-    /// Processes a grant of credit from the receiver.
-    fn on_grant(&mut self, grant: &Packet, cx: &mut Context<'_>) {
-        // A grant shows that the receiver is alive. A QP that awaits no ACK is then only waiting
-        // for its share of the receiver's link, which must not make a message fail.
-        if !self.send_queue.awaits_ack() {
-            self.last_progress_at = cx.now;
-        }
-        if let Some(credit_requester) = &mut self.credit_requester {
-            let next_within = Duration::from_nanos(grant.stamp.into());
-            credit_requester.on_grant(next_within, cx);
-            self.is_grant_limited = credit_requester.is_grant_limited(next_within);
-            if self.is_grant_limited {
-                self.record_backoff(cx);
-            }
-        }
-        self.rate_limiter.signal(cx.now, CcEvent::Grant(grant.offset), cx.fabric);
-    }
-
     /// Records that congestion control has slowed the QP down, for each of its messages that has no
     /// such record yet. Messages that wait in the send queue are delayed as much as the one being
     /// sent.
@@ -467,27 +353,6 @@ impl QueuePair {
         for id in self.send_queue.mark_backed_off() {
             cx.record(Event::BackedOff { id, qp: self.attrs.id });
         }
-    }
-
-    /// Go-back-N: resumes sending from `snd_una`, and tells the scheme of the loss.
-    fn go_back(&mut self, cx: &Context<'_>) {
-        self.went_back_at = cx.now;
-        self.send_queue.go_back(cx.fabric);
-        self.scoreboard.iter_mut().for_each(|scoreboard| scoreboard.reset());
-        self.rate_limiter.signal(cx.now, CcEvent::Loss, cx.fabric);
-        // If every retry followed at once, it could reach a full queue at the same point of that
-        // queue's cycle for ever. From the second loss of the same packet on, the QP therefore
-        // waits for a random time whose range doubles, like Ethernet's binary exponential back-off.
-        if self.retry_count > 0 {
-            let mut max_backoff =
-                cx.fabric.base_rtt * (1 << self.retry_count.min(MAX_BACKOFF_DOUBLINGS));
-            if let Some(limit) = self.oldest_work_request().and_then(|it| it.max_retry_backoff) {
-                max_backoff = max_backoff.min(limit);
-            }
-            let mut random = Random::new(cx.now.as_nanos(), "setback", self.attrs.entropy.into());
-            self.backoff_until = cx.now + max_backoff.scaled(random.unit());
-        }
-        self.retry_count += 1;
     }
 }
 

@@ -36,8 +36,8 @@ impl QueuePair {
         if settings.nic.timeout_action != TimeoutAction::Probe {
             return false;
         }
-        let (stalled_for, give_up_after) =
-            (cx.now - self.last_progress_at, settings.nic.give_up_after);
+        let stalled_for = cx.now - self.last_progress_at;
+        let give_up_after = settings.nic.give_up_after;
         // Only the lossless watchdog guarantees that queued data moves on in the end. Without it,
         // keepalives could keep a deadlocked message from ever failing.
         if settings.watchdog.action == WatchdogAction::Lossless

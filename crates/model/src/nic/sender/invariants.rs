@@ -27,7 +27,7 @@ impl Sender {
             let attrs = entry.qp.attrs;
             invariant!(
                 attrs.id.index_from(self.first_id) == index && attrs.port.index() < ports,
-                "connection {} is wrongly labelled",
+                "QP {} is wrongly labelled",
                 attrs.id.0
             );
             entry.check_invariants(CheckDepth::Full)?;
@@ -35,7 +35,7 @@ impl Sender {
         }
         invariant!(
             busy_qps == self.busy_qps,
-            "it counts {} connections with messages, but has {busy_qps}",
+            "it counts {} QPs with messages, but has {busy_qps}",
             self.busy_qps
         );
         let mut timed = self.pacing_timers.iter().chain(self.rto_timers.iter());
@@ -43,7 +43,7 @@ impl Sender {
             self.pacing_timers.is_consistent()
                 && self.rto_timers.is_consistent()
                 && timed.all(|id| id.index_from(self.first_id) < self.entries.len()),
-            "the timers of its connections are out of order"
+            "the timers of its QPs are out of order"
         );
         Ok(())
     }
@@ -64,7 +64,7 @@ impl QpEntry {
         let checked = self.qp.check_invariants(depth);
         checked.map_err(|problem| {
             let attrs = self.qp.attrs;
-            format!("connection {} to host {} {problem}", attrs.id.0, attrs.dst)
+            format!("QP {} to host {} {problem}", attrs.id.0, attrs.dst)
         })
     }
 }
@@ -75,22 +75,19 @@ mod tests {
     use crate::node_tests::harness::{NodeHarness, time};
 
     #[test]
-    fn a_connection_that_has_sent_since_the_last_barrier_is_checked_at_the_next() {
+    fn a_qp_that_has_sent_since_the_last_barrier_is_checked_at_the_next() {
         let mut stage = NodeHarness::host(&[(0, 10)], |_| {});
         stage.at(2);
         stage.node.advance(&stage.fabric, std::iter::empty(), time(4), &mut stage.out);
         let entry = stage.node.as_nic().sender.entries[0].as_mut().unwrap();
         entry.qp.corrupt_bytes_in_flight();
-        stage.assert_violation(
-            CheckDepth::Counters,
-            "connection 0 to host 1 has offsets out of order",
-        );
+        stage.assert_violation(CheckDepth::Counters, "QP 0 to host 1 has offsets out of order");
     }
 
     #[test]
-    fn a_wrong_count_of_busy_connections_is_caught_by_the_full_check() {
+    fn a_wrong_count_of_busy_qps_is_caught_by_the_full_check() {
         let mut stage = NodeHarness::host(&[(0, 10)], |_| {});
         stage.at(2).node.as_nic().sender.busy_qps = 0;
-        stage.assert_violation(CheckDepth::Full, "counts 0 connections with messages, but has 1");
+        stage.assert_violation(CheckDepth::Full, "counts 0 QPs with messages, but has 1");
     }
 }

@@ -1,0 +1,69 @@
+//! Messages that depend on other messages. The workload decides what may start, and this file
+//! passes it the outcomes that it waits for, whether they happen at this host or come from another as
+//! out-of-band events.
+
+use super::Nic;
+use super::completion_queue::Cqe;
+use crate::context::Context;
+use crate::packet::{MessageTrailer, OutOfBandEvent};
+use crate::record::{Ending, Event};
+use crate::workload::{CompletionStatus, Dependency, ReadyMessage};
+
+impl Nic {
+    /// Announces that a message to this host has been delivered or has failed. Other hosts that
+    /// wait for the message get an out-of-band event, and this host starts its own messages that
+    /// waited.
+    pub(super) fn resolve_incoming_message(
+        &mut self,
+        trailer: &MessageTrailer,
+        status: CompletionStatus,
+        cx: &mut Context<'_>,
+    ) {
+        for &host in &trailer.subscribers {
+            cx.send_out_of_band(
+                host,
+                OutOfBandEvent::DependencyResolved(Dependency::Delivered(trailer.id), status),
+            );
+        }
+        let mut due = Vec::new();
+        self.workload.on_message_completed(
+            cx.now,
+            (trailer.id, status),
+            &cx.fabric.loads,
+            &mut due,
+        );
+        self.post_due_messages(due, cx);
+    }
+
+    pub(super) fn handle_out_of_band_event(&mut self, event: OutOfBandEvent, cx: &mut Context<'_>) {
+        self.out_of_band_events_handled += 1;
+        match event {
+            OutOfBandEvent::DependencyResolved(dependency, status) => {
+                self.workload.on_dependency_resolved(cx.now, dependency, status)
+            }
+            OutOfBandEvent::MessageAbandoned(trailer, qp) => {
+                if qp.is_none_or(|sent_on| self.receiver.accept_failure(&trailer, sent_on)) {
+                    self.resolve_incoming_message(&trailer, CompletionStatus::Failed, cx);
+                }
+            }
+        }
+    }
+
+    /// Posts the messages whose dependencies are met. A message that depended on a failed one fails
+    /// too, without being sent, and its destination is told so out of band.
+    pub(super) fn post_due_messages(&mut self, messages: Vec<ReadyMessage>, cx: &mut Context<'_>) {
+        for due in messages {
+            if due.status == CompletionStatus::Succeeded {
+                self.sender.post(due, None, &mut self.tx_ports, cx);
+                continue;
+            }
+            let ReadyMessage { message, subscribers, .. } = due;
+            cx.record(Event::Ended { message, posting: None, ending: Ending::Failed });
+            let cqe =
+                Cqe { id: message.id, status: CompletionStatus::Failed, is_work_request: false };
+            self.sender.completion_queue.push(cqe);
+            let trailer = MessageTrailer { id: message.id, sequence: 0, subscribers };
+            cx.send_out_of_band(message.dst, OutOfBandEvent::MessageAbandoned(trailer, None));
+        }
+    }
+}

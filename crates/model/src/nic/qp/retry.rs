@@ -1,0 +1,111 @@
+//! How a QP recovers from loss: the retransmission timeout (RTO), go-back-N with its random
+//! back-off, and giving up on a message.
+
+use super::QueuePair;
+use crate::context::Context;
+use crate::nic::completion_queue::CompletionQueue;
+use crate::nic::tx_port::TxPort;
+use crate::packet::OutOfBandEvent;
+use crate::random::Random;
+use crate::schemes::CcEvent;
+use crate::units::{Bytes, Time};
+use crate::workload::CompletionStatus;
+
+/// A QP that keeps losing the same packet waits a random time before each retry. The longest wait
+/// is 2 to this power base round trips.
+const MAX_BACKOFF_DOUBLINGS: u32 = 8;
+
+impl QueuePair {
+    /// Runs when the QP's RTO timer fires. If the RTO has expired, the QP sends probes or goes back
+    /// to `snd_una`. Messages that have made no progress for `nic.give_up_after` fail, and are
+    /// added to `cq`. Returns when the timer should fire next, which is never if no message is
+    /// left.
+    pub fn on_rto_timer(
+        &mut self,
+        tx_port: &mut TxPort,
+        cq: &mut CompletionQueue,
+        cx: &mut Context<'_>,
+    ) -> Time {
+        let is_port_blocked = tx_port.link.is_blocked(self.attrs.priority);
+        let settings = &cx.fabric.settings.nic;
+        // If the QP awaits no ACK, has credit and its port is not blocked, it is only waiting for
+        // its pacer or its turn. That must not make a message fail.
+        if !self.send_queue.awaits_ack() && !is_port_blocked && !self.lacks_credit() {
+            self.last_progress_at = cx.now;
+        }
+        if self.rto_started_at + settings.rto <= cx.now {
+            self.rto_started_at = cx.now;
+            if !self.send_probes(tx_port, cx) {
+                if self.send_queue.in_flight() > Bytes::ZERO {
+                    self.has_timed_out = true;
+                    self.go_back(cx);
+                }
+                // A scheme may have cut the rate so far that the message would fail before the
+                // pacer allowed a retransmission, so the retransmission does not wait for the
+                // pacer.
+                if self.send_queue.awaits_ack() {
+                    self.rate_limiter.skip_pacing_delay();
+                }
+            }
+        }
+        while let Some(oldest) = self.send_queue.oldest() {
+            let deadline = oldest.posted_at.max(self.last_progress_at) + settings.give_up_after;
+            if deadline > cx.now {
+                return deadline.min(self.rto_started_at + settings.rto);
+            }
+            let wqe = self.send_queue.abandon_oldest(cx.fabric).expect("there is an oldest");
+            if let Some(scoreboard) = &mut self.scoreboard {
+                scoreboard.reset();
+            }
+            self.snd_una_moved_at = cx.now;
+            self.complete(&wqe, CompletionStatus::Failed, cq, cx);
+            let event =
+                OutOfBandEvent::MessageAbandoned(wqe.trailer(), Some((cx.node, self.attrs.id)));
+            cx.send_out_of_band(self.attrs.dst, event);
+        }
+        Time::NEVER
+    }
+
+    /// Returns whether the QP has retried the same packet, or the same request for credit, more
+    /// than once. Its path is then probably broken.
+    pub fn has_retried_repeatedly(&self) -> bool {
+        self.retry_count > 1 || self.credit_requester.as_ref().is_some_and(|it| it.retry_count > 1)
+    }
+
+    /// Go-back-N: resumes sending from `snd_una`, and tells the scheme of the loss.
+    pub(super) fn go_back(&mut self, cx: &Context<'_>) {
+        self.went_back_at = cx.now;
+        self.send_queue.go_back(cx.fabric);
+        if let Some(scoreboard) = &mut self.scoreboard {
+            scoreboard.reset();
+        }
+        self.rate_limiter.signal(cx.now, CcEvent::Loss, cx.fabric);
+        // If every retry followed at once, it could reach a full queue at the same point of that
+        // queue's cycle for ever. From the second loss of the same packet on, the QP therefore
+        // waits for a random time whose range doubles, like Ethernet's binary exponential back-off.
+        if self.retry_count > 0 {
+            let mut max_backoff =
+                cx.fabric.base_rtt * (1 << self.retry_count.min(MAX_BACKOFF_DOUBLINGS));
+            if let Some(limit) = self.oldest_work_request().and_then(|it| it.max_retry_backoff) {
+                max_backoff = max_backoff.min(limit);
+            }
+            let mut random = Random::new(cx.now.as_nanos(), "setback", self.attrs.entropy.into());
+            self.backoff_until = cx.now + max_backoff.scaled(random.unit());
+        }
+        self.retry_count += 1;
+    }
+
+    /// Resets the QP after its host has crashed. The unfinished messages stay, with their
+    /// deadlines, and are sent again from their first bytes. The congestion-control state starts
+    /// afresh.
+    pub fn crash(&mut self, cx: &Context<'_>) {
+        self.send_queue.forget_acks_beyond(Bytes::ZERO);
+        self.send_queue.go_back(cx.fabric);
+        *self = Self {
+            send_queue: std::mem::take(&mut self.send_queue),
+            last_progress_at: self.last_progress_at,
+            has_work_requests: self.has_work_requests,
+            ..Self::new(self.attrs, cx)
+        };
+    }
+}

@@ -1,0 +1,94 @@
+//! The receive path of a NIC, which passes each packet to the sender or the receiver, and queues
+//! the replies.
+
+use super::Nic;
+use super::receiver::ReceiveOutcome;
+use crate::context::Context;
+use crate::ids::PortId;
+use crate::packet::{Kind, Packet};
+use crate::units::Time;
+use crate::verbs::{Completion, Payload};
+use crate::workload::CompletionStatus;
+
+impl Nic {
+    /// Acts on a packet that has arrived on `port` and does not have to wait in the receive buffer.
+    #[inline(always)]
+    pub(super) fn handle_packet(
+        &mut self,
+        port: PortId,
+        mut packet: Box<Packet>,
+        cx: &mut Context<'_>,
+    ) {
+        if let Some(grant_scheduler) = &mut self.grant_scheduler {
+            let response = grant_scheduler.on_demand(port, &packet, cx.now);
+            self.next_slow_path_timer = self.next_slow_path_timer.min(grant_scheduler.next_due());
+            if let Some(response) = response {
+                return self.queue_reply(cx.now, port, Box::new(response.into_packet(cx)), cx);
+            }
+        }
+        if packet.kind != Kind::Data {
+            self.sender.on_reply(&packet, &mut self.tx_ports, cx);
+            cx.out.packet_pool.recycle(packet);
+        } else if self.receiver.try_fast_path(&mut packet, cx) {
+            self.queue_reply(cx.now, port, packet, cx);
+        } else {
+            self.receive_data(port, packet, cx);
+        }
+    }
+
+    /// Handles a data packet that [`super::receiver::Receiver::try_fast_path`] has declined, and
+    /// delivers the messages that it completes.
+    #[inline(never)]
+    fn receive_data(&mut self, port: PortId, mut data: Box<Packet>, cx: &mut Context<'_>) {
+        let qp = (data.src, data.qp);
+        match data.ext.as_mut().and_then(|ext| ext.payload.take()).map(|payload| *payload) {
+            // This NIC's predecessor may or may not have delivered the message. Delivering it could
+            // be the second time, and acknowledging it could be false, so let its sender give up.
+            Some(Payload::Synthetic { posted_at }) if posted_at < self.started_at => return,
+            Some(Payload::Fragment(fragment)) if data.offset >= self.receiver.rcv_nxt(qp) => {
+                self.reassembler.get_or_insert_default().insert(qp, fragment, cx);
+            }
+            _ => {}
+        }
+        let ReceiveOutcome { cnp, response, delivered } = self.receiver.receive(data, cx);
+        if let Some((at, cnp)) = cnp {
+            self.queue_reply(at, port, cnp, cx);
+        }
+        if let Some(response) = response {
+            self.queue_reply(cx.now, port, response, cx);
+        }
+        for trailer in delivered {
+            if let Some(reassembler) = &mut self.reassembler
+                && let Some(payload) = reassembler.take(qp, trailer.sequence)
+            {
+                cx.out.completions.push(Completion::Received { src: qp.0, payload });
+            }
+            self.resolve_incoming_message(&trailer, CompletionStatus::Succeeded, cx);
+            self.update_slow_path_timer();
+        }
+    }
+
+    /// Queues a reply for `port`, to be sent once the NIC's reaction time has passed after `due`.
+    #[inline(always)]
+    pub(super) fn queue_reply(
+        &mut self,
+        due: Time,
+        port: PortId,
+        reply: Box<Packet>,
+        cx: &Context<'_>,
+    ) {
+        let at = due + cx.fabric.settings.nic.reaction;
+        if at == cx.now {
+            self.tx_ports[port.index()].add_reply(reply, cx);
+        } else {
+            self.delay_reply(at, port, reply);
+        }
+    }
+
+    #[inline(never)]
+    fn delay_reply(&mut self, at: Time, port: PortId, reply: Box<Packet>) {
+        let index = self.delayed_replies.partition_point(|&(other, ..)| other <= at);
+        self.delayed_replies.insert(index, (at, port, reply));
+        self.next_slow_path_timer = self.next_slow_path_timer.min(at);
+    }
+}
