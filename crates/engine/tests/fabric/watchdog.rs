@@ -157,6 +157,26 @@ fn a_sender_far_from_a_slow_receiver_is_served_as_surely_as_one_beside_it() {
 }
 
 #[test]
+fn a_cycle_whose_ports_keep_giving_each_other_link_credits_is_still_found_and_broken() {
+    // Six switches in a ring, with four hosts each. Every host sends two switches onwards, and to
+    // the slow host 6, which needs 196 ms for all that.
+    let host_links = (0..24).map(|host| (host, 24 + host % 6));
+    let links = host_links.chain((0..6).map(|switch| (24 + switch, 24 + (switch + 1) % 6)));
+    let links: Vec<_> = links.map(|(a, b)| format!("{a} {b} 100Gbps 1us")).collect();
+    let onwards = (0..24).filter(|&src| src != 4).map(|src| flow(src, (src + 2) % 24, 833_333));
+    let incast = (0..24).filter(|&src| src != 6).map(|src| flow(src, 6, 2_083_333));
+    let results = Setup::graph(24, 6, &links)
+        .scheme("dcqcn")
+        .set("seed", 1_100_061)
+        .set("switch.buffer", "2MB")
+        .load("nic.slow_receivers", "hosts = [6], rate = '2Gbps'")
+        .flows(onwards.chain(incast))
+        .deliver();
+    assert_bounded(&results);
+    assert_within(results.last_delivery_ns(), ..300_000_000);
+}
+
+#[test]
 fn with_the_timers_of_real_switches_the_dropping_watchdog_lets_a_long_pause_last() {
     let fault = "kind = 'pause_storm', a = 0, at = '5us', for = '300ms'";
     let storm = Setup::incast(2, 9_000_000).load("faults", fault).set("watchdog.action", "drop");
