@@ -1,10 +1,12 @@
-//! Settings that are each sound, but cannot work together or on this topology.
+//! Checks on combinations of settings. Each setting is first validated alone, but some values
+//! cannot work with other settings, with the scheme or on the topology.
 
 use crate::fabric::Fabric;
 use crate::invalid::{Invalid, require};
 use crate::settings::{Balance, Recovery, Settings, WatchdogSettings, round_trip_of_pause};
 
-/// Refuses them, or where that is harmless makes them fit.
+/// Refuses a combination of settings that cannot work. The one exception is a watchdog bound that
+/// may be lengthened for slow links, which is why `fabric` is mutable.
 pub(crate) fn check(fabric: &mut Fabric) -> Result<(), Invalid> {
     check_buffers(fabric)?;
     fit_watchdog(fabric)?;
@@ -18,7 +20,8 @@ fn check_buffers(fabric: &Fabric) -> Result<(), Invalid> {
     let limit = switch.queue_limit.unwrap_or(frame);
     require(limit >= frame, "switch.queue_limit", &holds_a_frame)?;
     require(nic.receive_buffer >= frame, "nic.receive_buffer", &holds_a_frame)?;
-    // The repeat is due at half time, and may have to wait for a full frame.
+    // An XOFF is refreshed when half its pause time has passed, and the refresh may have to wait
+    // behind a full frame. The other half must be long enough for both frames.
     let repeat = (fabric.largest_frame() + packet.pause + packet.gap * 2) * 2;
     let enough = format!("more than {}, so that a pause is repeated in time", repeat.0 / 64);
     require(!pfc.expires || pfc.hold_bytes() > repeat, "pfc.quanta", &enough)?;
@@ -45,9 +48,12 @@ fn check_buffers(fabric: &Fabric) -> Result<(), Invalid> {
     Ok(())
 }
 
-/// Timers shorter than a link's round trip would cut off healthy nodes. A tight bound that
-/// needs them is refused. Under the default they are stretched, so that slow links can still be
-/// simulated, and the run is refused only if a pause does exceed the bound; see `pause_bound.rs`.
+/// Checks the watchdog's bound against the slowest link.
+///
+/// The watchdog's timers are fractions of its bound, and timers shorter than a link's round trip
+/// would cut off healthy nodes. So a bound that is too short is refused, if it is below the
+/// default. Any other is lengthened, so that slow links can still be simulated, and the run is
+/// refused only if a pause does exceed the requested bound; see `pause_bound.rs`.
 fn fit_watchdog(fabric: &mut Fabric) -> Result<(), Invalid> {
     let watchdog = &fabric.settings.watchdog;
     let exchange = |cable| round_trip_of_pause(cable, &fabric.settings, fabric.largest_frame());

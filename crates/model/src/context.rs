@@ -1,4 +1,5 @@
-//! What a switch or a NIC is handed while it acts: the fabric, the time, and where its output goes.
+//! A device's view of the world while it handles an event: the fabric's configuration, the
+//! simulated time, and the outbox that takes its output.
 
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId, Priority};
@@ -9,7 +10,7 @@ use crate::trays::Trays;
 use crate::units::Time;
 use crate::verbs::Completion;
 
-/// All that a device may know and touch, beyond itself.
+/// Everything outside a switch or NIC that it may read or write while it handles an event.
 pub(crate) struct Context<'a> {
     pub fabric: &'a Fabric,
     pub node: NodeId,
@@ -17,12 +18,15 @@ pub(crate) struct Context<'a> {
     pub out: &'a mut Outbox,
 }
 
-/// What nodes have sent and written down, for the engine to take away.
+/// The output of nodes. Nodes only append to these lists, and the caller empties them. One outbox
+/// can serve any number of nodes.
 #[derive(Debug, Default)]
 pub struct Outbox {
-    /// None is due sooner than [`Fabric::lookahead`] or [`Fabric::out_of_band_delay`] after it was sent.
+    /// The frames and out-of-band events that nodes have sent, for the caller to deliver. Each is
+    /// due at least [`Fabric::lookahead`] (a frame) or [`Fabric::out_of_band_delay`] (an event)
+    /// after it was sent, which is what lets nodes run in parallel.
     pub arrivals: Trays,
-    /// Each node's are in order of time.
+    /// What nodes have recorded. The records of any one node are in order of time.
     pub records: Vec<Record>,
     /// What NICs report about work requests, in order. It stays empty unless someone posts one.
     pub completions: Vec<Completion>,
@@ -37,16 +41,18 @@ impl Outbox {
 }
 
 impl Context<'_> {
+    /// Advances the simulated time, which must never go backwards.
     pub fn move_to(&mut self, time: Time) {
         assert!(time >= self.now, "time went backwards at node {}", self.node);
         self.now = time;
     }
 
+    /// Records that `event` happened at this node at the current time.
     pub fn record(&mut self, event: Event) {
         self.out.records.push(Record { at: self.now, node: self.node, event });
     }
 
-    /// Throws away a packet for which there is no room.
+    /// Records that `packet` was dropped because the buffer had no room for it.
     pub fn drop_for_room(&mut self, port: PortId, packet: &Packet) {
         let is_lossless = self.is_lossless(packet.priority);
         let cause = if is_lossless { DropCause::Overflow } else { DropCause::Lossy };
@@ -58,11 +64,12 @@ impl Context<'_> {
         self.record(Event::Dropped { port, priority, src, dst, cause });
     }
 
+    /// Returns whether PFC protects `priority`. It always protects the escape class.
     pub fn is_lossless(&self, priority: Priority) -> bool {
         self.fabric.settings.priorities.lossless.contains(priority) || priority == Priority::ESCAPE
     }
 
-    /// Tells another host something, outside the fabric.
+    /// Sends `event` to another host. It crosses no link, and arrives after a fixed delay.
     pub fn send_out_of_band(&mut self, host: NodeId, event: OutOfBandEvent) {
         self.out.arrivals.put(Arrival {
             at: self.now + self.fabric.out_of_band_delay,

@@ -1,4 +1,4 @@
-//! What switches and NICs have in common, so that a [`crate::Node`] can be either.
+//! The interface that switches and NICs both implement, so that a [`crate::Node`] can be either.
 
 use derive_more::{Add, Sub, Sum};
 use serde::{Deserialize, Serialize};
@@ -10,45 +10,51 @@ use crate::ids::PortId;
 use crate::packet::{Frame, Packet};
 use crate::units::{Bytes, Time};
 
-/// A state machine that frames and timers drive.
+/// A switch or a NIC: a state machine that is driven by arriving frames and by its own timers.
 pub(crate) trait Device {
+    /// Handles a frame of any kind that has arrived on `port` at `cx.now`.
     fn receive(&mut self, port: PortId, frame: Frame, cx: &mut Context<'_>);
-    /// The same, for the usual kind of frame.
+    /// Handles a packet, as [`Self::receive`] would. Nearly all frames are packets, so this fast
+    /// path also tells the caller whether it needs to call [`Self::next_timer`] again.
     fn receive_packet(&mut self, port: PortId, packet: Box<Packet>, cx: &mut Context<'_>)
     -> Timers;
+    /// Returns when the device's earliest timer expires, or [`Time::NEVER`] if it has none.
     fn next_timer(&self) -> Time;
-    /// Does at least one thing that is due at `cx.now`, which is `next_timer`.
+    /// Handles at least one of the timers that expire at `cx.now`, which equals
+    /// [`Self::next_timer`].
     fn on_timer(&mut self, cx: &mut Context<'_>);
     fn schedule(&mut self, at: Time, change: FaultEvent);
     fn progress(&self, fabric: &Fabric) -> ProgressCounters;
-    /// Writes down its totals, and whatever is left undone.
+    /// Ends the run: records the device's totals, and any work that it has not finished.
     fn finish(self, cx: &mut Context<'_>);
 }
 
-/// What a packet has done to [`Device::next_timer`].
+/// Whether handling a packet may have changed the result of [`Device::next_timer`].
 #[derive(PartialEq, Eq)]
 pub(crate) enum Timers {
     Unchanged,
     MayHaveChanged,
 }
 
-/// How far some nodes have got. Censuses add up.
+/// Counters that show how far a set of nodes has got. The engine adds them up over all nodes at
+/// each barrier, to tell whether the run has finished, deadlocked or stalled.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Add, Sub, Sum, Serialize, Deserialize)]
 pub struct ProgressCounters {
-    /// Hosts with a message still to start or to finish.
+    /// The number of hosts that still have a message to start or to finish.
     pub busy_hosts: u64,
-    /// Those of them that will do nothing until another host does something.
+    /// The number of busy hosts that will do nothing until another host does something.
     pub waiting_hosts: u64,
-    /// How many notices hosts have had from each other.
+    /// The number of out-of-band events that hosts have handled.
     pub out_of_band_events: u64,
-    /// Hosts that are working through packets that they have received.
+    /// The number of hosts that are still draining their receive buffers.
     pub draining_hosts: u64,
-    /// Nodes that know of a fault, a repair or new routes still to come.
+    /// The number of nodes for which a fault, a repair or a change of routes is still scheduled.
     pub nodes_with_pending_faults: u64,
-    /// What waits in the buffers of switches that are not frozen.
+    /// The bytes in the buffers of all switches that are not frozen.
     pub buffered: Bytes,
-    /// Data packets, ACKs and NAKs, once for each link that they were sent on.
+    /// The number of data packets, ACKs and NAKs sent, counting each once for every link it
+    /// crossed.
     pub transmissions: u64,
-    /// Payload sent for the first time.
+    /// The payload bytes that have been sent, not counting retransmissions.
     pub payload_sent: Bytes,
 }

@@ -1,4 +1,9 @@
-//! The hash by which a switch chooses between equal-cost ports, and the header fields it reads.
+//! Equal-cost multi-path routing (ECMP): how a QP's packets come to take one of several shortest
+//! paths.
+//!
+//! The sending NIC picks a UDP source port for each QP, which is called its entropy (`entropy.rs`).
+//! Each switch hashes that with the addresses to choose an egress port (this file). [`Tracer`]
+//! repeats both choices after a run, to find out which path each QP took.
 
 mod entropy;
 mod tracer;
@@ -17,23 +22,26 @@ pub fn address(host: NodeId) -> u32 {
     0x0b00_0001 + (host.0 << 8)
 }
 
-/// The counted source port of a connection, after `earlier` ones between the same two hosts.
+/// The UDP source port that HPCC's ns-3 gives a QP, if `earlier` QPs have already been opened
+/// between the same two hosts.
 pub fn source_port(earlier: u16) -> u16 {
     earlier.wrapping_add(10_000)
 }
 
-/// The destination port that goes with counted source ports.
+/// The UDP destination port that goes with [`source_port`]. It varies with the seed, so that
+/// different seeds give different paths.
 pub fn destination_port(seed: u64) -> u16 {
     (seed as u16).wrapping_add(99)
 }
 
-/// A switch's hash key, and the random stream that it was the first draw of.
+/// Returns a switch's ECMP hash key, and the switch's random stream, from which the key was the
+/// first draw.
 pub(crate) fn key_of(switch: NodeId, seed: u64) -> (u64, Random) {
     let mut random = Random::new(seed, "switch", switch.0.into());
     (random.bits(), random)
 }
 
-/// What the hash reads of a packet.
+/// The header fields that the ECMP hash reads.
 #[derive(Clone, Copy)]
 struct Header {
     src: NodeId,
@@ -43,7 +51,7 @@ struct Header {
 }
 
 impl Hash {
-    /// The hash of `packet` at a switch that drew this `key`.
+    /// Returns the ECMP hash of `packet` at the current switch, whose hash key is `key`.
     #[inline(always)]
     pub(crate) fn of(self, packet: &Packet, key: u64, cx: &Context<'_>) -> u32 {
         let Packet { src, dst, entropy, kind, .. } = *packet;

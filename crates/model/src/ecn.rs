@@ -16,27 +16,29 @@ use crate::units::{Bytes, Rate};
 /// The thresholds of the switch ports of one speed.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct PortEcn {
-    /// The ports' speed.
+    /// The link rate of these ports.
     pub rate: Rate,
-    /// Nothing is marked up to this depth.
+    /// No packet is marked while the queue is at most this deep.
     pub kmin: Bytes,
-    /// Everything is marked above this depth.
+    /// Every packet is marked while the queue is deeper than this.
     pub kmax: Bytes,
-    /// The share that is marked just under `kmax`.
+    /// The marking probability at `kmax`. It rises linearly from zero at `kmin`.
     pub pmax: f64,
 }
 
-/// The thresholds of every switch port. It is empty if the scheme does not use ECN.
+/// The ECN thresholds of every switch port. The table is empty if the scheme does not use ECN.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct EcnTable {
-    /// Slowest first.
+    /// One entry for each link rate, slowest first.
     by_rate: Vec<PortEcn>,
-    /// Most packets leave a queue that is no deeper than this, and need not look any further.
+    /// The lowest Kmin of any port. Most packets leave a queue that is no deeper than this, so the
+    /// switch can skip looking up their port's thresholds.
     pub(crate) lowest_kmin: Bytes,
 }
 
 impl EcnTable {
-    /// What the scenario has `given`, completed from the scheme's `defaults` if it uses ECN.
+    /// Takes the thresholds that the scenario has `given`, and fills in the rest from the scheme's
+    /// `defaults`, which are `None` if the scheme does not use ECN.
     pub fn new(
         defaults: Option<EcnDefaults>,
         given: &EcnSettings,
@@ -47,17 +49,18 @@ impl EcnTable {
         rates.map(|rate| PortEcn::new(rate, defaults, given)).collect()
     }
 
-    /// One entry for each speed, slowest first.
+    /// Returns one entry for each link rate, slowest first.
     pub fn by_rate(&self) -> &[PortEcn] {
         &self.by_rate
     }
 
-    /// The thresholds of a port of this `rate`.
+    /// Returns the thresholds of the ports of this `rate`, if there are any.
     pub fn at(&self, rate: Rate) -> Option<PortEcn> {
         self.by_rate.iter().copied().find(|ecn| ecn.rate == rate)
     }
 
-    /// Settings that give exactly these thresholds, whatever the scheme's defaults are.
+    /// Returns settings that reproduce exactly these thresholds, whatever the scheme's defaults
+    /// are.
     pub fn as_settings(&self) -> EcnSettings {
         let given = |ecn: &PortEcn| EcnAtRate {
             kmin: Some(ecn.kmin),
@@ -89,7 +92,8 @@ impl PortEcn {
         let (default_min, default_max) = (at_rate(defaults.min), at_rate(defaults.max));
         let ratio = defaults.max.as_f64().max(1.0) / defaults.min.as_f64().max(1.0);
         let (kmin, kmax) = match (given.kmin, given.kmax) {
-            // A default must not make the one threshold that is given impossible.
+            // If only one threshold is given and the default for the other would be on its wrong
+            // side, the other is moved, keeping the ratio between the defaults.
             (Some(min), None) if min > default_max => {
                 (min, min.scaled(ratio).clamp(min, Bytes::MAX_INPUT))
             }
@@ -109,7 +113,8 @@ impl PortEcn {
     }
 }
 
-/// "Kmin 400kB, Kmax 1.6MB, Pmax 20% on 100Gbps ports", exactly and as a scenario would write them.
+/// Writes, for example, "Kmin 400kB, Kmax 1.6MB, Pmax 20% on 100Gbps ports". The values are exact,
+/// and in the notation of scenario files.
 impl fmt::Display for PortEcn {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { rate, kmin, kmax, pmax } = self;
@@ -118,7 +123,7 @@ impl fmt::Display for PortEcn {
     }
 }
 
-/// Each speed's thresholds, separated by semicolons.
+/// Writes the thresholds for each link rate, separated by semicolons.
 impl fmt::Display for EcnTable {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&Vec::from_iter(self.by_rate.iter().map(PortEcn::to_string)).join("; "))

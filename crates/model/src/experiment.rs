@@ -1,4 +1,5 @@
-//! Puts a run together from its parts, and works out what follows from them.
+//! Assembles a run from its topology, settings, scheme and traffic. This validates them, and
+//! derives the values that depend on several of them, such as the base RTT and the ECN thresholds.
 
 use std::sync::Arc;
 
@@ -13,21 +14,23 @@ use crate::topology::Topology;
 use crate::units::{Bytes, Duration};
 use crate::workload::{FlowList, Load, LoadKind, Step, Traffic, Workload, WorkloadBuilder};
 
-/// One run, ready to start: a scheme and a seed on a fabric with its load.
+/// The complete input of one simulation: a fabric, its traffic, one scheme and one seed.
 #[derive(Debug, Clone, PartialEq)]
 pub struct Experiment {
-    /// What all nodes share.
+    /// The configuration that all nodes share.
     pub fabric: Fabric,
-    /// Messages listed one by one. Each host is given only its own.
+    /// The messages that flow files list one by one. There may be millions, so they are not part of
+    /// the [`Fabric`], and each host is given only its own.
     pub flows: Arc<FlowList>,
-    /// What hosts do between those messages.
+    /// The operations of flow files that send nothing, such as computation.
     pub steps: Vec<Step>,
-    /// The labels of messages.
+    /// The labels that messages can have, indexed by [`crate::ids::TagId`].
     pub tags: Vec<String>,
 }
 
 impl Experiment {
-    /// Checks that the settings can work on this topology. A scheme's keys start with `scheme.`.
+    /// Validates the parts of a run and assembles them. In an error, the keys of the scheme's
+    /// parameters start with `scheme.`.
     pub fn new(
         topology: Topology,
         settings: Settings,
@@ -96,13 +99,15 @@ impl Experiment {
         self.fabric.topology.nodes().map(|node| builder.workload(node)).collect()
     }
 
-    /// The most messages that its jobs and reads will make.
+    /// Returns an upper bound on the number of messages that the collectives and storage reads
+    /// send.
     pub fn planned_messages(&self) -> u64 {
         let plans = self.fabric.loads.iter().filter_map(Load::operations);
         plans.map(|(operations, ids_each)| operations * ids_each).sum()
     }
 
-    /// The payload of all messages; for background traffic, its expected value.
+    /// Returns the payload bytes of all messages. Background traffic is random, so it counts with
+    /// its expected value.
     pub fn expected_payload(&self) -> f64 {
         let topology = &self.fabric.topology;
         let of_load = |load: &Load| match &load.kind {

@@ -1,4 +1,4 @@
-//! What every node knows from the start and nobody changes.
+//! The read-only configuration of a run, which every node is given with each call.
 
 use serde::{Deserialize, Serialize};
 
@@ -12,28 +12,30 @@ use crate::topology::{Cable, Topology};
 use crate::units::{Bytes, Duration, Time};
 use crate::workload::Load;
 
-/// The configuration that all nodes share.
+/// The configuration that all nodes share. It does not change once a run has started.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Fabric {
-    /// Nodes and links.
+    /// The nodes and the links between them.
     pub topology: Topology,
-    /// How they are configured.
+    /// The settings of switches, NICs and links.
     pub settings: Settings,
-    /// The congestion control on every connection.
+    /// The congestion-control scheme that every QP uses, with its parameters.
     pub scheme: AnyScheme,
-    /// The loads that generate messages.
+    /// The generators of traffic: training jobs, storage reads and background traffic.
     pub loads: Vec<Load>,
-    /// What goes wrong, and when. Each node acts only on what strikes it or its own links.
+    /// The faults that are injected. Each node acts only on those that affect it or its own links.
     pub faults: Vec<Fault>,
-    /// The source of all randomness.
+    /// The seed from which every random stream of the run is derived.
     pub seed: u64,
-    /// The longest unloaded round trip, unless the settings give another.
+    /// The base RTT that schemes are given: `nic.base_rtt` if that is set, and otherwise the
+    /// longest unloaded round trip between two hosts.
     pub base_rtt: Duration,
-    /// The bound that pauses are judged by. The watchdog's own is longer if links are too slow.
+    /// The longest pause that the scenario allows, by which the run is judged. The bound in
+    /// [`Self::settings`], which sets the watchdog's timers, is longer if the links are too slow.
     pub promised_bound: Duration,
-    /// How long news takes between hosts, outside the fabric.
+    /// How long an out-of-band event takes from one host to another.
     pub out_of_band_delay: Duration,
-    /// What the scheme needs.
+    /// The features that the scheme needs from switches and receivers.
     pub needs: Needs,
     /// The ECN thresholds in force.
     pub ecn: EcnTable,
@@ -41,17 +43,19 @@ pub struct Fabric {
     /// so, every data packet says where its QP's unfinished messages begin, and a packet of the
     /// workload also says when its message was posted. Frames do not grow.
     pub nics_can_restart: bool,
-    /// A port, the frames on whose link are written down at both ends.
+    /// The port whose link is being captured, if any. The nodes at both ends of that link record
+    /// every frame that they receive on it.
     pub tap: Option<(NodeId, PortId)>,
-    /// What a data frame adds to its payload, telemetry included.
+    /// The bytes that a data frame adds to its payload, including in-band telemetry (INT).
     pub(crate) data_header: Bytes,
-    /// An ACK frame, telemetry included.
+    /// The size of an ACK frame, including the INT that it echoes.
     pub(crate) ack_frame: Bytes,
     /// Whether any link loses packets at random.
     pub(crate) has_link_loss: bool,
-    /// Whether any listed message or step waits for another.
+    /// Whether any message or step of a flow file waits for another.
     pub has_dependencies: bool,
-    /// The one host that writes down how much each of its senders gets through.
+    /// The receiver of the largest incast, if there is an incast. This host records the throughput
+    /// of each of its senders, so that the report can show how fairly they share its link.
     pub metered_host: Option<NodeId>,
 }
 
@@ -61,12 +65,15 @@ impl Fabric {
         Latency::new(&self.settings)
     }
 
-    /// The least time that anything takes to cross `cable`: how far one end can run ahead.
+    /// Returns the least time that any frame takes to cross `cable`. This is the lookahead of
+    /// parallel simulation: a node may safely run this far ahead of its neighbour.
     pub fn lookahead(&self, cable: Cable) -> Duration {
         self.latency().hop(cable, self.settings.packet.smallest_frame())
     }
 
-    /// No host sends a notice before this. Without dependencies, the only news is of failure.
+    /// Returns a time before which no host sends an out-of-band event. If no message depends on
+    /// another, such events only report failures, and a message fails only after
+    /// `nic.give_up_after`.
     pub fn earliest_out_of_band_event(&self) -> Time {
         if self.has_dependencies {
             Time::ZERO
@@ -75,8 +82,9 @@ impl Fabric {
         }
     }
 
-    /// If packets wait and none has moved for this long, none ever will: every frame has landed,
-    /// and every pause has been thought over and repeated.
+    /// Returns how long the fabric must stand still before it counts as deadlocked. In this time
+    /// every frame in flight arrives, every XOFF is reconsidered and refreshed, and the watchdog
+    /// acts. So if packets are queued and none has moved for this long, none ever will.
     pub fn time_to_settle(&self) -> Duration {
         let Settings { pfc, nic, watchdog, .. } = &self.settings;
         let rescue = if watchdog.is_on() {
@@ -94,13 +102,13 @@ impl Fabric {
             + rescue
     }
 
-    /// The largest frame that any link carries.
+    /// Returns the size of the largest frame that any link carries.
     pub fn largest_frame(&self) -> Bytes {
         let sizes = &self.settings.packet;
         (sizes.payload + self.data_header).max(self.ack_frame).max(sizes.cnp).max(sizes.pause)
     }
 
-    /// The headroom of each port of `switch`, for each lossless priority.
+    /// Returns the headroom that each lossless priority has at each port of `switch`, by port.
     pub fn headrooms(&self, switch: NodeId) -> Vec<Bytes> {
         let rule = self.settings.switch.headroom;
         let alike = self.topology.ports(switch).chunk_by(|a, b| a.cable == b.cable);
@@ -112,7 +120,8 @@ impl Fabric {
             .collect()
     }
 
-    /// What `switch` sets aside for its ports, which the shared pool cannot use.
+    /// Returns the part of a switch's buffer that is not in the shared pool: the reserve and the
+    /// headroom of every port and lossless priority.
     pub(crate) fn reserved_buffer(&self, switch: NodeId) -> Bytes {
         let reserve = self.settings.switch.reserve;
         let ports = self.headrooms(switch).into_iter();
@@ -120,8 +129,9 @@ impl Fabric {
         Bytes(each) * self.settings.priorities.lossless.iter().count() as u64
     }
 
-    /// "0.125 on 100Gbps ports and 0.5 on 400Gbps ports", if any port's dynamic threshold is not
-    /// `switch.alpha` as it is written.
+    /// Describes the dynamic threshold's alpha at each link rate, as in "0.125 on 100Gbps ports and
+    /// 0.5 on 400Gbps ports". Returns `None` if all ports use `switch.alpha` as it is written, or
+    /// if the XOFF threshold is static.
     pub fn scaled_alphas(&self) -> Option<String> {
         let (switch, rates) = (&self.settings.switch, self.topology.switch_port_rates());
         let is_scaled = rates.iter().any(|&rate| switch.alpha_at(rate) != switch.alpha);
@@ -129,9 +139,9 @@ impl Fabric {
         (is_scaled && switch.xoff.is_none()).then(|| Vec::from_iter(each).join(" and "))
     }
 
-    /// The most that one queue of `switch` can hold before PFC pauses its senders or, where no
-    /// priority is lossless, before it drops. It leaves `queue_limit` out, and supposes that every
-    /// other port feeds that queue and no other.
+    /// Returns the most that one egress queue of `switch` can hold before PFC has paused all its
+    /// senders or, if no priority is lossless, before it drops. This assumes that every other port
+    /// feeds that queue and no other, and it ignores `switch.queue_limit`.
     pub fn max_queue_depth(&self, switch: NodeId) -> Bytes {
         let settings = &self.settings.switch;
         let pool = settings.buffer.saturating_sub(self.reserved_buffer(switch));
@@ -143,8 +153,9 @@ impl Fabric {
         let from_pool = match settings.xoff {
             Some(xoff) => pool.min(xoff * feeders),
             None => {
-                // The most is taken if ports fill one after another, each up to alpha times what it
-                // leaves free. The port with the least alpha is taken for the egress.
+                // The queue is deepest if the ingress ports fill one after another, each up to
+                // alpha times what it leaves free. The port with the smallest alpha is assumed to
+                // be the egress.
                 let kept =
                     || ports.iter().map(|port| 1.0 / (1.0 + settings.alpha_at(port.cable.rate)));
                 pool.scaled(1.0 - kept().product::<f64>() / kept().fold(0.0, f64::max))
@@ -153,9 +164,10 @@ impl Fabric {
         from_pool + settings.reserve * feeders
     }
 
-    /// For each port of `switch`: what the escape class may hold before it pauses, and its
-    /// headroom. This is memory of its own, on top of `switch.buffer`, so that a watchdog which
-    /// nobody can buy yet takes nothing from the pool that is being sized.
+    /// Returns the XOFF threshold and the headroom of the escape class at each port of `switch`.
+    ///
+    /// This memory is in addition to `switch.buffer`. No real switch has this watchdog, so it must
+    /// not take anything from a buffer that the user is trying to size.
     pub(crate) fn escape_buffers(&self, switch: NodeId) -> impl Iterator<Item = (Bytes, Bytes)> {
         let allowance = self.settings.switch.in_cells(self.largest_frame()) * 2;
         let ports = self.topology.ports(switch).iter().zip(self.headrooms(switch));
@@ -165,11 +177,14 @@ impl Fabric {
         })
     }
 
+    /// Returns whether the lossless watchdog is in use, and so may move packets to the escape
+    /// class.
     pub(crate) fn has_escape_class(&self) -> bool {
         self.settings.watchdog.is_lossless() && !self.settings.priorities.lossless.is_empty()
     }
 
-    /// What a packet takes of a connection's stream, and so of its window, beyond its payload.
+    /// Returns what each packet adds to its payload in a QP's byte stream, and therefore in the
+    /// congestion window. That is nothing unless windows count bytes on the wire.
     #[inline(always)]
     pub(crate) fn stream_overhead(&self) -> Bytes {
         match self.settings.nic.window_counts {
@@ -178,13 +193,15 @@ impl Fabric {
         }
     }
 
-    /// How much of its connection's stream a message of this size takes.
+    /// Returns how many bytes of its QP's stream a message of this size takes. An empty message
+    /// takes at least one, so that it can be acknowledged.
     pub fn stream_span(&self, message: Bytes) -> Bytes {
         let packets = message.0.div_ceil(self.settings.packet.payload.0).max(1);
         (message + self.stream_overhead() * packets).max(Bytes(1))
     }
 
-    /// The number in the tables of one of `src`'s connections. It is unique in the run.
+    /// Returns a number for `src`'s QP that is unique in the whole run. Tables show it in their
+    /// `connection` column.
     pub fn qp_number(&self, src: NodeId, qp: QpId) -> u64 {
         u64::from(qp.0) * self.topology.node_count() as u64 + u64::from(src.0)
     }

@@ -1,4 +1,5 @@
-//! Failures that are part of an experiment, and what each means to one node.
+//! Fault injection. A [`Fault`] describes a failure for the whole fabric, and each node turns the
+//! list of faults into the [`FaultEvent`]s that affect it.
 
 use serde::{Deserialize, Serialize};
 
@@ -7,61 +8,65 @@ use crate::timer_queue::TimerQueue;
 use crate::topology::Topology;
 use crate::units::Time;
 
-/// Something that is wrong for a while. Faults may overlap.
+/// A failure that lasts for an interval of simulated time. Faults may overlap.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Fault {
-    /// When it begins.
+    /// When the fault begins.
     pub from: Time,
-    /// When it ends; [`Time::NEVER`] if it does not.
+    /// When the fault ends, or [`Time::NEVER`] if it is permanent.
     pub until: Time,
-    /// The node that it strikes, or one end of the links.
+    /// The node that fails or, if links fail, the node at one of their ends.
     pub node: NodeId,
-    /// What it does.
+    /// The kind of failure.
     pub kind: FaultKind,
 }
 
 /// What a [`Fault`] does to its node.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FaultKind {
-    /// Its links to another node are cut.
+    /// The node's links to one neighbour go down.
     LinkDown {
-        /// The other node.
+        /// The neighbour at the other end of the links.
         peer: NodeId,
-        /// Only the link at this port of the fault's node, instead of all that join the two.
+        /// The port, at the fault's node, of the one link that fails. `None` means all links to
+        /// `peer`.
         port: Option<PortId>,
     },
-    /// It loses its links and everything that is not on its disk.
+    /// The node's links go down, and it loses all state that is not on its disk.
     Crash,
-    /// All its links are cut. It keeps its state.
+    /// All the node's links go down, but it keeps its state.
     Isolate,
-    /// It stops forwarding and sending. Its ports still pause their peers as they fill.
+    /// The node stops forwarding and sending. Its ports still send XOFF as their buffers fill.
     Freeze,
-    /// It pauses all its peers without end.
+    /// The node sends XOFF to all its neighbours continuously.
     PauseStorm,
 }
 
-/// A change in a node's circumstances. Those of one instant come in this order, so that a fault
-/// that begins as another ends leaves no gap.
+/// The beginning or the end of a fault, as one node sees it.
+///
+/// Faults may overlap, so a node counts beginnings and ends, and recovers when they balance. Events
+/// of the same instant are handled in the order of these variants, with beginnings first, so a
+/// fault that begins just as another ends leaves no gap.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum FaultEvent {
-    /// One more cause keeps the link at this port down.
+    /// A fault begins that keeps the link at this port down.
     LinkDown(PortId),
     /// The node loses everything that is not on its disk.
     Crash,
-    /// One more cause keeps the node frozen.
+    /// A fault begins that keeps the node frozen.
     Freeze,
-    /// One more cause keeps it pausing its peers.
+    /// A fault begins that makes the node pause all its neighbours.
     StartStorm,
-    /// Undoes a `StartStorm`.
+    /// The fault of one `StartStorm` ends.
     EndStorm,
-    /// Undoes a `Freeze`.
+    /// The fault of one `Freeze` ends.
     Unfreeze,
-    /// Undoes a `Cut`.
+    /// The fault of one `LinkDown` at this port ends.
     LinkUp(PortId),
 }
 
 impl Fault {
-    /// Whether it takes down the link at `port` of `node`.
+    /// Returns whether this fault takes down the link at `port` of `node`.
     fn cuts(&self, node: NodeId, port: PortId, topology: &Topology) -> bool {
         let link = topology.ports(node)[port.index()];
         let ends = [(node, port, link.peer), (link.peer, link.peer_port, node)];
@@ -78,7 +83,8 @@ impl Fault {
     }
 }
 
-/// What `faults` will do to `node`. Both ends of a link see it go and return at the same instant.
+/// Returns the events that `faults` cause at `node`. Both ends of a link see it go down, and come
+/// up again, at the same instant.
 pub(crate) fn changes(
     faults: &[Fault],
     node: NodeId,

@@ -1,4 +1,4 @@
-//! The names of things: nodes, ports, priorities, connections and messages.
+//! Identifiers of nodes, ports, priorities, queue pairs and messages.
 
 use std::fmt;
 
@@ -6,7 +6,7 @@ use derive_more::Display;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-/// A host or a switch.
+/// Identifies a host or a switch.
 #[derive(
     Debug,
     Clone,
@@ -25,28 +25,29 @@ use serde::{Deserialize, Serialize};
 pub struct NodeId(pub u32);
 
 impl NodeId {
-    /// Its position in a list of all nodes.
+    /// Returns this node's index in a list of all nodes.
     pub fn index(self) -> usize {
         self.0 as usize
     }
 }
 
-/// A port of one node, counted from 0 in the order of its links. People count from 1.
+/// Identifies a port within its node. Ports are counted from 0, in the order of the topology's
+/// links, but users see them counted from 1; see [`Self::number`].
 #[derive(
     Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct PortId(pub u16);
 
 impl PortId {
-    /// Where news from outside the fabric comes in.
+    /// The port that is named in the arrival of an out-of-band event, which crosses no link.
     pub const OUT_OF_BAND: Self = Self(u16::MAX);
 
-    /// Its position in its node's list of ports.
+    /// Returns this port's index in its node's list of ports.
     pub fn index(self) -> usize {
         self.0.into()
     }
 
-    /// Its number in records and messages.
+    /// Returns the port's number as tables and messages show it, counted from 1.
     pub fn number(self) -> u16 {
         self.0 + 1
     }
@@ -61,19 +62,19 @@ impl PortId {
 pub struct Priority(u8);
 
 impl Priority {
-    /// How many Ethernet has.
+    /// The number of Ethernet priorities.
     pub const COUNT: usize = 8;
-    /// How many there are with the escape class.
+    /// The number of traffic classes: the Ethernet priorities and the escape class.
     pub const CLASSES: usize = Self::COUNT + 1;
-    /// Where the watchdog moves deadlocked packets. It is lossless and goes first, and no input
-    /// can name it.
+    /// The escape class, a ninth priority to which the lossless watchdog moves deadlocked packets.
+    /// Its routes cannot form a cycle, it is lossless and it is served first. No input can name it.
     pub const ESCAPE: Self = Self(Self::COUNT as u8);
-    /// Where RoCE traffic goes by convention.
+    /// The priority that RoCE traffic uses by convention.
     pub const ROCE: Self = Self(3);
-    /// Where NVIDIA's NICs send CNPs.
+    /// The priority on which NVIDIA's NICs send CNPs.
     pub const CNP: Self = Self(6);
 
-    /// Its position in a list of all priorities.
+    /// Returns this priority's index in a list of all traffic classes.
     pub fn index(self) -> usize {
         self.0.into()
     }
@@ -113,18 +114,18 @@ impl From<Priority> for u8 {
     }
 }
 
-/// A set of priorities, written as a list.
+/// A set of priorities. It is stored as a bit mask, and written in files as a list.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(from = "Vec<Priority>", into = "Vec<Priority>")]
 pub struct PrioritySet(u16);
 
 impl PrioritySet {
-    /// No priority.
+    /// The empty set.
     pub(crate) const EMPTY: Self = Self(0);
     /// Every priority, and the escape class.
     pub const ALL: Self = Self((1 << Priority::CLASSES) - 1);
 
-    /// Just `priority`.
+    /// Returns the set that holds only `priority`.
     pub fn only(priority: Priority) -> Self {
         Self(1 << priority.0)
     }
@@ -139,32 +140,32 @@ impl PrioritySet {
         self.0 |= 1 << priority.0;
     }
 
-    /// Takes out `priority`.
+    /// Removes `priority`.
     pub fn remove(&mut self, priority: Priority) {
         self.0 &= !(1 << priority.0);
     }
 
-    /// Adds `priority` or takes it out.
+    /// Adds `priority` if `is_member`, and otherwise removes it.
     pub fn set(&mut self, priority: Priority, is_member: bool) {
         if is_member { self.insert(priority) } else { self.remove(priority) }
     }
 
-    /// Whether it has no members.
+    /// Whether the set has no members.
     pub fn is_empty(self) -> bool {
         self.0 == 0
     }
 
-    /// Whether it has two members or more.
+    /// Whether the set has two members or more.
     pub(crate) fn has_several(self) -> bool {
         self.0 & self.0.wrapping_sub(1) != 0
     }
 
-    /// The members that are also in `other`.
+    /// Returns the intersection of the two sets.
     pub fn and(self, other: Self) -> Self {
         Self(self.0 & other.0)
     }
 
-    /// The members of either.
+    /// Returns the union of the two sets.
     pub fn or(self, other: Self) -> Self {
         Self(self.0 | other.0)
     }
@@ -203,18 +204,18 @@ impl fmt::Debug for PrioritySet {
     }
 }
 
-/// A connection, counted from 0 at the host that sends on it.
+/// Identifies a queue pair (QP) among those of the host that sends on it, counting from 0.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct QpId(pub u32);
 
 impl QpId {
-    /// Its position in a list of connections that are numbered from `first`.
+    /// Returns this QP's index in a list whose first QP has the id `first`.
     pub(crate) fn index_from(self, first: u32) -> usize {
         self.0.wrapping_sub(first) as usize
     }
 }
 
-/// A message, unique in the run.
+/// Identifies a message. Ids are unique in a run.
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Display, Serialize, Deserialize,
 )]
@@ -226,6 +227,6 @@ impl MessageId {
     pub const LIMIT: u64 = 1 << 63;
 }
 
-/// A message's label: a position in [`crate::workload::Traffic::tags`].
+/// Identifies the label of a message, by its index in [`crate::workload::Traffic::tags`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TagId(pub u32);

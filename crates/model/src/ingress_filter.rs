@@ -1,4 +1,4 @@
-//! What is done to a node's arrivals before it sees them: a tap looks, and a bad link loses some.
+//! What happens to a frame between the link and the device: packet capture, and random loss.
 
 use serde::{Deserialize, Serialize};
 
@@ -10,7 +10,8 @@ use crate::packet::{Arrival, Frame, Kind};
 use crate::record::Event;
 use crate::tap::{CapturedFrame, Headers};
 
-/// Most nodes have none, and pay one test for it.
+/// Captures or drops the frames that arrive at one node. A node with no captured or lossy link has
+/// no filter, so it pays only for testing an `Option`.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct IngressFilter {
     tapped: Option<PortId>,
@@ -28,7 +29,7 @@ impl IngressFilter {
         (tapped.is_some() || errors.is_some()).then_some(Self { tapped, errors })
     }
 
-    /// Whether `arrival` is lost on its link. The tap sees it either way.
+    /// Returns whether the link has corrupted `arrival`. A capture records the frame either way.
     pub fn should_drop(&mut self, arrival: &Arrival, cx: &mut Context<'_>) -> bool {
         if self.tapped == Some(arrival.port)
             && let Some(frame) = capture(arrival, cx.fabric)
@@ -39,7 +40,8 @@ impl IngressFilter {
     }
 }
 
-/// All that captures know of how frames are laid out in memory.
+/// Copies what a packet capture shows of a frame, so that captures need not know the layout of
+/// `Packet`. Returns `None` for an out-of-band event, which is on no link.
 fn capture(arrival: &Arrival, fabric: &Fabric) -> Option<CapturedFrame> {
     let packet = match &arrival.frame {
         Frame::Packet(packet) => packet,

@@ -1,10 +1,10 @@
-//! Settings that cannot work.
+//! The error for a setting whose value cannot work, and helpers that check common ranges.
 
-/// A setting that cannot work, with enough to point at it and to mend it.
+/// The reason why a setting is refused. The keys let the caller point at the line of the scenario.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("{problem}")]
 pub struct Invalid {
-    /// Dotted keys of the settings involved, likeliest culprit first.
+    /// The dotted keys of the settings involved, with the most likely cause first.
     pub keys: Vec<String>,
     /// What is wrong.
     pub problem: String,
@@ -13,14 +13,15 @@ pub struct Invalid {
 }
 
 impl Invalid {
-    /// Blames the settings at `keys`.
+    /// Makes an error about the settings at `keys`.
     pub fn new(keys: &[&str], problem: impl Into<String>, remedy: impl Into<String>) -> Self {
         let keys = keys.iter().map(|&key| key.to_owned()).collect();
         Self { keys, problem: problem.into(), remedy: remedy.into() }
     }
 }
 
-/// Refuses the setting at `key` unless it `holds` to being what is `expected`, such as "above 0".
+/// Refuses the setting at `key` unless the condition `holds`. `expected` describes the valid
+/// values, such as "above 0".
 pub fn require(holds: bool, key: &str, expected: &str) -> Result<(), Invalid> {
     if holds {
         return Ok(());

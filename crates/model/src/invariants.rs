@@ -7,11 +7,11 @@
 /// How much of a node's state [`crate::Node::check_invariants`] looks at.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum CheckDepth {
-    /// The counters of the queues, accounts and connections that are in use. It visits no packet
-    /// and no idle port, so it is cheap enough for every barrier.
+    /// Checks only the counters of the queues, priority groups and QPs that are in use. This visits
+    /// no packet and no idle port, so it is cheap enough for every barrier.
     Counters,
-    /// Everything: each counter is also worked out again from the packets that it counts, and the
-    /// timers are checked. This is for the end of a run, and for state that comes from a disk.
+    /// Also recomputes each counter from the packets that it counts, and checks the timers. This is
+    /// for the end of a run, and for state that is read from a checkpoint.
     Full,
 }
 

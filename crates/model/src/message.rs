@@ -6,58 +6,60 @@ use smallvec::SmallVec;
 use crate::ids::{MessageId, NodeId, PortId, Priority, TagId};
 use crate::units::Bytes;
 
-/// What a host asks its NIC to send.
+/// An RDMA message that a host asks its NIC to send.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Message {
-    /// Unique in the run.
+    /// The message's id, which is unique in the run.
     pub id: MessageId,
-    /// Another host.
+    /// The destination host, which is never the source.
     pub dst: NodeId,
-    /// Its payload. An empty message still takes a packet.
+    /// The size of the payload. An empty message still takes one packet.
     pub bytes: Bytes,
-    /// Its priority.
+    /// The priority of the message's packets.
     pub priority: Priority,
-    /// Its label.
+    /// The label by which reports group messages.
     pub tag: TagId,
 }
 
-/// A step's position in [`crate::workload::Traffic::steps`].
+/// Identifies a step, by its index in [`crate::workload::Traffic::steps`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StepId(pub u32);
 
-/// What a flow or a step can wait for. Other hosts than the one where it happens learn of it after
-/// the notice delay.
+/// An occurrence that a flow or a step can wait for. The host where it occurs knows at once, and
+/// other hosts are told by an out-of-band event after [`crate::Fabric::out_of_band_delay`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Dependency {
-    /// A flow's destination has all of it.
+    /// The destination of this flow has received all of it.
     Delivered(MessageId),
-    /// A flow's source has its last ACK. Only that host may wait for this.
+    /// The source of this flow has received its last ACK. Only the source may wait for this.
     Acked(MessageId),
-    /// A step is done.
+    /// This step has completed.
     Done(StepId),
 }
 
-/// What became of a message that others wait for. The worse is the greater.
+/// How a message or a step ended. Failure is the greater value, so `max` combines the statuses of
+/// several dependencies.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum CompletionStatus {
     Succeeded,
     Failed,
 }
 
-/// The hosts that wait for a dependency, other than the one where it happens.
+/// The hosts that wait for a dependency and must be told by an out-of-band event. The host where
+/// the dependency occurs is not among them.
 pub(crate) type Subscribers = SmallVec<[NodeId; 4]>;
 
 /// What an unfinished message was waiting for.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Waiting {
-    /// Its start time.
+    /// The message's start time had not come.
     ForItsStart,
-    /// The delivery of another message.
+    /// The message depended on this other message.
     ForMessage(MessageId),
-    /// An earlier step of its collective or schedule.
+    /// The message depended on an earlier step of its collective or schedule.
     ForEarlierStep,
-    /// The end of a pause on its sender's port.
+    /// This port of the sender was paused.
     ForResume(PortId),
-    /// Its packets to get through and be acknowledged.
+    /// The message had been posted, but not all its packets had been acknowledged.
     ForAck,
 }

@@ -1,4 +1,4 @@
-//! A switch or a NIC, as an engine sees it.
+//! The interface through which an engine drives a switch or a NIC.
 
 use serde::{Deserialize, Serialize};
 
@@ -16,11 +16,11 @@ use crate::units::Time;
 use crate::verbs::{Restart, WorkRequest};
 use crate::workload::Workload;
 
-/// A switch or a NIC.
+/// A switch, or a host with its NIC.
 ///
-/// Its behaviour depends only on its arrivals, taken in order of time and then port, and on its own
-/// timers, which come after the arrivals of the same instant. How its time is cut into calls of
-/// [`Node::advance`] makes no difference.
+/// A node's behaviour depends only on its arrivals, which it handles in order of time and then of
+/// port, and on its own timers, which fire after the arrivals of the same instant. So it makes no
+/// difference how simulated time is divided into calls of [`Node::advance`].
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Node {
     id: NodeId,
@@ -35,10 +35,10 @@ enum AnyDevice {
 }
 
 impl Node {
-    /// How many steps [`Self::prefetch`] has.
+    /// The number of steps that [`Self::prefetch`] has.
     pub const PREFETCH_STEPS: usize = 4;
 
-    /// Node `id` at the start of a run.
+    /// Creates node `id` as it is at the start of a run. A switch ignores `workload`.
     pub fn new(fabric: &Fabric, id: NodeId, workload: Workload) -> Self {
         let device = if fabric.topology.is_host(id) {
             AnyDevice::Nic(Box::new(Nic::new(fabric, id, workload)))
@@ -87,12 +87,12 @@ impl Node {
         nic.post_send(request, &mut Context { fabric, node: self.id, now, out });
     }
 
-    /// Which node it is.
+    /// Returns this node's id.
     pub fn id(&self) -> NodeId {
         self.id
     }
 
-    /// When it will next act if nothing arrives.
+    /// Returns when the node will next act if nothing arrives, or [`Time::NEVER`].
     pub fn next_timer(&self) -> Time {
         match &self.device {
             AnyDevice::Nic(nic) => nic.next_timer(),
@@ -100,8 +100,9 @@ impl Node {
         }
     }
 
-    /// Starts loading into the cache what it is likely to need. Each `step`, from 0, follows the
-    /// pointers that the one before has brought.
+    /// Starts loading a host's state into the CPU cache, some time before the host runs. That state
+    /// is behind several levels of pointers, so each `step`, counted from 0, follows the pointers
+    /// that the previous step loaded. This affects only speed, and does nothing for a switch.
     #[inline]
     pub fn prefetch(&self, step: usize) {
         if let AnyDevice::Nic(nic) = &self.device {
@@ -109,14 +110,18 @@ impl Node {
         }
     }
 
-    /// The same, just before it takes so many `arrivals`.
+    /// Starts loading a switch's state into the CPU cache, just before it handles this number of
+    /// `arrivals`. This affects only speed, and does nothing for a host.
     pub fn prefetch_for(&self, arrivals: usize) {
         if let AnyDevice::Switch(switch) = &self.device {
             switch.prefetch_for(arrivals);
         }
     }
 
-    /// Lives through all time before `until`, given all its `arrivals` in that time, in order.
+    /// Simulates this node up to, but not including, the time `until`.
+    ///
+    /// `arrivals` must be everything that reaches the node before `until`, sorted by time and then
+    /// by port. What the node sends and records is appended to `out`.
     pub fn advance(
         &mut self,
         fabric: &Fabric,
@@ -132,8 +137,8 @@ impl Node {
         }
     }
 
-    /// Makes something happen to it at `at`, which it has not yet lived through, as a fault of the
-    /// scenario would.
+    /// Injects a fault event, as one of the scenario's faults would. The node must not yet have
+    /// advanced beyond `at`.
     pub fn schedule(&mut self, at: Time, change: FaultEvent) {
         match &mut self.device {
             AnyDevice::Nic(nic) => nic.schedule(at, change),
@@ -141,14 +146,15 @@ impl Node {
         }
     }
 
-    /// Lets [`Fabric::metered_host`], which has lived up to `now`, write down what has arrived.
+    /// Has [`Fabric::metered_host`] record how much has arrived from each sender, if a reading is
+    /// due. This node must be that host, and must have advanced to `now`.
     pub fn read_meter(&mut self, fabric: &Fabric, now: Time, out: &mut Outbox) {
         if let AnyDevice::Nic(nic) = &mut self.device {
             nic.read_meter(&mut Context { fabric, node: self.id, now, out });
         }
     }
 
-    /// How far it has got.
+    /// Returns this node's contribution to the run's progress counters.
     pub fn progress(&self, fabric: &Fabric) -> ProgressCounters {
         match &self.device {
             AnyDevice::Nic(nic) => nic.progress(fabric),
@@ -156,8 +162,8 @@ impl Node {
         }
     }
 
-    /// Checks that its accounts add up, and otherwise says what is wrong. It needs `&mut` only to
-    /// forget which of them have changed since the last check.
+    /// Checks the node's invariants, and describes the first that is broken. This takes `&mut self`
+    /// only to clear the list of what has changed since the last check.
     #[inline]
     pub fn check_invariants(&mut self, fabric: &Fabric, depth: CheckDepth) -> Result<(), String> {
         match &mut self.device {
@@ -166,7 +172,7 @@ impl Node {
         }
     }
 
-    /// Ends the run: writes down its totals, and whatever is left undone.
+    /// Ends the run: records the node's totals, and any work that it has not finished.
     pub fn finish(self, fabric: &Fabric, now: Time, out: &mut Outbox) {
         let cx = &mut Context { fabric, node: self.id, now, out };
         match self.device {
@@ -176,7 +182,7 @@ impl Node {
     }
 }
 
-/// Tests reach inside a node to corrupt it.
+/// Gives tests access to the device, so that they can corrupt its state.
 #[cfg(test)]
 impl Node {
     pub(crate) fn as_switch(&mut self) -> &mut Switch {
@@ -190,6 +196,7 @@ impl Node {
     }
 }
 
+/// The event loop of one node, which merges its arrivals with its timers.
 fn advance(
     device: &mut impl Device,
     mut filter: Option<&mut IngressFilter>,
@@ -210,7 +217,7 @@ fn advance(
         cx.move_to(at);
         let timers = match frame {
             Frame::Packet(packet) if filter.is_none() => device.receive_packet(port, packet, cx),
-            frame => filter_and_receive(device, filter.as_deref_mut(), (port, frame), cx),
+            frame => filter_and_receive(device, filter.as_deref_mut(), port, frame, cx),
         };
         if timers == Timers::MayHaveChanged {
             timer = device.next_timer();
@@ -218,11 +225,13 @@ fn advance(
     }
 }
 
+/// The slow path, for frames other than packets and for all frames of a node that has a filter.
 #[inline(never)]
 fn filter_and_receive(
     device: &mut impl Device,
     filter: Option<&mut IngressFilter>,
-    (port, frame): (PortId, Frame),
+    port: PortId,
+    frame: Frame,
     cx: &mut Context<'_>,
 ) -> Timers {
     let arrival = Arrival { at: cx.now, node: cx.node, port, frame };

@@ -1,4 +1,4 @@
-//! What crosses a link.
+//! Packets, and the other things that one node can send to another.
 
 use serde::{Deserialize, Serialize};
 
@@ -10,19 +10,21 @@ use crate::telemetry::Telemetry;
 use crate::units::{Bytes, Time};
 use crate::verbs::Payload;
 
-/// Something that reaches a node. This is all that nodes ever tell each other.
+/// An event that is on its way to a node: a frame on a link, or an out-of-band event. Nodes
+/// communicate in no other way.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Arrival {
-    /// When its last bit arrives. No two arrive on one link at the same time.
+    /// When the frame's last bit arrives. No two frames arrive on one link at the same time.
     pub at: Time,
-    /// Where.
+    /// The node that receives it.
     pub node: NodeId,
-    /// On which port.
+    /// The port on which it is received, or [`PortId::OUT_OF_BAND`].
     pub port: PortId,
     pub(crate) frame: Frame,
 }
 
-/// Every kind is boxed, so that a frame passes from hand to hand in two registers.
+/// The contents of an [`Arrival`]. Every variant is boxed, so that a `Frame` is two words and is
+/// passed in registers.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Frame {
     Packet(#[serde(deserialize_with = "crate::reuse::packet")] Box<Packet>),
@@ -31,126 +33,142 @@ pub(crate) enum Frame {
     OutOfBand(Box<OutOfBandEvent>),
 }
 
-/// A RoCEv2 packet. It stays in one cache line from its sender to its receiver, and comes back in
-/// it as the ACK. What few packets carry lives in the ext.
+/// A RoCEv2 packet.
+///
+/// A packet fills exactly one cache line, and is not copied on its way. The receiver turns the same
+/// allocation into the ACK. Fields that few packets need are in [`PacketExt`].
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(align(64))]
 pub(crate) struct Packet {
     pub kind: Kind,
     pub src: NodeId,
     pub dst: NodeId,
-    /// Numbered by the host that sends the data.
+    /// The QP, as numbered by the host that sends the data. Replies carry the same id.
     pub qp: QpId,
     /// The UDP source port, which switches hash to choose a path.
     pub entropy: u16,
-    /// Data: where it starts in the connection's stream. ACK or NAK: what the receiver wants next.
+    /// A byte offset in the QP's stream, which takes the place of a PSN. In a data packet it is
+    /// where the packet starts. In an ACK or NAK it is the next byte that the receiver expects.
     pub offset: Bytes,
-    /// When the data packet left, in nanoseconds, wrapping. Its ACK echoes this.
+    /// When the data packet was sent, in nanoseconds modulo 2³². Its ACK echoes this, which gives
+    /// the sender an RTT sample.
     pub stamp: u32,
     pub frame_bytes: u16,
     pub priority: Priority,
     pub ttl: u8,
-    /// Data: a switch marked it. ACK: the data was marked.
+    /// In a data packet, whether a switch has set ECN's CE mark. An ACK echoes the mark of its
+    /// data.
     pub is_marked: bool,
-    /// If the scheme needs it: written on the way out, and echoed by the ACK.
+    /// In-band telemetry (INT), if the scheme needs it. Switches write it into the data packet, and
+    /// the ACK echoes it.
     #[serde(deserialize_with = "crate::reuse::telemetry")]
     pub telemetry: Option<Box<Telemetry>>,
     pub ext: Option<Box<PacketExt>>,
 }
 
-/// What a packet is for.
+/// The type of a packet.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kind {
     /// Carries part of a message.
     Data,
-    /// Says how far a stream has arrived in order.
+    /// Acknowledges everything in the QP's stream before `offset`.
     Ack,
-    /// Says where it has a gap.
+    /// Reports a gap in the QP's stream, which begins at `offset`.
     Nak,
-    /// Tells of a packet that arrived marked.
+    /// A congestion notification packet, which tells the sender that data arrived with an ECN mark.
     Cnp,
-    /// Asks for credit, with a `CreditDemand`.
+    /// Asks the receiver for credit, under a receiver-driven scheme. It carries a `CreditDemand`.
     Request,
-    /// Gives credit up to `offset`. Its `stamp` is how many nanoseconds the next may take.
+    /// Grants credit up to `offset`. Its `stamp` is how many nanoseconds the next grant may take.
     Grant,
 }
 
 impl Kind {
-    /// Whether it only serves congestion control, and so does not count as a link transmission.
+    /// Whether packets of this type serve only congestion control. They are not counted among a
+    /// run's link transmissions.
     pub fn is_control(self) -> bool {
         matches!(self, Self::Cnp | Self::Request | Self::Grant)
     }
 }
 
+/// The fields that few packets need. Keeping them out of [`Packet`] lets that fit one cache line.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct PacketExt {
-    /// On the last packet of a message.
+    /// Present on the last packet of a message.
     pub trailer: Option<MessageTrailer>,
-    /// Where the stream goes on after messages that the sender has given up.
+    /// If the sender has abandoned messages, the offset at which the stream continues after them.
+    /// The receiver skips ahead to it.
     pub skip_to: Bytes,
-    /// On an ACK: the offset of the packet that it answers, if that was kept ahead of its turn.
+    /// A selective acknowledgement: the offset of the packet that this ACK answers, if that packet
+    /// arrived out of order and the receiver kept it.
     pub early: Option<Bytes>,
-    /// The priority that it had before the watchdog moved it to the escape class.
+    /// The packet's original priority, if the watchdog has moved it to the escape class.
     pub escaped_from: Option<Priority>,
-    /// If the scheme uses credit.
+    /// How much credit the sender has and wants, if the scheme is receiver-driven.
     pub demand: CreditDemand,
     /// On the data packets of a work request, and on all data packets if NICs can restart.
     pub payload: Option<Box<Payload>>,
-    /// On a probe, which carries no data, and on the answer to one unless that is a plain ACK.
+    /// Present on a probe, which carries no data, and on the reply to one unless that is a plain
+    /// ACK.
     pub probe: Option<QpProbe>,
 }
 
-/// What a sender asks with an empty packet after a timeout. See `nic/qp/probe.rs`.
+/// The question that a sender asks, with an empty packet, after an RTO. See `nic/qp/probe.rs`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum QpProbe {
-    /// Whether all that it has sent has arrived. This probe waits in the same queues as the data.
+    /// Asks whether all the data sent so far has arrived. This probe queues behind that data.
     Loss,
-    /// Whether the path and the receiver still work. This probe passes the data's queues.
+    /// Asks whether the path and the receiver still work. This probe bypasses the data's queues.
     Keepalive,
 }
 
-/// A sender's credit and backlog, as places in its stream.
+/// A sender's credit and backlog under a receiver-driven scheme, as offsets in its QP's stream.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct CreditDemand {
-    /// It needs no grant for anything before this.
+    /// The sender needs no grant for anything before this offset.
     pub held: Bytes,
+    /// The sender asks for credit up to this offset.
     pub wanted: Bytes,
 }
 
-/// What a receiver must know to hand a message over.
+/// What the last packet of a message tells the receiver, so that it can deliver the message.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct MessageTrailer {
     pub id: MessageId,
-    /// Its place among its connection's messages, from 0.
+    /// The message's sequence number (MSN) within its QP, counted from 0.
     pub sequence: u64,
     pub subscribers: Subscribers,
 }
 
-/// An 802.1Qbb frame: these priorities are to stop, and those may go on.
+/// A PFC frame (IEEE 802.1Qbb), which carries XOFF for the priorities in `pause` and XON for those
+/// in `resume`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct PfcFrame {
     pub pause: PrioritySet,
     pub resume: PrioritySet,
 }
 
-/// News that applications pass to each other outside the fabric.
+/// A notification from one host to another that does not cross the fabric. It stands for the
+/// coordination that applications do over a separate network.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum OutOfBandEvent {
-    /// From where a dependency happened to a host that waits for it.
+    /// Tells a host that a dependency for which it waits has succeeded or failed.
     DependencyResolved(Dependency, CompletionStatus),
-    /// From a message's source to its destination, which alone knows whether it arrived after all.
-    /// A message that was never sent has no connection.
+    /// Tells a message's destination that the source has given up on it. Only the destination knows
+    /// whether the message arrived all the same. The second field is the source and its QP, or
+    /// `None` if the message was never sent.
     MessageAbandoned(MessageTrailer, Option<(NodeId, QpId)>),
 }
 
 impl Arrival {
-    /// A pause frame that asks for nothing, for tests of what carries arrivals.
+    /// Makes the arrival of a PFC frame that names no priority, and so has no effect. It is for
+    /// testing code that transports arrivals.
     pub fn empty_pfc(at: Time, node: NodeId, port: PortId) -> Self {
         let frame = PfcFrame { pause: PrioritySet::EMPTY, resume: PrioritySet::EMPTY };
         Self { at, node, port, frame: Frame::Pfc(Box::new(frame)) }
     }
 
-    /// Starts loading its packet into the cache.
+    /// Starts loading the packet, if this arrival is one, into the CPU cache.
     #[inline]
     pub fn prefetch(&self) {
         if let Frame::Packet(packet) = &self.frame {
@@ -158,7 +176,8 @@ impl Arrival {
         }
     }
 
-    /// Once that has come, starts loading where a switch will stamp it.
+    /// Starts loading the INT slot that the next switch will write, if this is a data packet. This
+    /// reads the packet, so call it some time after [`Self::prefetch`].
     #[inline(always)]
     pub fn prefetch_int_slot(&self) {
         if let Frame::Packet(packet) = &self.frame
@@ -170,20 +189,23 @@ impl Arrival {
         }
     }
 
-    /// Or else all the telemetry that it brings back to its sender.
+    /// Starts loading all the INT that this packet echoes to the sender, if it is a reply. This
+    /// reads the packet, so call it some time after [`Self::prefetch`].
     #[inline(always)]
     pub fn prefetch_echoed_int(&self) {
         if let Frame::Packet(packet) = &self.frame
             && let Some(telemetry) = &packet.telemetry
         {
-            let places = [0, 2, 4].map(|hop| telemetry.slot_of(hop));
-            places.into_iter().for_each(|place| prefetch_if(packet.kind != Kind::Data, place));
+            // These three slots are in the three cache lines that the header takes.
+            for hop in [0, 2, 4] {
+                prefetch_if(packet.kind != Kind::Data, telemetry.slot_of(hop));
+            }
         }
     }
 }
 
 impl Packet {
-    /// What it asks or answers, if it is a probe or the answer to one.
+    /// Returns the kind of probe, if this packet is a QP's probe or the reply to one.
     #[inline(always)]
     pub(crate) fn probe(&self) -> Option<QpProbe> {
         self.ext.as_ref()?.probe
@@ -192,18 +214,19 @@ impl Packet {
     /// The TTL with which every packet starts.
     pub const INITIAL_TTL: u8 = 64;
 
-    /// The priority that its sender gave it.
+    /// Returns the priority that the sender gave this packet, even if it is now in the escape
+    /// class.
     pub fn original_priority(&self) -> Priority {
         self.ext.as_ref().and_then(|ext| ext.escaped_from).unwrap_or(self.priority)
     }
 
-    /// Takes back the priority that it had before the watchdog moved it to the escape class.
+    /// Restores the priority that this packet had before the watchdog moved it to the escape class.
     pub fn leave_escape_class(&mut self) {
         let own = self.ext.as_mut().and_then(|ext| ext.escaped_from.take());
         self.priority = own.expect("it was noted when the packet escaped");
     }
 
-    /// Its size in a buffer, without preamble and gap.
+    /// Returns the size of the packet's frame, without the preamble and the inter-frame gap.
     pub fn frame(&self) -> Bytes {
         Bytes(self.frame_bytes.into())
     }

@@ -1,11 +1,13 @@
-//! The memory of packets that have ended their round trip, kept for the next to be sent.
+//! A free list of packets, so that sending a packet does not usually call the allocator.
 //!
-//! The last one in is still in the cache, which an allocator's choice seldom is.
+//! An ACK that has reached the sender is put here, and its memory holds the next data packet. The
+//! list is last in, first out, so that memory is usually still in the CPU cache.
 
 use crate::packet::Packet;
 
-/// CNPs and grants travel one way, and would pile up here without a limit.
-const MOST: usize = 4096;
+/// CNPs and grants are allocated by one host and freed by another, so without a limit they would
+/// accumulate here.
+const MAX_FREE_PACKETS: usize = 4096;
 
 #[derive(Debug, Default)]
 #[expect(clippy::vec_box, reason = "the boxes are what is being kept")]
@@ -14,12 +16,13 @@ pub(crate) struct PacketPool(Vec<Box<Packet>>);
 impl PacketPool {
     #[inline(always)]
     pub fn recycle(&mut self, packet: Box<Packet>) {
-        if self.0.len() < MOST {
+        if self.0.len() < MAX_FREE_PACKETS {
             self.0.push(packet);
         }
     }
 
-    /// Puts a new data packet in a box, with blank telemetry if it is to `carry` any.
+    /// Boxes a new data packet, reusing a free one if possible. If it `carries_telemetry`, it is
+    /// given an empty INT header.
     #[inline(always)]
     pub fn allocate(&mut self, packet: Packet, carries_telemetry: bool) -> Box<Packet> {
         let Some(mut spare) = self.0.pop() else {

@@ -19,7 +19,8 @@ use crate::settings::{Balance, QpCount, WatchdogSettings, round_trip_of_pause};
 use crate::units::{Duration, Rate, Time};
 use crate::workload::{Algorithm, LoadKind};
 
-/// A port may send up to two frames on a credit for one, because the last frame may exceed it.
+/// The last frame that is sent on a link credit may exceed it, so a link credit for one frame can
+/// let two through.
 const FRAMES_PER_RELEASE: u64 = 2;
 
 /// A bound that the lossless watchdog keeps whatever the congestion control does, and why it cannot
@@ -28,30 +29,31 @@ const FRAMES_PER_RELEASE: u64 = 2;
 pub struct SafeBound {
     /// The bound, rounded up to two significant digits.
     pub bound: Duration,
-    /// What decides it.
+    /// The constraint that determines the bound.
     pub limit: Limit,
 }
 
 /// What keeps a [`SafeBound`] from being tighter.
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub enum Limit {
-    /// A pause takes this long to act on the slowest link.
+    /// A pause takes this long to take effect on the slowest link.
     RoundTrip(Duration),
     /// Many ports can wait for one link or receiver.
     FanIn {
-        /// How many, counting each priority of a port.
+        /// The number of ports that can wait, counting each priority of a port separately.
         ports: u64,
-        /// How fast it drains them.
+        /// The rate at which the link or receiver drains their frames.
         rate: Rate,
-        /// The receiver, if it is a slow one and not a link.
+        /// The host, if the bottleneck is a slow receiver and not a link.
         slow_receiver: Option<NodeId>,
-        /// For how long short freezes and storms may stop it without being cut off.
+        /// For how long repeated short freezes and pause storms can stop a node without the
+        /// watchdog cutting it off.
         stalled: Duration,
     },
 }
 
 impl SafeBound {
-    /// The bound for this fabric, load and faults.
+    /// Computes the bound for an experiment's fabric, traffic and faults.
     pub fn of(experiment: &Experiment) -> Self {
         let fabric = &experiment.fabric;
         let round_trip =
@@ -80,7 +82,7 @@ impl SafeBound {
         Self { bound: rounded_up(safe.bound), ..safe }
     }
 
-    /// The bound, if the experiment asks the lossless watchdog for a tighter one.
+    /// Returns the safe bound only if the experiment asks the lossless watchdog for a tighter one.
     pub fn if_above_requested(experiment: &Experiment) -> Option<Self> {
         let fabric = &experiment.fabric;
         let is_watched = fabric.has_escape_class();
@@ -116,7 +118,7 @@ impl fmt::Display for Limit {
 struct Bottleneck {
     ports: u64,
     rate: Rate,
-    /// The share of its rate that link credits can use.
+    /// The fraction of `rate` that can be used by traffic that is sent on link credits.
     efficiency: f64,
     slow_receiver: Option<NodeId>,
 }
@@ -128,8 +130,8 @@ fn bottlenecks(experiment: &Experiment) -> Vec<Bottleneck> {
     let ports_of = |node| topology.ports(node).iter().map(move |port| (node, port));
     let links = || topology.nodes().flat_map(ports_of).filter(|&(node, _)| !topology.is_host(node));
     let switch_links = links().filter(|(_, port)| !topology.is_host(port.peer)).count() as u64 / 2;
-    let most_host_links = topology.hosts().map(|host| topology.ports(host).len()).max();
-    let most_host_links = most_host_links.unwrap_or(1) as u64;
+    let max_host_links = topology.hosts().map(|host| topology.ports(host).len()).max();
+    let max_host_links = max_host_links.unwrap_or(1) as u64;
 
     // The ports that wait are those of the hosts, or once the hosts have sent everything, those of
     // the switches on their paths.
@@ -138,7 +140,7 @@ fn bottlenecks(experiment: &Experiment) -> Vec<Bottleneck> {
         _ => u64::MAX,
     };
     let waiting = |hosts: u64, paths_each: u64| {
-        (hosts * most_host_links).max(switch_links.min(hosts.saturating_mul(paths_each)))
+        (hosts * max_host_links).max(switch_links.min(hosts.saturating_mul(paths_each)))
     };
 
     let mut bottlenecks = Vec::new();
@@ -161,7 +163,8 @@ fn bottlenecks(experiment: &Experiment) -> Vec<Bottleneck> {
     // Any port may come to wait for any link, since a paused link holds up all that shares it.
     let ports = hosts_by_priority.values().map(|&hosts| waiting(hosts, u64::MAX)).sum();
     for (_, port) in links() {
-        // One credit at a time is in flight between switches, which leaves half of their link idle.
+        // Only one link credit at a time is in flight between switches, so their link is idle for
+        // half of the time.
         let efficiency = if topology.is_host(port.peer) { 1.0 } else { 0.5 };
         bottlenecks.push(Bottleneck {
             ports,
@@ -173,7 +176,8 @@ fn bottlenecks(experiment: &Experiment) -> Vec<Bottleneck> {
     bottlenecks
 }
 
-/// At most how many hosts send data or ACKs to each receiver on each lossless priority.
+/// Returns an upper bound on how many hosts send data or ACKs to each receiver, for each lossless
+/// priority.
 fn senders_by_receiver(experiment: &Experiment) -> BTreeMap<(NodeId, Priority), u64> {
     let fabric = &experiment.fabric;
     let other_hosts = (fabric.topology.hosts().count() as u64).saturating_sub(1);
@@ -221,10 +225,12 @@ fn senders_by_receiver(experiment: &Experiment) -> BTreeMap<(NodeId, Priority), 
     senders
 }
 
-/// The longest that one node spends in freezes and storms that follow another of its own.
+/// Returns the most time that any one node spends in freezes and pause storms, not counting its
+/// longest.
 ///
-/// A single one ends or is cut off within half the bound, which the watchdog's memory covers. But
-/// a node that is well for a moment between many is never cut off, and drains next to nothing.
+/// A single stall ends, or the node is cut off, within half the bound, and the watchdog's memory
+/// covers that. But a node that recovers for a moment between many stalls is never cut off, and
+/// drains almost nothing.
 fn recurring_stalls(fabric: &Fabric) -> Duration {
     let mut by_node = BTreeMap::<NodeId, Vec<Duration>>::new();
     for fault in &fabric.faults {

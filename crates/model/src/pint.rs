@@ -1,35 +1,36 @@
-//! PINT's way of fitting a link's load into a byte or two: its logarithm, rounded at random.
+//! How PINT (Ben Basat et al., SIGCOMM 2020) fits a link's utilisation into one or two bytes: it
+//! sends the logarithm, rounded up or down at random.
 
 use serde::{Deserialize, Serialize};
 
 use crate::units::Bytes;
 
-/// Loads from 1 / this up to this can be written, as in the authors' simulator.
+/// Utilisations from `1 / RANGE` to `RANGE` can be encoded, as in the authors' simulator.
 const RANGE: f64 = 512.0;
 
-/// A scale on which each code stands for a fixed multiple of the one before.
+/// A logarithmic scale, on which each code stands for `base` times the value of the previous code.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct PintEncoding {
-    /// That multiple. At least 1.0002.
+    /// The ratio between the values of successive codes. It must be at least 1.0002.
     pub base: f64,
 }
 
 impl PintEncoding {
-    /// A finer scale than this would soon outgrow two bytes.
+    /// The smallest base allowed. With one much smaller, the codes would not fit in two bytes.
     pub(crate) const FINEST_BASE: f64 = 1.0002;
 
-    /// What the code adds to every data packet and ACK.
+    /// Returns the bytes that the code adds to every data packet and ACK.
     pub fn header(self) -> Bytes {
         Bytes(if self.largest() <= f64::from(u8::MAX) { 1 } else { 2 })
     }
 
-    /// The load that `code` stands for.
+    /// Returns the utilisation that `code` stands for.
     pub fn decode(self, code: u16) -> f64 {
         libm::pow(self.base, code.into()) / RANGE
     }
 
-    /// One of the two codes around `load`. With a `draw` that is uniform from 0 to 1, what is
-    /// decoded is right on average.
+    /// Encodes the utilisation `load` as one of the two codes on either side of it. If `draw` is
+    /// uniform between 0 and 1, the decoded value is unbiased.
     pub(crate) fn encode(self, load: f64, draw: f64) -> u16 {
         let exact = libm::log((load * RANGE).max(1.0)) / libm::log(self.base);
         let below = exact.floor().min(self.largest() - 1.0) as u16;

@@ -1,11 +1,12 @@
-//! Asking for memory ahead of its use.
+//! Software prefetching, which affects only speed.
 //!
-//! A large fabric does not fit in a core's cache, and each packet would wait for several loads in
-//! turn. What a node is about to touch is known early enough to have them all under way at once.
+//! A large fabric does not fit in a core's cache, so each packet would wait for several cache
+//! misses, one after another. What a node is about to touch is known early enough to start those
+//! loads together.
 
 const CACHE_LINE: usize = 64;
 
-/// Starts loading `value` into the cache. It changes nothing but speed.
+/// Starts loading all of `value` into the CPU cache. This affects only speed.
 #[inline(always)]
 pub fn prefetch<T: ?Sized>(value: &T) {
     let first = std::ptr::from_ref(value).cast::<u8>();
@@ -17,7 +18,8 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     }
 }
 
-/// The same for the line in which `value` begins, if it is `wanted`. No branch depends on that.
+/// Starts loading the first cache line of `value`, if it is `wanted`. The condition is often
+/// unpredictable, so instead of branching this prefetches a stack address when it is false.
 #[inline(always)]
 pub fn prefetch_if<T>(wanted: bool, value: &T) {
     let at_hand = std::mem::MaybeUninit::<u8>::uninit();
@@ -25,14 +27,14 @@ pub fn prefetch_if<T>(wanted: bool, value: &T) {
     prefetch_line(std::hint::select_unpredictable(wanted, address, at_hand.as_ptr()));
 }
 
-/// The same for where `items` begin, or would if there were any.
+/// Starts loading the first cache line of `items`. This is harmless if the slice is empty.
 #[inline(always)]
 pub fn prefetch_start<T>(items: &[T]) {
     prefetch_line(items.as_ptr().cast());
 }
 
-/// Asks for the line in order to write it. One that came from another core would otherwise be
-/// fetched twice: once to share it, and once to own it.
+/// Prefetches one cache line for writing. A line that another core wrote last would otherwise be
+/// requested twice: once to read it, and again to own it.
 #[cfg(all(target_arch = "x86_64", not(miri)))]
 #[expect(unsafe_code, reason = "stable Rust has no safe prefetch")]
 #[inline(always)]

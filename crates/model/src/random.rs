@@ -1,4 +1,4 @@
-//! Seeded randomness that is the same on every machine.
+//! Seeded random numbers that are the same on every machine.
 
 use rand_core::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -8,36 +8,37 @@ use crate::units::Duration;
 
 /// One stream of random numbers.
 ///
-/// The distributions are spelt out here because a library's may call the platform's `ln`, or
-/// change between versions, and either would change digests.
+/// The distributions are implemented here because a library's might call the platform's `ln`, or
+/// change between versions, and either would change a run's results.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Random(Pcg64Mcg);
 
 impl Random {
-    /// The stream for one `purpose` and `index` under a run's seed.
+    /// Creates the stream for one `purpose` and `index` under a run's seed.
     ///
-    /// Separate streams keep a scheme's marks from moving the load that the next scheme sees.
+    /// Each use of randomness has its own stream. Otherwise a scheme that draws for ECN marks would
+    /// change the traffic, and schemes could not be compared on the same load.
     pub fn new(seed: u64, purpose: &str, index: u64) -> Self {
         let purpose = purpose.bytes().fold(mix(seed), |hash, byte| mix(hash ^ u64::from(byte)));
         Self(Pcg64Mcg::seed_from_u64(mix(purpose ^ index)))
     }
 
-    /// 64 random bits.
+    /// Draws 64 random bits.
     pub fn bits(&mut self) -> u64 {
         self.0.next_u64()
     }
 
-    /// Uniform from 0 up to, but not including, 1.
+    /// Draws uniformly from 0 up to, but not including, 1.
     pub fn unit(&mut self) -> f64 {
         (self.bits() >> 11) as f64 / (1u64 << 53) as f64
     }
 
-    /// Uniform among the whole numbers below `bound`.
+    /// Draws uniformly from the whole numbers below `bound`.
     pub fn below(&mut self, bound: usize) -> usize {
         ((u128::from(self.bits()) * bound as u128) >> 64) as usize
     }
 
-    /// The wait for the next event of a Poisson process.
+    /// Draws from the exponential distribution, which gives the gaps of a Poisson process.
     pub fn exponential(&mut self, mean: Duration) -> Duration {
         mean.scaled(-libm::log(1.0 - self.unit()))
     }
@@ -50,7 +51,7 @@ impl Random {
     }
 }
 
-/// SplitMix64's step: every input bit moves every output bit.
+/// Hashes `value` with one step of SplitMix64, so that every input bit affects every output bit.
 pub fn mix(value: u64) -> u64 {
     let value = value.wrapping_add(0x9E37_79B9_7F4A_7C15);
     let value = (value ^ value >> 30).wrapping_mul(0xBF58_476D_1CE4_E5B9);

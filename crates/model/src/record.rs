@@ -1,4 +1,5 @@
-//! What nodes write down. Each record is made by the node where it happened.
+//! The log of what happens in a run. Each record is made by the node where the event happened, and
+//! the engine turns records into the rows of the run's tables.
 
 use serde::{Deserialize, Serialize};
 
@@ -12,128 +13,135 @@ use crate::units::{Bytes, Duration, Time};
 /// Something that happened at a node.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Record {
-    /// When.
+    /// The simulated time of the event.
     pub at: Time,
-    /// Where.
+    /// The node where the event happened.
     pub node: NodeId,
-    /// What.
+    /// What happened.
     pub event: Event,
 }
 
-/// What a [`Record`] tells.
+/// The kinds of event that a [`Record`] can describe.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Event {
-    /// A sender is done with a message, or the run has ended without it.
+    /// The sender has finished with a message, or the run has ended first. `posting` is `None` if
+    /// the message was never posted to a QP.
     Ended { message: Message, posting: Option<Posting>, ending: Ending },
-    /// A receiver handed a message over.
+    /// The receiver has delivered a complete message to its application.
     Delivered { id: MessageId, src: NodeId, qp: QpId, sequence: u64 },
-    /// For the first time since a message was posted, its connection is held to about half the line
-    /// rate or less. If the connection was already that slow, this is recorded as it is posted.
+    /// Congestion control has slowed a message's QP to about half the line rate or less, for the
+    /// first time since the message was posted. If the QP was already that slow, this is recorded
+    /// at the time of posting.
     BackedOff { id: MessageId, qp: QpId },
-    /// A packet was thrown away. For a full buffer, the port is the one whose allowance ran out.
+    /// A packet was dropped. If the buffer was full, `port` is the port whose limit was reached.
     Dropped { port: PortId, priority: Priority, src: NodeId, dst: NodeId, cause: DropCause },
-    /// A port that was paused may send again, or the run has ended.
+    /// A pause that began at `since` has ended, or the run has ended during it.
     PauseEnded { port: PortId, priority: Priority, since: Time },
-    /// A queue's depth now, and its peak since the last sample.
+    /// A sample of an egress queue: its current depth, and its peak since the previous sample.
     QueueSampled { port: PortId, priority: Priority, bytes: Bytes, peak: Bytes },
-    /// So much more of one sender's streams has reached the metered host in order.
+    /// The metered host has received `bytes` more from `src`, in order, since the time `since`.
     Metered { src: NodeId, since: Time, bytes: Bytes },
-    /// A watchdog found a cycle of these ports, or gave up on the peer of this one.
+    /// A watchdog has found a deadlock among these ports, or a pause storm from the peer of this
+    /// one.
     Watchdog { incident: Incident, priority: Priority, ports: Vec<PausedPort> },
-    /// A watchdog did something at a port, about a pause that began at `since`.
+    /// A watchdog has acted at a port, because of a pause that began at `since`.
     WatchdogActed { step: WatchdogStep, port: PortId, priority: Priority, since: Time },
-    /// At the end of the run: a port keeps its peer paused, and holds packets for a paused port.
+    /// At the end of the run, `ingress` keeps its peer paused and has packets queued for `egress`,
+    /// which is itself paused. These records are the edges of a deadlock's wait-for graph.
     Blocked { ingress: PortId, egress: PortId, priority: Priority },
-    /// At the end of the run: one port's totals.
+    /// One port's totals, recorded at the end of the run.
     PortTotals { port: PortId, totals: Box<PortTotals> },
-    /// At the end of the run: the node's totals.
+    /// The node's totals, recorded at the end of the run.
     NodeTotals { buffer: Bytes, peak_buffer: Bytes, resent_packets: u64 },
     /// A frame arrived over the link that [`crate::Fabric::tap`] names.
     FrameCaptured(Box<CapturedFrame>),
 }
 
-/// When and where a message was put on a connection.
+/// When a message was posted, and to which QP.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Posting {
-    /// When.
+    /// When the message was posted.
     pub start: Time,
-    /// On which of its source's connections.
+    /// The QP, among those of the message's source.
     pub qp: QpId,
-    /// Its place there, from 0.
+    /// The message's sequence number within that QP, counted from 0.
     pub sequence: u64,
 }
 
 /// How a message ended for its sender.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Ending {
-    /// Its last packet was acknowledged.
+    /// The message's last packet was acknowledged.
     Acked,
-    /// Retries ran out, or a message that it waited for failed.
+    /// The sender gave up retransmitting, or a message that this one depended on failed.
     Failed,
-    /// The run ended first.
+    /// The run ended before the message did.
     Unfinished(Waiting),
 }
 
-/// Why a packet was thrown away.
+/// Why a packet was dropped.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DropCause {
-    /// It was lossless, and the headroom was full.
+    /// The packet's priority is lossless, but the headroom was full.
     Overflow,
-    /// It was lossy, and its queue was full.
+    /// The packet's priority is lossy, and there was no room in its queue or the shared pool.
     Lossy,
-    /// The link that it came by corrupted it.
+    /// The link corrupted the packet.
     LinkError,
-    /// It was on, or queued for, a link or node that had failed or been cut off.
+    /// The packet was on, or queued for, a link or node that had failed or been cut off.
     CrashedOrCut,
-    /// A shipping watchdog was discarding its queue.
+    /// A watchdog that drops, as those of real switches do, was discarding the packet's queue.
     Watchdog,
-    /// It had crossed too many switches.
+    /// The packet's TTL ran out.
     Ttl,
 }
 
 /// What a watchdog reports.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Incident {
-    /// Paused queues wait for each other.
+    /// Paused queues wait for each other in a cycle.
     Deadlock,
-    /// A peer pauses without end.
+    /// A peer keeps a port paused indefinitely.
     Storm,
 }
 
 /// What a watchdog does, besides reporting an [`Incident`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WatchdogStep {
-    /// It resumed the port's peer for a moment, with room that it borrowed from the shared pool.
+    /// The watchdog resumed the port's peer for a moment, with room borrowed from the shared pool.
     TimedXon,
-    /// It sent an XON as soon as a NIC's headroom was free, without waiting for the XON threshold.
+    /// The watchdog sent XON as soon as a NIC's headroom was empty, without waiting for the XON
+    /// threshold.
     EarlyXon,
-    /// It gave the port's peer credit for a few frames.
+    /// The watchdog gave the port's peer a link credit for a few frames.
     LinkCredit,
-    /// It moved the port's queue to the escape class.
+    /// The watchdog moved the port's queue to the escape class.
     Escape,
-    /// It flushed the port's queue, and began to discard what comes for it.
+    /// The watchdog flushed the port's queue, and began to discard the packets that arrive for it.
     Flush,
-    /// It went back to using a port whose packets it had discarded, or whose peer it had cut off.
+    /// The watchdog restored a port whose packets it had been discarding, or whose peer it had cut
+    /// off.
     Restore,
-    /// It failed to have the port released within the bound.
+    /// The watchdog failed to end a pause within the bound.
     Overrun,
 }
 
 /// What one port did in a run.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct PortTotals {
-    /// What it carried.
+    /// The packets that the port sent and received.
     pub traffic: PortTraffic,
-    /// Packets that it marked.
+    /// The number of packets that the port marked with ECN.
     pub marked_packets: u64,
-    /// Pause frames that it sent, without resumes.
+    /// The number of XOFF frames that the port sent. XON frames are not counted.
     pub pause_frames_sent: u64,
-    /// How long its peer held it, summed over priorities.
+    /// How long the port was paused by its peer, summed over priorities.
     pub paused: Duration,
-    /// Its deepest queue.
+    /// The greatest depth of any of the port's egress queues.
     pub peak_queue: Bytes,
-    /// When a queue first reached the limit, and how long after the burst's first bit that was.
+    /// When one of the port's queues first reached `switch.queue_limit`, and how long that was
+    /// after the first bit of the burst that filled it.
     pub filled: Option<(Time, Duration)>,
 }
 

@@ -1,4 +1,5 @@
-//! What a capture on one link would show. A tap only watches: it changes nothing in a run.
+//! Packet capture. The frames on the link that [`crate::Fabric::tap`] names are recorded in this
+//! form, from which a pcap file can be written. Capturing does not change a run.
 
 use serde::{Deserialize, Serialize};
 
@@ -9,40 +10,42 @@ use crate::units::Bytes;
 /// A frame that has crossed the tapped link.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum CapturedFrame {
-    /// From one host to another.
+    /// A RoCEv2 packet from one host to another.
     Packet(Headers),
-    /// An 802.1Qbb frame.
+    /// A PFC frame (IEEE 802.1Qbb).
     Pfc {
-        /// The priorities that are to stop.
+        /// The priorities for which the frame is an XOFF.
         pause: PrioritySet,
-        /// Those that may go on.
+        /// The priorities for which the frame is an XON.
         resume: PrioritySet,
     },
-    /// What neighbours tell each other about links, routes and long pauses.
+    /// A control frame between neighbours, about links, routes or long pauses.
     Control,
 }
 
-/// What a packet's headers say.
+/// The header fields of a captured packet.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Headers {
-    /// What it is for.
+    /// The type of the packet.
     pub kind: Kind,
-    /// The host that sent it.
+    /// The source host.
     pub src: NodeId,
-    /// The host that it is for.
+    /// The destination host.
     pub dst: NodeId,
-    /// As [`crate::Fabric::qp_number`] gives it, the same in both directions.
+    /// The QP, as [`crate::Fabric::qp_number`] numbers it. It is the same in both directions.
     pub qp: u64,
     /// The UDP source port.
     pub entropy: u16,
-    /// Data: where it starts in the connection's stream. ACK or NAK: what the receiver wants next.
+    /// A byte offset in the QP's stream. In a data packet it is where the packet starts. In an ACK
+    /// or NAK it is the next byte that the receiver expects.
     pub offset: Bytes,
-    /// The whole frame, without preamble and gap.
+    /// The size of the frame, without the preamble and the inter-frame gap.
     pub frame: Bytes,
-    /// The class that it travels in on this link.
+    /// The packet's priority on this link, which may be the escape class.
     pub priority: Priority,
-    /// How many more switches it may cross.
+    /// How many more switches the packet may cross.
     pub ttl: u8,
-    /// Data: a switch marked it. ACK: the data was marked.
+    /// In a data packet, whether a switch has set ECN's CE mark. An ACK echoes the mark of its
+    /// data.
     pub is_marked: bool,
 }

@@ -1,64 +1,71 @@
-//! What switches write into a data packet, and its ACK brings back.
+//! In-band network telemetry (INT), as HPCC uses it. Each switch appends the state of its egress
+//! port to a data packet, and the ACK echoes all of that to the sender.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
 use crate::units::{Bytes, Rate, Time};
 
-/// The longest path in a Clos of three tiers.
+/// The number of hops that are stored inline. It is the most switches on a path in a three-tier
+/// Clos.
 const INLINE_HOPS: usize = 5;
 
-/// What the switches on a packet's way wrote in it.
+/// The INT header of one packet.
 ///
-/// It is laid out by hand so that the place of each hop is known without reading anything, and a
-/// switch can ask for that cache line ahead of time. It fills three.
+/// It takes three cache lines. The layout is fixed by hand, and not left to a `SmallVec`, so that
+/// the address of each hop's slot is known without reading memory and can be prefetched.
 #[derive(Debug, Clone, Default)]
 #[repr(C)]
 pub struct Telemetry {
-    /// A hash of the ports that it left by.
+    /// A hash of the egress ports on the packet's path, by which a sender notices a change of path.
     pub path: u32,
-    /// The load of the busiest of them, if a [`crate::pint::PintEncoding`] replaces the rest.
+    /// Under PINT, the highest utilisation on the path as a [`crate::pint::PintEncoding`] encodes
+    /// it. There are then no per-hop entries.
     pub pint_code: u16,
     count: u8,
-    /// All the hops, once there are more than usual.
+    /// All the hops, if there are more than `INLINE_HOPS`. Otherwise this is stale and unused.
     on_heap: Vec<Hop>,
     inline: [Hop; INLINE_HOPS],
 }
 
-/// The state of a switch's port as a packet left by it.
+/// The state of a switch's egress port at the moment when a packet left it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Hop {
-    /// When.
+    /// When the packet left.
     pub at: Time,
-    /// All that the port had put on the wire before.
+    /// The bytes that the port had sent before this packet: HPCC's txBytes.
     pub sent: Bytes,
-    /// What the packet left behind in its queue.
+    /// The bytes that remained in the packet's queue: HPCC's qLen.
     pub queued: Bytes,
     /// The link's rate.
     pub rate: Rate,
 }
 
 impl Telemetry {
-    /// A packet that goes round a loop fills its header, and is not stamped after that.
+    /// The capacity of the header. It fills only if a packet is caught in a routing loop, and later
+    /// switches then add nothing.
     const MAX_HOPS: u8 = 64;
 
-    /// That of a packet which has left by these `hops`.
+    /// Creates the header of a packet that has passed these `hops`.
     pub fn new(path: u32, pint_code: u16, hops: &[Hop]) -> Self {
         let mut telemetry = Self { path, pint_code, ..Self::default() };
         hops.iter().take(Self::MAX_HOPS.into()).for_each(|&hop| telemetry.push(hop));
         telemetry
     }
 
-    /// One entry for each switch, in order.
+    /// Returns one entry for each switch that the packet has passed, in order.
     #[inline]
     pub fn hops(&self) -> &[Hop] {
         self.inline.get(..self.count.into()).unwrap_or(&self.on_heap)
     }
 
-    /// Becomes a copy of `other`, quickly.
+    /// Overwrites this header with `other`. It is faster than `clone`, and usually allocates
+    /// nothing.
     #[inline]
     pub fn copy_from(&mut self, other: &Self) {
-        (self.path, self.pint_code, self.count) = (other.path, other.pint_code, other.count);
+        self.path = other.path;
+        self.pint_code = other.pint_code;
+        self.count = other.count;
         self.inline = other.inline;
         if usize::from(other.count) > INLINE_HOPS {
             self.on_heap.clone_from(&other.on_heap);
@@ -87,10 +94,13 @@ impl Telemetry {
     }
 
     pub(crate) fn clear(&mut self) {
-        (self.path, self.pint_code, self.count) = (0, 0, 0);
+        self.path = 0;
+        self.pint_code = 0;
+        self.count = 0;
     }
 
-    /// Where hop `number` begins, or the last usual one. It reads nothing.
+    /// Returns the start of the slot for hop `number`, or of the last inline slot, for prefetching.
+    /// It computes an address and reads no memory.
     #[inline(always)]
     pub(crate) fn slot_of(&self, number: usize) -> &Time {
         &self.inline[number.min(INLINE_HOPS - 1)].at

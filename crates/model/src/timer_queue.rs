@@ -1,4 +1,4 @@
-//! A node's timers.
+//! The priority queue in which a node keeps its timers.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -7,11 +7,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::units::Time;
 
-/// Things to do, by time. Those due together come in their own order, so the order in which they
-/// were added never matters.
+/// A queue of timers, earliest first. Timers that expire together come out in the order of `T`, so
+/// the order in which they were added never affects a run.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct TimerQueue<T: Ord> {
-    /// Asked for before every arrival, so it is kept out of the heap's memory.
+    /// The time of the earliest timer. It is read before every arrival, so it is cached here to
+    /// avoid a cache miss on the heap.
     next_time: Time,
     items: BinaryHeap<Reverse<(Time, T)>>,
 }
@@ -32,13 +33,13 @@ impl<T: Ord> TimerQueue<T> {
         self.next_time
     }
 
-    /// In no order.
+    /// Iterates over the pending timers, in no particular order.
     pub fn iter(&self) -> impl Iterator<Item = &T> {
         self.items.iter().map(|Reverse((_, item))| item)
     }
 
-    /// Whether the cached `next_time` is that of the first item. If it were earlier, the node would
-    /// wake for ever and find nothing to do.
+    /// Returns whether the cached `next_time` is that of the earliest timer. If it were earlier,
+    /// the node would wake again and again and find nothing to do.
     pub fn is_consistent(&self) -> bool {
         self.next_time == self.items.peek().map_or(Time::NEVER, |Reverse((at, _))| *at)
     }
@@ -47,7 +48,7 @@ impl<T: Ord> TimerQueue<T> {
         crate::prefetch::prefetch_start(self.items.as_slice());
     }
 
-    /// The first item, if it is due by `now`.
+    /// Removes and returns the earliest timer, if it has expired by `now`.
     pub fn take_due(&mut self, now: Time) -> Option<T> {
         if self.next_time > now {
             return None;

@@ -1,5 +1,8 @@
-//! Checks on frames and records that come from another program. Nodes and recorders trust the ids
-//! in them, and use them as indexes.
+//! Validation of frames, records and counters that come from another process or from a checkpoint.
+//!
+//! Nodes and the engine trust the ids and sizes in these, and use them as indexes. So anything from
+//! outside must pass these checks first, or a corrupt message could cause a panic or a wrong
+//! result.
 
 use crate::control::{Control, PfcProbe};
 use crate::fabric::Fabric;
@@ -10,11 +13,13 @@ use crate::units::{Bytes, Time};
 use crate::verbs::Payload;
 use crate::{Experiment, ProgressCounters};
 
-/// No run counts so far, and hundreds of such counts can be added up.
+/// The largest counter that is accepted. No real run reaches it, and hundreds of such counters can
+/// be added without overflow.
 const MAX_COUNTED: u64 = u64::MAX >> 8;
 
 impl Arrival {
-    /// Whether it is for a port that exists, and names only what exists in `fabric`.
+    /// Returns whether a node can safely be given this arrival: it is for a port that exists, it
+    /// names only nodes that exist in `fabric`, and its sizes and times are possible.
     pub fn is_well_formed(&self, fabric: &Fabric) -> bool {
         let topology = &fabric.topology;
         let exists = |node: NodeId| node.index() < topology.node_count();
@@ -30,7 +35,8 @@ impl Arrival {
             has_port(self.node, self.port.index())
         }) && match &self.frame {
             Frame::Packet(packet) => {
-                is_sound(packet, self.node, fabric) && is_stamped(packet, self.at)
+                is_valid_packet(packet, self.node, fabric)
+                    && has_valid_timestamp_and_int(packet, self.at)
             }
             Frame::Pfc(_) => true,
             Frame::Control(control) => match &**control {
@@ -52,7 +58,7 @@ impl Arrival {
                     && match &**event {
                         OutOfBandEvent::DependencyResolved(..) => true,
                         OutOfBandEvent::MessageAbandoned(trailer, _) => {
-                            is_addressed(trailer, fabric)
+                            is_valid_trailer(trailer, fabric)
                         }
                     }
             }
@@ -60,19 +66,19 @@ impl Arrival {
     }
 }
 
-fn is_sound(packet: &Packet, at: NodeId, fabric: &Fabric) -> bool {
+fn is_valid_packet(packet: &Packet, at: NodeId, fabric: &Fabric) -> bool {
     let topology = &fabric.topology;
     if !topology.is_host(packet.src) || !topology.is_host(packet.dst) {
         return false;
     }
-    // A smaller one would cross its next link sooner than the far end allows for.
+    // A smaller frame would cross its next link in less than the lookahead.
     let smallest = fabric.settings.packet.smallest_frame();
-    let least = if packet.kind == Kind::Data { fabric.data_header } else { smallest };
+    let min_size = if packet.kind == Kind::Data { fabric.data_header } else { smallest };
     let can_be_here = match topology.is_host(at) {
         true => packet.dst == at && packet.priority != Priority::ESCAPE,
         false => topology.leads_to(at, packet.dst),
     };
-    let is_ext_sound = |ext: &PacketExt| {
+    let is_valid_ext = |ext: &PacketExt| {
         let fragment_fits = match ext.payload.as_deref() {
             Some(Payload::Fragment(fragment)) => {
                 fragment.index < fragment.count && fragment.bytes.len() as u64 <= packet.frame().0
@@ -81,10 +87,10 @@ fn is_sound(packet: &Packet, at: NodeId, fabric: &Fabric) -> bool {
         };
         fragment_fits
             && ext.skip_to <= Bytes::MAX_INPUT
-            && ext.trailer.iter().all(|it| is_addressed(it, fabric))
+            && ext.trailer.iter().all(|it| is_valid_trailer(it, fabric))
     };
     can_be_here
-        && (least..=fabric.largest_frame()).contains(&packet.frame())
+        && (min_size..=fabric.largest_frame()).contains(&packet.frame())
         && packet.ttl <= Packet::INITIAL_TTL
         && packet.original_priority() != Priority::ESCAPE
         && match packet.kind {
@@ -92,26 +98,29 @@ fn is_sound(packet: &Packet, at: NodeId, fabric: &Fabric) -> bool {
             Kind::Cnp | Kind::Request => packet.offset == Bytes::ZERO,
             Kind::Grant => true,
         }
-        && packet.ext.as_deref().is_none_or(is_ext_sound)
+        && packet.ext.as_deref().is_none_or(is_valid_ext)
 }
 
-/// Whether it left before it arrives `at`, and switches wrote in it what a port could count.
-fn is_stamped(packet: &Packet, at: Time) -> bool {
+/// Returns whether the packet's timestamp is no later than its arrival time `at`, and its INT holds
+/// only counts that a port could have reached.
+fn has_valid_timestamp_and_int(packet: &Packet, at: Time) -> bool {
     let age = u64::from((at.as_nanos() as u32).wrapping_sub(packet.stamp));
     let mut hops = packet.telemetry.iter().flat_map(|telemetry| telemetry.hops());
     (packet.kind == Kind::Grant || age <= at.as_nanos())
         && hops.all(|hop| hop.sent.max(hop.queued).0 <= MAX_COUNTED)
 }
 
-/// Each message takes at least a byte of its stream, which bounds their numbers too.
-fn is_addressed(trailer: &MessageTrailer, fabric: &Fabric) -> bool {
+/// Returns whether a trailer's sequence number and subscribers are possible. Each message takes at
+/// least one byte of its QP's stream, so the limit on offsets bounds sequence numbers too.
+fn is_valid_trailer(trailer: &MessageTrailer, fabric: &Fabric) -> bool {
     trailer.sequence <= Bytes::MAX_INPUT.0
         && (fabric.has_dependencies || trailer.subscribers.is_empty())
         && trailer.subscribers.iter().all(|&host| fabric.topology.is_host(host))
 }
 
 impl Record {
-    /// Whether it names only what exists in `experiment`, and so can be made into rows.
+    /// Returns whether this record names only nodes, ports and tags that exist in `experiment`, so
+    /// that it can safely be turned into rows.
     pub fn is_well_formed(&self, experiment: &Experiment) -> bool {
         let topology = &experiment.fabric.topology;
         let exists = |node: NodeId| node.index() < topology.node_count();
@@ -139,14 +148,14 @@ impl Record {
                 }
                 Event::Blocked { ingress, egress, .. } => is_own(ingress) && is_own(egress),
                 Event::BackedOff { .. } | Event::NodeTotals { .. } => true,
-                // Only a replay has a tap, and it runs in one process.
+                // Frames are captured only in a replay, which runs in a single process.
                 Event::FrameCaptured(_) => false,
             }
     }
 }
 
 impl ProgressCounters {
-    /// Whether it can be added to others.
+    /// Returns whether these counters are small enough to be added to others without overflow.
     pub fn is_plausible(&self) -> bool {
         let nodes = [
             self.busy_hosts,

@@ -1,13 +1,13 @@
-//! What every registered scheme must do, whatever it is told and in whatever order.
+//! Properties that every registered scheme must have, for any sequence of events.
 //!
-//! The engine's tests hold the other half of the suite, which needs a fabric.
+//! The other half of the conformance suite needs a whole fabric, so it is in the engine's tests.
 
 use fabric_model::schemes::{Ack, AnyScheme, AnyState, CcEvent, Path, SendLimits};
 use fabric_model::telemetry::{Hop, Telemetry};
 use fabric_model::units::{Bytes, Duration, Rate, Time};
 use proptest::prelude::*;
 
-/// Ticks are run when a connection is next used, so a timer that never stops would make an idle
+/// Ticks are run when a QP is next used, so a timer that never stops would make an idle
 /// hour cost millions of them.
 const MAX_TICKS_IN_A_GAP: u32 = 100_000;
 
@@ -32,8 +32,8 @@ struct Echo {
     hops: Vec<(u64, u64)>,
 }
 
-/// One connection, which checks its allowance after everything that it tells its scheme.
-struct Connection {
+/// One QP, which checks its send limits after every event that it gives its scheme.
+struct Qp {
     scheme: AnyScheme,
     state: AnyState,
     send_limits: SendLimits,
@@ -44,7 +44,7 @@ struct Connection {
     hops_sent: [Bytes; 5],
 }
 
-impl Connection {
+impl Qp {
     fn new(scheme: AnyScheme, path: Path) -> Self {
         let (state, send_limits) = scheme.start(&path);
         let (now, sent, acked, hops_sent) = Default::default();
@@ -158,7 +158,7 @@ proptest! {
         steps in prop::collection::vec(step(), 0..300),
     ) {
         for scheme in AnyScheme::all() {
-            let mut connection = Connection::new(scheme, path);
+            let mut connection = Qp::new(scheme, path);
             steps.iter().for_each(|step| connection.take(step));
         }
     }

@@ -1,4 +1,5 @@
-//! How a NIC sets a new connection on its way.
+//! How a NIC chooses the path of a new QP: one of its own ports, and the entropy that switches
+//! hash.
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -8,21 +9,24 @@ use crate::fabric::Fabric;
 use crate::ids::{MessageId, NodeId, Priority};
 use crate::random::{Random, mix};
 
-/// What a connection's path is drawn from. Schemes open connections in different orders, and each
-/// must get the same paths.
+/// What identifies a QP for the choice of its path.
+///
+/// QP ids depend on the order in which QPs are opened, which differs between schemes. A fair
+/// comparison needs the same paths under every scheme, so paths are drawn from this instead.
 #[derive(Clone, Copy)]
 pub(crate) enum QpIdentity {
-    /// For this message alone.
+    /// A QP that carries only this message.
     Message(MessageId),
-    /// The one whose `turn` it is among those that a pair of hosts share.
+    /// QP number `turn` of the pool that two hosts share for one priority and channel.
     Pool { turn: u64, priority: Priority, channel: u8 },
 }
 
-/// One host's draws.
+/// Chooses the paths of one host's QPs.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct EntropyPicker {
     seed: u64,
-    /// How many connections it has opened to each host, if source ports are counted.
+    /// The number of QPs opened to each host so far. It is kept only for [`Hash::Murmur3`], under
+    /// which source ports count up.
     opened: FxHashMap<NodeId, u16>,
 }
 

@@ -1,4 +1,4 @@
-//! Works out afterwards which way each connection went, so that no packet has to write it down.
+//! Reconstructs each QP's path after a run, so that packets do not have to record their paths.
 
 use std::sync::OnceLock;
 
@@ -12,43 +12,48 @@ use crate::settings::{Balance, QpCount};
 use crate::topology::Routes;
 use crate::workload::LoadKind;
 
-/// Repeats the choices of NICs and switches, as they are until a fault or a timeout changes them.
+/// Repeats the ECMP choices of NICs and switches. A fault or an RTO can later move a QP to another
+/// path, which the tracer does not follow.
 pub struct Tracer<'a> {
     fabric: &'a Fabric,
-    /// Each node's routes and key, found when first needed.
+    /// Each node's forwarding table and hash key, computed when first needed.
     nodes: Vec<OnceLock<(Routes, u64)>>,
 }
 
-/// The connections that some senders have opened so far.
+/// The QPs that have been traced so far. A QP's path depends on those that its sender opened
+/// earlier.
 #[derive(Default)]
 pub struct OpenedQps {
     pools: FxHashMap<(NodeId, NodeId, Priority, u8), u64>,
     entropy_pickers: FxHashMap<NodeId, EntropyPicker>,
 }
 
-/// Each node on a path, with the port by which it is left.
+/// The nodes on a path, in order, each with its egress port.
 pub type Hops = SmallVec<[(NodeId, PortId); 6]>;
 
-/// The ports by which a connection's packets leave each node, in order.
+/// The paths of one QP in both directions.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Trace {
-    /// From the sender.
+    /// The path of the data, from the sender.
     pub data: Hops,
-    /// From the receiver.
+    /// The path of the ACKs, from the receiver.
     pub acks: Hops,
 }
 
 impl<'a> Tracer<'a> {
-    /// `None` if switches choose paths at random.
+    /// Creates a tracer, or returns `None` if switches balance by flowlets or by spraying, whose
+    /// paths cannot be reconstructed.
     pub fn new(fabric: &'a Fabric) -> Option<Self> {
         let nodes = vec![OnceLock::new(); fabric.topology.node_count()];
         let is_hashed = fabric.settings.routing.balance == Balance::Ecmp;
         is_hashed.then_some(Self { fabric, nodes })
     }
 
-    /// The way of the connection that was opened for the message `first`. A sender's connections
-    /// must be given in the order in which it opened them, and with one `history`. `None` if no
-    /// route joins the two hosts.
+    /// Traces the QP that was opened for the message `first`. Returns `None` if no route joins the
+    /// two hosts.
+    ///
+    /// A sender's QPs must be traced in the order in which it opened them, all with the same
+    /// `history`.
     pub fn open(
         &self,
         history: &mut OpenedQps,
@@ -83,7 +88,8 @@ impl<'a> Tracer<'a> {
         Some(Trace { data, acks })
     }
 
-    /// A collective deals its messages to its channels in turn.
+    /// Returns the channel of a message. A collective assigns its messages to channels round-robin,
+    /// and all other messages are on channel 0.
     fn channel_of(&self, id: MessageId) -> u8 {
         let channel = self.fabric.loads.iter().find_map(|load| {
             let LoadKind::Collective(job) = &load.kind else { return None };
@@ -108,7 +114,7 @@ impl<'a> Tracer<'a> {
         }
     }
 
-    /// What it was made for.
+    /// Returns the fabric whose paths are traced.
     pub fn fabric(&self) -> &'a Fabric {
         self.fabric
     }

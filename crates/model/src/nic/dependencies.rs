@@ -26,12 +26,7 @@ impl Nic {
             );
         }
         let mut due = Vec::new();
-        self.workload.on_message_completed(
-            cx.now,
-            (trailer.id, status),
-            &cx.fabric.loads,
-            &mut due,
-        );
+        self.workload.on_message_completed(cx.now, trailer.id, status, &cx.fabric.loads, &mut due);
         self.post_due_messages(due, cx);
     }
 

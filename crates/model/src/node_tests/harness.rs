@@ -1,8 +1,9 @@
-//! One node, whose neighbours are played by a test.
+//! A harness that runs one node, while the test acts as its neighbours.
 //!
-//! Three switches form a triangle. [`SWITCH`] has hosts 0 and 1, and the others have hosts 2 and 3,
-//! so its port `n` leads to host `n`. Times are in microseconds: a packet takes one, a cable two,
-//! and the watchdog's bound is 1,000. Pauses are obeyed at once, and hold until they are lifted.
+//! Three switches form a triangle. [`SWITCH`] has hosts 0 and 1, and the other two have hosts 2 and
+//! 3, so its port `n` leads to host `n`. Times are in microseconds: a packet takes 1 to send, a
+//! link's delay is 2, and the watchdog's bound is 1,000. An XOFF takes effect at once, and holds
+//! until an XON.
 
 use std::sync::Arc;
 
@@ -20,9 +21,9 @@ use crate::{CheckDepth, Experiment, Fabric, Node, Outbox};
 
 pub const SWITCH: NodeId = NodeId(4);
 pub const PAYLOAD: Bytes = Bytes(918);
-/// A packet in a buffer.
+/// The size of a full packet in a buffer.
 pub const FRAME: Bytes = Bytes(980);
-/// A packet on the wire, or in a connection's stream.
+/// The size of a full packet on the wire, and in a QP's stream.
 pub const SPAN: Bytes = Bytes(1000);
 const CABLE: Cable =
     Cable { rate: Rate::from_gbps(8.0), delay: Duration::from_micros(2), loss: 0.0 };
@@ -40,7 +41,7 @@ impl NodeHarness {
         Self::new(SWITCH, Traffic::default(), adjust)
     }
 
-    /// Host 0, with messages for host 1: when each starts, and how many packets it has.
+    /// Runs host 0, which has `messages` for host 1. Each is a start time and a number of packets.
     pub fn host(messages: &[(u64, u64)], adjust: impl FnOnce(&mut Settings)) -> Self {
         let flows = (0..).zip(messages).map(|(id, &(start, packets))| Flow {
             src: NodeId(0),
@@ -64,20 +65,23 @@ impl NodeHarness {
         let topology = Topology::new(&[false, false, false, false, true, true, true], &links);
         let mut settings = Settings::default();
         settings.packet.payload = PAYLOAD;
-        (settings.pfc.expires, settings.pfc.reaction) = (false, Duration::ZERO);
+        settings.pfc.expires = false;
+        settings.pfc.reaction = Duration::ZERO;
         settings.watchdog.bound = Duration::from_millis(1);
         adjust(&mut settings);
-        Self::of(id, (topology, settings, traffic), "pfc-only")
+        Self::of(id, topology, settings, traffic, "pfc-only")
     }
 
-    /// Starts again with another scheme.
+    /// Starts the test again with another scheme.
     pub fn with_scheme(self, scheme: &str) -> Self {
-        Self::of(self.node.id(), (self.fabric.topology, self.fabric.settings, self.traffic), scheme)
+        Self::of(self.node.id(), self.fabric.topology, self.fabric.settings, self.traffic, scheme)
     }
 
     fn of(
         id: NodeId,
-        (topology, settings, traffic): (Topology, Settings, Traffic),
+        topology: Topology,
+        settings: Settings,
+        traffic: Traffic,
         scheme: &str,
     ) -> Self {
         let scheme = AnyScheme::named(scheme).unwrap();
@@ -87,7 +91,7 @@ impl NodeHarness {
         Self { fabric: experiment.fabric, node, out: Outbox::default(), traffic, now: Time::ZERO }
     }
 
-    /// Lets the node live up to this time.
+    /// Advances the node to this time, and checks its invariants.
     pub fn at(&mut self, micros: u64) -> &mut Self {
         self.now = time(micros);
         self.node.advance(&self.fabric, std::iter::empty(), self.now, &mut self.out);
@@ -95,7 +99,7 @@ impl NodeHarness {
         self
     }
 
-    /// The same, while all its neighbours keep saying that they are well.
+    /// Advances the node to `end`, while every neighbour tells it each 10 µs that it is alive.
     pub fn run_with_keepalives_until(&mut self, end: u64) -> &mut Self {
         let ports = self.fabric.topology.ports(self.node.id()).len() as u16;
         for now in (micros(self.now)..end).step_by(10) {
@@ -111,7 +115,8 @@ impl NodeHarness {
         self
     }
 
-    /// The cheap check goes first, because the full one would make up for a change that it missed.
+    /// Checks the invariants at both depths. The cheap check goes first, because the full one also
+    /// examines idle queues, and would hide a change that the cheap one had lost track of.
     fn assert_invariants(&mut self) {
         for depth in [CheckDepth::Counters, CheckDepth::Full] {
             assert_eq!(self.node.check_invariants(&self.fabric, depth), Ok(()));
@@ -125,7 +130,7 @@ impl NodeHarness {
         assert!(problem.contains(words), "{problem}");
     }
 
-    /// So many packets come in at `port`, all at once, for the host `dst`.
+    /// Delivers `count` data packets for the host `dst` to `port`, all at the current time.
     pub fn receive_data(&mut self, count: u64, port: u16, dst: u32) -> &mut Self {
         self.receive_data_as(Priority::ROCE, count, port, dst)
     }
@@ -152,7 +157,8 @@ impl NodeHarness {
         self
     }
 
-    /// What `port` has started to send since it was last asked, and when.
+    /// Takes the frames that `port` has started to send since the last call, each with its start
+    /// time.
     pub fn frames(&mut self, port: u16) -> Vec<(u64, Frame)> {
         let link = self.fabric.topology.ports(self.node.id())[usize::from(port)];
         let is_its = |it: &mut Arrival| (it.node, it.port) == (link.peer, link.peer_port);
@@ -165,13 +171,13 @@ impl NodeHarness {
         sent.collect()
     }
 
-    /// The same, in words.
+    /// Takes what [`Self::frames`] would, and describes it in text, such as "3 pause, 9 resume".
     pub fn sent_summary(&mut self, port: u16) -> String {
         let said = self.frames(port).into_iter().map(|(at, it)| format!("{at} {}", describe(&it)));
         said.collect::<Vec<_>>().join(", ")
     }
 
-    /// The packets among those frames.
+    /// Takes what [`Self::frames`] would, and keeps only the packets.
     pub fn packets(&mut self, port: u16) -> Vec<(u64, Packet)> {
         let packets = self.frames(port).into_iter().filter_map(|(at, frame)| match frame {
             Frame::Packet(packet) => Some((at, *packet)),
@@ -180,7 +186,8 @@ impl NodeHarness {
         packets.collect()
     }
 
-    /// All that it has written down and `pick` takes, and when.
+    /// Returns the time and the result of `pick` for each of the node's records that `pick`
+    /// accepts.
     pub fn recorded<T>(&self, pick: impl Fn(&Event) -> Option<T>) -> Vec<(u64, T)> {
         self.out.records.iter().filter_map(|it| Some((micros(it.at), pick(&it.event)?))).collect()
     }
@@ -208,7 +215,7 @@ fn micros(time: Time) -> u64 {
     time.as_nanos() / 1000
 }
 
-/// One that is, or asks for, the packet of this `number` on its connection.
+/// Makes data packet `number` of a QP, or a reply that expects that packet next.
 pub fn packet(kind: Kind, (src, dst): (u32, u32), number: u64) -> Packet {
     Packet {
         kind,
@@ -243,13 +250,13 @@ pub fn control(control: Control) -> Frame {
     Frame::Control(Box::new(control))
 }
 
-/// The switch `origin` says that it cannot reach these neighbours.
+/// Makes the LSA in which the switch `origin` says that it cannot reach these `neighbours`.
 pub fn lost(origin: u32, neighbours: &[u32]) -> Frame {
     let lost = neighbours.iter().copied().map(NodeId).collect();
     control(Control::Lsa(Lsa { origin: NodeId(origin), version: (Time::ZERO, 1), lost }))
 }
 
-/// Priorities are named only if they are not the usual one.
+/// Describes a frame in a word or two. Its priority is named only if it is not the RoCE priority.
 fn describe(frame: &Frame) -> String {
     let naming = |word: &str, priority: Priority| match priority {
         Priority::ROCE => word.to_owned(),

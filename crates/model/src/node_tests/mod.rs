@@ -1,7 +1,7 @@
-//! What one node does, frame by frame, as docs/model.md and docs/faults.md tell it.
+//! Tests of a single node, frame by frame, against docs/model.md and docs/faults.md.
 //!
-//! A whole fabric hides many mistakes: another mechanism makes up for them, or no scenario goes that
-//! far. Here the test plays all of a node's neighbours.
+//! Simulating a whole fabric hides many mistakes, because another mechanism makes up for them or no
+//! scenario reaches them. In these tests, the test itself acts as all of the node's neighbours.
 
 mod buffer;
 mod cycles;

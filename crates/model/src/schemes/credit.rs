@@ -26,7 +26,7 @@ pub struct Credit {
     /// The most credit that a sender asks to hold, as in uet-htsim. It also caps the bytes in flight,
     /// which is our own rule: RCCC has no such cap.
     pub max_credit_bdps: f64,
-    /// What an idle connection may send without asking. Zero is our own choice. RCCC in uet-htsim has
+    /// What an idle QP may send without asking. Zero is our own choice. RCCC in uet-htsim has
     /// 1.5, and relies on switches that trim packets; on a lossless fabric that causes pauses.
     pub speculative_bdps: f64,
     /// A sender asks again once a grant is this many base round trips overdue (our choice).
@@ -58,7 +58,7 @@ impl Scheme for Credit {
         ("max_credit_bdps", "0.75..4.0:log"),
         ("speculative_bdps", "0.0..1.5"),
     ];
-    /// The furthest place in the stream that has been granted.
+    /// The highest offset in the QP's stream that has been granted.
     type State = Bytes;
 
     fn validate(&self) -> Result<(), Invalid> {
@@ -90,7 +90,7 @@ impl Scheme for Credit {
     }
 
     fn send_limits(&self, &granted: &Bytes, path: &Path) -> SendLimits {
-        // Resending needs no new credit, so the window is what bounds it.
+        // Retransmissions need no new credit, so only the congestion window limits them.
         let window = path.line_rate.bytes_in(path.base_rtt) * self.max_credit_bdps;
         SendLimits { window, up_to: granted, ..SendLimits::paced(path.line_rate) }
     }

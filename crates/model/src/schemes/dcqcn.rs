@@ -17,7 +17,7 @@ use crate::units::{Bytes, Duration, Rate, Time};
 pub struct Dcqcn {
     /// Whether receivers send CNPs. If not, every marked ACK counts as one, as in HPCC's ns-3.
     pub sends_cnps: bool,
-    /// The least time between a connection's CNPs: `min_time_between_cnps`.
+    /// The least time between a QP's CNPs: `min_time_between_cnps`.
     pub cnp_interval: Duration,
     /// How often α is updated: `dce_tcp_rtt`.
     pub alpha_period: Duration,
@@ -67,29 +67,29 @@ impl Default for Dcqcn {
     }
 }
 
-/// One connection under DCQCN.
+/// The state that DCQCN keeps for each QP.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct State {
     rate: Rate,
     target: Rate,
-    /// Nothing runs before the first CNP.
+    /// `None` until the first CNP, before which no timer runs.
     congestion: Option<Congestion>,
     cut_at: Time,
     increase_at: Time,
-    /// Increases since the last cut.
+    /// The number of rate increases since the last cut.
     stage: u32,
     sent_since_increase: Bytes,
 }
 
-/// α, brought up to date only when it is needed.
+/// The congestion estimate α. It is updated lazily, when it is needed, and not by a timer.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 struct Congestion {
-    /// The first CNP, from which all periods are counted.
+    /// The time of the first CNP, from which all of α's periods are counted.
     since: Time,
     alpha: f64,
     /// How many periods `alpha` accounts for.
     periods: u64,
-    /// Whether the period after those holds a CNP.
+    /// Whether a CNP has arrived in the period that follows the last one in `alpha`.
     was_notified: bool,
 }
 
@@ -100,7 +100,8 @@ impl Congestion {
             let keep = 1.0 - law.gain;
             let first = keep * self.alpha + if self.was_notified { law.gain } else { 0.0 };
             self.alpha = first * libm::pow(keep, (periods - self.periods - 1) as f64);
-            (self.periods, self.was_notified) = (periods, false);
+            self.periods = periods;
+            self.was_notified = false;
         }
     }
 }
@@ -114,8 +115,10 @@ impl Dcqcn {
         }
         let rate = state.rate * (1.0 - congestion.alpha / 2.0);
         state.rate = rate.within(self.min_rate, path.line_rate);
-        (state.stage, state.sent_since_increase) = (0, Bytes::ZERO);
-        (state.cut_at, state.increase_at) = (Time::NEVER, now + self.increase_period);
+        state.stage = 0;
+        state.sent_since_increase = Bytes::ZERO;
+        state.cut_at = Time::NEVER;
+        state.increase_at = now + self.increase_period;
     }
 
     fn increase(&self, state: &mut State, path: &Path) {
@@ -133,13 +136,15 @@ impl Dcqcn {
     }
 }
 
-/// Every period costs each connection a tick, so a shorter one would bring a run to a crawl.
+/// Refuses a very short period between increases. Each period costs every QP a tick, so the run
+/// would be extremely slow.
 pub(super) fn require_increase_period(period: Duration) -> Result<(), Invalid> {
     require(period >= Duration::from_micros(1), "increase_period", "1us or more")
 }
 
-/// The rate after an increase. Near the line rate it goes all the way, or the gap would never
-/// close and the timer would run for ever.
+/// Returns the rate after an increase, which is halfway to `target`. Close to the line rate it
+/// returns the line rate, because otherwise the gap would never close and the timer would run for
+/// ever.
 pub(super) fn halfway(rate: Rate, target: Rate, path: &Path) -> Rate {
     let rate = (rate + target) * 0.5;
     if rate.ratio(path.line_rate) > 1.0 - 1e-9 { path.line_rate } else { rate }
@@ -152,7 +157,7 @@ impl Scheme for Dcqcn {
         "The firmware is closed, so this follows NVIDIA's description of its parameters. It \
               was not checked against a NIC.",
     );
-    // Only values that a NIC can be set to: whole microseconds, Mb/s and 1024ths.
+    // Tuning tries only values that a real NIC accepts: whole microseconds, Mb/s and 1024ths.
     const TUNABLE: Tunable = &[
         ("increase_period", "5us,10us,20us,55us,100us,300us,900us"),
         ("additive_increase", "5Mbps,20Mbps,50Mbps,150Mbps,500Mbps,1500Mbps"),

@@ -15,7 +15,7 @@ use crate::units::{Bytes, Duration, Rate, Time};
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct DcqcnPaper {
-    /// N: the least time between a connection's CNPs. Marks within it bring one at its end.
+    /// N: the least time between a QP's CNPs. Marks within it bring one at its end.
     pub cnp_interval: Duration,
     /// K: α decays each time that this passes without a CNP.
     pub alpha_period: Duration,
@@ -55,12 +55,12 @@ impl Default for DcqcnPaper {
     }
 }
 
-/// One connection under the paper's DCQCN.
+/// The state that the paper's DCQCN keeps for each QP.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct State {
     rate: Rate,
     target: Rate,
-    /// As it was after the last CNP. The next one applies the decay since.
+    /// α as it was just after the last CNP. The decay since then is applied at the next CNP.
     alpha: f64,
     last_cnp: Option<Time>,
     increase_at: Time,

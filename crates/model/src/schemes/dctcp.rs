@@ -17,7 +17,7 @@ use crate::units::{Bytes, Duration, Rate, Time};
 pub struct Dctcp {
     /// g: the weight of each window in α. The paper's is 1/16.
     pub gain: f64,
-    /// α on a new connection. RFC 8257 has 1, so that the first cut halves the window.
+    /// α on a new QP. RFC 8257 has 1, so that the first cut halves the window.
     pub initial_alpha: f64,
     /// What a round trip without a cut adds to W / T. Unset, it adds one packet, as in TCP.
     pub additive_increase: Option<Rate>,
@@ -40,21 +40,22 @@ impl Default for Dctcp {
     }
 }
 
-/// One connection under DCTCP.
+/// The state that DCTCP keeps for each QP.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct State {
-    /// W / T, which may be above the line rate.
+    /// The congestion window divided by the base RTT (W / T). It may be above the line rate.
     rate: Rate,
     alpha: f64,
-    /// The first ACK beyond this ends the round. The very first ACK sets it.
+    /// The first ACK beyond this offset ends the current observation window. It is `None` until the
+    /// first ACK.
     round_ends_at: Option<Bytes>,
     acked_in_round: Bytes,
     marked_in_round: Bytes,
-    /// The most that has been in flight since the last round ended.
-    most_in_flight: Bytes,
-    /// What had been sent at the last cut, until an ACK goes beyond it.
+    /// The most bytes that have been in flight since the last round ended.
+    max_in_flight: Bytes,
+    /// `snd_nxt` at the last cut. No further cut is made until an ACK passes it.
     reduced_until: Option<Bytes>,
-    /// All that had been sent at the last ACK.
+    /// `snd_nxt` at the last ACK.
     sent: Bytes,
 }
 
@@ -86,8 +87,9 @@ impl Dctcp {
     fn increase(&self, state: &mut State, path: &Path) {
         let one_packet = Rate::of(path.packet.as_f64(), path.base_rtt);
         let raised = state.rate + self.additive_increase.unwrap_or(one_packet);
-        // A window that is not being filled says nothing of the fabric, and would grow for ever.
-        let is_filled = state.most_in_flight.as_f64() >= state.rate.bytes_in(path.base_rtt);
+        // A congestion window that the sender does not fill says nothing about the fabric, so it
+        // must not grow. It would otherwise grow without bound.
+        let is_filled = state.max_in_flight.as_f64() >= state.rate.bytes_in(path.base_rtt);
         if is_filled && !self.caps_window {
             state.rate = raised;
         } else if state.rate < path.line_rate {
@@ -131,7 +133,7 @@ impl Scheme for Dctcp {
             round_ends_at: None,
             acked_in_round: Bytes::ZERO,
             marked_in_round: Bytes::ZERO,
-            most_in_flight: Bytes::ZERO,
+            max_in_flight: Bytes::ZERO,
             reduced_until: None,
             sent: Bytes::ZERO,
         }
@@ -140,7 +142,7 @@ impl Scheme for Dctcp {
     fn on_ack(&self, state: &mut State, path: &Path, _: Time, ack: &Ack<'_>) {
         state.sent = ack.sent;
         let in_flight = ack.sent.saturating_sub(ack.acked) + ack.newly_acked;
-        state.most_in_flight = state.most_in_flight.max(in_flight);
+        state.max_in_flight = state.max_in_flight.max(in_flight);
         let is_new_round = self.observe(state, ack);
         state.reduced_until = state.reduced_until.filter(|&end| ack.acked <= end);
         if ack.is_marked {
@@ -150,7 +152,7 @@ impl Scheme for Dctcp {
             if state.reduced_until.is_none() {
                 self.increase(state, path);
             }
-            state.most_in_flight = Bytes::ZERO;
+            state.max_in_flight = Bytes::ZERO;
         }
     }
 

@@ -1,4 +1,4 @@
-//! Plays a trace to one connection's scheme, as a NIC would, for tests.
+//! A test harness that gives events to one QP's scheme, as a NIC would.
 
 use super::{AnyScheme, AnyState, CcEvent, Path, SendLimits};
 use crate::units::{Bytes, Duration, Rate, Time};
@@ -10,7 +10,7 @@ const PATH: Path = Path {
     packet: Bytes(1000),
 };
 
-/// One connection on [`PATH`], with a clock that starts at zero.
+/// One QP on [`PATH`], with a clock that starts at zero.
 pub(super) struct SchemeHarness {
     scheme: AnyScheme,
     state: AnyState,

@@ -37,23 +37,24 @@ impl Default for Hpcc {
     }
 }
 
-/// One connection under HPCC.
+/// The state that HPCC keeps for each QP.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct State {
     window: Window,
-    /// U, and L.
+    /// The paper's U, the smoothed utilisation, and L, the previous ACK's telemetry.
     utilisation: PathLoad,
 }
 
-/// What ComputeWind works on.
+/// The state of the paper's function ComputeWind.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Window {
     pub rate: Rate,
-    /// Wc. Reacting from this, which moves once a round trip, punishes a queue only once.
+    /// The reference window Wc, as a rate. Each ACK adjusts from this, and it is updated only once
+    /// a round trip, so that the sender does not react several times to the same queue.
     reference: Rate,
-    /// incStage.
+    /// The paper's incStage: the number of additive increases in a row.
     stage: u32,
-    /// lastUpdateSeq.
+    /// The paper's lastUpdateSeq: the first ACK beyond this offset updates the reference.
     pub round_ends_at: Bytes,
 }
 
@@ -63,7 +64,7 @@ impl Window {
         Self { rate, reference: rate, stage: 0, round_ends_at: Bytes::ZERO }
     }
 
-    /// ComputeWind, for an ACK that has shown this `utilisation`.
+    /// The paper's ComputeWind, for an ACK that has shown this `utilisation`.
     pub fn adjust(&mut self, law: &Hpcc, path: &Path, utilisation: f64, ack: &Ack<'_>) {
         let scales = utilisation >= law.target_utilisation || self.stage >= law.max_stage;
         let factor = if scales { law.target_utilisation / utilisation } else { 1.0 };
@@ -77,7 +78,7 @@ impl Window {
     }
 }
 
-/// MeasureInflight, lines 4 and 5.
+/// Returns one hop's utilisation, as in lines 4 and 5 of the paper's MeasureInflight.
 fn utilisation(hop: &Hop, earlier: &Hop, base_rtt: Duration) -> f64 {
     let queued = hop.queued.min(earlier.queued).as_f64() / hop.rate.bytes_in(base_rtt);
     let sent = hop.sent.saturating_sub(earlier.sent).as_f64();
@@ -130,7 +131,7 @@ mod tests {
     use super::super::{AnyScheme, harness::SchemeHarness};
     use super::*;
 
-    /// A connection whose first ACK, which has nothing to be compared with, brought `hops`.
+    /// A QP whose first ACK, which has nothing to be compared with, brought `hops`.
     fn after_first_ack(hops: &[Hop]) -> SchemeHarness {
         let mut flow = SchemeHarness::new(AnyScheme::Hpcc(Hpcc::default()));
         ack(&mut flow, 1, hops).expect_gbps(100.0);

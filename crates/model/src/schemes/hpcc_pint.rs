@@ -45,7 +45,7 @@ impl Default for HpccPint {
     }
 }
 
-/// One connection under HPCC-PINT.
+/// The state that HPCC-PINT keeps for each QP.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct State {
     window: Window,

@@ -1,7 +1,10 @@
-//! Sender congestion control. A scheme is one file with a [`Scheme`], and one line at the foot of this.
+//! Congestion control at the sender.
 //!
-//! The scheme's own struct holds its parameters and is shared by all connections. Each connection
-//! holds a [`Scheme::State`]. The NIC says what happened, then asks what the connection may send.
+//! Each scheme is one file that implements [`Scheme`], and one line in the list at the end of this
+//! file; `docs/adding-a-scheme.md` has an example. The scheme's own struct holds its parameters and
+//! is shared by all queue pairs (QPs). Each QP holds a [`Scheme::State`]. The NIC tells the scheme
+//! about each event, and then asks it for the QP's [`SendLimits`]. The NIC does the pacing and the
+//! retransmission.
 
 #[cfg(test)]
 mod harness;
@@ -13,19 +16,20 @@ use crate::pint::PintEncoding;
 use crate::telemetry::Telemetry;
 use crate::units::{Bytes, Duration, Rate, Time};
 
-/// A control law. Its fields are its parameters, and `Default` gives their published values.
+/// A congestion-control algorithm. The fields of the implementing type are its parameters, and
+/// `Default` gives their published values.
 #[allow(unused_variables, reason = "the empty defaults name their arguments for implementers")]
 pub trait Scheme {
-    /// Its name on the command line.
+    /// The scheme's name on the command line and in scenarios.
     const NAME: &'static str;
-    /// What it is, in a line.
+    /// A description of the scheme in one line.
     const SUMMARY: &'static str;
-    /// What a buyer should know of how faithful it is, in a sentence. Every verdict repeats it.
+    /// A sentence on how faithful this model is to real implementations. Every verdict repeats it.
     const CAVEAT: Option<&'static str> = None;
-    /// The parameters that `tune` searches, each with its values as `sweep --vary` takes them. ECN
-    /// thresholds are added if it needs marks.
+    /// The parameters that `tune` searches, each with its range in the notation of `sweep --vary`.
+    /// The ECN thresholds are added if the scheme uses ECN.
     const TUNABLE: Tunable;
-    /// What it remembers for one connection.
+    /// The state that the scheme keeps for each QP.
     type State;
 
     /// Refuses parameters that cannot work. Keys are relative to the scheme's table.
@@ -33,92 +37,98 @@ pub trait Scheme {
         Ok(())
     }
 
-    /// What it needs from switches and receivers, on a fabric with this unloaded round trip.
+    /// Returns what the scheme needs from switches and receivers, on a fabric with this base RTT.
     fn needs(&self, base_rtt: Duration) -> Needs {
         Needs::default()
     }
 
-    /// The state of a new connection.
+    /// Returns the state of a new QP.
     fn start(&self, path: &Path) -> Self::State;
 
-    /// An ACK arrived.
+    /// Called when an ACK arrives.
     fn on_ack(&self, state: &mut Self::State, path: &Path, now: Time, ack: &Ack<'_>) {}
 
-    /// A congestion notification arrived.
+    /// Called when a congestion notification packet (CNP) arrives.
     fn on_cnp(&self, state: &mut Self::State, path: &Path, now: Time) {}
 
-    /// The connection may send up to this place in its stream. Grants can come in any order.
+    /// Called when the receiver grants credit up to the offset `up_to` in the QP's stream. Grants
+    /// can arrive in any order.
     fn on_grant(&self, state: &mut Self::State, path: &Path, now: Time, up_to: Bytes) {}
 
-    /// A packet was sent.
+    /// Called when a packet has been sent, which took `bytes` of the congestion window.
     fn on_sent(&self, state: &mut Self::State, path: &Path, now: Time, bytes: Bytes) {}
 
-    /// A NAK or a timeout showed that a packet was lost.
+    /// Called when a NAK or a retransmission timeout shows that a packet was lost.
     fn on_loss(&self, state: &mut Self::State, path: &Path, now: Time) {}
 
-    /// The time in [`SendLimits::next_tick`] has come, and `now` is that time.
+    /// Called for the timer that [`SendLimits::next_tick`] asked for, with `now` equal to that
+    /// time.
     ///
-    /// Ticks are run only when the NIC next looks at the connection, so idle ones cost nothing.
+    /// The NIC runs overdue ticks only when it next uses the QP, so an idle QP costs nothing.
     fn on_tick(&self, state: &mut Self::State, path: &Path, now: Time) {}
 
-    /// What the connection may send now.
+    /// Returns the rate and the congestion window that now apply to the QP.
     fn send_limits(&self, state: &Self::State, path: &Path) -> SendLimits;
 }
 
 /// See [`Scheme::TUNABLE`].
 pub type Tunable = &'static [(&'static str, &'static str)];
 
-/// What a connection knows of its way through the fabric before it has sent anything.
+/// What a QP knows about its path before it has sent anything.
 #[derive(Debug, Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Path {
     /// The rate of the sender's link.
     pub line_rate: Rate,
-    /// The fabric's longest unloaded round trip: the papers' T.
+    /// The fabric's longest unloaded round trip, which the papers call T.
     pub base_rtt: Duration,
-    /// What a full packet takes of a window.
+    /// The bytes that a full packet takes of the congestion window.
     pub packet: Bytes,
 }
 
-/// What an ACK tells the sender. Bytes are counted as windows count them.
+/// What an ACK tells the sender. Byte counts include headers if the congestion window does; see the
+/// setting `nic.window_counts`.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Ack<'a> {
-    /// All that the connection has had acknowledged.
+    /// All the bytes of this QP that have been acknowledged so far.
     pub acked: Bytes,
-    /// How much of that is news.
+    /// The bytes that this ACK acknowledges for the first time.
     pub newly_acked: Bytes,
-    /// All that the connection has sent: the papers' snd_nxt.
+    /// All the bytes that this QP has sent so far: `snd_nxt`.
     pub sent: Bytes,
-    /// Whether a switch marked the packet.
+    /// Whether the acknowledged packet had an ECN mark.
     pub is_marked: bool,
-    /// From the packet's first bit leaving to the ACK's arrival, in whole nanoseconds.
+    /// The time from the packet's first bit leaving to the ACK's arrival, in whole nanoseconds.
     pub rtt: Duration,
     /// How many switches the ACK crossed.
     pub hops: u8,
-    /// What the switches wrote in the packet, if the scheme asked for it.
+    /// The in-band telemetry (INT) that switches wrote in the packet, if the scheme asked for it.
     pub telemetry: Option<&'a Telemetry>,
 }
 
-/// What a connection may send.
+/// The limits that a scheme sets on what a QP may send.
 #[derive(Debug, Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct SendLimits {
-    /// The pace, counting every byte on the wire. Above zero.
+    /// The pacing rate, which counts every byte on the wire. It must be above zero.
     pub rate: Rate,
-    /// A packet may go while fewer whole bytes than this are in flight. Above zero: a
-    /// window under one packet lets one go at a time and leaves the rest to the pace.
+    /// The congestion window in bytes, which must be above zero. A packet may be sent while fewer
+    /// whole bytes than this are in flight. So a window smaller than a packet allows one packet at
+    /// a time, and the pacing rate does the rest.
     pub window: f64,
-    /// A packet may go only if it starts before this place in the stream. See [`Needs::granting`].
+    /// The credit limit: a packet may be sent only if it starts before this offset in the QP's
+    /// stream. See [`Needs::granting`].
     pub up_to: Bytes,
-    /// When the scheme wants [`Scheme::on_tick`].
+    /// When [`Scheme::on_tick`] is next to be called, or [`Time::NEVER`].
     pub next_tick: Time,
 }
 
 impl SendLimits {
-    /// A pace without a window.
+    /// Returns limits with this pacing rate and no congestion window.
     pub fn paced(rate: Rate) -> Self {
         Self { rate, window: f64::INFINITY, up_to: Bytes(u64::MAX), next_tick: Time::NEVER }
     }
 
-    /// A pace, and the window that it fills in one base round trip.
+    /// Returns limits with this pacing rate, and a congestion window of what that rate sends in one
+    /// base RTT.
     pub fn windowed(rate: Rate, path: &Path) -> Self {
         Self { window: rate.bytes_in(path.base_rtt), ..Self::paced(rate) }
     }
@@ -127,55 +137,61 @@ impl SendLimits {
 /// What a scheme needs from the rest of the fabric.
 #[derive(Debug, Clone, Copy, Default, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Needs {
-    /// ECN marking, at these thresholds unless the scenario sets its own. ACKs echo the marks.
+    /// If set, switches mark packets with ECN, and ACKs echo the marks. These thresholds apply
+    /// unless the scenario sets its own.
     pub marking: Option<EcnDefaults>,
-    /// A CNP for a marked packet, but for each connection at most one in this time.
+    /// If set, receivers answer a marked packet with a CNP, but send each QP at most one in this
+    /// time.
     pub cnp_interval: Option<Duration>,
-    /// Whether marks within that time bring one more CNP at its end, instead of being forgotten.
+    /// Whether a mark that arrives within `cnp_interval` of the last CNP causes another CNP at the
+    /// end of the interval. Otherwise it is ignored.
     pub remembers_marks: bool,
-    /// Grants from receivers, for which senders ask.
+    /// If set, senders request credit and receivers grant it.
     pub granting: Option<GrantConfig>,
-    /// Per-hop telemetry in every data packet, echoed in its ACK.
+    /// Whether every data packet collects in-band telemetry (INT), which its ACK echoes.
     pub telemetry: bool,
-    /// Cuts that telemetry down to the load of the busiest hop, in this code.
+    /// If set, the INT holds only the utilisation of the busiest hop, in this encoding.
     pub pint: Option<PintEncoding>,
 }
 
 impl Needs {
-    /// Whether successive packets must cross the same hops, for their telemetry to be compared.
+    /// Returns whether packets carry an INT entry for each hop. Senders compare the entries of
+    /// successive packets, so those packets must take the same path.
     pub fn has_per_hop_telemetry(&self) -> bool {
         self.telemetry && self.pint.is_none()
     }
 }
 
-/// How receivers grant their links. Amounts of credit are given as time at the sender's line rate.
+/// How receivers grant credit under a receiver-driven scheme. Amounts of credit are given as time
+/// at the sender's line rate.
 #[derive(Debug, Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct GrantConfig {
-    /// The share of each link that is granted.
+    /// The fraction of its link rate that a receiver grants.
     pub link_share: f64,
-    /// The most that one grant adds.
+    /// The most packets that one grant adds.
     pub packets: u16,
-    /// How far beyond what it has sent a sender asks.
+    /// How much credit a sender requests beyond what it has already sent.
     pub ahead: Duration,
-    /// What an idle connection grants itself when a message is posted.
+    /// How much an idle QP may send without a grant when a message is posted.
     pub speculative: Duration,
-    /// How long overdue a grant may be before the sender asks again.
+    /// How long a grant may be overdue before the sender repeats its request.
     pub retry_after: Duration,
 }
 
-/// A scheme's default ECN thresholds for a 100 Gb/s port. Other ports' are in proportion to their
-/// speed. The thresholds in force are in [`crate::Fabric::ecn`].
+/// A scheme's default ECN thresholds for a 100 Gb/s port. They are scaled in proportion to the rate
+/// of other ports. The thresholds in force are in [`crate::Fabric::ecn`].
 #[derive(Debug, Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct EcnDefaults {
-    /// Kmin.
+    /// Kmin, the queue depth at which marking begins.
     pub min: Bytes,
-    /// Kmax.
+    /// Kmax, the queue depth above which every packet is marked.
     pub max: Bytes,
-    /// Pmax.
+    /// Pmax, the marking probability at Kmax.
     pub probability: f64,
 }
 
-/// One of the things that [`Scheme`] has a method for.
+/// An event that the NIC reports to congestion control. Each variant calls one method of
+/// [`Scheme`].
 #[derive(Debug, Clone, Copy)]
 pub enum CcEvent<'a> {
     /// See [`Scheme::on_ack`].

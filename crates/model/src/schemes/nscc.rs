@@ -69,27 +69,29 @@ impl Default for Nscc {
     }
 }
 
-/// One connection under NSCC.
+/// The state that NSCC keeps for each QP.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct State {
-    /// cwnd, in bytes.
+    /// The congestion window, in bytes.
     window: f64,
     /// The shortest round trip seen, which is this path's own base.
-    least_rtt: Duration,
+    min_rtt: Duration,
     average_delay: Duration,
-    /// Increases that are not yet applied, times the window.
+    /// The sum of the increases that have not yet been applied, multiplied by the congestion
+    /// window.
     saved: f64,
     acked_since_adjusting: Bytes,
     next_steady_gain: Time,
     next_cut: Time,
-    /// What has been acknowledged in a row with next to no delay.
+    /// The bytes that have been acknowledged in a row with almost no queueing delay.
     undelayed: Bytes,
     is_increasing_fast: bool,
-    /// The period over which quick adaptation measures what gets through.
+    /// The end of the period over which quick adaptation measures the delivered bytes.
     period_ends: Option<Time>,
     acked_in_period: Bytes,
     has_lost: bool,
-    /// What is still in flight from before the last quick adaptation. Its marks are old news.
+    /// The bytes still in flight from before the last quick adaptation. Their ECN marks describe
+    /// congestion that has already been answered, so they are ignored.
     to_ignore: Bytes,
 }
 
@@ -99,7 +101,7 @@ impl Nscc {
     }
 
     fn max_window(&self, state: &State, path: &Path) -> f64 {
-        self.max_window_bdps * path.line_rate.bytes_in(state.least_rtt)
+        self.max_window_bdps * path.line_rate.bytes_in(state.min_rtt)
     }
 
     fn set_window(&self, state: &mut State, path: &Path, window: f64) {
@@ -107,8 +109,8 @@ impl Nscc {
         state.window = window.min(self.max_window(state, path)).max(floor);
     }
 
-    /// Under heavy congestion, sets the window to what got through in the last period. Returns
-    /// whether the ACK needs nothing more.
+    /// Quick adaptation: under heavy congestion, sets the congestion window to the bytes delivered
+    /// in the last period. Returns true if the ACK needs no further handling.
     fn adapt_quickly(&self, state: &mut State, path: &Path, now: Time, ack: &Ack<'_>) -> bool {
         state.acked_in_period += ack.newly_acked;
         state.to_ignore = state.to_ignore.saturating_sub(ack.newly_acked);
@@ -119,14 +121,15 @@ impl Nscc {
             return false;
         }
         let target = self.target(path);
-        let was_measuring = state.period_ends.replace(now + state.least_rtt + target).is_some();
+        let was_measuring = state.period_ends.replace(now + state.min_rtt + target).is_some();
         let achieved = std::mem::take(&mut state.acked_in_period).as_f64();
-        let is_late = ack.rtt - state.least_rtt > target.scaled(self.quick_adapt_targets);
+        let is_late = ack.rtt - state.min_rtt > target.scaled(self.quick_adapt_targets);
         let is_starved = achieved < self.max_window(state, path) * self.quick_adapt_below;
         let adapts = was_measuring && (state.has_lost || is_late) && is_starved;
         if adapts {
             self.set_window(state, path, achieved);
-            (state.to_ignore, state.has_lost) = (ack.sent.saturating_sub(ack.acked), false);
+            state.to_ignore = ack.sent.saturating_sub(ack.acked);
+            state.has_lost = false;
         }
         adapts
     }
@@ -146,12 +149,13 @@ impl Nscc {
     }
 
     fn decrease(&self, state: &mut State, path: &Path, now: Time) {
-        (state.is_increasing_fast, state.undelayed) = (false, Bytes::ZERO);
+        state.is_increasing_fast = false;
+        state.undelayed = Bytes::ZERO;
         let (average, target) = (state.average_delay, self.target(path));
         if average > target && now >= state.next_cut {
             let share = self.decrease_gain * (average - target).ratio(average);
             self.set_window(state, path, state.window * (1.0 - share.min(self.max_decrease)));
-            state.next_cut = now + state.least_rtt;
+            state.next_cut = now + state.min_rtt;
         }
     }
 
@@ -167,16 +171,17 @@ impl Nscc {
             state.next_steady_gain = now + path.base_rtt;
         }
         self.set_window(state, path, window);
-        (state.saved, state.acked_since_adjusting) = (0.0, Bytes::ZERO);
+        state.saved = 0.0;
+        state.acked_since_adjusting = Bytes::ZERO;
     }
 }
 
-/// The fabric's BDP over the reference's.
+/// Returns this fabric's bandwidth-delay product, divided by that of the reference fabric.
 fn scale(path: &Path) -> f64 {
     path.line_rate.bytes_in(path.base_rtt) / Rate::REFERENCE.bytes_in(REFERENCE_RTT)
 }
 
-/// A gain that is quoted in packets on the reference fabric, in bytes on this one.
+/// Converts a gain from packets on the reference fabric to bytes on this one.
 fn scaled_packets(packets: f64, path: &Path) -> f64 {
     packets * path.packet.as_f64() * scale(path)
 }
@@ -224,21 +229,22 @@ impl Scheme for Nscc {
     }
 
     fn start(&self, path: &Path) -> State {
-        let mut state = State { least_rtt: path.base_rtt, ..State::default() };
+        let mut state = State { min_rtt: path.base_rtt, ..State::default() };
         self.set_window(&mut state, path, f64::INFINITY);
         state
     }
 
     fn on_ack(&self, state: &mut State, path: &Path, now: Time, ack: &Ack<'_>) {
-        state.least_rtt = state.least_rtt.min(ack.rtt);
-        let (delay, target) = (ack.rtt - state.least_rtt, self.target(path));
-        // Delay without a mark is from a queue that has since drained.
+        state.min_rtt = state.min_rtt.min(ack.rtt);
+        let (delay, target) = (ack.rtt - state.min_rtt, self.target(path));
+        // A delay without an ECN mark comes from a queue that has since drained.
         let is_stale = !ack.is_marked && delay > target;
-        let sample = if is_stale { state.least_rtt.scaled(0.25) } else { delay };
+        let sample = if is_stale { state.min_rtt.scaled(0.25) } else { delay };
         state.average_delay =
             state.average_delay.scaled(1.0 - self.delay_weight) + sample.scaled(self.delay_weight);
         if self.adapt_quickly(state, path, now, ack) {
-            (state.saved, state.acked_since_adjusting) = (0.0, Bytes::ZERO);
+            state.saved = 0.0;
+            state.acked_since_adjusting = Bytes::ZERO;
             return;
         }
         state.acked_since_adjusting += ack.newly_acked;
@@ -248,7 +254,8 @@ impl Scheme for Nscc {
                 state.saved += scaled_packets(self.fair_gain, path) * ack.newly_acked.as_f64();
             }
             (true, true) => self.decrease(state, path, now),
-            // A queue that has only begun is left to the choice of path.
+            // A mark with little delay means that a queue has only begun to form. NSCC leaves that
+            // to load balancing.
             (true, false) => {}
         }
         self.apply_saved(state, path, now);
@@ -292,7 +299,7 @@ mod tests {
         flow.expect_window(bytes - 999.0);
     }
 
-    /// A connection cut by 0.8 × 30 / 40, or rather by the limit of a half, to 93,750 bytes.
+    /// A QP cut by 0.8 × 30 / 40, or rather by the limit of a half, to 93,750 bytes.
     fn halved(nscc: Nscc) -> SchemeHarness {
         let mut flow = SchemeHarness::new(AnyScheme::Nscc(nscc));
         ack(&mut flow, 0, MARKED, 40);

@@ -1,4 +1,5 @@
-//! Turns the telemetry of successive ACKs into one smoothed load, for the busiest hop.
+//! Turns the INT of successive ACKs into one smoothed load for the busiest hop. HPCC and PowerTCP
+//! share this, and differ in how they measure a hop.
 
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +13,7 @@ pub(super) struct PathLoad {
 }
 
 impl PathLoad {
-    /// A path that is taken to be exactly full until ACKs say otherwise.
+    /// Returns the initial state, which assumes that the path is exactly full.
     pub fn full() -> Self {
         Self { smoothed: 1.0, previous: Telemetry::default() }
     }
@@ -34,9 +35,11 @@ impl PathLoad {
         Some(self.smoothed)
     }
 
-    /// The load, averaged over `base_rtt`, given how to `measure` a hop against its earlier self.
+    /// Updates and returns the load, as a moving average over `base_rtt`. `measure` computes a
+    /// hop's load from its current and previous INT entries.
     ///
-    /// The first ACK, and the first from a new path, have nothing to be compared with.
+    /// Returns `None` for the first ACK, and for the first on a new path, which have no previous
+    /// entries.
     pub fn update(
         &mut self,
         telemetry: &Telemetry,
@@ -56,7 +59,7 @@ impl PathLoad {
     }
 }
 
-/// ACKs with telemetry, for schemes' tests.
+/// Builds ACKs that carry INT, for the tests of schemes.
 #[cfg(test)]
 pub(super) mod trace {
     use super::super::{Ack, CcEvent, harness::SchemeHarness};

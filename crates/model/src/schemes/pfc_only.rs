@@ -1,4 +1,4 @@
-//! No congestion control: every connection sends at line rate, and only pauses hold it back.
+//! No congestion control: every QP sends at line rate, and only pauses hold it back.
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};

@@ -41,14 +41,14 @@ impl Default for PowerTcp {
     }
 }
 
-/// One connection under PowerTCP.
+/// The state that PowerTCP keeps for each QP.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct State {
     rate: Rate,
-    /// W_old, which moves once a round trip.
+    /// The paper's W_old, as a rate. It is updated once a round trip.
     reference: Rate,
     round_ends_at: Bytes,
-    /// Γ, normalised.
+    /// The paper's normalised power Γ.
     power: PathLoad,
 }
 
@@ -114,7 +114,8 @@ impl Scheme for PowerTcp {
         let rate = called_for * self.gain + state.reference * (1.0 - self.gain);
         state.rate = rate.within(self.min_rate, path.line_rate);
         if ack.acked > state.round_ends_at {
-            (state.reference, state.round_ends_at) = (state.rate, ack.sent);
+            state.reference = state.rate;
+            state.round_ends_at = ack.sent;
         }
     }
 
@@ -129,7 +130,7 @@ mod tests {
     use super::super::{AnyScheme, harness::SchemeHarness};
     use super::*;
 
-    /// A connection at line rate that has last seen this queue.
+    /// A QP at line rate that has last seen this queue.
     fn after_first_ack(queued: u64) -> SchemeHarness {
         let mut flow = SchemeHarness::new(AnyScheme::PowerTcp(PowerTcp::default()));
         ack(&mut flow, 1, &[hop(0, 0, 0)]).expect_gbps(100.0);

@@ -1,4 +1,4 @@
-//! Turns the list of schemes into enums, so that a connection holds its state inline and a run
+//! Turns the list of schemes into enums, so that a QP holds its state inline and a run
 //! can be written to a checkpoint or handed to another process.
 
 macro_rules! register {
@@ -11,7 +11,7 @@ macro_rules! register {
             $(#[doc = concat!("See [`", stringify!($module), "`].")] $scheme($module::$scheme),)*
         }
 
-        /// One connection's state under any scheme.
+        /// One QP's congestion-control state, under any scheme.
         #[derive(Debug, Clone, serde::Serialize, serde::Deserialize)]
         pub enum AnyState {
             $(#[doc = concat!("See [`", stringify!($module), "`].")]
@@ -41,14 +41,14 @@ macro_rules! register {
                 }
             }
 
-            /// Writes its parameters, as a table.
+            /// Serialises the scheme's parameters, as a table.
             pub fn write_parameters<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
                 match self {
                     $(Self::$scheme(scheme) => serde::Serialize::serialize(scheme, to),)*
                 }
             }
 
-            /// Describes its parameters.
+            /// Returns the JSON schema of the scheme's parameters.
             pub fn schema(&self) -> schemars::Schema {
                 match self {
                     $(Self::$scheme(_) => schemars::schema_for!($module::$scheme),)*
@@ -97,7 +97,7 @@ macro_rules! register {
                 }
             }
 
-            /// A new connection's state, and what it may send.
+            /// Returns the state and the send limits of a new QP.
             pub fn start(&self, path: &Path) -> (AnyState, SendLimits) {
                 match self {
                     $(Self::$scheme(scheme) => {
@@ -108,7 +108,7 @@ macro_rules! register {
                 }
             }
 
-            /// Tells the scheme what happened, and returns what the connection may send now.
+            /// Passes `event` to the scheme, and returns the QP's new send limits.
             ///
             /// # Panics
             /// If `state` was started by another scheme.

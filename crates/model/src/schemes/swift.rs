@@ -63,16 +63,16 @@ impl Default for Swift {
     }
 }
 
-/// One connection under Swift.
+/// The state that Swift keeps for each QP.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct State {
-    /// cwnd.
+    /// The congestion window, in packets.
     window: f64,
-    /// The latest sample.
+    /// The latest RTT sample.
     rtt: Duration,
-    /// t_last_decrease.
+    /// When the congestion window was last cut: the paper's t_last_decrease.
     last_cut: Option<Time>,
-    /// retransmit_cnt.
+    /// The number of losses since the last ACK: the paper's retransmit_cnt.
     losses: u32,
 }
 
@@ -81,7 +81,8 @@ impl Swift {
         self.base_target.unwrap_or(USUAL_BASE_TARGET.max(path.base_rtt))
     }
 
-    /// §3.5. The queue of N flows grows as √N, and their windows shrink as 1/N.
+    /// Returns the target delay (§3.5). The queue of N flows grows as √N while their windows shrink
+    /// as 1/N, so a smaller window is given a higher target.
     fn target(&self, window: f64, hops: u8, path: &Path) -> Duration {
         let crowd = |window: f64| 1.0 / window.sqrt();
         let (fewest, most) = (crowd(self.scaling_max_window), crowd(self.scaling_min_window));
@@ -148,7 +149,8 @@ impl Scheme for Swift {
     }
 
     fn on_ack(&self, state: &mut State, path: &Path, now: Time, ack: &Ack<'_>) {
-        (state.rtt, state.losses) = (ack.rtt.max(Duration::from_nanos(1)), 0);
+        state.rtt = ack.rtt.max(Duration::from_nanos(1));
+        state.losses = 0;
         let target = self.target(state.window, ack.hops, path);
         if state.rtt < target {
             let acked = ack.newly_acked.as_f64() / path.packet.as_f64();

@@ -61,7 +61,7 @@ impl Default for Timely {
     }
 }
 
-/// One connection under TIMELY.
+/// The state that TIMELY keeps for each QP.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct State {
     rate: Rate,
@@ -69,7 +69,7 @@ pub struct State {
     /// The smoothed difference between round trips, as a share of minRTT.
     gradient: f64,
     increases_in_a_row: u32,
-    /// The first ACK beyond this brings the next update.
+    /// The first ACK beyond this offset triggers the next update of the rate.
     update_after: Bytes,
 }
 

@@ -1,7 +1,8 @@
-//! The shape of a fabric: nodes, the links between them, and shortest paths.
+//! The graph of a fabric: its nodes and links, and the shortest paths through them.
 //!
-//! A host with one link is reached through its neighbour, so routes lead to *anchors*: the
-//! switches, and the few hosts with several links. That keeps tables small in a large fabric.
+//! A host with a single link is always reached through its leaf, so forwarding tables need no entry
+//! for it. They have entries only for *routing nodes*: the switches, and the few hosts that are not
+//! attached by a single link to a switch. That keeps the tables of a large fabric small.
 
 mod paths;
 mod routes;
@@ -16,33 +17,34 @@ pub(crate) use routes::{Outages, Routes};
 use crate::ids::{NodeId, PortId};
 use crate::units::{Duration, Rate};
 
-/// What a node is, and for a switch how far it stands from the nearest host.
+/// A node's tier. A switch's tier follows from its distance to the nearest host.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Tier {
     /// A host with its NIC. It forwards nothing.
     Host,
-    /// A switch with hosts on it.
+    /// A switch with hosts attached to it, also called a ToR.
     Leaf,
-    /// A switch above the leaves.
+    /// A switch that is attached to a leaf, but to no host.
     Spine,
-    /// Any switch further up.
+    /// Any other switch.
     Core,
 }
 
-/// The speed and length of a link, the same both ways.
+/// The properties of a link, which are the same in both directions.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Cable {
-    /// At least 1 kb/s.
+    /// The link rate, which is at least 1 kb/s.
     pub rate: Rate,
-    /// One way.
+    /// The one-way propagation delay.
     pub delay: Duration,
     /// The probability that a packet is corrupted on its way.
     pub loss: f64,
 }
 
 impl Cable {
-    /// A key that sorts the fastest cable first, and of equally fast ones the shortest. Choosing by
-    /// it, and not by port number, keeps a choice independent of the order of a file's lines.
+    /// Returns a key that sorts the fastest cable first, and among equally fast ones the shortest.
+    /// Port numbers depend on the order of a topology file's lines, so choices among parallel links
+    /// use this key instead.
     pub fn preference(self) -> impl Ord + Copy {
         (Reverse(self.rate.as_bps() as u64), self.delay, self.loss.to_bits())
     }
@@ -55,53 +57,57 @@ pub struct Link {
     pub a: NodeId,
     /// The other end.
     pub b: NodeId,
-    /// Its speed and length.
+    /// The link's rate, delay and loss.
     pub cable: Cable,
 }
 
-/// A link as one of its ends sees it.
+/// The link at one port of a node, as that node sees it.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Attachment {
     /// The node at the far end.
     pub peer: NodeId,
     /// The port at the far end.
     pub peer_port: PortId,
-    /// Its speed and length.
+    /// The link's rate, delay and loss.
     pub cable: Cable,
 }
 
-/// Where routes to a node lead.
+/// How to reach a node: follow the routes to a routing node, and from there take at most one more
+/// hop.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct RouteTarget {
-    /// A position in the list of anchors.
+    /// The routing node, as an index into `Topology::routing_nodes`.
     pub routing_node: u32,
-    /// The anchor's port to the node, unless the node is the anchor.
+    /// The routing node's port to the destination, or `None` if it is itself the destination.
     pub last_hop: Option<PortId>,
 }
 
 impl RouteTarget {
-    /// Whether this is a host whose only link is to `switch`.
+    /// Returns whether this host's only link is to `switch`.
     pub fn is_behind(self, switch: Self) -> bool {
         self.routing_node == switch.routing_node
     }
 }
 
-/// A node that routes lead to.
+/// A node for which forwarding tables have an entry: a switch, or a host that is not attached by a
+/// single link to a switch.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 struct RoutingNode {
     node: NodeId,
-    /// Each neighbouring anchor once, with the port of the best cable that leads to it.
+    /// The index of each neighbouring routing node, in ascending order, with the port of the best
+    /// link to it.
     neighbours: Vec<(u32, PortId)>,
 }
 
-/// Nodes and links. Each node's ports follow the order of the links.
+/// The nodes and links of a fabric. Each node's ports are numbered in the order of its links.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Topology {
     tiers: Vec<Tier>,
     ports: Vec<Vec<Attachment>>,
     route_targets: Vec<RouteTarget>,
     routing_nodes: Vec<RoutingNode>,
-    /// For each anchor, the lowest anchor that it is joined to through switches.
+    /// The connected component of each routing node, named by its lowest switch. Hosts do not
+    /// forward, so they join no components.
     components: Vec<u32>,
 }
 
@@ -109,10 +115,10 @@ impl Topology {
     /// The most ports that a node may have.
     pub const MAX_PORTS: usize = 32_768;
 
-    /// Joins the nodes for which `is_switch` has an entry.
+    /// Builds a topology with one node for each entry of `is_switch`, and these `links`.
     ///
     /// # Panics
-    /// If a link joins a node to itself or to an unknown one, or gives it too many ports.
+    /// If a link joins a node to itself or to an unknown node, or gives a node too many ports.
     pub fn new(is_switch: &[bool], links: &[Link]) -> Self {
         let mut ports = vec![Vec::new(); is_switch.len()];
         for &Link { a, b, cable } in links {
@@ -134,17 +140,17 @@ impl Topology {
         self.ports.iter_mut().flatten().for_each(|port| port.cable.rate = port.cable.rate * factor);
     }
 
-    /// How many nodes there are.
+    /// Returns the number of nodes.
     pub fn node_count(&self) -> usize {
         self.tiers.len()
     }
 
-    /// Every node, by id.
+    /// Iterates over all nodes, in the order of their ids.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
         (0..self.tiers.len() as u32).map(NodeId)
     }
 
-    /// Every host, by id.
+    /// Iterates over all hosts, in the order of their ids.
     pub fn hosts(&self) -> impl Iterator<Item = NodeId> {
         self.nodes().filter(|&node| self.is_host(node))
     }
@@ -154,27 +160,28 @@ impl Topology {
         self.tiers.get(node.index()) == Some(&Tier::Host)
     }
 
-    /// What `node` is.
+    /// Returns the tier of `node`.
     pub fn tier(&self, node: NodeId) -> Tier {
         self.tiers[node.index()]
     }
 
-    /// The links of `node`, by port.
+    /// Returns the links of `node`, indexed by port.
     pub fn ports(&self, node: NodeId) -> &[Attachment] {
         &self.ports[node.index()]
     }
 
-    /// The rates of all the links of `node` added up: the most that it can send, or receive.
+    /// Returns the sum of the rates of a node's links, which is the most that it can send or
+    /// receive.
     pub fn capacity(&self, node: NodeId) -> Rate {
         self.ports(node).iter().fold(Rate::default(), |sum, port| sum + port.cable.rate)
     }
 
-    /// Every link's cable, once for each end.
+    /// Iterates over the cable at every port, so that each link appears twice.
     pub fn cables(&self) -> impl Iterator<Item = Cable> {
         self.ports.iter().flatten().map(|port| port.cable)
     }
 
-    /// Each speed that a port of a switch has, slowest first.
+    /// Returns the distinct link rates of switch ports, slowest first.
     pub fn switch_port_rates(&self) -> Vec<Rate> {
         let switches = self.nodes().filter(|&node| !self.is_host(node));
         let mut rates: Vec<_> =
@@ -189,7 +196,7 @@ impl Topology {
         a != b && self.ports(a).iter().any(|port| self.leads_to(port.peer, b))
     }
 
-    /// Whether `node` is `host`, or a switch from which it can be reached.
+    /// Returns whether `node` is `host` itself, or a switch from which `host` can be reached.
     pub(crate) fn leads_to(&self, node: NodeId, host: NodeId) -> bool {
         let component = |node| {
             (!self.is_host(node))
@@ -199,7 +206,8 @@ impl Topology {
         node == host || (!self.is_host(node) && self.ports(host).iter().any(is_shared))
     }
 
-    /// Whether routes lead to `node` itself, and not to the one switch that it is on.
+    /// Returns whether forwarding tables have an entry for `node` itself. That is so for all nodes
+    /// but hosts with a single link to a switch, which are reached through that switch.
     pub fn is_routing_node(&self, node: NodeId) -> bool {
         self.route_target(node).last_hop.is_none()
     }
@@ -208,13 +216,16 @@ impl Topology {
         self.route_targets[node.index()]
     }
 
-    /// Walks outwards from anchor `from`, through switches only, and calls `visit(near, far, port)`
-    /// for every link of every shortest path. All links into a node come before any out of it.
+    /// Searches breadth-first from the routing node `from`, passing through switches only, and
+    /// calls `visit(near, far, port)` for each hop of every shortest path. All hops into a node are
+    /// visited before any hop out of it.
     fn walk_shortest_paths(&self, from: u32, visit: impl FnMut(u32, u32, PortId)) {
         self.walk_allowed_paths(from, |_, _| true, visit);
     }
 
-    /// The same, taking only the steps that `allows(near, far)`. Returns each anchor's distance.
+    /// Searches as [`Self::walk_shortest_paths`] does, but takes only the hops for which
+    /// `allows(near, far)` is true. Returns each routing node's distance, or `u32::MAX` if it is
+    /// unreachable.
     fn walk_allowed_paths(
         &self,
         from: u32,

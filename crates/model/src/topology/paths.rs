@@ -1,4 +1,5 @@
-//! What an empty fabric would do: the yardstick for slowdowns and for schemes' base round trip.
+//! Shortest paths between hosts, as lists of cables. [`crate::Latency`] turns them into unloaded
+//! times.
 
 use std::sync::OnceLock;
 
@@ -9,26 +10,29 @@ use super::{Cable, Topology};
 use crate::ids::{NodeId, PortId};
 use crate::units::Duration;
 
-/// The anchor and port by which each anchor is reached from one of them.
+/// A shortest-path tree from one routing node. For each other routing node it holds the previous
+/// one on the path, and that one's egress port.
 type Tree = Vec<Option<(u32, PortId)>>;
 
-/// One shortest path for each pair of hosts, found when first asked for.
+/// Finds one representative shortest path for each pair of hosts, and caches the searches.
 ///
-/// Where equal-cost paths have different cables, the one whose slowest link is fastest stands for
-/// all, and of those the one with the least delay. The order of the links makes no difference.
+/// If equal-cost paths have different cables, the representative is the one whose slowest link is
+/// fastest, and among those the one with the least delay. The order of the links makes no
+/// difference.
 pub struct Paths<'a> {
     topology: &'a Topology,
-    /// For each source anchor.
+    /// The tree from each routing node, computed when first needed.
     trees: Vec<OnceLock<Tree>>,
 }
 
 impl<'a> Paths<'a> {
-    /// Knows no path yet.
+    /// Creates an empty cache of paths.
     pub fn new(topology: &'a Topology) -> Self {
         Self { topology, trees: vec![OnceLock::new(); topology.routing_nodes.len()] }
     }
 
-    /// The cables from host `src` to host `dst`, in order, or none if they are not connected.
+    /// Returns the cables from host `src` to host `dst`, in order. The list is empty if the hosts
+    /// are not connected.
     pub fn between(&self, src: NodeId, dst: NodeId) -> SmallVec<[Cable; 8]> {
         let topology = self.topology;
         let (from, to) = (topology.route_target(src), topology.route_target(dst));
@@ -48,10 +52,11 @@ impl<'a> Paths<'a> {
         cables
     }
 
-    /// The most that `cost` adds up to over any shortest path between any two hosts.
+    /// Returns the largest sum of `cost` over the cables of any shortest path between two hosts.
     pub fn longest(&self, cost: impl Fn(Cable) -> Duration) -> Duration {
         let topology = self.topology;
-        // For each anchor, what it costs to reach the two furthest of its hosts, furthest first.
+        // For each routing node, the costs of the last hops to its two furthest hosts, furthest
+        // first.
         let mut last_hops = vec![[None; 2]; topology.routing_nodes.len()];
         for route_target in topology.hosts().map(|host| topology.route_target(host)) {
             let last_hop =
@@ -62,7 +67,8 @@ impl<'a> Paths<'a> {
                 std::mem::swap(first, second);
             }
         }
-        // For each anchor and each of its ports, the cost of the worst link to that port's peer.
+        // For each routing node and each of its ports, the highest cost among the parallel links to
+        // that port's peer.
         let worst_links = topology.routing_nodes.iter().map(|routing_node| {
             let ports = topology.ports(routing_node.node);
             let mut by_peer = FxHashMap::<NodeId, Duration>::default();
@@ -92,7 +98,8 @@ impl<'a> Paths<'a> {
 
     fn best_paths(&self, from: u32) -> Tree {
         let mut tree = vec![None; self.topology.routing_nodes.len()];
-        // For each anchor that has been reached: its path's slowest rate, and its delay.
+        // For each routing node reached so far, the slowest rate and the total delay of its best
+        // path.
         let mut best = vec![(f64::INFINITY, Duration::ZERO); tree.len()];
         self.topology.walk_shortest_paths(from, |near, far, port| {
             let (cable, far) = (self.cable(near, port), far as usize);

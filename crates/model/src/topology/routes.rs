@@ -1,4 +1,5 @@
-//! One node's forwarding table: for each destination, every port on a shortest path.
+//! Forwarding tables. A node's table lists, for each destination, all its ports that are on a
+//! shortest path.
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
@@ -6,15 +7,17 @@ use serde::{Deserialize, Serialize};
 use super::Topology;
 use crate::ids::{NodeId, PortId};
 
+/// The forwarding table of one node.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Routes {
     own_routing_node: u32,
-    /// For each anchor, where its ports start and end in `ports`. Most anchors share a range.
+    /// For each routing node, the range of `ports` that leads to it. Most destinations share a
+    /// range.
     ranges: Vec<(u32, u32)>,
     ports: Vec<PortId>,
 }
 
-/// The pairs of anchors that no working link joins any more.
+/// The pairs of neighbouring routing nodes between which all links are down.
 #[derive(Default)]
 pub(crate) struct Outages(FxHashSet<(u32, u32)>);
 
@@ -32,21 +35,23 @@ impl Outages {
 }
 
 impl Routes {
-    /// The table of `node`, which must be a switch or a host that does not hang on just one.
+    /// Computes the table of `node`, which must be a routing node, for a fabric without faults.
     pub fn of(node: NodeId, topology: &Topology) -> Self {
         Self::along(node, topology, |_, _| true)
     }
 
-    /// Shortest paths in what is left of the fabric.
+    /// Computes the table of `node` with shortest paths that avoid the `outages`.
     pub fn around(node: NodeId, topology: &Topology, outages: &Outages) -> Self {
         Self::along(node, topology, |near, far| outages.is_up(near, far))
     }
 
-    /// Routes in what is left of the fabric that never turn from down to up, so that queues which
-    /// follow them cannot wait in a cycle (up*/down*: Schroeder et al., 1991).
+    /// Computes the table of `node` for the escape class, avoiding the `outages`. These routes
+    /// never turn from down to up, so queues that follow them cannot wait in a cycle (up*/down*
+    /// routing: Schroeder et al., 1991).
     ///
-    /// Up is towards the lowest switch still in reach. A packet goes down as soon as that can take
-    /// it to its destination. Destinations that are out of reach must not be looked up.
+    /// Up means towards the root, which is the reachable switch with the lowest id. A packet goes
+    /// down as soon as that can take it to its destination. Unreachable destinations must not be
+    /// looked up.
     pub fn up_down(node: NodeId, topology: &Topology, outages: &Outages) -> Self {
         let own = topology.route_target(node).routing_node;
         let is_host = |routing_node: u32| {
@@ -61,7 +66,7 @@ impl Routes {
         };
         let root = distances(own).iter().position(|&distance| distance != u32::MAX);
         let depths = distances(root.map_or(own, |root| root as u32));
-        // Hosts have no depth, which puts them below everything.
+        // The search skips hosts, so their depth is `u32::MAX`, which puts them below every switch.
         let is_down = |near: u32, far: u32| {
             outages.is_up(near, far) && depths[far as usize] > depths[near as usize]
         };
@@ -83,7 +88,8 @@ impl Routes {
         let bit_of =
             |routing_node| neighbours.binary_search_by_key(&routing_node, |&(far, _)| far).ok();
 
-        // For each anchor, a bit for every neighbour through which a shortest path leaves.
+        // For each destination, a bit mask of the neighbours through which a shortest path to it
+        // leaves.
         let words = neighbours.len().div_ceil(64).max(1);
         let mut first_hops = vec![0u64; topology.routing_nodes.len() * words];
         topology.walk_allowed_paths(own_routing_node, allows, |near, far, _| {
@@ -95,8 +101,9 @@ impl Routes {
             }
         });
 
-        // Highest neighbour first, which is how HPCC's ns-3 lists them. Parallel links go by their
-        // cables, so that a hash picks the same cable whatever the order of a file's lines.
+        // Ports are listed with the highest neighbour first, as in HPCC's ns-3. Parallel links are
+        // sorted by their cables, so that a hash picks the same cable whatever the order of a
+        // file's lines.
         let mut candidates: Vec<_> = (0..).map(PortId).zip(topology.ports(node)).collect();
         candidates.sort_by_key(|(_, port)| (std::cmp::Reverse(port.peer), port.cable.preference()));
         let mut ports = Vec::new();
@@ -115,7 +122,7 @@ impl Routes {
         Self { own_routing_node, ranges: ranges.collect(), ports }
     }
 
-    /// The ports that lead equally well to `host`; none if it is out of reach.
+    /// Returns the equal-cost ports towards `host`. The list is empty if the host is unreachable.
     #[inline(always)]
     pub fn ports_to<'a>(&'a self, host: NodeId, topology: &'a Topology) -> &'a [PortId] {
         let route_target = &topology.route_targets[host.index()];

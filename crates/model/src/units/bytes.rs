@@ -13,12 +13,12 @@ use super::text::{Units, counted_in};
 pub struct Bytes(pub u64);
 
 impl Bytes {
-    /// Nothing.
+    /// Zero bytes.
     pub const ZERO: Self = Self(0);
-    /// The most that an input may give: a petabyte.
+    /// The largest size that an input may give: 2⁵⁰ bytes, or about a petabyte.
     pub const MAX_INPUT: Self = Self(1 << 50);
 
-    /// The count as a real number, for control laws.
+    /// Returns the count as a real number, for the arithmetic of congestion control.
     pub fn as_f64(self) -> f64 {
         // The signed conversion is one instruction; the unsigned one is several.
         self.0 as i64 as f64
@@ -29,7 +29,7 @@ impl Bytes {
         Self((self.as_f64() * factor) as u64)
     }
 
-    /// What is left after taking `other`, or nothing.
+    /// Returns the difference, or zero if `other` is larger.
     pub fn saturating_sub(self, other: Self) -> Self {
         Self(self.0.saturating_sub(other.0))
     }
@@ -43,7 +43,8 @@ impl Bytes {
 
 checked_arithmetic!(Bytes, "bytes");
 
-/// It saturates, so that an absurd input stays absurd until it is refused.
+/// Multiplication saturates instead of wrapping, so that an absurdly large input stays large until
+/// validation refuses it.
 impl ops::Mul<u64> for Bytes {
     type Output = Self;
 

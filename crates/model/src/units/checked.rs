@@ -78,7 +78,8 @@ pub(super) fn went_negative(unit: &str) -> ! {
 mod tests {
     use crate::units::{Bytes, Duration};
 
-    // Tests are built with overflow checks, so these insist on the message of the check here.
+    // Tests are built with overflow checks, which would panic anyway. So these tests require the
+    // message of this module's own check.
 
     #[test]
     #[should_panic(expected = "a count of bytes went below zero")]

@@ -11,7 +11,8 @@ use super::{Bytes, Duration};
 /// Picoseconds that one byte takes at one bit a second.
 const BYTE_PICOS: f64 = 8e12;
 
-/// Bits a second. Only IEEE 754's exactly rounded operations touch it, so all machines agree.
+/// A rate in bits a second. Only IEEE 754's exactly rounded operations are applied to it, so all
+/// machines compute the same.
 #[derive(
     Debug, Clone, Copy, Default, PartialEq, PartialOrd, Serialize, Deserialize, Add, AddAssign, Sub,
 )]
@@ -26,17 +27,17 @@ impl Rate {
     /// The link rate for which defaults that depend on a link's speed are quoted.
     pub const REFERENCE: Self = Self::from_gbps(100.0);
 
-    /// Gigabits a second.
+    /// Makes a rate from gigabits a second.
     pub const fn from_gbps(gigabits: f64) -> Self {
         Self(gigabits * 1e9)
     }
 
-    /// Megabits a second.
+    /// Makes a rate from megabits a second.
     pub const fn from_mbps(megabits: f64) -> Self {
         Self(megabits * 1e6)
     }
 
-    /// Bits a second.
+    /// Makes a rate from bits a second.
     pub const fn from_bps(bits: f64) -> Self {
         Self(bits)
     }
@@ -46,7 +47,7 @@ impl Rate {
         Self(bytes * BYTE_PICOS / span.as_picos() as f64)
     }
 
-    /// Bits a second.
+    /// Returns the rate in bits a second.
     pub const fn as_bps(self) -> f64 {
         self.0
     }
@@ -66,7 +67,7 @@ impl Rate {
         self.0 / other.0
     }
 
-    /// This rate, kept between the bounds. The ceiling wins if they cross.
+    /// Clamps this rate between the bounds. The ceiling wins if it is below the floor.
     pub fn within(self, floor: Self, ceiling: Self) -> Self {
         Self(self.0.max(floor.0).min(ceiling.0))
     }
@@ -78,14 +79,16 @@ impl ByteTime {
         Duration::from_picos_f64(bytes.as_f64() * self.0)
     }
 
-    /// In picoseconds, if that is a whole number, as it is at the usual link rates.
+    /// Returns the time of a byte in picoseconds, if that is a whole number, as it is at the usual
+    /// link rates.
     pub(crate) fn whole_picos(self) -> Option<NonZeroU16> {
         NonZeroU16::new(self.0 as u16).filter(|whole| f64::from(whole.get()) == self.0)
     }
 
-    /// The last whole picosecond before `bytes` have passed.
+    /// Returns the last whole picosecond that is strictly before the time that `bytes` take.
     pub fn just_under(self, bytes: Bytes) -> Duration {
-        // Wider than the product's rounding error, so that a whole number is taken for one.
+        // The margin exceeds the product's rounding error, so an exact whole number is recognised
+        // as one.
         const MARGIN: f64 = 1e-14;
         Duration::from_picos((bytes.as_f64() * self.0 * (1.0 - MARGIN)) as u64)
     }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-/// Text that is not the value it should be. The message includes a remedy.
+/// The error for text that is not a valid quantity. The message says how to write one.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
 pub struct ParseError(pub String);
@@ -11,9 +11,11 @@ pub struct ParseError(pub String);
 pub(crate) struct Units {
     pub quantity: &'static str,
     pub example: &'static str,
-    /// Each unit and its size in the smallest one. Printing takes the first that fits.
+    /// Each unit, with its size as a multiple of the smallest. Printing uses the first unit that
+    /// fits.
     pub scales: &'static [(&'static str, u64)],
-    /// Far above anything real, and low enough that sums cannot overflow.
+    /// The largest value accepted. It is far above any real one, and low enough that sums cannot
+    /// overflow.
     pub largest: u64,
 }
 
@@ -109,7 +111,7 @@ macro_rules! written_as_text {
 }
 pub(crate) use written_as_text;
 
-/// Writes a newtype of `u64` in these `$units`. Zero needs none.
+/// Implements parsing and printing in these `$units` for a newtype of `u64`. Zero needs no unit.
 macro_rules! counted_in {
     ($type:ty, $units:expr) => {
         impl std::str::FromStr for $type {
@@ -131,7 +133,8 @@ macro_rules! counted_in {
 }
 pub(super) use counted_in;
 
-/// Hands bare numbers to `FromStr` too, whose error says which unit is missing.
+/// A serde visitor that parses with `FromStr`. It passes bare numbers to `FromStr` too, so that the
+/// error can say that a unit is missing.
 pub(crate) struct Parser<T>(pub std::marker::PhantomData<T>);
 
 impl<T: std::str::FromStr<Err = ParseError>> serde::de::Visitor<'_> for Parser<T> {

@@ -32,7 +32,7 @@ impl Time {
         self.elapsed().as_nanos()
     }
 
-    /// The first multiple of `period` that is strictly later.
+    /// Returns the first multiple of `period` that is strictly later than this time.
     pub fn next_multiple(self, period: Duration) -> Self {
         Self(self.0 - self.0 % period.0) + period
     }
@@ -69,12 +69,12 @@ impl Duration {
         Self((picos + 0.5) as u64)
     }
 
-    /// Picoseconds.
+    /// Returns the duration in picoseconds.
     pub const fn as_picos(self) -> u64 {
         self.0
     }
 
-    /// Whole nanoseconds.
+    /// Returns the duration in nanoseconds, rounded down.
     pub const fn as_nanos(self) -> u64 {
         self.0 / 1_000
     }
@@ -92,7 +92,7 @@ impl Duration {
 
 checked_arithmetic!(Duration, "picoseconds");
 
-/// It saturates at [`Time::NEVER`].
+/// The sum saturates at [`Time::NEVER`].
 impl ops::Add<Duration> for Time {
     type Output = Self;
 
@@ -101,7 +101,7 @@ impl ops::Add<Duration> for Time {
     }
 }
 
-/// Zero if `earlier` is in fact later.
+/// The difference is zero if `earlier` is in fact later.
 impl ops::Sub for Time {
     type Output = Duration;
 

@@ -6,36 +6,38 @@ use super::{Load, Message};
 use crate::random::Random;
 use crate::units::{Bytes, Duration, Time};
 
-/// Messages at random times among two hosts or more.
+/// Background traffic: messages at random times among two or more hosts.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Background {
-    /// Whether neighbours in the list of hosts send only to each other, which takes an even
-    /// number of them. Otherwise each message goes to any other host of the load.
+    /// Whether hosts 0 and 1 of the load send only to each other, hosts 2 and 3 likewise, and so
+    /// on, which needs an even number of hosts. Otherwise each message goes to a random other host.
     pub in_pairs: bool,
-    /// How large messages are.
+    /// The distribution of message sizes.
     pub sizes: Sizes,
-    /// The payload that each host offers, as a share of the rates of its links added up.
+    /// The payload rate that each host offers, as a fraction of the total rate of its links.
     pub load: f64,
     /// No message starts before this.
     pub from: Time,
     /// No message starts at or after this.
     pub until: Time,
-    /// A host's nth message has id `first_id + n * id_stride + its position`, so that several
-    /// loads can interleave. It is the number of hosts in all background loads.
+    /// The total number of hosts in all background loads. A host's nth message has the id `first_id
+    /// + n * id_stride + position`, so the ids of several loads interleave without colliding.
     pub id_stride: u64,
 }
 
-/// A distribution of sizes: points of (size, share of messages up to it), joined by straight lines.
+/// A distribution of message sizes, as a piecewise-linear CDF. Each point is a size and the
+/// fraction of messages up to that size.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Sizes(pub Vec<(Bytes, f64)>);
 
 impl Sizes {
-    /// Always `bytes`.
+    /// Returns the distribution in which every message has the size `bytes`.
     pub fn fixed(bytes: Bytes) -> Self {
         Self(vec![(bytes, 0.0), (bytes, 1.0)])
     }
 
-    /// The mean size, in bytes. Both columns must rise, and shares must run from 0 to 1.
+    /// Returns the mean size in bytes. The points must be in ascending order, and their fractions
+    /// must run from 0 to 1.
     pub fn mean(&self) -> f64 {
         let spans = self.0.array_windows();
         spans.map(|&[(low, from), (high, to)]| (low + high).as_f64() / 2.0 * (to - from)).sum()
@@ -49,7 +51,7 @@ impl Sizes {
     }
 }
 
-/// One host's stream of messages.
+/// Generates the background messages of one host.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct BackgroundSource {
     position: u32,
@@ -64,7 +66,7 @@ impl BackgroundSource {
         Self { position, mean_gap, random, made: 0, last_start: plan.from }
     }
 
-    /// This host's next message, and when it starts.
+    /// Draws this host's next message and its start time. Returns `None` once the load has ended.
     pub fn next(&mut self, load: &Load, plan: &Background) -> Option<(Time, Message)> {
         self.last_start = self.last_start + self.random.exponential(self.mean_gap);
         if self.last_start >= plan.until {

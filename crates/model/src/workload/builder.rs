@@ -1,5 +1,5 @@
-//! Shares out a run's traffic. Only an index is made up front, so that the workloads themselves
-//! can be made side by side.
+//! Divides a run's traffic among the hosts. Only an index is built in advance, so that the hosts'
+//! workloads can then be built in parallel.
 
 use super::flow_schedule::{FlowSchedule, Task};
 use super::{Flow, FlowList, HostIndex, Load, Step, StepId, Subscribers, Workload};
@@ -7,10 +7,11 @@ use crate::ids::NodeId;
 use crate::prefetch::prefetch;
 use crate::topology::Topology;
 
-/// One host's flows lie far apart in memory, so each is asked for this many before its turn.
+/// One host's flows lie far apart in memory, so each is prefetched this many flows before it is
+/// read.
 const AHEAD: usize = 4;
 
-/// Makes any node's [`Workload`].
+/// Builds the [`Workload`] of any node. [`crate::Experiment::workload_builder`] returns one.
 pub struct WorkloadBuilder<'a> {
     topology: &'a Topology,
     seed: u64,
@@ -19,12 +20,12 @@ pub struct WorkloadBuilder<'a> {
     flow_index: &'a HostIndex,
     steps: &'a [Step],
     step_index: HostIndex,
-    /// For each node, the loads that it is in, and its position in each.
+    /// For each node, the index of each load that it takes part in, and its position in that load.
     memberships: Vec<Vec<(usize, u32)>>,
 }
 
 impl<'a> WorkloadBuilder<'a> {
-    /// Finds who has a part in what.
+    /// Indexes the loads, flows and steps by host.
     pub(crate) fn new(
         topology: &'a Topology,
         seed: u64,
@@ -51,7 +52,7 @@ impl<'a> WorkloadBuilder<'a> {
         }
     }
 
-    /// That of `node`. A switch's is empty.
+    /// Builds the workload of `node`. A switch's workload is empty.
     pub fn workload(&self, node: NodeId) -> Workload {
         let mut workload = Workload { schedule: self.schedule(node), ..Workload::default() };
         for &(load, position) in &self.memberships[node.index()] {
@@ -96,7 +97,8 @@ impl<'a> WorkloadBuilder<'a> {
     }
 }
 
-/// Those who must be told of something that happens at `scene`.
+/// Returns the hosts that must be sent an out-of-band event when a dependency occurs at `origin`:
+/// each of the `waiters` once, except `origin` itself.
 fn subscribers(waiters: impl Iterator<Item = NodeId>, origin: NodeId) -> Subscribers {
     let mut subscribers: Subscribers = waiters.filter(|&host| host != origin).collect();
     subscribers.sort_unstable();

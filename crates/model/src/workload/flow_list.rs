@@ -1,5 +1,5 @@
-//! The messages of the flow files. There may be millions, so what several parties want to know
-//! about them all is worked out once.
+//! The messages that flow files list. There may be millions, and all the runs of a scenario share
+//! them, so totals and indexes are computed once and cached.
 
 use std::ops::{Deref, Range};
 use std::sync::OnceLock;
@@ -11,7 +11,7 @@ use super::incast::{Inflow, inflows};
 use super::{Flow, HostIndex, Message};
 use crate::ids::{MessageId, TagId};
 
-/// Flows, in the order of their files.
+/// The flows of a scenario, in the order of their files.
 #[derive(Debug, Default, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct FlowList {
@@ -24,39 +24,39 @@ pub struct FlowList {
     index: OnceLock<HostIndex>,
 }
 
-/// What all of a [`FlowList`] comes to.
+/// Totals over all the flows of a [`FlowList`].
 #[derive(Debug, Default)]
 pub struct FlowTotals {
-    /// Above every id.
+    /// One more than the highest message id.
     pub next_id: u64,
     pub(crate) payload: f64,
     pub(crate) has_dependencies: bool,
-    /// By receiver.
+    /// The flows to each host, indexed by node id.
     pub(super) inflows: Vec<Inflow>,
     is_tag_used: Vec<bool>,
 }
 
-/// Where each id is among the flows.
+/// A map from message ids to indexes in the list of flows.
 #[derive(Debug)]
 enum Positions {
-    /// Ids count up, as they do in most files.
+    /// The ids are consecutive, as they are in most files, so an index is found by subtraction.
     Counted(Range<u64>),
-    /// Where each is first.
+    /// The index of the first flow with each id.
     Listed(FxHashMap<MessageId, usize>),
 }
 
 impl FlowList {
-    /// What they come to.
+    /// Returns the totals over all flows.
     pub fn totals(&self) -> &FlowTotals {
         self.totals.get_or_init(|| FlowTotals::of(&self.flows))
     }
 
-    /// Who has a part in which.
+    /// Returns the index of which host sends each flow, and which hosts wait for it.
     pub fn index(&self) -> &HostIndex {
         self.index.get_or_init(|| HostIndex::of(self.iter().map(|it| (it.src, &it.after)), self))
     }
 
-    /// Where the first flow with this `id` is.
+    /// Returns the index of the first flow with this `id`.
     pub fn position(&self, id: MessageId) -> Option<usize> {
         match self.positions() {
             Positions::Counted(ids) => ids.contains(&id.0).then(|| (id.0 - ids.start) as usize),
@@ -64,7 +64,7 @@ impl FlowList {
         }
     }
 
-    /// Where the first flow is that has the id of an earlier one.
+    /// Returns the index of the first flow that repeats the id of an earlier one.
     pub fn first_duplicate(&self) -> Option<usize> {
         match self.positions() {
             Positions::Listed(positions) if positions.len() < self.len() => {
@@ -107,7 +107,7 @@ impl FlowTotals {
     }
 }
 
-/// The item at `index`, for which the list grows if it must.
+/// Returns the item at `index`, first extending the list with default values if it is too short.
 pub(super) fn grown_to<T: Default>(items: &mut Vec<T>, index: usize) -> &mut T {
     if items.len() <= index {
         items.resize_with(index + 1, T::default);

@@ -1,4 +1,4 @@
-//! One host's part of the flow files.
+//! One host's share of the flow files: a dependency graph of messages to send and steps to take.
 
 use std::ops::Range;
 
@@ -13,30 +13,34 @@ use crate::message::{Subscribers, Waiting};
 use crate::timer_queue::TimerQueue;
 use crate::units::{Duration, Time};
 
+/// Tracks what each of one host's flows and steps still waits for, and starts it when it is ready.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct FlowSchedule {
-    /// Each is taken when it is sent or done.
+    /// The host's flows and steps. An entry becomes `None` when its message is posted or its step
+    /// completes.
     entries: Vec<Option<Entry>>,
     entries_left: usize,
-    /// The lines' lists, end to end.
+    /// The dependencies of all entries, concatenated to save an allocation for each entry.
     dependencies: Vec<Dependency>,
     subscribers: Vec<NodeId>,
-    /// The first line that waits for each dependency, and the others. An entry goes once its status is known.
+    /// For each unresolved dependency, the first entry that waits for it, and a list of the others
+    /// in `other_waiters`.
     waiting: FxHashMap<Dependency, (u32, ListHead)>,
     other_waiters: ListArena<u32>,
     starts: TimerQueue<u32>,
     resources: HostResources,
-    /// Steps that are done, and the hosts that have yet to be told.
+    /// Completed steps, each with a host that has not yet been told of it.
     pub completed_steps: Vec<(NodeId, StepId, CompletionStatus)>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 struct Entry {
     task: Task,
-    /// Its part of [`FlowSchedule::dependencies`], which shrinks as statuses become known.
+    /// The range of [`FlowSchedule::dependencies`] that this entry still waits for. It shrinks as
+    /// they are resolved.
     after: Range<u32>,
     delay: Duration,
-    /// Its part of [`FlowSchedule::subscribers`].
+    /// The range of [`FlowSchedule::subscribers`] that holds the hosts which wait for this entry.
     subscribers: Range<u32>,
     status: CompletionStatus,
 }
@@ -48,7 +52,7 @@ pub(super) enum Task {
 }
 
 impl FlowSchedule {
-    /// For so many `lines`, which wait for so many `dependencies` between them.
+    /// Creates an empty schedule with room for these numbers of entries and of dependencies in all.
     pub fn with_capacity(entries: usize, dependencies: usize) -> Self {
         Self {
             entries: Vec::with_capacity(entries),
@@ -122,7 +126,8 @@ impl FlowSchedule {
         }
     }
 
-    /// Does a line's action, if it has one left. Returns false if the line must wait again.
+    /// Performs the action of entry `number`, if it has one left. Returns false if the entry now
+    /// has to wait for a processor or a token.
     fn act(&mut self, now: Time, number: u32) -> bool {
         let entry = self.entry(number);
         let Task::Step(_, action) = &mut entry.task else { return true };
@@ -163,7 +168,8 @@ impl FlowSchedule {
         }
     }
 
-    /// Has one line wait no longer for `dependency`.
+    /// Removes `dependency` from those that entry `number` waits for. If it was the last, the entry
+    /// is scheduled to start after its delay.
     fn release(
         &mut self,
         now: Time,
@@ -186,7 +192,7 @@ impl FlowSchedule {
         self.entries[number as usize].as_mut().expect("the entry has not ended")
     }
 
-    /// The messages that have not started, each with one thing that it waits for.
+    /// Returns the messages that have not started, each with one of the things that it waits for.
     pub fn remaining(&self) -> impl Iterator<Item = (Message, Waiting)> {
         self.entries.iter().flatten().filter_map(|entry| {
             let Task::Send(message) = entry.task else { return None };
@@ -202,7 +208,7 @@ impl FlowSchedule {
     }
 }
 
-/// Says where in the `list` the `items` went.
+/// Appends `items` to `list`, and returns the range that they occupy.
 fn append<T: Copy>(list: &mut Vec<T>, items: &[T]) -> Range<u32> {
     let start = list.len() as u32;
     list.extend_from_slice(items);

@@ -1,4 +1,4 @@
-//! Which host has which flows or steps, and which hosts wait for each.
+//! An index of flows or steps by host, and of the hosts that wait for each flow or step.
 
 use super::flow_list::grown_to;
 use super::list_arena::{ListArena, ListHead};
@@ -6,17 +6,19 @@ use super::{Dependency, DependencyList, FlowList};
 use crate::ids::NodeId;
 use crate::prefetch::prefetch;
 
-/// Room is made for so many for each entry. What is not used is never touched.
+/// Space is reserved for this many dependencies for each entry. Unused space costs nothing, because
+/// its pages are never touched.
 const DEPENDENCIES_EXPECTED: usize = 4;
 
-/// Of a run's flows, or of its steps. What they wait for may be of either kind.
+/// An index of either the flows or the steps of a run, which are called its entries. An entry of
+/// either kind can wait for both flows and steps.
 #[derive(Debug, Default)]
 pub struct HostIndex {
-    /// By node.
+    /// The entries of each host, indexed by node id.
     by_host: Vec<HostEntries>,
-    /// The hosts that wait for each delivery, by its flow's position.
+    /// For each flow, by its index, the hosts with an entry that waits for the flow's delivery.
     flow_waiters: Vec<ListHead>,
-    /// The same for each step.
+    /// For each step, by its index, the hosts with an entry that waits for the step.
     step_waiters: Vec<ListHead>,
     waiter_lists: ListArena<NodeId>,
 }
@@ -25,12 +27,13 @@ pub struct HostIndex {
 #[derive(Debug, Default)]
 pub(super) struct HostEntries {
     pub positions: Vec<u32>,
-    /// How many dependencies they wait for between them.
+    /// The total number of dependencies of these entries.
     pub dependencies: usize,
 }
 
 impl HostIndex {
-    /// Each of the `entries` is a host and what it waits for. Cues that name no flow are left out.
+    /// Indexes `entries`, each of which is a host and what the entry waits for. A dependency on a
+    /// flow that does not exist is ignored.
     pub(super) fn of<'a>(
         entries: impl Iterator<Item = (NodeId, &'a DependencyList)>,
         flows: &FlowList,
@@ -63,10 +66,15 @@ impl HostIndex {
         self.by_host.get(node.index()).unwrap_or(&NONE)
     }
 
-    /// Starts loading into the cache who waits for the flow at `soon`, and where to look for `later`.
+    /// Prefetches the first waiter of the flow at index `soon`, and the list head of the flow at
+    /// `later`.
     pub(super) fn prefetch(&self, soon: u32, later: u32) {
-        self.flow_waiters.get(soon as usize).inspect(|&&list| self.waiter_lists.prefetch(list));
-        self.flow_waiters.get(later as usize).inspect(|&list| prefetch(list));
+        if let Some(&list) = self.flow_waiters.get(soon as usize) {
+            self.waiter_lists.prefetch(list);
+        }
+        if let Some(head) = self.flow_waiters.get(later as usize) {
+            prefetch(head);
+        }
     }
 
     pub(super) fn waiting_for_flow(&self, position: u32) -> impl Iterator<Item = NodeId> {

@@ -1,4 +1,4 @@
-//! Where the load converges.
+//! Finds the largest incast in a run's traffic. Its receiver records each sender's throughput.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -6,14 +6,15 @@ use std::collections::BTreeMap;
 use super::{FlowList, Load, LoadKind};
 use crate::ids::NodeId;
 
-/// What is sent to one host. More senders count for more than more messages.
+/// The traffic towards one host. Values compare by the number of senders first, and then of
+/// messages.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Inflow {
     senders: usize,
     messages: usize,
 }
 
-/// For each receiver, given the source of each of its messages.
+/// Computes the inflow of each receiver, given the sources of all its messages.
 pub(super) fn inflows(sources: Vec<Vec<NodeId>>) -> Vec<Inflow> {
     let nodes = sources.iter().flatten().max().map_or(0, |last| last.index() + 1);
     let mut last_receivers = vec![None; nodes];
@@ -25,8 +26,8 @@ pub(super) fn inflows(sources: Vec<Vec<NodeId>>) -> Vec<Inflow> {
     sources.into_iter().enumerate().map(inflow).collect()
 }
 
-/// The host that the most senders answer or send listed flows to, if any has two. Among equals it
-/// is the one that gets the most messages.
+/// Returns the host with the most senders, in one storage read or in the flow files, or `None` if
+/// no host has two. A tie goes to the host that receives the most messages.
 pub(crate) fn largest_incast(loads: &[Load], flows: &FlowList) -> Option<NodeId> {
     let mut inflows = BTreeMap::<NodeId, Inflow>::new();
     let mut add = |receiver, Inflow { senders, messages }| {

@@ -1,4 +1,5 @@
-//! Very many short lists, which share one allocation.
+//! Singly linked lists that share one allocation. Flow files need millions of very short lists, and
+//! a `Vec` for each would be too slow.
 
 use std::num::NonZeroU32;
 
@@ -6,11 +7,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::prefetch::prefetch;
 
-/// One list of some [`ListArena`]. By default it is empty.
+/// Refers to one list in a [`ListArena`]. The default is the empty list.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct ListHead(Option<NonZeroU32>);
 
-/// Each item, with the rest of its list. A [`ListHead`] counts them from 1.
+/// The storage of many lists. Each element is an item and the rest of its list. A [`ListHead`] is
+/// an index into this storage, plus one.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct ListArena<T>(Vec<(T, ListHead)>);
 
@@ -31,7 +33,7 @@ impl<T: Copy> ListArena<T> {
         *list = ListHead(NonZeroU32::new(self.0.len() as u32));
     }
 
-    /// Takes the item at the front of `list`.
+    /// Returns the first item of `list`, and advances `list` past it.
     pub fn next(&self, list: &mut ListHead) -> Option<T> {
         let (item, rest) = self.0[list.0?.get() as usize - 1];
         *list = rest;
@@ -40,7 +42,9 @@ impl<T: Copy> ListArena<T> {
 
     /// Starts loading the front of `list` into the cache.
     pub fn prefetch(&self, list: ListHead) {
-        list.0.inspect(|front| prefetch(&self.0[front.get() as usize - 1]));
+        if let Some(front) = list.0 {
+            prefetch(&self.0[front.get() as usize - 1]);
+        }
     }
 
     pub fn iter(&self, mut list: ListHead) -> impl Iterator<Item = T> {

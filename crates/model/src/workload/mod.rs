@@ -1,7 +1,9 @@
 //! The applications on the hosts: what they send, when, and what they wait for.
 //!
-//! [`Traffic`] describes the load. Each host then holds a [`Workload`], which makes that host's
-//! messages one at a time as they fall due.
+//! [`Traffic`] describes the traffic of a whole run. It has [`Load`]s, which generate messages
+//! (training collectives, storage reads and background traffic), and the [`Flow`]s and [`Step`]s
+//! that flow files list one by one. Each host holds a [`Workload`], which produces that host's
+//! messages as they become ready, so that they are never all in memory.
 
 mod background;
 mod builder;
@@ -40,14 +42,15 @@ use collective::Rank;
 use flow_schedule::FlowSchedule;
 use reads::StorageServer;
 
-/// A message whose time has come.
+/// A message that is ready to be posted, because its start time has come and its dependencies are
+/// resolved.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct ReadyMessage {
     pub message: Message,
     pub subscribers: Subscribers,
-    /// The worst status of those it waited for. After a failure it is not sent, and fails too.
+    /// `Failed` if any dependency failed. The message is then not sent, and fails too.
     pub status: CompletionStatus,
-    /// Each channel has its own connections to the destination.
+    /// The collective's channel. Each channel has its own QPs to the destination.
     pub channel: u8,
 }
 
@@ -57,21 +60,23 @@ impl ReadyMessage {
     }
 }
 
-/// One host's share of the traffic.
+/// The application on one host, which produces that host's messages.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Workload {
     schedule: FlowSchedule,
     memberships: Vec<LoadMember>,
-    /// When each member, by position, next has something to do.
+    /// When each of the `memberships`, identified by its index, next starts a message or an
+    /// iteration.
     next_starts: TimerQueue<u32>,
 }
 
-/// A host's part in one load.
+/// This host's part in one [`Load`].
 #[derive(Debug, Clone, Serialize, Deserialize)]
 struct LoadMember {
     load: usize,
     generator: Generator,
-    /// The message that its next turn starts, for actors that wait for nothing.
+    /// The message that starts at this member's next start time. Collectives do not use this,
+    /// because their messages wait for receipts.
     upcoming: Option<Message>,
 }
 
@@ -83,7 +88,8 @@ enum Generator {
 }
 
 impl LoadMember {
-    /// Draws the message after `upcoming`, and returns its start.
+    /// Replaces `upcoming` with the generator's next message, and returns that message's start
+    /// time.
     fn prepare_next(&mut self, load: &Load) -> Option<Time> {
         let next = match (&mut self.generator, &load.kind) {
             (Generator::StorageServer(server), LoadKind::Reads(plan)) => server.next(load, plan),
@@ -98,7 +104,8 @@ impl LoadMember {
 }
 
 impl Workload {
-    /// Makes this host, whose links add up to `capacity`, member `position` of load `number`.
+    /// Adds this host to `load`, which has the index `number`, as the host at `position`.
+    /// `capacity` is the total rate of the host's links.
     fn join(&mut self, load: &Load, number: usize, position: u32, capacity: Rate, seed: u64) {
         let (generator, start) = match &load.kind {
             LoadKind::Collective(job) => {
@@ -109,7 +116,8 @@ impl Workload {
             LoadKind::Reads(_) => (Generator::StorageServer(StorageServer::new(position)), None),
             LoadKind::Background(plan) => {
                 let offered = capacity * plan.load;
-                // The time of one byte would be rounded too coarsely.
+                // Durations are whole picoseconds, so the time of a single byte would be too
+                // coarse. The mean gap is therefore scaled from the time of 1,000 bytes.
                 let mean_gap =
                     offered.byte_time().times(Bytes(1000)).scaled(plan.sizes.mean() / 1e3);
                 let stream = (number as u64) << 32 | u64::from(position);
@@ -129,7 +137,8 @@ impl Workload {
         self.memberships.push(member);
     }
 
-    /// Whether some host must be told, outside the fabric, how this one is getting on.
+    /// Returns whether another host waits for one of this host's flows or steps, and so needs
+    /// out-of-band events.
     pub fn has_subscribers(&self) -> bool {
         self.schedule.has_subscribers()
     }
@@ -138,7 +147,7 @@ impl Workload {
         self.schedule.next_start().min(self.next_starts.next_time())
     }
 
-    /// Whether it will never make another message.
+    /// Returns whether this workload will never produce another message.
     pub(crate) fn is_done(&self, loads: &[Load]) -> bool {
         let has_ended = |member: &LoadMember| match (&member.generator, &loads[member.load].kind) {
             (Generator::Rank(rank), LoadKind::Collective(job)) => rank.is_done(job),
@@ -147,7 +156,7 @@ impl Workload {
         self.schedule.is_done() && self.memberships.iter().all(has_ended)
     }
 
-    /// Adds to `due` the messages that start by `now`.
+    /// Appends to `ready` the messages that start by `now`, and performs the steps that are due.
     pub(crate) fn take_due(&mut self, now: Time, loads: &[Load], ready: &mut Vec<ReadyMessage>) {
         self.schedule.take_due(now, ready);
         while let Some(number) = self.next_starts.take_due(now) {
@@ -164,16 +173,20 @@ impl Workload {
                 }
                 _ => member.prepare_next(load),
             };
-            next_start.into_iter().for_each(|at| self.next_starts.add(at, number));
+            if let Some(at) = next_start {
+                self.next_starts.add(at, number);
+            }
         }
     }
 
-    /// The steps that [`Self::take_due`] has done, each with another host that waits for it.
+    /// Returns the steps that [`Self::take_due`] has completed, once for each other host that must
+    /// be told.
     pub(crate) fn take_completed_steps(&mut self) -> Vec<(NodeId, StepId, CompletionStatus)> {
         std::mem::take(&mut self.schedule.completed_steps)
     }
 
-    /// Learns of any dependency but the delivery of a message to this host.
+    /// Handles the resolution of a dependency. For a message to this host, call
+    /// [`Self::on_message_completed`] instead.
     pub(crate) fn on_dependency_resolved(
         &mut self,
         now: Time,
@@ -183,12 +196,13 @@ impl Workload {
         self.schedule.resolve(now, dependency, status);
     }
 
-    /// Learns the status of a message to this host, exactly once, and adds to `due` whatever that
-    /// starts at once.
+    /// Handles the delivery or failure of a message to this host, and appends to `ready` the
+    /// messages that it releases immediately. This must be called exactly once for each message.
     pub(crate) fn on_message_completed(
         &mut self,
         now: Time,
-        (id, status): (MessageId, CompletionStatus),
+        id: MessageId,
+        status: CompletionStatus,
         loads: &[Load],
         ready: &mut Vec<ReadyMessage>,
     ) {
@@ -202,15 +216,16 @@ impl Workload {
             };
             let ids = u64::from(job.iterations()) * job.ids_per_iteration(load.hosts.len());
             if (load.first_id.0..load.first_id.0 + ids).contains(&id.0)
-                && let Some(at) = rank.receive(now, (id, status), load, job, ready)
+                && let Some(at) = rank.receive(now, id, status, load, job, ready)
             {
                 self.next_starts.add(at, number);
             }
         }
     }
 
-    /// Makes every message that has not started, for the record of a run that ends early.
-    /// Background traffic is left out, since there is no bound on how much of it is yet to come.
+    /// Returns every message that has not started, so that a run which ends early can list them.
+    /// Background traffic is left out, because there is no bound on how much of it is still to
+    /// come.
     pub(crate) fn into_remaining(self, loads: &[Load]) -> Vec<(Message, Waiting)> {
         let mut remaining: Vec<_> = self.schedule.remaining().collect();
         for mut member in self

@@ -10,26 +10,26 @@ use crate::units::{Bytes, Time};
 /// A series of reads, each answered by a random subset of the load's hosts.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Reads {
-    /// In order of time.
+    /// The reads, in order of time.
     pub reads: Vec<Read>,
     /// How many servers answer each read: from 1 to all of them.
     pub fan_in: u32,
-    /// What each of them sends.
+    /// The size of each server's answer.
     pub bytes: Bytes,
 }
 
 /// One read.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Read {
-    /// When its servers start.
+    /// When the servers start to send.
     pub at: Time,
-    /// Where they send. It is not one of the servers.
+    /// The host that receives the answers. It is not one of the servers.
     pub client: NodeId,
     /// Random bits that choose the servers.
     pub draw: u64,
 }
 
-/// One server's progress through the reads.
+/// Generates the answers of one storage server.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct StorageServer {
     position: u32,
@@ -41,7 +41,7 @@ impl StorageServer {
         Self { position, next_read: 0 }
     }
 
-    /// This server's next answer, and when it starts.
+    /// Returns this server's next answer and its start time, or `None` if it has no more.
     pub fn next(&mut self, load: &Load, plan: &Reads) -> Option<(Time, Message)> {
         loop {
             let (number, read) = (self.next_read as u64, plan.reads.get(self.next_read)?);
@@ -55,9 +55,10 @@ impl StorageServer {
     }
 }
 
-/// Where `position` lands in the permutation of `0..count` that `key` selects.
+/// Returns the image of `position` under the permutation of `0..count` that `key` selects.
 ///
-/// A Feistel network lets each server find its own place without drawing everyone else's.
+/// The servers whose image is below the fan-in answer a read. The permutation is a Feistel network
+/// with cycle walking, so each server can compute its own image without computing the others'.
 fn shuffled(mut position: u64, count: u64, key: u64) -> u64 {
     let half = count.next_power_of_two().ilog2().div_ceil(2).max(1);
     let mask = (1 << half) - 1;

@@ -1,6 +1,7 @@
-//! Steps of a schedule that send nothing: computing, and matching what arrives with who wants it.
+//! Steps: the operations of a flow file that send nothing. A step computes, or matches a received
+//! message with a posted receive as MPI does.
 //!
-//! Together with flows they express GOAL schedules and htsim's triggers.
+//! Together with flows, steps can express GOAL schedules and htsim's triggers.
 
 use std::collections::VecDeque;
 
@@ -12,60 +13,66 @@ use crate::ids::NodeId;
 use crate::message::{CompletionStatus, Dependency};
 use crate::units::{Duration, Time};
 
-/// What something waits for, each named once.
+/// The dependencies of one flow or step, without duplicates.
 pub type DependencyList = SmallVec<[Dependency; 2]>;
 
-/// Something that a host does without sending. If what it waited for failed, so does it.
+/// An operation that a host performs without sending anything. It fails if any of its dependencies
+/// fails.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Step {
-    /// Where.
+    /// The host that performs the step.
     pub host: NodeId,
-    /// What must happen first.
+    /// The dependencies that must be resolved first.
     pub after: DependencyList,
-    /// Its start, counted from the last of `after` or else from the start of the run.
+    /// The delay before the step starts, counted from its last dependency, or from the start of the
+    /// run if it has none.
     pub delay: Duration,
-    /// What it does then.
+    /// What the step does when it starts.
     pub action: Action,
 }
 
 /// What a [`Step`] does.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Action {
-    /// It is done at once.
+    /// Completes immediately.
     Nothing,
-    /// It queues for one of the host's processors, and is done when its turn *begins*.
+    /// Queues for one of the host's processors, and completes when its turn on the processor
+    /// *begins*.
     Occupy {
-        /// Which one.
+        /// The processor, among those of the host.
         processor: u32,
-        /// How long the turn lasts.
+        /// How long the processor is then busy.
         time: Duration,
     },
-    /// It leaves a letter in one of the host's mailboxes, and is done at once.
+    /// Puts a token with this key in one of the host's mailboxes, and completes immediately.
     Put(MatchKey),
-    /// It is done when it has taken the oldest letter that fits. Earlier takers choose first.
+    /// Completes when it has taken the oldest token that matches this key. Steps that have waited
+    /// longer choose first.
     Take(MatchKey),
 }
 
-/// What is written on a letter, or what a taker asks for. A taker's `None` fits anything.
+/// The key of a token, or the pattern that a [`Action::Take`] asks for. As in MPI's tag matching, a
+/// field of a pattern can be a wildcard, which is `None`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct MatchKey {
-    /// Which mailbox.
+    /// The mailbox, among those of the host.
     pub mailbox: u32,
-    /// Who it is from.
+    /// The rank that the token comes from.
     pub sender: Option<u32>,
-    /// What it is about.
+    /// The token's tag.
     pub tag: Option<u64>,
 }
 
 impl MatchKey {
-    /// Everything that a taker could ask for and get this letter. Some may be the same.
+    /// Returns every pattern that matches a token with this key. Some of the four may be equal.
     pub fn patterns(self) -> [Self; 4] {
         let any_sender = Self { sender: None, ..self };
         [self, Self { tag: None, ..self }, any_sender, Self { tag: None, ..any_sender }]
     }
 }
 
-/// What the steps of one host share. Takers are known by their line in its schedule.
+/// The processors and mailboxes that one host's steps share. A step that waits for a token (a
+/// taker) is identified by its entry's index in the host's schedule.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct HostResources {
     free_at: FxHashMap<u32, Time>,
@@ -79,7 +86,8 @@ struct Mailbox {
 }
 
 impl HostResources {
-    /// Books the next turn on `processor`, and says when it begins.
+    /// Reserves `processor` for `time`, as early as possible, and returns when the reservation
+    /// begins.
     pub fn occupy(&mut self, now: Time, processor: u32, time: Duration) -> Time {
         let free_at = self.free_at.entry(processor).or_insert(now);
         let begin = now.max(*free_at);
@@ -87,7 +95,8 @@ impl HostResources {
         begin
     }
 
-    /// Gives the letter to a taker that waits for it, or else keeps it.
+    /// Returns the first waiting taker whose pattern matches `token`. If there is none, the token
+    /// is stored.
     pub fn put(&mut self, token: MatchKey, status: CompletionStatus) -> Option<u32> {
         let Mailbox { tokens, takers } = self.mailboxes.entry(token.mailbox).or_default();
         let Some(first) = takers.iter().position(|(pattern, _)| token.patterns().contains(pattern))
@@ -98,7 +107,8 @@ impl HostResources {
         takers.remove(first).map(|(_, taker)| taker)
     }
 
-    /// Takes a letter and tells its status, or else leaves `taker` waiting for one.
+    /// Removes the oldest token that matches `pattern`, and returns its status. If there is none,
+    /// `taker` is queued to wait for one.
     pub fn take(&mut self, pattern: MatchKey, taker: u32) -> Option<CompletionStatus> {
         let Mailbox { tokens, takers } = self.mailboxes.entry(pattern.mailbox).or_default();
         let Some(first) = tokens.iter().position(|(token, _)| token.patterns().contains(&pattern))

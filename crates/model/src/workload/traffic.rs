@@ -1,4 +1,4 @@
-//! A run's load as it is planned: small descriptions from which hosts make messages as they go.
+//! The description of a run's traffic, from which hosts generate their messages as the run goes on.
 
 use std::sync::Arc;
 
@@ -9,33 +9,33 @@ use crate::ids::{MessageId, NodeId, Priority, TagId};
 use crate::message::Message;
 use crate::units::{Bytes, Duration};
 
-/// Everything that a run sends. Message ids must not collide, and every pair of hosts that it
-/// uses must be connected.
+/// All the traffic of a run. Message ids must be unique, and every pair of hosts that communicates
+/// must be connected.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Traffic {
     /// The labels that [`TagId`]s refer to.
     pub tags: Vec<String>,
     /// Loads that generate their messages.
     pub loads: Vec<Load>,
-    /// Messages listed one by one. Those that are due together start in this order. All of
-    /// a scenario's runs share them.
+    /// The messages that flow files list one by one. Flows that are due together start in this
+    /// order. All the runs of a scenario share the list.
     pub flows: Arc<FlowList>,
-    /// What hosts do between those messages.
+    /// The operations of flow files that send nothing.
     pub steps: Vec<Step>,
 }
 
 /// A generator of messages.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Load {
-    /// Its messages' label.
+    /// The label of the load's messages.
     pub tag: TagId,
-    /// Its messages' priority.
+    /// The priority of the load's messages.
     pub priority: Priority,
-    /// The lowest id that it may give a message.
+    /// The lowest id that one of the load's messages may have.
     pub first_id: MessageId,
     /// The hosts that send: ranks in order, storage servers, or background hosts.
     pub hosts: Vec<NodeId>,
-    /// What they send.
+    /// The pattern of traffic, with its parameters.
     pub kind: LoadKind,
 }
 
@@ -53,19 +53,21 @@ pub enum LoadKind {
 /// A message of a flow file.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Flow {
-    /// Where it starts.
+    /// The source host.
     pub src: NodeId,
-    /// What it is.
+    /// The message to send.
     pub message: Message,
-    /// Its start, counted from the last of `after` or else from the start of the run.
+    /// The delay before the flow starts, counted from its last dependency, or from the start of the
+    /// run if it has none.
     pub delay: Duration,
-    /// What must happen first. There is no cycle.
+    /// The dependencies that must be resolved first. They must not form a cycle.
     pub after: DependencyList,
 }
 
 impl Load {
-    /// How many reads or iterations it has, and how many ids each of them takes. Background
-    /// traffic has none: its ids are open-ended, so they must come after all others.
+    /// Returns the number of reads or iterations in this load, and how many message ids each of
+    /// them uses. Returns `None` for background traffic, whose ids are unbounded and must come
+    /// after all others.
     pub fn operations(&self) -> Option<(u64, u64)> {
         match &self.kind {
             LoadKind::Collective(job) => {

@@ -12,7 +12,8 @@ impl Pattern for Direct {
     }
 
     fn transfer(&self, rank: usize, index: u32, buffer: BufferSlice) -> Transfer {
-        // Each starts with its own neighbour, so that they do not all begin on rank 0.
+        // Each rank starts with its own neighbour, so that the ranks do not all send to rank 0
+        // first.
         let to = (rank + 1 + index as usize) % self.ranks;
         Transfer { to, data: buffer.part(to, self.ranks) }
     }

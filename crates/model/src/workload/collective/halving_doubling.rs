@@ -13,7 +13,7 @@ pub(super) struct HalvingDoubling {
 }
 
 impl HalvingDoubling {
-    /// What `rank` still sums after halving at `level`.
+    /// Returns the slice of `buffer` that `rank` is still responsible for after halving at `level`.
     fn kept(&self, rank: usize, level: u32, buffer: BufferSlice) -> BufferSlice {
         let block = rank.reverse_bits() >> (usize::BITS - 1 - level);
         let parts = self.ranks >> (level + 1);
@@ -33,7 +33,8 @@ impl Pattern for HalvingDoubling {
         Transfer { to, data: self.kept(if is_halving { to } else { rank }, level, buffer) }
     }
 
-    /// Each step hears from another rank, so receipts can come in any order, and all count.
+    /// Each step receives from a different rank, so receipts can arrive in any order. A step must
+    /// therefore wait for those of all earlier steps.
     fn prerequisite_count(&self, _: usize, step: u32) -> u32 {
         step
     }

@@ -23,19 +23,20 @@ use crate::invalid::{Invalid, require, require_positive};
 use crate::units::{Bytes, Duration, Time};
 use pattern::{Channels, Pattern};
 
-/// As in NCCL.
+/// The most channels that a job may have, which is NCCL's limit.
 const MAX_CHANNELS: u8 = 64;
-/// The most QPs that Meta used. With the other bounds, it keeps a count of transfers in its type.
+/// The most QPs that one transfer is split over, which is the most that Meta used. With the other
+/// limits, this keeps a rank's count of transfers within a `u32`.
 const MAX_STRIPES: u16 = 16;
 /// A tree's leaves post all their chunks at once, so their number must be bounded.
 const MAX_CHUNKS: u64 = 1 << 20;
 
-/// A training job: the same collective, again and again, on two ranks or more.
+/// A training job, which repeats one collective operation on two or more ranks.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Collective {
-    /// What it computes.
+    /// The collective operation.
     pub operation: Operation,
-    /// How.
+    /// The algorithm that performs the operation.
     pub algorithm: Algorithm,
     /// The sizes of the whole buffer, which are run one after another.
     pub sizes: Vec<Bytes>,
@@ -43,9 +44,9 @@ pub struct Collective {
     pub iterations_per_size: u32,
     /// How many independent copies of the algorithm share the buffer.
     pub channels: u8,
-    /// How many connections each channel has to a peer. Every transfer is split among them.
+    /// The number of QPs that each channel has to a peer. Every transfer is split among them.
     pub connections: u16,
-    /// The most that a tree sends in one message.
+    /// The largest message that the tree algorithm sends.
     pub chunk: Bytes,
     /// When the first iteration begins.
     pub start: Time,
@@ -87,7 +88,7 @@ pub enum Algorithm {
 }
 
 impl Operation {
-    /// The algorithms that can compute it. The first is the usual one.
+    /// Returns the algorithms that can perform this operation. The first is the default.
     pub fn algorithms(self) -> &'static [Algorithm] {
         use Algorithm::{Direct, HalvingDoubling, Ring, Tree};
         match self {
@@ -97,7 +98,8 @@ impl Operation {
         }
     }
 
-    /// An all-reduce is a reduce-scatter and then an all-gather.
+    /// Returns 2 for an all-reduce, which is a reduce-scatter followed by an all-gather, and
+    /// otherwise 1.
     fn phases(self) -> u32 {
         if self == Self::AllReduce { 2 } else { 1 }
     }
@@ -136,7 +138,7 @@ impl Collective {
         }
     }
 
-    /// How many iterations it has, over all sizes.
+    /// Returns the total number of iterations, over all sizes.
     pub fn iterations(&self) -> u32 {
         self.sizes.len() as u32 * self.iterations_per_size
     }
@@ -146,7 +148,8 @@ impl Collective {
         f64::from(self.operation.phases()) * (ranks - 1) as f64 / ranks as f64
     }
 
-    /// The payload that all ranks together send, in all iterations. Every algorithm sends the same.
+    /// Returns the payload bytes that all ranks together send in all iterations. This is the same
+    /// for every algorithm.
     pub fn payload(&self, ranks: usize) -> f64 {
         let buffers: f64 = self.sizes.iter().map(|bytes| bytes.as_f64()).sum();
         buffers * f64::from(self.iterations_per_size) * self.bus_factor(ranks) * ranks as f64

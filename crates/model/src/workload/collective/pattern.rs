@@ -1,4 +1,5 @@
-//! What an algorithm must say about itself, and how copies of it share a buffer.
+//! The interface that each collective algorithm implements, and its replication over NCCL's
+//! channels.
 
 use std::ops::Range;
 
@@ -6,11 +7,11 @@ use smallvec::SmallVec;
 
 use crate::units::Bytes;
 
-/// Who sends what to whom in one iteration. Nothing is stored: a ring of 2,048 ranks has eight
-/// million transfers.
+/// Describes who sends what to whom in one iteration. A ring of 2,048 ranks has eight million
+/// transfers, so they are computed on demand and never stored.
 ///
-/// Every rank must have a transfer that waits for nothing. Reports time an iteration from its first
-/// message, and that is then also when its first rank was ready.
+/// Every rank must have a transfer with no prerequisites. Reports time an iteration from its first
+/// message, and this rule makes that the moment when its first rank was ready.
 pub(super) trait Pattern {
     /// The most transfers that any rank sends.
     fn max_sends(&self) -> u32;
@@ -18,11 +19,11 @@ pub(super) trait Pattern {
     fn sends(&self, _rank: usize) -> u32 {
         self.max_sends()
     }
-    /// Transfer `index` of `rank`, when the pattern works on `buffer`.
+    /// Returns transfer number `index` of `rank`, when the algorithm works on `buffer`.
     fn transfer(&self, rank: usize, index: u32, buffer: BufferSlice) -> Transfer;
-    /// How many receipts transfer `index` of `rank` waits for.
+    /// Returns how many transfers `rank` must receive before it can send its transfer `index`.
     fn prerequisite_count(&self, rank: usize, index: u32) -> u32;
-    /// The receiver's transfers that wait for transfer `index` of `sender`.
+    /// Returns the indexes of the receiver's transfers that wait for transfer `index` of `sender`.
     fn dependents(&self, sender: usize, index: u32) -> Indices;
 }
 
@@ -34,7 +35,7 @@ pub(super) struct Transfer {
     pub data: BufferSlice,
 }
 
-/// A stretch of the buffer.
+/// A contiguous range of the collective's buffer.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct BufferSlice {
     pub offset: Bytes,
@@ -42,7 +43,8 @@ pub(super) struct BufferSlice {
 }
 
 impl BufferSlice {
-    /// Some adjacent parts out of `count` even ones, of which the first few take the remainder.
+    /// Divides this slice into `count` equal parts, and returns those in the range `parts`. If the
+    /// size does not divide evenly, the first few parts are one byte longer.
     pub fn parts(self, parts: Range<usize>, count: usize) -> Self {
         let (each, remainder) = (self.bytes.0 / count as u64, self.bytes.0 % count as u64);
         let edge = |part: usize| Bytes(each * part as u64 + remainder.min(part as u64));
@@ -54,8 +56,8 @@ impl BufferSlice {
     }
 }
 
-/// Independent copies of a pattern, each on its own part of the buffer. Their transfers are
-/// numbered in turn.
+/// Independent copies of a pattern, each on its own part of the buffer, like NCCL's channels.
+/// Transfer `index` belongs to channel `index % count`.
 pub(super) struct Channels {
     pub pattern: Box<dyn Pattern>,
     pub count: u32,

@@ -1,4 +1,4 @@
-//! One rank's way through the iterations of its job.
+//! The state of one rank of a training job, which alternates between computing and communicating.
 
 use std::collections::BTreeMap;
 
@@ -13,17 +13,20 @@ use crate::workload::{CompletionStatus, Load, Message, ReadyMessage};
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(in crate::workload) struct Rank {
     rank: usize,
-    /// The iteration that this rank is in, or is computing towards.
+    /// The iteration that this rank is in or, while it computes, the one that it will begin next.
     iteration: u32,
     is_computing: bool,
-    /// For this iteration's transfers that still wait: how many receipts each of them lacks.
+    /// For each transfer of this iteration that has had some of its prerequisites, how many are
+    /// missing.
     missing_receipts: BTreeMap<u32, u32>,
-    /// Which of this iteration's transfers have been made.
+    /// For each transfer of this iteration, whether it has been handed to the NIC.
     made: Vec<bool>,
     received: usize,
-    /// Transfers from ranks that are ahead of this one.
+    /// Transfers that arrived before this rank began their iteration, from ranks that are ahead of
+    /// it.
     early: Vec<(MessageId, CompletionStatus)>,
-    /// Once a transfer has failed, so does everything that this rank has yet to send.
+    /// `Failed` once any received transfer has failed. Everything that this rank has yet to send
+    /// then fails too.
     status: CompletionStatus,
 }
 
@@ -45,12 +48,14 @@ impl Rank {
         self.iteration == job.iterations()
     }
 
-    /// When it begins its next iteration, if nothing but its own lateness holds it after `time`.
+    /// Returns when this rank begins its next iteration, if it could begin at `time`. That is later
+    /// if the rank is a straggler.
     pub fn ready_after(&self, time: Time, job: &Collective) -> Time {
         time + job.stragglers.lateness(self.rank, self.iteration)
     }
 
-    /// Ends the compute gap. Returns when to begin again, if that also completes the iteration.
+    /// Begins an iteration, and appends to `ready` the transfers that can be sent. If everything
+    /// that the iteration needs has already arrived, this returns when the next iteration begins.
     pub fn begin(
         &mut self,
         now: Time,
@@ -72,12 +77,13 @@ impl Rank {
         self.complete(now, job)
     }
 
-    /// Takes in a transfer addressed to this rank. Returns when to begin the next iteration, if
-    /// that completes this one.
+    /// Handles a transfer to this rank, and appends to `ready` the transfers that it releases. If
+    /// it completes the iteration, this returns when the next one begins.
     pub fn receive(
         &mut self,
         now: Time,
-        (id, status): (MessageId, CompletionStatus),
+        id: MessageId,
+        status: CompletionStatus,
         load: &Load,
         job: &Collective,
         ready: &mut Vec<ReadyMessage>,
@@ -86,7 +92,7 @@ impl Rank {
         self.complete(now, job)
     }
 
-    /// The messages that this rank has not made yet.
+    /// Returns the messages that this rank has not yet handed to the NIC.
     pub fn remaining(&self, load: &Load, job: &Collective) -> Vec<Message> {
         let is_made = |iteration, index| {
             iteration == self.iteration && !self.is_computing && self.made[index as usize]
@@ -138,7 +144,9 @@ impl Rank {
         if self.is_computing || self.received < self.made.len() {
             return None;
         }
-        (self.iteration, self.received, self.is_computing) = (self.iteration + 1, 0, true);
+        self.iteration = self.iteration + 1;
+        self.received = 0;
+        self.is_computing = true;
         (!self.is_done(job)).then(|| self.ready_after(now + job.compute, job))
     }
 

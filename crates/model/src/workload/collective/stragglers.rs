@@ -1,4 +1,4 @@
-//! Ranks that keep the others waiting.
+//! Stragglers: ranks that begin their iterations late, and so keep the others waiting.
 
 use serde::{Deserialize, Serialize};
 
@@ -8,18 +8,19 @@ use crate::units::Duration;
 /// The ranks of a job that begin each iteration late.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Stragglers {
-    /// Their numbers in the job, in ascending order.
+    /// The straggling ranks, in ascending order.
     pub ranks: Vec<usize>,
-    /// How late they are at least.
+    /// The minimum lateness.
     pub delay: Duration,
-    /// The most that is added to that, uniformly and afresh for each rank and iteration.
+    /// The most that is added to `delay`. The amount is drawn uniformly for each rank and
+    /// iteration.
     pub jitter: Duration,
-    /// Random bits that choose what is added.
+    /// The seed of those draws.
     pub draw: u64,
 }
 
 impl Stragglers {
-    /// How long after it could have begun `iteration` this `rank` does begin it.
+    /// Returns how late `rank` begins `iteration`, which is zero unless it is a straggler.
     pub fn lateness(&self, rank: usize, iteration: u32) -> Duration {
         if self.ranks.binary_search(&rank).is_err() {
             return Duration::ZERO;

@@ -1,12 +1,13 @@
-//! Each transfer split evenly over a pair's connections, as NCCL can split data over its QPs.
+//! Splits each transfer evenly over the QPs between two ranks, as NCCL can.
 //!
-//! A ring has one transfer under way between two ranks. Given whole transfers in turn, their
-//! connections would only move it from one path to another.
+//! A ring has only one transfer at a time in flight between two ranks. If whole transfers were
+//! given to the QPs in turn, they would take different paths but never use several at once.
 
 use super::pattern::{BufferSlice, Indices, Pattern, Transfer};
 
-/// A transfer's stripes are numbered in a row and fall due together, so the NIC, which gives
-/// messages to connections in turn, puts each on its own.
+/// Wraps a pattern, and splits each of its transfers into `stripes` messages. These have
+/// consecutive indexes and become ready together. The NIC assigns messages to QPs round-robin, so
+/// each stripe gets its own QP.
 pub(super) struct Striped {
     pub whole: Box<dyn Pattern>,
     pub stripes: u32,

@@ -1,4 +1,4 @@
-//! Carries real data through every pattern, delivering in a random order.
+//! Checks that every algorithm computes its collective, by moving real data in a random order.
 
 use proptest::prelude::*;
 
@@ -13,8 +13,9 @@ fn bytes_of(span: BufferSlice) -> std::ops::Range<usize> {
     span.offset.0 as usize..(span.offset + span.bytes).0 as usize
 }
 
-/// A transfer takes what its sender holds when it is made, so one that fails to wait carries less.
-/// Also returns the payload that each rank sent.
+/// Runs one iteration of `pattern` on `buffers`. A transfer carries what its sender holds when it
+/// is sent, so one that does not wait for a prerequisite gives a wrong result. Also returns the
+/// payload that each rank sent.
 fn play(pattern: &Channels, mut buffers: Vec<Buffer>, seed: u64) -> (Vec<Buffer>, Vec<u64>) {
     let ranks = buffers.len();
     let needs = |rank| {
@@ -60,7 +61,8 @@ fn play(pattern: &Channels, mut buffers: Vec<Buffer>, seed: u64) -> (Vec<Buffer>
     (buffers, sent)
 }
 
-/// Which rank starts with each byte in an all-gather: the one that sends it without waiting.
+/// Returns which rank starts with each byte in an all-gather. That is the rank that sends it
+/// without waiting.
 fn owners(pattern: &Channels, ranks: usize) -> Buffer {
     let mut owners = vec![0; pattern.bytes.0 as usize];
     for rank in 0..ranks {

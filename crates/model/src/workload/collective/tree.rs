@@ -1,12 +1,12 @@
 //! NCCL's double binary tree all-reduce.
 //!
-//! Each of two trees sums half of the buffer towards its root, and hands the result back down. The
-//! halves travel in chunks, so that all levels work at once. A rank has children in at most one
-//! tree, so it sends the buffer at most twice over.
+//! Each of two trees reduces half of the buffer towards its root, and broadcasts the result back
+//! down. The halves travel in chunks, so that all levels work at once. A rank has children in at
+//! most one tree, so it sends at most twice the size of the buffer.
 //!
-//! A tree is laid out over *places*, in which the odd ones are leaves and the lowest set bit gives
-//! the height. Place 0 is above all the others, with one child. With an odd number of ranks it is
-//! left empty, since one rank would otherwise have children in both trees.
+//! Each tree maps ranks to *positions*. Odd positions are leaves, and a position's lowest set bit
+//! gives its height. Position 0 is above all the others, and has one child. With an odd number of
+//! ranks it is left empty, because one rank would otherwise have children in both trees.
 
 use smallvec::SmallVec;
 
@@ -14,16 +14,17 @@ use super::pattern::{BufferSlice, Indices, Pattern, Transfer};
 use crate::units::Bytes;
 
 const TREES: usize = 2;
-/// A parent in each tree, and two children in one.
+/// A rank has at most a parent in each tree, and two children in one of them.
 const MAX_EDGES: usize = 4;
 
 pub(super) struct DoubleTree {
     ranks: usize,
-    /// In each tree.
+    /// The number of chunks in each tree's half of the buffer.
     chunks: u32,
 }
 
-/// The way to a neighbour. A rank sends each chunk of a tree once along each of its edges there.
+/// An edge from a rank to its parent or child. The rank sends each chunk of that tree once along
+/// it.
 #[derive(Clone, Copy)]
 struct Edge {
     tree: usize,
@@ -40,7 +41,8 @@ impl DoubleTree {
         self.ranks % 2
     }
 
-    /// The second tree is the first one mirrored or, for an odd number of ranks, shifted by one.
+    /// Returns the position of `rank` in `tree`. The second tree is the first one mirrored or, for
+    /// an odd number of ranks, shifted by one.
     fn position_of(&self, rank: usize, tree: usize) -> usize {
         match (tree, self.first_position()) {
             (0, first) => first + rank,
@@ -71,7 +73,7 @@ impl DoubleTree {
         edges
     }
 
-    /// The chunk and the edge of one of a rank's transfers.
+    /// Returns the chunk that transfer `index` of `rank` carries, and the edge that it takes.
     fn locate(&self, rank: usize, index: u32) -> (u32, Edge) {
         let edges = self.edges(rank);
         (index / edges.len() as u32, edges[index as usize % edges.len()])
@@ -81,8 +83,8 @@ impl DoubleTree {
         !self.edges(rank).iter().any(|edge| edge.tree == tree && edge.is_up)
     }
 
-    /// Whether what `rank` sends along `edge` is made of what its children sent it. If not, it is
-    /// the result, from its parent.
+    /// Returns whether `rank` sends the sum of its children's chunks along `edge`. Otherwise it
+    /// forwards the final result, which it receives from its parent.
     fn carries_own_sum(&self, rank: usize, edge: Edge) -> bool {
         edge.is_up || self.is_root(rank, edge.tree)
     }
