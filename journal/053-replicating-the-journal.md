@@ -95,7 +95,25 @@ made in a new fabric, or by a NIC with no journal until someone wants it. With 5
 made the calls, and 0.50 to 0.76 s for an unused one that made none (three runs each, development build, 32 cores at a load of about 300).
 The cost on Kestrel's 2,048 hosts has not been measured. The audit's `live` part passed afterwards, with 57 faults and 28,385 messages.
 
+## What an independent test found
+
+The documents said that a loss takes all five disks. It takes three, because one backup confirms a commit: with two backups down, the tester
+delivered a message, and then emptied or rolled back the NIC, its leaf and the third backup. The NIC took a stale copy in silence.
+Asking the other hosts, as above, stops that NIC if the sender is up. Three faults remained.
+
+- **With the sender down, the NIC was still silent.** A NIC now classifies how it caught up. The copy is proven only if the leaf kept running.
+  If the leaf restarted and the NIC's journal or the leaf's note is visibly behind, which no mere crash can cause, the NIC warns until a person
+  dismisses it. If the disks agree, it warns until every host has answered. Refusing instead would have stopped a NIC that lost its disk together with
+  its leaf, which is the case that replication is there to repair. Warning at every restart of both would have warned after each `down` and `up`.
+  The cost is a warning in cases where nothing was lost.
+- **The warning that every copy is lost was only in the process's log,** so `up` did not print it and a restart erased it. It is now a file in the NIC's folder.
+  It is written before the NIC takes a copy or reports to its leaf, since after that no later process could see that anything had been in doubt.
+- **A NIC that refused to run took its copies of other hosts' journals with it.** In a star, a healthy NIC that then restarted together with the switch
+  waited for that backup for ever. Such a NIC now stays up as a backup only. Skipping a backup that does not answer would have been unsafe, since it may hold the only copy.
+
+These options were compared by reasoning. Each fault has a test with real processes.
+
 ## What remains
 
 A rollback stays undetected only if every node that ever knew of the lost changes was rolled back too, or never returns.
-While the only host that knows is down, the NIC serves its old inbox. That host's backups hold the same evidence, but they are not asked.
+While the only host that knows is down, the NIC serves its old inbox, with a warning. That host's backups hold the same evidence, but they are not asked.

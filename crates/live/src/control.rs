@@ -15,7 +15,7 @@ use rustix::process::{Signal, kill_process};
 
 use crate::folder::Folder;
 use crate::plan::Plan;
-use crate::status::NodeStatus;
+use crate::status::{Health, NodeStatus};
 
 const GLANCE: WallTime = WallTime::from_millis(20);
 /// How long nodes get to end, once asked and once more when killed.
@@ -39,6 +39,10 @@ impl Launcher<'_> {
     /// Starts every node that is not running, and waits until all links are up. Whatever has
     /// started is left running, even after an error.
     pub fn up(&self) -> Result<()> {
+        // A NIC that refuses to serve may have been given its latest folder back since.
+        let is_refusing = |&id: &NodeId| self.status(id).state == Health::Refusing;
+        let refusing: Vec<_> = self.plan.local_nodes().filter(is_refusing).collect();
+        end(self.folder, &refusing, &[Signal::KILL])?;
         let dead = self.plan.local_nodes().filter(|&id| self.folder.process(id).is_none());
         // Nodes dial those with higher ids, which had better be listening by then.
         let dead = dead.collect::<Vec<_>>().into_iter().rev();
@@ -48,7 +52,10 @@ impl Launcher<'_> {
         loop {
             waiting.retain(|&id| !self.status(id).is_ready());
             children.iter_mut().try_for_each(|(id, child)| self.check_alive(*id, child))?;
-            let Some(&first) = waiting.first() else { return Ok(()) };
+            waiting.iter().try_for_each(|&id| check_not_refusing(&self.status(id)))?;
+            let Some(&first) = waiting.first() else {
+                return self.wait_for_peer_checks(&mut children);
+            };
             let NodeStatus { neighbours, neighbours_up, awaited_backup, .. } = self.status(first);
             if let Some(backup) = awaited_backup.filter(|_| neighbours_up == neighbours) {
                 ensure!(
@@ -68,6 +75,20 @@ impl Launcher<'_> {
         }
     }
 
+    /// A NIC that found a host down calls it again after the silence. If that host has only just
+    /// been started, this waits for the call, which either clears a warning or stops the NIC.
+    fn wait_for_peer_checks(&self, children: &mut [(NodeId, Child)]) -> Result<()> {
+        let deadline = Instant::now() + self.plan.timing.silence * 2;
+        let is_up = |id: NodeId| self.status(id).state == Health::Up;
+        for id in self.plan.local_nodes() {
+            while Instant::now() < deadline && self.status(id).unanswered_host.is_some_and(is_up) {
+                sleep(GLANCE);
+            }
+            check_not_refusing(&self.status(id))?;
+        }
+        children.iter_mut().try_for_each(|(id, child)| self.check_alive(*id, child))
+    }
+
     /// Kills a node if it runs, starts it again, and waits until it has rejoined, if it can.
     pub fn restart(&self, id: NodeId) -> Result<NodeStatus> {
         end(self.folder, &[id], &[Signal::KILL])?;
@@ -76,6 +97,7 @@ impl Launcher<'_> {
         loop {
             let status = self.status(id);
             self.check_alive(id, &mut child)?;
+            check_not_refusing(&status)?;
             if status.is_ready() || (Instant::now() >= deadline && status.pid.is_some()) {
                 return Ok(status);
             } else if status.is_serving {
@@ -108,6 +130,16 @@ impl Launcher<'_> {
         let Some(exit) = child.try_wait()? else { return Ok(()) };
         bail!("node {id} has ended: {}", self.status(id).error.unwrap_or(exit.to_string()))
     }
+}
+
+fn check_not_refusing(status: &NodeStatus) -> Result<()> {
+    ensure!(
+        status.state != Health::Refusing,
+        "node {} runs only as a backup of other hosts: {}",
+        status.id,
+        status.error.as_deref().unwrap_or_default()
+    );
+    Ok(())
 }
 
 /// It has a block set aside, so that a node can still say that its disk is full.

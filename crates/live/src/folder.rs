@@ -9,6 +9,9 @@ use fabric_model::ids::NodeId;
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::process::{Flock, FlockType, Pid, fcntl_getlk};
 
+/// The file in a NIC's folder that says why messages may have been lost. Only a person removes it.
+pub(crate) const WARNING_FILE: &str = "warning";
+
 /// The folder given as `--dir`.
 #[derive(Debug, Clone)]
 pub struct Folder(PathBuf);

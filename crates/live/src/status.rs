@@ -9,7 +9,7 @@ use fabric_model::ids::NodeId;
 use fabric_model::units::Time;
 use serde::{Deserialize, Serialize};
 
-use crate::folder::{self, Folder};
+use crate::folder::{self, Folder, WARNING_FILE};
 use crate::plan::Plan;
 use crate::seal;
 use crate::wiring::neighbours;
@@ -25,6 +25,10 @@ pub(crate) struct Pulse {
     /// Some link is up, and the node is either a switch or a NIC that has caught up.
     pub is_serving: bool,
     pub awaited_backup: Option<NodeId>,
+    /// A host that has not answered, and may know that this NIC's journal is not the latest.
+    pub unanswered_host: Option<NodeId>,
+    #[serde(default)]
+    pub is_backup_only: bool,
 }
 
 impl Pulse {
@@ -34,7 +38,7 @@ impl Pulse {
 
     /// In place and at one length, which costs far less than a new file.
     pub fn write(&self, file: &File) -> Result<()> {
-        let line = format!("{:127}\n", serde_json::to_string(self)?);
+        let line = format!("{:247}\n", serde_json::to_string(self)?);
         Ok(file.write_all_at(&seal::close(line.as_bytes()), 0)?)
     }
 
@@ -52,6 +56,8 @@ pub enum Health {
     Up,
     /// A signal has stopped it. Only Linux tells.
     Stopped,
+    /// The NIC refuses to serve from an old journal, and runs only as a backup of other hosts.
+    Refusing,
     /// There is none.
     Down,
 }
@@ -81,8 +87,12 @@ pub struct NodeStatus {
     pub awaited_backup: Option<NodeId>,
     /// Its clock, when last heard of.
     pub fabric_time_ns: u64,
-    /// What its latest process complained of.
+    /// What its latest process complained of, or else the warning.
     pub error: Option<String>,
+    /// Why this NIC may lack confirmed data, if it cannot prove that its journal is the latest.
+    pub warning: Option<String>,
+    #[serde(skip)]
+    pub(crate) unanswered_host: Option<NodeId>,
 }
 
 /// The nodes of this machine.
@@ -97,10 +107,16 @@ impl NodeStatus {
         let current = if pid == Some(last.pid) { last } else { Pulse::default() };
         let log = fs::read_to_string(folder.log(id)).unwrap_or_default();
         let complaint = log.split_whitespace().collect::<Vec<_>>().join(" ");
+        let unanswered_host = current.unanswered_host.filter(|_| current.is_serving);
+        let warning = warning(folder, id, unanswered_host);
+        let state = match pid.map_or(Health::Down, health_of) {
+            Health::Up if current.is_backup_only => Health::Refusing,
+            state => state,
+        };
         Self {
             id,
             kind: plan.kind(id),
-            state: pid.map_or(Health::Down, health_of),
+            state,
             pid,
             link: plan.layout.link_address(id),
             client: plan.client_address(id),
@@ -109,13 +125,29 @@ impl NodeStatus {
             is_serving: current.is_serving,
             awaited_backup: current.awaited_backup,
             fabric_time_ns: last.now.as_nanos(),
-            error: (!complaint.is_empty()).then_some(complaint),
+            error: (!complaint.is_empty()).then_some(complaint).or_else(|| warning.clone()),
+            warning,
+            unanswered_host,
         }
     }
 
     pub(crate) fn is_ready(&self) -> bool {
         self.neighbours_up == self.neighbours && (self.is_serving || self.neighbours == 0)
     }
+}
+
+fn warning(folder: &Folder, id: NodeId, unanswered_host: Option<NodeId>) -> Option<String> {
+    let path = folder.node(id).join(WARNING_FILE);
+    let lasting = fs::read(&path).ok().map(|text| {
+        format!("{} Delete {} to dismiss this.", String::from_utf8_lossy(&text), path.display())
+    });
+    let passing = unanswered_host.map(|host| {
+        format!(
+            "This NIC and its leaf have both restarted, so it cannot prove that its journal is \
+             the latest until every other host has answered. Host {host} has not."
+        )
+    });
+    lasting.into_iter().chain(passing).reduce(|first, second| format!("{first} {second}"))
 }
 
 fn health_of(pid: u32) -> Health {

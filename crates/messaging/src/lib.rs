@@ -34,7 +34,7 @@ mod server;
 
 use std::path::PathBuf;
 
-pub use clerk::{Testimony, Witnessed};
+pub use clerk::{Freshness, Testimony, Witnessed};
 pub use error::Error;
 pub use ledger::{Note, Progress, Role};
 pub use office::Office;

@@ -7,7 +7,7 @@ use crate::clerk::{Clerk, Effect};
 use crate::journal::{Journal, Owner};
 use crate::replication::{Dialer, Link};
 use crate::server::Server;
-use crate::{Config, Error, Parcel, Progress, Testimony, Witnessed};
+use crate::{Config, Error, Freshness, Parcel, Progress, Testimony, Witnessed};
 
 /// A host's post office. No call blocks for longer than a write and its fsync.
 pub struct Office {
@@ -61,6 +61,12 @@ impl Office {
     /// Whether the journal is known to hold all that this host has ever confirmed.
     pub fn has_caught_up(&self) -> bool {
         self.clerk.has_caught_up()
+    }
+
+    /// How sure it is that the copy which it catches up from is the latest, once it has chosen one.
+    /// That is at least one poll before a backup's copy replaces the journal.
+    pub fn freshness(&self) -> Option<Freshness> {
+        self.clerk.freshness()
     }
 
     /// A backup that does not answer, if the office can get no further without one that does.

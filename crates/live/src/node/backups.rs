@@ -31,6 +31,15 @@ impl<'a> Backups<'a> {
         Self { plan, node, store: BackupStore::new(dir, plan.id), has_complained: false }
     }
 
+    /// Whether this node is a backup of any host.
+    pub fn has_any_primary(&self) -> bool {
+        self.plan
+            .fabric
+            .topology
+            .hosts()
+            .any(|host| self.plan.backups_of(host).contains(&self.node))
+    }
+
     /// Serves a caller that has proved that it knows the token, if this node is its backup.
     pub fn serve(&mut self, host: NodeId, socket: TcpStream) {
         let is_node = host.index() < self.plan.fabric.topology.node_count();

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::{Duration as WallTime, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use fabric_messaging::{Config, Office, Progress, Testimony};
 use fabric_model::ids::NodeId;
 use fabric_model::units::Time;
@@ -14,6 +14,7 @@ use super::device::Device;
 use super::links::{Links, News};
 use super::lobby::listen;
 use super::peer_check::PeerCheck;
+use super::rollback_warning::RollbackWarning;
 use super::wire::{Message, Socket};
 use super::work_requests::ticket_of;
 use crate::client_rows;
@@ -22,6 +23,8 @@ use crate::wiring::witness_of;
 
 /// A new fabric's clock may be this far ahead of what a NIC's own age and the pace account for.
 const MAX_HEAD_START: WallTime = WallTime::from_secs(1);
+
+const CANNOT_WARN: &str = "cannot record whether the journal is known to be the latest";
 
 pub(super) struct Counter {
     host: NodeId,
@@ -34,8 +37,7 @@ pub(super) struct Counter {
     /// Whether the witness has spoken on this connection, and what it has been told on it.
     has_witness_spoken: bool,
     reported: Option<Progress>,
-    /// Whether this NIC started without a journal, and has yet to learn whether it ever had one.
-    may_have_lost_history: bool,
+    warning: RollbackWarning,
     /// Whether the fabric's folder shows an earlier process of this NIC. If every node has lost its
     /// disk, the fabric's clock starts again from zero, and this is the only sign of a restart.
     pub has_run_before: bool,
@@ -62,13 +64,17 @@ impl Counter {
         };
         let listener = listen(plan.layout.listening_address(plan.layout.client_address(host)))?;
         let had_journal = Office::journal_path(dir).exists();
+        let mut warning = RollbackWarning::open(dir);
+        if !had_journal {
+            warning.note_lost_journal().context(CANNOT_WARN)?;
+        }
         let office = Office::open(config, listener, &dialer(plan, host))?;
         if let Some(damage) = office.damage() {
             crate::log(format_args!(
                 "At the start, {damage}. It was set aside, to catch up afresh."
             ));
+            warning.note_lost_journal().context(CANNOT_WARN)?;
         }
-        let may_have_lost_history = !had_journal || office.damage().is_some();
         Ok(Self {
             host,
             office,
@@ -78,7 +84,7 @@ impl Counter {
             witness,
             has_witness_spoken: false,
             reported: None,
-            may_have_lost_history,
+            warning,
             has_run_before: false,
         })
     }
@@ -97,6 +103,11 @@ impl Counter {
         self.office.awaited_backup().map(NodeId)
     }
 
+    /// A host that has not answered, and may know that this NIC's journal is not the latest.
+    pub fn unanswered_host(&self) -> Option<NodeId> {
+        self.peer_check.as_ref().filter(|_| self.warning.is_unverified())?.first_unanswered()
+    }
+
     pub fn hear(&mut self, peer: NodeId, news: &News) -> Result<()> {
         match *news {
             _ if Some(peer) != self.witness => {}
@@ -107,7 +118,6 @@ impl Counter {
             News::Witnessed(witnessed) => {
                 self.office.witnessed(witnessed)?;
                 self.has_witness_spoken = true;
-                self.may_have_lost_history &= !witnessed.is_current;
             }
             News::Progress(_) => {}
         }
@@ -160,6 +170,7 @@ impl Counter {
         for parcel in self.office.poll(now.as_nanos())? {
             device.post(now, parcel)?;
         }
+        self.update_warning(device).context(CANNOT_WARN)?;
         if let Some(progress) = self.office.replicated()
             && self.has_witness_spoken
             && self.reported != Some(progress)
@@ -167,15 +178,18 @@ impl Counter {
         {
             witness.tell(&Message::Progress(progress));
             self.reported = Some(progress);
-            if std::mem::take(&mut self.may_have_lost_history)
-                && progress.mark == 0
-                && (device.has_restarted || self.has_run_before)
-            {
-                crate::log(format_args!(
-                    "This NIC has an empty disk, its leaf has restarted, and no backup has a copy \
-                     of its journal. If it ever had a message, every copy of that is lost."
-                ));
-            }
+        }
+        Ok(())
+    }
+
+    fn update_warning(&mut self, device: &Device<'_>) -> std::io::Result<()> {
+        if let Some(freshness) = self.office.freshness() {
+            self.warning.assess(freshness, device.has_restarted || self.has_run_before)?;
+        }
+        let have_all_answered =
+            self.peer_check.as_ref().is_some_and(|check| check.first_unanswered().is_none());
+        if self.warning.is_unverified() && have_all_answered {
+            self.warning.note_verified()?;
         }
         Ok(())
     }

@@ -18,6 +18,7 @@ mod lobby;
 mod neighbour;
 mod pacer;
 mod peer_check;
+mod rollback_warning;
 mod syncer;
 mod wire;
 mod witness;
@@ -98,9 +99,20 @@ pub fn serve(folder: &Folder, id: NodeId, should_stop: &AtomicBool) -> Result<()
         }
         let passed = last_turn.elapsed();
         last_turn += passed;
-        process.take_turn(passed)?;
+        match process.take_turn(passed) {
+            Err(error) if is_refusal(&error) && process.backups.has_any_primary() => {
+                crate::log(format_args!("{error:#}"));
+                return process.serve_as_backup_only(should_stop, &mut scratch);
+            }
+            turn => turn?,
+        }
         syncer.check()?;
     }
+}
+
+/// Whether the error is a NIC's refusal to serve from a journal that has lost confirmed data.
+fn is_refusal(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(fabric_messaging::Error::Behind { .. }))
 }
 
 impl<'a> Process<'a> {
@@ -195,6 +207,28 @@ impl<'a> Process<'a> {
         self.beat(false)
     }
 
+    /// Leaves the fabric and hangs up on its clients, but goes on keeping other hosts' journals.
+    ///
+    /// A NIC may have to refuse for good. If its process ended, a healthy NIC that needs an answer
+    /// from all its backups would wait for ever.
+    fn serve_as_backup_only(mut self, should_stop: &AtomicBool, scratch: &mut [u8]) -> Result<()> {
+        self.counter = None;
+        self.links.neighbours.clear();
+        let pid = std::process::id();
+        Pulse { pid, now: self.now, is_backup_only: true, ..Pulse::default() }
+            .write(&self.pulse.0)?;
+        while !should_stop.load(Ordering::Relaxed) {
+            let started_at = Instant::now();
+            self.links.listen(LONGEST_NAP, scratch, self.now)?;
+            self.links.tend(started_at.elapsed());
+            self.links.peer_calls.clear();
+            for (host, socket) in self.links.replication_calls.drain(..) {
+                self.backups.serve(host, socket);
+            }
+        }
+        Ok(())
+    }
+
     /// When its life begins, if that is known yet. A new fabric starts once all its links are up,
     /// so that the load finds it whole. One that is under way is joined at its own time.
     fn birth(&self) -> Option<Time> {
@@ -227,6 +261,8 @@ impl<'a> Process<'a> {
             neighbours_up,
             is_serving: neighbours_up > 0 && self.counter.as_ref().is_none_or(Counter::is_serving),
             awaited_backup: self.counter.as_ref().and_then(Counter::awaited_backup),
+            unanswered_host: self.counter.as_ref().and_then(Counter::unanswered_host),
+            is_backup_only: false,
         };
         let (file, last, written_at) = &mut self.pulse;
         let has_news = Pulse { now: self.now, ..*last } != pulse;

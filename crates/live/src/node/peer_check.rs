@@ -65,6 +65,12 @@ impl PeerCheck {
         self.queue.iter().chain(called).all(|peer| peer.is_down)
     }
 
+    /// The lowest of the hosts that have not yet answered in full.
+    pub fn first_unanswered(&self) -> Option<NodeId> {
+        let called = self.calls.iter().map(|call| &call.peer);
+        self.queue.iter().chain(called).map(|peer| peer.id).min()
+    }
+
     /// Makes the calls that are due, and gives the office the answers. It never blocks.
     pub fn advance(&mut self, plan: &Plan, office: &mut Office, awake: WallTime) {
         for _ in 0..self.queue.len() {

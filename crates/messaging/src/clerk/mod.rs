@@ -19,7 +19,7 @@ use std::mem;
 
 use courier::Courier;
 use recovery::Stage;
-pub use recovery::Witnessed;
+pub use recovery::{Freshness, Witnessed};
 use sessions::Session;
 use shipping::Backup;
 pub use testimony::Testimony;
@@ -47,6 +47,8 @@ pub struct Clerk {
     /// Applied to the ledger, but not yet handed to the journal.
     entries: Vec<Entry>,
     stage: Stage,
+    /// How sure it is of the copy that it catches up from, once it has chosen one.
+    freshness: Option<Freshness>,
     /// All that the leaf has vouched for, once it has spoken.
     witnessed: Option<Witnessed>,
     /// Effects, by the mark that they wait for.
@@ -86,6 +88,7 @@ impl Clerk {
             ledger,
             entries: Vec::new(),
             stage: Stage::CatchingUp,
+            freshness: None,
             witnessed: None,
             held: BTreeMap::new(),
             backup_requests: Vec::new(),

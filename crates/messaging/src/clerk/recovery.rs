@@ -28,6 +28,20 @@ pub struct Witnessed {
     pub is_current: bool,
 }
 
+/// How sure a NIC can be that the copy of its journal which it starts from is the latest.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Freshness {
+    /// The leaf has kept running, and the copy reaches the position that the leaf knows.
+    Proven,
+    /// The leaf has restarted too, and no disk shows a sign of loss. The copy is the latest, unless
+    /// the NIC, the leaf and every backup that had a later one were all rolled back.
+    Presumed,
+    /// The leaf has restarted too, and its disk or the NIC's is known to have lost data.
+    Doubtful,
+    /// The leaf has restarted too, and no disk has anything. The host may never have been used.
+    NoCopy,
+}
+
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub enum Stage {
     /// The ledger may be old.
@@ -59,6 +73,12 @@ impl Clerk {
     /// Whether the ledger is known to hold all that this host has ever confirmed.
     pub fn has_caught_up(&self) -> bool {
         self.stage != Stage::CatchingUp
+    }
+
+    /// How sure it is of the copy that it catches up from. This is known at least one round before
+    /// a backup's copy replaces its own, so that the caller can first record any doubt.
+    pub fn freshness(&self) -> Option<Freshness> {
+        self.freshness
     }
 
     /// Whether it has nothing to copy, and so needs no connection to its backups.
@@ -128,6 +148,15 @@ impl Clerk {
         if best < leaf.progress.mark || !(leaf.is_current || have_all_answered) {
             return Ok(false);
         }
+        // A commit reaches the NIC's disk before any backup's, and an epoch reaches the leaf's disk
+        // before anything is written in it. So no mere crash leaves either of them behind.
+        let has_lost_data = self.ledger.mark < best || !leaf.progress.has_reserved_epoch_of(best);
+        self.freshness.get_or_insert(match best {
+            _ if leaf.is_current => Freshness::Proven,
+            _ if has_lost_data => Freshness::Doubtful,
+            0 => Freshness::NoCopy,
+            _ => Freshness::Presumed,
+        });
         let needed = if leaf.is_current { leaf.progress.mark } else { best };
         if self.ledger.mark < needed {
             self.fetch_copy(needed);

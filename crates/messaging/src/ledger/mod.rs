@@ -81,8 +81,13 @@ impl Progress {
         Self { epoch: self.epoch.max(other.epoch), mark: self.mark.max(other.mark) }
     }
 
+    /// Whether the epoch in which `mark` was written had been reserved by then.
+    pub(crate) fn has_reserved_epoch_of(self, mark: u64) -> bool {
+        mark / MARKS_PER_EPOCH <= self.epoch
+    }
+
     pub(crate) fn is_sound(&self) -> bool {
-        self.epoch < MAX_COUNTED / MARKS_PER_EPOCH && self.mark / MARKS_PER_EPOCH <= self.epoch
+        self.epoch < MAX_COUNTED / MARKS_PER_EPOCH && self.has_reserved_epoch_of(self.mark)
     }
 }
 

@@ -106,7 +106,10 @@ pub fn live(Args { command, dir }: Args) -> Outcome {
         Command::Restart { node } => {
             let plan = read_plan()?;
             let id = plan.local_node(node).map_err(refused)?;
-            status(&[launcher(folder, &plan, TIME_TO_REJOIN)?.restart(id).map_err(failed)?], false)
+            let restarted = launcher(folder, &plan, TIME_TO_REJOIN)?.restart(id);
+            let outcome = restarted.map_err(failed).and_then(|node| status(&[node], false));
+            print_warnings(folder, &plan);
+            outcome
         }
         Command::Down => {
             let plan = read_plan()?;
@@ -138,10 +141,21 @@ fn up(folder: &Folder, args: UpArgs) -> Outcome {
     };
     let plan = Plan::make(folder, &options).map_err(refused)?;
     print_line(plan.describe())?;
-    launcher(folder, &plan, args.wait)?.up().map_err(|error| {
+    let started = launcher(folder, &plan, args.wait)?.up().map_err(|error| {
         Failure::incomplete(format!("{error:#}\nThe other nodes run on, until `live down`."))
-    })?;
-    print_line("The fabric is up.")
+    });
+    let outcome = started.and_then(|()| print_line("The fabric is up."));
+    print_warnings(folder, &plan);
+    outcome
+}
+
+/// Names each NIC of this machine that cannot prove that it has all the data that it confirmed.
+fn print_warnings(folder: &Folder, plan: &Plan) {
+    for node in fabric_live::status(folder, plan) {
+        if let Some(warning) = node.warning {
+            eprint_line(format_args!("warning: host {}: {warning}", node.id));
+        }
+    }
 }
 
 fn launcher<'a>(

@@ -327,6 +327,114 @@ fn a_nic_says_so_if_its_disk_its_leafs_and_its_backups_are_all_empty() {
 }
 
 #[test]
+fn the_warning_that_every_copy_is_lost_is_printed_and_lasts_until_it_is_dismissed() {
+    let live = Live::up(TWO_RACKS, "");
+    live.deliver((0, 2), 0..1);
+    live.kill_and_empty(&[0, 1, 2, 3, 4, 5, 6, 7]);
+    let warning = "warning: host 2: This NIC came back with an empty disk";
+    live.call("up").exits(0).complains(warning);
+    live.call("restart 2").exits(0).complains(warning);
+    live.call("down").exits(0);
+    live.call("up").exits(0).complains(warning);
+    assert!(live.node(2)["error"].as_str().unwrap().contains("every copy of that is lost"));
+    fs::remove_file(live.disk(2).join("warning")).unwrap();
+    live.call("restart 2").exits(0);
+    assert!(live.node(2)["error"].is_null());
+}
+
+#[test]
+fn a_restart_of_the_whole_fabric_with_its_own_disks_gives_no_warning() {
+    let live = Live::up(TWO_RACKS, "");
+    live.deliver((0, 2), 0..2);
+    (0..8).for_each(|id| live.kill(id));
+    live.call("up").exits(0);
+    wait_for("every host to answer", || {
+        live.nodes().iter().all(|node| node["warning"].is_null()).then_some(())
+    });
+    live.expect_unread(2, 0..2);
+}
+
+/// Two backups of host 2 are down while host 3 delivers a second message to it. The only three
+/// disks that know of that message, which are the NIC's, its leaf's and the third backup's, are then
+/// emptied or rolled back. Those three nodes and the two backups are left down.
+fn with_three_lost_disks(are_emptied: bool) -> Live {
+    let live = Live::up(TWO_RACKS, "");
+    let [holder, second, third] = live.backups(2)[..] else { panic!("it has three backups") };
+    // With the others down, the first message can be confirmed only by the second backup.
+    [holder, third].into_iter().for_each(|id| live.kill(id));
+    live.deliver((3, 2), 0..1);
+    live.call(&format!("restart {holder}")).exits(0);
+    live.kill(second);
+    let image = |id| if are_emptied { DiskImage::new() } else { live.copy_disk(id) };
+    let old = [2, 5, holder].map(|id| (id, image(id)));
+    live.deliver((3, 2), 1..2);
+    old.iter().for_each(|(id, _)| live.kill(*id));
+    old.iter().for_each(|(id, image)| live.replace_disk(*id, image));
+    live
+}
+
+#[test]
+fn a_nic_says_that_it_cannot_prove_its_copy_while_the_only_host_that_knows_better_is_down() {
+    for are_emptied in [true, false] {
+        let live = with_three_lost_disks(are_emptied);
+        live.kill(3);
+        live.restart_switches();
+        // By the second restart the leaf has been running since it last heard from the NIC.
+        for _ in 0..2 {
+            let restart = live.call("restart 2").exits(0).complains("cannot prove");
+            if are_emptied {
+                restart.complains("may be missing");
+            }
+        }
+        live.call("restart 3").exits(0);
+        live.wait_for_refusal(2, "host 3 holds its receipt for 2 messages");
+    }
+}
+
+#[test]
+fn a_running_sender_stops_a_nic_that_would_take_the_stale_copy_of_a_backup_that_was_down() {
+    for are_emptied in [true, false] {
+        let live = with_three_lost_disks(are_emptied);
+        live.restart_switches();
+        live.call("restart 2").exits(3).complains("host 3 holds its receipt for 2 messages");
+    }
+}
+
+#[test]
+fn a_nic_that_refuses_to_serve_is_still_a_backup_of_other_hosts() {
+    let live = Live::up(&star(4), "");
+    assert!(live.backups(3).contains(&2));
+    live.deliver((0, 2), 0..1);
+    live.deliver((0, 3), 1..2);
+    let backups = live.backups(2);
+    live.kill(2);
+    let latest = fs::read(live.disk(2).join("journal")).unwrap();
+    fs::remove_file(live.disk(2).join("journal")).unwrap();
+    for &id in &backups {
+        live.kill(id);
+        _ = fs::remove_file(live.disk(id).join("backup-2"));
+    }
+    for id in backups {
+        live.call(&format!("restart {id}")).exits(0);
+    }
+    live.call("restart 2").exits(3).complains("runs only as a backup").complains("every copy");
+    assert_eq!(live.node(2)["state"], "refusing");
+    assert!(TcpStream::connect(live.address(2, "client")).is_err());
+
+    // With its switch restarted too, host 3 needs an answer from every backup.
+    [3, 4].into_iter().for_each(|id| live.kill(id));
+    live.call("restart 4").exits(0);
+    live.call("restart 3").exits(0);
+    let (mut client, _) = live.ask(3, Request::Receive { after: None });
+    assert!(matches!(client.reply().unwrap(), Reply::Message(message) if message.key == "1"));
+
+    live.call("up").exits(3).complains("runs only as a backup");
+    fs::write(live.disk(2).join("journal"), latest).unwrap();
+    live.call("up").exits(0);
+    live.expect_unread(2, 0..1);
+}
+
+#[test]
 fn the_last_host_of_a_star_can_still_accept_and_acknowledge() {
     let live = Live::up(&star(2), "");
     live.deliver((0, 1), 0..2);
