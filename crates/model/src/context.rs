@@ -6,7 +6,6 @@ use crate::ids::{NodeId, PortId, Priority};
 use crate::packet::{Arrival, Frame, OutOfBandEvent, Packet};
 use crate::packet_pool::PacketPool;
 use crate::record::{DropCause, Event, Record};
-use crate::trays::Trays;
 use crate::units::Time;
 use crate::verbs::Completion;
 
@@ -25,19 +24,12 @@ pub struct Outbox {
     /// The frames and out-of-band events that nodes have sent, for the caller to deliver. Each is
     /// due at least [`Fabric::lookahead`] (a frame) or [`Fabric::out_of_band_delay`] (an event)
     /// after it was sent, which is what lets nodes run in parallel.
-    pub arrivals: Trays,
+    pub arrivals: Vec<Arrival>,
     /// What nodes have recorded. The records of any one node are in order of time.
     pub records: Vec<Record>,
     /// What NICs report about work requests, in order. It stays empty unless someone posts one.
     pub completions: Vec<Completion>,
     pub(crate) packet_pool: PacketPool,
-}
-
-impl Outbox {
-    /// One that sorts arrivals into these trays.
-    pub fn with(arrivals: Trays) -> Self {
-        Self { arrivals, ..Self::default() }
-    }
 }
 
 impl Context<'_> {
@@ -71,7 +63,7 @@ impl Context<'_> {
 
     /// Sends `event` to another host. It crosses no link, and arrives after a fixed delay.
     pub fn send_out_of_band(&mut self, host: NodeId, event: OutOfBandEvent) {
-        self.out.arrivals.put(Arrival {
+        self.out.arrivals.push(Arrival {
             at: self.now + self.fabric.out_of_band_delay,
             node: host,
             port: PortId::OUT_OF_BAND,

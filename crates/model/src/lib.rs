@@ -57,7 +57,6 @@ pub mod tap;
 pub mod telemetry;
 mod timer_queue;
 pub mod topology;
-mod trays;
 pub mod units;
 mod validation;
 pub mod verbs;
@@ -71,7 +70,6 @@ pub use invariants::CheckDepth;
 pub use latency::Latency;
 pub use node::Node;
 pub use prefetch::prefetch;
-pub use trays::Trays;
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/adding-a-scheme.md")]

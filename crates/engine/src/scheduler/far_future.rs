@@ -10,10 +10,10 @@ use super::sorter::Sorter;
 
 /// More arrivals than this are not looked at and put back, window after window.
 const MAX_LEFT_OVER: usize = 256;
-/// Those of them that are due within so many windows stay in the tray.
+/// Those of them that are due within so many windows stay in the inbox.
 const NEAR_FUTURE_WINDOWS: u64 = 16;
 
-/// What has been taken out of one node's tray until its time is near.
+/// What has been taken out of one node's inbox until its time is near.
 #[derive(Default)]
 pub(super) struct FarFutureQueue(BTreeMap<Time, Vec<Arrival>>);
 
@@ -22,37 +22,37 @@ impl FarFutureQueue {
         self.0.values().flatten()
     }
 
-    /// As [`Sorter::take`], from the `tray` and from here.
+    /// As [`Sorter::take`], from the `inbox` and from here.
     #[inline(always)]
     pub fn take<'a>(
         &mut self,
-        tray: &mut Vec<Arrival>,
+        inbox: &mut Vec<Arrival>,
         window @ (start, end): (Time, Time),
         sorter: &'a mut Sorter,
     ) -> (&'a mut [Option<Arrival>], Time) {
-        let next_here = if self.0.is_empty() { Time::NEVER } else { self.restore(tray, end) };
-        let (due, next_in_tray) = sorter.take(tray, window);
-        if tray.len() > MAX_LEFT_OVER {
-            self.defer(tray, end + (end - start) * NEAR_FUTURE_WINDOWS);
+        let next_here = if self.0.is_empty() { Time::NEVER } else { self.restore(inbox, end) };
+        let (due, next_in_inbox) = sorter.take(inbox, window);
+        if inbox.len() > MAX_LEFT_OVER {
+            self.defer(inbox, end + (end - start) * NEAR_FUTURE_WINDOWS);
         }
-        (due, next_in_tray.min(next_here))
+        (due, next_in_inbox.min(next_here))
     }
 
     #[cold]
-    fn defer(&mut self, tray: &mut Vec<Arrival>, cutoff: Time) {
-        for arrival in tray.extract_if(.., |arrival| arrival.at >= cutoff) {
+    fn defer(&mut self, inbox: &mut Vec<Arrival>, cutoff: Time) {
+        for arrival in inbox.extract_if(.., |arrival| arrival.at >= cutoff) {
             self.0.entry(arrival.at).or_default().push(arrival);
         }
     }
 
     /// Puts back what is due before `end`, and returns when the first of the rest is due.
     #[cold]
-    pub fn restore(&mut self, tray: &mut Vec<Arrival>, end: Time) -> Time {
+    pub fn restore(&mut self, inbox: &mut Vec<Arrival>, end: Time) -> Time {
         while let Some(first) = self.0.first_entry() {
             if *first.key() >= end {
                 return *first.key();
             }
-            tray.extend(first.remove());
+            inbox.extend(first.remove());
         }
         Time::NEVER
     }
@@ -78,12 +78,12 @@ mod tests {
             let mut expected: Vec<_> = drawn.iter().map(key).collect();
             let (mut far_future, mut sorter) = (FarFutureQueue::default(), Sorter::default());
             let blank = |&(at, port)| Arrival::empty_pfc(at, NodeId(0), port);
-            let mut tray: Vec<_> = expected.iter().map(blank).collect();
+            let mut inbox: Vec<_> = expected.iter().map(blank).collect();
             expected.sort_unstable();
 
             for start in (0..windows).map(|number| number * window) {
                 let end = at(start + window);
-                let (due, next) = far_future.take(&mut tray, (at(start), end), &mut sorter);
+                let (due, next) = far_future.take(&mut inbox, (at(start), end), &mut sorter);
                 let taken = due.iter_mut().filter_map(Option::take).map(|it| (it.at, it.port));
                 let count = expected.partition_point(|&(at, _)| at < end);
                 prop_assert!(taken.eq(expected.drain(..count)));

@@ -2,6 +2,7 @@
 //! the cache and needs no queue of events across nodes. `lookahead` says how long a window can be.
 
 mod far_future;
+mod inboxes;
 mod next_events;
 mod prefetch;
 mod sorter;
@@ -11,7 +12,7 @@ use std::ops::Range;
 use fabric_model::ids::NodeId;
 use fabric_model::packet::Arrival;
 use fabric_model::units::Time;
-use fabric_model::{CheckDepth, Fabric, Node, Outbox, ProgressCounters, Trays};
+use fabric_model::{CheckDepth, Fabric, Node, Outbox, ProgressCounters};
 
 use crate::barrier_report::BarrierReport;
 use crate::initial_state::{InitialState, MigratingNode, Snapshot};
@@ -19,11 +20,16 @@ use crate::lookahead::{HOST_LP, InputChannel, LP_TIERS, inputs, lp_of};
 use crate::partitioning::Partitioning;
 use crate::violation::{Violation, catching_panics};
 use far_future::FarFutureQueue;
+use inboxes::Inboxes;
 use next_events::NextEventTimes;
 use sorter::Sorter;
 
 /// How many arrivals ahead of its turn the telemetry of a packet is warmed.
 const TELEMETRY_PREFETCH_DISTANCE: usize = 6;
+
+/// A host sends only a few frames in a time window, so the output of several nodes is moved to the
+/// inboxes together, once there are this many arrivals. They are then still in the L1 cache.
+const MIN_BATCH: usize = 64;
 
 pub(crate) struct Scheduler<'a> {
     fabric: &'a Fabric,
@@ -36,7 +42,9 @@ pub(crate) struct Scheduler<'a> {
     lps: [LogicalProcess; LP_TIERS.len()],
     next_events: NextEventTimes,
     sorter: Sorter,
-    /// It has a tray for each station, and then one for each part.
+    /// There is an inbox for each node, and then one for each partition.
+    inboxes: Inboxes,
+    /// What nodes have produced. Its arrivals are moved to `inboxes` before any other LP runs.
     outbox: Outbox,
     /// Whether it has accepted anything that is not yet in the calendar.
     has_new_arrivals: bool,
@@ -75,8 +83,8 @@ impl<'a> Scheduler<'a> {
         nodes.sort_by_key(|&(id, _)| (lp_of(id, fabric), id));
         let partition = partitioning.partition_of(nodes[0].0);
         let elsewhere = |id| (nodes.len() + partitioning.partition_of(id)) as u32;
-        let mut tray_of: Vec<_> = fabric.topology.nodes().map(elsewhere).collect();
-        (0..).zip(&nodes).for_each(|(index, (id, _))| tray_of[id.index()] = index);
+        let mut inbox_of: Vec<_> = fabric.topology.nodes().map(elsewhere).collect();
+        (0..).zip(&nodes).for_each(|(index, (id, _))| inbox_of[id.index()] = index);
         let inputs = inputs(fabric, partitioning, nodes.iter().map(|&(id, _)| id));
         let first_of = |lp| nodes.partition_point(|&(id, _)| lp_of(id, fabric) < lp);
         let lps = std::array::from_fn(|lp| {
@@ -95,7 +103,8 @@ impl<'a> Scheduler<'a> {
             lps,
             next_events: NextEventTimes::new(nodes.len()),
             sorter: Sorter::default(),
-            outbox: Outbox::with(Trays::new(nodes.len() + partitioning.partitions(), tray_of)),
+            inboxes: Inboxes::new(nodes.len() + partitioning.partitions(), inbox_of),
+            outbox: Outbox::default(),
             has_new_arrivals: false,
             due_indices: Vec::new(),
             violation: None,
@@ -125,7 +134,7 @@ impl<'a> Scheduler<'a> {
     pub fn accept(&mut self, arrival: Arrival) {
         // Its packet is in the cache of the core that sent it.
         arrival.prefetch();
-        self.outbox.arrivals.put(arrival);
+        self.inboxes.put(arrival);
         self.has_new_arrivals = true;
     }
 
@@ -137,12 +146,13 @@ impl<'a> Scheduler<'a> {
         }
     }
 
-    /// Enters what is new in its nodes' trays in the calendar, and has `export` empty other parts'.
+    /// Enters what is new in its nodes' inboxes in the calendar, and has `export` empty other parts'.
     #[inline]
     fn dispatch_arrivals(&mut self, export: &mut impl FnMut(usize, &mut Vec<Arrival>)) {
         let indices = self.lps[LP_TIERS.len() - 1].indices.end;
-        self.outbox.arrivals.read_news(|tray, arrivals, due| match tray.checked_sub(indices) {
-            None => self.next_events.schedule(tray, due),
+        self.inboxes.put_all(&mut self.outbox.arrivals);
+        self.inboxes.visit_updated(|inbox, arrivals, due| match inbox.checked_sub(indices) {
+            None => self.next_events.schedule(inbox, due),
             Some(partition) => export(partition, arrivals),
         });
     }
@@ -233,13 +243,13 @@ impl<'a> Scheduler<'a> {
             &mut self.slots[index];
         if *is_unchanged {
             if *has_failed {
-                return self.outbox.arrivals[index].clear();
+                return self.inboxes[index].clear();
             }
             *is_unchanged = false;
             self.changed.push(index);
         }
-        let tray = &mut self.outbox.arrivals[index];
-        let (mut due, next_arrival) = far_future.take(tray, window, &mut self.sorter);
+        let inbox = &mut self.inboxes[index];
+        let (mut due, next_arrival) = far_future.take(inbox, window, &mut self.sorter);
         let is_late = due.first().and_then(Option::as_ref).is_some_and(|first| first.at < start);
         assert!(!is_late, "an arrival came too late for its window");
         *events += 1 + due.len() as u64;
@@ -258,6 +268,9 @@ impl<'a> Scheduler<'a> {
             due.split_off_first_mut()?.take()
         });
         node.advance(self.fabric, arrivals, end, &mut self.outbox);
+        if self.outbox.arrivals.len() >= MIN_BATCH {
+            self.inboxes.put_all(&mut self.outbox.arrivals);
+        }
         self.next_events.schedule(index, node.next_timer().min(next_arrival));
     }
 
@@ -338,7 +351,7 @@ impl<'a> Scheduler<'a> {
     /// Takes a snapshot of every node. All that other parts have sent must have been accepted.
     pub fn save(&self) -> BarrierReport {
         let snapshot = |(index, NodeSlot { node, far_future, .. }): (usize, &NodeSlot)| {
-            Snapshot::of(node, self.outbox.arrivals[index].iter().chain(far_future.iter()))
+            Snapshot::of(node, self.inboxes[index].iter().chain(far_future.iter()))
         };
         let snapshots = self.slots.iter().enumerate().map(snapshot).collect();
         BarrierReport { snapshots, ..BarrierReport::empty() }
@@ -347,7 +360,7 @@ impl<'a> Scheduler<'a> {
     /// Gives up its nodes to be dealt again, each with how many events it has had here.
     pub fn into_nodes(mut self) -> Vec<MigratingNode> {
         let leave = |(index, NodeSlot { node, mut far_future, events, .. })| {
-            let mut arrivals = std::mem::take(&mut self.outbox.arrivals[index]);
+            let mut arrivals = std::mem::take(&mut self.inboxes[index]);
             far_future.restore(&mut arrivals, Time::NEVER);
             MigratingNode { id: node.id(), state: InitialState::Moved(node, arrivals), events }
         };

@@ -34,7 +34,7 @@ impl Scheduler<'_> {
     #[inline(always)]
     pub(super) fn prefetch_switches(&self, coming: &[usize]) {
         if self.slots.len() > FEW_NODES {
-            self.slots[coming[0]].node.prefetch_for(self.outbox.arrivals[coming[0]].len());
+            self.slots[coming[0]].node.prefetch_for(self.inboxes[coming[0]].len());
             prefetch(self.first_arrivals(coming.get(2)));
             self.first_arrivals(coming.get(1)).iter().for_each(Arrival::prefetch);
         }
@@ -42,7 +42,7 @@ impl Scheduler<'_> {
 
     #[inline(always)]
     fn first_arrivals(&self, index: Option<&usize>) -> &[Arrival] {
-        let tray = index.map_or(&[][..], |&index| &self.outbox.arrivals[index]);
-        &tray[..tray.len().min(USUAL_ARRIVALS)]
+        let inbox = index.map_or(&[][..], |&index| &self.inboxes[index]);
+        &inbox[..inbox.len().min(USUAL_ARRIVALS)]
     }
 }

@@ -167,7 +167,7 @@ fn host_given(kind: u8, offset: u64, ext: Option<impl Serialize>) -> Outbox {
 #[test]
 fn an_ack_for_more_than_was_sent_does_not_swallow_the_next_message() {
     let out = host_given(1, 1 << 40, None::<()>);
-    assert_eq!(out.arrivals[0].iter().filter(|packet| packet.at > at(50)).count(), 3);
+    assert_eq!(out.arrivals.iter().filter(|packet| packet.at > at(50)).count(), 3);
 }
 
 #[test]
@@ -210,7 +210,7 @@ fn a_follower_refuses_a_number_or_an_assignment_that_it_cannot_have() {
 fn a_nak_for_the_middle_of_a_packet_has_all_of_that_packet_sent_again() {
     let fabric = two_messages().experiment().fabric;
     let out = host_given(2, fabric.stream_span(Bytes(9000)).0 - 1, None::<()>);
-    assert_eq!(out.arrivals[0].iter().filter(|it| it.is_well_formed(&fabric)).count(), 3 + 1 + 3);
+    assert_eq!(out.arrivals.iter().filter(|it| it.is_well_formed(&fabric)).count(), 3 + 1 + 3);
 }
 
 #[test]

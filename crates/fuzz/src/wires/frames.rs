@@ -43,10 +43,9 @@ fn run(input: &[u8]) {
     let step = fabric.topology.cables().map(|it| fabric.lookahead(it)).min().unwrap();
     let step = step.min(fabric.out_of_band_delay);
     for _ in 0..STEPS {
-        let is_refused = out.arrivals[0].iter().any(|it| !it.is_well_formed(fabric));
+        let is_refused = out.arrivals.iter().any(|it| !it.is_well_formed(fabric));
         assert!(!(is_honest && is_refused), "a link would refuse a true frame");
-        let sent =
-            out.arrivals[0].drain(..).filter(|it| !is_live || it.port != PortId::OUT_OF_BAND);
+        let sent = out.arrivals.drain(..).filter(|it| !is_live || it.port != PortId::OUT_OF_BAND);
         let heard = sent.filter_map(|it| carry(&mut forgers[it.node.index()], it, fabric));
         waiting.extend(heard.filter(|it| it.at >= now));
         waiting.sort_by_key(|it| (it.at, it.port));

@@ -93,7 +93,7 @@ impl<'a> Device<'a> {
 
     /// Hands over the frames that it has sent. Notices have no cable, and go nowhere.
     pub fn send(&mut self, links: &mut Links<'_>) {
-        for frame in self.out.arrivals[0].drain(..).filter(|it| it.port != PortId::OUT_OF_BAND) {
+        for frame in self.out.arrivals.drain(..).filter(|it| it.port != PortId::OUT_OF_BAND) {
             if let Some(neighbour) = links.neighbour(frame.node) {
                 neighbour.send(frame);
             }

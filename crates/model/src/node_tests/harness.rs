@@ -163,11 +163,10 @@ impl NodeHarness {
         let link = self.fabric.topology.ports(self.node.id())[usize::from(port)];
         let is_its = |it: &mut Arrival| (it.node, it.port) == (link.peer, link.peer_port);
         let sizes = &self.fabric.settings.packet;
-        let sent =
-            self.out.arrivals[0].extract_if(.., is_its).map(|Arrival { at, frame, .. }| {
-                let size = if let Frame::Packet(it) = &frame { it.frame() } else { sizes.pause };
-                (micros(at - CABLE.delay - sizes.time_on_link(size, CABLE.rate.byte_time())), frame)
-            });
+        let sent = self.out.arrivals.extract_if(.., is_its).map(|Arrival { at, frame, .. }| {
+            let size = if let Frame::Packet(it) = &frame { it.frame() } else { sizes.pause };
+            (micros(at - CABLE.delay - sizes.time_on_link(size, CABLE.rate.byte_time())), frame)
+        });
         sent.collect()
     }
 

@@ -104,7 +104,7 @@ fn subscribers_hear_of_a_message_once_whether_it_or_its_failure_comes_first() {
         host.receive(PortId::OUT_OF_BAND.0, Frame::OutOfBand(Box::new(news)));
     };
     let told = |host: &mut NodeHarness| {
-        Vec::from_iter(host.at(100).out.arrivals[0].iter().filter_map(|it| match &it.frame {
+        Vec::from_iter(host.at(100).out.arrivals.iter().filter_map(|it| match &it.frame {
             Frame::OutOfBand(event)
                 if let OutOfBandEvent::DependencyResolved(_, status) = **event =>
             {

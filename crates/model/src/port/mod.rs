@@ -263,6 +263,6 @@ impl Port {
         debug_assert!(self.is_idle(cx.now), "two frames at once on one link");
         self.free_at = cx.now + self.time_for(size, cx);
         let at = self.free_at + self.delay;
-        cx.out.arrivals.put(Arrival { at, node: self.peer, port: self.peer_port, frame });
+        cx.out.arrivals.push(Arrival { at, node: self.peer, port: self.peer_port, frame });
     }
 }
