@@ -36,12 +36,7 @@ impl Inboxes {
         self.is_updated[number / 64] |= 1 << (number % 64);
         let inbox = &mut self.inboxes[number];
         inbox.earliest_new = inbox.earliest_new.min(arrival.at);
-        // `push` alone would keep the arrival's fields on the stack, in case it has to reallocate.
-        if inbox.arrivals.len() < inbox.arrivals.capacity() {
-            inbox.arrivals.push(arrival);
-        } else {
-            grow_and_push(&mut inbox.arrivals, arrival);
-        }
+        inbox.arrivals.push(arrival);
     }
 
     /// Moves everything in `sent` to the inboxes for its destinations.
@@ -65,12 +60,6 @@ impl Inboxes {
             }
         }
     }
-}
-
-#[cold]
-#[inline(never)]
-fn grow_and_push(arrivals: &mut Vec<Arrival>, arrival: Arrival) {
-    arrivals.push(arrival);
 }
 
 impl std::ops::Index<usize> for Inboxes {

@@ -27,10 +27,6 @@ use sorter::Sorter;
 /// How many arrivals ahead of its turn the telemetry of a packet is warmed.
 const TELEMETRY_PREFETCH_DISTANCE: usize = 6;
 
-/// A host sends only a few frames in a time window, so the output of several nodes is moved to the
-/// inboxes together, once there are this many arrivals. They are then still in the L1 cache.
-const MIN_BATCH: usize = 64;
-
 pub(crate) struct Scheduler<'a> {
     fabric: &'a Fabric,
     /// Band after band. A node's *place* is its position here.
@@ -44,7 +40,7 @@ pub(crate) struct Scheduler<'a> {
     sorter: Sorter,
     /// There is an inbox for each node, and then one for each partition.
     inboxes: Inboxes,
-    /// What nodes have produced. Its arrivals are moved to `inboxes` before any other LP runs.
+    /// What nodes have produced. Its arrivals are moved to `inboxes` after each node has run.
     outbox: Outbox,
     /// Whether it has accepted anything that is not yet in the calendar.
     has_new_arrivals: bool,
@@ -150,6 +146,7 @@ impl<'a> Scheduler<'a> {
     #[inline]
     fn dispatch_arrivals(&mut self, export: &mut impl FnMut(usize, &mut Vec<Arrival>)) {
         let indices = self.lps[LP_TIERS.len() - 1].indices.end;
+        // A node that panicked has left what it sent in the outbox.
         self.inboxes.put_all(&mut self.outbox.arrivals);
         self.inboxes.visit_updated(|inbox, arrivals, due| match inbox.checked_sub(indices) {
             None => self.next_events.schedule(inbox, due),
@@ -268,7 +265,7 @@ impl<'a> Scheduler<'a> {
             due.split_off_first_mut()?.take()
         });
         node.advance(self.fabric, arrivals, end, &mut self.outbox);
-        if self.outbox.arrivals.len() >= MIN_BATCH {
+        if !self.outbox.arrivals.is_empty() {
             self.inboxes.put_all(&mut self.outbox.arrivals);
         }
         self.next_events.schedule(index, node.next_timer().min(next_arrival));
