@@ -18,7 +18,7 @@
 //!
 //! [`verbs`] lets an application send real bytes, `validation` checks what comes from another
 //! process, and [`tap`] serves packet captures.
-//! [`prefetch()`], `packet_pool`, `reuse` and every method called `prefetch` change nothing but speed.
+//! [`prefetch()`], `packet_pool`, and every method called `prefetch` change nothing but speed.
 
 mod compatibility;
 mod context;
@@ -49,7 +49,6 @@ mod port;
 mod prefetch;
 pub mod random;
 pub mod record;
-mod reuse;
 pub mod schemes;
 pub mod settings;
 mod switch;

@@ -27,7 +27,7 @@ pub struct Arrival {
 /// passed in registers.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Frame {
-    Packet(#[serde(deserialize_with = "crate::reuse::packet")] Box<Packet>),
+    Packet(Box<Packet>),
     Pfc(Box<PfcFrame>),
     Control(Box<Control>),
     OutOfBand(Box<OutOfBandEvent>),
@@ -61,7 +61,6 @@ pub(crate) struct Packet {
     pub is_marked: bool,
     /// In-band telemetry (INT), if the scheme needs it. Switches write it into the data packet, and
     /// the ACK echoes it.
-    #[serde(deserialize_with = "crate::reuse::telemetry")]
     pub telemetry: Option<Box<Telemetry>>,
     pub ext: Option<Box<PacketExt>>,
 }

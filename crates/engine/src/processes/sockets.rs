@@ -161,31 +161,12 @@ impl<'a> Sockets<'a> {
                 continue;
             }
             child.channel.send(&(command, &child.outgoing))?;
-            child.clear_outgoing();
+            child.outgoing.clear();
             child.next_event = Time::NEVER;
             child.owes_reply = true;
             child.progress = None;
         }
         Ok(())
-    }
-}
-
-impl Neighbour {
-    /// Empties `outgoing` after it has been sent, and recycles the packets' memory.
-    pub fn clear_outgoing(&mut self) {
-        self.outgoing.drain(..).for_each(Arrival::recycle);
-    }
-
-    fn new(partition: usize, relation: Relation, channel: Channel) -> Self {
-        Self {
-            partition,
-            relation,
-            channel,
-            outgoing: Vec::new(),
-            next_event: Time::ZERO,
-            owes_reply: false,
-            progress: None,
-        }
     }
 }
 

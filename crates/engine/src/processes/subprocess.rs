@@ -59,7 +59,7 @@ pub(super) fn serve(
         let parent = subprocess.sockets.parent();
         parent.channel.send(&reply)?;
         parent.outgoing = reply.arrivals;
-        parent.clear_outgoing();
+        parent.outgoing.clear();
         if let Command::Finish { .. } = command {
             return Ok(());
         }
@@ -138,7 +138,7 @@ impl Subprocess<'_> {
                 // cannot cause a cycle of waits.
                 for peer in self.sockets.all(PAIRWISE_PEERS) {
                     peer.channel.send(&peer.outgoing)?;
-                    peer.clear_outgoing();
+                    peer.outgoing.clear();
                 }
             } else {
                 let command = Command::RunWindow { until: ahead, route: Route::Tree };
@@ -169,7 +169,7 @@ impl Subprocess<'_> {
         self.sockets.all(&[Relation::Sibling]).try_fold(Time::NEVER, |first, sibling| {
             sibling.channel.send_without_waiting(&sibling.outgoing)?;
             let first = sibling.outgoing.iter().map(|arrival| arrival.at).fold(first, Time::min);
-            sibling.clear_outgoing();
+            sibling.outgoing.clear();
             Ok(first)
         })
     }
