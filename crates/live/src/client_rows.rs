@@ -5,7 +5,7 @@
 
 use anyhow::{Result, anyhow};
 use fabric_messaging::protocol::Outcome;
-use fabric_messaging::{BackupStore, Note, Office, Role, read_notes};
+use fabric_messaging::{BackupStore, Endpoint, HistoryEntry, Role, read_history};
 use fabric_model::ids::{MessageId, NodeId, Priority, QpId, TagId};
 use fabric_model::record::{Ending, Event, Posting, Record, Waiting};
 use fabric_model::units::{Bytes, Duration, Time};
@@ -18,32 +18,34 @@ use crate::plan::Plan;
 const CLIENT_IDS: u64 = 1 << 63;
 
 /// Every host's notes, from the latest copy of its journal in `folder`.
-pub(crate) fn read(folder: &Folder, plan: &Plan) -> Result<Vec<(NodeId, Note)>> {
-    let mut notes = Vec::new();
+pub(crate) fn read(folder: &Folder, plan: &Plan) -> Result<Vec<(NodeId, HistoryEntry)>> {
+    let mut history = Vec::new();
     for host in plan.fabric.topology.hosts() {
-        let mut copies = vec![Office::journal_path(&folder.node(host))];
+        let mut copies = vec![Endpoint::journal_path(&folder.node(host))];
         let backups = plan.backups_of(host).into_iter();
         copies.extend(backups.map(|backup| BackupStore::path(&folder.node(backup), host.0)));
-        notes.extend(read_notes(&copies, plan.id, host.0)?.into_iter().map(|note| (host, note)));
+        history
+            .extend(read_history(&copies, plan.id, host.0)?.into_iter().map(|entry| (host, entry)));
     }
-    Ok(notes)
+    Ok(history)
 }
 
 /// The record of one of `host`'s notes. A message that is still pending is unfinished at `end`.
-pub(crate) fn record(host: NodeId, note: &Note, tag: TagId, end: Time) -> Result<Record> {
-    let (id, peer, sequence) = (MessageId(CLIENT_IDS | note.id), NodeId(note.peer), note.sequence);
-    let Role::Sender { started_ns, outcome } = note.role else {
-        let qp = stream(host, note.priority);
+pub(crate) fn record(host: NodeId, entry: &HistoryEntry, tag: TagId, end: Time) -> Result<Record> {
+    let (id, peer, sequence) =
+        (MessageId(CLIENT_IDS | entry.id), NodeId(entry.peer), entry.sequence);
+    let Role::Sender { started_ns, outcome } = entry.role else {
+        let qp = stream(host, entry.priority);
         let event = Event::Delivered { id, src: peer, qp, sequence };
-        return Ok(Record { at: time(note.at_ns), node: host, event });
+        return Ok(Record { at: time(entry.at_ns), node: host, event });
     };
     let (ending, at) = match outcome {
-        Some(Outcome::Delivered) => (Ending::Acked, time(note.at_ns)),
-        Some(Outcome::Failed) => (Ending::Failed, time(note.at_ns)),
+        Some(Outcome::Delivered) => (Ending::Acked, time(entry.at_ns)),
+        Some(Outcome::Failed) => (Ending::Failed, time(entry.at_ns)),
         None => (Ending::Unfinished(Waiting::ForAck), end + Duration::from_picos(1)),
     };
-    let (bytes, priority) = (Bytes(note.bytes), priority(note.priority)?);
-    let (start, qp) = (time(started_ns), stream(peer, note.priority));
+    let (bytes, priority) = (Bytes(entry.bytes), priority(entry.priority)?);
+    let (start, qp) = (time(started_ns), stream(peer, entry.priority));
     let event = Event::Ended {
         message: Message { id, dst: peer, bytes, priority, tag },
         posting: Some(Posting { start, qp, sequence }),

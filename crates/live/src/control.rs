@@ -17,7 +17,7 @@ use crate::folder::Folder;
 use crate::plan::Plan;
 use crate::status::{Health, NodeStatus};
 
-const GLANCE: WallTime = WallTime::from_millis(20);
+const POLL_INTERVAL: WallTime = WallTime::from_millis(20);
 /// How long nodes get to end, once asked and once more when killed.
 const TIME_TO_END: WallTime = WallTime::from_secs(20);
 /// How long a restarted node that is serving gets to find its other neighbours, who may be dead.
@@ -71,7 +71,7 @@ impl Launcher<'_> {
                  options and token",
                 waiting.len()
             );
-            sleep(GLANCE * 5);
+            sleep(POLL_INTERVAL * 5);
         }
     }
 
@@ -82,7 +82,7 @@ impl Launcher<'_> {
         let is_up = |id: NodeId| self.status(id).state == Health::Up;
         for id in self.plan.local_nodes() {
             while Instant::now() < deadline && self.status(id).unanswered_host.is_some_and(is_up) {
-                sleep(GLANCE);
+                sleep(POLL_INTERVAL);
             }
             check_not_refusing(&self.status(id))?;
         }
@@ -103,7 +103,7 @@ impl Launcher<'_> {
             } else if status.is_serving {
                 deadline = deadline.min(Instant::now() + TIME_FOR_STRAGGLERS);
             }
-            sleep(GLANCE);
+            sleep(POLL_INTERVAL);
         }
     }
 
@@ -185,7 +185,7 @@ fn end(folder: &Folder, nodes: &[NodeId], signals: &[Signal]) -> Result<()> {
     for &id in nodes {
         while folder.process(id).is_some() {
             ensure!(Instant::now() < deadline, "node {id} does not end");
-            sleep(GLANCE);
+            sleep(POLL_INTERVAL);
         }
     }
     Ok(())

@@ -1,4 +1,4 @@
-//! Makes an ordinary run folder of the nodes' diaries and the hosts' journals.
+//! Makes an ordinary run folder of the nodes' event logs and the hosts' journals.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -13,31 +13,31 @@ use fabric_model::{Experiment, Fabric, Node, Outbox};
 use fabric_records::{RunWriter, Summary};
 
 use crate::client_rows;
-use crate::diary::{Diary, Entry};
+use crate::event_log::{Entry, EventLog};
 use crate::folder::Folder;
 use crate::plan::{Origin, Plan};
 
 /// The tag of messages that only their receivers wrote down.
 const UNCONFIRMED: &str = "unconfirmed";
 
-/// Writes the run folder from every diary in `folder`, in place of any earlier one, and returns
+/// Writes the run folder from every event log in `folder`, in place of any earlier one, and returns
 /// its path.
 pub fn gather(folder: &Folder, plan: &Plan) -> Result<PathBuf> {
     let Origin { name, label, toml, files, mut tags } = Origin::read(folder)?;
     let mut fabric = plan.fabric.clone();
-    let (mut records, mut end, mut diaries) = (Vec::new(), Time::ZERO, 0);
+    let (mut records, mut end, mut event_logs) = (Vec::new(), Time::ZERO, 0);
     for node in plan.fabric.topology.nodes() {
-        let entries = Diary::read(&folder.node(node)).context("the record cannot be written")?;
-        diaries += usize::from(entries.is_some());
+        let entries = EventLog::read(&folder.node(node)).context("the record cannot be written")?;
+        event_logs += usize::from(entries.is_some());
         let entries = entries.unwrap_or_default();
         end = entries.iter().map(Entry::at).fold(end, Time::max);
         fabric.faults.extend(outages(node, &entries));
         records.extend(with_one_set_of_totals(node, entries, &plan.fabric));
     }
-    let notes = client_rows::read(folder, plan).context("the record cannot be written")?;
-    end = notes.iter().map(|(_, note)| client_rows::time(note.at_ns)).fold(end, Time::max);
-    for (host, note) in &notes {
-        records.push(client_rows::record(*host, note, plan.client_tag, end)?);
+    let history = client_rows::read(folder, plan).context("the record cannot be written")?;
+    end = history.iter().map(|(_, entry)| client_rows::time(entry.at_ns)).fold(end, Time::max);
+    for (host, entry) in &history {
+        records.push(client_rows::record(*host, entry, plan.client_tag, end)?);
     }
     records.extend(unconfirmed(&records, TagId(tags.len() as u32), end));
     tags.push(UNCONFIRMED.to_owned());
@@ -45,12 +45,14 @@ pub fn gather(folder: &Folder, plan: &Plan) -> Result<PathBuf> {
     let nodes = fabric.topology.node_count();
     let experiment = Experiment { fabric, flows: Default::default(), steps: Vec::new(), tags };
     if let Some(record) = records.iter().find(|record| !record.is_well_formed(&experiment)) {
-        bail!("the record cannot be written: a diary is of another fabric, as it says {record:?}");
+        bail!(
+            "the record cannot be written: an event log is of another fabric, as it says {record:?}"
+        );
     }
     let summary = Summary {
         reason: Some("live".to_owned()),
         fabric_time_ns: end.as_nanos(),
-        placement: format!("live, with the records of {diaries} of its {nodes} processes"),
+        placement: format!("live, with the records of {event_logs} of its {nodes} processes"),
         attempts: 1,
         ..fabric_engine::initial_summary(&experiment, &name, &label)
     };
@@ -112,7 +114,8 @@ fn with_one_set_of_totals(node: NodeId, entries: Vec<Entry>, fabric: &Fabric) ->
 }
 
 /// A row for each message that only its receiver wrote down: one of the scenario's load whose
-/// sender died before it heard, or a client's whose sender's journal is on another machine. Its size is not known. It started no sooner than the one before it.
+/// sender died before it heard, or a client's whose sender's journal is on another machine. Its
+/// size is not known. It started no sooner than the one before it.
 fn unconfirmed(records: &[Record], tag: TagId, end: Time) -> Vec<Record> {
     let (mut known, mut starts) = (BTreeSet::new(), BTreeMap::new());
     for record in records {
@@ -145,15 +148,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_diary_that_names_a_port_which_does_not_exist_is_refused() {
+    fn a_event_log_that_names_a_port_which_does_not_exist_is_refused() {
         let dir = tempfile::tempdir().unwrap();
         let (folder, node) = (Folder::at(dir.path()).unwrap(), NodeId(0));
         let plan = Plan::make(&folder, &crate::Options::default()).unwrap();
         std::fs::create_dir_all(folder.node(node)).unwrap();
-        let (mut diary, _) = Diary::open(&folder.node(node)).unwrap();
+        let (mut event_log, _) = EventLog::open(&folder.node(node)).unwrap();
         let event = Event::PortTotals { port: PortId(99), totals: Box::default() };
-        diary.add(Entry::Record(Record { at: Time::ZERO, node, event }));
-        diary.flush().unwrap();
+        event_log.add(Entry::Record(Record { at: Time::ZERO, node, event }));
+        event_log.flush().unwrap();
         assert!(gather(&folder, &plan).unwrap_err().to_string().contains("another fabric"));
     }
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 /// Ports above these are handed out to outgoing connections, which could take a dead node's.
 const QUIET_PORTS: std::ops::Range<u16> = 10_000..32_768;
 /// Nothing slows down a stranger who guesses.
-const SHORTEST_TOKEN: usize = 16;
+const MIN_TOKEN_LENGTH: usize = 16;
 
 /// Where the user wants the nodes.
 #[derive(Debug, Clone, Default)]
@@ -40,9 +40,9 @@ impl Layout {
         let named = spread.machines.iter().map(|name| resolve(name));
         let mut machines = named.collect::<Result<Vec<_>>>()?;
         ensure!(
-            token.is_some_and(|token| token.len() >= SHORTEST_TOKEN)
+            token.is_some_and(|token| token.len() >= MIN_TOKEN_LENGTH)
                 || machines.iter().all(IpAddr::is_loopback),
-            "beyond loopback the fabric needs a token of {SHORTEST_TOKEN} characters or more, such \
+            "beyond loopback the fabric needs a token of {MIN_TOKEN_LENGTH} characters or more, such \
              as `openssl rand -hex 16` makes; set FABRIC_BENCH_TOKEN, or give --token"
         );
         if machines.is_empty() {

@@ -3,20 +3,20 @@
 //! [`Plan::make`] turns a scenario into a `plan`: its `tuning` suits the fabric to the wall clock,
 //! and its `layout` gives each node an address. The plan is kept in a [`Folder`]. From there
 //! `control` starts and stops a process for each `node`, and `status` reads how they are. At the
-//! end, `gather` makes a run folder of each node's `diary` and each host's journal.
+//! end, `gather` makes a run folder of each node's `event_log` and each host's journal.
 //!
 //! No process is in charge. Once started, a node talks only to its neighbours and its clients, and
 //! a NIC also to the few nodes that keep copies of its journal (`wiring`).
 
+mod checksum;
 mod client_rows;
 mod control;
-mod diary;
+mod event_log;
 mod folder;
 mod gather;
 mod layout;
 mod node;
 mod plan;
-mod seal;
 mod status;
 mod tuning;
 mod wiring;

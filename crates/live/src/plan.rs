@@ -12,9 +12,9 @@ use fabric_scenario::{Request, Scenario, Shipped};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use crate::checksum;
 use crate::folder::Folder;
 use crate::layout::{Layout, Spread};
-use crate::seal;
 use crate::tuning::{Timing, scaled_down};
 
 const PLAN: &str = "plan";
@@ -108,7 +108,7 @@ impl Plan {
         let dir = folder.root().display();
         let bytes = fs::read(folder.path(PLAN))
             .with_context(|| format!("there is no fabric in {dir}; start one with `live up`"))?;
-        seal::decode(&bytes)
+        checksum::decode(&bytes)
             .with_context(|| format!("the fabric in {dir} is damaged, or of another version"))
     }
 
@@ -207,8 +207,8 @@ impl Plan {
             "in a live fabric, the ids of messages must be below 2^63"
         );
         let each = workloads.iter().map(postcard::to_stdvec).collect::<Result<Vec<_>, _>>()?;
-        folder.write("workloads", &seal::encode(&each))?;
-        folder.write("origin", &seal::encode(origin))?;
+        folder.write("workloads", &checksum::encode(&each))?;
+        folder.write("origin", &checksum::encode(origin))?;
 
         let node = |id: NodeId| {
             let (link, client) = (self.layout.link_address(id), self.client_address(id));
@@ -225,20 +225,20 @@ impl Plan {
         let nodes: Vec<_> = self.fabric.topology.nodes().map(node).collect();
         let directory = json!({ "token": self.token, "nodes": nodes });
         folder.write("fabric.json", format!("{directory:#}\n").as_bytes())?;
-        folder.write(PLAN, &seal::encode(self))
+        folder.write(PLAN, &checksum::encode(self))
     }
 }
 
 impl Origin {
     pub fn read(folder: &Folder) -> Result<Self> {
-        seal::decode(&fs::read(folder.path("origin"))?).context("the file `origin` is damaged")
+        checksum::decode(&fs::read(folder.path("origin"))?).context("the file `origin` is damaged")
     }
 }
 
 /// A node's share of the scenario's load.
 pub(crate) fn workload(folder: &Folder, id: NodeId) -> Result<Workload> {
     let bytes = fs::read(folder.path("workloads"))?;
-    let each: Vec<&[u8]> = seal::decode(&bytes).context("the file `workloads` is damaged")?;
+    let each: Vec<&[u8]> = checksum::decode(&bytes).context("the file `workloads` is damaged")?;
     Ok(postcard::from_bytes(each[id.index()])?)
 }
 

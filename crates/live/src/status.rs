@@ -1,4 +1,4 @@
-//! How each node of this machine is, as its lock, its pulse and its log tell.
+//! How each node of this machine is, as its lock, its status report and its log tell.
 
 use std::fs::{self, File};
 use std::net::SocketAddr;
@@ -9,16 +9,16 @@ use fabric_model::ids::NodeId;
 use fabric_model::units::Time;
 use serde::{Deserialize, Serialize};
 
+use crate::checksum;
 use crate::folder::{self, Folder, WARNING_FILE};
 use crate::plan::Plan;
-use crate::seal;
 use crate::wiring::neighbours;
 
-const PULSE: &str = "pulse";
+const STATUS_FILE: &str = "pulse";
 
 /// What a node keeps writing about itself.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Pulse {
+pub(crate) struct StatusReport {
     pub pid: u32,
     pub now: Time,
     pub neighbours_up: usize,
@@ -31,20 +31,23 @@ pub(crate) struct Pulse {
     pub is_backup_only: bool,
 }
 
-impl Pulse {
+impl StatusReport {
     pub fn file(folder: &Folder, id: NodeId) -> Result<File> {
-        folder::open(&folder.node(id).join(PULSE))
+        folder::open(&folder.node(id).join(STATUS_FILE))
     }
 
     /// In place and at one length, which costs far less than a new file.
     pub fn write(&self, file: &File) -> Result<()> {
         let line = format!("{:247}\n", serde_json::to_string(self)?);
-        Ok(file.write_all_at(&seal::close(line.as_bytes()), 0)?)
+        Ok(file.write_all_at(&checksum::append(line.as_bytes()), 0)?)
     }
 
     /// A damaged one is as good as none: a wrong clock would spread to the whole fabric.
     pub fn read(folder: &Folder, id: NodeId) -> Option<Self> {
-        serde_json::from_slice(seal::open(&fs::read(folder.node(id).join(PULSE)).ok()?)?).ok()
+        serde_json::from_slice(checksum::verify(
+            &fs::read(folder.node(id).join(STATUS_FILE)).ok()?,
+        )?)
+        .ok()
     }
 }
 
@@ -103,8 +106,8 @@ pub fn status(folder: &Folder, plan: &Plan) -> Vec<NodeStatus> {
 impl NodeStatus {
     pub(crate) fn of(folder: &Folder, plan: &Plan, id: NodeId) -> Self {
         let pid = folder.process(id).map(|pid| pid.as_raw_pid() as u32);
-        let last = Pulse::read(folder, id).unwrap_or_default();
-        let current = if pid == Some(last.pid) { last } else { Pulse::default() };
+        let last = StatusReport::read(folder, id).unwrap_or_default();
+        let current = if pid == Some(last.pid) { last } else { StatusReport::default() };
         let log = fs::read_to_string(folder.log(id)).unwrap_or_default();
         let complaint = log.split_whitespace().collect::<Vec<_>>().join(" ");
         let unanswered_host = current.unanswered_host.filter(|_| current.is_serving);

@@ -13,8 +13,8 @@ use crate::wiring::neighbours;
 
 /// The time on one core that is allowed for each promise to a neighbour. One takes up to 40 µs
 /// (journal/012), so an idle fabric leaves most of its cores to its clients.
-const BUDGET_OF_A_PROMISE: WallTime = WallTime::from_micros(100);
-const SHORTEST_TICK: WallTime = WallTime::from_millis(5);
+const NULL_MESSAGE_BUDGET: WallTime = WallTime::from_micros(100);
+const MIN_TICK: WallTime = WallTime::from_millis(5);
 
 /// Each timeout's key, what it should take of the wall clock, and the fewest round trips.
 const TIMEOUTS: [(&str, WallTime, u64); 4] = [
@@ -45,9 +45,9 @@ impl Timing {
         let topology = &fabric.topology;
         let lookaheads = topology.cables().map(|cable| fabric.lookahead(cable));
         let step = lookaheads.min().unwrap_or(Duration::from_micros(1));
-        let promises: usize = topology.nodes().map(|id| neighbours(fabric, id).len()).sum();
-        let tick = BUDGET_OF_A_PROMISE * promises as u32 / cores as u32;
-        let affordable = step.scaled(1.0 / tick.max(SHORTEST_TICK).as_secs_f64());
+        let null_messages: usize = topology.nodes().map(|id| neighbours(fabric, id).len()).sum();
+        let tick = NULL_MESSAGE_BUDGET * null_messages as u32 / cores as u32;
+        let affordable = step.scaled(1.0 / tick.max(MIN_TICK).as_secs_f64());
         Self {
             step,
             pace: pace.unwrap_or_else(|| rounded(affordable)),
@@ -72,9 +72,9 @@ impl Timing {
             format!("{key}={}", rounded(self.in_simulated_time(wall).max(base_rtt * round_trips)))
         };
         let mut assignments: Vec<_> = TIMEOUTS.iter().map(assign).collect();
-        // A real NIC's timeout outlasts any queue. Ours is hundreds of times shorter, so that a loss
-        // costs seconds of wall time, and senders must not take its expiry for a loss. A scenario
-        // that chooses its own timeout gets what it would get in a measuring run.
+        // A real NIC's timeout outlasts any queue. Ours is hundreds of times shorter, so that a
+        // loss costs seconds of wall time, and senders must not take its expiry for a loss. A
+        // scenario that chooses its own timeout gets what it would get in a measuring run.
         if fabric.settings.nic.rto == NicSettings::default().rto {
             assignments.push("nic.timeout_action=probe".to_owned());
         }

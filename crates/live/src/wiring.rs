@@ -14,7 +14,7 @@ pub(crate) fn neighbours(fabric: &Fabric, id: NodeId) -> Vec<NodeId> {
 }
 
 /// The node that remembers how far the journal of `host` has got: the one at its first port.
-pub(crate) fn witness_of(fabric: &Fabric, host: NodeId) -> Option<NodeId> {
+pub(crate) fn leaf_of(fabric: &Fabric, host: NodeId) -> Option<NodeId> {
     let uplink = fabric.topology.ports(host).first();
     uplink.filter(|_| fabric.topology.is_host(host)).map(|uplink| uplink.peer)
 }
@@ -29,7 +29,7 @@ const BACKUPS: usize = 3;
 /// any, then switches before hosts, then hosts of other racks before those of its own. The leaf
 /// itself is one only in a fabric that has too few other nodes.
 pub(crate) fn backups_of(fabric: &Fabric, homes: &[usize], host: NodeId) -> Vec<NodeId> {
-    let Some(leaf) = witness_of(fabric, host) else { return Vec::new() };
+    let Some(leaf) = leaf_of(fabric, host) else { return Vec::new() };
     let topology = &fabric.topology;
     let mut backups: Vec<NodeId> = Vec::new();
     while backups.len() < BACKUPS {
@@ -39,7 +39,7 @@ pub(crate) fn backups_of(fabric: &Fabric, homes: &[usize], host: NodeId) -> Vec<
                 node == leaf,
                 shares_machine_with(host),
                 topology.is_host(node),
-                witness_of(fabric, node) == Some(leaf),
+                leaf_of(fabric, node) == Some(leaf),
                 shares_machine_with(leaf),
                 backups.iter().any(|&other| shares_machine_with(other)),
                 // With another leaf among its backups, a rack carries on when every spine is down.
@@ -85,7 +85,7 @@ mod tests {
             assert_eq!(topology.tier(backups[0]), Tier::Leaf);
             for backup in backups {
                 assert!(!topology.is_host(backup) && homes[backup.index()] != homes[host.index()]);
-                assert_ne!(Some(backup), witness_of(&plan.fabric, host));
+                assert_ne!(Some(backup), leaf_of(&plan.fabric, host));
             }
         }
     }

@@ -1,4 +1,4 @@
-//! Why an office cannot go on.
+//! Why an endpoint cannot go on.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -7,7 +7,7 @@ const REMEDY: &str = "Put back the latest folder of this NIC or of one of its ba
                       it. If all are lost, leave the host down, so that messages for it fail, or \
                       bring up a new fabric";
 
-/// Why an office cannot go on. After one it does nothing more.
+/// Why an endpoint cannot go on. After one it does nothing more.
 #[derive(Debug, Clone, thiserror::Error)]
 pub enum Error {
     /// The disk is full or failing.

@@ -1,4 +1,4 @@
-//! A value with its length and checksum, as the journal and parcels hold it.
+//! A value with its length and checksum, as the journal and datagrams hold it.
 //!
 //! The length has a checksum of its own, so that a damaged one never passes for a short file.
 
@@ -16,14 +16,14 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
     frame
 }
 
-/// How long the frame at the start of `bytes` should be, if its header is sound.
+/// How long the frame at the start of `bytes` should be, if its header is valid.
 pub fn length(bytes: &[u8]) -> Option<usize> {
     let ([length, checksum, _, ..], _) = bytes.as_chunks() else { return None };
-    let is_sound = crc32fast::hash(length).to_le_bytes() == *checksum;
-    is_sound.then(|| HEADER_BYTES + u32::from_le_bytes(*length) as usize)
+    let is_valid = crc32fast::hash(length).to_le_bytes() == *checksum;
+    is_valid.then(|| HEADER_BYTES + u32::from_le_bytes(*length) as usize)
 }
 
-/// The value at the start of `bytes` and the length of its frame, if that is whole and sound.
+/// The value at the start of `bytes` and the length of its frame, if that is whole and valid.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, usize)> {
     let length = length(bytes)?;
     let (header, body) = bytes.get(..length)?.split_at(HEADER_BYTES);

@@ -1,12 +1,12 @@
-//! What the fuzzer needs to run an office without sockets or a disk.
+//! What the fuzzer needs to run an endpoint without sockets or a disk.
 
 use std::io::{self, BufRead, Write};
 
-use crate::Office;
-pub use crate::clerk::{Clerk, Effect};
+use crate::Endpoint;
 use crate::journal::{Journal, Owner};
-pub use crate::ledger::Ledger;
 use crate::protocol::{Reply, Request};
+pub use crate::state::DurableState;
+pub use crate::state_machine::{Effect, StateMachine};
 
 pub fn read_hello(from: &mut impl BufRead) -> io::Result<String> {
     Request::read_hello(from)
@@ -24,7 +24,7 @@ pub fn read_reply(from: &mut impl BufRead) -> io::Result<Reply> {
     Reply::read(from)
 }
 
-pub fn open_journal(config: &crate::Config) -> Result<Ledger, crate::Error> {
+pub fn open_journal(config: &crate::Config) -> Result<DurableState, crate::Error> {
     let owner = Owner::new(config.fabric_id, config.host);
-    Journal::open(&Office::journal_path(&config.dir), owner).map(|(_, ledger)| ledger)
+    Journal::open(&Endpoint::journal_path(&config.dir), owner).map(|(_, state)| state)
 }

@@ -1,47 +1,47 @@
 //! Exactly-once messages between the hosts of a live fabric.
 //!
-//! The fabric carries [`Parcel`]s, which a restart can lose, repeat or reorder. Each NIC has an
-//! [`Office`] that numbers its clients' messages, keeps them on disk, and sends them again until
-//! the office at the other end has them on its disk too. Every office's journal is replicated to
-//! other nodes, from which it catches up if it returns with an old or empty disk.
+//! The fabric carries [`Datagram`]s, which a restart can lose, repeat or reorder. Each NIC has an
+//! [`Endpoint`] that numbers its clients' messages, keeps them on disk, and sends them again until
+//! the endpoint at the other end has them on its disk too. Every endpoint's journal is replicated
+//! to other nodes, from which it catches up if it returns with an old or empty disk.
 //!
 //! | Layer | Holds | Touches |
 //! |---|---|---|
-//! | `ledger` | what must survive a crash, and the entries that change it | nothing |
-//! | `clerk` | every decision, and what may be told to whom, when | nothing |
-//! | `journal` | the ledger and its entries, in a file | the disk |
+//! | `state` | what must survive a crash, and the entries that change it | nothing |
+//! | `state_machine` | every decision, and what may be told to whom, when | nothing |
+//! | `journal` | the durable state and its entries, in a file | the disk |
 //! | `replication` | the connections between a NIC and its backups, and a backup's copies | sockets, the disk |
 //! | `server`, [`client`] | the two ends of the [`protocol`] | sockets |
-//! | `office` | the loop that joins them | all of these |
+//! | `endpoint` | the loop that joins them | all of these |
 
-#[allow(missing_docs, reason = "only the fuzzer sees it")]
-mod clerk;
 pub mod client;
+mod endpoint;
 mod error;
 mod frame;
 #[doc(hidden)]
 pub mod fuzzing;
 mod journal;
-#[allow(missing_docs, reason = "only the fuzzer sees it")]
-mod ledger;
 pub mod limits;
-mod office;
 pub mod protocol;
 mod record;
 #[allow(missing_docs, reason = "only the fuzzer sees it")]
 mod replication;
 mod server;
+#[allow(missing_docs, reason = "only the fuzzer sees it")]
+mod state;
+#[allow(missing_docs, reason = "only the fuzzer sees it")]
+mod state_machine;
 
 use std::path::PathBuf;
 
-pub use clerk::{Freshness, Testimony, Witnessed};
+pub use endpoint::Endpoint;
 pub use error::Error;
-pub use ledger::{Note, Progress, Role};
-pub use office::Office;
-pub use record::read_notes;
+pub use record::read_history;
 pub use replication::{BackupStore, Dialer};
+pub use state::{HistoryEntry, Progress, Role};
+pub use state_machine::{Freshness, LeafProgress, PeerEvidence};
 
-/// What an office needs to know of its fabric.
+/// What an endpoint needs to know of its fabric.
 #[derive(Debug, Clone)]
 pub struct Config {
     /// Where it keeps its journal.
@@ -64,15 +64,15 @@ pub struct Config {
     pub token: Option<String>,
 }
 
-/// Bytes for the fabric to carry to another host's office.
+/// Bytes for the fabric to carry to another host's endpoint.
 #[derive(Debug, Clone)]
-pub struct Parcel {
-    /// What to give [`Office::sent`], once, when the transport is done with it.
-    pub ticket: u64,
+pub struct Datagram {
+    /// What to give [`Endpoint::sent`], once, when the transport is done with it.
+    pub datagram_id: u64,
     /// The host that it is for.
     pub dst: u32,
     /// From 0 to 7.
     pub priority: u8,
-    /// At most [`limits::PARCEL_BYTES`].
+    /// At most [`limits::DATAGRAM_BYTES`].
     pub bytes: Vec<u8>,
 }

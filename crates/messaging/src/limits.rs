@@ -6,8 +6,8 @@ const MIB: usize = 1 << 20;
 
 /// The largest payload.
 pub const MESSAGE_BYTES: usize = 8 * MIB;
-/// The largest parcel: a payload, a key and a few numbers.
-pub const PARCEL_BYTES: usize = MESSAGE_BYTES + OVERHEAD_BYTES;
+/// The largest datagram: a payload, a key and a few numbers.
+pub const DATAGRAM_BYTES: usize = MESSAGE_BYTES + OVERHEAD_BYTES;
 /// The longest key.
 pub const KEY_BYTES: usize = 64;
 /// The longest line of the protocol, with its end.
@@ -31,13 +31,13 @@ pub(crate) const INBOX_BYTES: usize = 128 * MIB;
 pub(crate) const BACKLOG_BYTES: usize = 128 * MIB;
 /// How long data for a backup may go unacknowledged by TCP before the connection is given up.
 #[cfg(target_os = "linux")]
-pub(crate) const UNACKNOWLEDGED: Duration = Duration::from_secs(5);
+pub(crate) const TCP_USER_TIMEOUT: Duration = Duration::from_secs(5);
 /// What is read from a client, or fetched for it, ahead of need.
 pub(crate) const CLIENT_BUFFER_BYTES: usize = MIB;
 /// How many replies a client may leave unread before its requests wait.
 pub(crate) const UNREAD_REPLIES: usize = 8192;
 /// How long either end waits for the other's greeting.
-pub(crate) const GREETING: Duration = Duration::from_secs(5);
+pub(crate) const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What a message counts for against these bounds.
 pub(crate) fn weight(payload: &[u8]) -> usize {

@@ -3,23 +3,27 @@
 use std::path::PathBuf;
 
 use crate::journal::{self, Owner};
-use crate::{Error, Note};
+use crate::{Error, HistoryEntry};
 
 /// Returns a note for every message that `host` has received or accepted, from whichever of these
 /// `copies` of its journal is furthest on. It changes no file.
 ///
 /// A copy that does not exist is skipped. So is one that is damaged, unless no other can be read.
-pub fn read_notes(copies: &[PathBuf], fabric_id: u128, host: u32) -> Result<Vec<Note>, Error> {
-    let (mut best, mut failure) = (None::<(u64, Vec<Note>)>, None);
+pub fn read_history(
+    copies: &[PathBuf],
+    fabric_id: u128,
+    host: u32,
+) -> Result<Vec<HistoryEntry>, Error> {
+    let (mut best, mut failure) = (None::<(u64, Vec<HistoryEntry>)>, None);
     for path in copies.iter().filter(|path| path.exists()) {
         match journal::read(path, Owner::new(fabric_id, host)) {
-            Ok((ledger, _)) if best.as_ref().is_some_and(|(mark, _)| *mark >= ledger.mark) => {}
-            Ok((ledger, _)) => best = Some((ledger.mark, ledger.notes())),
+            Ok((state, _)) if best.as_ref().is_some_and(|(lsn, _)| *lsn >= state.lsn) => {}
+            Ok((state, _)) => best = Some((state.lsn, state.history())),
             Err(error) => failure = Some(error),
         }
     }
     match (best, failure) {
-        (Some((_, notes)), _) => Ok(notes),
+        (Some((_, history)), _) => Ok(history),
         (None, Some(error)) => Err(error),
         (None, None) => Ok(Vec::new()),
     }

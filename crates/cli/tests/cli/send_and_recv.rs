@@ -1,8 +1,8 @@
-//! `send` and `recv`, against offices that run in this process.
+//! `send` and `recv`, against endpoints that run in this process.
 
 #[expect(dead_code, reason = "these tests do nothing to backups")]
 #[path = "../../../messaging/tests/sockets/harness.rs"]
-mod offices;
+mod endpoints;
 
 use std::fs;
 use std::time::Duration;
@@ -10,24 +10,24 @@ use std::time::Duration;
 use serde_json::json;
 
 use crate::harness::{TestDir, names_in, wait_for};
-use offices::{TOKEN, Town};
+use endpoints::{TOKEN, Testbed};
 
-fn two_hosts(give_up_after: Duration) -> (TestDir, Town) {
-    let (test_dir, town) = (TestDir::new(), Town::new(2, give_up_after));
-    let nodes = [0, 1].map(|id| json!({ "id": id, "kind": "host", "client": town.address(id) }));
+fn two_hosts(give_up_after: Duration) -> (TestDir, Testbed) {
+    let (test_dir, testbed) = (TestDir::new(), Testbed::new(2, give_up_after));
+    let nodes = [0, 1].map(|id| json!({ "id": id, "kind": "host", "client": testbed.address(id) }));
     test_dir.write("fabric.json", json!({ "token": TOKEN, "nodes": nodes }).to_string());
-    (test_dir, town)
+    (test_dir, testbed)
 }
 
 #[test]
 fn a_text_and_a_file_arrive_as_they_were_sent() {
-    let (test_dir, town) = two_hosts(Duration::from_secs(300));
+    let (test_dir, testbed) = two_hosts(Duration::from_secs(300));
     test_dir.write("file", ", world\n");
     for _ in 0..2 {
         let sent = test_dir.call("send --dir . --host 0 --to 1 --key k hello").exits(0);
         sent.prints("delivered dst=1 priority=3 sequence=0 key=k bytes=5 crc32=3610a686\n");
     }
-    let nic = town.address(0);
+    let nic = testbed.address(0);
     test_dir.call(&format!("send --to-nic {nic} --token {TOKEN} --to 1 --file file")).exits(0);
     let received = test_dir.call("recv --dir . --host 1 --count 2 --stdout").exits(0);
     assert_eq!(received.stdout, "hello, world\n");
@@ -36,12 +36,12 @@ fn a_text_and_a_file_arrive_as_they_were_sent() {
 
 #[test]
 fn both_logs_agree_though_the_nics_restart() {
-    let (test_dir, town) = two_hosts(Duration::from_secs(300));
+    let (test_dir, testbed) = two_hosts(Duration::from_secs(300));
     let sender = test_dir.start("send --dir . --host 0 --to 1 --count 600 --bytes 50kB");
     let receiver = test_dir.start("recv --dir . --host 1 --count 400 --out got");
     for (files, host) in [(1, 0), (100, 1), (200, 0), (300, 1)] {
         wait_for("payloads", || (names_in(&test_dir.path("got")).len() >= files).then_some(()));
-        town.restart(host);
+        testbed.restart(host);
     }
     let first = receiver.wait().exits(0).stdout;
     let received = first + &test_dir.call("recv --dir . --host 1 --count 200").exits(0).stdout;
@@ -57,8 +57,8 @@ fn both_logs_agree_though_the_nics_restart() {
 
 #[test]
 fn each_way_to_go_wrong_has_its_exit_code() {
-    let (test_dir, town) = two_hosts(Duration::from_millis(100));
-    town.stop(1);
+    let (test_dir, testbed) = two_hosts(Duration::from_millis(100));
+    testbed.stop(1);
     test_dir.call("send --dir . --host 0 --to 1 hello").exits(3).prints("failed dst=1");
     test_dir.call("send --dir . --host 1 --to 0 --wait 0 hello").exits(3).complains("--key");
     test_dir.call("send --dir . --host 0 --to 7 hello").exits(2).complains("no host 7");

@@ -10,8 +10,8 @@ use fabric_messaging::client::{Nic, Receiver, Sender};
 use fabric_messaging::fuzzing::{read_hello, read_reply, read_request, write_reply};
 use fabric_messaging::protocol::{Outgoing, Reply};
 
+use super::endpoints::Pair;
 use super::forger::Forger;
-use super::offices::Pair;
 use crate::{Target, words};
 
 pub const NIC: Target = Target {
@@ -45,17 +45,19 @@ fn nic(input: &[u8]) {
     let mut is_open: Vec<_> = streams.iter_mut().map(|it| read_hello(it).is_ok()).collect();
     let mut rounds_left = 12;
     while rounds_left > 0 {
-        let replies = pair.take_turns().expect("no client can stop an office");
+        let replies = pair.take_turns().expect("no client can stop an endpoint");
         replies.iter().for_each(assert_readable);
         for (host, stream) in streams.iter_mut().enumerate() {
             match is_open[host].then(|| read_request(stream)) {
-                Some(Ok(request)) => _ = pair.clerks[host].handle_request(0, &request, pair.now_ns),
+                Some(Ok(request)) => {
+                    _ = pair.state_machines[host].handle_request(0, &request, pair.now_ns)
+                }
                 _ => is_open[host] = false,
             }
         }
         rounds_left -= usize::from(!is_open.contains(&true));
     }
-    pair.clerks.iter_mut().for_each(|clerk| clerk.handle_hang_up(0));
+    pair.state_machines.iter_mut().for_each(|state_machine| state_machine.handle_hang_up(0));
     pair.take_turns().unwrap();
 }
 

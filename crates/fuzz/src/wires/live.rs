@@ -138,7 +138,7 @@ fn send(machine: Ipv4Addr) -> TcpStream {
 fn take_turns(nodes: &mut Vec<Process<'_>>) {
     // Replication runs on threads, which need a little real time.
     std::thread::sleep(Duration::from_micros(200));
-    nodes.retain_mut(|node| node.hurry(TURN, &mut [0; 1 << 14]).is_ok());
+    nodes.retain_mut(|node| node.take_turn_now(TURN, &mut [0; 1 << 14]).is_ok());
 }
 
 /// Lets the fabric in `dir` live a little, with those of its nodes that will start.
@@ -157,7 +157,8 @@ fn live(dir: &Path, client_at: Option<Ipv4Addr>) {
     _ = gather(&folder, &plan);
 }
 
-/// A lane for damage to each file, and then one for each diary's pages with their checksums right.
+/// A lane for damage to each file, and then one for each event log's pages with their checksums
+/// right.
 fn files(input: &[u8]) {
     static SOUND: LazyLock<Vec<(PathBuf, Vec<u8>)>> = LazyLock::new(|| {
         let (dir, machine) = (scratch(), address());
@@ -169,23 +170,27 @@ fn files(input: &[u8]) {
     let (damage, pages) = forgers.split_at_mut(KEPT.len());
     let mut pages = pages.iter_mut();
     for ((name, sound), damage) in SOUND.iter().zip(damage) {
-        let is_diary = name.ends_with("diary");
-        let bytes =
-            if is_diary { forge_diary(sound, pages.next().unwrap()) } else { sound.clone() };
+        let is_event_log = name.ends_with("diary");
+        let bytes = if is_event_log {
+            forge_event_log(sound, pages.next().unwrap())
+        } else {
+            sound.clone()
+        };
         fs::create_dir_all(dir.path().join(name).parent().unwrap()).unwrap();
         fs::write(dir.path().join(name), damage.forge(&bytes)).unwrap();
     }
     live(dir.path(), None);
 }
 
-fn forge_diary(sound: &[u8], forger: &mut Forger) -> Vec<u8> {
+fn forge_event_log(sound: &[u8], forger: &mut Forger) -> Vec<u8> {
     let checksum = |body: &[u8]| blake3::hash(body).as_bytes()[..8].to_vec();
-    let (mut diary, mut unread) = ([vec![0; 8], checksum(&[0; 8])].concat(), &sound[16..]);
+    let (mut event_log, mut unread) = ([vec![0; 8], checksum(&[0; 8])].concat(), &sound[16..]);
     while let Some((length, rest)) = unread.split_first_chunk() {
         let body;
         (body, unread) = rest[8..].split_at(u32::from_le_bytes(*length) as usize);
         let body = forger.forge(body);
-        diary.extend([&(body.len() as u32).to_le_bytes()[..], &checksum(&body), &body].concat());
+        event_log
+            .extend([&(body.len() as u32).to_le_bytes()[..], &checksum(&body), &body].concat());
     }
-    diary
+    event_log
 }

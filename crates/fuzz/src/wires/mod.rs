@@ -4,10 +4,10 @@ pub mod api;
 pub mod checkpoints;
 pub mod clients;
 pub mod cluster_files;
+pub mod endpoints;
 mod forger;
 pub mod frames;
 pub mod live;
-pub mod offices;
 pub mod runs;
 mod stage;
 

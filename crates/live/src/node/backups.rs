@@ -15,7 +15,7 @@ use fabric_model::ids::NodeId;
 use rustix::event::{Timespec, poll};
 
 use super::credentials::Key;
-use super::wire::{Message, Socket, violation};
+use super::wire::{Message, Socket, protocol_error};
 use crate::plan::Plan;
 
 /// This node's service as a backup for other hosts.
@@ -75,17 +75,21 @@ fn dial(
     deadline: Instant,
 ) -> io::Result<TcpStream> {
     let (mut socket, ours) = (Socket::dial(address, WallTime::ZERO)?, crate::random());
-    let hello = Message::Hello { from: host, nonce: ours, knock: key.knock(host, backup, ours) };
+    let hello = Message::Hello {
+        from: host,
+        nonce: ours,
+        hello_proof: key.hello_proof(host, backup, ours),
+    };
     let nonces = match exchange(&mut socket, &hello, deadline)? {
         Message::Challenge { nonce, proof } if proof == key.proof(backup, host, [ours, nonce]) => {
             [ours, nonce]
         }
-        _ => return Err(violation("it is no backup")),
+        _ => return Err(protocol_error("it is no backup")),
     };
     let request = Message::Replicate { proof: key.proof(host, backup, nonces) };
     match exchange(&mut socket, &request, deadline)? {
         Message::Replicate { .. } => Ok(socket.into_stream()),
-        _ => Err(violation("it is no backup")),
+        _ => Err(protocol_error("it is no backup")),
     }
 }
 

@@ -29,7 +29,7 @@ impl Key {
 
     /// What a dialler shows first. It could be a replay, so it earns only an answer. A stranger
     /// must not get even that, or it could take our proof home and try tokens on it at leisure.
-    pub fn knock(self, from: NodeId, to: NodeId, nonce: Nonce) -> Proof {
+    pub fn hello_proof(self, from: NodeId, to: NodeId, nonce: Nonce) -> Proof {
         self.proof(from, to, [nonce, nonce])
     }
 

@@ -1,7 +1,7 @@
 //! The model's switch or NIC, kept in step with the real state of its links.
 
 use anyhow::{Result, anyhow};
-use fabric_messaging::Parcel;
+use fabric_messaging::Datagram;
 use fabric_model::fault::FaultEvent;
 use fabric_model::ids::{NodeId, PortId};
 use fabric_model::units::Time;
@@ -11,14 +11,14 @@ use fabric_model::{CheckDepth, Fabric, Node, Outbox};
 use super::links::Links;
 use super::neighbour::Neighbour;
 use super::work_requests::work_request_for;
-use crate::diary::{Diary, Entry};
+use crate::event_log::{Entry, EventLog};
 use crate::folder::Folder;
 use crate::plan;
 
 pub(super) struct Device<'a> {
     fabric: &'a Fabric,
     node: Node,
-    /// For each neighbour, whether the model and the diary take its cables to be up.
+    /// For each neighbour, whether the model and the event log take its cables to be up.
     cables_up: Vec<bool>,
     /// Whether it joined a fabric that was already under way.
     pub has_restarted: bool,
@@ -31,7 +31,7 @@ impl<'a> Device<'a> {
         (folder, fabric): (&Folder, &'a Fabric),
         (id, now): (NodeId, Time),
         links: &Links<'_>,
-        diary: &mut Diary,
+        event_log: &mut EventLog,
     ) -> Result<Self> {
         let is_first = now == Time::ZERO;
         let mut node = if is_first {
@@ -51,7 +51,7 @@ impl<'a> Device<'a> {
         if !is_first {
             for neighbour in &links.neighbours {
                 device.switch(neighbour, Time::ZERO, false);
-                diary.add(Entry::Link { at: now, peer: neighbour.id, is_up: false });
+                event_log.add(Entry::Link { at: now, peer: neighbour.id, is_up: false });
             }
             // The scenario's faults that began before its time may still be in force.
             device.node.advance(fabric, std::iter::empty(), now, &mut Outbox::default());
@@ -65,7 +65,7 @@ impl<'a> Device<'a> {
         &mut self,
         (now, until): (Time, Time),
         links: &mut Links<'_>,
-        diary: &mut Diary,
+        event_log: &mut EventLog,
     ) -> Result<()> {
         let mut arrivals = Vec::new();
         for (place, neighbour) in links.neighbours.iter_mut().enumerate() {
@@ -74,7 +74,7 @@ impl<'a> Device<'a> {
             for state in [self.cables_up[place] && has_stayed_up, is_up] {
                 if std::mem::replace(&mut self.cables_up[place], state) != state {
                     self.switch(neighbour, now, state);
-                    diary.add(Entry::Link { at: now, peer: neighbour.id, is_up: state });
+                    event_log.add(Entry::Link { at: now, peer: neighbour.id, is_up: state });
                 }
             }
             arrivals.extend(neighbour.inbox.extract_if(.., |arrival| arrival.at < until));
@@ -85,8 +85,8 @@ impl<'a> Device<'a> {
         checked.map_err(|problem| anyhow!("this node broke an invariant of the model: {problem}"))
     }
 
-    pub fn post(&mut self, now: Time, parcel: Parcel) -> Result<()> {
-        let request = work_request_for(parcel, self.fabric)?;
+    pub fn post(&mut self, now: Time, datagram: Datagram) -> Result<()> {
+        let request = work_request_for(datagram, self.fabric)?;
         self.node.post_send(self.fabric, now, request, &mut self.out);
         Ok(())
     }

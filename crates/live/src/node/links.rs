@@ -5,50 +5,50 @@ use std::net::TcpStream;
 use std::time::Duration as WallTime;
 
 use anyhow::Result;
-use fabric_messaging::{Progress, Testimony, Witnessed};
+use fabric_messaging::{LeafProgress, PeerEvidence, Progress};
 use fabric_model::ids::NodeId;
 use fabric_model::units::{Duration, Time};
 use rustix::event::{Timespec, poll};
 
+use super::acceptor::{Acceptor, AuthenticatedCaller, Purpose};
 use super::credentials::Key;
-use super::lobby::{Guest, Lobby, Purpose};
 use super::neighbour::{Neighbour, Stage};
-use super::wire::{Message, Socket, violation};
+use super::wire::{Message, Socket, protocol_error};
 use crate::plan::Plan;
 use crate::wiring::neighbours;
 
 const REDIAL_AFTER: WallTime = WallTime::from_millis(200);
 /// How many heartbeats a neighbour must miss.
-const BEATS_IN_SILENCE: u32 = 8;
+const HEARTBEATS_PER_SILENCE: u32 = 8;
 /// A part of the fabric that is further behind than this drops its links and leaps, because the
 /// part that it joins must wait while it catches up.
-const LONGEST_CHASE: WallTime = WallTime::from_secs(4);
+const MAX_CATCH_UP_LAG: WallTime = WallTime::from_secs(4);
 
 /// What neighbours have said that is not about frames or time. Each comes with who said it.
-pub(super) enum News {
+pub(super) enum LinkEvent {
     Joined,
     Progress(Progress),
-    Witnessed(Witnessed),
+    LeafProgress(LeafProgress),
 }
 
 pub(super) struct Links<'a> {
     plan: &'a Plan,
     node: NodeId,
     key: Key,
-    lobby: Lobby,
+    acceptor: Acceptor,
     /// By id. We dial those whose ids are higher than ours.
     pub neighbours: Vec<Neighbour>,
     /// The latest time that any node is known to have reached.
     pub frontier: Time,
     /// Wall time, less any for which this process stood still. Nobody is blamed for that.
-    pub awake: WallTime,
+    pub uptime: WallTime,
     /// What the neighbours were last told that our clock says, and when.
     told: (Time, WallTime),
-    pub news: Vec<(NodeId, News)>,
+    pub events: Vec<(NodeId, LinkEvent)>,
     /// Connections from NICs that want this node to keep a copy of their journals.
     pub replication_calls: Vec<(NodeId, TcpStream)>,
     /// Connections from restarted NICs that wait to hear what this host knows of them.
-    pub peer_calls: Vec<(NodeId, Socket, Testimony)>,
+    pub peer_calls: Vec<(NodeId, Socket, PeerEvidence)>,
 }
 
 impl<'a> Links<'a> {
@@ -60,12 +60,12 @@ impl<'a> Links<'a> {
             plan,
             node,
             key,
-            lobby: Lobby::open(address, node, key, callers)?,
+            acceptor: Acceptor::open(address, node, key, callers)?,
             neighbours: peers.iter().map(|&id| Neighbour::new(&plan.fabric, node, id)).collect(),
             frontier: now,
-            awake: WallTime::ZERO,
+            uptime: WallTime::ZERO,
             told: (now, WallTime::ZERO),
-            news: Vec::new(),
+            events: Vec::new(),
             replication_calls: Vec::new(),
             peer_calls: Vec::new(),
         })
@@ -76,12 +76,12 @@ impl<'a> Links<'a> {
     }
 
     /// When each connected neighbour's cables came up, or will.
-    pub fn joinings(&self) -> impl Iterator<Item = Time> {
+    pub fn join_times(&self) -> impl Iterator<Item = Time> {
         self.neighbours.iter().filter_map(Neighbour::joined_at)
     }
 
     pub fn heartbeat(&self) -> WallTime {
-        self.plan.timing.silence / BEATS_IN_SILENCE
+        self.plan.timing.silence / HEARTBEATS_PER_SILENCE
     }
 
     /// Waits up to `timeout` for any socket, and reads those that are ready.
@@ -90,7 +90,7 @@ impl<'a> Links<'a> {
         let (places, mut interests): (Vec<_>, Vec<_>) = sockets
             .filter_map(|(place, it)| Some((place, it.connection.as_ref()?.0.interest())))
             .unzip();
-        interests.extend(self.lobby.interests());
+        interests.extend(self.acceptor.interests());
         match poll(&mut interests, Some(&Timespec::try_from(timeout)?)) {
             Ok(_) | Err(rustix::io::Errno::INTR) => {}
             Err(error) => return Err(error.into()),
@@ -102,11 +102,13 @@ impl<'a> Links<'a> {
             }
         }
         if ready[places.len()..].contains(&true) {
-            for Guest { id, socket, purpose } in self.lobby.serve(scratch, self.awake) {
+            for AuthenticatedCaller { id, socket, purpose } in
+                self.acceptor.serve(scratch, self.uptime)
+            {
                 match purpose {
-                    Purpose::Join { earliest } => self.welcome(id, socket, earliest, now),
+                    Purpose::Join { earliest } => self.accept_neighbour(id, socket, earliest, now),
                     Purpose::Replicate => self.replication_calls.push((id, socket.into_stream())),
-                    Purpose::Compare(testimony) => self.peer_calls.push((id, socket, testimony)),
+                    Purpose::Compare(evidence) => self.peer_calls.push((id, socket, evidence)),
                 }
             }
         }
@@ -114,20 +116,20 @@ impl<'a> Links<'a> {
     }
 
     /// Counts the wall time that has `passed`, gives up on the silent, and dials the missing.
-    pub fn tend(&mut self, passed: WallTime) {
-        self.awake += passed.min(self.heartbeat() * 2);
-        let too_old = self.awake.saturating_sub(self.plan.timing.silence);
-        self.lobby.expel_older_than(too_old);
+    pub fn maintain(&mut self, passed: WallTime) {
+        self.uptime += passed.min(self.heartbeat() * 2);
+        let too_old = self.uptime.saturating_sub(self.plan.timing.silence);
+        self.acceptor.drop_older_than(too_old);
         for neighbour in &mut self.neighbours {
             match &neighbour.connection {
                 Some((socket, _)) if socket.heard_at < too_old => neighbour.hang_up(),
-                None if neighbour.id > self.node && neighbour.dial_at <= self.awake => {
-                    neighbour.dial_at = self.awake + REDIAL_AFTER;
+                None if neighbour.id > self.node && neighbour.dial_at <= self.uptime => {
+                    neighbour.dial_at = self.uptime + REDIAL_AFTER;
                     let address = self.plan.layout.link_address(neighbour.id);
-                    if let Ok(mut socket) = Socket::dial(address, self.awake) {
+                    if let Ok(mut socket) = Socket::dial(address, self.uptime) {
                         let nonce = crate::random();
-                        let knock = self.key.knock(self.node, neighbour.id, nonce);
-                        socket.put(&Message::Hello { from: self.node, nonce, knock });
+                        let hello_proof = self.key.hello_proof(self.node, neighbour.id, nonce);
+                        socket.put(&Message::Hello { from: self.node, nonce, hello_proof });
                         neighbour.connection = Some((socket, Stage::Greeting(nonce)));
                     }
                 }
@@ -139,10 +141,10 @@ impl<'a> Links<'a> {
     /// Sends all that is queued, and our clock if it has moved or a heartbeat is due.
     pub fn flush(&mut self, now: Time) {
         self.frontier = self.frontier.max(now);
-        if now != self.told.0 || self.awake >= self.told.1 + self.heartbeat() {
-            self.told = (now, self.awake);
+        if now != self.told.0 || self.uptime >= self.told.1 + self.heartbeat() {
+            self.told = (now, self.uptime);
             let clock = Message::Clock { now, frontier: self.frontier };
-            self.neighbours.iter_mut().for_each(|neighbour| neighbour.tell(&clock));
+            self.neighbours.iter_mut().for_each(|neighbour| neighbour.send_message(&clock));
         }
         for place in 0..self.neighbours.len() {
             if let Some((socket, _)) = &mut self.neighbours[place].connection
@@ -167,7 +169,7 @@ impl<'a> Links<'a> {
 
     fn hear(&mut self, place: usize, scratch: &mut [u8], now: Time) -> io::Result<()> {
         if let Some((socket, _)) = &mut self.neighbours[place].connection {
-            socket.fill(scratch, self.awake)?;
+            socket.fill(scratch, self.uptime)?;
         }
         while let Some((socket, _)) = &mut self.neighbours[place].connection
             && let Some(message) = socket.take()?
@@ -175,36 +177,40 @@ impl<'a> Links<'a> {
             let (peer, is_joined) =
                 (self.neighbours[place].id, self.neighbours[place].joined_at().is_some());
             match message {
-                _ if !is_joined => self.shake_hands(place, message, now)?,
+                _ if !is_joined => self.continue_handshake(place, message, now)?,
                 Message::Frame(frame) => {
-                    self.neighbours[place].hear_frame(
+                    self.neighbours[place].handle_frame(
                         frame,
                         (self.node, now),
                         &self.plan.fabric,
                     )?;
                 }
                 Message::Clock { now: clock, frontier } if self.is_plausible(frontier) => {
-                    self.neighbours[place].hear_clock(clock, now)?;
+                    self.neighbours[place].handle_clock(clock, now)?;
                     self.frontier = self.frontier.max(frontier);
                 }
-                Message::Progress(progress) => self.news.push((peer, News::Progress(progress))),
-                Message::Witnessed(known) => self.news.push((peer, News::Witnessed(known))),
-                _ => return Err(violation("a message is out of place")),
+                Message::Progress(progress) => {
+                    self.events.push((peer, LinkEvent::Progress(progress)))
+                }
+                Message::LeafProgress(known) => {
+                    self.events.push((peer, LinkEvent::LeafProgress(known)))
+                }
+                _ => return Err(protocol_error("a message is out of place")),
             }
         }
         Ok(())
     }
 
-    /// The dialler's side. The [`Lobby`] is the other.
-    fn shake_hands(&mut self, place: usize, message: Message, now: Time) -> io::Result<()> {
-        let (peer, earliest) = (self.neighbours[place].id, self.earliest_joining(now));
+    /// The dialler's side. The [`Acceptor`] is the other.
+    fn continue_handshake(&mut self, place: usize, message: Message, now: Time) -> io::Result<()> {
+        let (peer, earliest) = (self.neighbours[place].id, self.earliest_join_time(now));
         match (self.neighbours[place].connection.take(), message) {
             (Some((mut socket, Stage::Greeting(ours))), Message::Challenge { nonce, proof })
                 if proof == self.key.proof(peer, self.node, [ours, nonce]) =>
             {
                 let proof = self.key.proof(self.node, peer, [ours, nonce]);
                 socket.put(&Message::Join { proof, earliest });
-                (socket.is_trusted, socket.heard_at) = (true, self.awake);
+                (socket.is_trusted, socket.heard_at) = (true, self.uptime);
                 self.neighbours[place].connection = Some((socket, Stage::Offering(earliest)));
             }
             (Some((socket, Stage::Offering(offered))), Message::Joined(at))
@@ -212,34 +218,34 @@ impl<'a> Links<'a> {
             {
                 self.join(place, socket, at, now);
             }
-            _ => return Err(violation("it is no neighbour")),
+            _ => return Err(protocol_error("it is no neighbour")),
         }
         Ok(())
     }
 
-    fn welcome(&mut self, id: NodeId, mut socket: Socket, earliest: Time, now: Time) {
+    fn accept_neighbour(&mut self, id: NodeId, mut socket: Socket, earliest: Time, now: Time) {
         let Some(place) = self.place_of(id).filter(|_| self.is_plausible(earliest)) else { return };
         // It would not have called if the old connection still worked.
         self.neighbours[place].hang_up();
-        let at = earliest.max(self.earliest_joining(now));
+        let at = earliest.max(self.earliest_join_time(now));
         socket.put(&Message::Joined(at));
         self.join(place, socket, at, now);
     }
 
     fn join(&mut self, place: usize, socket: Socket, at: Time, now: Time) {
-        let far_behind = at - self.plan.timing.in_simulated_time(LONGEST_CHASE);
+        let far_behind = at - self.plan.timing.in_simulated_time(MAX_CATCH_UP_LAG);
         if now < far_behind {
-            let laggards = self.neighbours.iter_mut().filter(|it| it.horizon() < far_behind);
+            let laggards = self.neighbours.iter_mut().filter(|it| it.safe_time() < far_behind);
             laggards.for_each(Neighbour::hang_up);
         }
         self.frontier = self.frontier.max(at);
         self.neighbours[place].join(socket, at);
-        self.news.push((self.neighbours[place].id, News::Joined));
+        self.events.push((self.neighbours[place].id, LinkEvent::Joined));
     }
 
     /// No sooner than any joining that is agreed already, which we are about to leap to.
-    fn earliest_joining(&self, now: Time) -> Time {
-        self.joinings().fold(now, Time::max)
+    fn earliest_join_time(&self, now: Time) -> Time {
+        self.join_times().fold(now, Time::max)
     }
 
     /// Clocks only ever stand at whole steps.

@@ -9,7 +9,7 @@ use fabric_model::packet::Arrival;
 use fabric_model::units::{Duration, Time};
 
 use super::credentials::Nonce;
-use super::wire::{Message, Socket, violation};
+use super::wire::{Message, Socket, protocol_error};
 
 pub(super) struct Neighbour {
     pub id: NodeId,
@@ -78,7 +78,7 @@ impl Neighbour {
     }
 
     /// How far our clock may go without hearing more from it.
-    pub fn horizon(&self) -> Time {
+    pub fn safe_time(&self) -> Time {
         match &self.connection {
             None | Some((_, Stage::Greeting(_))) => Time::NEVER,
             Some((_, Stage::Offering(earliest))) => *earliest,
@@ -100,7 +100,7 @@ impl Neighbour {
     }
 
     /// Says something, if it is connected.
-    pub fn tell(&mut self, message: &Message) {
+    pub fn send_message(&mut self, message: &Message) {
         if let Some((socket, Stage::Joined(_))) = &mut self.connection {
             socket.put(message);
         }
@@ -109,12 +109,12 @@ impl Neighbour {
     /// Sends a frame, unless it was begun for an earlier connection.
     pub fn send(&mut self, frame: Arrival) {
         if self.joined_at().is_some_and(|since| frame.at >= since + self.lookahead) {
-            self.tell(&Message::Frame(frame));
+            self.send_message(&Message::Frame(frame));
         }
     }
 
     /// Takes its word for its clock, which cannot be further on than ours, `now`, has let it go.
-    pub fn hear_clock(&mut self, clock: Time, now: Time) -> io::Result<()> {
+    pub fn handle_clock(&mut self, clock: Time, now: Time) -> io::Result<()> {
         match &mut self.connection {
             Some((_, Stage::Joined(session)))
                 if (session.clock..=now.max(session.since) + self.lookahead).contains(&clock) =>
@@ -122,27 +122,27 @@ impl Neighbour {
                 session.clock = clock;
                 Ok(())
             }
-            _ => Err(violation("its clock is impossible")),
+            _ => Err(protocol_error("its clock is impossible")),
         }
     }
 
     /// Takes in a frame for `node`, if a cable could have brought it. That also bounds the inbox.
-    pub fn hear_frame(
+    pub fn handle_frame(
         &mut self,
         frame: Arrival,
         (node, now): (NodeId, Time),
         fabric: &Fabric,
     ) -> io::Result<()> {
-        let (horizon, place) = (self.horizon(), self.ports.binary_search(&frame.port));
+        let (safe_time, place) = (self.safe_time(), self.ports.binary_search(&frame.port));
         let (Some((_, Stage::Joined(session))), Ok(place)) = (&mut self.connection, place) else {
-            return Err(violation("a frame is for another neighbour's port"));
+            return Err(protocol_error("a frame is for another neighbour's port"));
         };
         if frame.node != node || !frame.is_well_formed(fabric) {
-            return Err(violation("a frame is malformed"));
+            return Err(protocol_error("a frame is malformed"));
         }
         let latest = now.max(session.since) + self.lookahead + self.longest_crossing;
-        if !(horizon.max(session.next_frames[place])..=latest).contains(&frame.at) {
-            return Err(violation("a frame's time is impossible"));
+        if !(safe_time.max(session.next_frames[place])..=latest).contains(&frame.at) {
+            return Err(protocol_error("a frame's time is impossible"));
         }
         let cable = fabric.topology.ports(node)[frame.port.index()].cable;
         session.next_frames[place] =

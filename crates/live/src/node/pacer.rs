@@ -1,7 +1,7 @@
 //! Keeps simulated time from running ahead of the scaled wall clock.
 //!
-//! Machines share no clock. Each node earns simulated time at the pace, and may also hurry to any time
-//! that some other node has reached, which that node had earned.
+//! Machines share no clock. Each node earns simulated time at the pace, and may also hurry to any
+//! time that some other node has reached, which that node had earned.
 
 use std::time::Duration as WallTime;
 
@@ -10,31 +10,32 @@ use fabric_model::units::Time;
 use crate::tuning::Timing;
 
 /// A node that was held up may make good this many steps. The rest is lost.
-const STEPS_IN_HAND: u64 = 4;
+const MAX_BURST_STEPS: u64 = 4;
 
 pub(super) struct Pacer {
     timing: Timing,
-    earned: Time,
+    allowed: Time,
 }
 
 impl Pacer {
     pub fn new(timing: Timing, now: Time) -> Self {
-        Self { timing, earned: now }
+        Self { timing, allowed: now }
     }
 
     /// Counts the wall time that has `passed` for a node whose clock says `now`.
-    pub fn earn(&mut self, passed: WallTime, now: Time, frontier: Time) {
-        let most = now + self.timing.step * STEPS_IN_HAND;
-        self.earned = (self.earned + self.timing.in_simulated_time(passed)).min(most).max(frontier);
+    pub fn accrue(&mut self, passed: WallTime, now: Time, frontier: Time) {
+        let most = now + self.timing.step * MAX_BURST_STEPS;
+        self.allowed =
+            (self.allowed + self.timing.in_simulated_time(passed)).min(most).max(frontier);
     }
 
     pub fn limit(&self) -> Time {
-        self.earned
+        self.allowed
     }
 
     /// How long until it allows `time`.
     pub fn wait_for(&self, time: Time) -> WallTime {
-        self.timing.in_wall_time(time - self.earned)
+        self.timing.in_wall_time(time - self.allowed)
     }
 }
 
@@ -53,7 +54,7 @@ mod tests {
         for _ in 0..1000 {
             let heard = frontier;
             for pacer in &mut pacers {
-                pacer.earn(WallTime::from_millis(1), heard, heard);
+                pacer.accrue(WallTime::from_millis(1), heard, heard);
                 frontier = frontier.max(pacer.limit());
             }
         }

@@ -1,18 +1,18 @@
 //! A restarted NIC's calls to all other hosts, which may know that its journal had got further.
 //!
 //! An old journal does not say who has sent to it since, so every host is called. Each call carries
-//! a [`Testimony`] both ways, so a host that starts late also exposes a NIC that is already serving.
-//! Like the connections to backups, these go straight from process to process.
+//! a [`PeerEvidence`] both ways, so a host that starts late also exposes a NIC that is already
+//! serving. Like the connections to backups, these go straight from process to process.
 
 use std::collections::VecDeque;
 use std::io;
 use std::time::Duration as WallTime;
 
-use fabric_messaging::{Office, Testimony};
+use fabric_messaging::{Endpoint, PeerEvidence};
 use fabric_model::ids::NodeId;
 
 use super::credentials::{Key, Nonce};
-use super::wire::{Message, Socket, violation};
+use super::wire::{Message, Socket, protocol_error};
 use crate::plan::Plan;
 
 const MAX_OPEN_CALLS: usize = 256;
@@ -71,64 +71,64 @@ impl PeerCheck {
         self.queue.iter().chain(called).map(|peer| peer.id).min()
     }
 
-    /// Makes the calls that are due, and gives the office the answers. It never blocks.
-    pub fn advance(&mut self, plan: &Plan, office: &mut Office, awake: WallTime) {
+    /// Makes the calls that are due, and gives the endpoint the answers. It never blocks.
+    pub fn advance(&mut self, plan: &Plan, endpoint: &mut Endpoint, uptime: WallTime) {
         for _ in 0..self.queue.len() {
             if self.calls.len() < MAX_OPEN_CALLS
                 && let Some(peer) = self.queue.pop_front()
             {
-                self.dial_if_due(plan, peer, awake);
+                self.dial_if_due(plan, peer, uptime);
             }
         }
         for mut call in std::mem::take(&mut self.calls) {
-            match self.converse(&mut call, office, awake) {
-                Ok(Some(testimony)) => {
-                    if !testimony.is_complete {
-                        self.try_later(call.peer, false, awake);
+            match self.continue_call(&mut call, endpoint, uptime) {
+                Ok(Some(evidence)) => {
+                    if !evidence.is_complete {
+                        self.try_later(call.peer, false, uptime);
                     }
-                    office.hear_testimony(call.peer.id.0, testimony);
+                    endpoint.handle_peer_evidence(call.peer.id.0, evidence);
                 }
-                Ok(None) if awake < call.dialled_at + self.silence => self.calls.push(call),
-                Ok(None) => self.try_later(call.peer, false, awake),
-                Err(error) => self.try_later(call.peer, is_refusal(&error), awake),
+                Ok(None) if uptime < call.dialled_at + self.silence => self.calls.push(call),
+                Ok(None) => self.try_later(call.peer, false, uptime),
+                Err(error) => self.try_later(call.peer, is_refusal(&error), uptime),
             }
         }
     }
 
-    fn dial_if_due(&mut self, plan: &Plan, mut peer: Peer, awake: WallTime) {
-        if awake < peer.dial_at {
+    fn dial_if_due(&mut self, plan: &Plan, mut peer: Peer, uptime: WallTime) {
+        if uptime < peer.dial_at {
             return self.queue.push_back(peer);
         }
-        peer.first_dialled_at.get_or_insert(awake);
-        match Socket::dial(plan.layout.link_address(peer.id), awake) {
+        peer.first_dialled_at.get_or_insert(uptime);
+        match Socket::dial(plan.layout.link_address(peer.id), uptime) {
             Ok(mut socket) => {
                 let nonce = crate::random();
-                let knock = self.key.knock(self.host, peer.id, nonce);
-                socket.put(&Message::Hello { from: self.host, nonce, knock });
+                let hello_proof = self.key.hello_proof(self.host, peer.id, nonce);
+                socket.put(&Message::Hello { from: self.host, nonce, hello_proof });
                 let call =
-                    Call { peer, socket, nonce, dialled_at: awake, has_proved_itself: false };
+                    Call { peer, socket, nonce, dialled_at: uptime, has_proved_itself: false };
                 self.calls.push(call);
             }
-            Err(error) => self.try_later(peer, is_refusal(&error), awake),
+            Err(error) => self.try_later(peer, is_refusal(&error), uptime),
         }
     }
 
-    fn try_later(&mut self, mut peer: Peer, was_refused: bool, awake: WallTime) {
-        let is_overdue = peer.first_dialled_at.is_some_and(|at| awake >= at + self.silence);
+    fn try_later(&mut self, mut peer: Peer, was_refused: bool, uptime: WallTime) {
+        let is_overdue = peer.first_dialled_at.is_some_and(|at| uptime >= at + self.silence);
         peer.is_down |= was_refused || is_overdue;
-        peer.dial_at = awake + if peer.is_down { self.silence } else { REDIAL_DELAY };
+        peer.dial_at = uptime + if peer.is_down { self.silence } else { REDIAL_DELAY };
         self.queue.push_back(peer);
     }
 
-    fn converse(
+    fn continue_call(
         &self,
         call: &mut Call,
-        office: &Office,
-        awake: WallTime,
-    ) -> io::Result<Option<Testimony>> {
+        endpoint: &Endpoint,
+        uptime: WallTime,
+    ) -> io::Result<Option<PeerEvidence>> {
         let (host, peer) = (self.host, call.peer.id);
         call.socket.flush()?;
-        call.socket.fill(&mut [0; 1024], awake)?;
+        call.socket.fill(&mut [0; 1024], uptime)?;
         match call.socket.take()? {
             None => Ok(None),
             Some(Message::Challenge { nonce, proof })
@@ -136,11 +136,12 @@ impl PeerCheck {
             {
                 call.has_proved_itself = true;
                 let proof = self.key.proof(host, peer, [call.nonce, nonce]);
-                call.socket.put(&Message::Compare { proof, testimony: office.testimony(peer.0) });
+                call.socket
+                    .put(&Message::Compare { proof, evidence: endpoint.evidence_about(peer.0) });
                 call.socket.flush().map(|()| None)
             }
-            Some(Message::Testimony(testimony)) if call.has_proved_itself => Ok(Some(testimony)),
-            Some(_) => Err(violation("it is no host of this fabric")),
+            Some(Message::PeerEvidence(evidence)) if call.has_proved_itself => Ok(Some(evidence)),
+            Some(_) => Err(protocol_error("it is no host of this fabric")),
         }
     }
 }

@@ -32,7 +32,10 @@ impl Syncer {
     }
 
     pub fn check(&self) -> Result<()> {
-        self.0.try_recv().map_or(Ok(()), Err).context("cannot sync the diary or the pulse")
+        self.0
+            .try_recv()
+            .map_or(Ok(()), Err)
+            .context("cannot sync the event log or the status report")
     }
 }
 

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::Duration as WallTime;
 
-use fabric_messaging::{Progress, Testimony, Witnessed};
+use fabric_messaging::{LeafProgress, PeerEvidence, Progress};
 use fabric_model::ids::NodeId;
 use fabric_model::packet::Arrival;
 use fabric_model::units::Time;
@@ -16,8 +16,8 @@ use socket2::{Domain, Type};
 use super::credentials::{Nonce, Proof};
 
 /// The longest message from someone who has yet to prove who they are, and from a neighbour.
-const LONGEST_GREETING: usize = 256;
-const LONGEST_MESSAGE: usize = 1 << 20;
+const MAX_HANDSHAKE_BYTES: usize = 256;
+const MAX_MESSAGE_BYTES: usize = 1 << 20;
 
 /// The first four come once each, in order, starting with the end that dials.
 #[derive(Debug, Serialize, Deserialize)]
@@ -25,7 +25,7 @@ pub(super) enum Message {
     Hello {
         from: NodeId,
         nonce: Nonce,
-        knock: Proof,
+        hello_proof: Proof,
     },
     Challenge {
         nonce: Nonce,
@@ -47,7 +47,7 @@ pub(super) enum Message {
     /// How far a host's journal has been replicated.
     Progress(Progress),
     /// What the sender has on its disk for this host.
-    Witnessed(Witnessed),
+    LeafProgress(LeafProgress),
     /// Takes the place of `Join` when a NIC calls one of its backups. The backup echoes it, and
     /// from then on the connection carries the replication protocol of `fabric_messaging`.
     Replicate {
@@ -56,10 +56,10 @@ pub(super) enum Message {
     /// Takes the place of `Join` when a restarted NIC calls another host, to compare journals.
     Compare {
         proof: Proof,
-        testimony: Testimony,
+        evidence: PeerEvidence,
     },
     /// The answer to `Compare`, which ends the connection.
-    Testimony(Testimony),
+    PeerEvidence(PeerEvidence),
 }
 
 pub(super) struct Socket {
@@ -73,25 +73,25 @@ pub(super) struct Socket {
     pub heard_at: WallTime,
 }
 
-pub(super) fn violation(what: &str) -> io::Error {
+pub(super) fn protocol_error(what: &str) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, what)
 }
 
 impl Socket {
-    pub fn new(stream: TcpStream, awake: WallTime) -> io::Result<Self> {
+    pub fn new(stream: TcpStream, uptime: WallTime) -> io::Result<Self> {
         stream.set_nonblocking(true)?;
         stream.set_nodelay(true)?;
         let (received, unsent) = Default::default();
-        Ok(Self { stream, received, taken: 0, unsent, is_trusted: false, heard_at: awake })
+        Ok(Self { stream, received, taken: 0, unsent, is_trusted: false, heard_at: uptime })
     }
 
     /// Begins to connect. A failure shows later, as on any socket.
-    pub fn dial(address: SocketAddr, awake: WallTime) -> io::Result<Self> {
+    pub fn dial(address: SocketAddr, uptime: WallTime) -> io::Result<Self> {
         let socket = socket2::Socket::new(Domain::for_address(address), Type::STREAM, None)?;
         socket.set_nonblocking(true)?;
         match socket.connect(&address.into()) {
             Err(error) if Errno::from_io_error(&error) != Some(Errno::INPROGRESS) => Err(error),
-            _ => Self::new(socket.into(), awake),
+            _ => Self::new(socket.into(), uptime),
         }
     }
 
@@ -106,16 +106,16 @@ impl Socket {
     }
 
     /// Reads what has come, up to a limit. The end of the stream is an error.
-    pub fn fill(&mut self, scratch: &mut [u8], awake: WallTime) -> io::Result<()> {
+    pub fn fill(&mut self, scratch: &mut [u8], uptime: WallTime) -> io::Result<()> {
         self.received.drain(..std::mem::take(&mut self.taken));
-        let room = if self.is_trusted { scratch.len() } else { LONGEST_GREETING };
+        let room = if self.is_trusted { scratch.len() } else { MAX_HANDSHAKE_BYTES };
         match self.stream.read(&mut scratch[..room]) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
             Ok(count) => self.received.extend_from_slice(&scratch[..count]),
-            Err(error) => return if is_passing(&error) { Ok(()) } else { Err(error) },
+            Err(error) => return if is_transient(&error) { Ok(()) } else { Err(error) },
         }
         if self.is_trusted {
-            self.heard_at = awake;
+            self.heard_at = uptime;
         }
         Ok(())
     }
@@ -126,12 +126,12 @@ impl Socket {
             return Ok(None);
         };
         let length = u32::from_le_bytes(*length) as usize;
-        if length > if self.is_trusted { LONGEST_MESSAGE } else { LONGEST_GREETING } {
-            return Err(violation("a message is too long"));
+        if length > if self.is_trusted { MAX_MESSAGE_BYTES } else { MAX_HANDSHAKE_BYTES } {
+            return Err(protocol_error("a message is too long"));
         }
         let Some(body) = rest.get(..length) else { return Ok(None) };
         self.taken += size_of::<u32>() + length;
-        postcard::from_bytes(body).map(Some).map_err(|_| violation("a message makes no sense"))
+        postcard::from_bytes(body).map(Some).map_err(|_| protocol_error("a message makes no sense"))
     }
 
     /// Queues a message for the next flush.
@@ -148,17 +148,17 @@ impl Socket {
         }
         match self.stream.write(&self.unsent) {
             Ok(count) => drop(self.unsent.drain(..count)),
-            Err(error) if is_passing(&error) => {}
+            Err(error) if is_transient(&error) => {}
             Err(error) => return Err(error),
         }
-        if self.unsent.len() > LONGEST_MESSAGE * 64 {
-            return Err(violation("it does not read what it is sent"));
+        if self.unsent.len() > MAX_MESSAGE_BYTES * 64 {
+            return Err(protocol_error("it does not read what it is sent"));
         }
         Ok(())
     }
 }
 
 /// Some systems say `NotConnected` of a socket that is still connecting.
-fn is_passing(error: &io::Error) -> bool {
+fn is_transient(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted | ErrorKind::NotConnected)
 }

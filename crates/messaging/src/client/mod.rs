@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 pub use receiver::Receiver;
 pub use sender::{Ending, Sender};
 
-use crate::limits::GREETING;
+use crate::limits::HELLO_TIMEOUT;
 use crate::protocol::{Reply, Request};
 use crate::server::tune;
 
@@ -52,14 +52,14 @@ impl Client {
     }
 
     fn connect_once(nic: &Nic) -> io::Result<Self> {
-        let socket = TcpStream::connect_timeout(&nic.address, GREETING)?;
+        let socket = TcpStream::connect_timeout(&nic.address, HELLO_TIMEOUT)?;
         if socket.local_addr()? == nic.address {
             // The system lent us the absent NIC's own port, and we have connected to ourselves.
             socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
             return Err(ErrorKind::ConnectionRefused.into());
         }
         tune(&socket)?;
-        socket.set_read_timeout(Some(GREETING))?;
+        socket.set_read_timeout(Some(HELLO_TIMEOUT))?;
         let reader = BufReader::new(socket.try_clone()?);
         let mut client = Self { reader, writer: BufWriter::new(socket) };
         client.request(&Request::Hello { token: nic.token.clone().unwrap_or_default() })?;

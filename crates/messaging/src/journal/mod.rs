@@ -1,4 +1,4 @@
-//! The ledger on disk: one frame with a snapshot, then a frame with each commit's entries.
+//! The durable state on disk: one frame with a snapshot, then a frame with each commit's entries.
 //!
 //! A commit is synced before the next begins, so a crash can tear only the last frame. That one is
 //! dropped. Damage anywhere else is refused.
@@ -13,16 +13,16 @@ use std::thread::{self, JoinHandle};
 
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::{Entry, Ledger};
+use crate::state::{DurableState, Entry};
 use crate::{Error, frame};
 
 /// The extension of a journal that is being rewritten.
 const NEXT: &str = "new";
 const FORMAT: u32 = 3;
-/// A journal is rewritten when it is this much more than twice its ledger's weight.
+/// A journal is rewritten when it is this much more than twice its durable state's weight.
 const SLACK_BYTES: usize = 8 << 20;
 
-/// Whose ledger a journal holds.
+/// Whose durable state a journal holds.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Owner {
     format: u32,
@@ -58,34 +58,34 @@ struct Rewrite {
 
 impl Journal {
     /// Opens the journal at `path`, or creates an empty one.
-    pub fn open(path: &Path, owner: Owner) -> Result<(Self, Ledger), Error> {
+    pub fn open(path: &Path, owner: Owner) -> Result<(Self, DurableState), Error> {
         let on_disk = |error| Error::disk(path, &error);
         let (lock, file) = open_files(path, owner).map_err(on_disk)?;
         let mut journal =
             Self { path: path.to_owned(), owner, file, lock, rewrite: None, damage: None };
-        let (ledger, length) = read(path, owner)?;
+        let (state, length) = read(path, owner)?;
         journal.resume_at(length as u64).map_err(on_disk)?;
-        Ok((journal, ledger))
+        Ok((journal, state))
     }
 
     /// Like [`Self::open`], but a corrupt journal is renamed, and an empty one takes its place.
     /// That is safe because an empty journal is never trusted either, until it has caught up.
-    pub fn open_or_set_aside(path: &Path, owner: Owner) -> Result<(Self, Ledger), Error> {
+    pub fn open_or_set_aside(path: &Path, owner: Owner) -> Result<(Self, DurableState), Error> {
         match Self::open(path, owner) {
             Err(damage @ Error::Corrupt { .. }) => {
                 let renamed = fs::rename(path, path.with_extension("corrupt"));
                 renamed.map_err(|error| Error::disk(path, &error))?;
-                let (mut journal, ledger) = Self::open(path, owner)?;
+                let (mut journal, state) = Self::open(path, owner)?;
                 journal.damage = Some(damage);
-                Ok((journal, ledger))
+                Ok((journal, state))
             }
             opened => opened,
         }
     }
 
-    /// Makes `entries` durable. `ledger` has them applied.
-    pub fn commit(&mut self, entries: &[Entry], ledger: &Ledger) -> Result<(), Error> {
-        let committed = self.append(entries).and_then(|()| self.compact(ledger));
+    /// Makes `entries` durable. `state` has them applied.
+    pub fn commit(&mut self, entries: &[Entry], state: &DurableState) -> Result<(), Error> {
+        let committed = self.append(entries).and_then(|()| self.compact(state));
         committed.map_err(|error| Error::disk(&self.path, &error))
     }
 
@@ -107,7 +107,7 @@ impl Journal {
         written.and_then(|()| self.file.sync_data()).inspect_err(|_| _ = self.file.set_len(length))
     }
 
-    fn compact(&mut self, ledger: &Ledger) -> io::Result<()> {
+    fn compact(&mut self, state: &DurableState) -> io::Result<()> {
         if let Some(rewrite) = self.rewrite.take_if(|rewrite| rewrite.writer.is_finished()) {
             let mut file = rewrite.writer.join().expect("writing a snapshot does not panic")?;
             self.file.seek(SeekFrom::Start(rewrite.tail_offset))?;
@@ -118,9 +118,9 @@ impl Journal {
             self.file = file;
         }
         let length = self.file.stream_position()?;
-        if self.rewrite.is_none() && length as usize > 2 * ledger.weight() + SLACK_BYTES {
-            let (path, owner, ledger) = (self.path.clone(), self.owner, ledger.clone());
-            let writer = thread::Builder::new().spawn(move || write_next(&path, owner, &ledger))?;
+        if self.rewrite.is_none() && length as usize > 2 * state.weight() + SLACK_BYTES {
+            let (path, owner, state) = (self.path.clone(), self.owner, state.clone());
+            let writer = thread::Builder::new().spawn(move || write_next(&path, owner, &state))?;
             self.rewrite = Some(Rewrite { writer, tail_offset: length });
         }
         Ok(())
@@ -137,10 +137,11 @@ impl Drop for Journal {
     }
 }
 
-/// The ledger in the journal at `path`, and the length of its sound frames. It changes nothing.
-pub fn read(path: &Path, owner: Owner) -> Result<(Ledger, usize), Error> {
+/// The durable state in the journal at `path`, and the length of its valid frames. It changes
+/// nothing.
+pub fn read(path: &Path, owner: Owner) -> Result<(DurableState, usize), Error> {
     let bytes = fs::read(path).map_err(|error| Error::disk(path, &error))?;
-    // The owner comes first in every format, so it can be read even if the ledger cannot.
+    // The owner comes first in every format, so it can be read even if the durable state cannot.
     if frame::decode::<Owner>(&bytes).is_some_and(|(found, _)| found != owner) {
         return Err(Error::Foreign { path: path.to_owned() });
     }
@@ -159,7 +160,7 @@ fn open_files(path: &Path, owner: Owner) -> io::Result<(File, File)> {
     lock.try_lock().map_err(|error| io::Error::other(format!("is it in use? {error}")))?;
     _ = fs::remove_file(path.with_extension(NEXT));
     if !path.try_exists()? {
-        write_next(path, owner, &Ledger::default())?;
+        write_next(path, owner, &DurableState::default())?;
         fs::rename(path.with_extension(NEXT), path)?;
         // The folders above may be as new as this one. Those that cannot be opened are not.
         for above in path.canonicalize()?.ancestors().skip(1) {
@@ -170,28 +171,28 @@ fn open_files(path: &Path, owner: Owner) -> io::Result<(File, File)> {
 }
 
 /// Writes a journal of just a snapshot, to be renamed into place.
-fn write_next(path: &Path, owner: Owner, ledger: &Ledger) -> io::Result<File> {
+fn write_next(path: &Path, owner: Owner, state: &DurableState) -> io::Result<File> {
     let mut options = File::options();
     options.read(true).write(true).create(true).truncate(true);
     let mut file = options.open(path.with_extension(NEXT))?;
-    file.write_all(&frame::encode(&(owner, ledger)))?;
+    file.write_all(&frame::encode(&(owner, state)))?;
     file.sync_all()?;
     Ok(file)
 }
 
-/// The ledger and the length of the sound frames, or else the offset of the damage.
-fn replay(bytes: &[u8]) -> Result<(Ledger, usize), usize> {
-    let ((_, mut ledger), mut offset): ((Owner, Ledger), _) =
+/// The durable state and the length of the valid frames, or else the offset of the damage.
+fn replay(bytes: &[u8]) -> Result<(DurableState, usize), usize> {
+    let ((_, mut state), mut offset): ((Owner, DurableState), _) =
         frame::decode(bytes).ok_or(0_usize)?;
-    if !ledger.is_sound() {
+    if !state.is_valid() {
         return Err(0);
     }
     while let Some((entries, length)) = frame::decode::<Commit>(&bytes[offset..]) {
         for entry in entries {
-            if !ledger.admits(&entry) {
+            if !state.admits(&entry) {
                 return Err(offset);
             }
-            ledger.apply(entry);
+            state.apply(entry);
         }
         offset += length;
     }
@@ -200,5 +201,5 @@ fn replay(bytes: &[u8]) -> Result<(Ledger, usize), usize> {
         Some(length) => length >= rest.len(),
         None => (1..rest.len()).all(|start| frame::decode::<Commit>(&rest[start..]).is_none()),
     };
-    if is_last { Ok((ledger, offset)) } else { Err(offset) }
+    if is_last { Ok((state, offset)) } else { Err(offset) }
 }

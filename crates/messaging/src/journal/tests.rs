@@ -1,8 +1,8 @@
 use tempfile::TempDir;
 
 use super::*;
-use crate::ledger::StreamId;
 use crate::protocol::Outcome;
+use crate::state::StreamId;
 
 const STREAM: StreamId = StreamId { peer: 1, priority: 3 };
 
@@ -10,29 +10,29 @@ const NAME: &str = "journal";
 const NEXT_NAME: &str = "journal.new";
 const OWNER: Owner = Owner { format: FORMAT, fabric_id: 7, host: 0 };
 
-fn open(dir: &TempDir) -> Result<(Journal, Ledger), Error> {
+fn open(dir: &TempDir) -> Result<(Journal, DurableState), Error> {
     Journal::open(&dir.path().join(NAME), OWNER)
 }
 
 /// Commits the whole life of a message.
-fn post(journal: &mut Journal, ledger: &mut Ledger, length: usize) -> Result<(), Error> {
-    let key = ledger.mark.to_string();
-    let letter = ledger.outbox.next_letter(0, STREAM, &key, &vec![1; length].into());
+fn post(journal: &mut Journal, state: &mut DurableState, length: usize) -> Result<(), Error> {
+    let key = state.lsn.to_string();
+    let message = state.outbox.next_message(0, STREAM, &key, &vec![1; length].into());
     let entries = [
-        Entry::Posted { stream: STREAM, letter, at_ns: 0 },
+        Entry::Submitted { stream: STREAM, message, at_ns: 0 },
         Entry::Ended { stream: STREAM, outcome: Outcome::Delivered, at_ns: 0 },
     ];
-    entries.iter().for_each(|entry| ledger.apply(entry.clone()));
-    journal.commit(&entries, ledger)
+    entries.iter().for_each(|entry| state.apply(entry.clone()));
+    journal.commit(&entries, state)
 }
 
-/// A journal of three commits: its bytes, where the last begins, and the ledger before that.
-fn three_commits(dir: &TempDir) -> (Vec<u8>, usize, Ledger) {
-    let (mut journal, mut ledger) = open(dir).unwrap();
-    post(&mut journal, &mut ledger, 10).unwrap();
-    post(&mut journal, &mut ledger, 10).unwrap();
-    let (last, before) = (journal.file.stream_position().unwrap() as usize, ledger.clone());
-    post(&mut journal, &mut ledger, 10).unwrap();
+/// A journal of three commits: its bytes, where the last begins, and the durable state before that.
+fn three_commits(dir: &TempDir) -> (Vec<u8>, usize, DurableState) {
+    let (mut journal, mut state) = open(dir).unwrap();
+    post(&mut journal, &mut state, 10).unwrap();
+    post(&mut journal, &mut state, 10).unwrap();
+    let (last, before) = (journal.file.stream_position().unwrap() as usize, state.clone());
+    post(&mut journal, &mut state, 10).unwrap();
     (fs::read(dir.path().join(NAME)).unwrap(), last, before)
 }
 
@@ -40,16 +40,16 @@ fn three_commits(dir: &TempDir) -> (Vec<u8>, usize, Ledger) {
 fn a_commit_torn_at_any_byte_is_dropped_and_the_next_is_kept() {
     let dir = TempDir::new().unwrap();
     let (bytes, last, before) = three_commits(&dir);
-    for cut in last..bytes.len() - 1 {
+    for disconnect in last..bytes.len() - 1 {
         let mut with_a_hole = bytes.clone();
-        with_a_hole[last..=cut].fill(0);
-        for torn in [&bytes[..cut], &with_a_hole] {
+        with_a_hole[last..=disconnect].fill(0);
+        for torn in [&bytes[..disconnect], &with_a_hole] {
             fs::write(dir.path().join(NAME), torn).unwrap();
-            let (mut journal, mut ledger) = open(&dir).unwrap();
-            assert_eq!(ledger, before);
-            post(&mut journal, &mut ledger, 1).unwrap();
+            let (mut journal, mut state) = open(&dir).unwrap();
+            assert_eq!(state, before);
+            post(&mut journal, &mut state, 1).unwrap();
             drop(journal);
-            assert_eq!(open(&dir).unwrap().1, ledger);
+            assert_eq!(open(&dir).unwrap().1, state);
         }
     }
 }
@@ -83,59 +83,59 @@ fn a_journal_is_for_one_process_one_host_and_one_fabric() {
 #[test]
 fn a_journal_shrinks_and_keeps_what_was_committed_meanwhile() {
     let dir = TempDir::new().unwrap();
-    let (mut journal, mut ledger) = open(&dir).unwrap();
+    let (mut journal, mut state) = open(&dir).unwrap();
     for _ in 0..3 {
-        post(&mut journal, &mut ledger, SLACK_BYTES + 2000).unwrap();
+        post(&mut journal, &mut state, SLACK_BYTES + 2000).unwrap();
         assert!(journal.rewrite.is_some());
-        post(&mut journal, &mut ledger, 1).unwrap();
+        post(&mut journal, &mut state, 1).unwrap();
         while journal.rewrite.is_some() {
-            journal.commit(&[], &ledger).unwrap();
+            journal.commit(&[], &state).unwrap();
         }
-        post(&mut journal, &mut ledger, 1).unwrap();
+        post(&mut journal, &mut state, 1).unwrap();
         assert!(fs::metadata(dir.path().join(NAME)).unwrap().len() < 1000);
     }
     drop(journal);
-    assert_eq!(open(&dir).unwrap().1, ledger);
+    assert_eq!(open(&dir).unwrap().1, state);
 }
 
 #[test]
 fn a_journal_that_has_been_closed_is_no_longer_being_rewritten() {
     let dir = TempDir::new().unwrap();
-    let (mut journal, mut ledger) = open(&dir).unwrap();
+    let (mut journal, mut state) = open(&dir).unwrap();
     // So many keys take a while to write down.
     for key in 0..20_000 {
-        let letter = ledger.outbox.next_letter(0, STREAM, &key.to_string(), &Default::default());
-        ledger.apply(Entry::Posted { stream: STREAM, letter, at_ns: 0 });
-        ledger.apply(Entry::Ended { stream: STREAM, outcome: Outcome::Delivered, at_ns: 0 });
+        let message = state.outbox.next_message(0, STREAM, &key.to_string(), &Default::default());
+        state.apply(Entry::Submitted { stream: STREAM, message, at_ns: 0 });
+        state.apply(Entry::Ended { stream: STREAM, outcome: Outcome::Delivered, at_ns: 0 });
     }
-    post(&mut journal, &mut ledger, 2 * SLACK_BYTES).unwrap();
+    post(&mut journal, &mut state, 2 * SLACK_BYTES).unwrap();
     drop(journal);
     let snapshot = fs::read(dir.path().join(NEXT_NAME)).unwrap();
-    assert!(replay(&snapshot).is_ok_and(|(written, _)| written == ledger));
+    assert!(replay(&snapshot).is_ok_and(|(written, _)| written == state));
 }
 
 #[test]
 #[cfg(target_os = "linux")]
 fn a_full_disk_fails_the_commit() {
     let dir = TempDir::new().unwrap();
-    let (mut journal, mut ledger) = open(&dir).unwrap();
+    let (mut journal, mut state) = open(&dir).unwrap();
     journal.file = File::options().write(true).open("/dev/full").unwrap();
-    let error = post(&mut journal, &mut ledger, 1).unwrap_err();
+    let error = post(&mut journal, &mut state, 1).unwrap_err();
     assert!(error.to_string().contains("No space left"), "{error}");
 }
 
 #[test]
-fn what_no_office_could_have_written_is_refused_though_its_checksum_is_right() {
+fn what_no_endpoint_could_have_written_is_refused_though_its_checksum_is_right() {
     let dir = TempDir::new().unwrap();
     let (sound, ..) = three_commits(&dir);
-    let repeated = Ledger::default().outbox.next_letter(0, STREAM, "new", &vec![].into());
-    let mut unsound = Ledger::default();
-    unsound.mark = u64::MAX;
+    let repeated = DurableState::default().outbox.next_message(0, STREAM, "new", &vec![].into());
+    let mut unsound = DurableState::default();
+    unsound.lsn = u64::MAX;
     let after = |entry| [&sound[..], &frame::encode(&vec![entry])].concat();
     for (forged, place) in [
         (after(Entry::Ended { stream: STREAM, outcome: Outcome::Failed, at_ns: 0 }), sound.len()),
         (after(Entry::Acknowledged { position: 1 }), sound.len()),
-        (after(Entry::Posted { stream: STREAM, letter: repeated, at_ns: 0 }), sound.len()),
+        (after(Entry::Submitted { stream: STREAM, message: repeated, at_ns: 0 }), sound.len()),
         (after(Entry::BeginEpoch), sound.len()),
         (after(Entry::Snapshot(Box::new(unsound.clone()))), sound.len()),
         (frame::encode(&(OWNER, unsound)), 0),

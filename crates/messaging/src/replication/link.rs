@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use super::{BackupRequest, BackupResponse, receive, send, tune};
-use crate::clerk::Clerk;
+use crate::state_machine::StateMachine;
 
 /// The delay before dialling again starts at the first of these, and doubles up to the second.
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(50);
@@ -46,7 +46,7 @@ impl Link {
             // If the thread cannot start, its channels close, as after any other failure.
             _ = thread::Builder::new().spawn(move || {
                 thread::sleep(delay);
-                converse(&dialer(backup)?, &requests, &responses)
+                exchange_requests(&dialer(backup)?, &requests, &responses)
             });
         }
         self.asked_at = Some(Instant::now());
@@ -60,8 +60,9 @@ impl Link {
         self.asked_at = None;
     }
 
-    /// Tells the clerk what has happened since the last call. `index` is its name for this backup.
-    pub fn report(&mut self, index: usize, clerk: &mut Clerk) {
+    /// Tells the state machine what has happened since the last call. `index` is its name for this
+    /// backup.
+    pub fn report(&mut self, index: usize, state_machine: &mut StateMachine) {
         let Some((_, responses)) = &self.channels else { return };
         match responses.try_recv() {
             Ok(response) => {
@@ -69,17 +70,17 @@ impl Link {
                 if matches!(response, BackupResponse::Stored(_)) {
                     self.redial_delay = Duration::ZERO;
                 }
-                clerk.handle_backup_response(index, response);
+                state_machine.handle_backup_response(index, response);
             }
             Err(TryRecvError::Disconnected) => {
                 self.close();
                 self.redial_delay =
                     (self.redial_delay * 2).clamp(MIN_REDIAL_DELAY, MAX_REDIAL_DELAY);
-                clerk.handle_backup_disconnect(index);
+                state_machine.handle_backup_disconnect(index);
             }
             Err(TryRecvError::Empty) => {
                 if self.asked_at.is_some_and(|at| at.elapsed() > OVERDUE_AFTER) {
-                    clerk.handle_backup_overdue(index);
+                    state_machine.handle_backup_overdue(index);
                 }
             }
         }
@@ -87,7 +88,7 @@ impl Link {
 }
 
 /// Sends each request and passes on its response, until either side goes away.
-fn converse(
+fn exchange_requests(
     socket: &TcpStream,
     requests: &Receiver<BackupRequest>,
     responses: &Sender<BackupResponse>,

@@ -1,11 +1,11 @@
-//! Primary-backup replication of a host's ledger.
+//! Primary-backup replication of a host's durable state.
 //!
 //! A NIC ships every commit to a few other nodes, its backups. Once one of them has the commit on
 //! disk, the NIC reports its [`Progress`] to its leaf, and once the leaf has that on disk the
 //! commit may have effects. A NIC that starts with an old or empty disk fetches the latest copy.
 //!
-//! The decisions are in `clerk/recovery.rs` and `clerk/shipping.rs`. This module has the messages,
-//! the NIC's end of a connection (`link`) and the backup's end (`store`).
+//! The decisions are in `state_machine/recovery.rs` and `state_machine/shipping.rs`. This module
+//! has the messages, the NIC's end of a connection (`link`) and the backup's end (`store`).
 
 mod link;
 mod store;
@@ -20,7 +20,7 @@ pub use link::{Dialer, Link};
 pub use store::BackupStore;
 
 use crate::frame;
-use crate::ledger::{Entry, Ledger, Progress};
+use crate::state::{DurableState, Entry, Progress};
 
 /// From a NIC to a backup, which answers each request before it is sent the next.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -37,14 +37,14 @@ pub enum BackupRequest {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum BackupResponse {
     Holds(Progress),
-    Copy(Box<Ledger>),
+    Copy(Box<DurableState>),
     Stored(Progress),
 }
 
 impl BackupRequest {
     /// Carries the request out on a backup's `copy`. Returns `None` if no NIC could have sent it,
     /// and the copy must then be discarded, since some of the entries may have been applied.
-    pub fn apply_to(&self, copy: &mut Ledger) -> Option<BackupResponse> {
+    pub fn apply_to(&self, copy: &mut DurableState) -> Option<BackupResponse> {
         Some(match self {
             Self::Query => BackupResponse::Holds(copy.progress()),
             Self::Fetch => BackupResponse::Copy(Box::new(copy.clone())),
@@ -65,7 +65,7 @@ impl BackupRequest {
 /// backoff would otherwise leave it stalled long after a partition has healed.
 fn tune(socket: &TcpStream) -> io::Result<()> {
     #[cfg(target_os = "linux")]
-    socket2::SockRef::from(socket).set_tcp_user_timeout(Some(crate::limits::UNACKNOWLEDGED))?;
+    socket2::SockRef::from(socket).set_tcp_user_timeout(Some(crate::limits::TCP_USER_TIMEOUT))?;
     socket.set_nonblocking(false)?;
     socket.set_read_timeout(None)?;
     crate::server::tune(socket)

@@ -10,7 +10,7 @@ use std::thread::{self, JoinHandle};
 use super::{BackupRequest, receive, send, tune};
 use crate::Error;
 use crate::journal::{Journal, Owner};
-use crate::ledger::Ledger;
+use crate::state::DurableState;
 
 /// The copies that a node keeps. Each NIC that is connected has a thread, because the whole fabric
 /// would wait for a node whose event loop waited for so many writes.
@@ -85,11 +85,11 @@ fn keep_copy(socket: &TcpStream, path: &Path, owner: Owner) -> Result<(), Error>
     }
     // Most hosts of a large fabric never have a client, so no file is made before the first write.
     let exists = path.try_exists().map_err(|error: io::Error| Error::disk(path, &error))?;
-    let (mut journal, mut copy) = (None, Ledger::default());
+    let (mut journal, mut copy) = (None, DurableState::default());
     if exists {
-        let (opened, ledger) = Journal::open_or_set_aside(path, owner)?;
+        let (opened, state) = Journal::open_or_set_aside(path, owner)?;
         journal = Some(opened);
-        copy = ledger;
+        copy = state;
     }
     while let Ok(request) = receive::<BackupRequest>(socket)
         && let Some(response) = request.apply_to(&mut copy)

@@ -1,4 +1,4 @@
-//! One client's socket, with a thread for each direction, so that the office never waits for it.
+//! One client's socket, with a thread for each direction, so that the endpoint never waits for it.
 
 use std::collections::VecDeque;
 use std::io::{self, BufReader, BufWriter, ErrorKind, Write};
@@ -10,10 +10,10 @@ use std::thread;
 use constant_time_eq::constant_time_eq;
 use parking_lot::{Condvar, Mutex};
 
-use super::{Lobby, tune};
-use crate::clerk::{Clerk, ClientId};
-use crate::limits::{self, CLIENT_BUFFER_BYTES, GREETING};
+use super::{Shared, tune};
+use crate::limits::{self, CLIENT_BUFFER_BYTES, HELLO_TIMEOUT};
 use crate::protocol::{Reply, Request};
+use crate::state_machine::{ClientId, StateMachine};
 
 pub struct Connection {
     socket: TcpStream,
@@ -26,32 +26,37 @@ struct Queues {
     requests: VecDeque<Request>,
     requests_weight: usize,
     replies: Vec<Reply>,
-    /// Replies written since the clerk was last told, and the bytes of their payloads.
+    /// Replies written since the state machine was last told, and the bytes of their payloads.
     written: usize,
     written_bytes: usize,
-    is_welcome: bool,
+    is_authenticated: bool,
     /// Nothing more is read. The replies already here are still written.
     is_closing: bool,
 }
 
 impl Connection {
-    pub fn start(socket: TcpStream, id: ClientId, lobby: Arc<Lobby>) -> io::Result<Arc<Self>> {
+    pub fn start(socket: TcpStream, id: ClientId, shared: Arc<Shared>) -> io::Result<Arc<Self>> {
         tune(&socket)?;
         let connection =
             Arc::new(Self { socket, queues: Mutex::default(), changed: Condvar::new() });
-        let shared = connection.clone();
-        thread::Builder::new().spawn(move || shared.serve(id, &lobby))?;
+        let for_thread = connection.clone();
+        thread::Builder::new().spawn(move || for_thread.serve(id, &shared))?;
         Ok(connection)
     }
 
-    /// Offers the clerk what has come in. Returns whether the client is still there.
-    pub fn brief(&self, clerk: &mut Clerk, id: ClientId, now_ns: u64) -> bool {
+    /// Offers the state machine what has come in. Returns whether the client is still there.
+    pub fn forward_requests(
+        &self,
+        state_machine: &mut StateMachine,
+        id: ClientId,
+        now_ns: u64,
+    ) -> bool {
         let queues = &mut *self.queues.lock();
         let (replies, bytes) =
             (mem::take(&mut queues.written), mem::take(&mut queues.written_bytes));
-        clerk.handle_written(id, replies, bytes);
+        state_machine.handle_written(id, replies, bytes);
         while let Some(request) = queues.requests.front()
-            && clerk.handle_request(id, request, now_ns)
+            && state_machine.handle_request(id, request, now_ns)
         {
             queues.requests_weight -= limits::weight(request.payload());
             queues.requests.pop_front();
@@ -71,14 +76,14 @@ impl Connection {
 
     /// Cuts it off unless it has been welcomed, and says whether it did.
     pub fn evict(&self) -> bool {
-        let is_stranger = !self.queues.lock().is_welcome;
-        if is_stranger {
-            self.cut();
+        let is_unauthenticated = !self.queues.lock().is_authenticated;
+        if is_unauthenticated {
+            self.disconnect();
         }
-        is_stranger
+        is_unauthenticated
     }
 
-    pub fn cut(&self) {
+    pub fn disconnect(&self) {
         _ = self.socket.shutdown(Shutdown::Both);
         self.close();
     }
@@ -88,13 +93,13 @@ impl Connection {
         self.changed.notify_all();
     }
 
-    fn serve(self: &Arc<Self>, id: ClientId, lobby: &Lobby) {
+    fn serve(self: &Arc<Self>, id: ClientId, shared: &Shared) {
         thread::scope(|scope| {
             let writer = thread::Builder::new().spawn_scoped(scope, || {
                 _ = self.write_replies();
-                self.cut();
+                self.disconnect();
             });
-            if let Err(error) = writer.and_then(|_| self.read_requests(id, lobby))
+            if let Err(error) = writer.and_then(|_| self.read_requests(id, shared))
                 && error.kind() == ErrorKind::InvalidData
             {
                 self.push(Reply::Error(error.to_string()));
@@ -103,21 +108,24 @@ impl Connection {
         });
     }
 
-    fn read_requests(self: &Arc<Self>, id: ClientId, lobby: &Lobby) -> io::Result<()> {
+    fn read_requests(self: &Arc<Self>, id: ClientId, shared: &Shared) -> io::Result<()> {
         let mut reader = BufReader::new(&self.socket);
-        self.socket.set_read_timeout(Some(GREETING))?;
+        self.socket.set_read_timeout(Some(HELLO_TIMEOUT))?;
         let token = Request::read_hello(&mut reader)?;
-        if lobby.token.as_ref().is_some_and(|ours| !constant_time_eq(ours.as_ref(), token.as_ref()))
+        if shared
+            .token
+            .as_ref()
+            .is_some_and(|ours| !constant_time_eq(ours.as_ref(), token.as_ref()))
         {
             return Err(io::Error::new(ErrorKind::InvalidData, "the token is missing or wrong"));
         }
         self.socket.set_read_timeout(None)?;
-        self.queues.lock().is_welcome = true;
-        // The clerk counts the replies that it makes, so this one goes round the queue.
+        self.queues.lock().is_authenticated = true;
+        // The state machine counts the replies that it makes, so this one goes round the queue.
         let mut welcome = Vec::new();
-        Reply::Welcome { host: lobby.host }.write(&mut welcome)?;
+        Reply::Welcome { host: shared.host }.write(&mut welcome)?;
         (&self.socket).write_all(&welcome)?;
-        lobby.clients.lock().insert(id, self.clone());
+        shared.clients.lock().insert(id, self.clone());
         while self.wait_for_room() {
             let request = Request::read(&mut reader)?;
             let mut queues = self.queues.lock();

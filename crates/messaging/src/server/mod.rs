@@ -1,4 +1,4 @@
-//! Takes clients' connections, and carries requests and replies between them and the clerk.
+//! Takes clients' connections, and carries requests and replies between them and the state machine.
 
 mod connection;
 
@@ -15,51 +15,52 @@ use socket2::{SockRef, TcpKeepalive};
 
 use connection::Connection;
 
-use crate::clerk::{Clerk, ClientId};
 use crate::limits::CLIENTS;
 use crate::protocol::Reply;
+use crate::state_machine::{ClientId, StateMachine};
 
 /// What every connection's threads share.
-pub struct Lobby {
+pub struct Shared {
     host: u32,
     token: Option<String>,
-    /// Those that have been welcomed, until the clerk hears that they have hung up.
+    /// Those that have been welcomed, until the state machine hears that they have hung up.
     clients: Mutex<BTreeMap<ClientId, Arc<Connection>>>,
     is_closed: AtomicBool,
 }
 
 pub struct Server {
-    lobby: Arc<Lobby>,
+    shared: Arc<Shared>,
     listener: TcpListener,
-    doorman: Option<JoinHandle<()>>,
+    accept_thread: Option<JoinHandle<()>>,
 }
 
 impl Server {
     pub fn start(host: u32, token: Option<String>, listener: TcpListener) -> io::Result<Self> {
         let (clients, is_closed) = Default::default();
-        let lobby = Arc::new(Lobby { host, token, clients, is_closed });
+        let shared = Arc::new(Shared { host, token, clients, is_closed });
         listener.set_nonblocking(false)?;
-        let (door, shared) = (listener.try_clone()?, lobby.clone());
-        let doorman = Some(thread::Builder::new().spawn(move || admit(&door, &shared))?);
-        Ok(Self { lobby, listener, doorman })
+        let (accepting, for_thread) = (listener.try_clone()?, shared.clone());
+        let accept_thread =
+            Some(thread::Builder::new().spawn(move || accept_clients(&accepting, &for_thread))?);
+        Ok(Self { shared, listener, accept_thread })
     }
 
-    /// Tells the clerk what each client has done. `turn` picks who goes first, and so who gets what
-    /// room there is.
-    pub fn brief(&self, clerk: &mut Clerk, now_ns: u64, turn: u64) {
-        let mut clients: Vec<_> = self.lobby.clients.lock().clone().into_iter().collect();
+    /// Tells the state machine what each client has done. `turn` picks who goes first, and so who
+    /// gets what room there is.
+    pub fn forward_requests(&self, state_machine: &mut StateMachine, now_ns: u64, turn: u64) {
+        let mut clients: Vec<_> = self.shared.clients.lock().clone().into_iter().collect();
         let first = (turn as usize).checked_rem(clients.len()).unwrap_or(0);
         clients.rotate_left(first);
         for (id, connection) in clients {
-            if !connection.brief(clerk, id, now_ns) {
-                clerk.handle_hang_up(id);
-                self.lobby.clients.lock().remove(&id);
+            if !connection.forward_requests(state_machine, id, now_ns) {
+                state_machine.handle_hang_up(id);
+                self.shared.clients.lock().remove(&id);
             }
         }
     }
 
     pub fn reply(&self, client: ClientId, reply: Reply) {
-        if let Some(connection) = self.lobby.clients.lock().get(&client) {
+        if let Some(connection) = self.shared.clients.lock().get(&client) {
             connection.push(reply);
         }
     }
@@ -67,10 +68,10 @@ impl Server {
 
 impl Drop for Server {
     fn drop(&mut self) {
-        self.lobby.is_closed.store(true, Ordering::SeqCst);
+        self.shared.is_closed.store(true, Ordering::SeqCst);
         // On Linux this ends the `accept`. Where it fails, the next connection does.
         if SockRef::from(&self.listener).shutdown(Shutdown::Both).is_ok() {
-            _ = self.doorman.take().map(JoinHandle::join);
+            _ = self.accept_thread.take().map(JoinHandle::join);
         }
     }
 }
@@ -83,10 +84,10 @@ pub fn tune(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)
 }
 
-fn admit(listener: &TcpListener, lobby: &Arc<Lobby>) {
+fn accept_clients(listener: &TcpListener, shared: &Arc<Shared>) {
     let mut present: Vec<Weak<Connection>> = Vec::new();
     for (id, socket) in (0..).zip(listener.incoming()) {
-        if lobby.is_closed.load(Ordering::SeqCst) {
+        if shared.is_closed.load(Ordering::SeqCst) {
             break;
         }
         let Ok(socket) = socket else {
@@ -97,14 +98,15 @@ fn admit(listener: &TcpListener, lobby: &Arc<Lobby>) {
         present.retain(|connection| connection.strong_count() > 0);
         if present.len() >= CLIENTS {
             // Those who never say hello must not keep out those who would.
-            let is_stranger = |each: &Weak<Connection>| each.upgrade().is_none_or(|it| it.evict());
-            let Some(oldest) = present.iter().position(is_stranger) else { continue };
+            let is_unauthenticated =
+                |each: &Weak<Connection>| each.upgrade().is_none_or(|it| it.evict());
+            let Some(oldest) = present.iter().position(is_unauthenticated) else { continue };
             present.remove(oldest);
         }
-        if let Ok(connection) = Connection::start(socket, id, lobby.clone()) {
+        if let Ok(connection) = Connection::start(socket, id, shared.clone()) {
             present.push(Arc::downgrade(&connection));
         }
     }
-    present.iter().filter_map(Weak::upgrade).for_each(|connection| connection.cut());
-    lobby.clients.lock().clear();
+    present.iter().filter_map(Weak::upgrade).for_each(|connection| connection.disconnect());
+    shared.clients.lock().clear();
 }

@@ -1,4 +1,4 @@
-//! Real offices, with real journals and sockets, and a thread that hands their parcels across.
+//! Real endpoints, with real journals and sockets, and a thread that hands their datagrams across.
 //! Each host has a backup of its own, which is no other host.
 
 use std::net::{SocketAddr, TcpListener, TcpStream};
@@ -6,7 +6,9 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use fabric_messaging::{BackupStore, Config, Dialer, Error, Note, Office, Witnessed, read_notes};
+use fabric_messaging::{
+    BackupStore, Config, Dialer, Endpoint, Error, HistoryEntry, LeafProgress, read_history,
+};
 use tempfile::TempDir;
 
 pub const TOKEN: &str = "sesame";
@@ -14,11 +16,11 @@ const FABRIC_ID: u128 = 1;
 const BACKUP: u32 = 99;
 
 pub struct Host {
-    pub office: Option<Office>,
-    /// Why its office last stopped by itself.
+    pub endpoint: Option<Endpoint>,
+    /// Why its endpoint last stopped by itself.
     pub error: Option<Error>,
     /// What its leaf holds, or `None` while the leaf is dead.
-    pub leaf: Option<Witnessed>,
+    pub leaf: Option<LeafProgress>,
     /// Its backup, or `None` while that is dead.
     pub backup: Arc<Mutex<Option<BackupStore>>>,
     pub backup_dir: PathBuf,
@@ -27,8 +29,8 @@ pub struct Host {
 }
 
 impl Host {
-    pub fn notes(&self, id: u32) -> Vec<Note> {
-        read_notes(&[Office::journal_path(&self.dir)], FABRIC_ID, id).unwrap()
+    pub fn history(&self, id: u32) -> Vec<HistoryEntry> {
+        read_history(&[Endpoint::journal_path(&self.dir)], FABRIC_ID, id).unwrap()
     }
 
     pub fn stop_backup(&self) {
@@ -40,19 +42,19 @@ impl Host {
     }
 }
 
-pub struct Town {
+pub struct Testbed {
     hosts: Arc<Mutex<Vec<Host>>>,
     give_up_after: Duration,
     _dir: TempDir,
 }
 
-impl Town {
+impl Testbed {
     pub fn new(count: u32, give_up_after: Duration) -> Self {
         let dir = TempDir::new().unwrap();
         let host = |id: u32| Host {
-            office: None,
+            endpoint: None,
             error: None,
-            leaf: Some(Witnessed::default()),
+            leaf: Some(LeafProgress::default()),
             backup: Arc::default(),
             backup_dir: dir.path().join(format!("backup-of-{id}")),
             dir: dir.path().join(id.to_string()),
@@ -67,10 +69,10 @@ impl Town {
                 std::thread::sleep(Duration::from_micros(if is_busy { 50 } else { 2000 }));
             }
         });
-        let town = Self { hosts, give_up_after, _dir: dir };
-        town.hosts().iter().for_each(Host::start_backup);
-        (0..count).for_each(|id| town.restart(id));
-        town
+        let testbed = Self { hosts, give_up_after, _dir: dir };
+        testbed.hosts().iter().for_each(Host::start_backup);
+        (0..count).for_each(|id| testbed.restart(id));
+        testbed
     }
 
     /// Everything stands still while these are held.
@@ -83,7 +85,7 @@ impl Town {
     }
 
     pub fn stop(&self, id: u32) {
-        self.hosts()[id as usize].office = None;
+        self.hosts()[id as usize].endpoint = None;
     }
 
     pub fn restart(&self, id: u32) {
@@ -103,12 +105,12 @@ impl Town {
         let host = &mut hosts[id as usize];
         let listener = TcpListener::bind(host.address).unwrap();
         host.address = listener.local_addr().unwrap();
-        let office = Office::open(config, listener, &dialer(id, host.backup.clone()));
-        (host.office, host.error) = (Some(office.unwrap()), None);
+        let endpoint = Endpoint::open(config, listener, &dialer(id, host.backup.clone()));
+        (host.endpoint, host.error) = (Some(endpoint.unwrap()), None);
     }
 }
 
-impl Drop for Town {
+impl Drop for Testbed {
     fn drop(&mut self) {
         _ = self.hosts.lock().map(|mut hosts| hosts.clear());
     }
@@ -133,29 +135,33 @@ fn own_loopback_address() -> SocketAddr {
     TcpListener::bind(own).map_or(([127, 0, 0, 1], 0).into(), |_| own)
 }
 
-/// Polls every office once. Returns whether there is more to do.
+/// Polls every endpoint once. Returns whether there is more to do.
 fn step(hosts: &mut [Host], now_ns: u64) -> bool {
     let mut is_busy = false;
     for src in 0..hosts.len() {
-        let Host { office: Some(office), leaf, .. } = &mut hosts[src] else { continue };
-        let replicated = office.replicated();
+        let Host { endpoint: Some(endpoint), leaf, .. } = &mut hosts[src] else { continue };
+        let replicated = endpoint.replicated();
         if let (Some(leaf), Some(progress)) = (leaf.as_mut(), replicated) {
-            *leaf = Witnessed { progress: leaf.progress.join(progress), is_current: true };
+            *leaf = LeafProgress { progress: leaf.progress.join(progress), is_current: true };
         }
-        let witnessed = leaf.map_or(Ok(()), |held| office.witnessed(held));
-        let polled = witnessed.and_then(|()| office.poll(now_ns));
-        is_busy |= office.replicated() != replicated;
+        let leaf_progress = leaf.map_or(Ok(()), |held| endpoint.handle_leaf_progress(held));
+        let polled = leaf_progress.and_then(|()| endpoint.poll(now_ns));
+        is_busy |= endpoint.replicated() != replicated;
         match polled {
-            Ok(parcels) => {
-                for parcel in parcels {
-                    let receiver = hosts[parcel.dst as usize].office.as_mut();
+            Ok(datagrams) => {
+                for datagram in datagrams {
+                    let receiver = hosts[datagram.dst as usize].endpoint.as_mut();
                     let is_acked =
-                        receiver.map(|it| it.receive(src as u32, parcel.bytes)).is_some();
-                    hosts[src].office.as_mut().unwrap().sent(parcel.ticket, now_ns, is_acked);
+                        receiver.map(|it| it.receive(src as u32, datagram.bytes)).is_some();
+                    hosts[src].endpoint.as_mut().unwrap().sent(
+                        datagram.datagram_id,
+                        now_ns,
+                        is_acked,
+                    );
                     is_busy = true;
                 }
             }
-            Err(error) => (hosts[src].office, hosts[src].error) = (None, Some(error)),
+            Err(error) => (hosts[src].endpoint, hosts[src].error) = (None, Some(error)),
         }
     }
     is_busy

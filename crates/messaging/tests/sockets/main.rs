@@ -1,4 +1,4 @@
-//! The client protocol, spoken to real offices over real sockets.
+//! The client protocol, spoken to real endpoints over real sockets.
 
 mod abuse;
 mod harness;
@@ -10,13 +10,13 @@ use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use fabric_messaging::client::Nic;
-use harness::{TOKEN, Town};
+use harness::{TOKEN, Testbed};
 
 /// Only a hang takes this long, however slow the machine.
 const PATIENCE: Duration = Duration::from_secs(120);
 
-fn nic(town: &Town, id: u32) -> Nic {
-    Nic { address: town.address(id), token: Some(TOKEN.to_owned()), patience: PATIENCE }
+fn nic(testbed: &Testbed, id: u32) -> Nic {
+    Nic { address: testbed.address(id), token: Some(TOKEN.to_owned()), patience: PATIENCE }
 }
 
 #[track_caller]
@@ -29,19 +29,19 @@ fn wait_until(mut is_so: impl FnMut() -> bool) {
 }
 
 /// A client that types the protocol by hand.
-struct Typist(BufReader<TcpStream>);
+struct RawClient(BufReader<TcpStream>);
 
-impl Typist {
-    fn connect(town: &Town, id: u32) -> Self {
-        let socket = TcpStream::connect(town.address(id)).unwrap();
+impl RawClient {
+    fn connect(testbed: &Testbed, id: u32) -> Self {
+        let socket = TcpStream::connect(testbed.address(id)).unwrap();
         socket.set_read_timeout(Some(PATIENCE)).unwrap();
         Self(BufReader::new(socket))
     }
 
-    fn greet(town: &Town, id: u32) -> Self {
-        let mut typist = Self::connect(town, id);
-        typist.says(format!("hello 1 {TOKEN}\n")).hears(&format!("welcome {id}\n"));
-        typist
+    fn greet(testbed: &Testbed, id: u32) -> Self {
+        let mut client = Self::connect(testbed, id);
+        client.says(format!("hello 1 {TOKEN}\n")).hears(&format!("welcome {id}\n"));
+        client
     }
 
     /// The NIC may hang up before it has heard all.
@@ -66,7 +66,7 @@ impl Typist {
     }
 
     #[track_caller]
-    fn is_thrown_out(&mut self, reason: &str) {
+    fn is_disconnected(&mut self, reason: &str) {
         let line = self.line();
         assert!(line.starts_with("error ") && line.contains(reason), "no `{reason}` in `{line}`");
         assert_eq!(self.line(), "");

@@ -6,42 +6,49 @@ use std::thread;
 use fabric_messaging::client::{Ending, Receiver, Sender};
 use fabric_messaging::limits::{ENDED_KEYS, MESSAGE_BYTES};
 use fabric_messaging::protocol::{Outcome, Outgoing};
-use fabric_messaging::{Note, Role};
+use fabric_messaging::{HistoryEntry, Role};
 
 use super::*;
 
 #[test]
 fn a_message_is_accepted_delivered_received_and_freed() {
-    let town = Town::new(2, PATIENCE);
-    Typist::greet(&town, 0).delivers("a", 1, 0).delivers("b", 1, 1);
+    let testbed = Testbed::new(2, PATIENCE);
+    RawClient::greet(&testbed, 0).delivers("a", 1, 0).delivers("b", 1, 1);
     let [a, b] = ["message 1 0 3 0 a ed6f7a7a 3\nhi\n", "message 2 0 3 1 b ed6f7a7a 3\nhi\n"];
-    let mut receiver = Typist::greet(&town, 1);
+    let mut receiver = RawClient::greet(&testbed, 1);
     receiver.says("recv\n").hears("receiving 0\n").hears(a).hears(b);
     receiver.says("ack 1\n").hears("acked 1\n");
-    town.restart(1);
-    Typist::greet(&town, 1).says("recv\n").hears("receiving 1\n").hears(b);
-    Typist::greet(&town, 1).says("recv 0\n").hears("receiving 0\n").is_thrown_out("up to 1");
-    Typist::greet(&town, 1).says("ack 3\n").is_thrown_out("ends at 2");
+    testbed.restart(1);
+    RawClient::greet(&testbed, 1).says("recv\n").hears("receiving 1\n").hears(b);
+    RawClient::greet(&testbed, 1)
+        .says("recv 0\n")
+        .hears("receiving 0\n")
+        .is_disconnected("up to 1");
+    RawClient::greet(&testbed, 1).says("ack 3\n").is_disconnected("ends at 2");
 }
 
 #[test]
 fn both_ends_note_a_message_once_under_the_same_id() {
-    let town = Town::new(2, PATIENCE);
-    Typist::greet(&town, 1).delivers("a", 0, 0).delivers("a", 0, 0);
-    let hosts = town.hosts();
-    let notes = [hosts[1].notes(1), hosts[0].notes(0)];
-    let [[sent], [received]] = notes.each_ref().map(|it| <[Note; 1]>::try_from(&it[..]).unwrap());
+    let testbed = Testbed::new(2, PATIENCE);
+    RawClient::greet(&testbed, 1).delivers("a", 0, 0).delivers("a", 0, 0);
+    let hosts = testbed.hosts();
+    let history = [hosts[1].history(1), hosts[0].history(0)];
+    let [[sent], [received]] =
+        history.each_ref().map(|it| <[HistoryEntry; 1]>::try_from(&it[..]).unwrap());
     assert!(matches!(sent.role, Role::Sender { outcome: Some(Outcome::Delivered), .. }));
     assert_eq!((sent.peer, sent.priority, sent.sequence, sent.bytes), (0, 3, 0, 3));
-    assert_eq!(received, Note { at_ns: received.at_ns, peer: 1, role: Role::Receiver, ..sent });
+    assert_eq!(
+        received,
+        HistoryEntry { at_ns: received.at_ns, peer: 1, role: Role::Receiver, ..sent }
+    );
 }
 
 #[test]
 fn a_key_names_one_message_even_after_a_restart() {
-    let town = Town::new(2, PATIENCE);
-    Typist::greet(&town, 0).delivers("a", 1, 0);
-    town.restart(0);
-    let mut sender = Typist::greet(&town, 0);
+    let testbed = Testbed::new(2, PATIENCE);
+    RawClient::greet(&testbed, 0).delivers("a", 1, 0);
+    testbed.restart(0);
+    let mut sender = RawClient::greet(&testbed, 0);
     sender.says("status a\nstatus b\n").hears("status a delivered\nstatus b unknown\n");
     sender.delivers("a", 1, 0);
     sender.says("send a 1 3 2\nho").hears("refused a the key is another message's\n");
@@ -53,29 +60,31 @@ fn a_key_names_one_message_even_after_a_restart() {
 
 #[test]
 fn an_accepted_message_outlives_its_client_and_both_nics() {
-    let town = Town::new(2, PATIENCE);
-    town.stop(1);
-    let mut sender = Typist::greet(&town, 0);
+    let testbed = Testbed::new(2, PATIENCE);
+    testbed.stop(1);
+    let mut sender = RawClient::greet(&testbed, 0);
     sender.says("send a 1 3 0\nstatus a\n").hears("accepted a 0\nstatus a pending\n");
-    town.restart(0);
-    town.restart(1);
-    Typist::greet(&town, 1).says("recv\n").hears("receiving 0\nmessage 1 0 3 0 a 00000000 0\n");
+    testbed.restart(0);
+    testbed.restart(1);
+    RawClient::greet(&testbed, 1)
+        .says("recv\n")
+        .hears("receiving 0\nmessage 1 0 3 0 a 00000000 0\n");
 }
 
 #[test]
 fn a_message_for_a_dead_host_fails_even_if_the_leaf_is_dead_too() {
-    let town = Town::new(2, Duration::from_millis(300));
-    town.stop(1);
-    let mut sender = Typist::greet(&town, 0);
+    let testbed = Testbed::new(2, Duration::from_millis(300));
+    testbed.stop(1);
+    let mut sender = RawClient::greet(&testbed, 0);
     sender.says("send a 1 3 0\n").hears("accepted a 0\n");
-    town.hosts()[0].leaf = None;
+    testbed.hosts()[0].leaf = None;
     sender.hears("failed a 0\n");
 }
 
 #[test]
 fn an_incast_arrives_once_and_in_order_while_nics_restart() {
     const EACH: u64 = 600;
-    let town = Town::new(4, PATIENCE);
+    let testbed = Testbed::new(4, PATIENCE);
     let message = |src: u32, index: u64| {
         let length = if index == 300 { MESSAGE_BYTES } else { index as usize * 37 };
         let payload = vec![index as u8 ^ src as u8; length].into();
@@ -84,14 +93,14 @@ fn an_incast_arrives_once_and_in_order_while_nics_restart() {
     thread::scope(|scope| {
         for src in 1..4 {
             let sender =
-                Sender::new(nic(&town, src), (0..EACH).map(move |index| message(src, index)));
+                Sender::new(nic(&testbed, src), (0..EACH).map(move |index| message(src, index)));
             scope.spawn(move || {
                 let endings: Vec<_> = sender.map(|ended| ended.unwrap().1).collect();
                 let delivered = (0..EACH).map(|index| Ending::Ended(Outcome::Delivered, index));
                 assert_eq!(endings, delivered.collect::<Vec<_>>());
             });
         }
-        let (mut receiver, mut counts) = (Receiver::new(nic(&town, 0), None), [0; 4]);
+        let (mut receiver, mut counts) = (Receiver::new(nic(&testbed, 0), None), [0; 4]);
         for position in 1..=3 * EACH {
             let got = receiver.receive().unwrap();
             let count = &mut counts[got.src as usize];
@@ -99,44 +108,47 @@ fn an_incast_arrives_once_and_in_order_while_nics_restart() {
             assert!(got.payload == message(got.src, *count).payload);
             *count += 1;
             if position % 100 == 1 {
-                town.restart((position / 100 % 4) as u32);
+                testbed.restart((position / 100 % 4) as u32);
             }
         }
         receiver.finish().unwrap();
     });
-    Typist::greet(&town, 0).says("recv\n").hears(&format!("receiving {}\n", 3 * EACH));
+    RawClient::greet(&testbed, 0).says("recv\n").hears(&format!("receiving {}\n", 3 * EACH));
 }
 
 #[test]
 fn only_the_oldest_keys_are_forgotten() {
-    let town = Town::new(2, PATIENCE);
+    let testbed = Testbed::new(2, PATIENCE);
     let message = |index: usize| Outgoing {
         key: index.to_string(),
         dst: 1,
         priority: 3,
         payload: [][..].into(),
     };
-    let sender = Sender::new(nic(&town, 0), (0..=ENDED_KEYS).map(message));
+    let sender = Sender::new(nic(&testbed, 0), (0..=ENDED_KEYS).map(message));
     assert_eq!(sender.map(Result::unwrap).count(), ENDED_KEYS + 1);
-    let mut client = Typist::greet(&town, 0);
+    let mut client = RawClient::greet(&testbed, 0);
     client.says("status 0\nstatus 1\n").hears("status 0 unknown\nstatus 1 delivered\n");
 }
 
 #[test]
 fn the_python_example_sends_and_receives() {
-    let town = Town::new(2, PATIENCE);
+    let testbed = Testbed::new(2, PATIENCE);
     let run = |id, args: &str| {
         let mut python = Command::new("python3");
         python.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/client.py"));
-        python.arg(town.address(id).to_string()).args(args.split(' ')).env("FABRIC_TOKEN", TOKEN);
+        python
+            .arg(testbed.address(id).to_string())
+            .args(args.split(' '))
+            .env("FABRIC_TOKEN", TOKEN);
         let output = python.output().expect("this test needs python3");
         (output.status.code(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
     };
     thread::scope(|scope| {
         let receiver = scope.spawn(|| run(1, "recv 2"));
         assert_eq!(run(0, "send 1 one"), (Some(0), "delivered\n".into()));
-        wait_until(|| Typist::greet(&town, 1).says("recv\n").line() == "receiving 1\n");
-        town.restart(1);
+        wait_until(|| RawClient::greet(&testbed, 1).says("recv\n").line() == "receiving 1\n");
+        testbed.restart(1);
         assert_eq!(run(0, "send 1 two three"), (Some(0), "delivered\ndelivered\n".into()));
         assert_eq!(receiver.join().unwrap(), (Some(0), "from 0: one\nfrom 0: two\n".into()));
     });

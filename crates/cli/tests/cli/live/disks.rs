@@ -231,8 +231,8 @@ fn a_journal_that_is_refused_takes_nothing_from_the_record_once_one_backups_copy
     assert_eq!(live.rows("deliveries").len(), 5, "each copy alone gave {counts:?}");
 }
 
-/// Host 0 delivers `before` messages to host 2 and then two more. The `victim`, its leaf and all its
-/// backups are then killed, and get back the disks that they had in between. This also returns
+/// Host 0 delivers `before` messages to host 2 and then two more. The `victim`, its leaf and all
+/// its backups are then killed, and get back the disks that they had in between. This also returns
 /// the victim's latest disk.
 fn with_five_old_disks(victim: u32, before: u64) -> (Live, DiskImage) {
     let live = Live::up(TWO_RACKS, "");
@@ -355,8 +355,8 @@ fn a_restart_of_the_whole_fabric_with_its_own_disks_gives_no_warning() {
 }
 
 /// Two backups of host 2 are down while host 3 delivers a second message to it. The only three
-/// disks that know of that message, which are the NIC's, its leaf's and the third backup's, are then
-/// emptied or rolled back. Those three nodes and the two backups are left down.
+/// disks that know of that message, which are the NIC's, its leaf's and the third backup's, are
+/// then emptied or rolled back. Those three nodes and the two backups are left down.
 fn with_three_lost_disks(are_emptied: bool) -> Live {
     let live = Live::up(TWO_RACKS, "");
     let [holder, second, third] = live.backups(2)[..] else { panic!("it has three backups") };

@@ -311,11 +311,11 @@ fn a_restarted_nic_neither_sends_nor_takes_the_scenarios_load_again() {
 }
 
 #[test]
-fn a_leaf_with_a_corrupt_mark_says_so_and_does_not_blame_its_host() {
+fn a_leaf_with_a_corrupt_lsn_says_so_and_does_not_blame_its_host() {
     let live = Live::up(TWO_RACKS, "");
     live.post((0, 2), 0..1);
     live.kill(4);
-    live.spoil(4, "marks", |marks| marks[4] ^= 0x20);
+    live.spoil(4, "marks", |lsns| lsns[4] ^= 0x20);
     live.call("restart 4").exits(0);
     assert!(live.node(4)["error"].as_str().unwrap().contains("host 0 was corrupt"));
     live.post((0, 2), 1..2);
@@ -337,17 +337,17 @@ fn a_node_does_not_believe_a_corrupt_clock() {
 }
 
 #[test]
-fn a_corrupt_diary_is_refused_by_its_node_and_by_the_record() {
-    // Clients' messages are not in the diary, so the rows must come from the scenario's load.
+fn a_corrupt_event_log_is_refused_by_its_node_and_by_the_record() {
+    // Clients' messages are not in the event log, so the rows must come from the scenario's load.
     let load = "[[background]]\nhosts = 4\nbytes = \"50kB\"\nload = 0.5\nduration = \"40us\"\n";
     let live = Live::up(&format!("{TWO_RACKS}{load}"), "");
     live.wait_for_simulated_time(300);
     live.kill(2);
-    let sound = live.spoil(2, "diary", |diary| diary[30] ^= 1);
+    let sound = live.spoil(2, "diary", |event_log| event_log[30] ^= 1);
     live.call("restart 2").exits(3).complains("diary is corrupt at byte");
     live.call("down").exits(3).complains("diary is corrupt at byte");
 
-    live.spoil(2, "diary", |diary| *diary = sound);
+    live.spoil(2, "diary", |event_log| *event_log = sound);
     live.down_and_check();
     live.test_dir.call("run scenario.toml --out out").exits(0);
     let measured = live.test_dir.run_folder("out", "pfc-only", 1).export("deliveries");
@@ -419,7 +419,7 @@ fn a_switch_that_forgot_the_time_does_not_record_outages_that_never_were() {
 #[test]
 fn a_stranger_gets_no_answer_to_test_guesses_at_the_token_on() {
     let live = Live::up(TWO_RACKS, "--token secret");
-    // A hello from host 0, with a nonce and a knock of zeros.
+    // A hello from host 0, with a nonce and a proof of zeros.
     let hello = [&[50, 0, 0, 0][..], &[0; 50]].concat();
     let (mut socket, mut answer) = (TcpStream::connect(live.address(4, "link")).unwrap(), vec![]);
     socket.write_all(&hello).unwrap();

@@ -6,20 +6,20 @@ use std::net::{SocketAddr, TcpListener};
 use std::time::{Duration as WallTime, Instant};
 
 use anyhow::{Context, Result};
-use fabric_messaging::Testimony;
+use fabric_messaging::PeerEvidence;
 use fabric_model::ids::NodeId;
 use fabric_model::units::Time;
 use rustix::event::{PollFd, PollFlags};
 
 use super::credentials::{Key, Proof};
-use super::wire::{Message, Socket, violation};
+use super::wire::{Message, Socket, protocol_error};
 
 /// How many callers may wait, beyond one for each neighbour. The oldest makes way.
-const STRANGERS: usize = 64;
+const MAX_UNAUTHENTICATED: usize = 64;
 /// A process that has just been killed may hold its ports for a moment longer.
 const TIME_TO_BIND: WallTime = WallTime::from_secs(2);
 
-pub(super) struct Lobby {
+pub(super) struct Acceptor {
     node: NodeId,
     key: Key,
     /// How many neighbours dial us.
@@ -35,7 +35,7 @@ struct Caller {
 }
 
 /// A node that has proved itself.
-pub(super) struct Guest {
+pub(super) struct AuthenticatedCaller {
     pub id: NodeId,
     pub socket: Socket,
     pub purpose: Purpose,
@@ -47,7 +47,7 @@ pub(super) enum Purpose {
     /// It is a NIC, and this node is one of its backups.
     Replicate,
     /// It is a restarted NIC, which says what it knows of this host and asks the same.
-    Compare(Testimony),
+    Compare(PeerEvidence),
 }
 
 pub(super) fn listen(address: SocketAddr) -> Result<TcpListener> {
@@ -62,7 +62,7 @@ pub(super) fn listen(address: SocketAddr) -> Result<TcpListener> {
     }
 }
 
-impl Lobby {
+impl Acceptor {
     pub fn open(address: SocketAddr, node: NodeId, key: Key, expected: usize) -> Result<Self> {
         let listener = listen(address)?;
         listener.set_nonblocking(true)?;
@@ -75,41 +75,41 @@ impl Lobby {
     }
 
     /// Lets callers in and hears them. Any that is slow or talks nonsense is shown out.
-    pub fn serve(&mut self, scratch: &mut [u8], awake: WallTime) -> Vec<Guest> {
-        let room = self.expected + STRANGERS;
-        let incoming = self.listener.incoming().take(STRANGERS).map_while(Result::ok);
-        let sockets = incoming.filter_map(|stream| Socket::new(stream, awake).ok());
+    pub fn serve(&mut self, scratch: &mut [u8], uptime: WallTime) -> Vec<AuthenticatedCaller> {
+        let room = self.expected + MAX_UNAUTHENTICATED;
+        let incoming = self.listener.incoming().take(MAX_UNAUTHENTICATED).map_while(Result::ok);
+        let sockets = incoming.filter_map(|stream| Socket::new(stream, uptime).ok());
         self.callers.extend(sockets.map(|socket| Caller { socket, claim: None }));
-        let mut guests = Vec::new();
+        let mut authenticated = Vec::new();
         for mut caller in std::mem::take(&mut self.callers) {
-            match self.interview(&mut caller, scratch, awake) {
+            match self.authenticate(&mut caller, scratch, uptime) {
                 Ok(Some((id, purpose))) => {
-                    guests.push(Guest { id, socket: caller.socket, purpose })
+                    authenticated.push(AuthenticatedCaller { id, socket: caller.socket, purpose })
                 }
                 Ok(None) => self.callers.push_back(caller),
                 Err(_) => {}
             }
         }
         self.callers.drain(..self.callers.len().saturating_sub(room));
-        guests
+        authenticated
     }
 
     /// Shows out those who came before `time`.
-    pub fn expel_older_than(&mut self, time: WallTime) {
+    pub fn drop_older_than(&mut self, time: WallTime) {
         self.callers.retain(|caller| caller.socket.heard_at >= time);
     }
 
-    fn interview(
+    fn authenticate(
         &self,
         Caller { socket, claim }: &mut Caller,
         scratch: &mut [u8],
-        awake: WallTime,
+        uptime: WallTime,
     ) -> io::Result<Option<(NodeId, Purpose)>> {
-        socket.fill(scratch, awake)?;
+        socket.fill(scratch, uptime)?;
         while let Some(message) = socket.take()? {
             match (message, *claim) {
-                (Message::Hello { from, nonce, knock }, None)
-                    if knock == self.key.knock(from, self.node, nonce) =>
+                (Message::Hello { from, nonce, hello_proof }, None)
+                    if hello_proof == self.key.hello_proof(from, self.node, nonce) =>
                 {
                     let nonces = [nonce, crate::random()];
                     let proof = self.key.proof(self.node, from, nonces);
@@ -119,7 +119,7 @@ impl Lobby {
                 (Message::Join { proof, earliest }, Some((id, wanted)))
                     if proof == wanted && id < self.node =>
                 {
-                    (socket.is_trusted, socket.heard_at) = (true, awake);
+                    (socket.is_trusted, socket.heard_at) = (true, uptime);
                     return Ok(Some((id, Purpose::Join { earliest })));
                 }
                 (Message::Replicate { proof }, Some((id, wanted))) if proof == wanted => {
@@ -127,10 +127,10 @@ impl Lobby {
                     socket.flush()?;
                     return Ok(Some((id, Purpose::Replicate)));
                 }
-                (Message::Compare { proof, testimony }, Some((id, wanted))) if proof == wanted => {
-                    return Ok(Some((id, Purpose::Compare(testimony))));
+                (Message::Compare { proof, evidence }, Some((id, wanted))) if proof == wanted => {
+                    return Ok(Some((id, Purpose::Compare(evidence))));
                 }
-                _ => return Err(violation("it is no neighbour")),
+                _ => return Err(protocol_error("it is no neighbour")),
             }
         }
         socket.flush().map(|()| None)

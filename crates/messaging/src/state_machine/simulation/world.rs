@@ -6,22 +6,22 @@ use fastrand::Rng;
 
 use super::clients::Clients;
 use super::disks::{Backup, Disk, Leaf};
-use crate::clerk::{Clerk, ClientId, Effect};
-use crate::ledger::{Ledger, Progress, Role};
 use crate::protocol::Outcome;
 use crate::replication::{BackupRequest, BackupResponse};
-use crate::{Config, Error, Witnessed};
+use crate::state::{DurableState, Progress, Role};
+use crate::state_machine::{ClientId, Effect, StateMachine};
+use crate::{Config, Error, LeafProgress};
 
 pub const HOSTS: u32 = 3;
 const BACKUPS: usize = 3;
-const STORM_NS: u64 = 1500;
+const FAULTY_NS: u64 = 1500;
 /// After the storm comes a lull, then a last few messages that must all be delivered.
-const LULL_NS: u64 = 300;
+const QUIET_NS: u64 = 300;
 const CLIENT: ClientId = 0;
 
 /// NICs, leaves and backups crash in any weather. This says whose disks may then be old or empty.
 #[derive(Clone, Copy)]
-pub struct Weather {
+pub struct FaultProfile {
     pub give_up_after_ns: u64,
     pub nics_forget: bool,
     pub leaves_forget: bool,
@@ -29,13 +29,13 @@ pub struct Weather {
 }
 
 enum Event {
-    Parcel {
+    Datagram {
         src: u32,
         bytes: Vec<u8>,
     },
     Sent {
-        life: u64,
-        ticket: u64,
+        incarnation: u64,
+        datagram_id: u64,
         is_acked: bool,
     },
     Report {
@@ -44,7 +44,7 @@ enum Event {
     },
     Echo {
         connection: u64,
-        witnessed: Witnessed,
+        leaf_progress: LeafProgress,
     },
     Request {
         index: usize,
@@ -62,16 +62,16 @@ enum Event {
 
 #[derive(Default)]
 struct Host {
-    clerk: Option<Clerk>,
-    life: u64,
-    disk: Disk<Ledger>,
+    state_machine: Option<StateMachine>,
+    incarnation: u64,
+    disk: Disk<DurableState>,
     leaf: Leaf,
     backups: [Backup; BACKUPS],
 }
 
 pub struct World {
     seed: u64,
-    weather: Weather,
+    profile: FaultProfile,
     rng: Rng,
     now_ns: u64,
     /// The chance of each mishap on the way, in percent.
@@ -85,11 +85,11 @@ pub struct World {
 }
 
 impl World {
-    pub fn run(seed: u64, weather: Weather) -> Self {
+    pub fn run(seed: u64, profile: FaultProfile) -> Self {
         let mut rng = Rng::with_seed(seed);
         let mut world = Self {
             seed,
-            weather,
+            profile,
             loss: rng.u32(..40),
             rng,
             now_ns: 0,
@@ -99,14 +99,14 @@ impl World {
             restores: 0,
             refusals: 0,
         };
-        world.run_for(STORM_NS, true);
-        world.run_for(LULL_NS, false);
-        let (first_in_calm, refusals) = (world.clients.sent.len(), world.refusals);
+        world.run_for(FAULTY_NS, true);
+        world.run_for(QUIET_NS, false);
+        let (first_after_faults, refusals) = (world.clients.sent.len(), world.refusals);
         (0..HOSTS).for_each(|id| world.lose_all_but_one_copy(id));
         world.run_for(50, true);
-        world.run_for(LULL_NS, false);
+        world.run_for(QUIET_NS, false);
         assert_eq!(world.refusals, refusals, "seed {seed}: a lost copy was not made again");
-        world.clients.judge(first_in_calm);
+        world.clients.judge(first_after_faults);
         world.judge_record();
         world.hosts.clear();
         world
@@ -127,10 +127,10 @@ impl World {
                 if is_sending && self.rng.u32(..20) == 0 {
                     self.clients.compose(id, &mut self.rng);
                 }
-                if self.mishap(1, 200) {
+                if self.draw_fault(1, 200) {
                     self.restart_leaf(id);
                 }
-                if self.mishap(1, 60) {
+                if self.draw_fault(1, 60) {
                     self.crash_backup(id);
                 }
                 if let Err(error) = self.poll(id) {
@@ -141,33 +141,35 @@ impl World {
         }
     }
 
-    fn mishap(&mut self, chances: u32, among: u32) -> bool {
-        self.now_ns < STORM_NS && self.rng.u32(..among) < chances
+    fn draw_fault(&mut self, chances: u32, among: u32) -> bool {
+        self.now_ns < FAULTY_NS && self.rng.u32(..among) < chances
     }
 
     fn later(&mut self, id: u32, within_ns: u64, event: Event) {
-        let delay_ns = if self.now_ns < STORM_NS { self.rng.u64(1..=within_ns) } else { 1 };
+        let delay_ns = if self.now_ns < FAULTY_NS { self.rng.u64(1..=within_ns) } else { 1 };
         self.events.entry(self.now_ns + delay_ns).or_default().push((id, event));
     }
 
     fn handle(&mut self, id: u32, event: Event) -> Result<(), Error> {
         let host = &mut self.hosts[id as usize];
-        match (event, &mut host.clerk) {
+        match (event, &mut host.state_machine) {
             (Event::Restart, _) => self.restart(id),
-            (Event::Parcel { src, bytes }, Some(clerk)) => {
-                clerk.handle_parcel(src, &bytes, self.now_ns);
+            (Event::Datagram { src, bytes }, Some(state_machine)) => {
+                state_machine.handle_datagram(src, &bytes, self.now_ns);
             }
-            (Event::Sent { life, ticket, is_acked }, Some(clerk)) if life == host.life => {
-                clerk.handle_sent(ticket, self.now_ns, is_acked);
+            (Event::Sent { incarnation, datagram_id, is_acked }, Some(state_machine))
+                if incarnation == host.incarnation =>
+            {
+                state_machine.handle_sent(datagram_id, self.now_ns, is_acked);
             }
             (Event::Report { connection, progress }, _) if connection == host.leaf.connection => {
                 host.leaf.hear(progress);
                 self.echo(id);
             }
-            (Event::Echo { connection, witnessed }, Some(clerk))
+            (Event::Echo { connection, leaf_progress }, Some(state_machine))
                 if connection == host.leaf.connection =>
             {
-                return clerk.handle_witness(witnessed);
+                return state_machine.handle_leaf_progress(leaf_progress);
             }
             (Event::Request { index, connection, request }, _) => {
                 let backup = &mut host.backups[index];
@@ -175,16 +177,16 @@ impl World {
                 let response = is_up.then(|| backup.serve(connection, &request)).flatten();
                 self.later(id, 3, Event::Response { index, connection, response });
             }
-            (Event::Response { index, connection, response }, Some(clerk))
+            (Event::Response { index, connection, response }, Some(state_machine))
                 if connection == host.backups[index].connection =>
             {
                 if let Some(response) = response {
                     let is_copy = matches!(response, BackupResponse::Copy(_));
-                    self.restores += usize::from(is_copy && self.now_ns < STORM_NS);
-                    clerk.handle_backup_response(index, response);
+                    self.restores += usize::from(is_copy && self.now_ns < FAULTY_NS);
+                    state_machine.handle_backup_response(index, response);
                 } else {
                     host.backups[index].connection += 1;
-                    clerk.handle_backup_disconnect(index);
+                    state_machine.handle_backup_disconnect(index);
                 }
             }
             _ => {}
@@ -194,7 +196,11 @@ impl World {
 
     fn echo(&mut self, id: u32) {
         let leaf = &self.hosts[id as usize].leaf;
-        self.later(id, 4, Event::Echo { connection: leaf.connection, witnessed: leaf.witnessed() });
+        self.later(
+            id,
+            4,
+            Event::Echo { connection: leaf.connection, leaf_progress: leaf.leaf_progress() },
+        );
     }
 
     fn restart(&mut self, id: u32) {
@@ -206,12 +212,12 @@ impl World {
             leaf: None,
             fabric_id: 0,
             resend_after_ns: 16,
-            give_up_after_ns: self.weather.give_up_after_ns,
+            give_up_after_ns: self.profile.give_up_after_ns,
             token: None,
         };
         let host = &mut self.hosts[id as usize];
-        host.life += 1;
-        host.clerk = Some(Clerk::new(config, host.disk.read()));
+        host.incarnation += 1;
+        host.state_machine = Some(StateMachine::new(config, host.disk.read()));
         host.backups.iter_mut().for_each(|backup| backup.connection += 1);
         host.leaf.reconnect();
         self.clients.reconnect(id, &mut self.rng);
@@ -219,18 +225,18 @@ impl World {
     }
 
     fn crash(&mut self, id: u32) {
-        if self.weather.nics_forget && self.mishap(1, 2) {
+        if self.profile.nics_forget && self.draw_fault(1, 2) {
             self.hosts[id as usize].disk.spoil(&mut self.rng);
         }
-        self.hosts[id as usize].clerk = None;
-        if self.mishap(1, 3) {
+        self.hosts[id as usize].state_machine = None;
+        if self.draw_fault(1, 3) {
             self.restart_leaf(id);
         }
         self.later(id, 100, Event::Restart);
     }
 
     fn restart_leaf(&mut self, id: u32) {
-        if self.weather.leaves_forget && self.mishap(1, 2) {
+        if self.profile.leaves_forget && self.draw_fault(1, 2) {
             self.hosts[id as usize].leaf.disk.spoil(&mut self.rng);
         }
         let leaf = &mut self.hosts[id as usize].leaf;
@@ -241,7 +247,7 @@ impl World {
 
     fn crash_backup(&mut self, id: u32) {
         let index = self.rng.usize(..BACKUPS);
-        let forgets = self.weather.backups_forget && self.mishap(1, 2);
+        let forgets = self.profile.backups_forget && self.draw_fault(1, 2);
         let backup = &mut self.hosts[id as usize].backups[index];
         if forgets {
             backup.disk.spoil(&mut self.rng);
@@ -266,45 +272,50 @@ impl World {
 
     fn refuse(&mut self, id: u32, error: &Error) {
         let (seed, host) = (self.seed, &mut self.hosts[id as usize]);
-        let witnessed = host.leaf.disk.read().mark;
-        assert!(host.disk.read().mark < witnessed, "seed {seed}: a good disk is refused: {error}");
+        let leaf_progress = host.leaf.disk.read().lsn;
+        assert!(
+            host.disk.read().lsn < leaf_progress,
+            "seed {seed}: a good disk is refused: {error}"
+        );
         for backup in &host.backups {
-            let held = backup.disk.read().mark;
-            assert!(held < witnessed, "seed {seed}: a backup has mark {held}, and yet: {error}");
+            let held = backup.disk.read().lsn;
+            assert!(held < leaf_progress, "seed {seed}: a backup has LSN {held}, and yet: {error}");
         }
         host.disk.put_back_latest();
-        host.clerk = None;
+        host.state_machine = None;
         self.refusals += 1;
         self.later(id, 100, Event::Restart);
     }
 
-    /// A round as the office does it, with a chance to crash between any two steps.
+    /// A round as the endpoint does it, with a chance to crash between any two steps.
     fn poll(&mut self, id: u32) -> Result<(), Error> {
-        let [before_sync, after_sync] = [(); 2].map(|()| self.mishap(1, 400));
+        let [before_sync, after_sync] = [(); 2].map(|()| self.draw_fault(1, 400));
         let host = &mut self.hosts[id as usize];
-        let Some(clerk) = &mut host.clerk else { return Ok(()) };
+        let Some(state_machine) = &mut host.state_machine else { return Ok(()) };
         let requests = &mut self.clients.each[id as usize].requests;
-        let taken = requests.iter().take_while(|it| clerk.handle_request(CLIENT, it, self.now_ns));
+        let taken =
+            requests.iter().take_while(|it| state_machine.handle_request(CLIENT, it, self.now_ns));
         requests.drain(..taken.count());
-        let entries = clerk.decide(self.now_ns)?;
+        let entries = state_machine.decide(self.now_ns)?;
         if !entries.is_empty() && !before_sync {
-            let mut ledger = host.disk.read();
-            entries.into_iter().for_each(|entry| ledger.apply(entry));
-            host.disk.write(ledger);
+            let mut state = host.disk.read();
+            entries.into_iter().for_each(|entry| state.apply(entry));
+            host.disk.write(state);
         }
         if before_sync || after_sync {
             self.crash(id);
             return Ok(());
         }
-        let effects = clerk.release().unwrap_or_else(|error| panic!("seed {}: {error}", self.seed));
-        if let Some(progress) = clerk.replicated()
+        let effects =
+            state_machine.release().unwrap_or_else(|error| panic!("seed {}: {error}", self.seed));
+        if let Some(progress) = state_machine.replicated()
             && host.leaf.reported.replace(progress) != Some(progress)
         {
             let connection = host.leaf.connection;
             self.later(id, 4, Event::Report { connection, progress });
         }
         for effect in effects {
-            if self.mishap(1, 300) {
+            if self.draw_fault(1, 300) {
                 self.crash(id);
                 break;
             }
@@ -316,21 +327,29 @@ impl World {
     fn carry_out(&mut self, id: u32, effect: Effect) {
         let host = &mut self.hosts[id as usize];
         match effect {
-            Effect::Parcel(parcel) => {
-                let (life, ticket) = (host.life, parcel.ticket);
+            Effect::Datagram(datagram) => {
+                let (incarnation, datagram_id) = (host.incarnation, datagram.datagram_id);
                 let [is_lost, is_repeated, is_given_up] =
-                    [(); 3].map(|()| self.mishap(self.loss, 100));
-                let arrival = || Event::Parcel { src: id, bytes: parcel.bytes.clone() };
+                    [(); 3].map(|()| self.draw_fault(self.loss, 100));
+                let arrival = || Event::Datagram { src: id, bytes: datagram.bytes.clone() };
                 if !is_lost {
-                    self.later(parcel.dst, 8, arrival());
+                    self.later(datagram.dst, 8, arrival());
                 }
                 if is_repeated {
-                    self.later(parcel.dst, 200, arrival());
+                    self.later(datagram.dst, 200, arrival());
                 }
-                self.later(id, 12, Event::Sent { life, ticket, is_acked: !is_given_up });
+                self.later(
+                    id,
+                    12,
+                    Event::Sent { incarnation, datagram_id, is_acked: !is_given_up },
+                );
             }
             Effect::Reply(_, reply) => {
-                host.clerk.as_mut().unwrap().handle_written(CLIENT, 1, reply.payload().len());
+                host.state_machine.as_mut().unwrap().handle_written(
+                    CLIENT,
+                    1,
+                    reply.payload().len(),
+                );
                 self.clients.hear(id, reply, &mut self.rng);
             }
             Effect::AskBackup(index, request) => {
@@ -339,7 +358,7 @@ impl World {
                 backup.connection += u64::from(is_query);
                 let connection = backup.connection;
                 // A write may be so slow that it arrives after its NIC has died and restarted.
-                let within_ns = if !is_query && self.mishap(1, 20) { 150 } else { 3 };
+                let within_ns = if !is_query && self.draw_fault(1, 20) { 150 } else { 3 };
                 self.later(id, within_ns, Event::Request { index, connection, request });
             }
         }
@@ -348,11 +367,11 @@ impl World {
     /// The record must have one row for each message that was sent, and one for each that arrived.
     fn judge_record(&self) {
         for (id, host) in (0..).zip(&self.hosts) {
-            let notes = host.disk.read().notes();
-            let received = notes.iter().filter(|note| note.role == Role::Receiver).count();
+            let history = host.disk.read().history();
+            let received = history.iter().filter(|entry| entry.role == Role::Receiver).count();
             let sent = self.clients.sent.iter().filter(|sent| sent.src == id).count();
             let expected = (self.clients.each[id as usize].received.len(), sent);
-            assert_eq!((received, notes.len() - received), expected, "seed {}", self.seed);
+            assert_eq!((received, history.len() - received), expected, "seed {}", self.seed);
         }
     }
 }

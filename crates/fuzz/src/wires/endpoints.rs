@@ -1,17 +1,18 @@
-//! Two hosts' post offices: the parcels between them, and the journal of one. Checksums are made right.
+//! Two hosts' messaging endpoints: the datagrams between them, and the journal of one. Checksums
+//! are made right.
 
 use std::fs;
 use std::path::Path;
 
-use fabric_messaging::fuzzing::{Clerk, Effect, Ledger, open_journal};
+use fabric_messaging::fuzzing::{DurableState, Effect, StateMachine, open_journal};
 use fabric_messaging::protocol::{Outgoing, Reply, Request};
-use fabric_messaging::{Config, Error, Witnessed};
+use fabric_messaging::{Config, Error, LeafProgress};
 
 use super::forger::{Forger, forgers, seeds};
 use crate::Target;
 
-pub const PARCELS: Target =
-    Target { name: "parcels", run: parcels, seeds: || seeds(4), words: Vec::new };
+pub const DATAGRAMS: Target =
+    Target { name: "datagrams", run: datagrams, seeds: || seeds(4), words: Vec::new };
 pub const JOURNAL: Target =
     Target { name: "journal", run: journal, seeds: || seeds(12), words: Vec::new };
 
@@ -35,7 +36,7 @@ pub fn config(host: u32, dir: &Path) -> Config {
 
 /// Hosts 0 and 1, each with one client. Host 2 is dead.
 pub struct Pair {
-    pub clerks: [Clerk; 2],
+    pub state_machines: [StateMachine; 2],
     pub now_ns: u64,
     pub forgers: Vec<Forger>,
     /// Host 0's, as its journal holds them.
@@ -44,11 +45,12 @@ pub struct Pair {
 
 impl Pair {
     pub fn new(forgers: Vec<Forger>) -> Self {
-        let clerks = [0, 1].map(|host| Clerk::new(config(host, "".as_ref()), Ledger::default()));
-        let mut pair = Self { clerks, now_ns: 0, forgers, commits: Vec::new() };
-        // An office starts to serve a few rounds after it is first asked for something.
-        for clerk in &mut pair.clerks {
-            clerk.handle_request(0, &Request::Receive { after: None }, 0);
+        let state_machines = [0, 1]
+            .map(|host| StateMachine::new(config(host, "".as_ref()), DurableState::default()));
+        let mut pair = Self { state_machines, now_ns: 0, forgers, commits: Vec::new() };
+        // An endpoint starts to serve a few rounds after it is first asked for something.
+        for state_machine in &mut pair.state_machines {
+            state_machine.handle_request(0, &Request::Receive { after: None }, 0);
         }
         for _ in 0..3 {
             pair.take_turns().expect("nothing has been forged yet");
@@ -57,32 +59,36 @@ impl Pair {
         pair
     }
 
-    /// Gives what the clients are told, or why an office refuses to go on.
+    /// Gives what the clients are told, or why an endpoint refuses to go on.
     pub fn take_turns(&mut self) -> Result<Vec<Reply>, Error> {
         self.now_ns += ROUND_NS;
         let (now_ns, mut replies) = (self.now_ns, Vec::new());
         for host in 0..2 {
-            let clerk = &mut self.clerks[host];
-            let entries = clerk.decide(now_ns)?;
+            let state_machine = &mut self.state_machines[host];
+            let entries = state_machine.decide(now_ns)?;
             if host == 0 {
                 self.commits.push(postcard::to_stdvec(&entries).unwrap());
             }
-            clerk.handle_witness(Witnessed {
-                progress: clerk.ledger().progress(),
+            state_machine.handle_leaf_progress(LeafProgress {
+                progress: state_machine.state().progress(),
                 is_current: true,
             })?;
-            for effect in clerk.release()? {
+            for effect in state_machine.release()? {
                 match effect {
-                    Effect::Parcel(parcel) => {
+                    Effect::Datagram(datagram) => {
                         let forged =
-                            frame(&self.forgers[host].forge(&parcel.bytes[HEADER_BYTES..]));
-                        if let Some(receiver) = self.clerks.get_mut(parcel.dst as usize) {
-                            receiver.handle_parcel(host as u32, &forged, now_ns);
+                            frame(&self.forgers[host].forge(&datagram.bytes[HEADER_BYTES..]));
+                        if let Some(receiver) = self.state_machines.get_mut(datagram.dst as usize) {
+                            receiver.handle_datagram(host as u32, &forged, now_ns);
                         }
-                        self.clerks[host].handle_sent(parcel.ticket, now_ns, parcel.dst < 2);
+                        self.state_machines[host].handle_sent(
+                            datagram.datagram_id,
+                            now_ns,
+                            datagram.dst < 2,
+                        );
                     }
                     Effect::Reply(client, reply) => {
-                        self.clerks[host].handle_written(client, 1, reply.payload().len());
+                        self.state_machines[host].handle_written(client, 1, reply.payload().len());
                         replies.push(reply);
                     }
                     Effect::AskBackup(..) => unreachable!("they have no backups"),
@@ -95,14 +101,14 @@ impl Pair {
     /// A round in which each client sends something, and now and then reads or acknowledges.
     fn chatter(&mut self) -> Result<Vec<Reply>, Error> {
         let round = self.now_ns / ROUND_NS;
-        for (host, clerk) in (0..).zip(&mut self.clerks) {
+        for (host, state_machine) in (0..).zip(&mut self.state_machines) {
             let (key, payload) = (format!("k{round}"), vec![0x81; round as usize % 3].into());
             let dst = if round % 5 == 4 { 2 } else { 1 - host };
             let mut requests = vec![Request::Send(Outgoing { key, dst, priority: 3, payload })];
             requests.extend((round == 2).then_some(Request::Receive { after: None }));
             requests
                 .extend((round % 4 == 3).then_some(Request::Acknowledge { position: round / 3 }));
-            requests.iter().for_each(|it| _ = clerk.handle_request(0, it, self.now_ns));
+            requests.iter().for_each(|it| _ = state_machine.handle_request(0, it, self.now_ns));
         }
         self.take_turns()
     }
@@ -114,7 +120,7 @@ fn frame(body: &[u8]) -> Vec<u8> {
     [&length, &of_length, &of_body, body].concat()
 }
 
-fn parcels(input: &[u8]) {
+fn datagrams(input: &[u8]) {
     let mut pair = Pair::new(forgers(input, 2).1);
     for reply in (0..ROUNDS).map_while(|_| pair.chatter().ok()).flatten() {
         super::clients::assert_readable(&reply);
@@ -127,8 +133,9 @@ fn journal(input: &[u8]) {
     let mut pair = Pair::new(vec![Forger::default(); 2]);
     (0..rounds % ROUNDS as usize).for_each(|_| drop(pair.chatter()));
     // What the other host sent last must be committed first.
-    drop(pair.clerks[0].decide(pair.now_ns));
-    let snapshot = postcard::to_stdvec(&((3_u32, 7_u128, 0_u32), pair.clerks[0].ledger())).unwrap();
+    drop(pair.state_machines[0].decide(pair.now_ns));
+    let snapshot =
+        postcard::to_stdvec(&((3_u32, 7_u128, 0_u32), pair.state_machines[0].state())).unwrap();
     pair.commits.clear();
     (0..ROUNDS / 2).for_each(|_| drop(pair.chatter()));
     let mut file = frame(&forgers[0].forge(&snapshot));
@@ -137,9 +144,9 @@ fn journal(input: &[u8]) {
     fs::write(dir.path().join("journal"), forgers[2].forge(&file)).unwrap();
 
     let opened = open_journal(&config(0, dir.path()));
-    assert!(opened.is_ok() || !forgers.iter().all(Forger::is_honest), "a sound journal is refused");
-    let Ok(ledger) = opened else { return };
-    // The office goes on as host 0 of the pair, whose client is still there.
-    pair.clerks[0] = Clerk::new(config(0, dir.path()), ledger);
+    assert!(opened.is_ok() || !forgers.iter().all(Forger::is_honest), "a valid journal is refused");
+    let Ok(state) = opened else { return };
+    // The endpoint goes on as host 0 of the pair, whose client is still there.
+    pair.state_machines[0] = StateMachine::new(config(0, dir.path()), state);
     (0..ROUNDS / 2).for_each(|_| drop(pair.chatter()));
 }

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use super::{Clerk, ClientId, Effect};
-use crate::ledger::{Entry, Letter, StreamId};
+use super::{ClientId, Effect, StateMachine};
 use crate::limits::{CLIENT_BUFFER_BYTES, UNREAD_REPLIES};
 use crate::protocol::{Incoming, Outcome, Outgoing, Reply, Request, State};
+use crate::state::{Entry, Message, StreamId};
 
 #[derive(Debug, Default)]
 pub struct Session {
-    /// The keys whose outcome it waits for, each with the mark that its `accepted` waits for.
+    /// The keys whose outcome it waits for, each with the LSN that its `accepted` waits for.
     awaited: BTreeMap<String, u64>,
     /// The last position that it was sent, if it is receiving.
     position: Option<u64>,
@@ -25,18 +25,19 @@ impl Session {
     }
 }
 
-impl Clerk {
+impl StateMachine {
     /// Returns whether the request was taken. If not, it and those behind it must be offered again.
     pub fn handle_request(&mut self, client: ClientId, request: &Request, now_ns: u64) -> bool {
-        self.is_wanted = true;
+        self.is_needed = true;
         if !self.is_open() || self.session(client).unwritten >= UNREAD_REPLIES {
             return false;
         }
         let reply = match *request {
-            Request::Send(ref message) => return self.post(client, message, now_ns),
+            Request::Send(ref outgoing) => return self.submit(client, outgoing, now_ns),
             Request::Status { ref key } => {
-                let stub = self.ledger.outbox.stub(key);
-                let state = stub.map(|stub| stub.outcome.map_or(State::Pending, State::Ended));
+                let key_entry = self.state.outbox.key_entry(key);
+                let state = key_entry
+                    .map(|key_entry| key_entry.outcome.map_or(State::Pending, State::Ended));
                 Reply::Status { key: key.clone(), state: state.unwrap_or(State::Unknown) }
             }
             Request::Receive { after } => self.start_receiving(client, after),
@@ -61,20 +62,23 @@ impl Clerk {
         }
     }
 
-    fn post(&mut self, client: ClientId, message: &Outgoing, now_ns: u64) -> bool {
-        let stream = StreamId { peer: message.dst, priority: message.priority };
-        let (key, outbox) = (message.key.clone(), &self.ledger.outbox);
-        let (sequence, outcome) = match (self.fault_in(stream), outbox.stub(&key)) {
+    fn submit(&mut self, client: ClientId, outgoing: &Outgoing, now_ns: u64) -> bool {
+        let stream = StreamId { peer: outgoing.dst, priority: outgoing.priority };
+        let (key, outbox) = (outgoing.key.clone(), &self.state.outbox);
+        let (sequence, outcome) = match (self.problem_with(stream), outbox.key_entry(&key)) {
             (None, None) if !outbox.has_room(stream) => return false,
             (None, None) => {
-                let letter = outbox.next_letter(self.config.host, stream, &key, &message.payload);
-                let sequence = letter.sequence;
-                self.record(Entry::Posted { stream, letter, at_ns: now_ns });
-                self.couriers.entry(stream).or_default();
+                let message =
+                    outbox.next_message(self.config.host, stream, &key, &outgoing.payload);
+                let sequence = message.sequence;
+                self.record(Entry::Submitted { stream, message, at_ns: now_ns });
+                self.retransmitters.entry(stream).or_default();
                 (sequence, None)
             }
-            (None, Some(stub)) if (stub.stream, stub.checksum) == (stream, message.checksum()) => {
-                (stub.sequence, stub.outcome)
+            (None, Some(key_entry))
+                if (key_entry.stream, key_entry.checksum) == (stream, outgoing.checksum()) =>
+            {
+                (key_entry.sequence, key_entry.outcome)
             }
             (fault, _) => {
                 let reason = fault.unwrap_or_else(|| "the key is another message's".to_owned());
@@ -83,29 +87,30 @@ impl Clerk {
             }
         };
         self.reply(client, Reply::Accepted { key: key.clone(), sequence });
-        let mark = self.ledger.mark;
+        let lsn = self.state.lsn;
         match outcome {
             Some(outcome) => self.reply(client, Reply::Ended { key, sequence, outcome }),
-            None => _ = self.session(client).awaited.insert(key, mark),
+            None => _ = self.session(client).awaited.insert(key, lsn),
         }
         true
     }
 
-    pub(super) fn tell_outcome(&mut self, letter: &Letter, outcome: Outcome) {
+    pub(super) fn report_outcome(&mut self, message: &Message, outcome: Outcome) {
         let sessions = self.sessions.iter_mut();
         let waiting: Vec<_> = sessions
-            .filter_map(|(&client, session)| Some((client, session.awaited.remove(&letter.key)?)))
+            .filter_map(|(&client, session)| Some((client, session.awaited.remove(&message.key)?)))
             .collect();
-        for (client, accepted_mark) in waiting {
-            // "Failed" promises nothing, so it needs no witness. A host whose leaf is dead has none.
-            let mark = if outcome == Outcome::Failed { accepted_mark } else { self.ledger.mark };
-            let (key, sequence) = (letter.key.clone(), letter.sequence);
-            self.reply_at(mark, client, Reply::Ended { key, sequence, outcome });
+        for (client, accepted_lsn) in waiting {
+            // "Failed" promises nothing, so it needs no witness. A host whose leaf is dead has
+            // none.
+            let lsn = if outcome == Outcome::Failed { accepted_lsn } else { self.state.lsn };
+            let (key, sequence) = (message.key.clone(), message.sequence);
+            self.reply_at(lsn, client, Reply::Ended { key, sequence, outcome });
         }
     }
 
     fn start_receiving(&mut self, client: ClientId, after: Option<u64>) -> Reply {
-        let after = after.unwrap_or(self.ledger.inbox.acknowledged());
+        let after = after.unwrap_or(self.state.inbox.acknowledged());
         self.check_reached(after).unwrap_or_else(|| {
             self.session(client).position = Some(after);
             Reply::Receiving { after }
@@ -114,7 +119,7 @@ impl Clerk {
 
     fn acknowledge(&mut self, position: u64) -> Reply {
         self.check_reached(position).unwrap_or_else(|| {
-            if position > self.ledger.inbox.acknowledged() {
+            if position > self.state.inbox.acknowledged() {
                 self.record(Entry::Acknowledged { position });
             }
             Reply::Acknowledged { position }
@@ -123,7 +128,7 @@ impl Clerk {
 
     /// The error for a position that the inbox has not got to.
     fn check_reached(&self, position: u64) -> Option<Reply> {
-        let last = self.ledger.inbox.last_position();
+        let last = self.state.inbox.last_position();
         (position > last).then(|| Reply::Error(format!("the inbox ends at {last}, not {position}")))
     }
 
@@ -137,14 +142,14 @@ impl Clerk {
 
     fn next_for_receiver(&mut self, client: ClientId) -> Option<Reply> {
         let session = self.sessions.get_mut(&client).filter(|session| session.wants_messages())?;
-        let (position, freed) = (session.position? + 1, self.ledger.inbox.acknowledged());
+        let (position, freed) = (session.position? + 1, self.state.inbox.acknowledged());
         if position <= freed {
             session.position = None;
             return Some(Reply::Error(format!("the inbox has been acknowledged up to {freed}")));
         }
-        let (StreamId { peer: src, priority }, letter) = self.ledger.inbox.at(position)?.clone();
+        let (StreamId { peer: src, priority }, message) = self.state.inbox.at(position)?.clone();
         session.position = Some(position);
-        let Letter { sequence, key, checksum, payload, .. } = letter;
+        let Message { sequence, key, checksum, payload, .. } = message;
         Some(Reply::Message(Incoming { position, src, priority, sequence, key, checksum, payload }))
     }
 
@@ -153,13 +158,13 @@ impl Clerk {
     }
 
     fn reply(&mut self, client: ClientId, reply: Reply) {
-        self.reply_at(self.ledger.mark, client, reply);
+        self.reply_at(self.state.lsn, client, reply);
     }
 
-    fn reply_at(&mut self, mark: u64, client: ClientId, reply: Reply) {
+    fn reply_at(&mut self, lsn: u64, client: ClientId, reply: Reply) {
         let session = self.session(client);
         session.unwritten += 1;
         session.unwritten_bytes += reply.payload().len();
-        self.hold(mark, Effect::Reply(client, reply));
+        self.hold(lsn, Effect::Reply(client, reply));
     }
 }

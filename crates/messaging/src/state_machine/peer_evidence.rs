@@ -1,20 +1,20 @@
 //! What one host's journal proves about another's.
 //!
 //! If a NIC, its leaf and all its backups go back in time together, none of them can tell. But a
-//! host that exchanged messages with it still holds its receipts or its letters. So a NIC that has
+//! host that exchanged messages with it still holds its receipts or its messages. So a NIC that has
 //! restarted compares its journal with what the other hosts hold, before it serves anyone.
 
 use std::mem;
 
 use serde::{Deserialize, Serialize};
 
-use super::Clerk;
+use super::StateMachine;
 use super::recovery::Stage;
-use crate::ledger::{Entry, Receipt, StreamId};
+use crate::state::{Entry, Receipt, StreamId};
 
 /// What a host knows of its streams with one peer.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Testimony {
+pub struct PeerEvidence {
     /// Whether the host has caught up. If not, what it says is true, but it may soon know more.
     pub is_complete: bool,
     streams: Vec<StreamEvidence>,
@@ -23,32 +23,33 @@ pub struct Testimony {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 struct StreamEvidence {
     priority: u8,
-    /// How many of the host's letters the peer has confirmed.
+    /// How many of the host's messages the peer has confirmed.
     confirmed: u64,
-    /// How far the host has got with the peer's letters.
+    /// How far the host has got with the peer's messages.
     receipt: Receipt,
 }
 
-impl Clerk {
+impl StateMachine {
     /// What this host can tell `peer` about how far the peer's journal has been.
-    pub fn testimony(&self, peer: u32) -> Testimony {
+    pub fn evidence_about(&self, peer: u32) -> PeerEvidence {
         let streams = (0..8).map(|priority| {
             let stream = StreamId { peer, priority };
-            let confirmed = self.ledger.outbox.stream(stream).confirmed;
-            StreamEvidence { priority, confirmed, receipt: self.ledger.inbox.receipt(stream) }
+            let confirmed = self.state.outbox.stream(stream).confirmed;
+            StreamEvidence { priority, confirmed, receipt: self.state.inbox.receipt(stream) }
         });
         let streams = streams.filter(|it| it.confirmed > 0 || it.receipt.next > 0).collect();
-        Testimony { is_complete: self.has_caught_up(), streams }
+        PeerEvidence { is_complete: self.has_caught_up(), streams }
     }
 
-    /// Keeps what `peer` has said until the ledger has caught up and can be compared with it.
-    pub fn handle_testimony(&mut self, peer: u32, testimony: Testimony) {
+    /// Keeps what `peer` has said until the durable state has caught up and can be compared with
+    /// it.
+    pub fn handle_peer_evidence(&mut self, peer: u32, evidence: PeerEvidence) {
         if self.config.hosts.contains(&peer) {
-            self.testimonies.insert(peer, testimony);
+            self.peer_evidence.insert(peer, evidence);
         }
     }
 
-    /// While this is set, an office that is not yet serving does not begin to.
+    /// While this is set, an endpoint that is not yet serving does not begin to.
     pub fn set_awaits_peers(&mut self, awaits_peers: bool) {
         self.awaits_peers = awaits_peers;
     }
@@ -58,21 +59,21 @@ impl Clerk {
         self.stage == Stage::AskingPeers
     }
 
-    pub(super) fn check_testimonies(&mut self) {
-        for (peer, testimony) in mem::take(&mut self.testimonies) {
-            for StreamEvidence { priority, confirmed, receipt } in testimony.streams {
+    pub(super) fn check_peer_evidence(&mut self) {
+        for (peer, evidence) in mem::take(&mut self.peer_evidence) {
+            for StreamEvidence { priority, confirmed, receipt } in evidence.streams {
                 let stream = StreamId { peer, priority };
-                if self.ledger.found_behind.is_none() && self.check_confirmed(stream, confirmed) {
+                if self.state.found_behind.is_none() && self.check_confirmed(stream, confirmed) {
                     self.check_receipt(stream, receipt);
                 }
             }
         }
     }
 
-    /// Returns whether the inbox has had as many letters as their sender holds receipts for. If it
-    /// has not, the office stops.
+    /// Returns whether the inbox has had as many messages as their sender holds receipts for. If it
+    /// has not, the endpoint stops.
     pub(super) fn check_confirmed(&mut self, stream: StreamId, confirmed: u64) -> bool {
-        let next = self.ledger.inbox.receipt(stream).next;
+        let next = self.state.inbox.receipt(stream).next;
         if confirmed > next {
             let evidence = format!(
                 "host {} holds its receipt for {confirmed} messages at priority {}, but its \
@@ -85,9 +86,9 @@ impl Clerk {
     }
 
     /// Returns whether the outbox accounts for what its receiver has had. If it does not, the
-    /// office stops.
+    /// endpoint stops.
     pub(super) fn check_receipt(&mut self, stream: StreamId, receipt: Receipt) -> bool {
-        let agrees = self.ledger.outbox.stream(stream).agrees_with(receipt);
+        let agrees = self.state.outbox.stream(stream).agrees_with(receipt);
         if !agrees {
             let evidence = format!(
                 "host {} has had {} messages from it at priority {}, and its journal does not \

@@ -1,16 +1,16 @@
 //! What the run's record says of clients' messages.
 //!
-//! It is part of the ledger, so that it is replicated with it, and a NIC that loses its disk takes
-//! no rows out of the record.
+//! It is part of the durable state, so that it is replicated with it, and a NIC that loses its disk
+//! takes no rows out of the record.
 
 use serde::{Deserialize, Serialize};
 
-use super::{Letter, StreamId};
+use super::{Message, StreamId};
 use crate::protocol::Outcome;
 
 /// One message, as one of its two ends saw it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Note {
+pub struct HistoryEntry {
     /// When the message entered the inbox, or ended. For one that is pending, when it was accepted.
     pub at_ns: u64,
     /// The same at both ends, and no other message's in the fabric.
@@ -41,15 +41,15 @@ pub enum Role {
     },
 }
 
-impl Note {
-    pub(super) fn new(stream: StreamId, letter: &Letter, role: Role, at_ns: u64) -> Self {
+impl HistoryEntry {
+    pub(super) fn new(stream: StreamId, message: &Message, role: Role, at_ns: u64) -> Self {
         Self {
             at_ns,
-            id: letter.id,
+            id: message.id,
             peer: stream.peer,
             priority: stream.priority,
-            sequence: letter.sequence,
-            bytes: letter.payload.len() as u64,
+            sequence: message.sequence,
+            bytes: message.payload.len() as u64,
             role,
         }
     }

@@ -1,4 +1,4 @@
-//! Log shipping: what each backup is sent, and how far the ledger is safely copied.
+//! Log shipping: what each backup is sent, and how far the durable state is safely copied.
 //!
 //! Every backup is sent every commit, and the first to store it is enough. So a backup that is
 //! slow or dead holds nothing up, and one that returns is sent a snapshot.
@@ -6,17 +6,17 @@
 use std::mem;
 
 use super::recovery::Stage;
-use super::{Clerk, Effect};
-use crate::ledger::{Entry, Progress};
+use super::{Effect, StateMachine};
 use crate::limits::BACKLOG_BYTES;
 use crate::replication::{BackupRequest, BackupResponse};
+use crate::state::{Entry, Progress};
 
 /// What a NIC knows of one backup.
 #[derive(Debug, Default)]
 pub struct Backup {
     /// How far its copy has got, once it has answered on the present connection.
     pub held: Option<Progress>,
-    /// How much of that it has stored at this office's request.
+    /// How much of that it has stored at this endpoint's request.
     stored: Option<Progress>,
     is_response_due: bool,
     is_unreachable: bool,
@@ -45,7 +45,7 @@ impl Backup {
     }
 }
 
-impl Clerk {
+impl StateMachine {
     /// The backup at this `index` in the configuration has answered.
     pub fn handle_backup_response(&mut self, index: usize, response: BackupResponse) {
         let backup = &mut self.backups[index];
@@ -60,7 +60,7 @@ impl Clerk {
                 progress
             }
         };
-        self.backups[index].held = Some(progress).filter(Progress::is_sound);
+        self.backups[index].held = Some(progress).filter(Progress::is_valid);
     }
 
     /// The connection to a backup has failed. The backup may return with any disk.
@@ -73,27 +73,27 @@ impl Clerk {
         self.backups[index].is_unreachable = true;
     }
 
-    /// How far the ledger is on a second disk, which is what the leaf is to be told. There is
-    /// nothing to tell until the office has caught up.
+    /// How far the durable state is on a second disk, which is what the leaf is to be told. There
+    /// is nothing to tell until the endpoint has caught up.
     pub fn replicated(&self) -> Option<Progress> {
         self.replicated
     }
 
-    /// A backup that does not answer, if the office can get no further without one that does.
+    /// A backup that does not answer, if the endpoint can get no further without one that does.
     pub fn awaited_backup(&self) -> Option<u32> {
         let is_unreachable = |backup: &Backup| backup.is_unreachable;
         let is_held_up = match self.stage {
             Stage::CatchingUp => true,
-            _ if self.replicated == Some(self.ledger.progress()) => false,
+            _ if self.replicated == Some(self.state.progress()) => false,
             _ => self.backups.iter().all(|it| it.is_unreachable || self.has_stored_all(it)),
         };
         let index = self.backups.iter().position(is_unreachable).filter(|_| is_held_up)?;
         Some(self.config.backups[index])
     }
 
-    /// Asks one of the backups whose copy reaches `mark` for that copy.
-    pub(super) fn fetch_copy(&mut self, mark: u64) {
-        let has_it = |backup: &Backup| backup.held.is_some_and(|held| held.mark >= mark);
+    /// Asks one of the backups whose copy reaches `lsn` for that copy.
+    pub(super) fn fetch_copy(&mut self, lsn: u64) {
+        let has_it = |backup: &Backup| backup.held.is_some_and(|held| held.lsn >= lsn);
         let is_fetching = |it: &Backup| has_it(it) && it.is_response_due && !it.is_unreachable;
         if !self.backups.iter().any(is_fetching)
             && let Some(index) =
@@ -122,12 +122,12 @@ impl Clerk {
         // In the smallest fabrics the leaf is a backup too, so that a host can still accept and
         // acknowledge messages while all other hosts are down. A message that has entered the
         // inbox must outlive the leaf's disk as well, so the leaf's copy never confirms one.
-        let safe_mark = self.replicated.unwrap_or_default().mark.max(self.witnessed_mark());
+        let safe_lsn = self.replicated.unwrap_or_default().lsn.max(self.committed_lsn());
         let does_leaf_count = others().next().is_none()
             || (others().all(|(_, backup)| backup.is_unreachable)
-                && self.ledger.last_received_mark <= safe_mark);
+                && self.state.last_received_lsn <= safe_lsn);
         let counted = backups().filter(|&(&id, _)| does_leaf_count || Some(id) != self.config.leaf);
-        let ours = self.ledger.progress();
+        let ours = self.state.progress();
         let stored = counted.filter_map(|(_, backup)| backup.stored);
         let stored = stored.filter(|&stored| ours.join(stored) == ours);
         let unreplicated = self.backups.is_empty().then_some(ours);
@@ -135,7 +135,7 @@ impl Clerk {
     }
 
     fn has_stored_all(&self, backup: &Backup) -> bool {
-        backup.stored == Some(self.ledger.progress())
+        backup.stored == Some(self.state.progress())
     }
 
     fn next_request(&mut self, index: usize) -> Option<BackupRequest> {
@@ -152,9 +152,9 @@ impl Clerk {
         }
         let entries = match backup.backlog.as_mut() {
             Some(backlog) => mem::take(backlog).entries,
-            // No two histories have a mark in common, so this copy lacks at most the epoch.
-            None if held.mark == self.ledger.mark => vec![Entry::ReserveEpoch(self.ledger.epoch)],
-            None => vec![Entry::Snapshot(Box::new(self.ledger.clone()))],
+            // No two histories have an LSN in common, so this copy lacks at most the epoch.
+            None if held.lsn == self.state.lsn => vec![Entry::ReserveEpoch(self.state.epoch)],
+            None => vec![Entry::Snapshot(Box::new(self.state.clone()))],
         };
         backup.backlog.get_or_insert_default();
         (!entries.is_empty()).then_some(BackupRequest::Append(entries))

@@ -1,11 +1,11 @@
 //! Orders of events that are too rare for the seeded worlds to draw.
 
 use super::disks::{Backup, Leaf};
-use crate::clerk::stories::Desk;
-use crate::clerk::{Clerk, Effect};
-use crate::ledger::Ledger;
 use crate::protocol::{Outgoing, Reply, Request};
-use crate::{Config, Parcel};
+use crate::state::DurableState;
+use crate::state_machine::step_tests::TestEndpoint;
+use crate::state_machine::{Effect, StateMachine};
+use crate::{Config, Datagram};
 
 /// The places of the two backups in the configuration.
 const PEER: usize = 0;
@@ -20,11 +20,11 @@ struct Star {
     /// Both backups go down once they have answered this many more requests.
     answers_left: Option<usize>,
     replies: Vec<Reply>,
-    parcels: Vec<Parcel>,
+    datagrams: Vec<Datagram>,
 }
 
 impl Star {
-    fn start(&mut self, disk: Ledger) -> Clerk {
+    fn start(&mut self, disk: DurableState) -> StateMachine {
         let config = Config {
             dir: "".into(),
             host: 0,
@@ -36,43 +36,43 @@ impl Star {
             give_up_after_ns: u64::MAX,
             token: None,
         };
-        let mut clerk = Clerk::new(config, disk);
-        clerk.is_wanted = true;
-        self.settle(&mut clerk);
-        clerk
+        let mut state_machine = StateMachine::new(config, disk);
+        state_machine.is_needed = true;
+        self.settle(&mut state_machine);
+        state_machine
     }
 
     /// Lets the NIC talk with its leaf and with the backups that are up, until nothing changes.
-    fn settle(&mut self, clerk: &mut Clerk) {
+    fn settle(&mut self, state_machine: &mut StateMachine) {
         for _ in 0..20 {
-            clerk.handle_witness(self.leaf.witnessed()).unwrap();
-            clerk.decide(0).unwrap();
-            for effect in clerk.release().unwrap() {
+            state_machine.handle_leaf_progress(self.leaf.leaf_progress()).unwrap();
+            state_machine.decide(0).unwrap();
+            for effect in state_machine.release().unwrap() {
                 match effect {
                     Effect::AskBackup(index, _)
                         if self.is_down[index] || self.answers_left == Some(0) =>
                     {
-                        clerk.handle_backup_disconnect(index);
+                        state_machine.handle_backup_disconnect(index);
                     }
                     Effect::AskBackup(index, request) => {
                         let response = self.backups[index].serve(0, &request).unwrap();
                         self.answers_left = self.answers_left.map(|left| left - 1);
-                        clerk.handle_backup_response(index, response);
+                        state_machine.handle_backup_response(index, response);
                     }
                     Effect::Reply(_, reply) => self.replies.push(reply),
-                    Effect::Parcel(parcel) => self.parcels.push(parcel),
+                    Effect::Datagram(datagram) => self.datagrams.push(datagram),
                 }
             }
-            if let Some(progress) = clerk.replicated() {
+            if let Some(progress) = state_machine.replicated() {
                 self.leaf.hear(progress);
             }
         }
     }
 
-    fn post(&mut self, clerk: &mut Clerk, key: &str) {
+    fn post(&mut self, state_machine: &mut StateMachine, key: &str) {
         let message = Outgoing { key: key.into(), dst: 1, priority: 7, payload: "hi".into() };
-        clerk.handle_request(0, &Request::Send(message), 0);
-        self.settle(clerk);
+        state_machine.handle_request(0, &Request::Send(message), 0);
+        self.settle(state_machine);
     }
 }
 
@@ -81,7 +81,7 @@ fn a_disk_with_a_longer_history_that_was_abandoned_is_not_taken_for_the_latest()
     // The backups go down at each step of the start of the run that is then abandoned.
     for answers in 0..8 {
         let mut star = Star::default();
-        let old_disk = star.start(Ledger::default()).ledger().clone();
+        let old_disk = star.start(DurableState::default()).state().clone();
 
         star.answers_left = Some(answers);
         let mut abandoned = star.start(old_disk.clone());
@@ -94,26 +94,26 @@ fn a_disk_with_a_longer_history_that_was_abandoned_is_not_taken_for_the_latest()
         star.post(&mut successor, "a");
         assert_eq!(star.replies, [Reply::Accepted { key: "a".into(), sequence: 0 }]);
 
-        let last = star.start(abandoned.ledger().clone());
-        assert_eq!(last.ledger().outbox, successor.ledger().outbox);
+        let last = star.start(abandoned.state().clone());
+        assert_eq!(last.state().outbox, successor.state().outbox);
     }
 }
 
 #[test]
 fn the_leafs_copy_confirms_a_send_if_no_other_backup_is_up_but_never_a_delivery() {
     let mut star = Star::default();
-    let mut clerk = star.start(Ledger::default());
+    let mut state_machine = star.start(DurableState::default());
     star.is_down[PEER] = true;
-    star.post(&mut clerk, "a");
-    assert_eq!((star.replies.len(), star.parcels.len()), (1, 1));
+    star.post(&mut state_machine, "a");
+    assert_eq!((star.replies.len(), star.datagrams.len()), (1, 1));
 
-    let letter = Desk::new(1).posts(&["b"], 0).at(0);
-    clerk.handle_parcel(1, &letter[0].bytes, 0);
-    star.settle(&mut clerk);
+    let message = TestEndpoint::new(1).posts(&["b"], 0).at(0);
+    state_machine.handle_datagram(1, &message[0].bytes, 0);
+    star.settle(&mut state_machine);
     assert_eq!(star.backups[LEAF].disk.read().inbox.last_position(), 1);
-    assert_eq!((star.parcels.len(), clerk.awaited_backup()), (1, Some(1)));
+    assert_eq!((star.datagrams.len(), state_machine.awaited_backup()), (1, Some(1)));
 
     star.is_down[PEER] = false;
-    star.settle(&mut clerk);
-    assert_eq!((star.parcels.len(), clerk.awaited_backup()), (2, None));
+    star.settle(&mut state_machine);
+    assert_eq!((star.datagrams.len(), state_machine.awaited_backup()), (2, None));
 }

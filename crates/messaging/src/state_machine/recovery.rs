@@ -1,27 +1,28 @@
-//! How an office starts: it catches up with its backups, and then reserves an epoch.
+//! How an endpoint starts: it catches up with its backups, and then reserves an epoch.
 //!
 //! A NIC cannot tell by itself that its disk is old, so it answers nobody until it knows that its
-//! ledger holds every commit that has had an effect. Each such commit is on a backup's disk, and
-//! its mark was reported to the leaf. There are therefore two ways to know:
+//! durable state holds every commit that has had an effect. Each such commit is on a backup's disk,
+//! and its LSN was reported to the leaf. There are therefore two ways to know:
 //!
-//! - The leaf has been running since it last heard from this host. Its mark is then exact, whatever
-//!   has happened to any disk, and any copy that reaches this mark will do.
+//! - The leaf has been running since it last heard from this host. Its LSN is then exact, whatever
+//!   has happened to any disk, and any copy that reaches this LSN will do.
 //! - The leaf has restarted too, so its own disk may be old. Then every backup must answer, and the
-//!   copy with the highest mark is taken.
+//!   copy with the highest LSN is taken.
 //!
 //! Commits that never had an effect may be left behind on some disk. So that they can never be
-//! taken for later ones, each run of an office numbers its commits in an epoch of its own. As with
-//! a Paxos ballot, the epoch is on a backup's disk and on the leaf's before anything is written in it.
+//! taken for later ones, each run of an endpoint numbers its commits in an epoch of its own. As
+//! with a Paxos ballot, the epoch is on a backup's disk and on the leaf's before anything is
+//! written in it.
 
 use std::mem;
 
-use super::Clerk;
+use super::StateMachine;
 use crate::Error;
-use crate::ledger::{Entry, Ledger, Progress};
+use crate::state::{DurableState, Entry, Progress};
 
 /// What a leaf knows of one of its hosts.
 #[derive(Debug, Clone, Copy, Default, PartialEq, serde::Serialize, serde::Deserialize)]
-pub struct Witnessed {
+pub struct LeafProgress {
     /// The furthest that the host has reported, according to the leaf's disk.
     pub progress: Progress,
     /// Whether the host has reported since the leaf started. If not, `progress` may be out of date.
@@ -44,33 +45,33 @@ pub enum Freshness {
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub enum Stage {
-    /// The ledger may be old.
+    /// The durable state may be old.
     CatchingUp,
     /// This host has never sent or received anything. It writes nothing until it is needed.
     Unused,
     /// The leaf and the backups know of nothing later, but other hosts may.
     AskingPeers,
-    /// The ledger is up to date, and its epoch is on its way to a backup and to the leaf.
+    /// The durable state is up to date, and its epoch is on its way to a backup and to the leaf.
     ReservingEpoch,
     Serving,
 }
 
-impl Clerk {
+impl StateMachine {
     /// Takes in the leaf's word. A leaf that has lost its disk holds less than it once did.
-    pub fn handle_witness(&mut self, witnessed: Witnessed) -> Result<(), Error> {
-        if !witnessed.progress.is_sound() {
+    pub fn handle_leaf_progress(&mut self, leaf_progress: LeafProgress) -> Result<(), Error> {
+        if !leaf_progress.progress.is_valid() {
             return Ok(());
         }
-        let known = self.witnessed.get_or_insert_default();
-        known.progress = known.progress.join(witnessed.progress);
-        known.is_current |= witnessed.is_current;
-        if self.stage != Stage::CatchingUp && known.progress.mark > self.ledger.mark {
-            return Err(every_copy_is_lost(known.progress.mark, self.ledger.mark));
+        let known = self.leaf_progress.get_or_insert_default();
+        known.progress = known.progress.join(leaf_progress.progress);
+        known.is_current |= leaf_progress.is_current;
+        if self.stage != Stage::CatchingUp && known.progress.lsn > self.state.lsn {
+            return Err(every_copy_is_lost(known.progress.lsn, self.state.lsn));
         }
         Ok(())
     }
 
-    /// Whether the ledger is known to hold all that this host has ever confirmed.
+    /// Whether the durable state is known to hold all that this host has ever confirmed.
     pub fn has_caught_up(&self) -> bool {
         self.stage != Stage::CatchingUp
     }
@@ -88,86 +89,88 @@ impl Clerk {
 
     /// Moves on through the stages, as far as the leaf's and the backups' answers allow.
     pub(super) fn recover(&mut self, now_ns: u64) -> Result<(), Error> {
-        let Some(leaf) = self.witnessed else { return Ok(()) };
+        let Some(leaf) = self.leaf_progress else { return Ok(()) };
         if self.stage == Stage::CatchingUp && self.is_up_to_date(leaf)? {
             let held = self.backups.iter().filter_map(|backup| backup.held);
             self.highest_epoch =
-                held.fold(leaf.progress.join(self.ledger.progress()), Progress::join).epoch;
+                held.fold(leaf.progress.join(self.state.progress()), Progress::join).epoch;
             self.stage = Stage::Unused;
-            if self.ledger.mark == 0 && !self.is_wanted {
+            if self.state.lsn == 0 && !self.is_needed {
                 self.replicated = Some(Progress::default());
                 self.backups.iter_mut().for_each(|backup| backup.reset());
             }
         }
         if self.has_caught_up() {
-            self.check_testimonies();
+            self.check_peer_evidence();
         }
-        if self.ledger.found_behind.is_some() {
+        if self.state.found_behind.is_some() {
             return Ok(());
         }
-        if self.stage == Stage::Unused && (self.ledger.mark > 0 || self.is_wanted) {
+        if self.stage == Stage::Unused && (self.state.lsn > 0 || self.is_needed) {
             self.stage = Stage::AskingPeers;
         }
-        // An old ledger must not get a new epoch, or it would outrank a later copy that is put back.
+        // An old durable state must not get a new epoch, or it would outrank a later copy that is
+        // put back.
         if self.stage == Stage::AskingPeers && !self.awaits_peers {
             self.stage = Stage::ReservingEpoch;
             self.record(Entry::ReserveEpoch(self.highest_epoch + 1));
         }
         let replicated = self.replicated.unwrap_or_default();
         if self.stage == Stage::ReservingEpoch
-            && replicated.epoch.min(leaf.progress.epoch) >= self.ledger.epoch
+            && replicated.epoch.min(leaf.progress.epoch) >= self.state.epoch
         {
             self.stage = Stage::Serving;
             self.record(Entry::BeginEpoch);
-            self.couriers =
-                self.ledger.outbox.stream_ids().map(|id| (id, Default::default())).collect();
-            for (src, bytes) in mem::take(&mut self.early_parcels) {
-                self.handle_parcel(src, &bytes, now_ns);
+            self.retransmitters =
+                self.state.outbox.stream_ids().map(|id| (id, Default::default())).collect();
+            for (src, bytes) in mem::take(&mut self.early_datagrams) {
+                self.handle_datagram(src, &bytes, now_ns);
             }
         }
         Ok(())
     }
 
-    /// Takes a backup's copy in place of the ledger, if it is further on.
-    pub(super) fn restore(&mut self, copy: Box<Ledger>) {
-        let is_newer = copy.mark > self.ledger.mark;
+    /// Takes a backup's copy in place of the durable state, if it is further on.
+    pub(super) fn restore(&mut self, copy: Box<DurableState>) {
+        let is_newer = copy.lsn > self.state.lsn;
         let entry = Entry::Snapshot(copy);
-        if self.stage == Stage::CatchingUp && is_newer && self.ledger.admits(&entry) {
+        if self.stage == Stage::CatchingUp && is_newer && self.state.admits(&entry) {
             self.record(entry);
         }
     }
 
-    /// If the ledger is not up to date, this asks for a copy that is, as soon as one is known.
-    fn is_up_to_date(&mut self, leaf: Witnessed) -> Result<bool, Error> {
-        let held = self.backups.iter().filter_map(|backup| Some(backup.held?.mark));
-        let best = held.fold(self.ledger.mark, u64::max);
+    /// If the durable state is not up to date, this asks for a copy that is, as soon as one is
+    /// known.
+    fn is_up_to_date(&mut self, leaf: LeafProgress) -> Result<bool, Error> {
+        let held = self.backups.iter().filter_map(|backup| Some(backup.held?.lsn));
+        let best = held.fold(self.state.lsn, u64::max);
         let have_all_answered = self.backups.iter().all(|backup| backup.held.is_some());
-        if best < leaf.progress.mark && have_all_answered {
-            return Err(every_copy_is_lost(leaf.progress.mark, best));
+        if best < leaf.progress.lsn && have_all_answered {
+            return Err(every_copy_is_lost(leaf.progress.lsn, best));
         }
-        if best < leaf.progress.mark || !(leaf.is_current || have_all_answered) {
+        if best < leaf.progress.lsn || !(leaf.is_current || have_all_answered) {
             return Ok(false);
         }
         // A commit reaches the NIC's disk before any backup's, and an epoch reaches the leaf's disk
         // before anything is written in it. So no mere crash leaves either of them behind.
-        let has_lost_data = self.ledger.mark < best || !leaf.progress.has_reserved_epoch_of(best);
+        let has_lost_data = self.state.lsn < best || !leaf.progress.has_reserved_epoch_of(best);
         self.freshness.get_or_insert(match best {
             _ if leaf.is_current => Freshness::Proven,
             _ if has_lost_data => Freshness::Doubtful,
             0 => Freshness::NoCopy,
             _ => Freshness::Presumed,
         });
-        let needed = if leaf.is_current { leaf.progress.mark } else { best };
-        if self.ledger.mark < needed {
+        let needed = if leaf.is_current { leaf.progress.lsn } else { best };
+        if self.state.lsn < needed {
             self.fetch_copy(needed);
         }
-        Ok(self.ledger.mark >= needed)
+        Ok(self.state.lsn >= needed)
     }
 }
 
-fn every_copy_is_lost(witnessed: u64, best: u64) -> Error {
+fn every_copy_is_lost(leaf_progress: u64, best: u64) -> Error {
     let evidence = format!(
-        "its leaf has seen its journal reach mark {witnessed}, but neither its own disk nor any \
+        "its leaf has seen its journal reach LSN {leaf_progress}, but neither its own disk nor any \
          backup's has more than {best}"
     );
     Error::Behind { evidence }

@@ -16,8 +16,8 @@ use fabric_model::record::{Event, Record};
 use fabric_model::units::Time;
 use serde::{Deserialize, Serialize};
 
+use crate::checksum::{self, NUMBER_BYTES};
 use crate::folder;
-use crate::seal::{self, NUMBER_BYTES, checksum};
 
 const FILE: &str = "diary";
 
@@ -32,13 +32,13 @@ pub(crate) enum Entry {
     },
 }
 
-pub(crate) struct Diary {
+pub(crate) struct EventLog {
     file: File,
     lengths: Arc<Lengths>,
     unwritten: Vec<Entry>,
 }
 
-/// Shared with the thread that syncs the diary now and then.
+/// Shared with the thread that syncs the event log now and then.
 struct Lengths {
     written: AtomicU64,
     /// What the start of the file says.
@@ -53,7 +53,7 @@ impl Entry {
     }
 
     /// Whether others are about to learn of it: a delivery or the end of a message.
-    fn must_last(&self) -> bool {
+    fn must_be_durable(&self) -> bool {
         match self {
             Self::Record(it) => matches!(it.event, Event::Delivered { .. } | Event::Ended { .. }),
             Self::Link { .. } => false,
@@ -61,7 +61,7 @@ impl Entry {
     }
 }
 
-impl Diary {
+impl EventLog {
     /// Opens it to add to, less any torn end. Also returns what it holds.
     pub fn open(dir: &Path) -> Result<(Self, Vec<Entry>)> {
         let path = dir.join(FILE);
@@ -70,7 +70,7 @@ impl Diary {
         let lengths = Lengths { written: length.into(), synced: Mutex::new(0) };
         let resumed = file.set_len(length).and_then(|()| lengths.sync(&file));
         // No page may reach the disk before the start does.
-        resumed.and_then(|()| file.sync_data()).context("cannot write the diary")?;
+        resumed.and_then(|()| file.sync_data()).context("cannot write the event log")?;
         Ok((Self { file, lengths: lengths.into(), unwritten: Vec::new() }, entries))
     }
 
@@ -95,17 +95,18 @@ impl Diary {
         if self.unwritten.is_empty() {
             return Ok(());
         }
-        let is_durable = self.unwritten.iter().any(Entry::must_last);
+        let is_durable = self.unwritten.iter().any(Entry::must_be_durable);
         let body = postcard::to_stdvec(&std::mem::take(&mut self.unwritten))?;
-        let page = [&(body.len() as u32).to_le_bytes()[..], &checksum(&body), &body].concat();
+        let page =
+            [&(body.len() as u32).to_le_bytes()[..], &checksum::compute(&body), &body].concat();
         let written = self.file.write_all_at(&page, self.lengths.written.load(SeqCst));
-        written.context("cannot write the diary")?;
+        written.context("cannot write the event log")?;
         self.lengths.written.fetch_add(page.len() as u64, SeqCst);
         if is_durable { self.sync() } else { Ok(()) }
     }
 
     pub fn sync(&self) -> Result<()> {
-        self.lengths.sync(&self.file).context("cannot write the diary")
+        self.lengths.sync(&self.file).context("cannot write the event log")
     }
 }
 
@@ -116,7 +117,7 @@ impl Lengths {
         file.sync_data()?;
         let mut synced = self.synced.lock().expect("nothing panics while it is locked");
         if written > *synced {
-            seal::write_numbers(file, [written])?;
+            checksum::write_numbers(file, [written])?;
             *synced = written;
         }
         Ok(())
@@ -128,7 +129,7 @@ fn load(path: &Path) -> Result<(Vec<Entry>, u64)> {
     parse(&bytes).map_err(|offset| {
         anyhow!(
             "{} is corrupt at byte {offset}. Put this node's latest folder back. If that is lost, \
-             delete the diary: no message is harmed, but the record will lack this node's rows",
+             delete the event log: no message is harmed, but the record will lack this node's rows",
             path.display()
         )
     })
@@ -141,13 +142,13 @@ fn parse(bytes: &[u8]) -> Result<(Vec<Entry>, u64), u64> {
         let (length, rest) = bytes.split_first_chunk()?;
         let (sum, rest) = rest.split_first_chunk()?;
         let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-        Some((postcard::from_bytes(body).ok().filter(|_| checksum(body) == *sum)?, rest))
+        Some((postcard::from_bytes(body).ok().filter(|_| checksum::compute(body) == *sum)?, rest))
     }
     let is_new = [0; NUMBER_BYTES].starts_with(bytes);
     if is_new {
         return Ok((Vec::new(), NUMBER_BYTES as u64));
     }
-    let synced = seal::read_number(bytes).ok_or(0_u64)?;
+    let synced = checksum::read_number(bytes).ok_or(0_u64)?;
     let (mut entries, mut unread) = (Vec::new(), &bytes[NUMBER_BYTES..]);
     while let Some((more, rest)) = page(unread) {
         entries.extend(more);
@@ -165,15 +166,15 @@ mod tests {
         Entry::Link { at: Time::ZERO, peer: NodeId(peer), is_up: true }
     }
 
-    /// A diary of four pages, of which the first two have been synced; and where those end.
+    /// An event log of four pages, of which the first two have been synced; and where those end.
     fn half_synced() -> (Vec<u8>, usize) {
         let dir = tempfile::tempdir().unwrap();
-        let (mut diary, _) = Diary::open(dir.path()).unwrap();
-        let sync = diary.syncing(dir.path()).unwrap();
+        let (mut event_log, _) = EventLog::open(dir.path()).unwrap();
+        let sync = event_log.syncing(dir.path()).unwrap();
         let mut write = |peers: [u32; 2]| {
             for peer in peers {
-                diary.add(entry(peer));
-                diary.flush().unwrap();
+                event_log.add(entry(peer));
+                event_log.flush().unwrap();
             }
             fs::read(dir.path().join(FILE)).unwrap()
         };
@@ -204,15 +205,15 @@ mod tests {
     fn a_page_torn_by_a_crash_does_not_hide_what_the_next_life_writes() {
         let dir = tempfile::tempdir().unwrap();
         let live = |peer| {
-            let (mut diary, _) = Diary::open(dir.path()).unwrap();
-            diary.add(entry(peer));
-            diary.flush().unwrap();
-            diary.file
+            let (mut event_log, _) = EventLog::open(dir.path()).unwrap();
+            event_log.add(entry(peer));
+            event_log.flush().unwrap();
+            event_log.file
         };
         live(1);
         let file = live(2);
         file.set_len(file.metadata().unwrap().len() - 1).unwrap();
         live(3);
-        assert_eq!(Diary::read(dir.path()).unwrap().unwrap(), [entry(1), entry(3)]);
+        assert_eq!(EventLog::read(dir.path()).unwrap().unwrap(), [entry(1), entry(3)]);
     }
 }

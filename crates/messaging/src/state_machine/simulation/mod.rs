@@ -1,36 +1,36 @@
-//! Several clerks, their clients, leaves and backups, with every fault drawn from a seed.
+//! Several state machines, their clients, leaves and backups, with every fault drawn from a seed.
 
 mod clients;
 mod disks;
 mod scripted;
 mod world;
 
-use world::{Weather, World};
+use world::{FaultProfile, World};
 
 const SEEDS: u64 = 200;
 
-const STORM: Weather = Weather {
+const CRASHES_ONLY: FaultProfile = FaultProfile {
     give_up_after_ns: u64::MAX,
     nics_forget: false,
     leaves_forget: false,
     backups_forget: false,
 };
 
-fn campaign(weather: Weather) -> Vec<World> {
-    let seeds = std::env::var("POST_SEEDS").map_or(SEEDS, |seeds| seeds.parse().unwrap());
-    (0..seeds).map(|seed| World::run(seed, weather)).collect()
+fn campaign(profile: FaultProfile) -> Vec<World> {
+    let seeds = std::env::var("MESSAGING_SEEDS").map_or(SEEDS, |seeds| seeds.parse().unwrap());
+    (0..seeds).map(|seed| World::run(seed, profile)).collect()
 }
 
 #[test]
 fn every_message_arrives_once_and_in_order_through_losses_and_crashes() {
-    for world in campaign(STORM) {
+    for world in campaign(CRASHES_ONLY) {
         assert_eq!((world.failures(), world.refusals), (0, 0));
     }
 }
 
 #[test]
 fn a_message_that_fails_arrives_at_most_once_and_holds_up_no_other() {
-    let worlds = campaign(Weather { give_up_after_ns: 60, ..STORM });
+    let worlds = campaign(FaultProfile { give_up_after_ns: 60, ..CRASHES_ONLY });
     assert!(worlds.iter().any(|world| world.failures() > 0));
     assert!(worlds.iter().all(|world| world.refusals == 0));
 }
@@ -38,8 +38,13 @@ fn a_message_that_fails_arrives_at_most_once_and_holds_up_no_other() {
 #[test]
 fn a_nic_catches_up_from_any_old_or_empty_disk_even_if_its_leaf_has_one_too() {
     for give_up_after_ns in [u64::MAX, 60] {
-        let weather = Weather { give_up_after_ns, nics_forget: true, leaves_forget: true, ..STORM };
-        let worlds = campaign(weather);
+        let profile = FaultProfile {
+            give_up_after_ns,
+            nics_forget: true,
+            leaves_forget: true,
+            ..CRASHES_ONLY
+        };
+        let worlds = campaign(profile);
         assert!(worlds.iter().all(|world| world.refusals == 0));
         assert!(worlds.iter().map(|world| world.restores).sum::<usize>() > worlds.len());
     }
@@ -47,15 +52,20 @@ fn a_nic_catches_up_from_any_old_or_empty_disk_even_if_its_leaf_has_one_too() {
 
 #[test]
 fn leaves_and_backups_that_lose_their_disks_harm_no_host() {
-    let worlds = campaign(Weather { leaves_forget: true, backups_forget: true, ..STORM });
+    let worlds =
+        campaign(FaultProfile { leaves_forget: true, backups_forget: true, ..CRASHES_ONLY });
     assert!(worlds.iter().all(|world| world.refusals == 0 && world.failures() == 0));
 }
 
 #[test]
 fn a_nic_refuses_to_run_when_every_copy_is_old_and_catches_up_when_one_is_not() {
-    let weather =
-        Weather { give_up_after_ns: 60, nics_forget: true, backups_forget: true, ..STORM };
-    let worlds = campaign(weather);
+    let profile = FaultProfile {
+        give_up_after_ns: 60,
+        nics_forget: true,
+        backups_forget: true,
+        ..CRASHES_ONLY
+    };
+    let worlds = campaign(profile);
     assert!(worlds.iter().any(|world| world.refusals > 0));
     assert!(worlds.iter().any(|world| world.restores > 0));
 }

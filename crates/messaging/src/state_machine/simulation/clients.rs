@@ -1,4 +1,5 @@
-//! What the simulated clients have sent and been told. They judge by nothing inside a clerk.
+//! What the simulated clients have sent and been told. They judge by nothing inside a state
+//! machine.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -116,8 +117,8 @@ impl Clients {
         }
     }
 
-    /// No message from the one numbered `first_in_calm` on may have failed.
-    pub fn judge(&self, first_in_calm: usize) {
+    /// No message from the one numbered `first_after_faults` on may have failed.
+    pub fn judge(&self, first_after_faults: usize) {
         let (seed, mut has_arrived) = (self.seed, vec![false; self.sent.len()]);
         for (dst, client) in (0..).zip(&self.each) {
             assert_eq!(client.position, client.received.len() as u64, "seed {seed}: inbox shrank");
@@ -138,7 +139,7 @@ impl Clients {
                     assert!(has_arrived[index], "seed {seed}: {index} is lost")
                 }
                 Some(Outcome::Failed) => {
-                    assert!(index < first_in_calm, "seed {seed}: {index} failed")
+                    assert!(index < first_after_faults, "seed {seed}: {index} failed")
                 }
                 None => panic!("seed {seed}: {index} never ended"),
             }

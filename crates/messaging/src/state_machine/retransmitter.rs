@@ -1,47 +1,47 @@
-//! When a stream's letters are sent, and sent again.
+//! When a stream's messages are sent, and sent again.
 //!
-//! The transport keeps order unless something has failed, so a receiver takes only the letter
-//! that it waits for, and a sender whose letter is lost goes back to its oldest.
+//! The transport keeps order unless something has failed, so a receiver takes only the message
+//! that it waits for, and a sender whose message is lost goes back to its oldest.
 //!
 //! A receipt can be late without any loss, if it waits in a queue or for the receiver's backups. So
 //! a sender that hears nothing first sends a small query, and goes back only if the answer says
-//! that a letter is missing, or if the transport has given a parcel up.
+//! that a message is missing, or if the transport has given a datagram up.
 
 use std::ops::Range;
 
-use crate::ledger::{Posted, Stream};
 use crate::limits::{self, WINDOW_BYTES};
+use crate::state::{PendingMessage, Stream};
 
 /// What a stream is to hand to the transport.
 pub enum Due {
-    /// The letters with these sequence numbers.
-    Letters(Range<u64>),
-    /// A query whether all letters before this sequence number have arrived.
+    /// The messages with these sequence numbers.
+    Messages(Range<u64>),
+    /// A query whether all messages before this sequence number have arrived.
     Query(u64),
 }
 
 #[derive(Debug, Default)]
-pub struct Courier {
+pub struct Retransmitter {
     /// The first sequence number not sent since it last went back.
     next: u64,
-    /// Parcels that the transport is not done with.
+    /// Datagrams that the transport is not done with.
     in_transport: usize,
     /// When a receipt is overdue.
     deadline_ns: Option<u64>,
-    /// Whether a letter is known or likely to be lost, so that there is no point in a query.
+    /// Whether a message is known or likely to be lost, so that there is no point in a query.
     has_lost: bool,
-    /// Since when an accepted letter has waited without any moving or being confirmed.
+    /// Since when an accepted message has waited without any moving or being confirmed.
     stuck_since_ns: Option<u64>,
-    /// Whether a letter has crossed whole since the last was confirmed.
+    /// Whether a message has crossed whole since the last was confirmed.
     is_owed_a_receipt: bool,
 }
 
-impl Courier {
+impl Retransmitter {
     pub fn is_idle(&self, stream: &Stream) -> bool {
         self.in_transport == 0 && stream.pending.is_empty()
     }
 
-    /// The transport is done with a parcel. If its letter is still pending, that needs a receipt
+    /// The transport is done with a datagram. If its message is still pending, that needs a receipt
     /// by `deadline_ns`.
     pub fn handle_sent(&mut self, deadline_ns: Option<u64>, is_acked: bool) {
         self.is_owed_a_receipt |= is_acked && deadline_ns.is_some();
@@ -50,29 +50,29 @@ impl Courier {
         self.deadline_ns = self.deadline_ns.into_iter().chain(deadline_ns).min();
     }
 
-    /// The receiver has answered a query, and lacks a letter that was sent before it.
+    /// The receiver has answered a query, and lacks a message that was sent before it.
     pub fn handle_gap(&mut self, now_ns: u64) {
         self.has_lost = true;
         self.deadline_ns = Some(now_ns);
     }
 
-    /// A letter was confirmed, so the next is given its time afresh.
+    /// A message was confirmed, so the next is given its time afresh.
     pub fn handle_progress(&mut self) {
         self.stuck_since_ns = None;
         self.deadline_ns = None;
         self.is_owed_a_receipt = false;
     }
 
-    /// A letter that is slow to cross is not stuck. But copies for a receiver that will not take
+    /// A message that is slow to cross is not stuck. But copies for a receiver that will not take
     /// it could go on crossing for ever.
-    pub fn handle_movement(&mut self) {
+    pub fn handle_send_progress(&mut self) {
         if !self.is_owed_a_receipt {
             self.stuck_since_ns = None;
         }
     }
 
-    /// How long an accepted letter, the stream's oldest, has waited while the stream got nowhere.
-    pub fn waited_ns(&mut self, oldest: &Posted, now_ns: u64) -> u64 {
+    /// How long an accepted message, the stream's oldest, has waited while the stream got nowhere.
+    pub fn waited_ns(&mut self, oldest: &PendingMessage, now_ns: u64) -> u64 {
         now_ns.saturating_sub(oldest.at_ns.max(*self.stuck_since_ns.get_or_insert(now_ns)))
     }
 
@@ -81,7 +81,7 @@ impl Courier {
         if self.deadline_ns.is_some_and(|at_ns| at_ns <= now_ns) {
             // Copies must not pile up behind a transport that is merely slow.
             if self.in_transport > 0 {
-                return Due::Letters(0..0);
+                return Due::Messages(0..0);
             }
             self.deadline_ns = None;
             if !std::mem::take(&mut self.has_lost) && self.next > stream.floor() {
@@ -91,18 +91,18 @@ impl Courier {
             self.next = 0;
         }
         if self.next <= stream.floor() {
-            // All that was sent has ended. Letters that failed may still clog the transport.
+            // All that was sent has ended. Messages that failed may still clog the transport.
             if self.in_transport > 0 && stream.confirmed < stream.floor() {
-                return Due::Letters(0..0);
+                return Due::Messages(0..0);
             }
             self.deadline_ns = None;
             self.has_lost = false;
             self.next = stream.floor();
         }
         let mut weight = 0;
-        let window = stream.pending.iter().take_while(|posted| {
+        let window = stream.pending.iter().take_while(|pending| {
             let has_room = weight < WINDOW_BYTES;
-            weight += limits::weight(&posted.letter.payload);
+            weight += limits::weight(&pending.message.payload);
             has_room
         });
         let due = self.next..stream.floor() + window.count() as u64;
@@ -111,6 +111,6 @@ impl Courier {
         if self.in_transport == 0 {
             self.deadline_ns.get_or_insert(now_ns.saturating_add(resend_after_ns));
         }
-        Due::Letters(due)
+        Due::Messages(due)
     }
 }

@@ -2,9 +2,9 @@
 
 use fastrand::Rng;
 
-use crate::Witnessed;
-use crate::ledger::{Ledger, Progress};
+use crate::LeafProgress;
 use crate::replication::{BackupRequest, BackupResponse};
+use crate::state::{DurableState, Progress};
 
 /// Every state that a disk has had, with the present one last. Abandoned histories stay in it, so
 /// a restore can bring one of those back too.
@@ -40,10 +40,10 @@ impl<T: Clone + Default> Disk<T> {
     }
 }
 
-impl Disk<Ledger> {
+impl Disk<DurableState> {
     /// Does what an operator does who has kept every copy, and is told to put back the latest.
     pub fn put_back_latest(&mut self) {
-        self.write(self.0.iter().max_by_key(|ledger| ledger.mark).unwrap().clone());
+        self.write(self.0.iter().max_by_key(|state| state.lsn).unwrap().clone());
     }
 }
 
@@ -68,14 +68,14 @@ impl Leaf {
         self.is_current = true;
     }
 
-    pub fn witnessed(&self) -> Witnessed {
-        Witnessed { progress: self.disk.read(), is_current: self.is_current }
+    pub fn leaf_progress(&self) -> LeafProgress {
+        LeafProgress { progress: self.disk.read(), is_current: self.is_current }
     }
 }
 
 #[derive(Default)]
 pub struct Backup {
-    pub disk: Disk<Ledger>,
+    pub disk: Disk<DurableState>,
     pub down_until_ns: u64,
     /// The NIC's present connection, or the last one that it had.
     pub connection: u64,

@@ -1,0 +1,172 @@
+//! The state machine, its journal, its backups and its clients, as the NIC's event loop sees them.
+
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+
+use crate::journal::{Journal, Owner};
+use crate::replication::{Dialer, Link};
+use crate::server::Server;
+use crate::state_machine::{Effect, StateMachine};
+use crate::{Config, Datagram, Error, Freshness, LeafProgress, PeerEvidence, Progress};
+
+/// A host's messaging endpoint. No call blocks for longer than a write and its fsync.
+pub struct Endpoint {
+    state_machine: StateMachine,
+    server: Server,
+    journal: Journal,
+    /// One for each backup, in the order of the configuration.
+    links: Vec<Link>,
+    /// Datagrams since the last poll, with their sources.
+    arrivals: Vec<(u32, Vec<u8>)>,
+    polls: u64,
+    /// After a failed write the durable state is ahead of the disk, and nothing more may be let
+    /// out.
+    failure: Option<Error>,
+}
+
+impl Endpoint {
+    /// Opens or creates the journal. Serves clients on `listener`, and reaches its backups through
+    /// `dialer`, with threads of its own.
+    pub fn open(config: Config, listener: TcpListener, dialer: &Dialer) -> Result<Self, Error> {
+        let owner = Owner::new(config.fabric_id, config.host);
+        let (journal, state) = Journal::open_or_set_aside(&Self::journal_path(&config.dir), owner)?;
+        let server = Server::start(config.host, config.token.clone(), listener)
+            .map_err(|error| Error::Listener(error.to_string()))?;
+        let links = config.backups.iter().map(|&id| Link::new(id, dialer.clone())).collect();
+        let state_machine = StateMachine::new(config, state);
+        Ok(Self {
+            state_machine,
+            server,
+            journal,
+            links,
+            arrivals: Vec::new(),
+            polls: 0,
+            failure: None,
+        })
+    }
+
+    /// The file in which a NIC whose folder is `dir` keeps its own journal.
+    pub fn journal_path(dir: &Path) -> PathBuf {
+        dir.join("journal")
+    }
+
+    /// What was wrong with the journal, if it was corrupt and has been set aside.
+    pub fn damage(&self) -> Option<&Error> {
+        self.journal.damage.as_ref()
+    }
+
+    /// The latest simulated time in the journal.
+    pub fn latest_ns(&self) -> u64 {
+        self.state_machine.state().latest_ns
+    }
+
+    /// How far the journal is fsynced both here and at a backup. The NIC reports this to its leaf
+    /// switch, which fsyncs it and echoes it. There is none until the endpoint has caught up.
+    pub fn replicated(&self) -> Option<Progress> {
+        self.state_machine.replicated()
+    }
+
+    /// Whether the journal is known to hold all that this host has ever confirmed.
+    pub fn has_caught_up(&self) -> bool {
+        self.state_machine.has_caught_up()
+    }
+
+    /// How sure it is that the copy which it catches up from is the latest, once it has chosen one.
+    /// That is at least one poll before a backup's copy replaces the journal.
+    pub fn freshness(&self) -> Option<Freshness> {
+        self.state_machine.freshness()
+    }
+
+    /// A backup that does not answer, if the endpoint can get no further without one that does.
+    pub fn awaited_backup(&self) -> Option<u32> {
+        self.state_machine.awaited_backup()
+    }
+
+    /// The leaf's word on how far this host has got. The endpoint answers nobody before the first,
+    /// and lets no promise out until the LSN that covers it has been stored by the leaf.
+    pub fn handle_leaf_progress(&mut self, leaf_progress: LeafProgress) -> Result<(), Error> {
+        self.unless_failed(|endpoint| endpoint.state_machine.handle_leaf_progress(leaf_progress))
+    }
+
+    /// While this is set, an endpoint that is not yet serving does not begin to. It gives the
+    /// caller time to collect other hosts' evidence.
+    pub fn set_awaits_peers(&mut self, awaits_peers: bool) {
+        self.state_machine.set_awaits_peers(awaits_peers);
+    }
+
+    /// Whether it has caught up, and would begin to serve if it did not await its peers.
+    pub fn is_asking_peers(&self) -> bool {
+        self.state_machine.is_asking_peers()
+    }
+
+    /// Whether it has caught up, and has a journal or has been asked to serve.
+    pub fn is_in_use(&self) -> bool {
+        self.state_machine.has_caught_up() && !self.state_machine.is_unused()
+    }
+
+    /// What this host's journal proves about `peer`'s.
+    pub fn evidence_about(&self, peer: u32) -> PeerEvidence {
+        self.state_machine.evidence_about(peer)
+    }
+
+    /// Takes in what `peer` knows of this host. If the journal has forgotten any of it, a later
+    /// [`Self::poll`] fails.
+    pub fn handle_peer_evidence(&mut self, peer: u32, evidence: PeerEvidence) {
+        self.state_machine.handle_peer_evidence(peer, evidence);
+    }
+
+    /// A datagram has arrived whole.
+    pub fn receive(&mut self, src: u32, bytes: Vec<u8>) {
+        self.arrivals.push((src, bytes));
+    }
+
+    /// The transport has got more of a datagram across, but not yet all.
+    pub fn handle_send_progress(&mut self, datagram_id: u64) {
+        self.state_machine.handle_send_progress(datagram_id);
+    }
+
+    /// The transport is done with a datagram: acknowledged, or given up. Every datagram must come
+    /// to this, since its stream sends no second copy before.
+    pub fn sent(&mut self, datagram_id: u64, now_ns: u64, is_acked: bool) {
+        self.state_machine.handle_sent(datagram_id, now_ns, is_acked);
+    }
+
+    /// Takes in clients' requests and backups' answers, commits with one fsync, and returns what to
+    /// send. Call it after any other method, and as often as clients should be served.
+    pub fn poll(&mut self, now_ns: u64) -> Result<Vec<Datagram>, Error> {
+        let mut datagrams = Vec::new();
+        for effect in self.unless_failed(|endpoint| endpoint.run_round(now_ns))? {
+            match effect {
+                Effect::Datagram(datagram) => datagrams.push(datagram),
+                Effect::Reply(client, reply) => self.server.reply(client, reply),
+                Effect::AskBackup(index, request) => self.links[index].request(request),
+            }
+        }
+        if self.state_machine.is_unused() {
+            self.links.iter_mut().for_each(Link::close);
+        }
+        Ok(datagrams)
+    }
+
+    fn run_round(&mut self, now_ns: u64) -> Result<Vec<Effect>, Error> {
+        for (index, link) in self.links.iter_mut().enumerate() {
+            link.report(index, &mut self.state_machine);
+        }
+        for (src, bytes) in self.arrivals.drain(..) {
+            self.state_machine.handle_datagram(src, &bytes, now_ns);
+        }
+        self.polls += 1;
+        self.server.forward_requests(&mut self.state_machine, now_ns, self.polls);
+        let entries = self.state_machine.decide(now_ns)?;
+        self.journal.commit(&entries, self.state_machine.state())?;
+        self.state_machine.release()
+    }
+
+    fn unless_failed<T>(
+        &mut self,
+        work: impl FnOnce(&mut Self) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        self.failure.clone().map_or(Ok(()), Err)?;
+        work(self).inspect_err(|error| self.failure = Some(error.clone()))
+    }
+}

@@ -1,0 +1,168 @@
+//! What a host has been given to send, and what became of it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{ChainHash, MAX_COUNTER, Message, Receipt, StreamId};
+use crate::limits::{self, ENDED_KEYS, KEY_BYTES, OUTBOX_BYTES, STREAM_BYTES};
+use crate::protocol::Outcome;
+
+/// A message's id is its host's number above this many bits of that host's own count.
+const COUNT_BITS: u32 = 40;
+
+/// A message that has not ended.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct PendingMessage {
+    pub message: Message,
+    pub at_ns: u64,
+    /// It is accepted once this LSN is stored by the leaf.
+    pub lsn: u64,
+}
+
+/// The sending end of a stream. Messages end in the order in which they were posted.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stream {
+    pub pending: VecDeque<PendingMessage>,
+    /// One more than the last sequence number that had a receipt.
+    pub confirmed: u64,
+    next: u64,
+    chain: ChainHash,
+    weight: usize,
+}
+
+impl Stream {
+    /// Every message before this sequence number has ended.
+    pub fn floor(&self) -> u64 {
+        self.next - self.pending.len() as u64
+    }
+
+    pub fn message(&self, sequence: u64) -> Option<&Message> {
+        Some(&self.pending.get(sequence.checked_sub(self.floor())? as usize)?.message)
+    }
+
+    fn is_valid(&self) -> bool {
+        let messages = || self.pending.iter().map(|pending| &pending.message);
+        (self.pending.len() as u64..MAX_COUNTER).contains(&self.next)
+            && messages().map(|it| it.sequence).eq(self.floor()..self.next)
+            && messages().all(Message::is_valid)
+            && self.weight == messages().map(|it| limits::weight(&it.payload)).sum()
+    }
+
+    /// Whether the receiver's story could be of this stream. An old receipt always could.
+    pub fn agrees_with(&self, receipt: Receipt) -> bool {
+        let chain = self.message(receipt.next).map_or(self.chain, |message| message.previous);
+        receipt.next < self.floor()
+            || receipt.next <= self.next
+                && receipt.chain == chain
+                && receipt.unbroken_from <= self.floor()
+    }
+}
+
+/// What is remembered under a client's key.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct KeyEntry {
+    pub stream: StreamId,
+    pub sequence: u64,
+    pub checksum: u32,
+    pub outcome: Option<Outcome>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Outbox {
+    streams: BTreeMap<StreamId, Stream>,
+    key_entries: BTreeMap<String, KeyEntry>,
+    /// Oldest first, which is how they are forgotten.
+    ended_keys: VecDeque<String>,
+    submitted: u64,
+    pending_weight: usize,
+}
+
+impl Outbox {
+    pub fn stream(&self, id: StreamId) -> &Stream {
+        static UNUSED: Stream = Stream {
+            pending: VecDeque::new(),
+            confirmed: 0,
+            next: 0,
+            chain: ChainHash(0),
+            weight: 0,
+        };
+        self.streams.get(&id).unwrap_or(&UNUSED)
+    }
+
+    pub fn stream_ids(&self) -> impl Iterator<Item = StreamId> {
+        self.streams.keys().copied()
+    }
+
+    pub fn key_entry(&self, key: &str) -> Option<KeyEntry> {
+        self.key_entries.get(key).copied()
+    }
+
+    pub fn weight(&self) -> usize {
+        self.pending_weight + self.key_entries.len() * KEY_BYTES
+    }
+
+    /// Size does not matter, or small messages would starve large ones.
+    pub fn has_room(&self, stream: StreamId) -> bool {
+        self.pending_weight < OUTBOX_BYTES && self.stream(stream).weight < STREAM_BYTES
+    }
+
+    /// Numbers a message as the next on `stream`.
+    pub fn next_message(&self, host: u32, stream: StreamId, key: &str, payload: &Bytes) -> Message {
+        let stream = self.stream(stream);
+        Message {
+            id: u64::from(host) << COUNT_BITS | self.submitted,
+            sequence: stream.next,
+            previous: stream.chain,
+            key: key.to_owned(),
+            checksum: crc32fast::hash(payload),
+            payload: payload.clone(),
+        }
+    }
+
+    pub(super) fn is_valid(&self) -> bool {
+        let streams = || self.streams.values();
+        let pending = streams().flat_map(|it| &it.pending).map(|pending| &pending.message.key);
+        let mut keys = Vec::from_iter(pending.chain(&self.ended_keys));
+        keys.sort_unstable();
+        self.submitted < MAX_COUNTER
+            && streams().all(Stream::is_valid)
+            && self.pending_weight == streams().map(|it| it.weight).sum()
+            && keys.into_iter().eq(self.key_entries.keys())
+    }
+
+    pub(super) fn admits(&self, id: StreamId, message: &Message) -> bool {
+        message.sequence == self.stream(id).next && !self.key_entries.contains_key(&message.key)
+    }
+
+    pub(super) fn push(&mut self, id: StreamId, pending: PendingMessage) {
+        let Message { sequence, checksum, ref key, ref payload, .. } = pending.message;
+        self.key_entries
+            .insert(key.clone(), KeyEntry { stream: id, sequence, checksum, outcome: None });
+        self.submitted += 1;
+        self.pending_weight += limits::weight(payload);
+        let stream = self.streams.entry(id).or_default();
+        assert_eq!(sequence, stream.next, "a stream's numbers have no gaps");
+        stream.next += 1;
+        stream.chain = pending.message.chain();
+        stream.weight += limits::weight(payload);
+        stream.pending.push_back(pending);
+    }
+
+    pub(super) fn end_oldest(&mut self, id: StreamId, outcome: Outcome) {
+        let stream = self.streams.entry(id).or_default();
+        let message = stream.pending.pop_front().expect("only a pending message ends").message;
+        if outcome == Outcome::Delivered {
+            stream.confirmed = message.sequence + 1;
+        }
+        stream.weight -= limits::weight(&message.payload);
+        self.pending_weight -= limits::weight(&message.payload);
+        self.key_entries.get_mut(&message.key).expect("a pending key is kept").outcome =
+            Some(outcome);
+        self.ended_keys.push_back(message.key);
+        if self.ended_keys.len() > ENDED_KEYS {
+            self.key_entries.remove(&self.ended_keys.pop_front().expect("there are too many"));
+        }
+    }
+}

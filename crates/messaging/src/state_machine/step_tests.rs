@@ -1,0 +1,326 @@
+//! Single steps of one or two state machines. The simulation shows that all ends well; these show
+//! when things happen, how much is held meanwhile, and what peers catch where no leaf does.
+
+use bytes::Bytes;
+
+use super::{Effect, StateMachine};
+use crate::limits::{self, OVERHEAD_BYTES};
+use crate::protocol::Outcome::{self, Delivered, Failed};
+use crate::protocol::{Outgoing, Reply, Request};
+use crate::state::{DurableState, Entry, StreamId};
+use crate::{Config, Datagram, Error, LeafProgress};
+
+const RESEND_NS: u64 = 80;
+const GIVE_UP_NS: u64 = 1000;
+const MIB: usize = 1 << 20;
+/// What the history may take for each message.
+const HISTORY_ENTRY_BYTES: usize = 32;
+
+/// A state machine with one client and no backups, and a leaf that vouches for whatever it is told.
+pub(super) struct TestEndpoint {
+    pub state_machine: StateMachine,
+    now_ns: u64,
+    replies: Vec<Reply>,
+}
+
+impl TestEndpoint {
+    pub fn new(host: u32) -> Self {
+        Self::with_disk(host, DurableState::default())
+    }
+
+    fn with_disk(host: u32, disk: DurableState) -> Self {
+        let config = Config {
+            dir: "".into(),
+            host,
+            hosts: vec![0, 1],
+            backups: Vec::new(),
+            leaf: None,
+            fabric_id: 0,
+            resend_after_ns: RESEND_NS,
+            give_up_after_ns: GIVE_UP_NS,
+            token: None,
+        };
+        let mut state_machine = StateMachine::new(config, disk);
+        state_machine.is_needed = true;
+        let mut endpoint = Self { state_machine, now_ns: 0, replies: Vec::new() };
+        while !endpoint.state_machine.is_open() {
+            endpoint
+                .state_machine
+                .handle_leaf_progress(LeafProgress {
+                    progress: endpoint.state_machine.replicated().unwrap_or_default(),
+                    is_current: true,
+                })
+                .unwrap();
+            endpoint.state_machine.decide(0).unwrap();
+            endpoint.state_machine.count_copies();
+        }
+        endpoint
+    }
+
+    fn round(&mut self) -> Result<Vec<Datagram>, Error> {
+        self.state_machine.decide(self.now_ns)?;
+        let progress = self.state_machine.state().progress();
+        self.state_machine.handle_leaf_progress(LeafProgress { progress, is_current: true })?;
+        let mut datagrams = Vec::new();
+        for effect in self.state_machine.release()? {
+            match effect {
+                Effect::Datagram(datagram) => datagrams.push(datagram),
+                Effect::Reply(_, reply) => self.replies.push(reply),
+                Effect::AskBackup(..) => unreachable!("it has no backups"),
+            }
+        }
+        Ok(datagrams)
+    }
+
+    /// What it sends at this time. The second round knows that the first has been stored by the
+    /// leaf.
+    pub fn at(&mut self, now_ns: u64) -> Vec<Datagram> {
+        self.now_ns = now_ns;
+        [self.round().unwrap(), self.round().unwrap()].concat()
+    }
+
+    fn asks(&mut self, request: Request) -> &mut Self {
+        assert!(self.state_machine.handle_request(0, &request, self.now_ns));
+        self
+    }
+
+    /// Its client has these messages for the other host, each of this `weight`.
+    pub fn posts(&mut self, keys: &[&str], weight: usize) -> &mut Self {
+        for &key in keys {
+            let (key, dst) = (key.to_owned(), 1 - self.state_machine.config.host);
+            self.asks(Request::Send(Outgoing { key, dst, priority: 7, payload: weighing(weight) }));
+        }
+        self
+    }
+
+    fn gets(&mut self, datagrams: &[Datagram]) -> &mut Self {
+        for datagram in datagrams {
+            self.state_machine.handle_datagram(1 - datagram.dst, &datagram.bytes, self.now_ns);
+        }
+        self
+    }
+
+    /// The transport is done with them.
+    fn has_sent(&mut self, datagrams: &[Datagram], is_acked: bool) -> &mut Self {
+        datagrams
+            .iter()
+            .for_each(|it| self.state_machine.handle_sent(it.datagram_id, self.now_ns, is_acked));
+        self
+    }
+
+    fn outcomes(&self) -> Vec<Outcome> {
+        let outcome = |reply: &Reply| match reply {
+            Reply::Ended { outcome, .. } => Some(*outcome),
+            _ => None,
+        };
+        self.replies.iter().filter_map(outcome).collect()
+    }
+
+    fn received(&self) -> u64 {
+        self.state_machine.state().inbox.last_position()
+    }
+
+    fn finds_itself_behind(&mut self) -> bool {
+        matches!(self.round(), Err(Error::Behind { .. }))
+    }
+}
+
+fn weighing(weight: usize) -> Bytes {
+    vec![0; weight.saturating_sub(OVERHEAD_BYTES)].into()
+}
+
+#[test]
+fn no_two_messages_in_a_fabric_have_one_id() {
+    let mut endpoints = [TestEndpoint::new(0), TestEndpoint::new(1)];
+    let messages = endpoints.each_mut().map(|endpoint| endpoint.posts(&["a", "b"], 0).at(0));
+    endpoints[0].gets(&messages[1]).at(1);
+    endpoints[1].gets(&messages[0]).at(1);
+    let ids = endpoints
+        .iter()
+        .flat_map(|endpoint| endpoint.state_machine.state().history())
+        .map(|entry| entry.id);
+    assert_eq!(std::collections::BTreeSet::from_iter(ids).len(), 4);
+}
+
+#[test]
+fn a_sender_acts_when_a_receipt_is_late_and_sooner_if_the_transport_gave_the_message_up() {
+    for (is_acked, wait_ns) in [(true, RESEND_NS), (false, RESEND_NS / 8)] {
+        let mut sender = TestEndpoint::new(0);
+        let first = sender.posts(&["a"], 0).at(0);
+        assert!(sender.has_sent(&first, is_acked).at(wait_ns - 1).is_empty());
+        let second = sender.at(wait_ns);
+        assert_eq!(second.len(), 1);
+        // A message that was given up goes again at once. For a late receipt, a query goes first.
+        let mut receiver = TestEndpoint::new(1);
+        let answer = receiver.gets(&second).at(wait_ns);
+        assert_eq!(receiver.received(), u64::from(!is_acked));
+        receiver.gets(&sender.has_sent(&second, true).gets(&answer).at(wait_ns));
+        assert_eq!(receiver.received(), 1);
+    }
+}
+
+#[test]
+fn a_message_whose_receipt_is_late_goes_again_only_if_the_receiver_lacks_it() {
+    for has_arrived in [true, false] {
+        let (mut sender, mut receiver) = (TestEndpoint::new(0), TestEndpoint::new(1));
+        let message = sender.posts(&["a"], MIB).at(0);
+        receiver.gets(&message[..usize::from(has_arrived)]).at(1);
+        let query = sender.has_sent(&message, true).at(RESEND_NS);
+        assert!(query.len() == 1 && query[0].bytes.len() < 100);
+        let answer = receiver.gets(&query).at(RESEND_NS);
+        let copies = sender.has_sent(&query, true).gets(&answer).at(RESEND_NS + 1);
+        assert_eq!(copies.len(), usize::from(!has_arrived));
+        sender.gets(&receiver.gets(&copies).at(RESEND_NS + 2)).at(RESEND_NS + 3);
+        assert_eq!((sender.outcomes(), receiver.received()), (vec![Delivered], 1));
+    }
+}
+
+#[test]
+fn copies_do_not_pile_up_behind_a_slow_transport_and_nor_do_messages_behind_one_that_failed() {
+    let mut sender = TestEndpoint::new(0);
+    let messages = sender.posts(&["a", "b"], 0).at(0);
+    assert!(sender.has_sent(&messages[..1], true).at(GIVE_UP_NS - 1).is_empty());
+
+    let mut sender = TestEndpoint::new(0);
+    let failed = sender.posts(&["a"], 0).at(0);
+    sender.at(GIVE_UP_NS);
+    assert!(sender.posts(&["b"], 0).at(GIVE_UP_NS).is_empty());
+    assert_eq!(sender.has_sent(&failed, false).at(GIVE_UP_NS).len(), 1);
+}
+
+#[test]
+fn a_stream_sends_a_window_ahead_of_its_receipts() {
+    let (mut sender, mut receiver) = (TestEndpoint::new(0), TestEndpoint::new(1));
+    let messages = sender.posts(&["a", "b", "c", "d", "e"], limits::WINDOW_BYTES / 2).at(0);
+    assert_eq!(messages.len(), 2);
+    // Receipts are enough, though the transport has yet to say that it is done.
+    let more = sender.gets(&receiver.gets(&messages).at(1)).at(2);
+    assert_eq!(more.len(), 2);
+    assert_eq!(sender.gets(&receiver.gets(&more[..1]).at(3)).at(4).len(), 1);
+}
+
+#[test]
+fn a_message_has_its_time_afresh_when_the_one_before_is_confirmed() {
+    let (mut sender, mut receiver) = (TestEndpoint::new(0), TestEndpoint::new(1));
+    let messages = sender.posts(&["a", "b"], 0).at(0);
+    sender.gets(&receiver.gets(&messages[..1]).at(1)).at(600);
+    sender.at(600 + GIVE_UP_NS - 1);
+    assert_eq!(sender.outcomes(), [Delivered]);
+    sender.at(600 + GIVE_UP_NS);
+    assert_eq!(sender.outcomes(), [Delivered, Failed]);
+}
+
+#[test]
+fn a_message_that_is_crossing_does_not_fail_unless_a_copy_has_crossed_whole_and_got_no_receipt() {
+    for (has_crossed, outcomes) in [(false, &[][..]), (true, &[Failed])] {
+        let mut sender = TestEndpoint::new(0);
+        let first = sender.posts(&["a"], 0).at(0);
+        let copy = sender.has_sent(&first, has_crossed).at(RESEND_NS);
+        sender.state_machine.handle_send_progress(copy[0].datagram_id);
+        sender.at(600);
+        sender.at(GIVE_UP_NS);
+        assert_eq!(sender.outcomes(), outcomes);
+    }
+}
+
+#[test]
+fn a_sender_that_has_used_a_number_twice_gets_nothing_through_and_finds_out() {
+    for has_given_up in [false, true] {
+        let mut receiver = TestEndpoint::new(1);
+        receiver.gets(&TestEndpoint::new(0).posts(&["a"], 0).at(0)).at(1);
+
+        let mut forgetful = TestEndpoint::new(0);
+        let lost = forgetful.posts(&["b"], 0).at(0);
+        let now_ns = if has_given_up { GIVE_UP_NS } else { 1 };
+        forgetful.at(now_ns);
+        let next = forgetful.has_sent(&lost, true).posts(&["c"], 0).at(now_ns);
+        let receipt = receiver.gets(&next).at(now_ns);
+        assert_eq!((next.len(), receiver.received()), (1, 1));
+        assert!(forgetful.gets(&receipt).finds_itself_behind());
+    }
+}
+
+#[test]
+fn a_sender_that_has_forgotten_giving_a_message_up_is_not_told_that_it_was_delivered() {
+    for is_acked in [true, false] {
+        let (mut sender, mut receiver) = (TestEndpoint::new(0), TestEndpoint::new(1));
+        let lost = sender.posts(&["a"], 0).at(0);
+        sender.has_sent(&lost, true).at(1);
+        sender.now_ns = 500;
+        let lost = sender.posts(&["b"], 0).at(500);
+        let old_disk = sender.state_machine.state().clone();
+        let mut second = sender.has_sent(&lost, is_acked).at(GIVE_UP_NS);
+        if is_acked {
+            // The sender first queries the receiver, and resends once that has reported a gap.
+            let gap = receiver.gets(&second).at(GIVE_UP_NS);
+            assert_eq!((second.len(), gap.len(), receiver.received()), (1, 1, 0));
+            second = sender.has_sent(&second, true).gets(&gap).at(GIVE_UP_NS);
+        }
+        let receipt = receiver.gets(&second).at(GIVE_UP_NS);
+        assert_eq!((sender.outcomes(), receiver.received()), (vec![Failed], 1));
+
+        assert!(TestEndpoint::with_disk(0, old_disk).gets(&receipt).finds_itself_behind());
+    }
+}
+
+#[test]
+fn a_receiver_that_has_forgotten_even_one_receipt_finds_out() {
+    let mut sender = TestEndpoint::new(0);
+    let receipt = TestEndpoint::new(1).gets(&sender.posts(&["a"], 0).at(0)).at(1);
+    let next = sender.gets(&receipt).posts(&["b"], 0).at(2);
+    assert!(TestEndpoint::new(1).gets(&next).finds_itself_behind());
+}
+
+#[test]
+fn a_client_is_fed_only_so_far_ahead_of_what_it_reads() {
+    let keys = Vec::from_iter((0..limits::UNREAD_REPLIES / 2).map(|key| key.to_string()));
+    let keys = Vec::from_iter(keys.iter().map(String::as_str));
+    let half_full = limits::CLIENT_BUFFER_BYTES / 2 + OVERHEAD_BYTES;
+    // `receiving` is a reply too.
+    for (count, weight, unread) in [(keys.len(), 0, keys.len()), (3, half_full, 1 + 2)] {
+        let (mut sender, mut receiver) = (TestEndpoint::new(0), TestEndpoint::new(1));
+        let receipt = receiver.gets(&sender.posts(&keys[..count], weight).at(0)).at(1);
+        receiver.gets(&sender.gets(&receipt).at(2)).asks(Request::Receive { after: None }).at(3);
+        assert_eq!((receiver.received(), receiver.replies.len()), (count as u64, unread));
+    }
+}
+
+#[test]
+fn a_client_that_has_hung_up_is_told_nothing_more() {
+    let mut sender = TestEndpoint::new(0);
+    sender.posts(&["a"], 0).state_machine.handle_hang_up(0);
+    sender.at(0);
+    sender.at(GIVE_UP_NS);
+    assert_eq!((sender.replies.len(), sender.state_machine.state().history().len()), (0, 1));
+}
+
+#[test]
+fn streams_the_outbox_and_the_inbox_fill_at_their_limits_and_have_room_again_as_they_empty() {
+    let (mut state, payload) = (DurableState::default(), weighing(4 * MIB));
+    let streams = Vec::from_iter((0..8).map(|priority| StreamId { peer: 1, priority }));
+    let held = |state: &DurableState| state.outbox.weight() + state.inbox.weight();
+    for number in 0..32 {
+        let stream = streams[number / 4];
+        assert!(state.outbox.has_room(stream) && state.inbox.has_room());
+        let message = state.outbox.next_message(0, stream, &number.to_string(), &payload);
+        state.apply(Entry::Submitted { stream, message: message.clone(), at_ns: 0 });
+        state.apply(Entry::Received { stream, message, at_ns: 0 });
+        // The history has no limit. It grows by one note for each message that arrives or ends.
+        assert_eq!(state.weight(), held(&state) + (number + 1) * HISTORY_ENTRY_BYTES);
+        assert_eq!(state.outbox.has_room(stream), number % 4 < 3);
+    }
+    assert!(!state.outbox.has_room(StreamId { peer: 2, priority: 0 }) && !state.inbox.has_room());
+    assert_eq!(held(&state), 256 * MIB + 32 * limits::KEY_BYTES);
+
+    state.apply(Entry::Ended { stream: streams[0], outcome: Failed, at_ns: 0 });
+    state.apply(Entry::Acknowledged { position: 1 });
+    assert!(state.outbox.has_room(streams[0]) && state.inbox.has_room());
+    assert_eq!(state.weight(), held(&state) + 33 * HISTORY_ENTRY_BYTES);
+    assert_eq!(held(&state), 248 * MIB + 32 * limits::KEY_BYTES);
+
+    // That was room for one.
+    let message = state.outbox.next_message(0, streams[0], "last", &payload);
+    state.apply(Entry::Submitted { stream: streams[0], message, at_ns: 0 });
+    state.apply(Entry::Ended { stream: streams[1], outcome: Failed, at_ns: 0 });
+    assert!(!state.outbox.has_room(streams[0]));
+}
