@@ -9,8 +9,11 @@ use crate::faults::FAULT_KEYS;
 use crate::inputs::FileCache;
 use crate::loads::LOAD_KEYS;
 use crate::request::Request;
-use crate::source::Place;
+use crate::source::{Place, Source};
 use crate::{presets, profiles};
+
+/// What errors call a scenario that was given as text.
+const TEXT_NAME: &str = "<string>";
 
 pub(crate) struct Layers {
     /// Lowest first. There is at least one.
@@ -22,8 +25,13 @@ pub(crate) struct Layers {
 impl Layers {
     pub fn of(request: &Request, cache: &FileCache) -> Result<Self, Error> {
         let mut layers = Self { tables: Vec::new(), quoted_ecn: None };
-        if let Some(path) = &request.scenario {
-            let mut file = Node::parse(&cache.read(&cache.locate_scenario(path))?.1)?;
+        let source = match (&request.text, &request.scenario) {
+            (Some(text), _) => Some(Source::file(Path::new(TEXT_NAME), text.clone())),
+            (None, Some(path)) => Some(cache.read(&cache.locate_scenario(path))?.1),
+            (None, None) => None,
+        };
+        if let Some(source) = source {
+            let mut file = Node::parse(&source)?;
             layers.quoted_ecn = QuotedThresholds::take_from(&mut file)?;
             layers.tables.push(file);
         }

@@ -8,6 +8,8 @@ pub struct Request {
     /// The scenario file, or a shipped one's name. It can be left out if `topology` and `flows`
     /// are given.
     pub scenario: Option<PathBuf>,
+    /// A scenario's TOML, in place of a file. The paths in it are relative to the working directory.
+    pub text: Option<String>,
     /// The schemes or labels to run, in place of the scenario's own list.
     pub schemes: Vec<String>,
     /// A profile, in place of the scenario's own.
