@@ -5,10 +5,18 @@
 //! each, and the rest follow as those cores come free. Once all have begun, cores that come free go
 //! to the runs that are left.
 
+use std::num::NonZeroUsize;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Condvar, Mutex, MutexGuard};
 
 use fabric_engine::{Placement, SpareCores};
+
+/// How many cores to use, given the limit on `threads` that the user set, if any.
+pub fn usable_cores(threads: Option<NonZeroUsize>) -> usize {
+    // The limit is only a ceiling, and a million threads could not be started.
+    const MAX_THREADS: usize = 1024;
+    threads.or(std::thread::available_parallelism().ok()).map_or(1, usize::from).min(MAX_THREADS)
+}
 
 /// The cores that one task holds, until it is dropped.
 pub struct CoreAllocation<'a> {

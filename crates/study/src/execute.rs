@@ -16,7 +16,7 @@ use fabric_scenario::Scenario;
 use serde::{Deserialize, Serialize};
 
 use crate::recovery::Opened;
-use crate::{Error, Job, JobFactory, ProgressFile, Recovery};
+use crate::{Error, JobFactory, ProgressFile, Recovery};
 
 /// A run that is built and has not begun.
 pub struct PreparedRun<'a> {
@@ -73,18 +73,20 @@ impl<'a> PreparedRun<'a> {
         control: &RunControl<'_>,
     ) -> Result<Run, Error> {
         let Self { scenario, label, seed, experiment, recovery } = self;
-        let outline = fabric_engine::initial_summary(&experiment, scenario.name(), label);
+        let summary = fabric_engine::initial_summary(&experiment, scenario.name(), label);
         let job = JobFactory::default().job(scenario, label, seed);
-        let begun = match recovery.open(dir, &job, outline)? {
-            Opened::Begun(writer, outline) => RunOutput { writer: *writer, summary: outline },
+        let begun = match recovery.open(dir, &job, summary)? {
+            Opened::Begun(writer, summary) => RunOutput { writer: *writer, summary },
             Opened::Ended(run) => return Ok(run),
         };
         let (folder, key) = (CheckpointFolder::of(dir), job.key().to_hex());
         let store = recovery.store.unwrap_or(&folder);
         let checkpoints = Checkpoints { store, key: &key, interval: recovery.interval };
-        let gauge = ProgressFile::start(dir);
+        let progress_file = ProgressFile::start(dir);
         let on_progress = |share| {
-            gauge.iter().for_each(|gauge| gauge.set(share));
+            if let Some(file) = &progress_file {
+                file.set(share);
+            }
             (control.on_progress)(share);
         };
         let control = &RunControl { on_progress: &on_progress, ..*control };
@@ -96,23 +98,6 @@ impl<'a> PreparedRun<'a> {
             folder.remove();
         }
         Ok(Run { dir: dir.to_owned(), summary })
-    }
-}
-
-impl Job {
-    /// Runs it into `dir`, or goes on with it there, and measures it. `place` is told how many
-    /// threads would be useful.
-    pub fn run(
-        &self,
-        dir: &Path,
-        place: impl FnOnce(usize) -> Placement,
-        control: &RunControl<'_>,
-    ) -> Result<MeasuredRun, Error> {
-        let scenario = self.load()?;
-        let ready = PreparedRun::new(&scenario, &self.label, self.seed)?;
-        let ready = ready.with(Recovery { may_resume: true, ..Recovery::default() });
-        let placement = place(ready.useful_threads());
-        MeasuredRun::of(&ready.run(dir, &placement, control)?)
     }
 }
 

@@ -1,21 +1,61 @@
 //! Small files that a crash leaves whole or not at all.
 
+use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::Path;
 
 use fabric_records::FolderLock;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tempfile::NamedTempFile;
 
 use crate::error::{At, Error};
 
+/// A file that gets its name only once it is complete, so that a full disk leaves no part of it.
+pub struct AtomicFile<'a> {
+    path: &'a Path,
+    staged: NamedTempFile<File>,
+}
+
+impl<'a> AtomicFile<'a> {
+    /// Begins a file for `path`, which a user chose. Renaming would put a plain file in the place of
+    /// a device such as /dev/stdout, so anything but a plain file there is refused.
+    pub fn create(path: &'a Path) -> io::Result<Self> {
+        if path.symlink_metadata().is_ok_and(|present| !present.is_file()) {
+            return Err(io::Error::other("it is not a plain file"));
+        }
+        Self::replacing(path)
+    }
+
+    /// Writes all of a file for `path`, as [`Self::create`] and [`Self::commit`] do.
+    pub fn write(path: &'a Path, contents: &[u8]) -> io::Result<()> {
+        let staged = Self::create(path)?;
+        staged.file().write_all(contents)?;
+        staged.commit()
+    }
+
+    fn replacing(path: &'a Path) -> io::Result<Self> {
+        let folder = path.parent().unwrap_or(Path::new("."));
+        // Left to itself, `tempfile` would make a file that only its owner can read.
+        let staged = tempfile::Builder::new().make_in(folder, |path| File::create_new(path))?;
+        Ok(Self { path, staged })
+    }
+
+    /// The file to write to.
+    pub fn file(&self) -> &File {
+        self.staged.as_file()
+    }
+
+    /// Gives the file its name. If this is not called, the file is removed.
+    pub fn commit(self) -> io::Result<()> {
+        self.staged.persist(self.path).map(drop).map_err(|failure| failure.error)
+    }
+}
+
 pub(crate) fn write(path: &Path, bytes: &[u8]) -> Result<(), Error> {
-    let folder = path.parent().unwrap_or(Path::new("."));
-    // Left to itself, `tempfile` would make a file that only its owner can read.
-    let create = |path: &Path| std::fs::File::create_new(path);
-    let mut staged = tempfile::Builder::new().make_in(folder, create).at(path)?;
-    staged.write_all(bytes).and_then(|()| staged.as_file().sync_all()).at(path)?;
-    staged.persist(path).map(drop).map_err(|error| error.error).at(path)
+    let staged = AtomicFile::replacing(path).at(path)?;
+    staged.file().write_all(bytes).and_then(|()| staged.file().sync_all()).at(path)?;
+    staged.commit().at(path)
 }
 
 pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<(), Error> {
@@ -33,7 +73,7 @@ pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, E
 /// Reads a file that a user wrote by hand. It may be a pipe, but not an endless one.
 pub fn read_small_text(path: &Path) -> io::Result<String> {
     const MAX_BYTES: u64 = 1 << 20;
-    let mut file = std::fs::File::open(path)?.take(MAX_BYTES + 1);
+    let mut file = File::open(path)?.take(MAX_BYTES + 1);
     let text = io::read_to_string(&mut file);
     if file.limit() == 0 { Err(io::Error::other("it holds more than 1 MiB")) } else { text }
 }

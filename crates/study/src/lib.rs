@@ -1,38 +1,47 @@
-//! Many runs towards one answer.
+//! Many runs towards one answer. The `fabric-bench` library is the public face of this crate.
 //!
+//! - A [`PreparedRun`] simulates one scheme and seed into a folder.
+//! - The [`Scheduler`] does many of those on this machine. It shares the cores between them, reports
+//!   [`Progress`] and stops when it is told to.
 //! - A [`Job`] is one run's inputs, complete, with a key that says whether it has been done before.
-//!   A [`Planner`] makes many from one scenario, and [`PreparedRun`] runs one into a folder.
-//! - A [`Runner`] turns a [`Batch`] of jobs into results: [`LocalRunner`] on this machine, whose cores
-//!   [`cores`] shares out, or a cluster's client.
+//!   A [`Planner`] makes many from one scenario.
+//! - A [`Runner`] turns a [`Batch`] of jobs into results, and does no job twice. It is either a
+//!   [`LocalRunner`], which uses the scheduler, or a cluster's client.
 //! - A [`sweep`] is one batch, over the values of some [`Axis`].
-//! - [`tune`] and [`buffer`] are searches. They choose each of their [`SearchRuns`] from the last.
+//! - [`tune`] and [`buffer`] are searches, which choose each batch from the results of the last.
+//!   [`SearchRuns`] collects their runs.
 
 pub mod buffer;
-pub mod cores;
+mod cores;
 mod error;
 mod execute;
 mod files;
 mod job;
 mod local;
 mod planner;
+mod progress;
 mod progress_file;
 mod recovery;
 mod runner;
+mod scheduler;
 mod search_runs;
 pub mod sweep;
 mod text;
 pub mod tune;
 mod values;
 
+pub use cores::usable_cores;
 pub use error::Error;
 pub use execute::{MeasuredRun, PreparedRun};
-pub use files::read_small_text;
+pub use files::{AtomicFile, read_small_text};
 pub use job::{BUILD, InputFile, Job, JobFactory, Key};
 pub use local::{LocalRunner, Retention};
 pub use planner::{Overrides, Planner, Seeds};
+pub use progress::{BatchControl, Progress, RunCounts, RunProgress, RunStage};
 pub use progress_file::ProgressFile;
 pub use recovery::Recovery;
-pub use runner::{Batch, BatchControl, BatchManifest, JobEntry, Outcome, RunCounts, Runner};
+pub use runner::{Batch, BatchManifest, JobEntry, Outcome, Runner};
+pub use scheduler::{PlannedRun, Scheduler, Subprocesses};
 pub use search_runs::SearchRuns;
 pub use values::{Axis, Range, Values};
 

@@ -3,14 +3,15 @@
 use std::collections::HashMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
 
-use fabric_engine::RunControl;
 use fabric_records::{FolderLock, Run};
 
-use crate::cores::{CoreAllocation, run_on_cores};
 use crate::error::Error;
-use crate::{Batch, BatchControl, Job, Key, MeasuredRun, Outcome, RunCounts, Runner, files};
+use crate::scheduler::{Slot, Task};
+use crate::{
+    Batch, BatchControl, Job, Key, MeasuredRun, Outcome, Recovery, RunCounts, RunStage, Runner,
+    Scheduler, files,
+};
 
 const VARIED: &str = "varied";
 
@@ -20,9 +21,19 @@ const VARIED: &str = "varied";
 /// written last, and it alone says that a job is done. `<key>.varied` has the job's values, for listings.
 pub struct LocalRunner {
     store: PathBuf,
-    cores: usize,
-    keep: Retention,
+    scheduler: Scheduler,
+    retention: Retention,
     _lock: FolderLock,
+}
+
+/// A job that has no result in the store yet.
+struct MissingJob<'a> {
+    runner: &'a LocalRunner,
+    key: Key,
+    job: &'a Job,
+    /// The job's values for the batch's varied keys, in words.
+    varied: String,
+    copies: usize,
 }
 
 /// What stays of a run once it has been measured.
@@ -36,10 +47,13 @@ pub enum Retention {
 
 impl LocalRunner {
     /// Opens or makes a store, and keeps others out of it for as long as this lives.
-    pub fn open(store: &Path, cores: usize, keep: Retention) -> Result<Self, Error> {
+    pub fn open(store: &Path, scheduler: Scheduler, retention: Retention) -> Result<Self, Error> {
         let refuse = || Error::Refused(format!("another command is using {}", store.display()));
         let lock = files::lock(store)?.ok_or_else(refuse)?;
-        Ok(Self { store: store.to_owned(), cores, keep, _lock: lock })
+        // A folder that is named after a job's key can only hold an earlier attempt at that job.
+        let recovery = Recovery { may_resume: true, ..scheduler.recovery };
+        let scheduler = Scheduler { recovery, ..scheduler };
+        Ok(Self { store: store.to_owned(), scheduler, retention, _lock: lock })
     }
 
     /// Where a job's run folder is, if it has been kept.
@@ -65,19 +79,15 @@ impl LocalRunner {
     fn recall(&self, key: Key) -> Option<MeasuredRun> {
         let folder = self.folder(key);
         let measured = files::read_json(&folder.with_extension("json")).ok()?;
-        measured.filter(|_| self.keep == Retention::Metrics || Run::open(&folder).is_ok())
+        measured.filter(|_| self.retention == Retention::Metrics || Run::open(&folder).is_ok())
     }
 
-    fn run_one(
-        &self,
-        job: &Job,
-        allocation: &mut CoreAllocation<'_>,
-        watch: &RunControl<'_>,
-    ) -> Result<Outcome, Error> {
-        let folder = self.folder(job.key());
+    fn run_one(&self, key: Key, job: &Job, slot: &mut Slot<'_, '_>) -> Result<Outcome, Error> {
+        let folder = self.folder(key);
         let result = folder.with_extension("json");
         files::remove(&result)?;
-        let run = || job.run(&folder, |useful| allocation.placement(useful), watch);
+        let run =
+            || MeasuredRun::of(&slot.simulate(&job.load()?, &job.label, job.seed, &folder)?);
         let measured = match salvage(&folder)?.map_or_else(run, Ok) {
             // A load can be sound on one seed and not on another. That is this job's trouble alone.
             Err(Error::Scenario(error)) => return Ok(Outcome::Failed(error.to_string())),
@@ -87,7 +97,7 @@ impl LocalRunner {
             return Ok(Outcome::Pending);
         }
         files::write_json(&result, &measured)?;
-        if self.keep == Retention::Metrics {
+        if self.retention == Retention::Metrics {
             files::remove(&folder)?;
         }
         Ok(Outcome::Done(measured.into()))
@@ -107,51 +117,55 @@ fn salvage(folder: &Path) -> Result<Option<MeasuredRun>, Error> {
     Ok(measured)
 }
 
+impl Task for MissingJob<'_> {
+    type Output = (Key, Outcome);
+
+    fn label(&self) -> &str {
+        &self.job.label
+    }
+
+    fn seed(&self) -> u64 {
+        self.job.seed
+    }
+
+    fn copies(&self) -> usize {
+        self.copies
+    }
+
+    fn execute(&self, slot: &mut Slot<'_, '_>) -> Result<(Self::Output, RunStage), Error> {
+        self.runner.note_varied(self.key, &self.varied);
+        let outcome = self.runner.run_one(self.key, self.job, slot)?;
+        let stage = match outcome {
+            Outcome::Done(_) => RunStage::Done,
+            Outcome::Failed(_) => RunStage::Failed,
+            Outcome::Pending => RunStage::Interrupted,
+        };
+        Ok(((self.key, outcome), stage))
+    }
+}
+
 impl Runner for LocalRunner {
-    fn run(&self, batch: &Batch, watch: &BatchControl<'_>) -> Result<Vec<Outcome>, Error> {
+    fn run(&self, batch: &Batch, control: &BatchControl<'_>) -> Result<Vec<Outcome>, Error> {
         let keys: Vec<_> = batch.jobs.iter().map(|(job, _)| job.key()).collect();
-        let mut progress = RunCounts { total: keys.len(), ..RunCounts::default() };
-        let (mut outcomes, mut copies, mut to_do) = (HashMap::new(), HashMap::new(), Vec::new());
+        let mut outcomes = HashMap::new();
+        let mut missing = Vec::new();
+        let mut positions_in_missing = HashMap::new();
+        let mut reused = 0;
         for (&key, (job, values)) in keys.iter().zip(&batch.jobs) {
-            *copies.entry(key).or_insert(0) += 1;
             if let Some(measured) = self.recall(key) {
                 outcomes.insert(key, Outcome::Done(measured.into()));
-                progress.reused += 1;
-            } else if copies[&key] == 1 {
-                to_do.push((key, job, values));
+                reused += 1;
+                continue;
             }
+            let position = *positions_in_missing.entry(key).or_insert_with(|| {
+                let varied = batch.describe(values);
+                missing.push(MissingJob { runner: self, key, job, varied, copies: 0 });
+                missing.len() - 1
+            });
+            missing[position].copies += 1;
         }
-        let progress = Mutex::new(RunCounts { done: progress.reused, ..progress });
-        let tell = |change: &dyn Fn(&mut RunCounts)| {
-            let mut progress = progress.lock().expect("the watcher does not panic");
-            change(&mut progress);
-            (watch.on_progress)(*progress);
-        };
-        tell(&|_| ());
-        let should_stop = watch.should_stop;
-        outcomes.extend(run_on_cores(
-            &to_do,
-            self.cores,
-            should_stop,
-            |&(key, job, values), allocation| {
-                self.note_varied(key, &batch.describe(values));
-                tell(&|progress| progress.running += 1);
-                let outcome = self.run_one(
-                    job,
-                    allocation,
-                    &RunControl { on_progress: &|_| (), should_stop },
-                )?;
-                tell(&|progress| {
-                    progress.running -= 1;
-                    match outcome {
-                        Outcome::Done(_) => progress.done += copies[&key],
-                        Outcome::Failed(_) => progress.failed += copies[&key],
-                        Outcome::Pending => {}
-                    }
-                });
-                Ok::<_, Error>((key, outcome))
-            },
-        )?);
+        let counts = RunCounts { total: keys.len(), done: reused, reused, ..RunCounts::default() };
+        outcomes.extend(self.scheduler.schedule(&missing, counts, control)?);
         Ok(keys.iter().map(|key| outcomes.get(key).cloned().unwrap_or(Outcome::Pending)).collect())
     }
 

@@ -1,15 +1,18 @@
 //! Makes checked jobs from one request and many small changes to it.
 
+use std::ops::Range;
+use std::sync::Arc;
+
 use fabric_scenario::{Loader, Request, Scenario};
 
 use crate::{Error, Job, JobFactory};
 
 /// What is to be run, before a study changes it. Its files are read once and shared by all jobs.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct Planner {
     request: Request,
-    loader: Loader,
-    maker: JobFactory,
+    loader: Arc<Loader>,
+    factory: Arc<JobFactory>,
 }
 
 /// Keys and their values, as `--set` takes them.
@@ -26,7 +29,7 @@ pub struct Seeds {
 
 impl Seeds {
     /// Each must fit in a resolved scenario, and TOML's integers are signed.
-    pub fn of(self, scenario: &Scenario) -> Result<std::ops::Range<u64>, Error> {
+    pub fn of(self, scenario: &Scenario) -> Result<Range<u64>, Error> {
         let first = self.first.unwrap_or(scenario.seed());
         let end = first.checked_add(self.count).filter(|&end| end <= 1 << 63);
         let refuse = || Error::Refused("the seed is too large; use one below 2^63".into());
@@ -35,9 +38,9 @@ impl Seeds {
 }
 
 impl Planner {
-    /// Nothing is read yet.
-    pub fn new(request: Request) -> Self {
-        Self { request, loader: Loader::default(), maker: JobFactory::default() }
+    /// Nothing is read yet. The `loader` may have read the files already.
+    pub fn new(request: Request, loader: Arc<Loader>) -> Self {
+        Self { request, loader, factory: Arc::default() }
     }
 
     /// The scenario with `changes`, checked under all of its schemes or else `only` one.
@@ -54,8 +57,8 @@ impl Planner {
         self.loader.load(&request)
     }
 
-    /// One run of a scenario that was loaded here.
-    pub fn job(&self, scenario: &Scenario, label: &str, seed: u64) -> Job {
-        self.maker.job(scenario, label, seed)
+    /// The runs of one scheme on each of the `seeds`, for a scenario that was loaded here.
+    pub fn jobs(&self, scenario: &Scenario, label: &str, seeds: Range<u64>) -> Vec<Job> {
+        seeds.map(|seed| self.factory.job(scenario, label, seed)).collect()
     }
 }

@@ -30,7 +30,7 @@ impl Recovery<'_> {
     /// The interval of a run that neither takes checkpoints nor starts from one.
     pub const NEVER: Duration = Duration::MAX;
 
-    pub(crate) fn open(&self, dir: &Path, job: &Job, outline: Summary) -> Result<Opened, Error> {
+    pub(crate) fn open(&self, dir: &Path, job: &Job, summary: Summary) -> Result<Opened, Error> {
         let (mut writer, attempts) = if self.may_resume && dir.exists() {
             ensure_same_inputs(dir, job)?;
             match RunWriter::reopen(dir) {
@@ -38,12 +38,12 @@ impl Recovery<'_> {
                 reopened => reopened.map_err(Error::Folder)?,
             }
         } else {
-            (RunWriter::create(dir, &outline, &job.scenario).map_err(Error::Folder)?, 0)
+            (RunWriter::create(dir, &summary, &job.scenario).map_err(Error::Folder)?, 0)
         };
         for (name, file) in &job.files {
             writer.attach(name, file.shared())?;
         }
-        Ok(Opened::Begun(Box::new(writer), Summary { attempts, ..outline }))
+        Ok(Opened::Begun(Box::new(writer), Summary { attempts, ..summary }))
     }
 }
 

@@ -1,10 +1,8 @@
 //! What sweeps and searches ask of a machine or a cluster.
 
-use std::sync::atomic::AtomicBool;
-
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Job, Key, MeasuredRun};
+use crate::{BatchControl, Error, Job, Key, MeasuredRun};
 
 /// Somewhere that runs jobs and remembers their results.
 pub trait Runner {
@@ -13,7 +11,7 @@ pub trait Runner {
     ///
     /// A runner that outlives this process goes on without it, even after `should_stop`. Running
     /// the same batch again, which has the same [`Batch::id`], then attaches to it.
-    fn run(&self, batch: &Batch, watch: &BatchControl<'_>) -> Result<Vec<Outcome>, Error>;
+    fn run(&self, batch: &Batch, control: &BatchControl<'_>) -> Result<Vec<Outcome>, Error>;
 
     /// Ends whatever of a batch would go on without this process. Results so far are kept.
     fn cancel(&self, batch: Key) -> Result<(), Error>;
@@ -56,7 +54,7 @@ pub struct JobEntry {
 
 impl Batch {
     /// Leaves out the scenarios and their files.
-    pub fn outline(&self) -> BatchManifest {
+    pub fn manifest(&self) -> BatchManifest {
         let jobs = self.jobs.iter().map(|(job, values)| JobEntry {
             key: job.key(),
             label: job.label.clone(),
@@ -80,49 +78,6 @@ impl Batch {
             hasher.update(job.key().as_bytes());
         }
         hasher.finalize()
-    }
-}
-
-/// How a caller follows a batch and stops waiting for it.
-pub struct BatchControl<'a> {
-    /// Told once the runner has taken the whole batch, and then from time to time.
-    pub on_progress: &'a (dyn Fn(RunCounts) + Sync),
-    /// Once set, [`Runner::run`] returns soon with the outcomes so far.
-    pub should_stop: &'a AtomicBool,
-}
-
-/// A batch's jobs, counted.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RunCounts {
-    /// All of them.
-    pub total: usize,
-    /// Those that have a result.
-    pub done: usize,
-    /// Those of the `done` that had one before they were asked for.
-    pub reused: usize,
-    /// Those that were given up on.
-    pub failed: usize,
-    /// Those under way.
-    pub running: usize,
-}
-
-impl RunCounts {
-    /// Counts the outcomes of a batch that is no longer being waited for.
-    pub fn of(outcomes: &[Outcome]) -> Self {
-        let done = outcomes.iter().filter_map(Outcome::measured).count();
-        let failed = outcomes.iter().filter(|it| matches!(it, Outcome::Failed(_))).count();
-        Self { total: outcomes.len(), done, failed, ..Self::default() }
-    }
-}
-
-impl std::fmt::Display for RunCounts {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{} of {} runs done", self.done, self.total)?;
-        let rest =
-            [(self.reused, "from before"), (self.running, "running"), (self.failed, "failed")];
-        rest.iter()
-            .filter(|it| it.0 > 0)
-            .try_for_each(|(count, what)| write!(f, ", {count} {what}"))
     }
 }
 

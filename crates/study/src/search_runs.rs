@@ -8,7 +8,7 @@ use crate::{Batch, BatchControl, Error, Job, MeasuredRun, Outcome, Overrides, Ru
 /// All the runs of one search.
 pub struct SearchRuns<'a> {
     runner: &'a dyn Runner,
-    watch: &'a BatchControl<'a>,
+    control: &'a BatchControl<'a>,
     /// The jobs of all rounds so far, and what became of them.
     all: Batch,
     outcomes: Vec<Outcome>,
@@ -22,14 +22,14 @@ pub(crate) struct Candidate {
 }
 
 impl<'a> SearchRuns<'a> {
-    /// `watch` is told of each round's progress in turn.
-    pub fn new(name: String, runner: &'a dyn Runner, watch: &'a BatchControl<'a>) -> Self {
-        Self { runner, watch, all: Batch { name, ..Batch::default() }, outcomes: Vec::new() }
+    /// `control` is told of each round's progress in turn.
+    pub fn new(name: String, runner: &'a dyn Runner, control: &'a BatchControl<'a>) -> Self {
+        Self { runner, control, all: Batch { name, ..Batch::default() }, outcomes: Vec::new() }
     }
 
     /// Writes all the runs so far into `dir`, as a sweep's are written.
     pub fn write_table(&self, dir: &Path) -> Result<(), Error> {
-        Table { outline: &self.all.outline(), outcomes: &self.outcomes }.write(dir)
+        Table { manifest: &self.all.manifest(), outcomes: &self.outcomes }.write(dir)
     }
 
     /// Runs the choices as one batch, and gives each one's results. A search cannot go on without
@@ -41,7 +41,7 @@ impl<'a> SearchRuns<'a> {
             let Batch { name, varied, jobs } = &self.all;
             let round =
                 Batch { name: name.clone(), varied: varied.clone(), jobs: jobs[first..].into() };
-            self.outcomes.extend(self.runner.run(&round, self.watch)?);
+            self.outcomes.extend(self.runner.run(&round, self.control)?);
         }
         let mut outcomes = self.outcomes[first..].iter();
         let mut result = |job: &Job| match outcomes.next() {

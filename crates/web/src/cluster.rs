@@ -159,7 +159,7 @@ impl Source for Cluster {
         if outline.varied.is_empty() && is_whole && outcomes.len() <= MAX_RUNS_IN_A_REPORT {
             return self.compare(outline.jobs.iter().map(|job| job.key.into()));
         }
-        Ok(Table { outline: &outline, outcomes: &outcomes }.page().html())
+        Ok(Table { manifest: &outline, outcomes: &outcomes }.page().html())
     }
 }
 

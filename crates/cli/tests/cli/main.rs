@@ -25,6 +25,7 @@ mod invariants;
 mod kestrel_study;
 mod labels;
 mod layers;
+mod library;
 mod link_order;
 #[cfg(target_os = "linux")]
 mod live;

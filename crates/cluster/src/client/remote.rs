@@ -73,7 +73,7 @@ impl Runner for Remote {
         batch: &Batch,
         watch: &BatchControl<'_>,
     ) -> Result<Vec<Outcome>, fabric_study::Error> {
-        let outline = batch.outline();
+        let outline = batch.manifest();
         Ok(self.wait(async {
             let submitted = tokio::select! {
                 submitted = self.client.submit(batch, &outline, &self.owner) => submitted?,
@@ -228,7 +228,9 @@ impl Client {
                     ended.insert(run, outcome(state, record));
                 }
                 let running = news.status.running;
-                (watch.on_progress)(RunCounts { reused, running, ..tally(outline, &ended) });
+                (watch.on_progress)(
+                    &RunCounts { reused, running, ..tally(outline, &ended) }.into(),
+                );
                 if pending.is_empty() {
                     return Ok(());
                 }

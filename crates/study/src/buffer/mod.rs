@@ -25,26 +25,43 @@ pub struct Sizing {
     pub least: Bytes,
     /// The largest. By default, four times the scenario's.
     pub most: Option<Bytes>,
-    /// A size passes only if it passes on all of these.
-    pub seeds: Seeds,
-    /// On how many of the seeds after those the answer is checked.
+    /// On how many of the seeds after the searched ones the answer is checked. At least 1.
     pub fresh_seeds: u64,
     /// Whether `queue_limit` and `pause_threshold` keep their share of the buffer, or else their size.
     pub scales_limits: bool,
 }
 
-/// A sizing whose inputs have been checked, and what it has found.
-pub struct Sizer<'a> {
-    planner: &'a Planner,
+impl Default for Sizing {
+    fn default() -> Self {
+        Self { least: Bytes(100_000), most: None, fresh_seeds: 3, scales_limits: false }
+    }
+}
+
+/// A sizing whose inputs have been checked.
+pub struct Sizer {
+    planner: Planner,
     sizing: Sizing,
     seeds: Range<u64>,
     fresh_seeds: Range<u64>,
     requirements: Vec<Requirement>,
-    /// In the scenario's order.
+    schemes: Vec<SizedScheme>,
+}
+
+/// What a sizing found.
+#[derive(Debug)]
+pub struct BufferSizes {
+    /// The seeds that were searched.
+    pub seeds: Range<u64>,
+    /// The seeds on which each answer was checked.
+    pub fresh_seeds: Range<u64>,
+    /// What a size had to achieve.
+    pub requirements: Vec<Requirement>,
+    /// One for each scheme, in the scenario's order.
     pub schemes: Vec<SizedScheme>,
 }
 
 /// What has been found for one scheme.
+#[derive(Debug)]
 pub struct SizedScheme {
     /// Its label.
     pub scheme: String,
@@ -60,9 +77,13 @@ pub struct SizedScheme {
 }
 
 impl Sizing {
-    /// Checks everything, given the `scenario` that the `planner` loads unchanged.
-    pub fn plan<'a>(self, planner: &'a Planner, scenario: &Scenario) -> Result<Sizer<'a>, Error> {
-        let seeds = self.seeds.of(scenario)?;
+    /// Checks everything, given the `scenario` that the `planner` loads unchanged. A size will
+    /// pass only if it passes on all the `seeds`.
+    pub fn plan(self, planner: Planner, scenario: &Scenario, seeds: Seeds) -> Result<Sizer, Error> {
+        if self.fresh_seeds == 0 {
+            return Err(Error::Refused("checking a size takes at least 1 fresh seed".into()));
+        }
+        let seeds = seeds.of(scenario)?;
         let fresh_seeds = Seeds { first: Some(seeds.end), count: self.fresh_seeds }.of(scenario)?;
         let mut requirements = scenario.requirements().to_vec();
         if requirements.is_empty() {
@@ -92,11 +113,25 @@ impl Sizing {
     }
 }
 
-impl Sizer<'_> {
+impl SizedScheme {
+    /// The smallest buffer that passes on the searched seeds, if any does.
+    pub fn smallest(&self) -> Option<Bytes> {
+        self.search.passing().map(|(smallest, _)| smallest)
+    }
+
+    /// Whether there is such a size, and it passes on the fresh seeds too.
+    pub fn is_confirmed(&self) -> bool {
+        self.smallest().is_some() && self.fresh_fault.is_none()
+    }
+}
+
+impl Sizer {
     /// Finds each scheme's size, and checks it on the fresh seeds.
-    pub fn run(&mut self, rounds: &mut SearchRuns<'_>) -> Result<(), Error> {
+    pub fn run(mut self, rounds: &mut SearchRuns<'_>) -> Result<BufferSizes, Error> {
         self.search(rounds)?;
-        self.confirm(rounds)
+        self.confirm(rounds)?;
+        let Self { seeds, fresh_seeds, requirements, schemes, .. } = self;
+        Ok(BufferSizes { seeds, fresh_seeds, requirements, schemes })
     }
 
     /// The search stops at the very edge of what its own seeds need, so another seed may need more.
@@ -170,8 +205,8 @@ impl Sizer<'_> {
         // The scheme's own table wins over whatever else the scenario says.
         let own = changes.iter().map(|(key, value)| (format!("set.{key}"), value.clone()));
         let scenario = self.planner.load(Some(scheme), &for_label(scheme, &own.collect()))?;
-        let jobs = seeds.clone().map(|seed| self.planner.job(&scenario, scheme, seed));
-        Ok(Candidate { changes, jobs: jobs.collect() })
+
+        Ok(Candidate { changes, jobs: self.planner.jobs(&scenario, scheme, seeds.clone()) })
     }
 
     /// Why these runs will not do, if they will not.

@@ -6,10 +6,10 @@ use fabric_model::units::Bytes;
 use fabric_report::{Unit, show};
 use serde_json::{Value, json};
 
-use super::{SizedScheme, Sizer};
+use super::{BufferSizes, SizedScheme};
 use crate::{Error, files, name_seeds};
 
-impl Sizer<'_> {
+impl BufferSizes {
     /// A paragraph for each scheme, with no final newline.
     pub fn text(&self) -> String {
         let asked = self.requirements.iter().map(|it| format!("{} = {}", it.key(), it.written));
@@ -24,14 +24,14 @@ impl Sizer<'_> {
 
     /// Writes `buffer.json`.
     pub fn write(&self, dir: &Path) -> Result<(), Error> {
-        let scheme = |SizedScheme { scheme, search, fresh_fault, .. }: &SizedScheme| {
+        let scheme = |sized: &SizedScheme| {
+            let SizedScheme { scheme, search, fresh_fault, .. } = sized;
             let tried =
                 search.0.iter().map(|(size, fault)| json!({ "bytes": size.0, "fault": fault }));
-            let least = search.passing().map(|(least, _)| least.0);
             json!({
                 "scheme": scheme,
-                "bytes": least,
-                "confirmed": least.is_some() && fresh_fault.is_none(),
+                "bytes": sized.smallest().map(|size| size.0),
+                "confirmed": sized.is_confirmed(),
                 "fault_on_fresh_seeds": fresh_fault,
                 "tried": Value::from_iter(tried),
             })

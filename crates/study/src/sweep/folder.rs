@@ -28,7 +28,7 @@ pub struct SweepLock<'a> {
 
 impl SweepFolder {
     /// Makes the folder if need be, and refuses one whose sweep is under way.
-    pub fn drive(&self) -> Result<SweepLock<'_>, Error> {
+    pub fn lock(&self) -> Result<SweepLock<'_>, Error> {
         let dir = &self.0;
         // A watcher holds the lock for an instant each time that it looks.
         for _ in 0..50 {
@@ -43,7 +43,7 @@ impl SweepFolder {
     }
 
     /// Whether some process is driving the sweep.
-    pub fn is_driven(&self) -> bool {
+    pub fn is_locked(&self) -> bool {
         matches!(FolderLock::take(&self.0), Err(fabric_records::Error::Alive(_)))
     }
 

@@ -15,7 +15,7 @@ use fabric_report::Requirement;
 pub use file::SweepFile;
 pub use folder::{SweepFolder, SweepLock};
 pub use table::Table;
-pub use verdicts::Verdicts;
+pub use verdicts::{PointVerdict, Verdicts};
 
 use crate::cores::run_on_cores;
 use crate::{Axis, Batch, Error, Job, Overrides, Planner, Seeds, Values};
@@ -91,20 +91,21 @@ impl Sweep {
         let scenario = planner.load(None, changes).map_err(|error| Error::at(changes, error))?;
         let (labels, seeds) = (scenario.labels(), self.seeds.of(&scenario)?);
         require_few((points * labels.len()).saturating_mul(self.seeds.count as usize))?;
-        let runs = labels.iter().flat_map(|label| seeds.clone().map(move |seed| (label, seed)));
+        let jobs = labels.iter().flat_map(|label| planner.jobs(&scenario, label, seeds.clone()));
         Ok(Point {
             name: scenario.name().to_owned(),
-            jobs: runs.map(|(label, seed)| planner.job(&scenario, label, seed)).collect(),
+            jobs: jobs.collect(),
             requirements: scenario.requirements().to_vec(),
             warnings: scenario.warnings().to_vec(),
         })
     }
 
     fn points(&self) -> Result<Vec<Overrides>, Error> {
-        for (position, Axis { key, .. }) in self.axes.iter().enumerate() {
+        for (position, Axis { key, values }) in self.axes.iter().enumerate() {
             let problem = match key.as_str() {
                 "seed" => "is varied by --seed and --seeds",
                 "scheme" | "schemes" => "is varied by --scheme",
+                _ if matches!(values, Values::List(list) if list.is_empty()) => "has no values",
                 _ if self.axes[..position].iter().any(|it| it.key == *key) => "is varied twice",
                 _ => continue,
             };

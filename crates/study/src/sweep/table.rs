@@ -28,7 +28,7 @@ const MAX_ROWS_ON_SCREEN: usize = 24;
 /// A row for each job of a batch.
 pub struct Table<'a> {
     /// What was asked for.
-    pub outline: &'a BatchManifest,
+    pub manifest: &'a BatchManifest,
     /// What became of each of its jobs.
     pub outcomes: &'a [Outcome],
 }
@@ -122,7 +122,7 @@ impl Table<'_> {
         let titles = metrics.iter().map(MetricKey::to_string);
         let run = ["scheme", "seed", "status"].map(str::to_owned);
         let header = self
-            .outline
+            .manifest
             .varied
             .iter()
             .cloned()
@@ -162,7 +162,7 @@ impl Table<'_> {
     }
 
     fn rows(&self) -> impl Iterator<Item = Row<'_>> {
-        let pairs = self.outline.jobs.iter().zip(self.outcomes);
+        let pairs = self.manifest.jobs.iter().zip(self.outcomes);
         pairs.map(|(job, outcome)| Row { job, outcome })
     }
 
@@ -194,7 +194,7 @@ impl Table<'_> {
     fn columns(&self) -> Vec<(String, Cells)> {
         let text =
             |cell: &dyn Fn(Row) -> Option<String>| Cells::Text(self.rows().map(cell).collect());
-        let varied = self.outline.varied.iter().enumerate().map(|(position, key)| {
+        let varied = self.manifest.varied.iter().enumerate().map(|(position, key)| {
             (
                 key.as_str(),
                 text(&|row| row.job.values.get(position).filter(|it| !it.is_empty()).cloned()),
@@ -234,7 +234,7 @@ impl Table<'_> {
             requirements: row.requirements().to_vec(),
             watchdog: row.watchdog(),
         });
-        let BatchManifest { name, varied, .. } = self.outline;
+        let BatchManifest { name, varied, .. } = self.manifest;
         fabric_report::Sweep { title: name.clone(), settings: varied.clone(), runs: runs.collect() }
     }
 }
@@ -257,11 +257,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_outline_with_too_few_values_gives_empty_cells() {
+    fn a_manifest_with_too_few_values_gives_empty_cells() {
         let (key, label) = (blake3::hash(b""), "hpcc".to_owned());
         let jobs = vec![JobEntry { key, label, seed: 1, values: Vec::new() }];
-        let outline = BatchManifest { name: "forged".into(), varied: vec!["a.b".into()], jobs };
-        let table = Table { outline: &outline, outcomes: &[Outcome::Pending] };
+        let manifest = BatchManifest { name: "forged".into(), varied: vec!["a.b".into()], jobs };
+        let table = Table { manifest: &manifest, outcomes: &[Outcome::Pending] };
         assert!(
             matches!(&table.columns()[0], (name, Cells::Text(cells)) if name == "a.b" && *cells == [None])
         );

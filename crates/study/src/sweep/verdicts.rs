@@ -13,12 +13,15 @@ const FILE: &str = "verdicts.json";
 
 /// A verdict for each point whose runs all have results.
 #[derive(Debug, Serialize)]
-pub struct Verdicts(Vec<PointVerdict>);
+pub struct Verdicts(pub Vec<PointVerdict>);
 
+/// Which scheme to choose at one point of a sweep.
 #[derive(Debug, Serialize)]
-struct PointVerdict {
-    settings: BTreeMap<String, String>,
-    verdict: Verdict,
+pub struct PointVerdict {
+    /// The value of each varied key at this point.
+    pub settings: BTreeMap<String, String>,
+    /// The verdict on the point's runs.
+    pub verdict: Verdict,
 }
 
 impl Verdicts {

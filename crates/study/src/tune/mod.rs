@@ -33,9 +33,7 @@ const REACHES: [f64; 4] = [1.0, 0.5, 0.35, 0.2];
 pub struct Tuning {
     /// The most runs in each scheme's search.
     pub budget: u64,
-    /// The seeds that each candidate is run on.
-    pub seeds: Seeds,
-    /// How many of the seeds after those confirm the winner.
+    /// How many of the seeds after the searched ones confirm the winner. At least 2.
     pub fresh_seeds: u64,
     /// By default, the scenario's requirements.
     pub objective: Option<MetricKey>,
@@ -43,9 +41,15 @@ pub struct Tuning {
     pub axes: Vec<Axis>,
 }
 
+impl Default for Tuning {
+    fn default() -> Self {
+        Self { budget: 96, fresh_seeds: 8, objective: None, axes: Vec::new() }
+    }
+}
+
 /// A tuning whose inputs have been checked.
-pub struct Tuner<'a> {
-    planner: &'a Planner,
+pub struct Tuner {
+    planner: Planner,
     objective: Objective,
     candidates: usize,
     seeds: Range<u64>,
@@ -88,8 +92,14 @@ pub struct TunedScheme {
 }
 
 impl Tuning {
-    /// Checks everything, given the `scenario` that the `planner` loads unchanged.
-    pub fn plan<'a>(&self, planner: &'a Planner, scenario: &Scenario) -> Result<Tuner<'a>, Error> {
+    /// Checks everything, given the `scenario` that the `planner` loads unchanged. Each candidate
+    /// will be run on the `seeds`.
+    pub fn plan(
+        &self,
+        planner: Planner,
+        scenario: &Scenario,
+        seeds: Seeds,
+    ) -> Result<Tuner, Error> {
         let refuse = |why: &str| Err(Error::Refused(why.into()));
         let objective = match (self.objective.clone(), scenario.requirements()) {
             (Some(metric), _) => Objective::Metric(metric),
@@ -100,7 +110,10 @@ impl Tuning {
             }
             (None, requirements) => Objective::Requirements(requirements.to_vec()),
         };
-        if self.budget < 2 * self.seeds.count {
+        if self.fresh_seeds < 2 {
+            return refuse("confirming a winner takes at least 2 fresh seeds");
+        }
+        if self.budget < 2 * seeds.count {
             return refuse(
                 "the budget must pay for the defaults and one more choice, on every seed",
             );
@@ -112,20 +125,20 @@ impl Tuning {
         {
             return refuse(&format!("--vary names `{stray}`, which is not being tuned"));
         }
-        let seeds = self.seeds.of(scenario)?;
+        let candidates = (self.budget / seeds.count) as usize;
+        let seeds = seeds.of(scenario)?;
         let fresh_seeds = Seeds { first: Some(seeds.end), count: self.fresh_seeds }.of(scenario)?;
         let mut searches = Vec::new();
         for label in scenario.labels() {
             let space = Space::of(&scenario.build(label, seeds.start)?.fabric, label, &self.axes);
-            space.check(planner, label)?;
+            space.check(&planner, label)?;
             searches.push((label.clone(), Search::new(space, seeds.start)));
         }
-        let candidates = (self.budget / self.seeds.count) as usize;
         Ok(Tuner { planner, objective, candidates, seeds, fresh_seeds, searches })
     }
 }
 
-impl Tuner<'_> {
+impl Tuner {
     /// Searches, and confirms the winners. All schemes share each round, which fills more cores.
     pub fn run(mut self, rounds: &mut SearchRuns<'_>) -> Result<Tuned, Error> {
         for (round, reach) in (1..).zip(REACHES) {
@@ -143,7 +156,7 @@ impl Tuner<'_> {
     ) -> Result<(), Error> {
         let (mut owners, mut choices) = (Vec::new(), Vec::new());
         for (owner, (label, search)) in self.searches.iter_mut().enumerate() {
-            let prepare = |changes| choice(self.planner, label, changes, &self.seeds).ok();
+            let prepare = |changes| choice(&self.planner, label, changes, &self.seeds).ok();
             while search.tried() < candidates
                 && let Some(choice) = search.propose(reach, prepare)
             {
@@ -174,7 +187,7 @@ impl Tuner<'_> {
         for (label, search) in &self.searches {
             let winner = Some(search.winner()).filter(|changes| !changes.is_empty());
             for changes in [Overrides::new()].into_iter().chain(winner) {
-                choices.push(choice(self.planner, label, changes, &self.fresh_seeds)?);
+                choices.push(choice(&self.planner, label, changes, &self.fresh_seeds)?);
             }
         }
         let mut results = rounds.run(&choices)?.into_iter();
@@ -214,8 +227,5 @@ fn choice(
     seeds: &Range<u64>,
 ) -> Result<Candidate, Error> {
     let scenario = planner.load(Some(label), &for_label(label, &changes))?;
-    Ok(Candidate {
-        changes,
-        jobs: seeds.clone().map(|seed| planner.job(&scenario, label, seed)).collect(),
-    })
+    Ok(Candidate { changes, jobs: planner.jobs(&scenario, label, seeds.clone()) })
 }

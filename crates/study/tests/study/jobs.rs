@@ -120,5 +120,8 @@ fn a_run_that_ended_as_its_command_was_lost_is_done_again_only_if_it_is_damaged(
 fn two_commands_cannot_use_one_store() {
     let test_dir = TestDir::with(INCAST);
     let _first = test_dir.runner(Retention::Metrics);
-    assert!(LocalRunner::open(&test_dir.0.path().join("runs"), 1, Retention::Metrics).is_err());
+    assert!(
+        LocalRunner::open(&test_dir.0.path().join("runs"), Scheduler::new(1), Retention::Metrics)
+            .is_err()
+    );
 }

@@ -7,7 +7,9 @@ use std::sync::Mutex;
 use std::sync::atomic::AtomicBool;
 
 use fabric_scenario::{Request, Scenario};
-use fabric_study::{Batch, BatchControl, LocalRunner, Outcome, Retention, RunCounts, Runner};
+use fabric_study::{
+    Batch, BatchControl, LocalRunner, Outcome, Progress, Retention, RunCounts, Runner, Scheduler,
+};
 use tempfile::TempDir;
 
 const INCAST: &str = r#"
@@ -39,7 +41,7 @@ impl TestDir {
     }
 
     fn runner(&self, keep: Retention) -> LocalRunner {
-        LocalRunner::open(&self.0.path().join("runs"), 2, keep).unwrap()
+        LocalRunner::open(&self.0.path().join("runs"), Scheduler::new(2), keep).unwrap()
     }
 }
 
@@ -50,12 +52,12 @@ fn run_until(
     stops_at: impl Fn(RunCounts) -> bool + Sync,
 ) -> (Vec<Outcome>, RunCounts) {
     let (last, should_stop) = (Mutex::default(), AtomicBool::new(false));
-    let on_progress = |progress| {
+    let on_progress = |&Progress { counts: progress, .. }: &Progress<'_>| {
         *last.lock().unwrap() = progress;
         should_stop.fetch_or(stops_at(progress), std::sync::atomic::Ordering::Relaxed);
     };
-    let watch = BatchControl { on_progress: &on_progress, should_stop: &should_stop };
-    (runner.run(batch, &watch).unwrap(), last.into_inner().unwrap())
+    let control = BatchControl { on_progress: &on_progress, should_stop: &should_stop };
+    (runner.run(batch, &control).unwrap(), last.into_inner().unwrap())
 }
 
 fn run(runner: &dyn Runner, batch: &Batch) -> (Vec<Outcome>, RunCounts) {

@@ -13,10 +13,10 @@ use super::*;
 struct Counting(LocalRunner, Mutex<Vec<(String, u64)>>);
 
 impl Runner for Counting {
-    fn run(&self, batch: &Batch, watch: &BatchControl<'_>) -> Result<Vec<Outcome>, Error> {
+    fn run(&self, batch: &Batch, control: &BatchControl<'_>) -> Result<Vec<Outcome>, Error> {
         let asked = batch.jobs.iter().map(|(job, _)| (job.label.clone(), job.seed));
         self.1.lock().unwrap().extend(asked);
-        self.0.run(batch, watch)
+        self.0.run(batch, control)
     }
 
     fn cancel(&self, batch: Key) -> Result<(), Error> {
@@ -28,20 +28,21 @@ impl Runner for Counting {
 fn tune(planner: &Planner, runner: &dyn Runner) -> Tuned {
     let tuning = Tuning {
         budget: 17,
-        seeds: Seeds { first: None, count: 2 },
         fresh_seeds: 4,
         objective: Some(Metric::PeakQueue.into()),
         axes: Vec::new(),
     };
-    let watch = BatchControl { on_progress: &|_| (), should_stop: &AtomicBool::new(false) };
-    let tuner = tuning.plan(planner, &planner.load(None, &[]).unwrap()).unwrap();
-    tuner.run(&mut SearchRuns::new("test".into(), runner, &watch)).unwrap()
+    let control = BatchControl { on_progress: &|_| (), should_stop: &AtomicBool::new(false) };
+    let tuner = tuning
+        .plan(planner.clone(), &planner.load(None, &[]).unwrap(), Seeds { first: None, count: 2 })
+        .unwrap();
+    tuner.run(&mut SearchRuns::new("test".into(), runner, &control)).unwrap()
 }
 
 #[test]
 fn every_scheme_accepts_both_ends_of_its_space_and_the_docs_list_it() {
     let test_dir = TestDir::with(INCAST);
-    let planner = Planner::new(test_dir.request(&[]));
+    let planner = Planner::new(test_dir.request(&[]), Default::default());
     let page = include_str!("../../../../docs/tuning.md");
     for scheme in AnyScheme::all() {
         let name = scheme.name();
@@ -64,7 +65,10 @@ fn every_scheme_accepts_both_ends_of_its_space_and_the_docs_list_it() {
 fn each_scheme_gets_the_same_budget_and_winners_are_confirmed_on_other_seeds() {
     let test_dir = TestDir::with(INCAST);
     let runner = Counting(test_dir.runner(Retention::Metrics), Mutex::default());
-    let planner = Planner::new(test_dir.request(&[r#"schemes=["dcqcn", "credit", "pfc-only"]"#]));
+    let planner = Planner::new(
+        test_dir.request(&[r#"schemes=["dcqcn", "credit", "pfc-only"]"#]),
+        Default::default(),
+    );
     let tuned = tune(&planner, &runner);
 
     let asked = runner.1.lock().unwrap().clone();
@@ -88,7 +92,7 @@ fn the_tuned_scenario_builds_exactly_the_runs_that_were_confirmed() {
         switch.preset = "spectrum-2"
         scheme.eager = {{ base = "dcqcn", clamp_target = true, set.switch.buffer = "9MB" }}"#
     ));
-    let planner = Planner::new(test_dir.request(&[]));
+    let planner = Planner::new(test_dir.request(&[]), Default::default());
     let tuned = tune(&planner, &test_dir.runner(Retention::Metrics));
     assert!(!tuned.schemes[0].changes.is_empty());
 

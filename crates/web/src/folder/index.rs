@@ -170,7 +170,7 @@ struct Published {
 /// `runs` are those in the folder, newest first. A sweep's driver knows of those still to come too.
 fn sweep(id: String, dir: &Path, runs: &[&RunEntry]) -> SweepEntry {
     let (folder, published_at) = (SweepFolder(dir.to_owned()), changed(&dir.join("state.json")));
-    let is_driven = published_at.is_some() && folder.is_driven();
+    let is_driven = published_at.is_some() && folder.is_locked();
     let published = published_at.and_then(|_| folder.state::<Published>().ok()??.progress);
     let progress = published.unwrap_or_else(|| RunCounts {
         total: runs.len(),

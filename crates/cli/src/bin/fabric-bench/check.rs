@@ -2,13 +2,13 @@
 
 use std::path::Path;
 
+use fabric_bench::find_runs;
 use fabric_check::Verdict;
 
 use crate::exit::{Exit, Failure, Outcome, print_line};
-use crate::folders::runs_in;
 
 pub fn check(dir: &Path) -> Outcome {
-    let runs = runs_in(dir)?;
+    let runs = find_runs(dir)?;
     let (mut verdicts, mut unreadable) = (Vec::new(), 0);
     for run in &runs {
         match fabric_check::check(run) {

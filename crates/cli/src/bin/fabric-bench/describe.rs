@@ -10,10 +10,9 @@ use fabric_model::topology::{Tier, Topology};
 use fabric_model::units::Rate;
 use fabric_report::counted;
 use fabric_report::units::{Bytes, Nanos, Plain};
-use fabric_study::Planner;
 
 use crate::exit::{Exit, Outcome, print_line};
-use crate::study::{self, ScenarioArgs};
+use crate::study::ScenarioArgs;
 use crate::table::table;
 
 const TIERS: [(Tier, &str); 4] = [
@@ -27,8 +26,9 @@ const TIERS: [(Tier, &str); 4] = [
 const MAX_RANGES_SHOWN: usize = 6;
 
 pub fn describe(args: &ScenarioArgs) -> Outcome {
-    let scenario = study::load(&Planner::new(args.request()))?;
-    let (label, seed) = (&scenario.labels()[0], args.seeds(1).of(&scenario)?.start);
+    let scenario = args.load()?;
+    let scenario = scenario.as_ref();
+    let (label, seed) = (&scenario.labels()[0], args.seeds(1).of(scenario)?.start);
     let experiment = scenario.build(label, seed)?;
     let fabric = &experiment.fabric;
 

@@ -41,12 +41,7 @@ impl Failure {
 
     /// A wrong place to write is bad input. A full disk is not: the same command will do later.
     pub fn bad_input_or_full_disk(problem: impl Display, cause: Option<&io::Error>) -> Self {
-        match cause.map(io::Error::kind) {
-            Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => {
-                Self::incomplete(problem)
-            }
-            _ => Self::bad_input(problem),
-        }
+        fabric_bench::Error::of_write(problem, cause).into()
     }
 
     pub fn cannot_write(path: &Path, error: &io::Error) -> Self {
@@ -77,19 +72,24 @@ impl From<fabric_scenario::Error> for Failure {
     }
 }
 
-impl From<fabric_study::Error> for Failure {
-    fn from(error: fabric_study::Error) -> Self {
-        use fabric_study::Error::{Folder, Point, Refused, Scenario};
+impl From<fabric_bench::Error> for Failure {
+    fn from(error: fabric_bench::Error) -> Self {
+        use fabric_bench::Error::{InvalidInput, PauseBoundTooTight, Scenario};
         match error {
-            Scenario(error) => error.into(),
-            Point(changes, error) => Self {
+            Scenario { error, point: None } => error.into(),
+            Scenario { error, point: Some(point) } => Self {
                 exit: Exit::BadInput,
-                report: Box::new(move || Report::new(error).wrap_err(format!("with {changes}"))),
+                report: Box::new(move || Report::new(error).wrap_err(format!("with {point}"))),
             },
-            Refused(_) => Self::bad_input(error),
-            Folder(error) => Self::bad_input_or_full_disk(&error, error.failed_write()),
+            InvalidInput(_) | PauseBoundTooTight { .. } => Self::bad_input(error),
             _ => Self::incomplete(error),
         }
+    }
+}
+
+impl From<fabric_study::Error> for Failure {
+    fn from(error: fabric_study::Error) -> Self {
+        fabric_bench::Error::from(error).into()
     }
 }
 
@@ -106,4 +106,11 @@ pub fn print_line(text: impl Display) -> Outcome {
 /// Prints a line on standard error. If that is full or closed, there is nobody left to tell.
 pub fn eprint_line(text: impl Display) {
     _ = writeln!(io::stderr(), "{text}");
+}
+
+/// Prints each warning as a line on standard error.
+pub fn print_warnings(warnings: &[String]) {
+    for warning in warnings {
+        eprint_line(format_args!("warning: {warning}"));
+    }
 }

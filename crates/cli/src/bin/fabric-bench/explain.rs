@@ -2,12 +2,12 @@
 
 use std::path::PathBuf;
 
+use fabric_bench::find_runs;
 use fabric_records::{Run, run_dir};
 use fabric_report::explain::Journey;
 use fabric_report::{Comparison, comparable_groups, measure};
 
 use crate::exit::{Exit, Failure, Outcome, print_line};
-use crate::folders::runs_in;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -19,7 +19,7 @@ pub struct Args {
 }
 
 pub fn explain(args: &Args) -> Outcome {
-    let runs = runs_in(&args.run)?;
+    let runs = find_runs(&args.run)?;
     let mut is_any_readable = false;
     for run in &runs {
         is_any_readable |= measure::has_records(run).map_err(Failure::bad_input)?;

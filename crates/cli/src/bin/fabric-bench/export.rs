@@ -9,11 +9,10 @@ use fabric_export::{Capture, Span, Timeline};
 use fabric_model::units::Duration;
 use fabric_records::{Error, Run};
 use fabric_report::measure::Traffic;
+use fabric_study::{AtomicFile, usable_cores};
 use fabric_validation::{Error::Records, Export};
 
-use crate::cores::cores;
 use crate::exit::{Exit, Failure, Outcome, print_line};
-use crate::whole;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -77,9 +76,9 @@ impl FileArgs {
         let missing = || Failure::bad_input("say which port to capture, as in --port 2048:1");
         let (node, port) = self.port.ok_or_else(missing)?;
         let snap_length = self.snap.unwrap_or(u16::MAX).into();
-        let threads = cores(self.threads);
+        let threads = usable_cores(self.threads);
         let capture = Capture { node, port, span: self.span()?, snap_length, threads };
-        self.write_whole(|out| capture.write(run, out))
+        self.write_atomically(|out| capture.write(run, out))
     }
 
     fn timeline(&self, run: &Run) -> Outcome {
@@ -87,7 +86,7 @@ impl FileArgs {
             return Err(Failure::bad_input("a timeline takes --nodes, not --port"));
         }
         let timeline = Timeline { span: self.span()?, nodes: self.nodes.clone() };
-        self.write_whole(|out| timeline.write(run, out))
+        self.write_atomically(|out| timeline.write(run, out))
     }
 
     fn span(&self) -> Result<Span, Failure> {
@@ -100,12 +99,15 @@ impl FileArgs {
         }
     }
 
-    fn write_whole(
+    fn write_atomically(
         &self,
         write: impl FnOnce(BufWriter<&File>) -> Result<(), fabric_export::Error>,
     ) -> Outcome {
         let path = self.out.as_ref().ok_or_else(|| Failure::bad_input("name a file with --out"))?;
-        whole::write_with(path, |file| Ok(write(BufWriter::new(file))?))?;
+        let refuse = |error| Failure::cannot_write(path, &error);
+        let staged = AtomicFile::create(path).map_err(refuse)?;
+        write(BufWriter::new(staged.file()))?;
+        staged.commit().map_err(refuse)?;
         Ok(Exit::Done)
     }
 }

@@ -6,19 +6,6 @@ use fabric_records::Run;
 
 use crate::exit::Failure;
 
-/// The run in `dir`, or all below it. There is at least one.
-pub fn runs_in(dir: &Path) -> Result<Vec<Run>, Failure> {
-    if dir.is_file() {
-        let remedy = "give the folder that `run` wrote, or check a scenario with `describe`";
-        return Err(Failure::bad_input(format!("{} is a file; {remedy}", dir.display())));
-    }
-    let runs = Run::find(dir).map_err(Failure::bad_input)?;
-    if runs.is_empty() {
-        return Err(Failure::bad_input(format!("there are no runs in {}", dir.display())));
-    }
-    Ok(runs)
-}
-
 /// The run in `dir`. A folder of runs is refused with the name of one.
 pub fn one_run(dir: &Path) -> Result<Run, Failure> {
     Run::open(dir).map_err(|error| match Run::find(dir).as_deref() {

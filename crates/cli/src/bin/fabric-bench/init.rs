@@ -5,9 +5,9 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use fabric_scenario::Shipped;
+use fabric_study::AtomicFile;
 
 use crate::exit::{Failure, Outcome, print_line};
-use crate::whole;
 
 const SCHEMA_FILE: &str = "scenario.schema.json";
 
@@ -35,7 +35,7 @@ pub fn init(Args { file, from }: &Args) -> Outcome {
     for (path, contents) in &files {
         let folder = path.parent().map_or(Ok(()), fs::create_dir_all);
         folder.map_err(|error| Failure::cannot_write(path, &error))?;
-        whole::write(path, contents)?;
+        AtomicFile::write(path, contents).map_err(|error| Failure::cannot_write(path, &error))?;
     }
     let names: Vec<_> = files.iter().map(|(path, _)| path.to_string_lossy()).collect();
     print_line(format_args!("Wrote {}. Next:\n\n  fabric-bench run {}", names.join(", "), names[0]))

@@ -1,9 +1,10 @@
-//! The `fabric-bench` command: arguments in, progress and tables out.
+//! The `fabric-bench` command: arguments in, progress and tables out. It is a client of the
+//! `fabric_bench` library, and adds what belongs to a process: the terminal, signals, the allocator
+//! and exit codes.
 
 mod args;
 mod check;
 mod cluster;
-mod cores;
 mod describe;
 mod exit;
 mod explain;
@@ -23,7 +24,6 @@ mod signals;
 mod study;
 mod table;
 mod validate;
-mod whole;
 
 use std::process::ExitCode;
 

@@ -1,9 +1,74 @@
-//! A progress bar for each run under way, on a terminal only.
+//! Progress bars, which are drawn only on a terminal.
 
-use fabric_study::RunCounts;
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+
+use fabric_bench::{Progress, RunCounts, RunProgress, RunStage};
 use indicatif::{MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
 
 const STEPS: u64 = 10_000;
+
+/// Draws the progress that the library reports. Its bars go from the screen when it is dropped.
+pub struct ProgressDisplay(Arc<Mutex<Option<Layout>>>);
+
+enum Layout {
+    /// Holds the bars of the runs under way, by their ids.
+    BarPerRun(Bars, HashMap<usize, Bar>),
+    OneBar(BatchBar),
+}
+
+impl ProgressDisplay {
+    /// A bar for each run under way.
+    pub fn bar_per_run() -> Self {
+        Self::with(Layout::BarPerRun(Bars::default(), HashMap::new()))
+    }
+
+    /// One bar for all the runs.
+    pub fn one_bar() -> Self {
+        Self::with(Layout::OneBar(BatchBar::new()))
+    }
+
+    fn with(layout: Layout) -> Self {
+        Self(Arc::new(Mutex::new(Some(layout))))
+    }
+
+    /// For `Options::on_progress`. It does nothing once the display has been dropped.
+    pub fn callback(&self) -> impl Fn(&Progress<'_>) + Send + Sync + use<> {
+        let layout = self.0.clone();
+        move |progress| {
+            if let Some(layout) = &mut *layout.lock().expect("drawing does not panic") {
+                layout.show(progress);
+            }
+        }
+    }
+}
+
+impl Drop for ProgressDisplay {
+    fn drop(&mut self) {
+        if let Ok(mut layout) = self.0.lock() {
+            *layout = None;
+        }
+    }
+}
+
+impl Layout {
+    fn show(&mut self, progress: &Progress<'_>) {
+        match (self, progress.run) {
+            (Self::OneBar(_), Some(RunProgress { stage: RunStage::Running(_), .. })) => {}
+            (Self::OneBar(bar), _) => bar.show(progress.counts),
+            (Self::BarPerRun(..), None) => {}
+            (Self::BarPerRun(bars, by_id), Some(run)) => match run.stage {
+                RunStage::Started => {
+                    by_id.insert(run.id, bars.add(format!("{}, seed {}", run.scheme, run.seed)));
+                }
+                RunStage::Running(share) => by_id[&run.id].set(share),
+                RunStage::Done | RunStage::Failed | RunStage::Interrupted => {
+                    by_id.remove(&run.id);
+                }
+            },
+        }
+    }
+}
 
 #[derive(Default)]
 pub struct Bars(MultiProgress);

@@ -1,6 +1,7 @@
 //! Clusters of real servers, etcd members and workers.
 
 mod faults;
+mod library;
 mod load;
 mod network;
 mod pages;

@@ -30,7 +30,7 @@ core = 4
 "#;
 
 /// One frame from each of the 32 senders takes 1.07 ms, and the buffer holds a tenth of the load.
-const IMPOSSIBLE: &str = r#"schemes = ["pfc-only"]
+pub const IMPOSSIBLE: &str = r#"schemes = ["pfc-only"]
 reads = [{ clients = "0", servers = "1-32", bytes = "1MB" }]
 nic.slow_receivers = [{ hosts = [0], rate = "1Gbps" }]
 topology = { kind = "star", hosts = 33 }

@@ -14,7 +14,7 @@ use fabric_cluster::server::{Disk, Options, serve};
 use fabric_cluster::setup::{Setup, TeamEtcd};
 use fabric_cluster::{Hash, RunResult, ServerFile};
 use fabric_engine::{Placement, RunControl};
-use fabric_study::JobFactory;
+use fabric_study::{JobFactory, MeasuredRun, PreparedRun};
 use serde_json::{Value, json};
 
 use crate::wires::{cluster_files, scratch, stage};
@@ -54,8 +54,10 @@ impl Rig {
         let job = JobFactory::default().job(&stage::scenario(&dir), "hpcc", 1);
         let control = RunControl { on_progress: &|_| {}, should_stop: &AtomicBool::new(false) };
         fs::create_dir(dir.join("results")).unwrap();
-        let measured =
-            job.run(&dir.join("results/run"), |_| Placement::Threads(1), &control).unwrap();
+        let scenario = job.load().unwrap();
+        let prepared = PreparedRun::new(&scenario, &job.label, job.seed).unwrap();
+        let run = prepared.run(&dir.join("results/run"), &Placement::Threads(1), &control).unwrap();
+        let measured = MeasuredRun::of(&run).unwrap();
         let files = fs::read_dir(dir.join("results/run")).unwrap().map(|it| it.unwrap());
         let files: Vec<_> =
             files.map(|it| (it.file_name(), fs::read(it.path()).unwrap())).collect();

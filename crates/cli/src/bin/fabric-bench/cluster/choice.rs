@@ -14,10 +14,9 @@ pub fn chosen(flag: Option<&Path>) -> Option<PathBuf> {
     flag.map(Path::to_owned).or_else(|| from_environment().map(PathBuf::from))
 }
 
-/// The same as [`chosen`], for a command that simulates. It also tells the user where that happens.
-pub fn choose_for_runs(flag: Option<&Path>) -> Option<PathBuf> {
-    let cluster = chosen(flag);
-    match (&cluster, flag) {
+/// Tells the user where a command with this `--cluster` flag simulates.
+pub fn announce(flag: Option<&Path>) {
+    match (chosen(flag), flag) {
         (None, _) => eprint_line("Running on this machine."),
         (Some(file), Some(_)) => {
             eprint_line(format_args!("Running on the cluster of {}.", file.display()))
@@ -27,7 +26,7 @@ pub fn choose_for_runs(flag: Option<&Path>) -> Option<PathBuf> {
             file.display()
         )),
     }
-    cluster
+    super::print_client_warnings();
 }
 
 /// Checkpoints are in the run folders on this machine, so `--resume` cannot use a cluster.

@@ -14,11 +14,11 @@ use clap::Subcommand;
 use fabric_cluster::local::{Folder, Wanted};
 use fabric_cluster::{ClusterFile, Remote, ServerFile, process, server, worker};
 use fabric_report::counted;
+use fabric_study::usable_cores;
 use serde::Serialize;
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
-use crate::cores::cores;
 use crate::exit::{Exit, Failure, Outcome, eprint_line, print_line};
 use crate::table::table;
 
@@ -159,7 +159,7 @@ pub fn cluster(command: Command) -> Outcome {
                 cluster: ClusterFile::read(&args.cluster.path()?)?,
                 name: args.name,
                 machine: args.machine,
-                threads: cores(args.threads),
+                threads: usable_cores(args.threads),
                 scratch: args.scratch.unwrap_or_else(std::env::temp_dir),
             })
         }
@@ -173,7 +173,7 @@ pub fn cluster(command: Command) -> Outcome {
 
 fn up(args: &UpArgs) -> Outcome {
     let folder = Folder::new(&args.dir)?;
-    let share = if args.slurm { 1 } else { (cores(None) / args.workers.max(1)).max(1) };
+    let share = if args.slurm { 1 } else { (usable_cores(None) / args.workers.max(1)).max(1) };
     let wanted = Wanted {
         servers: args.servers,
         workers: args.workers,
@@ -211,7 +211,13 @@ fn up(args: &UpArgs) -> Outcome {
 }
 
 /// A client that tells the user why it is waiting.
-pub fn open(file: &Path) -> Result<Remote, Failure> {
+fn open(file: &Path) -> Result<Remote, Failure> {
+    print_client_warnings();
+    Ok(Remote::open(file)?)
+}
+
+/// From now on, what a cluster's client logs, such as why it is waiting, goes to standard error.
+pub fn print_client_warnings() {
     let plain =
         tracing_subscriber::fmt::layer().without_time().with_level(false).with_target(false);
     let ours = Targets::new().with_target("fabric_cluster", LevelFilter::WARN);
@@ -219,7 +225,6 @@ pub fn open(file: &Path) -> Result<Remote, Failure> {
         .with(plain.log_internal_errors(false).with_writer(std::io::stderr))
         .with(ours)
         .try_init();
-    Ok(Remote::open(file)?)
 }
 
 fn log_with_times() {

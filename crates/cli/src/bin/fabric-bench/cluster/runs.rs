@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
 use clap::Subcommand;
+use fabric_bench::find_runs;
 use fabric_cluster::api::{
     DeleteRuns, FindRun, FindSweep, ForgetSweep, ListRuns, MAX_RUNS, VerifyRun,
 };
@@ -14,7 +15,6 @@ use serde::Deserialize;
 
 use super::{ClusterArg, local_time, print_json, table};
 use crate::exit::{Exit, Failure, Outcome, eprint_line, print_line};
-use crate::folders::runs_in;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -105,7 +105,7 @@ pub fn runs(args: &Args) -> Outcome {
 
 pub fn save(args: &SaveArgs) -> Outcome {
     let (remote, mut exit) = (args.cluster.open()?, Exit::Done);
-    for run in runs_in(&args.dir)? {
+    for run in find_runs(&args.dir)? {
         if run.summary.can_resume() {
             eprint_line(format_args!(
                 "{} was interrupted, so there is nothing to save",

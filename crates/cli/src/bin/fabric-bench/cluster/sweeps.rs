@@ -71,10 +71,10 @@ pub fn sweeps(args: &Args) -> Outcome {
 fn attach(remote: &Remote, id: &str, out: Option<&Path>) -> Outcome {
     let sweep = remote.call(&FindSweep { id: id.to_owned() })?;
     let (bar, should_stop) = (BatchBar::new(), &*stop_on_signals().map_err(Failure::incomplete)?);
-    let watch = BatchControl { on_progress: &|progress| bar.show(progress), should_stop };
-    let (outline, outcomes) = remote.attach(&sweep, &watch)?;
+    let control = BatchControl { on_progress: &|progress| bar.show(progress.counts), should_stop };
+    let (outline, outcomes) = remote.attach(&sweep, &control)?;
     drop(bar);
-    let table = Table { outline: &outline, outcomes: &outcomes };
+    let table = Table { manifest: &outline, outcomes: &outcomes };
     if let Some(out) = out {
         std::fs::create_dir_all(out).map_err(|error| Failure::cannot_write(out, &error))?;
         table.write(out)?;

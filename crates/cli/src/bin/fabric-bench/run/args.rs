@@ -2,10 +2,8 @@
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
-use std::str::FromStr;
-use std::time::Duration;
 
-use fabric_study::Recovery;
+use fabric_bench::{Checkpointing, Processes};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -39,30 +37,12 @@ pub struct ResumeArgs {
     pub resume: bool,
     /// The wall time between checkpoints, such as 30s, or never (default: 10 s, or more if they are slow)
     #[arg(long, value_name = "TIME", value_parser = parse_interval)]
-    pub checkpoint_every: Option<Duration>,
+    pub checkpoint_every: Option<Checkpointing>,
 }
 
-impl ResumeArgs {
-    pub fn recovery(&self) -> Recovery<'static> {
-        Recovery { store: None, interval: self.checkpoint_every, may_resume: self.resume }
+fn parse_interval(text: &str) -> Result<Checkpointing, humantime::DurationError> {
+    if text == "never" {
+        return Ok(Checkpointing::Never);
     }
-}
-
-fn parse_interval(text: &str) -> Result<Duration, humantime::DurationError> {
-    if text == "never" { Ok(Recovery::NEVER) } else { humantime::parse_duration(text) }
-}
-
-/// How many processes hold the nodes. `None` is one for each.
-#[derive(Clone, Copy)]
-pub struct Processes(pub Option<NonZeroUsize>);
-
-impl FromStr for Processes {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        if text == "per-node" {
-            return Ok(Self(None));
-        }
-        text.parse().map(|count| Self(Some(count))).map_err(|_| "give a number from 1, or per-node")
-    }
+    humantime::parse_duration(text).map(Checkpointing::Every)
 }

@@ -1,13 +1,9 @@
-//! `run --resume`: finding the runs to go on with.
+//! `run --resume`: telling a folder to resume from a command to repeat.
 
 use std::path::Path;
 
-use fabric_records::{Run, RunWriter};
-use fabric_scenario::{Loader, Request, Scenario};
-
 use super::args::Args;
 use crate::exit::Failure;
-use crate::folders::runs_in;
 
 /// The folder to resume, if it was given instead of a scenario.
 pub fn lone_folder(args: &Args) -> Result<Option<&Path>, Failure> {
@@ -29,18 +25,4 @@ pub fn lone_folder(args: &Args) -> Result<Option<&Path>, Failure> {
         ));
     }
     Ok(Some(folder))
-}
-
-/// The runs in or below `folder`. None may be alive.
-pub fn idle_runs(folder: &Path) -> Result<Vec<Run>, Failure> {
-    let runs = runs_in(folder)?;
-    runs.iter().try_for_each(|run| RunWriter::ensure_idle(&run.dir)).map_err(Failure::bad_input)?;
-    Ok(runs)
-}
-
-/// The scenario that a run was begun with.
-pub fn scenario_of(run: &Run) -> Result<Scenario, Failure> {
-    let schemes = vec![run.summary.scheme.clone()];
-    let request = Request { scenario: Some(run.scenario()), schemes, ..Request::default() };
-    Ok(Loader::within(&run.dir).load(&request)?)
 }

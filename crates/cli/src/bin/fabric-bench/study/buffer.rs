@@ -1,10 +1,8 @@
 //! `fabric-bench buffer`.
 
-use fabric_model::units::Bytes;
-use fabric_study::Planner;
-use fabric_study::buffer::Sizing;
+use fabric_bench::search::{Bytes, Search, Sizing};
 
-use super::{RunnerArgs, ScenarioArgs, load};
+use super::{RunnerArgs, ScenarioArgs};
 use crate::exit::{Outcome, print_line};
 
 #[derive(clap::Args)]
@@ -31,18 +29,17 @@ pub struct Args {
 }
 
 pub fn buffer(args: &Args) -> Outcome {
-    let planner = Planner::new(args.what.request());
-    let scenario = load(&planner)?;
-    let seeds = args.what.seeds(args.seeds);
+    let scenario = args.what.load()?;
     let sizing = Sizing {
         least: args.from,
         most: args.to,
-        seeds,
         fresh_seeds: args.fresh_seeds,
         scales_limits: args.scale_limits,
     };
-    let mut sizer = sizing.plan(&planner, &scenario)?;
-    let ((), dir) = args.runner.search(scenario.name(), "buffer", |bench| sizer.run(bench))?;
-    sizer.write(&dir)?;
-    print_line(format_args!("{}\n\nAll runs: {}/report.html", sizer.text(), dir.display()))
+    let dir = args.runner.dir(scenario.name(), "buffer");
+    let options = args.runner.options(&args.what, args.seeds).out(&dir);
+    let sizes = args
+        .runner
+        .search(options, |options| Search::buffer_sizing(&scenario, &sizing, options))?;
+    print_line(format_args!("{}\n\nAll runs: {}/report.html", sizes.text(), dir.display()))
 }

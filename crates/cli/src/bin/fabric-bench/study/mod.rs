@@ -7,19 +7,18 @@ pub mod tune;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
-use fabric_scenario::{Request, Scenario};
-use fabric_study::{BatchControl, LocalRunner, Planner, Retention, Runner, SearchRuns, Seeds};
-use serde::{Deserialize, Serialize};
+use fabric_bench::search::Search;
+use fabric_bench::{Options, Scenario, ScenarioBuilder};
+use fabric_study::Seeds;
 
-use crate::cluster::choice::choose_for_runs;
-use crate::cores::cores;
-use crate::exit::{Failure, eprint_line};
+use crate::cluster::choice;
+use crate::exit::{Failure, print_warnings};
 use crate::folders::folder_name;
-use crate::progress::BatchBar;
-use crate::signals::stop_on_signals;
+use crate::progress::ProgressDisplay;
+use crate::signals::Interrupts;
 
 /// What to run.
-#[derive(clap::Args)]
+#[derive(clap::Args, Clone)]
 pub struct ScenarioArgs {
     /// A scenario file, or the name of a shipped one; see `fabric-bench scenarios`
     pub scenario: Option<PathBuf>,
@@ -51,22 +50,54 @@ impl ScenarioArgs {
         Seeds { first: self.seed.map(u64::from), count }
     }
 
-    pub fn request(&self) -> Request {
-        Request {
-            scenario: self.scenario.clone(),
-            schemes: self.schemes.clone(),
-            profile: self.profile.clone(),
-            sets: self.sets.clone(),
-            topology: self.topology.clone(),
-            flows: self.flows.clone(),
-            faults: self.faults.clone(),
-            ..Request::default()
+    pub fn builder(&self) -> ScenarioBuilder {
+        let mut builder =
+            self.scenario.as_ref().map(ScenarioBuilder::from_path).unwrap_or_default();
+        if let Some(profile) = &self.profile {
+            builder = builder.profile(profile);
         }
+        if let Some(topology) = &self.topology {
+            builder = builder.topology(topology);
+        }
+        if let Some(flows) = &self.flows {
+            builder = builder.flows(flows);
+        }
+        if let Some(faults) = &self.faults {
+            builder = builder.faults(faults);
+        }
+        builder.schemes(&self.schemes).assignments(&self.sets)
+    }
+
+    /// Loads the scenario, and prints its warnings.
+    pub fn load(&self) -> Result<Scenario, Failure> {
+        let scenario = self.builder().load()?;
+        print_warnings(scenario.warnings());
+        Ok(scenario)
+    }
+
+    /// The options that every command which simulates has flags for.
+    pub fn options(
+        &self,
+        seeds: u64,
+        threads: Option<NonZeroUsize>,
+        cluster: Option<&Path>,
+    ) -> Options {
+        let mut options = Options::new().seeds(seeds);
+        if let Some(seed) = self.seed {
+            options = options.seed(seed.get());
+        }
+        if let Some(threads) = threads {
+            options = options.threads(threads.get());
+        }
+        if let Some(cluster) = cluster {
+            options = options.cluster(cluster);
+        }
+        options
     }
 }
 
 /// Where to run it.
-#[derive(clap::Args, Clone, Serialize, Deserialize)]
+#[derive(clap::Args)]
 pub struct RunnerArgs {
     /// Where to put the results. Runs that are there already are not repeated (default:
     /// results/SCENARIO-COMMAND)
@@ -86,47 +117,23 @@ impl RunnerArgs {
         self.out.clone().unwrap_or_else(usual)
     }
 
-    /// The same arguments, with the cluster that the environment names if they name none. It tells
-    /// the user where the runs will be done.
-    fn located(&self) -> Self {
-        Self { cluster: choose_for_runs(self.cluster.as_deref()), ..self.clone() }
+    fn options(&self, what: &ScenarioArgs, seeds: u64) -> Options {
+        what.options(seeds, self.threads, choice::chosen(self.cluster.as_deref()).as_deref())
     }
 
-    fn cores(&self) -> usize {
-        cores(self.threads)
-    }
-
-    /// Lets `search` do its runs, and writes their table however it ends. Also gives its folder.
-    fn search<Found>(
+    /// Does the search that `plan` makes from the `options`, with a progress bar, until it ends or
+    /// is interrupted.
+    fn search<Answer>(
         &self,
-        scenario: &str,
-        command: &str,
-        search: impl FnOnce(&mut SearchRuns<'_>) -> Result<Found, fabric_study::Error>,
-    ) -> Result<(Found, PathBuf), Failure> {
-        let dir = self.dir(scenario, command);
-        let refuse = |error| Failure::cannot_write(&dir, &error);
-        std::fs::create_dir_all(&dir).map_err(refuse)?;
-        let runner = self.located().open(&dir, Retention::Metrics)?;
-        let (bar, should_stop) = (BatchBar::new(), stop_on_signals().map_err(Failure::incomplete)?);
-        let watch = BatchControl { on_progress: &|it| bar.show(it), should_stop: &should_stop };
-        let mut rounds = SearchRuns::new(format!("{scenario} ({command})"), &*runner, &watch);
-        let found = search(&mut rounds);
-        let written = rounds.write_table(&dir);
-        Ok((found.and_then(|found| written.map(|()| found))?, dir))
+        options: Options,
+        plan: impl FnOnce(&Options) -> fabric_bench::Result<Search<Answer>>,
+    ) -> Result<Answer, Failure> {
+        let display = ProgressDisplay::one_bar();
+        let interrupts = Interrupts::default();
+        let search =
+            plan(&options.on_progress(display.callback()).cancellation(interrupts.token()))?;
+        choice::announce(self.cluster.as_deref());
+        interrupts.install()?;
+        Ok(search.run()?)
     }
-
-    /// The runner for a study whose folder is `dir`.
-    fn open(&self, dir: &Path, keep: Retention) -> Result<Box<dyn Runner>, Failure> {
-        if let Some(cluster) = &self.cluster {
-            return Ok(Box::new(crate::cluster::open(cluster)?));
-        }
-        Ok(Box::new(LocalRunner::open(&dir.join("runs"), self.cores(), keep)?))
-    }
-}
-
-/// The scenario as the user gave it, whose warnings are printed.
-pub fn load(planner: &Planner) -> Result<Scenario, Failure> {
-    let scenario = planner.load(None, &[])?;
-    scenario.warnings().iter().for_each(|warning| eprint_line(format_args!("warning: {warning}")));
-    Ok(scenario)
 }

@@ -1,10 +1,9 @@
 //! `fabric-bench tune`.
 
-use fabric_report::MetricKey;
-use fabric_study::tune::Tuning;
-use fabric_study::{Axis, Planner};
+use fabric_bench::search::{Search, Tuning};
+use fabric_bench::{Axis, MetricKey};
 
-use super::{RunnerArgs, ScenarioArgs, load};
+use super::{RunnerArgs, ScenarioArgs};
 use crate::exit::{Outcome, print_line};
 
 #[derive(clap::Args)]
@@ -32,18 +31,17 @@ pub struct Args {
 }
 
 pub fn tune(args: &Args) -> Outcome {
-    let planner = Planner::new(args.what.request());
-    let scenario = load(&planner)?;
+    let scenario = args.what.load()?;
     let tuning = Tuning {
         budget: args.budget,
-        seeds: args.what.seeds(args.seeds),
         fresh_seeds: args.fresh_seeds,
         objective: args.objective.clone(),
         axes: args.vary.clone(),
     };
-    let tuner = tuning.plan(&planner, &scenario)?;
-    let (tuned, dir) = args.runner.search(scenario.name(), "tune", |bench| tuner.run(bench))?;
-    tuned.write(&dir)?;
+    let dir = args.runner.dir(scenario.name(), "tune");
+    let options = args.runner.options(&args.what, args.seeds).out(&dir);
+    let tuned =
+        args.runner.search(options, |options| Search::tuning(&scenario, &tuning, options))?;
     let dir = dir.display();
     print_line(format_args!(
         "{}\n\nScenario: {dir}/tuned.toml\nAll runs: {dir}/report.html",

@@ -1,17 +1,18 @@
-//! `fabric-bench sweep`: its arguments, and the plan that they make.
+//! `fabric-bench sweep`: its arguments, and the sweep that they describe.
 
 mod detached;
-mod drive;
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use fabric_report::MetricKey;
-use fabric_study::sweep::{Plan, Sweep, SweepFile, SweepFolder};
-use fabric_study::{Axis, Planner, Seeds};
+use fabric_bench::{Axis, MetricKey, Options, Sweep, SweepHandle, SweepStatus};
+use fabric_study::sweep::SweepFile;
 
 use super::{RunnerArgs, ScenarioArgs};
-use crate::exit::{Failure, Outcome, eprint_line};
+use crate::cluster::choice;
+use crate::exit::{Exit, Failure, Outcome, print_line, print_warnings};
+use crate::progress::ProgressDisplay;
+use crate::signals::Interrupts;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -60,42 +61,62 @@ pub struct Args {
 
 pub fn sweep(args: &Args) -> Outcome {
     if let Some(dir) = &args.watch {
-        return detached::watch(&SweepFolder(dir.clone()));
+        return detached::watch(&SweepHandle::new(dir));
     }
     if let Some(dir) = &args.cancel {
-        return detached::cancel(&SweepFolder(dir.clone()));
+        return detached::cancel(&SweepHandle::new(dir));
     }
     if args.in_background {
         detached::leave_terminal()?;
     }
-    let plan = plan(args)?;
-    plan.warnings.iter().for_each(|warning| eprint_line(format_args!("warning: {warning}")));
-    let folder = SweepFolder(args.runner.dir(&plan.batch.name, "sweep"));
-    let runner = args.runner.located();
-    match args.detach && !args.in_background {
-        true => detached::start(&folder),
-        false => drive::drive(args, runner, &folder, &plan),
+    let display = ProgressDisplay::one_bar();
+    let interrupts = Interrupts::default();
+    let (sweep, options) = merge_flags_and_file(args)?;
+    let plan =
+        sweep.plan(&options.on_progress(display.callback()).cancellation(interrupts.token()))?;
+    print_warnings(plan.warnings());
+    let dir = args.runner.dir(plan.name(), "sweep");
+    choice::announce(args.runner.cluster.as_deref());
+    if args.detach && !args.in_background {
+        return detached::start(&SweepHandle::new(dir));
     }
+    interrupts.install()?;
+    let results = plan.out(dir).simulate()?;
+    drop(display);
+    print_ending(results.status())
 }
 
-/// Flags win over the file, key by key.
-fn plan(args: &Args) -> Result<Plan, Failure> {
+/// Prints how a sweep ended, as the process that ran it does and as `--watch` does.
+fn print_ending(status: &SweepStatus) -> Outcome {
+    let Some(summary) = &status.summary else {
+        print_line("The sweep's process is gone. Give the same command again to go on.")?;
+        return Ok(Exit::Incomplete);
+    };
+    print_line(summary)?;
+    let is_done = status.counts.is_some_and(|counts| counts.done == counts.total);
+    Ok(if is_done { Exit::Done } else { Exit::Incomplete })
+}
+
+/// Flags win over the `--plan` file, key by key.
+fn merge_flags_and_file(args: &Args) -> Result<(Sweep, Options), Failure> {
     let file = args.plan.as_deref().map(SweepFile::read).transpose()?.unwrap_or_default();
-    let mut request = args.what.request();
-    request.scenario = request.scenario.or(file.scenario);
-    request.sets.splice(..0, file.set);
-    if request.schemes.is_empty() {
-        request.schemes = file.schemes;
+    let mut what = args.what.clone();
+    what.scenario = what.scenario.or(file.scenario);
+    what.sets.splice(..0, file.set);
+    what.seed = what.seed.or(file.seed);
+    if what.schemes.is_empty() {
+        what.schemes = file.schemes;
     }
     let is_kept = |axis: &Axis| args.vary.iter().all(|flag| flag.key != axis.key);
-    let sweep = Sweep {
-        axes: file.vary.into_iter().filter(is_kept).chain(args.vary.clone()).collect(),
-        samples: args.samples.or(file.samples).map(usize::from),
-        seeds: Seeds {
-            first: args.what.seed.or(file.seed).map(u64::from),
-            count: args.seeds.or(file.seeds.map(u64::from)).unwrap_or(1),
-        },
-        skips_invalid: args.skip_invalid,
-    };
-    Ok(sweep.plan(&Planner::new(request), args.runner.cores())?)
+    let mut sweep = Sweep::new(what.builder())
+        .axes(file.vary.into_iter().filter(is_kept).chain(args.vary.clone()))
+        .skip_invalid(args.skip_invalid)
+        .metrics_only(args.metrics_only)
+        .show(args.show.clone())
+        .verdicts(args.verdicts);
+    if let Some(samples) = args.samples.or(file.samples) {
+        sweep = sweep.samples(samples.get());
+    }
+    let seeds = args.seeds.or(file.seeds.map(u64::from)).unwrap_or(1);
+    Ok((sweep, args.runner.options(&what, seeds)))
 }

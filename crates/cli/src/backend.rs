@@ -1,0 +1,121 @@
+//! Turns [`Options`] into the place where runs are done: this machine's scheduler, or a cluster.
+
+use std::path::Path;
+
+use fabric_cluster::api::{MAX_GUESTS, Manner};
+use fabric_cluster::{Hash, Remote};
+use fabric_records::Run;
+use fabric_study::{
+    Batch, BatchControl, JobFactory, LocalRunner, Outcome, PlannedRun, Recovery, Retention, Runner,
+    Scheduler, Subprocesses,
+};
+
+use crate::{Error, MissingRun, Options, Processes, Result};
+
+/// The folder, inside that of a sweep or a search, where results are stored by their jobs' keys.
+pub(crate) const RUNS_DIR: &str = "runs";
+
+/// Where runs are done.
+pub(crate) enum Backend {
+    Local(Scheduler),
+    Cluster(Box<Remote>),
+}
+
+/// What the runs of a comparison left.
+pub(crate) struct RunFolders {
+    pub runs: Vec<Run>,
+    pub missing: Vec<MissingRun>,
+}
+
+impl Backend {
+    pub fn open(options: &Options) -> Result<Self> {
+        let interval = options.checkpoint_interval();
+        if let Some(file) = &options.cluster {
+            let guests = cluster_followers(options.processes)?;
+            let mut remote = Remote::open(file)?;
+            remote.client.manner = Manner { guests, checkpoint_every: interval };
+            return Ok(Self::Cluster(Box::new(remote)));
+        }
+        let subprocesses = options.processes.zip(options.node_program.clone());
+        let subprocesses = subprocesses.map(|(processes, program)| Subprocesses {
+            count: processes.count(),
+            command: vec![program.into(), "node".into()],
+        });
+        let recovery = Recovery { store: None, interval, may_resume: options.resume };
+        Ok(Self::Local(Scheduler { subprocesses, recovery, ..Scheduler::new(options.cores()) }))
+    }
+
+    /// The runner for a sweep or a search whose folder is `dir`. It does no job twice.
+    pub fn into_runner(self, dir: &Path, retention: Retention) -> Result<Box<dyn Runner>> {
+        Ok(match self {
+            Self::Local(scheduler) => {
+                Box::new(LocalRunner::open(&dir.join(RUNS_DIR), scheduler, retention)?)
+            }
+            Self::Cluster(remote) => remote,
+        })
+    }
+
+    /// Fills the folders of the `planned` runs.
+    pub fn fill_folders(self, planned: &[PlannedRun], options: &Options) -> Result<RunFolders> {
+        let should_stop = options.cancellation.stop_flag();
+        let control = BatchControl {
+            on_progress: &|progress| options.report(progress),
+            should_stop: &should_stop,
+        };
+        match self {
+            Self::Local(scheduler) => {
+                // Threads that the caller asked for are used, even on a fabric too small to gain.
+                let scheduler = Scheduler { fills_cores: options.threads.is_some(), ..scheduler };
+                let runs = scheduler.run(planned, &control)?;
+                let not_started = planned[runs.len()..].iter();
+                let missing = not_started.map(|run| MissingRun::of(run, None)).collect();
+                Ok(RunFolders { runs, missing })
+            }
+            Self::Cluster(remote) => run_and_fetch(&remote, planned, &control),
+        }
+    }
+}
+
+/// Has the cluster do the `planned` runs as one batch, and fetches the folders of those it did.
+fn run_and_fetch(
+    remote: &Remote,
+    planned: &[PlannedRun],
+    control: &BatchControl<'_>,
+) -> Result<RunFolders> {
+    let factory = JobFactory::default();
+    let job = |run: &PlannedRun| (factory.job(&run.scenario, &run.label, run.seed), Vec::new());
+    let batch = Batch {
+        name: planned.first().map_or("", |run| run.scenario.name()).to_owned(),
+        varied: Vec::new(),
+        jobs: planned.iter().map(job).collect(),
+    };
+    let outcomes = remote.run(&batch, control)?;
+    if control.should_stop.load(std::sync::atomic::Ordering::Relaxed) {
+        return Err(Error::Cancelled(format!(
+            "the runs go on without this command; repeat it, or end them with `sweeps cancel {}`",
+            Hash::from(batch.id()).short()
+        )));
+    }
+    let mut done = Vec::new();
+    let mut missing = Vec::new();
+    for ((run, (job, _)), outcome) in planned.iter().zip(&batch.jobs).zip(outcomes) {
+        match outcome {
+            Outcome::Done(_) => done.push((job.key().into(), run.dir.clone())),
+            Outcome::Failed(why) => missing.push(MissingRun::of(run, Some(why))),
+            Outcome::Pending => missing.push(MissingRun::of(run, None)),
+        }
+    }
+    Ok(RunFolders { runs: remote.wait(remote.client.fetch_all(&done))?, missing })
+}
+
+/// How many workers join the one that takes a run.
+fn cluster_followers(processes: Option<Processes>) -> Result<usize> {
+    match processes {
+        None => Ok(0),
+        Some(Processes::Count(workers)) if workers.get() - 1 <= MAX_GUESTS => Ok(workers.get() - 1),
+        Some(_) => Err(Error::InvalidInput(format!(
+            "with --cluster, --processes is a number of workers, from 1 to {}",
+            MAX_GUESTS + 1
+        ))),
+    }
+}

@@ -1,0 +1,12 @@
+//! A comparison in three steps: a [`ComparisonPlan`] is simulated, and what was [`Simulated`] is
+//! judged, which gives [`Results`].
+
+mod plan;
+mod results;
+mod selection;
+mod simulated;
+
+pub use plan::ComparisonPlan;
+pub use results::{Results, RunResult};
+pub use selection::find_runs;
+pub use simulated::{MissingRun, Simulated};

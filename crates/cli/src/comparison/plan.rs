@@ -1,0 +1,125 @@
+//! The runs of a comparison, checked before any is started.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use fabric_records::{Run, RunWriter};
+use fabric_scenario::{Loader, Request};
+use fabric_study::PlannedRun;
+
+use super::{Simulated, find_runs};
+use crate::backend::Backend;
+use crate::output::OutputDir;
+use crate::{Error, Options, Processes, Result, Scenario};
+
+/// A tenth of the usual lookahead, at which processes wait about ten times as often.
+const SHORT_LOOKAHEAD_NS: u64 = 100;
+
+/// The runs of a comparison, checked but not started.
+///
+/// [`Scenario::compare`] takes all the steps at once. Take them one by one to show the plan's
+/// warnings, to resume a folder, or to judge the runs that ended before a cancellation:
+///
+/// ```
+/// # use fabric_bench::{ComparisonPlan, Options, Scenario};
+/// # let scenario: Scenario = r#"topology = { kind = "star", hosts = 3 }
+/// #     reads = [{ servers = 2, clients = 1, bytes = "64KiB" }]"#.parse()?;
+/// let plan = ComparisonPlan::new(&scenario, &Options::new())?;
+/// assert!(plan.warnings().is_empty());
+/// let simulated = plan.simulate()?;
+/// assert!(simulated.is_complete());
+/// let results = simulated.judge()?;
+/// # Ok::<(), fabric_bench::Error>(())
+/// ```
+pub struct ComparisonPlan {
+    pub(super) runs: Vec<PlannedRun>,
+    /// Set only when a whole folder is resumed: its runs that have a result already.
+    pub(super) ended_before: Option<Vec<Run>>,
+    pub(super) out: OutputDir,
+    pub(super) options: Options,
+    warnings: Vec<String>,
+}
+
+impl ComparisonPlan {
+    /// Plans every scheme of the `scenario` on every seed of the `options`.
+    pub fn new(scenario: &Scenario, options: &Options) -> Result<Self> {
+        options.check()?;
+        let seeds = options.seed_range().of(&scenario.loaded)?;
+        let out = OutputDir::of(options)?;
+        let runs = PlannedRun::all(&scenario.loaded, seeds, out.path());
+        for run in &runs {
+            ensure_usable(&run.dir, options.resume)?;
+        }
+        let mut warnings = Vec::new();
+        if let (Some(first), Some(processes)) = (runs.first(), options.processes) {
+            warnings.extend(short_lookahead_warning(first, processes)?);
+        }
+        Ok(Self { runs, ended_before: None, out, options: options.clone(), warnings })
+    }
+
+    /// Plans to finish the runs in or below `dir` that were cut short, each with the scenario and
+    /// seed that its own folder holds. The seeds and the folder of the `options` are not used.
+    pub fn resume(dir: impl AsRef<Path>, options: &Options) -> Result<Self> {
+        let options = options.clone().resume(true);
+        options.check()?;
+        let found = find_runs(&dir)?;
+        for run in &found {
+            RunWriter::ensure_idle(&run.dir).map_err(Error::invalid_input)?;
+        }
+        let (cut_short, ended): (Vec<_>, Vec<_>) =
+            found.into_iter().partition(|run| run.summary.can_resume());
+        let runs = cut_short.into_iter().map(plan_again).collect::<Result<_>>()?;
+        let out = OutputDir::Named(dir.as_ref().to_owned());
+        Ok(Self { runs, ended_before: Some(ended), out, options, warnings: Vec::new() })
+    }
+
+    /// What will make the runs slow. [`Scenario::warnings`] has those about the scenario itself.
+    pub fn warnings(&self) -> &[String] {
+        &self.warnings
+    }
+
+    /// Does the runs.
+    ///
+    /// If it is cancelled on this machine, it returns the runs that were started. A cluster goes on
+    /// with its runs, so there a cancellation gives [`Error::Cancelled`], with the batch's id.
+    pub fn simulate(self) -> Result<Simulated> {
+        let folders = Backend::open(&self.options)?.fill_folders(&self.runs, &self.options)?;
+        Ok(Simulated::new(self, folders))
+    }
+}
+
+/// Refuses a run folder that holds results, unless it `may_exist`, or that is being written.
+fn ensure_usable(dir: &Path, may_exist: bool) -> Result<()> {
+    if !may_exist && dir.symlink_metadata().is_ok() {
+        let exists = fabric_records::Error::Exists(dir.to_owned());
+        let remedy = "give another --out, or --resume to do only what is missing";
+        return Err(Error::InvalidInput(format!("{exists}; {remedy}")));
+    }
+    if dir.exists() {
+        RunWriter::ensure_idle(dir).map_err(Error::invalid_input)?;
+    }
+    Ok(())
+}
+
+/// Plans a run with the resolved scenario that it was begun with.
+fn plan_again(run: Run) -> Result<PlannedRun> {
+    let label = run.summary.scheme.clone();
+    let schemes = vec![label.clone()];
+    let request = Request { scenario: Some(run.scenario()), schemes, ..Request::default() };
+    let scenario = Arc::new(Loader::within(&run.dir).load(&request)?);
+    Ok(PlannedRun { scenario, label, seed: run.summary.seed, dir: run.dir })
+}
+
+/// Processes wait for each other once in every lookahead, however little happens in it.
+fn short_lookahead_warning(run: &PlannedRun, processes: Processes) -> Result<Option<String>> {
+    let fabric = run.scenario.build(&run.label, run.seed)?.fabric;
+    let lookahead = fabric_engine::lookahead_between_processes(&fabric, processes.count());
+    let is_slow = lookahead.as_nanos() < SHORT_LOOKAHEAD_NS && processes.count() != Some(1);
+    Ok(is_slow.then(|| {
+        format!(
+            "a short cable or `dependencies.notice_delay` makes the processes wait for each other \
+             every {lookahead} of simulated time, which is very slow; without --processes the \
+             result is the same"
+        )
+    }))
+}

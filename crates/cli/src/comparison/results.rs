@@ -1,0 +1,193 @@
+//! What a comparison found.
+
+use std::collections::HashMap;
+use std::path::Path;
+use std::{fmt, io};
+
+use fabric_records::{Row, Run, Summary};
+use fabric_report::{Comparison, Metrics, Setup, SetupOf, Verdict};
+use fabric_study::AtomicFile;
+
+use super::find_runs;
+use super::selection::Selection;
+use crate::output::OutputDir;
+use crate::{Error, Result};
+
+/// The verdict on some schemes, and the runs behind it.
+///
+/// It displays as the table and the verdict that `fabric-bench run` prints. If the runs are in a
+/// temporary folder, that is removed once this and every clone of its [`RunResult`]s are dropped.
+#[derive(Clone)]
+pub struct Results {
+    comparison: Comparison,
+    runs: Vec<RunResult>,
+    out: OutputDir,
+}
+
+/// One scheme on one seed: its figures, and its tables on disk.
+#[derive(Debug, Clone)]
+pub struct RunResult {
+    run: Run,
+    metrics: Metrics,
+    /// Keeps a temporary folder in being for as long as its tables can be asked for.
+    _out: OutputDir,
+}
+
+impl Results {
+    /// Measures and judges the runs in or below `dir`, and writes nothing.
+    ///
+    /// Runs with different inputs must not share a verdict. It therefore takes the latest run and
+    /// those that are comparable with it, and the verdict's notes say how many were left out.
+    pub fn open(dir: impl AsRef<Path>) -> Result<Self> {
+        Self::open_selected(dir.as_ref(), None)
+    }
+
+    /// As [`Self::open`], but takes the runs that are comparable with the one in the folder `run`.
+    pub fn open_like(dir: impl AsRef<Path>, run: impl AsRef<Path>) -> Result<Self> {
+        Self::open_selected(dir.as_ref(), Some(run.as_ref()))
+    }
+
+    fn open_selected(dir: &Path, like: Option<&Path>) -> Result<Self> {
+        if dir.join("sweep.csv").exists() {
+            return Err(Error::invalid_input(
+                "this folder's report.html is a sweep's; name a folder of runs below it",
+            ));
+        }
+        let all = find_runs(dir)?;
+        let candidates = match like {
+            None => &all[..],
+            Some(like) => {
+                let is_meant = |run: &&Run| run.dir.canonicalize().ok() == like.canonicalize().ok();
+                std::slice::from_ref(all.iter().find(is_meant).ok_or_else(|| {
+                    let (like, dir) = (like.display(), dir.display());
+                    Error::InvalidInput(format!("{like} is not one of the runs in {dir}"))
+                })?)
+            }
+        };
+        let selection = Selection::like_the_latest(candidates, &all);
+        Self::of(selection, &OutputDir::Named(dir.to_owned()), &Setup::of)
+    }
+
+    pub(super) fn of(
+        selection: Selection,
+        out: &OutputDir,
+        setup_of: &SetupOf<'_>,
+    ) -> Result<Self> {
+        let Selection { runs, left_out } = selection;
+        let mut comparison = Comparison::with_setups(&runs, setup_of).map_err(Error::incomplete)?;
+        if left_out > 0 {
+            comparison.verdict.notes.push(format!(
+                "Runs in this folder that had other inputs, or repeat a seed, are left out: \
+                 {left_out}. `fabric-bench report DIR --like RUN` reports on them."
+            ));
+        }
+        let measured = comparison.columns.iter().flat_map(|scheme| &scheme.seeds);
+        let metrics: HashMap<_, _> = measured
+            .map(|it| ((it.summary.scheme.clone(), it.summary.seed), &it.metrics))
+            .collect();
+        let with_metrics = |run: Run| RunResult {
+            metrics: metrics[&(run.summary.scheme.clone(), run.summary.seed)].clone(),
+            run,
+            _out: out.clone(),
+        };
+        let runs = runs.into_iter().map(with_metrics).collect();
+        Ok(Self { comparison, runs, out: out.clone() })
+    }
+
+    /// Which scheme to choose, how sure that is, and why the others lost.
+    pub fn verdict(&self) -> &Verdict {
+        &self.comparison.verdict
+    }
+
+    /// Every run that the verdict covers.
+    pub fn runs(&self) -> &[RunResult] {
+        &self.runs
+    }
+
+    /// The run of one scheme on one seed.
+    pub fn run(&self, scheme: &str, seed: u64) -> Option<&RunResult> {
+        self.runs.iter().find(|run| run.scheme() == scheme && run.seed() == seed)
+    }
+
+    /// The folder that holds the runs.
+    pub fn dir(&self) -> &Path {
+        self.out.path()
+    }
+
+    /// The report, as a web page that needs no other file.
+    pub fn html(&self) -> String {
+        self.comparison.html()
+    }
+
+    /// Writes `report.html` and `verdict.json` into `dir`, which must exist, over any earlier ones.
+    pub fn write_report(&self, dir: impl AsRef<Path>) -> Result<()> {
+        for (name, text) in [("report.html", self.html()), ("verdict.json", self.verdict().json())]
+        {
+            let path = dir.as_ref().join(name);
+            AtomicFile::write(&path, text.as_bytes())
+                .map_err(|error| Error::cannot_write(&path, &error))?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Results {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}\n\n", self.comparison.table())?;
+        if let Some(collectives) = self.comparison.collectives() {
+            write!(f, "{collectives}\n\n")?;
+        }
+        write!(f, "{}\n\n{}", self.comparison.answers(), self.verdict().text())
+    }
+}
+
+impl fmt::Debug for Results {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut fields = f.debug_struct("Results");
+        fields.field("dir", &self.dir()).field("verdict", self.verdict()).finish_non_exhaustive()
+    }
+}
+
+impl RunResult {
+    /// The scheme's label.
+    pub fn scheme(&self) -> &str {
+        &self.run.summary.scheme
+    }
+
+    /// The seed.
+    pub fn seed(&self) -> u64 {
+        self.run.summary.seed
+    }
+
+    /// A hash of all that the run recorded. It is the same on any machine and any number of threads.
+    /// A run that was cut short has none.
+    pub fn digest(&self) -> Option<&str> {
+        self.run.summary.digest.as_deref()
+    }
+
+    /// How the run ended, and its totals, as its `summary.json` has them.
+    pub fn summary(&self) -> &Summary {
+        &self.run.summary
+    }
+
+    /// The run's figures. `docs/metrics.md` defines each one and gives its unit.
+    pub fn metrics(&self) -> &Metrics {
+        &self.metrics
+    }
+
+    /// The run folder, which has a Parquet file for each table.
+    pub fn dir(&self) -> &Path {
+        &self.run.dir
+    }
+
+    /// Reads one of the run's [`tables`](crate::tables) row by row. The row's type chooses the table.
+    pub fn rows<R: Row>(&self) -> Result<impl Iterator<Item = Result<R>>> {
+        let rows = self.run.rows::<R>().map_err(Error::of_records)?;
+        Ok(rows.map(|row| row.map_err(Error::of_records)))
+    }
+
+    /// Writes the table of this name, such as `messages` or `pauses`, as CSV.
+    pub fn write_csv(&self, table: &str, out: impl io::Write) -> Result<()> {
+        self.run.export_csv(table, out).map_err(Error::of_records)
+    }
+}

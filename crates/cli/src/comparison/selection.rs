@@ -1,0 +1,70 @@
+//! Finds runs in a folder, and chooses those that may share a verdict.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use fabric_records::Run;
+use fabric_report::comparable_groups;
+
+use crate::{Error, Result};
+
+/// The run in `dir`, or else all the runs below it, without reading their tables.
+///
+/// # Errors
+/// [`Error::InvalidInput`] if there is none.
+pub fn find_runs(dir: impl AsRef<Path>) -> Result<Vec<Run>> {
+    let dir = dir.as_ref();
+    if dir.is_file() {
+        let remedy = "give the folder that `run` wrote, or check a scenario with `describe`";
+        return Err(Error::InvalidInput(format!("{} is a file; {remedy}", dir.display())));
+    }
+    let runs = Run::find(dir).map_err(Error::invalid_input)?;
+    if runs.is_empty() {
+        return Err(Error::InvalidInput(format!("there are no runs in {}", dir.display())));
+    }
+    Ok(runs)
+}
+
+/// The runs that one verdict covers.
+pub(super) struct Selection {
+    pub runs: Vec<Run>,
+    /// How many other runs in their folder had other inputs, or repeat a seed.
+    pub left_out: usize,
+}
+
+impl Selection {
+    /// The latest of the `candidates`, and those of `all` that are comparable with it.
+    pub fn like_the_latest(candidates: &[Run], all: &[Run]) -> Self {
+        let written = |run: &&Run| fs::metadata(run.scenario()).and_then(|it| it.modified()).ok();
+        let latest = Vec::from_iter(candidates.iter().max_by_key(written).cloned());
+        let mut selection = Self::with_comparable(&latest, all.to_vec());
+        selection.runs.sort_by_key(scheme_and_seed);
+        selection
+    }
+
+    /// The `runs` that were just made in `out`, and the comparable ones that were there before.
+    pub fn with_earlier_runs(runs: &[Run], out: &Path) -> Self {
+        // `out` may be any folder, such as a home folder, so only the places of runs are searched.
+        let below =
+            |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.path());
+        let places = below(out.to_owned()).flat_map(below).filter(|dir| !Run::is_staged(dir));
+        let mut present: Vec<_> = places.filter_map(|dir| Run::open(&dir).ok()).collect();
+        present.sort_by_key(scheme_and_seed);
+        Self::with_comparable(runs, present)
+    }
+
+    /// The `runs`, and those `others` that are comparable with them.
+    fn with_comparable(runs: &[Run], mut others: Vec<Run>) -> Self {
+        others.retain(|other| runs.iter().all(|run| run.dir != other.dir));
+        if runs.is_empty() || others.is_empty() {
+            return Self { runs: runs.to_vec(), left_out: others.len() };
+        }
+        let count = runs.len() + others.len();
+        let runs = comparable_groups(runs.iter().cloned().chain(others)).swap_remove(0);
+        Self { left_out: count - runs.len(), runs }
+    }
+}
+
+fn scheme_and_seed(run: &Run) -> (String, u64) {
+    (run.summary.scheme.clone(), run.summary.seed)
+}

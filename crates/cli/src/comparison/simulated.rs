@@ -1,0 +1,153 @@
+//! The run folders of a comparison, before they are measured.
+
+use std::collections::HashMap;
+use std::fmt;
+
+use fabric_records::Run;
+use fabric_report::Setup;
+use fabric_report::units::Nanos;
+use fabric_study::PlannedRun;
+
+use super::selection::Selection;
+use super::{ComparisonPlan, Results};
+use crate::backend::RunFolders;
+use crate::{Error, Result};
+
+/// The run folders that a [`ComparisonPlan`] left, before they are measured and judged.
+pub struct Simulated {
+    plan: ComparisonPlan,
+    /// The runs of a resumed folder that had ended before, and then those that were just done.
+    runs: Vec<Run>,
+    missing: Vec<MissingRun>,
+}
+
+/// A planned run that left no folder.
+#[derive(Debug, Clone)]
+#[non_exhaustive]
+pub struct MissingRun {
+    /// The scheme's label.
+    pub scheme: String,
+    /// The seed.
+    pub seed: u64,
+    /// Why a cluster gave up on the run. It is `None` if the run was cancelled.
+    pub failure: Option<String>,
+}
+
+impl Simulated {
+    pub(super) fn new(plan: ComparisonPlan, folders: RunFolders) -> Self {
+        let runs = plan.ended_before.iter().flatten().cloned().chain(folders.runs).collect();
+        Self { plan, runs, missing: folders.missing }
+    }
+
+    /// The runs that have a folder, including any that were cut short.
+    pub fn runs(&self) -> &[Run] {
+        &self.runs
+    }
+
+    /// The runs that were planned and have no folder.
+    pub fn missing(&self) -> &[MissingRun] {
+        &self.missing
+    }
+
+    /// Whether every planned run has a result, which may be a deadlock. If not, resuming does the
+    /// rest.
+    pub fn is_complete(&self) -> bool {
+        self.missing.is_empty() && self.cut_short().is_none()
+    }
+
+    /// Measures the runs and judges the schemes, on the seeds that all of them finished.
+    ///
+    /// The verdict also covers earlier runs in the output folder that are comparable with these. If
+    /// the caller named that folder, `report.html` and `verdict.json` are written into it.
+    ///
+    /// # Errors
+    /// [`Error::PauseBoundTooTight`] if a run refused the scenario.
+    pub fn judge(&self) -> Result<Results> {
+        self.ensure_accepted()?;
+        let ComparisonPlan { runs: planned, ended_before, out, options, .. } = &self.plan;
+        let selection = match ended_before {
+            None => Selection::with_earlier_runs(&self.runs, out.path()),
+            // The folder may hold the runs of several commands, which must not share a verdict.
+            Some(ended) => match &self.runs[ended.len()..] {
+                [] => Selection::like_the_latest(&self.runs, &self.runs),
+                resumed => Selection::like_the_latest(resumed, &self.runs),
+            },
+        };
+        // A large flow file is slow to parse, so a scenario that is at hand is not read again.
+        let at_hand: HashMap<_, _> = planned.iter().map(|run| (&run.dir, &run.scenario)).collect();
+        let setup_of = |run: &Run| match at_hand.get(&run.dir) {
+            Some(scenario) => Setup::given(scenario, run),
+            None => Setup::of(run),
+        };
+        let results = within_threads(options.cores(), || Results::of(selection, out, &setup_of))?;
+        if out.is_kept() {
+            results.write_report(out.path())?;
+        }
+        Ok(results)
+    }
+
+    /// Fails unless [`Self::is_complete`].
+    pub(crate) fn ensure_complete(&self) -> Result<()> {
+        let problem = match (self.cut_short(), self.missing.first()) {
+            (Some(Run { summary, .. }), _) => {
+                let reason = summary.reason.as_deref().unwrap_or_default();
+                format!("{}, seed {} did not finish: {reason}", summary.scheme, summary.seed)
+            }
+            (None, Some(missing)) => missing.to_string(),
+            (None, None) => return Ok(()),
+        };
+        if self.plan.options.cancellation.is_cancelled() {
+            return Err(Error::Cancelled(problem));
+        }
+        Err(Error::Incomplete(problem))
+    }
+
+    fn cut_short(&self) -> Option<&Run> {
+        self.runs.iter().find(|run| run.summary.can_resume())
+    }
+
+    /// Refuses the scenario if any of its runs found that the watchdog's bound cannot be kept.
+    ///
+    /// Each refused run names a bound for its own scheme and seed, so the longest of those is given.
+    fn ensure_accepted(&self) -> Result<()> {
+        let summaries = self.runs.iter().map(|run| &run.summary);
+        let refused = summaries.filter_map(|summary| Some((summary.pause.safe_bound_ns?, summary)));
+        let Some((safe_bound_ns, summary)) = refused.max_by_key(|&(bound, _)| bound) else {
+            return Ok(());
+        };
+        let message = format!(
+            "{}.\nUnder {}, seed {}, a pause exceeded the bound {} into the run, so that was stopped.",
+            summary.diagnosis.join(";\n"),
+            summary.scheme,
+            summary.seed,
+            Nanos::from(summary.fabric_time_ns),
+        );
+        Err(Error::PauseBoundTooTight { safe_bound_ns, message })
+    }
+}
+
+/// Does `work`, whose parallel parts use at most so many `threads`. The library must not configure
+/// rayon's global pool, so if that pool is larger, `work` gets one of its own.
+fn within_threads<T: Send>(threads: usize, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+    if rayon::current_num_threads() <= threads {
+        return work();
+    }
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build();
+    pool.map_err(Error::incomplete)?.install(work)
+}
+
+impl MissingRun {
+    pub(crate) fn of(run: &PlannedRun, failure: Option<String>) -> Self {
+        Self { scheme: run.label.clone(), seed: run.seed, failure }
+    }
+}
+
+impl fmt::Display for MissingRun {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { scheme, seed, failure } = self;
+        match failure {
+            Some(why) => write!(f, "{scheme}, seed {seed} failed: {why}"),
+            None => write!(f, "{scheme}, seed {seed} was cancelled"),
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! Compares congestion-control schemes on a simulated lossless (PFC) RDMA fabric, packet by packet.
+//!
+//! ```
+//! use fabric_bench::{Options, Scenario};
+//! let scenario: Scenario = r#"topology = { kind = "star", hosts = 9 }
+//!     reads = [{ servers = 8, clients = 1, bytes = "256KiB" }]"#.parse()?;
+//! let results = scenario.with_schemes(["dcqcn", "hpcc"])?.compare(&Options::new().seeds(3))?;
+//! println!("{}", results.verdict().sentences.join(" "));
+//! # assert_eq!((results.verdict().standings.len(), results.runs().len()), (2, 6));
+//! # Ok::<(), fabric_bench::Error>(())
+//! ```
+//!
+//! The `fabric-bench` command is a client of this library, so both give the same digests, folders
+//! and messages. `docs/library.md` is a longer introduction, and `examples/` has whole programs.
+//!
+//! | To | Use | Which gives |
+//! |---|---|---|
+//! | say what to simulate | [`Scenario`], [`ScenarioBuilder`] | |
+//! | say how and where: seeds, threads, a folder, a cluster | [`Options`] | |
+//! | follow and stop the runs | [`Options::on_progress`], [`CancellationToken`] | [`Progress`] |
+//! | compare schemes | [`Scenario::compare`], or in steps [`ComparisonPlan`] | [`Results`] |
+//! | read a results folder | [`Results::open`] | [`Results`] |
+//! | vary settings | [`Sweep`] | [`SweepResults`] |
+//! | tune schemes, or size the buffer | [`search::Search`] | [`search::Tuned`], [`search::BufferSizes`] |
+//!
+//! The library leaves the process to its caller. It does not print, handle signals, exit, change the
+//! working directory, choose an allocator or configure rayon's global thread pool. Every call blocks
+//! until its runs have ended, and several threads may make calls at once.
+
+mod backend;
+mod cancel;
+mod comparison;
+mod error;
+mod options;
+mod output;
+mod scenario;
+pub mod search;
+mod sweep;
+
+pub use cancel::CancellationToken;
+pub use comparison::{ComparisonPlan, MissingRun, Results, RunResult, Simulated, find_runs};
+pub use error::{Error, Result};
+pub use options::{Checkpointing, Options, Processes};
+pub use scenario::{Scenario, ScenarioBuilder};
+pub use sweep::{Sweep, SweepHandle, SweepPlan, SweepResults, SweepRun, SweepStatus};
+
+pub use fabric_records::{Run, Status, Summary};
+pub use fabric_report::{Metric, MetricKey, Metrics, Requirement, Verdict, verdict};
+pub use fabric_scenario::Error as ScenarioError;
+pub use fabric_study::sweep::PointVerdict;
+pub use fabric_study::{Axis, BUILD, Progress, RunCounts, RunProgress, RunStage};
+
+/// The rows of a run's tables, for [`RunResult::rows`]. `docs/records.md` describes every column.
+pub mod tables {
+    pub use fabric_records::{
+        BackoffRow, DeliveryRow, DropCause, DropRow, FaultRow, IncastRow, MessageRow, NodeRow,
+        Outcome, PauseRow, PortRow, QueueRow, Row, TABLES, Tier, WatchdogRow,
+    };
+}
+
+/// The code in `docs/library.md` is compiled and run with the doctests.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/library.md")]
+struct Guide;

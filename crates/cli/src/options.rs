@@ -1,0 +1,229 @@
+//! How and where to simulate.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fabric_study::{Recovery, Seeds};
+
+use crate::{CancellationToken, Error, Progress, Result};
+
+/// More runs than this allows would hardly fit in memory, and are most likely a slip.
+const MAX_SEEDS: u64 = 100_000;
+
+type ProgressCallback = dyn Fn(&Progress<'_>) + Send + Sync;
+
+/// How and where a comparison, a sweep or a search does its runs.
+///
+/// By default each scheme runs on the scenario's one seed, on every core of this machine, in a
+/// temporary folder. Only the seeds can change a result; the rest changes how long it takes and
+/// where it is kept. Mistakes are reported by the call that uses the options.
+///
+/// ```
+/// use fabric_bench::Options;
+/// let options = Options::new()
+///     .seeds(5)
+///     .threads(8)
+///     .out("results/first")
+///     .on_progress(|progress| println!("{:.0}%", 100.0 * progress.fraction));
+/// ```
+#[derive(Clone, Default)]
+#[must_use]
+pub struct Options {
+    seed_count: Option<u64>,
+    first_seed: Option<u64>,
+    pub(crate) threads: Option<usize>,
+    pub(crate) out: Option<PathBuf>,
+    pub(crate) cluster: Option<PathBuf>,
+    pub(crate) processes: Option<Processes>,
+    pub(crate) node_program: Option<PathBuf>,
+    checkpointing: Checkpointing,
+    pub(crate) resume: bool,
+    on_progress: Option<Arc<ProgressCallback>>,
+    pub(crate) cancellation: CancellationToken,
+}
+
+/// How many processes hold the nodes of one run.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Processes {
+    /// At most this many. On a cluster, each run is split over this many workers.
+    Count(NonZeroUsize),
+    /// One for each switch and each host.
+    PerNode,
+}
+
+/// How often a run saves its state, so that it can be resumed; see `docs/checkpoints.md`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Checkpointing {
+    /// Every 10 s of wall time, or less often if checkpoints are slow.
+    #[default]
+    Automatic,
+    /// After each such interval of wall time, whatever that costs.
+    Every(Duration),
+    /// The run neither takes checkpoints nor starts from one.
+    Never,
+}
+
+impl Options {
+    /// The defaults.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Runs each scheme on this many consecutive seeds. A verdict on one seed is only a quick look.
+    pub fn seeds(mut self, count: u64) -> Self {
+        self.seed_count = Some(count);
+        self
+    }
+
+    /// Starts from this seed, in place of the scenario's. Seeds start at 1.
+    pub fn seed(mut self, first: u64) -> Self {
+        self.first_seed = Some(first);
+        self
+    }
+
+    /// Simulates on at most this many threads, over all runs.
+    pub fn threads(mut self, threads: usize) -> Self {
+        self.threads = Some(threads);
+        self
+    }
+
+    /// Keeps the results in this folder, in the layout that the command writes.
+    ///
+    /// Without it they go to a folder in [`std::env::temp_dir`], which is removed when the results
+    /// are dropped, or when the call fails.
+    pub fn out(mut self, dir: impl Into<PathBuf>) -> Self {
+        self.out = Some(dir.into());
+        self
+    }
+
+    /// Has the cluster that this `cluster.toml` describes do the runs and save them. Unlike the
+    /// command, the library does not look at `FABRIC_BENCH_CLUSTER`.
+    pub fn cluster(mut self, file: impl Into<PathBuf>) -> Self {
+        self.cluster = Some(file.into());
+        self
+    }
+
+    /// Puts each run's nodes in separate processes, joined by sockets, and does one run at a time.
+    ///
+    /// On this machine that needs [`Self::node_program`], and raises this process's soft limit on
+    /// open files to its hard limit.
+    pub fn processes(mut self, processes: Processes) -> Self {
+        self.processes = Some(processes);
+        self
+    }
+
+    /// Names the `fabric-bench` program, of the same build as this library, that
+    /// [`Self::processes`] starts.
+    pub fn node_program(mut self, program: impl Into<PathBuf>) -> Self {
+        self.node_program = Some(program.into());
+        self
+    }
+
+    /// Changes how often runs take checkpoints.
+    pub fn checkpointing(mut self, checkpointing: Checkpointing) -> Self {
+        self.checkpointing = checkpointing;
+        self
+    }
+
+    /// Lets a comparison find its own runs in [`Self::out`], and do only what is missing. Otherwise
+    /// it refuses such a folder, since results are never overwritten. Sweeps and searches always
+    /// resume.
+    pub fn resume(mut self, resume: bool) -> Self {
+        self.resume = resume;
+        self
+    }
+
+    /// Calls `callback` when the runs begin, when one starts or ends, and as they advance.
+    ///
+    /// The calls come from the threads that simulate, one at a time, so a slow callback slows the
+    /// runs. A search reports each of its batches in turn, each from 0 to 1.
+    pub fn on_progress(mut self, callback: impl Fn(&Progress<'_>) + Send + Sync + 'static) -> Self {
+        self.on_progress = Some(Arc::new(callback));
+        self
+    }
+
+    /// Stops the runs when `token` is cancelled.
+    pub fn cancellation(mut self, token: &CancellationToken) -> Self {
+        self.cancellation = token.clone();
+        self
+    }
+
+    /// Refuses what no scenario could be run with.
+    pub(crate) fn check(&self) -> Result<()> {
+        let problem = if !(1..=MAX_SEEDS).contains(&self.seed_range().count) {
+            format!("the number of seeds must be from 1 to {MAX_SEEDS}")
+        } else if self.first_seed == Some(0) {
+            "seeds start at 1".to_owned()
+        } else if self.threads == Some(0) {
+            "at least one thread is needed".to_owned()
+        } else if self.processes.is_some() && self.cluster.is_none() && self.node_program.is_none()
+        {
+            "separate processes need `Options::node_program`".to_owned()
+        } else if self.resume && self.cluster.is_some() {
+            "a cluster cannot resume from the checkpoints on this machine".to_owned()
+        } else {
+            return Ok(());
+        };
+        Err(Error::InvalidInput(problem))
+    }
+
+    pub(crate) fn seed_range(&self) -> Seeds {
+        Seeds { first: self.first_seed, count: self.seed_count.unwrap_or(1) }
+    }
+
+    pub(crate) fn cores(&self) -> usize {
+        fabric_study::usable_cores(self.threads.and_then(NonZeroUsize::new))
+    }
+
+    pub(crate) fn checkpoint_interval(&self) -> Option<Duration> {
+        match self.checkpointing {
+            Checkpointing::Automatic => None,
+            Checkpointing::Every(interval) => Some(interval),
+            Checkpointing::Never => Some(Recovery::NEVER),
+        }
+    }
+
+    pub(crate) fn report(&self, progress: &Progress<'_>) {
+        if let Some(callback) = &self.on_progress {
+            callback(progress);
+        }
+    }
+}
+
+impl Processes {
+    /// `None` is one for each node.
+    pub(crate) fn count(self) -> Option<usize> {
+        match self {
+            Self::Count(count) => Some(count.get()),
+            Self::PerNode => None,
+        }
+    }
+}
+
+impl std::str::FromStr for Processes {
+    type Err = &'static str;
+
+    /// Reads a number, or `per-node`.
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        if text == "per-node" {
+            return Ok(Self::PerNode);
+        }
+        text.parse().map(Self::Count).map_err(|_| "give a number from 1, or per-node")
+    }
+}
+
+impl std::fmt::Debug for Options {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Options")
+            .field("seeds", &self.seed_range())
+            .field("threads", &self.threads)
+            .field("out", &self.out)
+            .field("cluster", &self.cluster)
+            .field("processes", &self.processes)
+            .field("checkpointing", &self.checkpointing)
+            .field("resume", &self.resume)
+            .finish_non_exhaustive()
+    }
+}

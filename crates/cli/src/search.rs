@@ -1,0 +1,100 @@
+//! Searches, which choose each batch of runs from the results of the last. `docs/tuning.md`
+//! describes them.
+//!
+//! ```
+//! use fabric_bench::search::{Search, Tuning};
+//! use fabric_bench::{Metric, Options, Scenario};
+//! # let scenario: Scenario = r#"topology = { kind = "star", hosts = 3 }
+//! #     reads = [{ servers = 2, clients = 1, bytes = "64KiB" }]"#.parse()?;
+//! let objective = Some(Metric::ReadP99.into());
+//! let tuning = Tuning { budget: 4, fresh_seeds: 2, objective, ..Tuning::default() };
+//! let tuned = Search::tuning(&scenario, &tuning, &Options::new().seeds(2))?.run()?;
+//! let scenario: Scenario = tuned.scenario().parse()?;
+//! # Ok::<(), fabric_bench::Error>(())
+//! ```
+
+use std::path::Path;
+
+use fabric_study::{BatchControl, Retention, SearchRuns};
+
+pub use fabric_model::units::Bytes;
+pub use fabric_study::buffer::{BufferSizes, SizedScheme, Sizing};
+pub use fabric_study::tune::{Confirmation, Gain, Tuned, TunedScheme, Tuning};
+
+use crate::backend::Backend;
+use crate::output::OutputDir;
+use crate::{Error, Options, Result, Scenario};
+
+type StudyResult<T> = Result<T, fabric_study::Error>;
+
+/// Chooses a search's batches, and gives its answer.
+type Strategy<Answer> = Box<dyn FnOnce(&mut SearchRuns<'_>) -> StudyResult<Answer> + Send>;
+
+/// A search whose inputs have been checked, and whose runs have not been started.
+pub struct Search<Answer> {
+    /// What a cluster's listings and the report call the search.
+    name: String,
+    options: Options,
+    strategy: Strategy<Answer>,
+    write_answer: fn(&Answer, &Path) -> StudyResult<()>,
+}
+
+impl Search<Tuned> {
+    /// Plans a search of each scheme's parameters and ECN thresholds, with the same budget for each.
+    /// Every candidate is run on the seeds of the `options`.
+    pub fn tuning(scenario: &Scenario, tuning: &Tuning, options: &Options) -> Result<Self> {
+        options.check()?;
+        let planner = scenario.to_builder().planner();
+        let tuner = tuning.plan(planner, &scenario.loaded, options.seed_range())?;
+        Ok(Self {
+            name: format!("{} (tune)", scenario.name()),
+            options: options.clone(),
+            strategy: Box::new(|runs| tuner.run(runs)),
+            write_answer: Tuned::write,
+        })
+    }
+}
+
+impl Search<BufferSizes> {
+    /// Plans a search for the smallest switch buffer with which each scheme meets the scenario's
+    /// requirements, on all the seeds of the `options`.
+    pub fn buffer_sizing(scenario: &Scenario, sizing: &Sizing, options: &Options) -> Result<Self> {
+        options.check()?;
+        let planner = scenario.to_builder().planner();
+        let sizer = sizing.plan(planner, &scenario.loaded, options.seed_range())?;
+        Ok(Self {
+            name: format!("{} (buffer)", scenario.name()),
+            options: options.clone(),
+            strategy: Box::new(|runs| sizer.run(runs)),
+            write_answer: BufferSizes::write,
+        })
+    }
+}
+
+impl<Answer> Search<Answer> {
+    /// Does the search, without repeating runs whose results are in the output folder already.
+    ///
+    /// If the caller named that folder, the table of all the runs is written into it however the
+    /// search ends, and then the answer.
+    pub fn run(self) -> Result<Answer> {
+        let Self { name, options, strategy, write_answer } = self;
+        let out = OutputDir::of(&options)?;
+        let dir = out.path();
+        std::fs::create_dir_all(dir).map_err(|error| Error::cannot_write(dir, &error))?;
+        let runner = Backend::open(&options)?.into_runner(dir, Retention::Metrics)?;
+        let control = BatchControl {
+            on_progress: &|progress| options.report(progress),
+            should_stop: &options.cancellation.stop_flag(),
+        };
+        let mut runs = SearchRuns::new(name, &*runner, &control);
+        let answer = strategy(&mut runs);
+        if !out.is_kept() {
+            return Ok(answer?);
+        }
+        let table_written = runs.write_table(dir);
+        let answer = answer?;
+        table_written?;
+        write_answer(&answer, dir)?;
+        Ok(answer)
+    }
+}

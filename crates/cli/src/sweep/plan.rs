@@ -1,0 +1,99 @@
+//! Takes a sweep from its first run to its table.
+
+use std::path::PathBuf;
+use std::sync::Mutex;
+use std::sync::atomic::Ordering;
+use std::sync::mpsc::{RecvTimeoutError, channel};
+
+use fabric_study::sweep::{Plan, SweepFolder, SweepLock};
+use fabric_study::{BatchControl, Outcome, Runner};
+
+use super::{Sweep, SweepHandle, SweepResults, SweepStatus};
+use crate::backend::Backend;
+use crate::output::OutputDir;
+use crate::{Options, Progress, Result};
+
+/// A [`Sweep`] whose points have all been checked, and whose runs have not been started.
+pub struct SweepPlan {
+    pub(super) sweep: Sweep,
+    pub(super) jobs: Plan,
+    pub(super) options: Options,
+}
+
+impl SweepPlan {
+    /// The scenario's name.
+    pub fn name(&self) -> &str {
+        &self.jobs.batch.name
+    }
+
+    /// What is odd about the inputs, and which points are left out.
+    pub fn warnings(&self) -> &[String] {
+        &self.jobs.warnings
+    }
+
+    /// As [`Options::out`], for a caller who names the folder after [`Self::name`].
+    #[must_use]
+    pub fn out(mut self, dir: impl Into<PathBuf>) -> Self {
+        self.options = self.options.out(dir);
+        self
+    }
+
+    /// Does the runs that have no result yet. If it is cancelled, it returns the results so far.
+    ///
+    /// If the caller named the output folder, `sweep.csv`, `sweep.parquet` and `report.html` are
+    /// written into it. Other processes can follow the sweep there with a [`SweepHandle`].
+    pub fn simulate(self) -> Result<SweepResults> {
+        let out = OutputDir::of(&self.options)?;
+        let folder = SweepFolder(out.path().to_owned());
+        let lock = folder.lock()?;
+        let runner = Backend::open(&self.options)?.into_runner(out.path(), self.sweep.retention)?;
+        let batch_id = self.jobs.batch.id();
+        let status = SweepStatus::at_start(batch_id, &self.options)?;
+        lock.publish(&status)?;
+        let (outcomes, reused) = self.run_and_publish(&*runner, &lock, status.clone())?;
+        if lock.is_cancelled() {
+            runner.cancel(batch_id)?;
+        }
+        let results = SweepResults::new(self, outcomes, reused, status, out.clone());
+        if out.is_kept() {
+            results.write_files()?;
+            lock.publish(results.status())?;
+        }
+        Ok(results)
+    }
+
+    /// Runs the batch, while a second thread publishes its progress and looks for a request to
+    /// cancel. It also says how many of the runs had been done before.
+    fn run_and_publish(
+        &self,
+        runner: &dyn Runner,
+        lock: &SweepLock<'_>,
+        mut status: SweepStatus,
+    ) -> Result<(Vec<Outcome>, usize)> {
+        let should_stop = &*self.options.cancellation.stop_flag();
+        let latest = Mutex::new(None);
+        let latest = || latest.lock().expect("nothing panics while it is locked");
+        let on_progress = &|progress: &Progress<'_>| {
+            self.options.report(progress);
+            *latest() = Some(progress.counts);
+        };
+        let outcomes = std::thread::scope(|scope| {
+            // Dropping the sender, however this closure ends, ends the publishing thread.
+            let (_running, ended) = channel::<()>();
+            scope.spawn(move || {
+                let interval = SweepHandle::POLL_INTERVAL;
+                while ended.recv_timeout(interval) == Err(RecvTimeoutError::Timeout) {
+                    should_stop.fetch_or(lock.is_cancelled(), Ordering::Relaxed);
+                    let counts = *latest();
+                    if status.counts != counts {
+                        status.counts = counts;
+                        // If this fails, followers see old counts, which is no reason to end the runs.
+                        _ = lock.publish(&status);
+                    }
+                }
+            });
+            runner.run(&self.jobs.batch, &BatchControl { on_progress, should_stop })
+        })?;
+        Ok((outcomes, latest().map_or(0, |counts| counts.reused)))
+    }
+}

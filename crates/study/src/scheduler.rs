@@ -1,0 +1,232 @@
+//! Schedules runs on this machine. Comparisons, sweeps and searches all come through here.
+//!
+//! The [`Scheduler`] decides when each run starts, how many threads or processes it gets and how it
+//! takes checkpoints. It also reports progress, and stops. What differs between its callers is only
+//! where a run's folder is and what is kept of it, which each kind of [`Task`] decides:
+//!
+//! - A [`PlannedRun`] of a comparison shares a loaded scenario with the other runs, and leaves a
+//!   folder that is named after its scheme and seed.
+//! - A job of the [`crate::LocalRunner`] loads its own scenario, and its result is stored by key.
+
+use std::cell::Cell;
+use std::ffi::OsString;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Mutex};
+
+use fabric_engine::{Placement, RunControl};
+use fabric_records::{Run, run_dir};
+use fabric_scenario::Scenario;
+
+use crate::cores::{CoreAllocation, run_on_cores};
+use crate::{
+    BatchControl, Error, PreparedRun, Progress, Recovery, RunCounts, RunProgress, RunStage,
+};
+
+/// A run's progress is reported in steps of at least this share of its payload. The engine offers
+/// it at every barrier, and all runs share one lock for their reports.
+const MIN_PROGRESS_STEP: f64 = 0.001;
+
+/// How runs use this machine.
+#[derive(Clone)]
+pub struct Scheduler {
+    /// The most threads that simulate at once, over all runs. It must be at least 1.
+    pub cores: usize,
+    /// Whether runs take all the `cores` even if their fabric is too small to gain from them. This
+    /// applies only if there are no more runs than cores.
+    pub fills_cores: bool,
+    /// If set, runs are done one at a time, each with its nodes in these processes.
+    pub subprocesses: Option<Subprocesses>,
+    /// How each run takes checkpoints, and whether it may resume.
+    pub recovery: Recovery<'static>,
+}
+
+/// The processes that hold a run's nodes.
+#[derive(Debug, Clone)]
+pub struct Subprocesses {
+    /// The most processes for one run. `None` is one for each node.
+    pub count: Option<usize>,
+    /// The program and arguments that start one.
+    pub command: Vec<OsString>,
+}
+
+/// One scheme on one seed of a loaded scenario, and the folder that it is to fill.
+#[derive(Debug, Clone)]
+pub struct PlannedRun {
+    /// The scenario, which all the runs of a comparison share.
+    pub scenario: Arc<Scenario>,
+    /// The scheme's label.
+    pub label: String,
+    /// The seed.
+    pub seed: u64,
+    /// The run folder.
+    pub dir: PathBuf,
+}
+
+/// One run for the scheduler, with whatever has to happen before and after its simulation.
+pub(crate) trait Task: Sync {
+    type Output: Send;
+
+    fn label(&self) -> &str;
+
+    fn seed(&self) -> u64;
+
+    /// How many of the batch's runs this task stands for, since equal runs are done once.
+    fn copies(&self) -> usize {
+        1
+    }
+
+    /// Does the task, and says at which stage its run ended. An error stops the whole batch.
+    fn execute(&self, slot: &mut Slot<'_, '_>) -> Result<(Self::Output, RunStage), Error>;
+}
+
+/// What a task gets when its turn comes: cores on which to simulate.
+pub(crate) struct Slot<'a, 'pool> {
+    scheduler: &'a Scheduler,
+    allocation: &'a mut CoreAllocation<'pool>,
+    fills_cores: bool,
+    on_progress: &'a dyn Fn(f64),
+    should_stop: &'a AtomicBool,
+}
+
+/// The state of a batch from which progress is reported.
+struct BatchState {
+    counts: RunCounts,
+    /// The sum of the shares that the runs without a result have sent.
+    partial_runs: f64,
+}
+
+impl Scheduler {
+    /// Runs on threads, on so many `cores`, with the usual checkpoints.
+    pub fn new(cores: usize) -> Self {
+        Self { cores, fills_cores: false, subprocesses: None, recovery: Recovery::default() }
+    }
+
+    /// Does the `runs`, and returns their folders in order. If it is stopped, the runs that were
+    /// under way are incomplete, and those that had not started are missing.
+    pub fn run(&self, runs: &[PlannedRun], control: &BatchControl<'_>) -> Result<Vec<Run>, Error> {
+        self.schedule(runs, RunCounts { total: runs.len(), ..RunCounts::default() }, control)
+    }
+
+    /// Starts the `tasks` in order as cores become free. `counts` describes the batch before any
+    /// has started, and may include runs that need no task.
+    pub(crate) fn schedule<T: Task>(
+        &self,
+        tasks: &[T],
+        counts: RunCounts,
+        control: &BatchControl<'_>,
+    ) -> Result<Vec<T::Output>, Error> {
+        let cores = if self.subprocesses.is_some() { 1 } else { self.cores };
+        let fills_cores = self.fills_cores && tasks.len() <= cores;
+        let state = Mutex::new(BatchState { counts, partial_runs: 0.0 });
+        (control.on_progress)(&counts.into());
+
+        let numbered = Vec::from_iter(tasks.iter().enumerate());
+        run_on_cores(&numbered, cores, control.should_stop, |&(id, task), allocation| {
+            let sent = Cell::new(0.0);
+            let report = |stage| {
+                // The lock is held during the call, so that reports arrive in order.
+                let mut state = state.lock().expect("the progress callback does not panic");
+                state.advance(stage, task.copies(), &sent);
+                let run = RunProgress { id, scheme: task.label(), seed: task.seed(), stage };
+                let progress = Progress::new(state.counts, state.partial_runs);
+                (control.on_progress)(&Progress { run: Some(run), ..progress });
+            };
+            let on_progress = &|share: f64| {
+                if (share - sent.get()).abs() >= MIN_PROGRESS_STEP {
+                    report(RunStage::Running(share));
+                }
+            };
+            report(RunStage::Started);
+            let should_stop = control.should_stop;
+            let mut slot =
+                Slot { scheduler: self, allocation, fills_cores, on_progress, should_stop };
+            let ended = task.execute(&mut slot);
+            report(ended.as_ref().map_or(RunStage::Failed, |&(_, stage)| stage));
+            ended.map(|(output, _)| output)
+        })
+    }
+}
+
+impl BatchState {
+    /// Notes that a task for so many `copies` of a run has reached `stage`. `sent` is the share of
+    /// its payload that it last reported.
+    fn advance(&mut self, stage: RunStage, copies: usize, sent: &Cell<f64>) {
+        let share = match stage {
+            RunStage::Running(share) => share,
+            RunStage::Interrupted => sent.get(),
+            RunStage::Started | RunStage::Done | RunStage::Failed => 0.0,
+        };
+        self.partial_runs += (share - sent.replace(share)) * copies as f64;
+        match stage {
+            RunStage::Started => self.counts.running += 1,
+            RunStage::Running(_) => {}
+            RunStage::Done | RunStage::Failed | RunStage::Interrupted => self.counts.running -= 1,
+        }
+        match stage {
+            RunStage::Done => self.counts.done += copies,
+            RunStage::Failed => self.counts.failed += copies,
+            _ => {}
+        }
+    }
+}
+
+impl Slot<'_, '_> {
+    /// Simulates one scheme and seed of `scenario` into `dir`.
+    pub(crate) fn simulate(
+        &mut self,
+        scenario: &Scenario,
+        label: &str,
+        seed: u64,
+        dir: &Path,
+    ) -> Result<Run, Error> {
+        let Scheduler { cores, subprocesses, recovery, .. } = self.scheduler;
+        let prepared = PreparedRun::new(scenario, label, seed)?.with(*recovery);
+        let placement = match subprocesses.clone() {
+            Some(Subprocesses { count, command }) => {
+                Placement::Processes { count, command, dir: dir.join("processes") }
+            }
+            None if self.fills_cores => self.allocation.placement(*cores),
+            None => self.allocation.placement(prepared.useful_threads()),
+        };
+        let control = RunControl { on_progress: self.on_progress, should_stop: self.should_stop };
+        prepared.run(dir, &placement, &control)
+    }
+}
+
+impl PlannedRun {
+    /// Every scheme of the `scenario` on each of the `seeds`, in folders below `out`.
+    ///
+    /// Schemes are compared only on seeds that all of them finished. The runs therefore go seed by
+    /// seed, so that a comparison which is stopped early still has a verdict.
+    pub fn all(scenario: &Arc<Scenario>, seeds: Range<u64>, out: &Path) -> Vec<Self> {
+        let on_seed = |seed| {
+            scenario.labels().iter().map(move |label| Self {
+                scenario: scenario.clone(),
+                label: label.clone(),
+                seed,
+                dir: run_dir(out, label, seed),
+            })
+        };
+        seeds.flat_map(on_seed).collect()
+    }
+}
+
+impl Task for PlannedRun {
+    type Output = Run;
+
+    fn label(&self) -> &str {
+        &self.label
+    }
+
+    fn seed(&self) -> u64 {
+        self.seed
+    }
+
+    fn execute(&self, slot: &mut Slot<'_, '_>) -> Result<(Run, RunStage), Error> {
+        let run = slot.simulate(&self.scenario, &self.label, self.seed, &self.dir)?;
+        let stage = if run.summary.can_resume() { RunStage::Interrupted } else { RunStage::Done };
+        Ok((run, stage))
+    }
+}
