@@ -170,6 +170,20 @@ impl<'a> Sockets<'a> {
     }
 }
 
+impl Neighbour {
+    fn new(partition: usize, relation: Relation, channel: Channel) -> Self {
+        Self {
+            partition,
+            relation,
+            channel,
+            outgoing: Vec::new(),
+            next_event: Time::ZERO,
+            owes_reply: false,
+            progress: None,
+        }
+    }
+}
+
 /// Connects to the subprocess `peer` and sends it the number of the `caller`. Retries until the
 /// peer is listening.
 fn connect_to(peer: usize, caller: usize) -> io::Result<UnixStream> {
