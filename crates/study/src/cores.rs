@@ -1,15 +1,18 @@
 //! Shares a machine's cores between runs.
 //!
-//! Runs side by side need no meetings, so one core each is the most efficient. But 35 runs on 32
-//! cores would end with three on all of them. So the odd three go first, on ten or eleven cores
-//! each, and the rest follow as those cores come free. Once all have begun, cores that come free go
-//! to the runs that are left.
+//! Threads of one run must synchronise with each other and separate runs need not, so one core for
+//! each run is the most efficient. But 35 runs on 32 cores would then end with three runs on an
+//! otherwise idle machine. The remainder of three therefore goes first, on ten or eleven cores each,
+//! and the other runs follow as those cores become free. Once every run has started, cores that
+//! become free are offered to the runs that are still going.
 
 use std::num::NonZeroUsize;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Condvar, Mutex, MutexGuard};
 
 use fabric_engine::{Placement, SpareCores};
+
+const NOT_POISONED: &str = "nothing panics while it is locked";
 
 /// How many cores to use, given the limit on `threads` that the user set, if any.
 pub fn usable_cores(threads: Option<NonZeroUsize>) -> usize {
@@ -32,23 +35,23 @@ struct Pool {
 
 impl Pool {
     fn free(&self) -> MutexGuard<'_, usize> {
-        self.free.lock().expect("nothing panics while it is locked")
+        self.free.lock().expect(NOT_POISONED)
     }
 }
 
 impl CoreAllocation<'_> {
-    /// Where a run goes that can use at `most` so many threads.
-    pub fn placement(&mut self, most: usize) -> Placement {
+    /// The placement for a run that can use up to `max_threads`. Cores beyond those are given back.
+    pub fn placement(&mut self, max_threads: usize) -> Placement {
         Placement::Growing {
-            threads: self.keep(most),
-            max_threads: most,
+            threads: self.shrink_to(max_threads),
+            max_threads,
             spare: self.pool.spare.clone(),
         }
     }
 
-    /// Gives back all but `most` of its cores, and says how many it still has.
-    fn keep(&mut self, most: usize) -> usize {
-        let spare = self.cores.saturating_sub(most);
+    /// Gives back all but `max_threads` of its cores, and says how many it still has.
+    fn shrink_to(&mut self, max_threads: usize) -> usize {
+        let spare = self.cores.saturating_sub(max_threads);
         self.cores -= spare;
         *self.pool.free() += spare;
         self.pool.freed.notify_one();
@@ -58,7 +61,7 @@ impl CoreAllocation<'_> {
 
 impl Drop for CoreAllocation<'_> {
     fn drop(&mut self) {
-        self.keep(0);
+        self.shrink_to(0);
     }
 }
 
@@ -76,7 +79,8 @@ pub fn run_on_cores<Task: Sync, Done: Send, Failure: Send>(
     let (work, shared) = (&work, &results);
     std::thread::scope(|scope| {
         for (position, task) in tasks.iter().enumerate() {
-            let mut free = pool.freed.wait_while(pool.free(), |free| *free == 0).expect("as above");
+            let mut free =
+                pool.freed.wait_while(pool.free(), |free| *free == 0).expect(NOT_POISONED);
             if should_stop.load(Ordering::Relaxed) {
                 break;
             }
@@ -94,7 +98,7 @@ pub fn run_on_cores<Task: Sync, Done: Send, Failure: Send>(
         while *free + left < cores {
             left += *free;
             pool.spare.give(std::mem::take(&mut free));
-            free = pool.freed.wait_while(free, |free| *free == 0).expect("as above");
+            free = pool.freed.wait_while(free, |free| *free == 0).expect(NOT_POISONED);
         }
     });
     let mut results = results.into_inner().expect("pushing does not panic");
@@ -104,8 +108,8 @@ pub fn run_on_cores<Task: Sync, Done: Send, Failure: Send>(
 
 /// How many of the `free` cores the task at `position` takes.
 fn share(position: usize, tasks: usize, free: usize, cores: usize) -> usize {
-    let odd = tasks % cores;
-    let group = if position < odd { odd } else { tasks };
+    let remainder = tasks % cores;
+    let group = if position < remainder { remainder } else { tasks };
     free.div_ceil(group - position)
 }
 
@@ -130,7 +134,7 @@ mod tests {
         let held = Mutex::new(0);
         let tasks: Vec<usize> = (0..50).collect();
         let results = run_on_cores(&tasks, 4, &AtomicBool::new(false), |&task, allocation| {
-            let cores = allocation.keep(3);
+            let cores = allocation.shrink_to(3);
             *held.lock().unwrap() += cores;
             std::thread::yield_now();
             let mut held = held.lock().unwrap();

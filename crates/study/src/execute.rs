@@ -1,4 +1,4 @@
-//! One run into one folder: the step that `run`, sweeps and a cluster's workers share.
+//! One run into one folder: the step that the scheduler and a cluster's workers share.
 
 use std::path::Path;
 
@@ -27,7 +27,8 @@ pub struct PreparedRun<'a> {
     recovery: Recovery<'a>,
 }
 
-/// What a run came to.
+/// The summary and metrics of a run that has ended. Unlike its tables, they are small enough to keep
+/// for every run of a sweep.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct MeasuredRun {
     /// Its status and totals.
@@ -55,17 +56,17 @@ impl<'a> PreparedRun<'a> {
         Ok(Self { scenario, label, seed, experiment, recovery: Recovery::default() })
     }
 
-    /// The most threads that are likely to make it faster.
+    /// The most threads that are likely to make the run faster.
     pub fn useful_threads(&self) -> usize {
         fabric_engine::useful_threads(&self.experiment.fabric.topology)
     }
 
-    /// Changes how it survives being cut short.
+    /// Changes how the run takes checkpoints and resumes.
     pub fn with(self, recovery: Recovery<'a>) -> Self {
         Self { recovery, ..self }
     }
 
-    /// Runs it into `dir`, which must not exist yet unless its [`Recovery`] says so.
+    /// Simulates the run into `dir`, which must not exist yet unless its [`Recovery`] says so.
     pub fn run(
         self,
         dir: &Path,
@@ -76,7 +77,7 @@ impl<'a> PreparedRun<'a> {
         let summary = fabric_engine::initial_summary(&experiment, scenario.name(), label);
         let job = JobFactory::default().job(scenario, label, seed);
         let begun = match recovery.open(dir, &job, summary)? {
-            Opened::Begun(writer, summary) => RunOutput { writer: *writer, summary },
+            Opened::Writable(writer, summary) => RunOutput { writer: *writer, summary },
             Opened::Ended(run) => return Ok(run),
         };
         let (folder, key) = (CheckpointFolder::of(dir), job.key().to_hex());
@@ -133,7 +134,7 @@ impl MeasuredRun {
         Trial::new(&summary, metrics, sources, diagnoses, broken_promises)
     }
 
-    /// Whether running it again would give the same. A deadlock is a result, and so is a broken
+    /// Whether doing the run again would give the same. A deadlock is a result, and so is a broken
     /// invariant; an interruption is not.
     pub fn is_result(&self) -> bool {
         self.summary.digest.is_some()

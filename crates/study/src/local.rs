@@ -1,4 +1,5 @@
-//! The runner for one machine. It remembers results in a folder, by their jobs' keys.
+//! The runner for one machine. It stores results in a folder, by their jobs' keys, and passes the
+//! jobs that have none to the scheduler.
 
 use std::collections::HashMap;
 use std::fs;
@@ -68,15 +69,15 @@ impl LocalRunner {
         fs::read_to_string(note).ok()
     }
 
-    /// Only listings miss a note that could not be written.
-    fn note_varied(&self, job: Key, varied: &str) {
+    /// Only listings use this note, so a failure to write it is ignored.
+    fn write_varied(&self, job: Key, varied: &str) {
         if !varied.is_empty() {
             _ = fs::write(self.folder(job).with_extension(VARIED), varied);
         }
     }
 
     /// A result that is damaged, or that lacks records which are now wanted, is made again.
-    fn recall(&self, key: Key) -> Option<MeasuredRun> {
+    fn stored_result(&self, key: Key) -> Option<MeasuredRun> {
         let folder = self.folder(key);
         let measured = files::read_json(&folder.with_extension("json")).ok()?;
         measured.filter(|_| self.retention == Retention::Metrics || Run::open(&folder).is_ok())
@@ -88,8 +89,8 @@ impl LocalRunner {
         files::remove(&result)?;
         let run =
             || MeasuredRun::of(&slot.simulate(&job.load()?, &job.label, job.seed, &folder)?);
-        let measured = match salvage(&folder)?.map_or_else(run, Ok) {
-            // A load can be sound on one seed and not on another. That is this job's trouble alone.
+        let measured = match measure_leftover(&folder)?.map_or_else(run, Ok) {
+            // A load can be sound on one seed and not on another. Only this job fails.
             Err(Error::Scenario(error)) => return Ok(Outcome::Failed(error.to_string())),
             measured => measured?,
         };
@@ -106,7 +107,7 @@ impl LocalRunner {
 
 /// The result in `folder`, if a command was lost between a run's end and its measuring. Whatever
 /// can be neither measured nor resumed is removed.
-fn salvage(folder: &Path) -> Result<Option<MeasuredRun>, Error> {
+fn measure_leftover(folder: &Path) -> Result<Option<MeasuredRun>, Error> {
     let measured = match Run::open(folder) {
         Ok(run) if run.summary.can_resume() => return Ok(None),
         run => run.ok().and_then(|run| MeasuredRun::of(&run).ok()).filter(MeasuredRun::is_result),
@@ -133,7 +134,7 @@ impl Task for MissingJob<'_> {
     }
 
     fn execute(&self, slot: &mut Slot<'_, '_>) -> Result<(Self::Output, RunStage), Error> {
-        self.runner.note_varied(self.key, &self.varied);
+        self.runner.write_varied(self.key, &self.varied);
         let outcome = self.runner.run_one(self.key, self.job, slot)?;
         let stage = match outcome {
             Outcome::Done(_) => RunStage::Done,
@@ -152,7 +153,7 @@ impl Runner for LocalRunner {
         let mut positions_in_missing = HashMap::new();
         let mut reused = 0;
         for (&key, (job, values)) in keys.iter().zip(&batch.jobs) {
-            if let Some(measured) = self.recall(key) {
+            if let Some(measured) = self.stored_result(key) {
                 outcomes.insert(key, Outcome::Done(measured.into()));
                 reused += 1;
                 continue;

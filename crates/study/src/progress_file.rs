@@ -16,13 +16,13 @@ pub struct ProgressFile {
 }
 
 impl ProgressFile {
-    /// A run goes on without a gauge if it cannot have one.
+    /// Returns `None` if the file cannot be made, which is no reason to stop the run.
     pub(crate) fn start(dir: &Path) -> Option<Self> {
         let path = dir.join(NAME);
         let file = File::create(&path).ok()?;
-        let gauge = Self { path, file, percent: Cell::new(0) };
-        // It may have to wait an instant for a reader.
-        gauge.file.lock().ok().map(|()| gauge)
+        let progress_file = Self { path, file, percent: Cell::new(0) };
+        // A reader holds a shared lock for an instant, so this may have to wait.
+        progress_file.file.lock().ok().map(|()| progress_file)
     }
 
     pub(crate) fn set(&self, share: f64) {

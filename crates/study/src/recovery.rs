@@ -16,13 +16,14 @@ pub struct Recovery<'a> {
     pub store: Option<&'a dyn CheckpointStore>,
     /// The wall time between checkpoints, whatever they cost.
     pub interval: Option<Duration>,
-    /// Whether the folder may hold the same run already. It goes on unless it has a result.
+    /// Whether the folder may hold the same run already. That run is then resumed, unless it has a
+    /// result.
     pub may_resume: bool,
 }
 
 /// What is in a run's folder before an attempt.
 pub(crate) enum Opened {
-    Begun(Box<RunWriter>, Summary),
+    Writable(Box<RunWriter>, Summary),
     Ended(Run),
 }
 
@@ -43,7 +44,7 @@ impl Recovery<'_> {
         for (name, file) in &job.files {
             writer.attach(name, file.shared())?;
         }
-        Ok(Opened::Begun(Box::new(writer), Summary { attempts, ..summary }))
+        Ok(Opened::Writable(Box::new(writer), Summary { attempts, ..summary }))
     }
 }
 

@@ -1,4 +1,4 @@
-//! A search's runs, asked for in rounds and remembered for its table.
+//! A search's runs, which it asks for one batch at a time, and which are kept for its table.
 
 use std::path::Path;
 
@@ -9,7 +9,7 @@ use crate::{Batch, BatchControl, Error, Job, MeasuredRun, Outcome, Overrides, Ru
 pub struct SearchRuns<'a> {
     runner: &'a dyn Runner,
     control: &'a BatchControl<'a>,
-    /// The jobs of all rounds so far, and what became of them.
+    /// The jobs of all batches so far, and what became of them.
     all: Batch,
     outcomes: Vec<Outcome>,
 }
@@ -22,7 +22,7 @@ pub(crate) struct Candidate {
 }
 
 impl<'a> SearchRuns<'a> {
-    /// `control` is told of each round's progress in turn.
+    /// `control` is told of each batch's progress in turn.
     pub fn new(name: String, runner: &'a dyn Runner, control: &'a BatchControl<'a>) -> Self {
         Self { runner, control, all: Batch { name, ..Batch::default() }, outcomes: Vec::new() }
     }
@@ -32,16 +32,18 @@ impl<'a> SearchRuns<'a> {
         Table { manifest: &self.all.manifest(), outcomes: &self.outcomes }.write(dir)
     }
 
-    /// Runs the choices as one batch, and gives each one's results. A search cannot go on without
+    /// Runs the candidates as one batch, and gives each one's results. A search cannot go on without
     /// all of them: a run that was lost says nothing about its settings.
-    pub(crate) fn run(&mut self, choices: &[Candidate]) -> Result<Vec<Vec<MeasuredRun>>, Error> {
+    pub(crate) fn run(&mut self, candidates: &[Candidate]) -> Result<Vec<Vec<MeasuredRun>>, Error> {
         let first = self.all.jobs.len();
-        choices.iter().for_each(|choice| self.add(choice));
+        for candidate in candidates {
+            self.add(candidate);
+        }
         if self.all.jobs.len() > first {
             let Batch { name, varied, jobs } = &self.all;
-            let round =
+            let batch =
                 Batch { name: name.clone(), varied: varied.clone(), jobs: jobs[first..].into() };
-            self.outcomes.extend(self.runner.run(&round, self.control)?);
+            self.outcomes.extend(self.runner.run(&batch, self.control)?);
         }
         let mut outcomes = self.outcomes[first..].iter();
         let mut result = |job: &Job| match outcomes.next() {
@@ -51,7 +53,10 @@ impl<'a> SearchRuns<'a> {
             )),
             _ => Err(Error::Stopped(RunCounts::of(&self.outcomes).done)),
         };
-        choices.iter().map(|choice| choice.jobs.iter().map(&mut result).collect()).collect()
+        candidates
+            .iter()
+            .map(|candidate| candidate.jobs.iter().map(&mut result).collect())
+            .collect()
     }
 
     fn add(&mut self, Candidate { changes, jobs }: &Candidate) {

@@ -274,7 +274,8 @@ fn use_the_library_in_every_way() {
     Sweep::new(&incast()).run(&options).unwrap();
     Sweep::new(&incast()).run(&cancelling_after(1)).unwrap_err();
     let size = "8MB".parse().unwrap();
-    let sizing = Sizing { least: size, most: Some(size), fresh_seeds: 1, ..Sizing::default() };
+    let sizing =
+        Sizing { smallest: size, largest: Some(size), fresh_seeds: 1, ..Sizing::default() };
     let sizes = Search::buffer_sizing(&incast(), &sizing, &options).unwrap().run().unwrap();
     assert_eq!(sizes.schemes[0].smallest(), Some(size));
     println!("after");

@@ -22,9 +22,9 @@ use crate::{Error, MeasuredRun, Overrides, Planner, SearchRuns, Seeds};
 #[derive(Debug, Clone, Copy)]
 pub struct Sizing {
     /// The smallest size to try.
-    pub least: Bytes,
+    pub smallest: Bytes,
     /// The largest. By default, four times the scenario's.
-    pub most: Option<Bytes>,
+    pub largest: Option<Bytes>,
     /// On how many of the seeds after the searched ones the answer is checked. At least 1.
     pub fresh_seeds: u64,
     /// Whether `queue_limit` and `pause_threshold` keep their share of the buffer, or else their size.
@@ -33,7 +33,7 @@ pub struct Sizing {
 
 impl Default for Sizing {
     fn default() -> Self {
-        Self { least: Bytes(100_000), most: None, fresh_seeds: 3, scales_limits: false }
+        Self { smallest: Bytes(100_000), largest: None, fresh_seeds: 3, scales_limits: false }
     }
 }
 
@@ -68,12 +68,12 @@ pub struct SizedScheme {
     /// The sizes that were tried.
     pub search: SizeSearch,
     /// Why the size that was found will not do on the fresh seeds, if it will not.
-    fresh_fault: Option<String>,
+    fresh_seed_failure: Option<String>,
     /// The sizes with which the lossless watchdog acted.
     sizes_with_watchdog: BTreeSet<Bytes>,
     /// As the scenario has them.
     switch: SwitchSettings,
-    most: Bytes,
+    largest: Bytes,
 }
 
 impl Sizing {
@@ -94,19 +94,19 @@ impl Sizing {
         let mut schemes = Vec::new();
         for label in scenario.labels() {
             let switch = scenario.build(label, seeds.start)?.fabric.settings.switch;
-            let most = self.most.unwrap_or(switch.buffer * 4);
-            if !(Bytes(1000)..=most).contains(&self.least) {
+            let largest = self.largest.unwrap_or(switch.buffer * 4);
+            if !(Bytes(1000)..=largest).contains(&self.smallest) {
                 return Err(Error::Refused(format!(
-                    "the smallest size must be from 1kB to {most}"
+                    "the smallest size must be from 1kB to {largest}"
                 )));
             }
             schemes.push(SizedScheme {
                 scheme: label.clone(),
                 search: SizeSearch::default(),
-                fresh_fault: None,
+                fresh_seed_failure: None,
                 sizes_with_watchdog: BTreeSet::new(),
                 switch,
-                most,
+                largest,
             });
         }
         Ok(Sizer { planner, sizing: self, seeds, fresh_seeds, requirements, schemes })
@@ -121,74 +121,75 @@ impl SizedScheme {
 
     /// Whether there is such a size, and it passes on the fresh seeds too.
     pub fn is_confirmed(&self) -> bool {
-        self.smallest().is_some() && self.fresh_fault.is_none()
+        self.smallest().is_some() && self.fresh_seed_failure.is_none()
     }
 }
 
 impl Sizer {
     /// Finds each scheme's size, and checks it on the fresh seeds.
-    pub fn run(mut self, rounds: &mut SearchRuns<'_>) -> Result<BufferSizes, Error> {
-        self.search(rounds)?;
-        self.confirm(rounds)?;
+    pub fn run(mut self, search_runs: &mut SearchRuns<'_>) -> Result<BufferSizes, Error> {
+        self.search(search_runs)?;
+        self.confirm(search_runs)?;
         let Self { seeds, fresh_seeds, requirements, schemes, .. } = self;
         Ok(BufferSizes { seeds, fresh_seeds, requirements, schemes })
     }
 
     /// The search stops at the very edge of what its own seeds need, so another seed may need more.
-    fn confirm(&mut self, rounds: &mut SearchRuns<'_>) -> Result<(), Error> {
-        let (mut owners, mut choices) = (Vec::new(), Vec::new());
-        for (owner, sized) in self.schemes.iter().enumerate() {
-            if let Some((least, _)) = sized.search.passing() {
-                owners.push(owner);
-                choices.push(self.choice(sized, least, &self.fresh_seeds)?);
+    fn confirm(&mut self, search_runs: &mut SearchRuns<'_>) -> Result<(), Error> {
+        let (mut scheme_indices, mut candidates) = (Vec::new(), Vec::new());
+        for (scheme_index, sized) in self.schemes.iter().enumerate() {
+            if let Some((smallest, _)) = sized.search.passing() {
+                scheme_indices.push(scheme_index);
+                candidates.push(self.candidate(sized, smallest, &self.fresh_seeds)?);
             }
         }
-        for (owner, runs) in owners.into_iter().zip(rounds.run(&choices)?) {
-            self.schemes[owner].fresh_fault = self.fault(&runs);
+        for (scheme_index, runs) in scheme_indices.into_iter().zip(search_runs.run(&candidates)?) {
+            self.schemes[scheme_index].fresh_seed_failure = self.failure(&runs);
         }
         Ok(())
     }
 
     /// Tries sizes, a round at a time, until every scheme has its answer.
-    fn search(&mut self, rounds: &mut SearchRuns<'_>) -> Result<(), Error> {
+    fn search(&mut self, search_runs: &mut SearchRuns<'_>) -> Result<(), Error> {
         loop {
-            let next = self.schemes.iter().enumerate().flat_map(|(owner, it)| {
+            let next = self.schemes.iter().enumerate().flat_map(|(scheme_index, it)| {
                 it.search
-                    .next(self.sizing.least, it.most)
+                    .next(self.sizing.smallest, it.largest)
                     .into_iter()
-                    .map(move |size| (owner, size))
+                    .map(move |size| (scheme_index, size))
             });
             let next: Vec<_> = next.collect();
             if next.is_empty() {
                 return Ok(());
             }
-            let (mut tried, mut choices) = (Vec::new(), Vec::new());
-            for (owner, size) in next {
-                match self.choice(&self.schemes[owner], size, &self.seeds) {
-                    Ok(choice) => {
-                        tried.push((owner, size));
-                        choices.push(choice);
+            let (mut tried, mut candidates) = (Vec::new(), Vec::new());
+            for (scheme_index, size) in next {
+                match self.candidate(&self.schemes[scheme_index], size, &self.seeds) {
+                    Ok(candidate) => {
+                        tried.push((scheme_index, size));
+                        candidates.push(candidate);
                     }
                     Err(why) => drop(
-                        self.schemes[owner]
+                        self.schemes[scheme_index]
                             .search
                             .0
                             .insert(size, Some(format!("cannot be built: {}", why.problem()))),
                     ),
                 }
             }
-            for ((owner, size), runs) in tried.into_iter().zip(rounds.run(&choices)?) {
-                let fault = self.fault(&runs);
+            for ((scheme_index, size), runs) in tried.into_iter().zip(search_runs.run(&candidates)?)
+            {
+                let failure = self.failure(&runs);
                 if runs.iter().any(|run| run.trial().watchdog.lossless_count() > 0) {
-                    self.schemes[owner].sizes_with_watchdog.insert(size);
+                    self.schemes[scheme_index].sizes_with_watchdog.insert(size);
                 }
-                self.schemes[owner].search.0.insert(size, fault);
+                self.schemes[scheme_index].search.0.insert(size, failure);
             }
         }
     }
 
     /// Headroom comes out of the buffer, so a size can be too small to build at all.
-    fn choice(
+    fn candidate(
         &self,
         sized: &SizedScheme,
         size: Bytes,
@@ -210,7 +211,7 @@ impl Sizer {
     }
 
     /// Why these runs will not do, if they will not.
-    fn fault(&self, runs: &[MeasuredRun]) -> Option<String> {
+    fn failure(&self, runs: &[MeasuredRun]) -> Option<String> {
         let trials: Vec<_> = runs.iter().map(MeasuredRun::trial).collect();
         let standing = Verdict::of(&trials, &self.requirements).standings.swap_remove(0);
         let missed =

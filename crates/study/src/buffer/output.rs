@@ -25,14 +25,14 @@ impl BufferSizes {
     /// Writes `buffer.json`.
     pub fn write(&self, dir: &Path) -> Result<(), Error> {
         let scheme = |sized: &SizedScheme| {
-            let SizedScheme { scheme, search, fresh_fault, .. } = sized;
+            let SizedScheme { scheme, search, fresh_seed_failure, .. } = sized;
             let tried =
-                search.0.iter().map(|(size, fault)| json!({ "bytes": size.0, "fault": fault }));
+                search.0.iter().map(|(size, failure)| json!({ "bytes": size.0, "fault": failure }));
             json!({
                 "scheme": scheme,
                 "bytes": sized.smallest().map(|size| size.0),
                 "confirmed": sized.is_confirmed(),
-                "fault_on_fresh_seeds": fresh_fault,
+                "fault_on_fresh_seeds": fresh_seed_failure,
                 "tried": Value::from_iter(tried),
             })
         };
@@ -48,39 +48,39 @@ impl SizedScheme {
         let Self { scheme, search, .. } = self;
         let size = |bytes: Bytes| show(Unit::Bytes, bytes.as_f64());
         let because =
-            |(bytes, fault): (Bytes, &str)| format!("\n  With {} it {fault}.", size(bytes));
-        let mut faults =
-            search.0.iter().filter_map(|(&bytes, fault)| Some((bytes, fault.as_deref()?)));
-        let Some((least, most)) = search.passing() else {
-            let largest = faults.next_back().map(because).unwrap_or_default();
-            return format!("{scheme}: no size up to {} will do.{largest}", size(self.most));
+            |(bytes, failure): (Bytes, &str)| format!("\n  With {} it {failure}.", size(bytes));
+        let mut failures =
+            search.0.iter().filter_map(|(&bytes, failure)| Some((bytes, failure.as_deref()?)));
+        let Some((smallest, largest)) = search.passing() else {
+            let largest = failures.next_back().map(because).unwrap_or_default();
+            return format!("{scheme}: no size up to {} will do.{largest}", size(self.largest));
         };
         let mut text = match search.just_under() {
-            Some(under) => format!("{scheme}: {}.{}", size(least), because(under)),
-            None => format!("{scheme}: {} or less; nothing smaller was tried.", size(least)),
+            Some(under) => format!("{scheme}: {}.{}", size(smallest), because(under)),
+            None => format!("{scheme}: {} or less; nothing smaller was tried.", size(smallest)),
         };
-        text += &match &self.fresh_fault {
+        text += &match &self.fresh_seed_failure {
             None => format!("\n  It also passes on {fresh_seeds}, which the search did not use."),
-            Some(fault) => format!(
+            Some(failure) => format!(
                 "\n  But {} is not enough on {fresh_seeds}, which the search did not use: it \
-                 {fault}. Allow more, or search on more --seeds.",
-                size(least)
+                 {failure}. Allow more, or search on more --seeds.",
+                size(smallest)
             ),
         };
-        if self.sizes_with_watchdog.contains(&least) {
+        if self.sizes_with_watchdog.contains(&smallest) {
             text +=
                 "\n  With that size the lossless watchdog acted, which no switch on sale would do.";
         }
-        let lucky = search.0.range(..least).filter(|(_, fault)| fault.is_none());
+        let lucky = search.0.range(..smallest).filter(|(_, failure)| failure.is_none());
         let lucky: Vec<_> = lucky.map(|(&bytes, _)| size(bytes)).collect();
         if !lucky.is_empty() {
             text +=
                 &format!("\n  It also passes with {}, but not with all above.", lucky.join(", "));
         }
-        if let Some(above) = faults.find(|&(bytes, _)| bytes > most) {
+        if let Some(above) = failures.find(|&(bytes, _)| bytes > largest) {
             text += &format!(
                 "\n  More is not better: it passes up to {}.{}",
-                size(most),
+                size(largest),
                 because(above)
             );
         }

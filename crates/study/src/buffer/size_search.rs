@@ -1,7 +1,7 @@
 //! The sizes that have been tried for one scheme, and which to try next.
 //!
 //! More buffer is not always better: pauses come later and queues grow longer. So this is no
-//! bisection. It tries the whole range, and then looks closer under the highest stretch that passes.
+//! bisection. It tries the whole range, and then looks closer under the highest interval that passes.
 
 use std::collections::BTreeMap;
 
@@ -12,7 +12,7 @@ use crate::values::rounded;
 /// The search ends when a size that fails is within this ratio of the answer.
 const PRECISION: f64 = 1.05;
 
-/// Each round cuts the gap into this many parts, whose runs go side by side.
+/// Each round cuts the gap into this many parts, whose runs are done in parallel.
 const PARTS: u32 = 4;
 
 /// Each size, and why it will not do, if it will not.
@@ -20,30 +20,31 @@ const PARTS: u32 = 4;
 pub struct SizeSearch(pub BTreeMap<Bytes, Option<String>>);
 
 impl SizeSearch {
-    /// The ends of the highest unbroken stretch of sizes that pass.
+    /// The ends of the highest unbroken interval of sizes that pass.
     pub fn passing(&self) -> Option<(Bytes, Bytes)> {
-        let from_top = self.0.iter().rev().skip_while(|(_, fault)| fault.is_some());
-        let mut sizes = from_top.take_while(|(_, fault)| fault.is_none()).map(|(&size, _)| size);
+        let from_top = self.0.iter().rev().skip_while(|(_, failure)| failure.is_some());
+        let mut sizes =
+            from_top.take_while(|(_, failure)| failure.is_none()).map(|(&size, _)| size);
         let largest = sizes.next()?;
         Some((sizes.last().unwrap_or(largest), largest))
     }
 
     /// The size just under the answer, and why it will not do.
     pub fn just_under(&self) -> Option<(Bytes, &str)> {
-        let (&size, fault) = self.0.range(..self.passing()?.0).next_back()?;
-        Some((size, fault.as_deref()?))
+        let (&size, failure) = self.0.range(..self.passing()?.0).next_back()?;
+        Some((size, failure.as_deref()?))
     }
 
     /// Nothing, once the answer is known.
-    pub(super) fn next(&self, least: Bytes, most: Bytes) -> Vec<Bytes> {
+    pub(super) fn next(&self, smallest: Bytes, largest: Bytes) -> Vec<Bytes> {
         if self.0.is_empty() {
-            let halves = std::iter::successors(Some(most), |size| Some(Bytes(size.0 / 2)));
+            let halves = std::iter::successors(Some(largest), |size| Some(Bytes(size.0 / 2)));
             let between =
-                halves.skip(1).map(|size| round(size.as_f64())).take_while(|&size| size > least);
-            return [most]
+                halves.skip(1).map(|size| round(size.as_f64())).take_while(|&size| size > smallest);
+            return [largest]
                 .into_iter()
                 .chain(between)
-                .chain((least < most).then_some(least))
+                .chain((smallest < largest).then_some(smallest))
                 .collect();
         }
         let (Some((fails, _)), Some((passes, _))) = (self.just_under(), self.passing()) else {
@@ -70,23 +71,25 @@ mod tests {
         loop {
             let sizes = search.next(Bytes(1_000_000), Bytes(64_000_000));
             if sizes.is_empty() {
-                return search.passing().map(|(least, most)| (megabytes(least), megabytes(most)));
+                return search
+                    .passing()
+                    .map(|(smallest, largest)| (megabytes(smallest), megabytes(largest)));
             }
-            let fault = |size| (size, (!passes(megabytes(size))).then(String::new));
-            search.0.extend(sizes.into_iter().map(fault));
+            let failure = |size| (size, (!passes(megabytes(size))).then(String::new));
+            search.0.extend(sizes.into_iter().map(failure));
         }
     }
 
     #[test]
     fn a_threshold_is_found_to_within_five_percent() {
-        let (least, most) = search(|size| size >= 11.0).unwrap();
-        assert!((11.0..=11.55).contains(&least) && most == 64.0, "{least}");
+        let (smallest, largest) = search(|size| size >= 11.0).unwrap();
+        assert!((11.0..=11.55).contains(&smallest) && largest == 64.0, "{smallest}");
     }
 
     #[test]
     fn a_lucky_size_under_one_that_fails_is_not_the_answer() {
-        let (least, _) = search(|size| size >= 20.0 || (3.0..9.0).contains(&size)).unwrap();
-        assert!((20.0..=21.0).contains(&least), "{least}");
+        let (smallest, _) = search(|size| size >= 20.0 || (3.0..9.0).contains(&size)).unwrap();
+        assert!((20.0..=21.0).contains(&smallest), "{smallest}");
     }
 
     #[test]

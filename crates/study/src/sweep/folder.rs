@@ -1,6 +1,6 @@
 //! A sweep's folder, through which other processes follow it and cancel it.
 //!
-//! The process that drives the sweep holds a lock on it. The system frees that however
+//! The process that runs the sweep holds a lock on it. The system frees that however
 //! the process ends, so nobody has to guess from a process id whether the sweep is alive.
 
 use std::path::{Path, PathBuf};
@@ -20,7 +20,7 @@ const CANCEL: &str = "cancel";
 #[derive(Debug, Clone)]
 pub struct SweepFolder(pub PathBuf);
 
-/// The right to drive the sweep in a folder, until this is dropped.
+/// The right to run the sweep in a folder, until this is dropped.
 pub struct SweepLock<'a> {
     dir: &'a Path,
     _lock: FolderLock,
@@ -42,24 +42,24 @@ impl SweepFolder {
         Err(Error::Refused(format!("a sweep is under way in {dir}; follow it with --watch {dir}")))
     }
 
-    /// Whether some process is driving the sweep.
+    /// Whether some process is running the sweep.
     pub fn is_locked(&self) -> bool {
         matches!(FolderLock::take(&self.0), Err(fabric_records::Error::Alive(_)))
     }
 
-    /// What its driver last published, if anything.
+    /// What the process that runs the sweep last published, if anything.
     pub fn state<State: DeserializeOwned>(&self) -> Result<Option<State>, Error> {
         files::read_json(&self.0.join(STATE))
     }
 
-    /// Asks its driver to cancel it.
+    /// Asks the process that runs the sweep to cancel it.
     pub fn ask_to_cancel(&self) -> Result<(), Error> {
         files::write(&self.0.join(CANCEL), b"")
     }
 }
 
 impl SweepLock<'_> {
-    /// Tells watchers how things stand.
+    /// Writes the sweep's state for other processes to read.
     pub fn publish(&self, state: &impl Serialize) -> Result<(), Error> {
         files::write_json(&self.dir.join(STATE), state)
     }

@@ -51,7 +51,7 @@ impl Row<'_> {
     }
 
     /// Why it did not finish, if it did not.
-    fn trouble(&self) -> Option<String> {
+    fn unfinished_reason(&self) -> Option<String> {
         match self.outcome {
             Outcome::Done(measured) => measured.summary.reason.clone(),
             Outcome::Failed(reason) => Some(format!("failed: {reason}")),
@@ -68,7 +68,9 @@ impl Row<'_> {
     fn warning(&self) -> Option<String> {
         let was_freed = self.figure(Metric::Deadlocks) > Some(0.0);
         let freed = was_freed.then(|| "finished after a deadlock".to_owned());
-        self.trouble().or_else(|| Some(format!("broke {}", self.broken_promises()?))).or(freed)
+        self.unfinished_reason()
+            .or_else(|| Some(format!("broke {}", self.broken_promises()?)))
+            .or(freed)
     }
 
     fn requirements(&self) -> &[Requirement] {
@@ -91,7 +93,7 @@ impl Row<'_> {
     }
 
     fn status(&self) -> String {
-        self.trouble().unwrap_or_else(|| "finished".into())
+        self.unfinished_reason().unwrap_or_else(|| "finished".into())
     }
 }
 

@@ -24,9 +24,9 @@ use crate::search_runs::Candidate;
 use crate::{Axis, Error, MeasuredRun, Overrides, Planner, SearchRuns, Seeds};
 use search::Search;
 
-/// A round for each: how far along an axis its candidates may lie from their parents. The rounds do
-/// not depend on the machine, so neither does the answer.
-const REACHES: [f64; 4] = [1.0, 0.5, 0.35, 0.2];
+/// For each round of the search, how far a new candidate may lie from its parent, as a share of an
+/// axis. The rounds do not depend on the machine, so neither does the answer.
+const STEP_SIZES: [f64; 4] = [1.0, 0.5, 0.35, 0.2];
 
 /// What to search for, and how hard.
 #[derive(Debug, Clone)]
@@ -78,7 +78,7 @@ pub struct Tuned {
 pub struct TunedScheme {
     /// Its label.
     pub scheme: String,
-    /// How many choices of settings were run, the defaults included.
+    /// How many candidates were run, the defaults included.
     pub candidates: usize,
     /// What to change in its table, `[scheme.<label>]`. Empty if the defaults are kept.
     pub changes: Overrides,
@@ -140,35 +140,39 @@ impl Tuning {
 
 impl Tuner {
     /// Searches, and confirms the winners. All schemes share each round, which fills more cores.
-    pub fn run(mut self, rounds: &mut SearchRuns<'_>) -> Result<Tuned, Error> {
-        for (round, reach) in (1..).zip(REACHES) {
-            self.search(rounds, (self.candidates * round).div_ceil(REACHES.len()), reach)?;
+    pub fn run(mut self, search_runs: &mut SearchRuns<'_>) -> Result<Tuned, Error> {
+        for (round, step_size) in (1..).zip(STEP_SIZES) {
+            self.search(
+                search_runs,
+                (self.candidates * round).div_ceil(STEP_SIZES.len()),
+                step_size,
+            )?;
         }
-        self.confirm(rounds)
+        self.confirm(search_runs)
     }
 
-    /// Brings every search up to this many `candidates`.
+    /// Brings every search up to `count` candidates.
     fn search(
         &mut self,
-        rounds: &mut SearchRuns<'_>,
-        candidates: usize,
-        reach: f64,
+        search_runs: &mut SearchRuns<'_>,
+        count: usize,
+        step_size: f64,
     ) -> Result<(), Error> {
-        let (mut owners, mut choices) = (Vec::new(), Vec::new());
-        for (owner, (label, search)) in self.searches.iter_mut().enumerate() {
-            let prepare = |changes| choice(&self.planner, label, changes, &self.seeds).ok();
-            while search.tried() < candidates
-                && let Some(choice) = search.propose(reach, prepare)
+        let (mut search_indices, mut candidates) = (Vec::new(), Vec::new());
+        for (search_index, (label, search)) in self.searches.iter_mut().enumerate() {
+            let prepare = |changes| candidate(&self.planner, label, changes, &self.seeds).ok();
+            while search.tried() < count
+                && let Some(candidate) = search.propose(step_size, prepare)
             {
-                owners.push(owner);
-                choices.push(choice);
+                search_indices.push(search_index);
+                candidates.push(candidate);
             }
         }
-        let results = rounds.run(&choices)?;
+        let results = search_runs.run(&candidates)?;
         let is_measured =
             |key: &MetricKey| results.iter().flatten().any(|run| run.metrics.get(key).is_some());
-        let is_first =
-            self.searches.iter().map(|(_, search)| search.tried()).sum::<usize>() == choices.len();
+        let is_first = self.searches.iter().map(|(_, search)| search.tried()).sum::<usize>()
+            == candidates.len();
         if is_first
             && let Some(metric) = self.objective.metrics().into_iter().find(|it| !is_measured(it))
         {
@@ -176,22 +180,22 @@ impl Tuner {
                 "this scenario's runs have no `{metric}` to tune for"
             )));
         }
-        for (owner, runs) in owners.into_iter().zip(results) {
-            self.searches[owner].1.record(self.objective.score(&runs));
+        for (search_index, runs) in search_indices.into_iter().zip(results) {
+            self.searches[search_index].1.record(self.objective.score(&runs));
         }
         Ok(())
     }
 
-    fn confirm(self, rounds: &mut SearchRuns<'_>) -> Result<Tuned, Error> {
-        let mut choices = Vec::new();
+    fn confirm(self, search_runs: &mut SearchRuns<'_>) -> Result<Tuned, Error> {
+        let mut candidates = Vec::new();
         for (label, search) in &self.searches {
             let winner = Some(search.winner()).filter(|changes| !changes.is_empty());
             for changes in [Overrides::new()].into_iter().chain(winner) {
-                choices.push(choice(&self.planner, label, changes, &self.fresh_seeds)?);
+                candidates.push(candidate(&self.planner, label, changes, &self.fresh_seeds)?);
             }
         }
-        let mut results = rounds.run(&choices)?.into_iter();
-        let mut next = || results.next().expect("each choice has results");
+        let mut results = search_runs.run(&candidates)?.into_iter();
+        let mut next = || results.next().expect("each candidate has results");
         let (mut schemes, mut scenarios, mut kept) = (Vec::new(), Vec::new(), Vec::new());
         for (label, search) in self.searches {
             let (defaults, changes) = (next(), search.winner());
@@ -220,7 +224,7 @@ impl Tuner {
     }
 }
 
-fn choice(
+fn candidate(
     planner: &Planner,
     label: &str,
     changes: Overrides,

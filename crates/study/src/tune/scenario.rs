@@ -16,20 +16,20 @@ type Leaves = BTreeMap<Vec<String>, Value>;
 /// A scenario in which each label builds the run that its own resolved scenario does. It leaves out
 /// defaults, and gives a scheme a `set` table only for the settings on which they disagree.
 pub(super) fn combine(resolved: &[(&str, String)]) -> String {
-    let columns: Vec<_> = resolved.iter().map(|(_, toml)| read(toml)).collect();
+    let variants: Vec<_> = resolved.iter().map(|(_, toml)| read(toml)).collect();
     let defaults = serde_json::to_value(Settings::default()).expect(PLAIN);
-    let paths: BTreeSet<_> = columns.iter().flat_map(Leaves::keys).collect();
+    let paths: BTreeSet<_> = variants.iter().flat_map(Leaves::keys).collect();
 
     let mut whole = Table::new();
-    for ((label, _), column) in resolved.iter().zip(&columns) {
+    for ((label, _), variant) in resolved.iter().zip(&variants) {
         let table = ["scheme".to_owned(), label.to_string()];
-        let base = column[&[&table[..], &["base".into()]].concat()].as_str().expect(PLAIN);
+        let base = variant[&[&table[..], &["base".into()]].concat()].as_str().expect(PLAIN);
         let scheme = AnyScheme::named(base).expect(PLAIN);
         let parameters = scheme.write_parameters(serde_json::value::Serializer).expect(PLAIN);
         // A label starts from its base's table, so then neither may leave anything to the defaults.
         let inherits = base != *label && resolved.iter().any(|(other, _)| *other == base);
-        for (path, value) in paths.iter().filter_map(|&path| Some((path, column.get(path)?))) {
-            let is_shared = columns.iter().all(|other| other.get(path) == Some(value));
+        for (path, value) in paths.iter().filter_map(|&path| Some((path, variant.get(path)?))) {
+            let is_shared = variants.iter().all(|other| other.get(path) == Some(value));
             let (path, is_default) = match path.strip_prefix(&table) {
                 Some([key]) if key == "base" => (path.clone(), base == *label),
                 Some(key) => (path.clone(), !inherits && is_at(&parameters, key, value)),
@@ -51,12 +51,12 @@ pub(super) fn combine(resolved: &[(&str, String)]) -> String {
 }
 
 fn read(toml: &str) -> Leaves {
-    let mut column = leaves(toml.parse().expect(PLAIN));
+    let mut variant = leaves(toml.parse().expect(PLAIN));
     // What these two stand for is spelt out, and would be laid over the defaults left out here.
-    column.retain(|path, _| *path != ["profile"] && *path != ["switch", "preset"]);
+    variant.retain(|path, _| *path != ["profile"] && *path != ["switch", "preset"]);
     // Outside the settings and parameters, a key that is left out is unset.
-    column.retain(|path, value| path[0] != "topology" || value.as_str() != Some(UNSET));
-    for load in column
+    variant.retain(|path, value| path[0] != "topology" || value.as_str() != Some(UNSET));
+    for load in variant
         .values_mut()
         .filter_map(Value::as_array_mut)
         .flatten()
@@ -64,7 +64,7 @@ fn read(toml: &str) -> Leaves {
     {
         load.retain(|_, value| value.as_str() != Some(UNSET));
     }
-    column
+    variant
 }
 
 fn leaves(table: Table) -> Leaves {

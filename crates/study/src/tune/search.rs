@@ -34,15 +34,15 @@ impl Search {
         self.candidates.len()
     }
 
-    /// A new candidate that `prepare` accepts, if one can be found. `reach` is how far along an axis
+    /// A new candidate that `prepare` accepts, if one can be found. `step_size` is how far along an axis
     /// it may lie from its parent.
     pub fn propose<T>(
         &mut self,
-        reach: f64,
+        step_size: f64,
         prepare: impl Fn(Overrides) -> Option<T>,
     ) -> Option<T> {
         (0..MAX_DRAWS).find_map(|_| {
-            let position = self.draw(reach);
+            let position = self.draw(step_size);
             let changes = self.space.changes(&position);
             let is_new = self.candidates.iter().all(|it| self.space.changes(it) != changes);
             let prepared = is_new.then(|| prepare(changes))??;
@@ -67,7 +67,7 @@ impl Search {
         order
     }
 
-    fn draw(&mut self, reach: f64) -> Position {
+    fn draw(&mut self, step_size: f64) -> Position {
         let axes = 0..self.space.0.len();
         if self.candidates.is_empty() {
             return axes.map(|_| None).collect();
@@ -80,7 +80,7 @@ impl Search {
         let parents = [best[0], best[random.usize(..best.len().min(PARENTS))]];
         let inherit = |axis: usize| match self.candidates[parents[random.usize(..2)]][axis] {
             share if random.f64() >= CHANGED => share,
-            Some(share) => Some((share + reach * (2.0 * random.f64() - 1.0)).clamp(0.0, 1.0)),
+            Some(share) => Some((share + step_size * (2.0 * random.f64() - 1.0)).clamp(0.0, 1.0)),
             None => Some(random.f64()),
         };
         axes.map(inherit).collect()

@@ -97,9 +97,10 @@ fn ecn_axes(fabric: &Fabric) -> Vec<Axis> {
         };
         let speed = rate.ratio(Rate::REFERENCE);
         let limit = fabric.settings.switch.queue_limit.unwrap_or(Bytes::MAX_INPUT);
-        let reach = limit.scaled(MAX_SHARE_OF_QUEUE_LIMIT);
+        let highest_kmin = limit.scaled(MAX_SHARE_OF_QUEUE_LIMIT);
         // A low limit moves both ranges down, so that they keep their widths and their overlap.
-        let factor = speed.min(reach.as_f64() / KMIN_RANGE[1].as_f64()).max(MIN_RANGE_FACTOR);
+        let factor =
+            speed.min(highest_kmin.as_f64() / KMIN_RANGE[1].as_f64()).max(MIN_RANGE_FACTOR);
         for (key, range) in [("min", KMIN_RANGE), ("max", KMAX_RANGE)] {
             let [low, high] = range.map(|depth| Bytes((depth.as_f64() * factor).round() as u64));
             axes.push(axis(format!("{table}.{key}"), &format!("{low}..{high}:log")));
@@ -118,7 +119,7 @@ fn replaces(key: &str, own: &str) -> bool {
     key == own || for_one_speed.is_some_and(|it| key.strip_prefix("set.switch.ecn.") == Some(it))
 }
 
-/// The same changes, as `--set` takes them.
+/// Turns `changes` to a scheme's table into keys of the whole scenario, as `--set` takes them.
 pub fn for_label(label: &str, changes: &Overrides) -> Overrides {
     changes.iter().map(|(key, value)| (format!("scheme.{label}.{key}"), value.clone())).collect()
 }

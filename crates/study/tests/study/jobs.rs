@@ -61,10 +61,10 @@ fn a_job_cannot_name_a_file_on_the_machine_that_runs_it() {
 
 #[test]
 fn jobs_from_one_loader_share_their_files() {
-    let (test_dir, loader, maker) =
+    let (test_dir, loader, factory) =
         (test_dir_with_flows(5000), Loader::default(), JobFactory::default());
     let [a, b] = ["topology.hosts=3", "topology.hosts=4"]
-        .map(|set| maker.job(&loader.load(&test_dir.request(&[set])).unwrap(), "hpcc", 1));
+        .map(|set| factory.job(&loader.load(&test_dir.request(&[set])).unwrap(), "hpcc", 1));
     assert_ne!(a.key(), b.key());
     assert!(std::ptr::eq(a.files["input-1.csv"].contents(), b.files["input-1.csv"].contents()));
 }

@@ -40,8 +40,8 @@ impl TestDir {
         Scenario::load(&self.request(sets)).unwrap()
     }
 
-    fn runner(&self, keep: Retention) -> LocalRunner {
-        LocalRunner::open(&self.0.path().join("runs"), Scheduler::new(2), keep).unwrap()
+    fn runner(&self, retention: Retention) -> LocalRunner {
+        LocalRunner::open(&self.0.path().join("runs"), Scheduler::new(2), retention).unwrap()
     }
 }
 

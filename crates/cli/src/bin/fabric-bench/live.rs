@@ -117,7 +117,7 @@ pub fn live(Args { command, dir }: Args) -> Outcome {
             let record = fabric_live::gather(folder, &plan).map_err(failed)?;
             print_line(format_args!("The fabric is down. Its record is in {}", record.display()))
         }
-        Command::Node { folder, id } => Ok(be_node(&folder, NodeId(id)).map_or_else(
+        Command::Node { folder, id } => Ok(run_node(&folder, NodeId(id)).map_or_else(
             // Plainly, because `status` repeats it.
             |error| {
                 eprint_line(format_args!("{error:#}"));
@@ -201,7 +201,7 @@ fn status(nodes: &[NodeStatus], json: bool) -> Outcome {
     print_line(table.trim_fmt())
 }
 
-fn be_node(folder: &std::path::Path, id: NodeId) -> anyhow::Result<()> {
+fn run_node(folder: &std::path::Path, id: NodeId) -> anyhow::Result<()> {
     let should_stop = Arc::new(AtomicBool::new(false));
     for signal in [SIGINT, SIGTERM] {
         signal_hook::flag::register(signal, should_stop.clone())?;

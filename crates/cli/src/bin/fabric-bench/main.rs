@@ -35,7 +35,7 @@ use memory::Pages;
 
 fn main() -> ExitCode {
     let command = Args::parse().command;
-    memory::give_children(match command {
+    memory::configure_children(match command {
         Command::Sweep(_) | Command::Cluster(cluster::Command::Worker(_)) => Pages::Huge,
         Command::Live(_) => Pages::SmallAndShared,
         _ => Pages::Small,

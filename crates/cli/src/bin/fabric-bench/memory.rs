@@ -10,13 +10,13 @@ use std::ptr::null_mut;
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Each arena keeps huge pages of its own, so there are few.
-const OURS: &CStr = c"thp:always,narenas:8";
+const MALLOC_CONF: &CStr = c"thp:always,narenas:8";
 const ARENAS: usize = 8;
 
 // SAFETY: jemalloc declares this symbol weakly, as a pointer to a C string, for programs to define.
 #[expect(unsafe_code, reason = "it must be read before anything is allocated")]
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static SETTINGS: &u8 = &OURS.to_bytes_with_nul()[0];
+static SETTINGS: &u8 = &MALLOC_CONF.to_bytes_with_nul()[0];
 
 /// What the processes that this one starts are to use.
 pub enum Pages {
@@ -30,7 +30,7 @@ pub enum Pages {
 }
 
 /// It must be called before there is a second thread.
-pub fn give_children(pages: Pages) {
+pub fn configure_children(pages: Pages) {
     const OVERRIDE: &str = "_RJEM_MALLOC_CONF";
     #[expect(unsafe_code, reason = "children are started in several crates, and inherit this")]
     // SAFETY: `main` calls this before any command, so no other thread can read the environment.

@@ -31,8 +31,8 @@ pub struct Args {
 pub fn buffer(args: &Args) -> Outcome {
     let scenario = args.what.load()?;
     let sizing = Sizing {
-        least: args.from,
-        most: args.to,
+        smallest: args.from,
+        largest: args.to,
         fresh_seeds: args.fresh_seeds,
         scales_limits: args.scale_limits,
     };
