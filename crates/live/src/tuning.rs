@@ -19,7 +19,7 @@ const MIN_TICK: WallTime = WallTime::from_millis(5);
 /// Each timeout's key, what it should take of the wall clock, and the fewest round trips.
 const TIMEOUTS: [(&str, WallTime, u64); 4] = [
     ("routing.reconvergence", WallTime::from_millis(300), 1),
-    ("nic.retransmit_timeout", WallTime::from_secs(2), 16),
+    ("nic.rto", WallTime::from_secs(2), 16),
     ("watchdog.bound", WallTime::from_secs(10), 40),
     ("nic.give_up_after", WallTime::from_secs(120), 400),
 ];

@@ -77,7 +77,7 @@ mod tests {
 
     #[test]
     fn backups_are_switches_on_other_machines_and_never_the_hosts_own_leaf() {
-        let plan = plan("kind = 'clos', hosts_per_leaf = 8, leaves = 8, aggregation = 4", 4);
+        let plan = plan("kind = 'clos', hosts_per_leaf = 8, leaves = 8, spines = 4", 4);
         let (topology, homes) = (&plan.fabric.topology, &plan.layout.homes);
         for host in topology.hosts() {
             let backups = plan.backups_of(host);

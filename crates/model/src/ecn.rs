@@ -104,9 +104,9 @@ impl PortEcn {
             let own = settings.table_for(rate).map(|(key, _)| format!("switch.ecn.by_rate.{key}"));
             let table = own.as_deref().unwrap_or("switch.ecn");
             return Err(Invalid::new(
-                &[&format!("{table}.min"), &format!("{table}.max"), "switch.ecn"],
+                &[&format!("{table}.kmin"), &format!("{table}.kmax"), "switch.ecn"],
                 format!("on {rate} ports, marking would start at {kmin}, above its end at {kmax}"),
-                format!("set `{table}.min` no higher than `{table}.max`"),
+                format!("set `{table}.kmin` no higher than `{table}.kmax`"),
             ));
         }
         Ok(Self { rate, kmin, kmax, pmax: given.pmax.unwrap_or(defaults.probability) })

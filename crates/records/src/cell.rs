@@ -91,7 +91,9 @@ impl<C: Cell> Cell for Option<C> {
 
 /// Declares an enum that is stored, exported and displayed as a word.
 macro_rules! words {
-    ($(#[$doc:meta])* $name:ident { $($(#[$variant_doc:meta])* $variant:ident = $word:literal,)+ }) => {
+    ($(#[$doc:meta])* $name:ident {
+        $($(#[$variant_doc:meta])* $variant:ident = $word:literal $(shown as $title:literal)?,)+
+    }) => {
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize)]
         pub enum $name {
@@ -108,11 +110,19 @@ macro_rules! words {
                     $(Self::$variant => $word,)+
                 }
             }
+
+            /// What output for people calls it. The word in a table can never change, so the two
+            /// may differ.
+            pub fn title(self) -> &'static str {
+                match self {
+                    $(Self::$variant => [$($title,)? $word][0],)+
+                }
+            }
         }
 
         impl std::fmt::Display for $name {
             fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-                formatter.pad(self.name())
+                formatter.pad(self.title())
             }
         }
 

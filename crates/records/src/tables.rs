@@ -48,8 +48,8 @@ words! {
         /// A switch that hosts are attached to.
         Leaf = "leaf",
         /// A switch above the leaves.
-        Spine = "aggregation",
-        /// A switch above those.
+        Spine = "aggregation" shown as "spine",
+        /// A switch above the spines.
         Core = "core",
     }
 }

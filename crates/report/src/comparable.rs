@@ -56,7 +56,9 @@ pub fn comparable_groups(runs: impl IntoIterator<Item = Run>) -> Vec<Vec<Run>> {
 
 /// A run's resolved scenario in two parts. The second may differ between schemes.
 fn inputs(run: &Run) -> Option<(Shared, Table)> {
-    let mut whole: Table = toml::from_slice(&read_plain(&run.scenario()).ok()?).ok()?;
+    let text = String::from_utf8(read_plain(&run.scenario()).ok()?).ok()?;
+    // An earlier version may have written the same settings under their former names.
+    let mut whole = fabric_scenario::canonical_table(&text).ok()?;
     whole.retain(|key, _| !["seed", "schemes", "requirements"].contains(&key));
     let is_shared = |(key, value): &(String, Value)| key == "topology" || !value.is_table();
     let (scenario, own) = whole.into_iter().partition(is_shared);

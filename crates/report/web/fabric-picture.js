@@ -1,7 +1,7 @@
 // The picture of a fabric: where its places go, and how one frame of a film is drawn on them.
 "use strict";
 
-const TIERS = ["host", "leaf", "aggregation", "core"];
+const TIERS = ["host", "leaf", "spine", "core"];
 const PICTURE_WIDTH = 1100;
 
 function shape(tag, attributes, ...children) {

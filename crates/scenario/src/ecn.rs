@@ -2,9 +2,7 @@
 //! read, whose thresholds were quoted for 100 Gb/s.
 
 use fabric_model::schemes::EcnDefaults;
-use fabric_model::settings::EcnSettings;
-use fabric_model::units::Rate;
-use serde::Deserialize;
+use fabric_model::units::{Bytes, Rate};
 
 use crate::document::{Node, Value};
 use crate::error::Error;
@@ -15,7 +13,7 @@ const BY_RATE: &str = "switch.ecn.by_rate";
 /// Prepares for `upper` to be laid over `lower`, so that the later of two values wins.
 ///
 /// What `upper` gives for all speeds is removed from the tables for single speeds in `lower`.
-/// Otherwise `--set switch.ecn.min` would do nothing to a scenario that has such tables. A speed that
+/// Otherwise `--set switch.ecn.kmin` would do nothing to a scenario that has such tables. A speed that
 /// the two spell differently, such as `1.6Tbps` and `1600Gbps`, takes the spelling of `upper`.
 pub(crate) fn make_way(lower: &mut Node, upper: &Node) {
     let Some(Node { value: Value::Table(tables), .. }) = lower.get_mut(BY_RATE) else { return };
@@ -36,13 +34,16 @@ pub(crate) fn make_way(lower: &mut Node, upper: &Node) {
 /// over 100 Gb/s. They go on meaning that, so that the scenario repeats its run.
 #[derive(Debug, Clone)]
 pub(crate) struct QuotedThresholds {
-    quoted: EcnSettings,
+    kmin: Option<Bytes>,
+    kmax: Option<Bytes>,
     pub table: Node,
 }
 
 impl QuotedThresholds {
     /// Takes them out of `file`, if it is such a scenario. A resolved scenario spells out every key,
     /// which no person does, and since the change one of those keys is `by_rate`.
+    ///
+    /// Such a file uses the former names of its keys, so this must run before aliases are resolved.
     pub fn take_from(file: &mut Node) -> Result<Option<Self>, Error> {
         const SPELT_OUT: [&str; 9] = [
             "switch.ecn.min",
@@ -55,21 +56,24 @@ impl QuotedThresholds {
             "dependencies.notice_delay",
             "records.queue_floor",
         ];
-        if file.get(BY_RATE).is_some() || SPELT_OUT.iter().any(|key| file.get(key).is_none()) {
+        const ADDED_SINCE: [&str; 3] = [BY_RATE, "switch.ecn.kmin", "switch.ecn.kmax"];
+        let has = |key: &&str| file.get(key).is_some();
+        if ADDED_SINCE.iter().any(has) || !SPELT_OUT.iter().all(has) {
             return Ok(None);
         }
         let Some(table) = file.get_mut(TABLE) else { return Ok(None) };
-        let quoted = EcnSettings::deserialize(&*table)?;
-        if quoted.kmin.is_none() && quoted.kmax.is_none() {
+        let kmin = table.read::<Option<Bytes>>("min")?.flatten();
+        let kmax = table.read::<Option<Bytes>>("max")?.flatten();
+        if kmin.is_none() && kmax.is_none() {
             return Ok(None);
         }
-        *table = table.only(|key| key == "probability");
-        Ok(Some(Self { quoted, table: table.clone() }))
+        *table = table.only(|key| key != "min" && key != "max");
+        Ok(Some(Self { kmin, kmax, table: table.clone() }))
     }
 
     /// They take the place of the scheme's `defaults`, which are scaled in just that way.
     pub fn instead_of(&self, defaults: EcnDefaults) -> EcnDefaults {
-        let EcnSettings { kmin, kmax, .. } = self.quoted;
+        let Self { kmin, kmax, .. } = self;
         EcnDefaults {
             min: kmin.unwrap_or(defaults.min),
             max: kmax.unwrap_or(defaults.max),

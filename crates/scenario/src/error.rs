@@ -6,6 +6,7 @@ use fabric_model::invalid::Invalid;
 use fabric_model::units::ParseError;
 use miette::{Diagnostic, LabeledSpan, SourceCode};
 
+use crate::aliases::Alias;
 use crate::source::Place;
 
 /// A bad input. It prints as `path:LINE: problem`, and its diagnostic's help is the remedy.
@@ -29,12 +30,24 @@ impl Error {
     /// Refuses `name` as a `kind` of thing, and offers the `known` ones.
     pub(crate) fn unknown(kind: &str, name: &str, known: &[impl AsRef<str>]) -> Self {
         let known: Vec<_> = known.iter().map(AsRef::as_ref).collect();
-        Self::new(format!("unknown {kind} `{name}`"), crate::advice::on_unknown(kind, name, &known))
+        Self::new(
+            format!("unknown {kind} `{name}`"),
+            crate::suggestions::on_unknown(kind, name, &known),
+        )
     }
 
     /// Points at `place`, unless it already points somewhere more exact.
     pub(crate) fn at(mut self, place: &Place) -> Self {
-        self.place.get_or_insert_with(|| place.clone());
+        if self.place.is_some() {
+            return self;
+        }
+        // Messages use a key's current name, which someone who wrote an alias may not know.
+        if let Some(Alias { name, key, .. }) = place.alias()
+            && self.problem.contains(&format!("{key}`"))
+        {
+            self.problem += &format!(" (`{name}` sets `{key}`)");
+        }
+        self.place = Some(place.clone());
         self
     }
 

@@ -10,7 +10,7 @@ use crate::inputs::FileCache;
 use crate::loads::LOAD_KEYS;
 use crate::request::Request;
 use crate::source::{Place, Source};
-use crate::{presets, profiles};
+use crate::{aliases, presets, profiles};
 
 /// What errors call a scenario that was given as text.
 const TEXT_NAME: &str = "<string>";
@@ -74,6 +74,7 @@ impl Layers {
             let place = layers.tables[0].place.clone();
             layers.tables.insert(0, Node { place, ..assignment_layer(assignment)? });
         }
+        aliases::resolve(&mut layers.tables)?;
         Ok(layers)
     }
 

@@ -10,7 +10,7 @@
 //!    [`Loader`] shares both between scenarios that differ only in other keys.
 //! 4. `loads` and `faults` draw the rest, again for each seed.
 
-mod advice;
+mod aliases;
 mod column;
 mod document;
 mod ecn;
@@ -31,9 +31,11 @@ mod scenario;
 mod schema;
 mod shipped;
 mod source;
+mod suggestions;
 mod topology;
 mod warnings;
 
+pub use aliases::{canonical_key, canonical_table};
 pub use error::Error;
 pub use loader::Loader;
 pub use request::Request;

@@ -5,6 +5,7 @@ use std::path::Path;
 use fabric_model::topology::Topology;
 use fabric_model::units::Rate;
 
+use crate::aliases;
 use crate::document::{Node, UNSET};
 use crate::error::Error;
 use crate::source::Source;
@@ -28,7 +29,9 @@ pub(crate) fn named_in(layer: &Node) -> Result<Option<Node>, Error> {
     let preset = PRESETS.iter().find(|(known, _)| *known == name);
     let (_, text) = preset.ok_or_else(|| unknown().at(layer.place_of(KEY)))?;
     let path = format!("presets/{name}.toml");
-    Node::parse(&Source::file(Path::new(&path), text.to_string())).map(Some)
+    let mut preset = Node::parse(&Source::file(Path::new(&path), text.to_string()))?;
+    aliases::resolve(std::slice::from_mut(&mut preset))?;
+    Ok(Some(preset))
 }
 
 /// Says which switches, if any, have more or faster ports than a chip of this `capacity`.

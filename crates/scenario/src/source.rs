@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
 
+use crate::aliases::Alias;
 use crate::error::Error;
 
 /// No record has this many words. Readers keep no more, since a word takes far more memory than its
@@ -24,6 +25,8 @@ pub(crate) struct Source {
 pub(crate) struct Place {
     source: Arc<Source>,
     span: Range<usize>,
+    /// The alias that was written here, if the key has since been given its current name.
+    alias: Option<&'static Alias>,
 }
 
 /// A piece of a file's text, which an error can point at.
@@ -43,7 +46,7 @@ impl Source {
     }
 
     pub fn place(self: &Arc<Self>, span: Range<usize>) -> Place {
-        Place { source: self.clone(), span }
+        Place { source: self.clone(), span, alias: None }
     }
 
     /// The whole of the line that holds byte `offset`.
@@ -75,6 +78,15 @@ impl Place {
     pub fn flag(name: &str, value: impl fmt::Display) -> Self {
         let source = Arc::new(Source { path: None, text: format!("{name} {value}") });
         source.place(0..0)
+    }
+
+    /// Records that the key at this place was written as `alias`.
+    pub fn written_as(self, alias: &'static Alias) -> Self {
+        Self { alias: Some(alias), ..self }
+    }
+
+    pub fn alias(&self) -> Option<&'static Alias> {
+        self.alias
     }
 
     pub fn is_flag(&self) -> bool {

@@ -79,7 +79,7 @@ fn kmin_out_of_reach(fabric: &Fabric, label: &str) -> Vec<Warning> {
         };
         let text = format!(
             "under {label}, Kmin is {kmin} on {rate} ports, which is not below {limit}, so {outcome}; \
-             lower `switch.ecn.min`"
+             lower `switch.ecn.kmin`"
         );
         Some(Warning { keys: &["switch.ecn", "switch.queue_limit", "switch"], text })
     };

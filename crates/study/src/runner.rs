@@ -64,7 +64,7 @@ impl Batch {
         BatchManifest { name: self.name.clone(), varied: self.varied.clone(), jobs: jobs.collect() }
     }
 
-    /// One job's values, as in `switch.buffer=8MB nic.connections=2`.
+    /// One job's values, as in `switch.buffer=8MB nic.qps=2`.
     pub fn describe(&self, values: &[String]) -> String {
         let set = self.varied.iter().zip(values).filter(|(_, value)| !value.is_empty());
         Vec::from_iter(set.map(|(key, value)| format!("{key}={value}"))).join(" ")

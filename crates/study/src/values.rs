@@ -35,6 +35,13 @@ pub struct Range {
 
 const MAX_STEPS: usize = 100_000;
 
+impl Axis {
+    /// Whether both axes vary the same key, even if one of them calls it by an alias.
+    pub fn has_same_key(&self, other: &Self) -> bool {
+        fabric_scenario::canonical_key(&self.key) == fabric_scenario::canonical_key(&other.key)
+    }
+}
+
 impl FromStr for Axis {
     type Err = String;
 

@@ -117,7 +117,7 @@ fn short_lookahead_warning(run: &PlannedRun, processes: Processes) -> Result<Opt
     let is_slow = lookahead.as_nanos() < SHORT_LOOKAHEAD_NS && processes.count() != Some(1);
     Ok(is_slow.then(|| {
         format!(
-            "a short cable or `dependencies.notice_delay` makes the processes wait for each other \
+            "a short cable or `dependencies.out_of_band_delay` makes the processes wait for each other \
              every {lookahead} of simulated time, which is very slow; without --processes the \
              result is the same"
         )

@@ -25,7 +25,7 @@ pub struct RunRecord {
     pub key: Hash,
     /// The name of the scenario or sweep that first asked for it.
     pub name: String,
-    /// What that sweep varied, as in `switch.buffer=8MB nic.connections=2`.
+    /// What that sweep varied, as in `switch.buffer=8MB nic.qps=2`.
     #[serde(default)]
     pub varied: String,
     /// The scheme's label.

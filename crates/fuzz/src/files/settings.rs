@@ -26,7 +26,7 @@ pub struct Key {
 /// Every key in `docs/settings.md`, so that a new one is fuzzed at once.
 pub static KEYS: LazyLock<Vec<Key>> = LazyLock::new(|| {
     let (mut table, mut keys) = (String::new(), Vec::new());
-    for line in fabric_scenario::settings_reference().lines() {
+    for line in fabric_scenario::settings_reference().lines().take_while(|&it| it != "## Values") {
         if let Some(heading) = line.strip_prefix("## `") {
             table = heading.trim_start_matches('[').split(']').next().unwrap().to_owned() + ".";
         } else if let Some(row) = line.strip_prefix("| `") {
@@ -52,7 +52,7 @@ fn extremes(kind: &str) -> Vec<String> {
         "Rate" => "0bps 1bps 1kbps 1Mbps 7Gbps 400Gbps 100Tbps none",
         "Hosts" | "HostList" => "0 1 2 4 12 all 0-1 0-11 0-4294967295 [] [0] [11] 4294967295",
         "Priority" | "NodeId" => "0 1 3 6 7 12 16 21 none",
-        "Connections" => "1 2 255 65535 per-message",
+        "QpCount" => "1 2 255 65535 per-message",
         "Headroom" => "0 0% 1e308% 1B 1000TB 0bdp 1e308bdp",
         "Distribution" => r#"sizes.txt [["0B",0],["0B",100]] [["0B",0],["1000TB",100]] none"#,
         "string or number" => "0 1e308 nan <0 <0ps >1000000s >1e308 <1e-308% >0GB/s none",

@@ -12,12 +12,12 @@ use fabric_records::RunWriter;
 use fabric_scenario::{Request, Scenario};
 
 const FABRIC: &str = "
-    topology = { kind = 'clos', hosts_per_leaf = 2, leaves = 2, aggregation = 2, rate = '10Gbps', delay = '3us' }
+    topology = { kind = 'clos', hosts_per_leaf = 2, leaves = 2, spines = 2, rate = '10Gbps', delay = '3us' }
     switch = { buffer = '200kB', queue_limit = '4kB' }
     packet.payload = '1kB'
     records = { queue_floor = '1kB', queue_interval = '20us' }
     routing.reconvergence = '30us'
-    nic.retransmit_timeout = '100us'
+    nic.rto = '100us'
     nic.give_up_after = '500us'
     reads = [{ clients = '0', servers = '1-3', count = 2, every = '90us', bytes = '9kB' }]
 ";

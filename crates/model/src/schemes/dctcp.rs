@@ -11,7 +11,7 @@ use super::{Ack, SendLimits, EcnDefaults, Needs, Path, Scheme, Tunable};
 use crate::invalid::{Invalid, require_fraction, require_positive};
 use crate::units::{Bytes, Duration, Rate, Time};
 
-/// DCTCP's parameters. K is a switch's setting: `switch.ecn.min` and `switch.ecn.max`.
+/// DCTCP's parameters. K is a switch's setting: `switch.ecn.kmin` and `switch.ecn.kmax`.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Dctcp {

@@ -14,14 +14,11 @@ use crate::units::{Bytes, Rate};
 pub struct EcnSettings {
     /// Kmin: nothing is marked up to this depth. If it is unset and its default is above the `max`
     /// that you give, it keeps the scheme's ratio to that `max`.
-    #[serde(rename = "min")]
     pub kmin: Option<Bytes>,
     /// Kmax: everything is marked above this depth. If it is unset and its default is below the
     /// `min` that you give, it keeps the scheme's ratio to that `min`.
-    #[serde(rename = "max")]
     pub kmax: Option<Bytes>,
     /// Pmax: the share marked just under `max`.
-    #[serde(rename = "probability")]
     pub pmax: Option<f64>,
     /// Thresholds for the ports of one speed, as in `[switch.ecn.by_rate.400Gbps]`. They replace
     /// those of `[switch.ecn]` on such ports, unless a later `--set` gives those again.
@@ -33,13 +30,10 @@ pub struct EcnSettings {
 #[serde(default, deny_unknown_fields)]
 pub struct EcnAtRate {
     /// Kmin on these ports.
-    #[serde(rename = "min")]
     pub kmin: Option<Bytes>,
     /// Kmax on these ports.
-    #[serde(rename = "max")]
     pub kmax: Option<Bytes>,
     /// Pmax on these ports.
-    #[serde(rename = "probability")]
     pub pmax: Option<f64>,
 }
 
@@ -88,7 +82,7 @@ impl EcnSettings {
     }
 
     pub(super) fn validate(&self) -> Result<(), Invalid> {
-        require_fraction(self.pmax.unwrap_or(1.0), "switch.ecn.probability")?;
+        require_fraction(self.pmax.unwrap_or(1.0), "switch.ecn.pmax")?;
         let mut spellings = BTreeMap::new();
         for (key, table) in &self.by_rate {
             let path = format!("switch.ecn.by_rate.{key}");
@@ -100,7 +94,7 @@ impl EcnSettings {
                 let problem = format!("`{other}` and `{key}` are the same port speed");
                 return Err(Invalid::new(&[&path], problem, "spell it in one way"));
             }
-            require_fraction(table.pmax.unwrap_or(1.0), &format!("{path}.probability"))?;
+            require_fraction(table.pmax.unwrap_or(1.0), &format!("{path}.pmax"))?;
         }
         Ok(())
     }

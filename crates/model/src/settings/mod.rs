@@ -62,7 +62,6 @@ pub struct Settings {
 pub struct DependencySettings {
     /// How long a host takes to learn, outside the fabric, of a delivery at another host. By
     /// default, the longest link's delay.
-    #[serde(rename = "notice_delay")]
     pub out_of_band_delay: Option<Duration>,
 }
 
@@ -94,7 +93,7 @@ impl Settings {
         self.nic.validate()?;
         self.watchdog.validate()?;
         if let Some(delay) = self.dependencies.out_of_band_delay {
-            require_positive(delay, "dependencies.notice_delay")?;
+            require_positive(delay, "dependencies.out_of_band_delay")?;
         }
         // A run can neither write its samples out nor be stopped more often than every 100 µs.
         let is_sparse = self.records.queue_interval >= Duration::from_nanos(100);

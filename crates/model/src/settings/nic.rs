@@ -18,7 +18,6 @@ pub struct NicSettings {
     /// How many connections carry the messages of one source, destination and priority, in turn.
     /// A collective splits each transfer among them.
     /// With "per-message", each message opens its own and so starts at line rate.
-    #[serde(rename = "connections")]
     pub qps: QpCount,
     /// How long a receiver takes to answer a packet with an ACK, NAK or CNP.
     pub reaction: Duration,
@@ -42,7 +41,6 @@ pub struct NicSettings {
     /// lost. By default that follows from how paths are chosen and whether losses are expected.
     pub reorder_window: Option<Duration>,
     /// How long a sender waits for an ACK before it goes back. The default is 4.096 µs × 2¹⁴.
-    #[serde(rename = "retransmit_timeout")]
     pub rto: Duration,
     /// What a sender does when that time has passed.
     pub timeout_action: TimeoutAction,
@@ -186,9 +184,9 @@ impl NicSettings {
 
     pub(super) fn validate(&self) -> Result<(), Invalid> {
         let shortest = Duration::from_micros(1);
-        require(self.rto >= shortest, "nic.retransmit_timeout", "at least 1us")?;
+        require(self.rto >= shortest, "nic.rto", "at least 1us")?;
         let is_short = self.reorder_window.is_none_or(|window| window < self.rto);
-        require(is_short, "nic.reorder_window", "shorter than `nic.retransmit_timeout`")?;
+        require(is_short, "nic.reorder_window", "shorter than `nic.rto`")?;
         require(self.give_up_after >= shortest, "nic.give_up_after", "at least 1us")?;
         require(self.base_rtt != Some(Duration::ZERO), "nic.base_rtt", "above 0")?;
         let are_moving = self.slow_receivers.iter().all(|slow| slow.rate >= Rate::from_mbps(0.001));

@@ -33,10 +33,8 @@ pub struct SwitchSettings {
     /// `alpha` itself. The `hpcc-ns3` profile sets it.
     pub alpha_scales_with_rate: bool,
     /// A static threshold, which replaces `alpha`.
-    #[serde(rename = "pause_threshold")]
     pub xoff: Option<Bytes>,
     /// How far under its threshold a paused port must fall to be resumed.
-    #[serde(rename = "resume_gap")]
     pub xon_offset: Bytes,
     /// A lossy queue drops once it holds this share of what is still free in the pool.
     pub lossy_alpha: f64,

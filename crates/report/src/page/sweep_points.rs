@@ -43,7 +43,7 @@ impl Point<'_> {
         with_room.filter_map(|it| Some(it.margin?.0)).sorted_by(f64::total_cmp).collect()
     }
 
-    /// "hpcc with switch.buffer=8MB and nic.connections=4".
+    /// "hpcc with switch.buffer=8MB and nic.qps=4".
     fn name(&self, settings: &[String]) -> String {
         let set = settings.iter().zip(&self.first.values).filter(|(_, value)| !value.is_empty());
         match listed(set.map(|(key, value)| format!("{key}={value}"))) {

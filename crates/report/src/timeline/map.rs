@@ -80,6 +80,6 @@ impl Map {
 
     /// Such as "leaf 2048" or "host 3".
     pub fn name(&self, node: u32) -> String {
-        format!("{} {node}", self.tier(node).map_or("node", Tier::name))
+        format!("{} {node}", self.tier(node).map_or("node", Tier::title))
     }
 }

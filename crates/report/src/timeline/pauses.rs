@@ -15,7 +15,7 @@ pub fn by_tier(records: &Records, map: &Map) -> Result<Vec<(&'static str, Series
     let mut tiers = Vec::new();
     for &tier in Tier::ALL {
         let series = holding(records, |row| map.tier(row.node) == Some(tier), MAX_POINTS)?;
-        tiers.extend((series != Series::default()).then_some((tier.name(), series)));
+        tiers.extend((series != Series::default()).then_some((tier.title(), series)));
     }
     Ok(tiers)
 }

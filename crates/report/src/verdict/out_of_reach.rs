@@ -40,7 +40,7 @@ fn collisions(assessments: &[&Assessment]) -> Option<String> {
     assessments.iter().all(|it| it.cause() == Some(Cause::PathCollisions)).then(|| {
         format!(
             "Every scheme here misses {} mainly because flows are hashed onto one link while others \
-             are free. More `nic.connections`, spraying or packed placement would reduce that.",
+             are free. More `nic.qps`, spraying or packed placement would reduce that.",
             assessments[0].title()
         )
     })

@@ -159,7 +159,7 @@ impl Listed {
         if ports.is_empty() {
             let problem = format!("no link joins nodes {a} and {peer}");
             let remedy =
-                "name two neighbours; a Clos numbers hosts, leaves, aggregation, then core";
+                "name two neighbours; a Clos numbers hosts, leaves, spines, then core switches";
             return Err(Invalid::new(&["b"], problem, remedy));
         }
         let exists = self.link.is_none_or(|link| (1..=ports.len()).contains(&link));

@@ -1,5 +1,6 @@
 //! The JSON Schema of a scenario file, made from the structs that the file is read into.
 
+mod aliases;
 mod reference;
 
 use fabric_model::schemes::AnyScheme;
@@ -17,6 +18,13 @@ use crate::keys::keys_of;
 
 /// The JSON Schema of a scenario file.
 pub fn schema() -> Schema {
+    let mut schema = schema_without_aliases();
+    RecursiveTransform(aliases::accept_aliases).transform(&mut schema);
+    schema
+}
+
+/// The schema with each key under its current name only, which is how the reference lists them.
+fn schema_without_aliases() -> Schema {
     let mut schema = schemars::schema_for!(Whole);
     schema.insert("description".into(), "A fabric-bench scenario.".into());
     let mut root = schema.to_value();

@@ -11,20 +11,21 @@ const INTRODUCTION: &str = "\
 
 Every key of a [scenario](scenarios.md). `fabric-bench settings` prints this page from the code, so
 edit the comments there. `--set KEY=VALUE` changes any key, and `\"none\"` unsets an optional one.
+[NVIDIA's names for DCQCN](#nvidias-names-for-dcqcn) and [former names](#former-names) are at the end.
 ";
 
 /// Every key of a scenario with its default and meaning, in Markdown.
 pub fn settings_reference() -> String {
-    let root = super::schema().to_value();
+    let root = super::schema_without_aliases().to_value();
     let mut page = Page::of(&root);
     page.text += "\n## Values\n\n| Value | Written as |\n|---|---|\n";
     let values = page.values.iter().map(|(name, form)| format!("| {name} | {form} |\n"));
-    page.text + &values.collect::<String>()
+    page.text + &values.collect::<String>() + &super::aliases::reference_sections()
 }
 
-/// Every key and table of a scenario, in full, as in `switch.ecn.min`.
+/// Every key and table of a scenario, in full, as in `switch.ecn.kmin`.
 pub(crate) fn all_keys() -> BTreeSet<String> {
-    Page::of(&super::schema().to_value()).keys
+    Page::of(&super::schema_without_aliases().to_value()).keys
 }
 
 struct Page<'a> {

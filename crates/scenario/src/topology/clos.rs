@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{CableChange, check_size, checked_cable, usual_delay, usual_rate};
 use crate::keys::one;
 
-/// A Clos. Ids run through hosts, leaves, aggregation switches, then core switches.
+/// A Clos. Ids run through hosts, leaves, spines, then core switches.
 #[derive(Debug, Clone, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Clos {
@@ -18,19 +18,19 @@ pub(crate) struct Clos {
     hosts_per_leaf: u32,
     /// The leaves in all pods together.
     leaves: u32,
-    /// The aggregation switches in all pods together. In two tiers, these are the spines.
-    aggregation: u32,
+    /// The spines in all pods together. In three tiers they are the middle one, which is also called aggregation.
+    spines: u32,
     /// The core switches, or 0 for two tiers.
     #[serde(default)]
     core: u32,
-    /// In a pod, every leaf is joined to every aggregation switch.
+    /// In a pod, every leaf is joined to every spine.
     #[serde(default = "one::<u32>")]
     pods: u32,
     /// Each leaf's links upwards, spread evenly. By default, enough not to block.
     leaf_uplinks: Option<u32>,
-    /// Each aggregation switch's links upwards, spread evenly. By default, enough not to block.
-    aggregation_uplinks: Option<u32>,
-    /// The core is split into this many groups, and aggregation switch j of a pod is joined to
+    /// Each spine's links upwards, spread evenly. By default, enough not to block.
+    spine_uplinks: Option<u32>,
+    /// The core is split into this many groups, and spine j of a pod is joined to
     /// all of group j mod `planes`. By default, the fewest that the uplinks allow.
     planes: Option<u32>,
     /// Every link's rate, unless its tier has its own.
@@ -45,26 +45,26 @@ pub(crate) struct Clos {
     /// What differs between hosts and leaves.
     #[serde(default)]
     host_leaf: CableChange,
-    /// What differs between leaves and aggregation switches.
+    /// What differs between leaves and spines.
     #[serde(default)]
-    leaf_aggregation: CableChange,
-    /// What differs between aggregation and core switches.
+    leaf_spine: CableChange,
+    /// What differs between spines and core switches.
     #[serde(default)]
-    aggregation_core: CableChange,
+    spine_core: CableChange,
 }
 
-const SIZE_KEYS: &[&str] = &["leaves", "hosts_per_leaf", "aggregation", "core"];
+const SIZE_KEYS: &[&str] = &["leaves", "hosts_per_leaf", "spines", "core"];
 
 impl Clos {
     /// Builds it, and fills in the defaults of uplinks and planes.
     pub(super) fn build(&mut self) -> Result<Topology, Invalid> {
         self.check_counts()?;
-        let cables @ [to_leaf, to_aggregation, to_core] = self.cables()?;
-        let (pod_leaves, pod_spines) = (self.leaves / self.pods, self.aggregation / self.pods);
+        let cables @ [to_leaf, to_spine, to_core] = self.cables()?;
+        let (pod_leaves, pod_spines) = (self.leaves / self.pods, self.spines / self.pods);
 
-        let needed = non_blocking(self.hosts_per_leaf, to_leaf, to_aggregation);
+        let needed = non_blocking(self.hosts_per_leaf, to_leaf, to_spine);
         let leaf_uplinks = *self.leaf_uplinks.get_or_insert(needed.next_multiple_of(pod_spines));
-        check_spread(leaf_uplinks, "leaf_uplinks", pod_spines, "aggregation switches of a pod")?;
+        check_spread(leaf_uplinks, "leaf_uplinks", pod_spines, "spines of a pod")?;
         let leaf_ports = u64::from(self.hosts_per_leaf) + u64::from(leaf_uplinks);
         check_ports(leaf_ports, "a leaf", &["leaf_uplinks", "hosts_per_leaf"])?;
 
@@ -72,20 +72,15 @@ impl Clos {
         let (core_uplinks, planes) = if self.core == 0 {
             (0, 1)
         } else {
-            self.plan_core(non_blocking(downlinks, to_aggregation, to_core))?
+            self.plan_core(non_blocking(downlinks, to_spine, to_core))?
         };
-        let keys = ["aggregation_uplinks", "leaf_uplinks", "leaves"];
-        check_ports(
-            u64::from(downlinks) + u64::from(core_uplinks),
-            "an aggregation switch",
-            &keys,
-        )?;
+        let keys = ["spine_uplinks", "leaf_uplinks", "leaves"];
+        check_ports(u64::from(downlinks) + u64::from(core_uplinks), "a spine", &keys)?;
         let parallel = core_uplinks.checked_div(self.core / planes).unwrap_or(0);
         let core_ports = self.pods * pod_spines.div_ceil(planes) * parallel;
-        check_ports(core_ports.into(), "a core switch", &["aggregation_uplinks", "core"])?;
+        check_ports(core_ports.into(), "a core switch", &["spine_uplinks", "core"])?;
 
-        let links =
-            u64::from(self.leaves) * leaf_ports + u64::from(self.aggregation * core_uplinks);
+        let links = u64::from(self.leaves) * leaf_ports + u64::from(self.spines * core_uplinks);
         check_size(0, 0, links, SIZE_KEYS)?;
         Ok(self.wire(cables, [leaf_uplinks, core_uplinks], planes))
     }
@@ -95,15 +90,13 @@ impl Clos {
         require_positive(self.hosts_per_leaf, "hosts_per_leaf")?;
         require_positive(self.pods, "pods")?;
         check_spread(self.leaves, "leaves", self.pods, "pods")?;
-        check_spread(self.aggregation, "aggregation", self.pods, "pods")?;
-        let switches = [self.leaves, self.aggregation, self.core].map(u64::from).iter().sum();
+        check_spread(self.spines, "spines", self.pods, "pods")?;
+        let switches = [self.leaves, self.spines, self.core].map(u64::from).iter().sum();
         let hosts = u64::from(self.leaves) * u64::from(self.hosts_per_leaf);
         check_size(hosts.saturating_add(switches), switches, 0, SIZE_KEYS)?;
         if self.core == 0 {
             require(self.pods == 1, "pods", "1, or add `core` switches to join the pods")?;
-            for (value, key) in
-                [(self.aggregation_uplinks, "aggregation_uplinks"), (self.planes, "planes")]
-            {
+            for (value, key) in [(self.spine_uplinks, "spine_uplinks"), (self.planes, "planes")] {
                 require(value.is_none(), key, "\"none\", or add `core` switches")?;
             }
         }
@@ -114,18 +107,18 @@ impl Clos {
     fn cables(&self) -> Result<[Cable; 3], Invalid> {
         let usual = checked_cable(self.rate, self.delay, self.loss)?;
         self.host_leaf.check("host_leaf.")?;
-        self.leaf_aggregation.check("leaf_aggregation.")?;
-        self.aggregation_core.check("aggregation_core.")?;
-        let changes = [self.host_leaf, self.leaf_aggregation, self.aggregation_core];
+        self.leaf_spine.check("leaf_spine.")?;
+        self.spine_core.check("spine_core.")?;
+        let changes = [self.host_leaf, self.leaf_spine, self.spine_core];
         Ok(changes.map(|change| change.applied_to(usual)))
     }
 
-    /// Settles each aggregation switch's uplinks, of which it has `needed` not to block, and the
+    /// Settles each spine's uplinks, of which it has `needed` not to block, and the
     /// number of planes.
     fn plan_core(&mut self, needed: u32) -> Result<(u32, u32), Invalid> {
-        let (core, pod_spines) = (self.core, self.aggregation / self.pods);
+        let (core, pod_spines) = (self.core, self.spines / self.pods);
         let possible: Vec<_> = (1..=pod_spines).filter(|&n| core.is_multiple_of(n)).collect();
-        let wanted = self.aggregation_uplinks.unwrap_or(needed);
+        let wanted = self.spine_uplinks.unwrap_or(needed);
         let even = possible.iter().find(|&planes| wanted.is_multiple_of(core / planes));
         let nearest = possible.iter().find(|&planes| core / planes <= wanted).or(possible.last());
         let planes = *self.planes.get_or_insert(even.or(nearest).copied().unwrap_or(1));
@@ -133,18 +126,18 @@ impl Clos {
         require(possible.contains(&planes), "planes", &expected)?;
 
         let group = core / planes;
-        let uplinks = *self.aggregation_uplinks.get_or_insert(needed.next_multiple_of(group));
-        check_spread(uplinks, "aggregation_uplinks", group, "core switches of a plane")?;
+        let uplinks = *self.spine_uplinks.get_or_insert(needed.next_multiple_of(group));
+        check_spread(uplinks, "spine_uplinks", group, "core switches of a plane")?;
         Ok((uplinks, planes))
     }
 
     fn wire(&self, cables: [Cable; 3], uplinks: [u32; 2], planes: u32) -> Topology {
-        let [to_leaf, to_aggregation, to_core] = cables;
+        let [to_leaf, to_spine, to_core] = cables;
         let [leaf_uplinks, core_uplinks] = uplinks;
         let first_leaf = self.leaves * self.hosts_per_leaf;
         let first_spine = first_leaf + self.leaves;
-        let first_core = first_spine + self.aggregation;
-        let (pod_leaves, pod_spines) = (self.leaves / self.pods, self.aggregation / self.pods);
+        let first_core = first_spine + self.spines;
+        let (pod_leaves, pod_spines) = (self.leaves / self.pods, self.spines / self.pods);
 
         let mut links = Vec::new();
         let mut spread = |lower: u32, count: u32, first: u32, peers: u32, cable| {
@@ -156,9 +149,9 @@ impl Clos {
         }
         for leaf in 0..self.leaves {
             let first = first_spine + leaf / pod_leaves * pod_spines;
-            spread(first_leaf + leaf, leaf_uplinks, first, pod_spines, to_aggregation);
+            spread(first_leaf + leaf, leaf_uplinks, first, pod_spines, to_spine);
         }
-        for spine in 0..self.aggregation {
+        for spine in 0..self.spines {
             let group = self.core / planes;
             let first = first_core + spine % pod_spines % planes * group;
             spread(first_spine + spine, core_uplinks, first, group, to_core);

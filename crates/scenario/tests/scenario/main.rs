@@ -1,6 +1,7 @@
 //! Scenarios as users write them, from files on disk to experiments or errors.
 
 mod absurd;
+mod aliases;
 mod collectives;
 mod ecn;
 mod flows;

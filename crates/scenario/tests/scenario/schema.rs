@@ -56,6 +56,18 @@ fn every_scheme_fits_the_schema_with_all_its_parameters_under_a_label() {
 }
 
 #[test]
+fn a_required_key_may_have_its_former_name_which_is_marked_as_deprecated() {
+    let validator = validator();
+    let clos = "[topology]\nkind = 'clos'\nhosts_per_leaf = 2\nleaves = 2\n";
+    for (spines, is_sound) in [("spines = 2", true), ("aggregation = 2", true), ("", false)] {
+        assert_eq!(complaints(&validator, &format!("{clos}{spines}")).is_empty(), is_sound);
+    }
+    let nic = &schema().to_value()["$defs"]["NicSettings"]["properties"];
+    assert_eq!(nic["connections"]["deprecated"], true);
+    assert!(nic["qps"].get("deprecated").is_none());
+}
+
+#[test]
 fn the_schema_and_the_reader_accept_and_refuse_the_same() {
     let validator = validator();
     for (addition, is_sound) in [
@@ -67,6 +79,17 @@ fn the_schema_and_the_reader_accept_and_refuse_the_same() {
         ("switch.queue_limit = 'none'", true),
         ("switch.ecn.probability = 'none'", true),
         ("nic.connections = 2", true),
+        ("nic.qps = 2", true),
+        ("nic = { qps = 2, connections = 2 }", false),
+        ("switch.ecn.by_rate.100Gbps.min = '5kB'", true),
+        ("scheme.hpcc.set.switch.pause_threshold = '1MB'", true),
+        ("scheme.dcqcn.rpg_ai_rate = '50Mbps'", true),
+        ("scheme.dcqcn.rpg_ai_rate = 50", false),
+        ("scheme.dcqcn.dce_tcp_g = 0.5", false),
+        ("scheme.dcqcn.rpg_gd = 11", true),
+        ("scheme.dcqcn.rpg_gd = 10", false),
+        ("scheme.dcqcn-paper.rpg_ai_rate = '50Mbps'", false),
+        ("scheme.mine = { base = 'dcqcn-window', dce_tcp_g = 1019, clamp_tgt_rate = 1 }", true),
         ("watchdog.action = 'flush'", false),
         ("scheme.hpcc.max_stage = 3", true),
         ("scheme.hpcc.cut_period = '4us'", false),

@@ -27,7 +27,7 @@ pub struct Sizing {
     pub largest: Option<Bytes>,
     /// On how many of the seeds after the searched ones the answer is checked. At least 1.
     pub fresh_seeds: u64,
-    /// Whether `queue_limit` and `pause_threshold` keep their share of the buffer, or else their size.
+    /// Whether `queue_limit` and `xoff` keep their share of the buffer, or else their size.
     pub scales_limits: bool,
 }
 
@@ -197,7 +197,7 @@ impl Sizer {
     ) -> Result<Candidate, fabric_scenario::Error> {
         let SizedScheme { scheme, switch, .. } = sized;
         let share = size.as_f64() / switch.buffer.as_f64();
-        let limits = [("queue_limit", switch.queue_limit), ("pause_threshold", switch.xoff)];
+        let limits = [("queue_limit", switch.queue_limit), ("xoff", switch.xoff)];
         let limits = limits.into_iter().filter(|_| self.sizing.scales_limits);
         let limits = limits.filter_map(|(key, limit)| Some((key, limit?.scaled(share))));
         let sizes = [("buffer", size)].into_iter().chain(limits);

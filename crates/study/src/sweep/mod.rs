@@ -101,12 +101,12 @@ impl Sweep {
     }
 
     fn points(&self) -> Result<Vec<Overrides>, Error> {
-        for (position, Axis { key, values }) in self.axes.iter().enumerate() {
+        for (position, axis @ Axis { key, values }) in self.axes.iter().enumerate() {
             let problem = match key.as_str() {
                 "seed" => "is varied by --seed and --seeds",
                 "scheme" | "schemes" => "is varied by --scheme",
                 _ if matches!(values, Values::List(list) if list.is_empty()) => "has no values",
-                _ if self.axes[..position].iter().any(|it| it.key == *key) => "is varied twice",
+                _ if self.axes[..position].iter().any(|it| it.has_same_key(axis)) => "is varied twice",
                 _ => continue,
             };
             return Err(Error::Refused(format!("`{key}` {problem}")));

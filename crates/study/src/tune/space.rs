@@ -4,6 +4,7 @@ use fabric_model::Fabric;
 use fabric_model::ecn::PortEcn;
 use fabric_model::settings::EcnSettings;
 use fabric_model::units::{Bytes, Rate};
+use fabric_scenario::canonical_key;
 
 use crate::values::Values;
 use crate::{Axis, Error, Overrides, Planner};
@@ -101,20 +102,23 @@ fn ecn_axes(fabric: &Fabric) -> Vec<Axis> {
         // A low limit moves both ranges down, so that they keep their widths and their overlap.
         let factor =
             speed.min(highest_kmin.as_f64() / KMIN_RANGE[1].as_f64()).max(MIN_RANGE_FACTOR);
-        for (key, range) in [("min", KMIN_RANGE), ("max", KMAX_RANGE)] {
+        for (key, range) in [("kmin", KMIN_RANGE), ("kmax", KMAX_RANGE)] {
             let [low, high] = range.map(|depth| Bytes((depth.as_f64() * factor).round() as u64));
             axes.push(axis(format!("{table}.{key}"), &format!("{low}..{high}:log")));
         }
     }
     if !speeds.is_empty() {
-        axes.push(axis("set.switch.ecn.probability".to_owned(), PMAX_VALUES));
+        axes.push(axis("set.switch.ecn.pmax".to_owned(), PMAX_VALUES));
     }
     axes
 }
 
 /// Whether the user's axis for `key` takes the place of the one for `own`. An ECN threshold for all
-/// ports replaces those for single speeds.
+/// ports replaces those for single speeds. Either key may be an alias.
 fn replaces(key: &str, own: &str) -> bool {
+    const TABLE: &str = "scheme.label.";
+    let [key, own] = [key, own].map(|it| canonical_key(&format!("{TABLE}{it}")));
+    let [key, own] = [&key, &own].map(|it| &it[TABLE.len()..]);
     let for_one_speed = own.strip_prefix(BY_RATE).and_then(|rest| rest.rsplit('.').next());
     key == own || for_one_speed.is_some_and(|it| key.strip_prefix("set.switch.ecn.") == Some(it))
 }
@@ -142,22 +146,31 @@ mod tests {
     #[test]
     fn depths_and_rates_suit_the_links_and_kmin_stays_under_the_queue_limit() {
         let fast = ends(&["topology.rate=400Gbps", "switch.queue_limit=none"], &[]);
-        for axis in ["set.switch.ecn.min=40kB..4MB", "additive_increase=20Mbps..6Gbps"] {
+        for axis in ["set.switch.ecn.kmin=40kB..4MB", "additive_increase=20Mbps..6Gbps"] {
             assert!(fast.contains(&axis.to_owned()), "{fast:?}");
         }
         let limited = ends(&["topology.rate=400Gbps", "switch.queue_limit=2MB"], &[]);
-        assert!(limited.contains(&"set.switch.ecn.min=18kB..1.8MB".to_owned()), "{limited:?}");
+        assert!(limited.contains(&"set.switch.ecn.kmin=18kB..1.8MB".to_owned()), "{limited:?}");
+    }
+
+    #[test]
+    fn an_axis_under_an_alias_replaces_the_axis_of_the_same_key() {
+        let users = ["switch.ecn.min=1kB..2kB", "scheme.dcqcn.dce_tcp_g=1000..1020"];
+        let axes = ends(&[], &users.map(|axis| axis.parse().unwrap()));
+        assert_eq!(axes.len(), ends(&[], &[]).len(), "{axes:?}");
+        assert!(axes.contains(&"dce_tcp_g=1000..1020".to_owned()), "{axes:?}");
+        assert!(!axes.iter().any(|it| it.starts_with("gain") || it.contains("kmin")), "{axes:?}");
     }
 
     #[test]
     fn each_speed_has_its_own_thresholds_unless_the_user_varies_one_for_all() {
-        let sets = ["topology.leaf_aggregation.rate=400Gbps", "switch.queue_limit=none"];
-        let mut depths = ends(&sets, &["switch.ecn.min=1kB..2kB".parse().unwrap()]);
+        let sets = ["topology.leaf_spine.rate=400Gbps", "switch.queue_limit=none"];
+        let mut depths = ends(&sets, &["switch.ecn.kmin=1kB..2kB".parse().unwrap()]);
         depths.retain(|axis| axis.ends_with('B'));
         let expected = [
-            "set.switch.ecn.by_rate.100Gbps.max=20kB..4MB",
-            "set.switch.ecn.by_rate.400Gbps.max=80kB..16MB",
-            "set.switch.ecn.min=1kB..2kB",
+            "set.switch.ecn.by_rate.100Gbps.kmax=20kB..4MB",
+            "set.switch.ecn.by_rate.400Gbps.kmax=80kB..16MB",
+            "set.switch.ecn.kmin=1kB..2kB",
         ];
         assert_eq!(depths, expected);
     }

@@ -15,12 +15,8 @@ use crate::exit::{Exit, Outcome, print_line};
 use crate::study::ScenarioArgs;
 use crate::table::table;
 
-const TIERS: [(Tier, &str); 4] = [
-    (Tier::Host, "host"),
-    (Tier::Leaf, "leaf"),
-    (Tier::Spine, "aggregation"),
-    (Tier::Core, "core"),
-];
+const TIERS: [(Tier, &str); 4] =
+    [(Tier::Host, "host"), (Tier::Leaf, "leaf"), (Tier::Spine, "spine"), (Tier::Core, "core")];
 
 /// An irregular graph may have thousands.
 const MAX_RANGES_SHOWN: usize = 6;

@@ -21,7 +21,7 @@ pub struct Args {
     /// On how many further seeds the size that is found is checked
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u64).range(1..=1000))]
     fresh_seeds: u64,
-    /// Shrink and grow switch.queue_limit and switch.pause_threshold with the buffer
+    /// Shrink and grow switch.queue_limit and switch.xoff with the buffer
     #[arg(long)]
     scale_limits: bool,
     #[command(flatten)]

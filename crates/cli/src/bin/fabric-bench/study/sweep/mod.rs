@@ -107,7 +107,7 @@ fn merge_flags_and_file(args: &Args) -> Result<(Sweep, Options), Failure> {
     if what.schemes.is_empty() {
         what.schemes = file.schemes;
     }
-    let is_kept = |axis: &Axis| args.vary.iter().all(|flag| flag.key != axis.key);
+    let is_kept = |axis: &Axis| args.vary.iter().all(|flag| !flag.has_same_key(axis));
     let mut sweep = Sweep::new(what.builder())
         .axes(file.vary.into_iter().filter(is_kept).chain(args.vary.clone()))
         .skip_invalid(args.skip_invalid)
