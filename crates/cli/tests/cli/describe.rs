@@ -16,7 +16,7 @@ fn a_clos_is_shown_tier_by_tier_with_its_ids_and_oversubscription() {
         [
             "host 64 0-63 1 × 100Gbps",
             "leaf 4 64-67 16 × 100Gbps 4 × 200Gbps 2:1",
-            "aggregation 4 68-71 4 × 200Gbps",
+            "spine 4 68-71 4 × 200Gbps",
         ]
     );
     assert_eq!(test_dir.contents().len(), 1, "it writes nothing");

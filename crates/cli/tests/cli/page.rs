@@ -96,7 +96,7 @@ fn the_slider_shows_pauses_climbing_from_the_leaf_and_the_other_controls_work() 
     assert_eq!(
         reached,
         [&rows[1], &rows[0]].map(|y| y.as_f64().unwrap()),
-        "aggregation, then core"
+        "spine, then core"
     );
 
     browser.type_into("#frame", Browser::HOME);
