@@ -93,11 +93,7 @@ fn the_slider_shows_pauses_climbing_from_the_leaf_and_the_other_controls_work() 
     }
     let rows =
         browser.eval("[...document.querySelectorAll('.tier')].map(it => it.y.baseVal[0].value)");
-    assert_eq!(
-        reached,
-        [&rows[1], &rows[0]].map(|y| y.as_f64().unwrap()),
-        "spine, then core"
-    );
+    assert_eq!(reached, [&rows[1], &rows[0]].map(|y| y.as_f64().unwrap()), "spine, then core");
 
     browser.type_into("#frame", Browser::HOME);
     browser.click("#play");

@@ -106,7 +106,9 @@ impl Sweep {
                 "seed" => "is varied by --seed and --seeds",
                 "scheme" | "schemes" => "is varied by --scheme",
                 _ if matches!(values, Values::List(list) if list.is_empty()) => "has no values",
-                _ if self.axes[..position].iter().any(|it| it.has_same_key(axis)) => "is varied twice",
+                _ if self.axes[..position].iter().any(|it| it.has_same_key(axis)) => {
+                    "is varied twice"
+                }
                 _ => continue,
             };
             return Err(Error::Refused(format!("`{key}` {problem}")));
