@@ -1,5 +1,8 @@
-//! Hands out a node's arrivals a window at a time, and keeps a crowd of distant ones out of the
-//! way.
+//! Keeps arrivals that are due far in the future out of a node's inbox.
+//!
+//! The whole inbox is scanned in every window. A long cable can hold thousands of frames, and if a
+//! short cable makes the windows short, each of them would be scanned thousands of times before it
+//! is due.
 
 use std::collections::BTreeMap;
 
@@ -8,12 +11,13 @@ use fabric_model::units::Time;
 
 use super::sorter::Sorter;
 
-/// More arrivals than this are not looked at and put back, window after window.
+/// If more than this many arrivals remain in an inbox after a window, the distant ones are moved
+/// out.
 const MAX_LEFT_OVER: usize = 256;
-/// Those of them that are due within so many windows stay in the inbox.
+/// An arrival that is due within this many windows is not distant, and stays in the inbox.
 const NEAR_FUTURE_WINDOWS: u64 = 16;
 
-/// What has been taken out of one node's inbox until its time is near.
+/// The distant arrivals of one node, ordered by time. Most nodes never have any.
 #[derive(Default)]
 pub(super) struct FarFutureQueue(BTreeMap<Time, Vec<Arrival>>);
 
@@ -22,7 +26,8 @@ impl FarFutureQueue {
         self.0.values().flatten()
     }
 
-    /// As [`Sorter::take`], from the `inbox` and from here.
+    /// Takes the arrivals that are due in the window from both the inbox and this queue, as
+    /// [`Sorter::take`] does. Also returns the time of the earliest remaining arrival.
     #[inline(always)]
     pub fn take<'a>(
         &mut self,
@@ -45,7 +50,8 @@ impl FarFutureQueue {
         }
     }
 
-    /// Puts back what is due before `end`, and returns when the first of the rest is due.
+    /// Moves the arrivals that are due before `end` back into the inbox, and returns the time of
+    /// the earliest one that remains here.
     #[cold]
     pub fn restore(&mut self, inbox: &mut Vec<Arrival>, end: Time) -> Time {
         while let Some(first) = self.0.first_entry() {

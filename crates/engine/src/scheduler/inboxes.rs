@@ -9,7 +9,8 @@ pub(super) struct Inboxes {
     /// The number of the inbox for each node of the fabric, by node id.
     inbox_of: Vec<u32>,
     inboxes: Vec<Inbox>,
-    /// One bit for each inbox, which is set if it has had an arrival since `visit_updated` last ran.
+    /// One bit for each inbox, which is set if it has had an arrival since `visit_updated` last
+    /// ran.
     is_updated: Vec<u64>,
 }
 

@@ -1,5 +1,10 @@
-//! Some nodes on one thread. Each lives through a whole window in turn, which keeps its state in
-//! the cache and needs no queue of events across nodes. `lookahead` says how long a window can be.
+//! The event scheduler of one partition, which runs on one thread.
+//!
+//! There is no event queue across nodes. To run a time window of a logical process (LP), the
+//! scheduler takes each node that has an event in the window, sorts that node's arrivals, and lets
+//! it process the whole window. This is safe because nothing that one node sends in a window can
+//! arrive within it, and it is fast because the node's state stays in the cache. The `lookahead`
+//! module says how long a window may be.
 
 mod far_future;
 mod inboxes;
@@ -24,53 +29,67 @@ use inboxes::Inboxes;
 use next_events::NextEventTimes;
 use sorter::Sorter;
 
-/// How many arrivals ahead of its turn the telemetry of a packet is warmed.
+/// A packet's in-band telemetry (INT) is prefetched this many arrivals before the node handles the
+/// packet.
 const TELEMETRY_PREFETCH_DISTANCE: usize = 6;
 
+/// The nodes of one partition, with their pending arrivals and the clocks of their LPs.
 pub(crate) struct Scheduler<'a> {
     fabric: &'a Fabric,
-    /// Band after band. A node's *place* is its position here.
+    /// The nodes, sorted by LP and then by id. The scheduler refers to a node by its index here.
     slots: Vec<NodeSlot>,
-    /// Each node's last census, their sum, and the places of the nodes that have run since.
+    /// Each node's progress counters at the last barrier, by index.
     node_progress: Vec<ProgressCounters>,
+    /// The sum of `node_progress`.
     progress: ProgressCounters,
+    /// The indices of the nodes that have run since the last barrier.
     changed: Vec<usize>,
     lps: [LogicalProcess; LP_TIERS.len()],
     next_events: NextEventTimes,
     sorter: Sorter,
-    /// There is an inbox for each node, and then one for each partition.
+    /// The pending arrivals. There is an inbox for each local node, followed by one for each
+    /// partition, which holds the arrivals for that partition's nodes.
     inboxes: Inboxes,
-    /// What nodes have produced. Its arrivals are moved to `inboxes` after each node has run.
+    /// Receives all that the nodes send and record. Its arrivals are moved to `inboxes` after each
+    /// node has run.
     outbox: Outbox,
-    /// Whether it has accepted anything that is not yet in the calendar.
+    /// Whether arrivals have been accepted that `next_events` does not know of yet.
     has_new_arrivals: bool,
-    /// Kept for its memory.
+    /// A scratch list of the nodes that have events in the current window, kept to reuse its
+    /// allocation.
     due_indices: Vec<usize>,
     violation: Option<Box<Violation>>,
 }
 
+/// A node, and the scheduler's state for it.
 #[repr(align(64))]
 struct NodeSlot {
     node: Node,
     far_future: FarFutureQueue,
-    /// Its windows and arrivals, counted.
+    /// The number of windows that the node has run plus the number of its arrivals, which measures
+    /// its load for repartitioning.
     events: u64,
+    /// Whether the node has not run since its invariants were checked and its counters were read.
     is_unchanged: bool,
-    /// Whether the node has panicked or broken an invariant. It is never run again.
+    /// Whether the node has panicked or broken an invariant. Such a node is never run again.
     has_failed: bool,
 }
 
+/// The nodes of one tier in this partition, which share a clock.
 struct LogicalProcess {
+    /// The indices of the LP's nodes in [`Scheduler::slots`].
     indices: Range<usize>,
-    /// Its nodes have done all that is due before this.
+    /// The LP's nodes have processed every event before this time. It is `Time::NEVER` for an LP
+    /// with no nodes.
     clock: Time,
-    /// The bands of this shard that it hears from.
+    /// The input channels from the LPs of this partition.
     inputs: Vec<InputChannel>,
-    /// And those of other parts.
+    /// The input channels from the LPs of other partitions.
     remote_inputs: Vec<InputChannel>,
 }
 
 impl<'a> Scheduler<'a> {
+    /// Builds the scheduler for `nodes`, which must be all the nodes of one partition.
     pub fn new(
         fabric: &'a Fabric,
         partitioning: &Partitioning,
@@ -120,29 +139,31 @@ impl<'a> Scheduler<'a> {
         scheduler
     }
 
+    /// Returns the time of the earliest pending arrival or timer in this partition.
     pub fn next_event(&mut self) -> Time {
         self.schedule_new_arrivals();
         self.next_events.next_event()
     }
 
-    /// Takes in something for one of its nodes.
+    /// Adds an arrival to the inbox of its node, which must be in this partition.
     #[inline(always)]
     pub fn accept(&mut self, arrival: Arrival) {
-        // Its packet is in the cache of the core that sent it.
+        // The packet is probably still in the cache of the core that sent it.
         arrival.prefetch();
         self.inboxes.put(arrival);
         self.has_new_arrivals = true;
     }
 
-    /// Enters in the calendar what it has accepted.
+    /// Enters the arrivals that have been accepted from other partitions in `next_events`.
     #[inline]
     fn schedule_new_arrivals(&mut self) {
         if std::mem::take(&mut self.has_new_arrivals) {
-            self.dispatch_arrivals(&mut |_, _| panic!("mail goes to its node's part"));
+            self.dispatch_arrivals(&mut |_, _| panic!("an accepted arrival is for a local node"));
         }
     }
 
-    /// Enters what is new in its nodes' inboxes in the calendar, and has `export` empty other parts'.
+    /// Enters the new arrivals for local nodes in `next_events`, and passes those for each other
+    /// partition to `export`.
     #[inline]
     fn dispatch_arrivals(&mut self, export: &mut impl FnMut(usize, &mut Vec<Arrival>)) {
         let indices = self.lps[LP_TIERS.len() - 1].indices.end;
@@ -154,8 +175,9 @@ impl<'a> Scheduler<'a> {
         });
     }
 
-    /// Runs until `until`, skipping idle time, and hands `export` whatever is for another part.
-    /// All that other parts send before then must have been accepted.
+    /// Runs all the LPs until `until`, skipping idle time, and passes each arrival for another
+    /// partition to `export`. Every arrival from other partitions that is due before `until` must
+    /// already have been accepted.
     pub fn run(&mut self, until: Time, mut export: impl FnMut(usize, Arrival)) {
         let mut export = |partition, arrivals: &mut Vec<_>| {
             arrivals.drain(..).for_each(|arrival| export(partition, arrival))
@@ -171,8 +193,8 @@ impl<'a> Scheduler<'a> {
         }
     }
 
-    /// Moves every clock up to the next event, or to `limit`, before which nothing more can come
-    /// from other parts.
+    /// Advances every LP's clock to the time of the next local event, but no further than `limit`.
+    /// The caller guarantees that nothing more will arrive from other partitions before `limit`.
     pub fn skip_idle_time(&mut self, limit: Time) {
         if !self.has_reached(limit) {
             let floor = self.next_event().min(limit);
@@ -180,29 +202,33 @@ impl<'a> Scheduler<'a> {
         }
     }
 
-    /// Whether all its nodes have done all that is due before `time`.
+    /// Returns whether every node has processed all its events before `time`.
     pub fn has_reached(&self, time: Time) -> bool {
         self.lps.iter().all(|lp| lp.clock >= time)
     }
 
-    /// The nodes of `band` will send nothing more before this.
+    /// Returns the clock of `lp`. Its nodes will send nothing more before that time.
     pub fn clock(&self, lp: usize) -> Time {
         self.lps[lp].clock
     }
 
-    /// The bands of other parts that `band` hears from.
+    /// Returns the input channels of `lp` from other partitions.
     pub fn remote_inputs(&self, lp: usize) -> &[InputChannel] {
         &self.lps[lp].remote_inputs
     }
 
-    /// How far `band` may run, for all that this shard's own nodes can still send it.
+    /// Returns the safe time of `lp` with respect to the LPs of this partition. The caller must
+    /// take other partitions into account.
     pub fn safe_time(&self, lp: usize) -> Time {
         let inputs = self.lps[lp].inputs.iter();
         inputs.map(|input| input.safe_time(self.clock(input.lp))).fold(Time::NEVER, Time::min)
     }
 
-    /// Runs `band` until `end`, and says whether any node had something to do. `export` must take
-    /// all the mail that it is shown for another part.
+    /// Runs one window of `lp`, from its clock until `end`, and returns whether any node had an
+    /// event.
+    ///
+    /// `export` is called with a partition's number and the arrivals for it, and must take them
+    /// all.
     pub fn advance(
         &mut self,
         lp: usize,
@@ -234,6 +260,7 @@ impl<'a> Scheduler<'a> {
         !self.due_indices.is_empty()
     }
 
+    /// Runs the node at `index` through one window, from `start` until just before `end`.
     #[inline(always)]
     fn run_node<const IS_HOST: bool>(&mut self, index: usize, window @ (start, end): (Time, Time)) {
         let NodeSlot { node, far_future, events, is_unchanged, has_failed } =
@@ -254,7 +281,7 @@ impl<'a> Scheduler<'a> {
         let prefetch_telemetry = |arrival: &Arrival| {
             if IS_HOST { arrival.prefetch_echoed_int() } else { arrival.prefetch_int_slot() }
         };
-        // A host's first few were warmed before its turn.
+        // For a host, `prefetch_hosts` has already prefetched the INT of the first few arrivals.
         if has_telemetry && !IS_HOST {
             due.iter().take(TELEMETRY_PREFETCH_DISTANCE).flatten().for_each(prefetch_telemetry);
         }
@@ -271,9 +298,9 @@ impl<'a> Scheduler<'a> {
         self.next_events.schedule(index, node.next_timer().min(next_arrival));
     }
 
-    /// Calls `work` with each position in `places`. If it fails or panics, the node at that place
-    /// is
-    /// stopped, and the others still have their turns. One guard serves them all, which is cheaper.
+    /// Calls `work` with each position in `indices`. If a call fails or panics, that node is marked
+    /// as failed, and the remaining nodes are still processed. Panics are caught around the whole
+    /// loop, which is cheaper than doing so for each node.
     #[inline(always)]
     fn for_each_node(
         &mut self,
@@ -296,11 +323,12 @@ impl<'a> Scheduler<'a> {
         }
     }
 
+    /// Marks the node at `index` as failed, and keeps the violation for the next report.
     #[cold]
     fn fail(&mut self, index: usize, problem: String) {
         let slot = &mut self.slots[index];
-        // Only a counted node is tested for failure before it runs, which saves a test in each
-        // window.
+        // `run_node` tests `has_failed` only if this flag is set, which saves a branch in most
+        // windows.
         slot.is_unchanged = true;
         if !std::mem::replace(&mut slot.has_failed, true) {
             let violation = Violation { node: slot.node.id(), problem };
@@ -308,7 +336,8 @@ impl<'a> Scheduler<'a> {
         }
     }
 
-    /// The state of its nodes at the stop at `now`.
+    /// Returns this partition's report for the barrier at `now`, which takes the records produced
+    /// since the last one.
     pub fn report(&mut self, now: Time) -> BarrierReport {
         let hosts = self.slots.get_mut(self.lps[HOST_LP].indices.clone()).unwrap_or_default();
         if let Some(host) = self.fabric.metered_host
@@ -327,9 +356,8 @@ impl<'a> Scheduler<'a> {
         }
     }
 
-    /// Checks the invariants of the nodes that have run since the last stop, and brings their
-    /// census
-    /// up to date. In a quiet stretch that takes few nodes.
+    /// Checks the invariants of the nodes that have run since the last barrier, and updates their
+    /// progress counters. The other nodes cannot have changed, so a quiet epoch costs little.
     fn update_progress(&mut self) {
         let mut indices = std::mem::take(&mut self.changed);
         self.for_each_node(&indices, |scheduler, position| {
@@ -345,7 +373,8 @@ impl<'a> Scheduler<'a> {
         self.changed = indices;
     }
 
-    /// Takes a snapshot of every node. All that other parts have sent must have been accepted.
+    /// Returns a report with a snapshot of every node. Every arrival that other partitions have
+    /// sent must already have been accepted, or the snapshots would lack it.
     pub fn save(&self) -> BarrierReport {
         let snapshot = |(index, NodeSlot { node, far_future, .. }): (usize, &NodeSlot)| {
             Snapshot::of(node, self.inboxes[index].iter().chain(far_future.iter()))
@@ -354,7 +383,8 @@ impl<'a> Scheduler<'a> {
         BarrierReport { snapshots, ..BarrierReport::empty() }
     }
 
-    /// Gives up its nodes to be dealt again, each with how many events it has had here.
+    /// Takes the scheduler apart, and returns its nodes with their pending arrivals so that they
+    /// can be repartitioned.
     pub fn into_nodes(mut self) -> Vec<MigratingNode> {
         let leave = |(index, NodeSlot { node, mut far_future, events, .. })| {
             let mut arrivals = std::mem::take(&mut self.inboxes[index]);
@@ -364,7 +394,8 @@ impl<'a> Scheduler<'a> {
         self.slots.into_iter().enumerate().map(leave).collect()
     }
 
-    /// Ends the run. The shard has no nodes afterwards.
+    /// Ends the run at `now`: checks every node's invariants in full, has it record its totals, and
+    /// returns the final report. The scheduler has no nodes afterwards.
     pub fn finish(&mut self, now: Time) -> BarrierReport {
         self.update_progress();
         for NodeSlot { mut node, .. } in self.slots.drain(..) {

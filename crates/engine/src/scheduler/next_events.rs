@@ -1,4 +1,7 @@
-//! When each of a shard's nodes next has something to do. Idle ones are skipped a block at a time.
+//! The time of each node's next event, which tells the scheduler which nodes to run in a window.
+//!
+//! Nodes are grouped in blocks, and each block's minimum is kept, so that idle nodes are skipped a
+//! block at a time.
 
 use std::ops::Range;
 
@@ -7,9 +10,9 @@ use fabric_model::units::Time;
 const BLOCK: usize = 16;
 
 pub(super) struct NextEventTimes {
-    /// By the nodes' places.
+    /// The time of each node's next event, by its index in the scheduler.
     times: Vec<[Time; BLOCK]>,
-    /// The earliest of each block.
+    /// The earliest time in each block.
     firsts: Vec<Time>,
 }
 
@@ -23,7 +26,8 @@ impl NextEventTimes {
         self.firsts.iter().copied().fold(Time::NEVER, Time::min)
     }
 
-    /// Notes that the node at `place` has something to do at `at`, if not before.
+    /// Notes that the node at `index` has an event at `at`. An earlier event of that node takes
+    /// precedence.
     #[inline]
     pub fn schedule(&mut self, index: usize, at: Time) {
         let time = &mut self.times[index / BLOCK][index % BLOCK];
@@ -32,7 +36,8 @@ impl NextEventTimes {
         *first = at.min(*first);
     }
 
-    /// Lists in `due` those `places` that have something to do before `end`, and forgets them.
+    /// Replaces the contents of `due` with the nodes in `indices` that have an event before `end`.
+    /// Their times are cleared, so the caller must schedule them again after running them.
     pub fn take_due(&mut self, indices: &Range<usize>, end: Time, due: &mut Vec<usize>) {
         due.clear();
         for block in indices.start / BLOCK..indices.end.div_ceil(BLOCK) {

@@ -1,19 +1,24 @@
-//! Asks for the memory of the nodes whose turns are next. It changes nothing but speed.
+//! Prefetches the state and the arrivals of the nodes that are about to run. This affects only
+//! speed.
 
 use fabric_model::packet::Arrival;
 use fabric_model::{Node, prefetch};
 
 use super::Scheduler;
 
-/// So many nodes fit in a core's cache, and need no warming.
+/// A partition with at most this many nodes fits in a core's cache, so their state needs no
+/// prefetching.
 const FEW_NODES: usize = 200;
 
-/// All that a NIC usually has in a window.
+/// At most this many arrivals of a node are prefetched. A NIC rarely has more in one window.
 const USUAL_ARRIVALS: usize = 12;
 
 impl Scheduler<'_> {
-    /// Starts loading what the `coming` hosts will need. The nearer its turn, the more of a host's
-    /// pointers have been followed.
+    /// Prefetches for the `coming` hosts, which are in the order in which they will run.
+    ///
+    /// A pointer can be followed only once the memory that holds it has been loaded. The
+    /// prefetching is therefore pipelined: the sooner a host runs, the deeper the level of its
+    /// state that is requested.
     #[inline(always)]
     pub(super) fn prefetch_hosts(&self, coming: &[usize]) {
         if self.slots.len() > FEW_NODES {
@@ -30,7 +35,8 @@ impl Scheduler<'_> {
         }
     }
 
-    /// The same for the switch that is about to run, and the one after it.
+    /// Prefetches for the `coming` switches: the state of the first, which is about to run, and the
+    /// arrivals of the next two.
     #[inline(always)]
     pub(super) fn prefetch_switches(&self, coming: &[usize]) {
         if self.slots.len() > FEW_NODES {

@@ -1,21 +1,27 @@
-//! Picks out one window's arrivals and sorts them. Their times spread evenly over it, so a
-//! counting pass nearly does both.
+//! Selects the arrivals that are due in a window from a node's inbox, and sorts them by time and
+//! port.
+//!
+//! Arrival times are usually spread evenly over the window. One pass of a counting sort into time
+//! buckets therefore leaves them nearly sorted, and an insertion sort finishes the job.
 
 use fabric_model::packet::Arrival;
 use fabric_model::units::Time;
 
-/// Up to this many are sorted by insertion alone.
+/// If at most this many arrivals are due, the counting sort is skipped and insertion alone sorts
+/// them.
 const FEW: usize = 12;
-/// Of so many, only a few may be due, since short windows leave most waiting.
+/// An inbox with at most this many arrivals is first scanned to see whether only [`FEW`] are due.
+/// That is common, because short windows leave most arrivals waiting.
 const WORTH_COUNTING: usize = 96;
-/// A window is cut into at most so many buckets.
+/// The largest number of time buckets into which a window is divided.
 const BUCKETS: usize = 4096;
-/// Insertion is given up if it takes more steps than this for each arrival.
+/// If the insertion sort takes more than this many steps for each arrival, it is abandoned for a
+/// comparison sort.
 const MAX_STEPS: usize = 6;
 
-/// Room for sorting, shared by the nodes of a shard so that it stays in the cache.
+/// Scratch space for sorting. All the nodes of a partition share it, so that it stays in the cache.
 pub(super) struct Sorter {
-    /// Empty between windows.
+    /// Holds the sorted arrivals of one node's window. Every slot is `None` between windows.
     slots: Vec<Option<Arrival>>,
     starts: Box<[u32; BUCKETS]>,
 }
@@ -27,8 +33,10 @@ impl Default for Sorter {
 }
 
 impl Sorter {
-    /// Takes out of `waiting` what is due in the window, in order of time and port, and says when
-    /// the first of the rest is due. The caller must empty every slot that it is given.
+    /// Removes from `waiting` the arrivals that are due in the window, and returns them in order of
+    /// time and port. Also returns the time of the earliest arrival that remains.
+    ///
+    /// The caller must take the arrival out of every slot that is returned.
     #[inline(always)]
     pub fn take(
         &mut self,
@@ -48,25 +56,27 @@ impl Sorter {
         (due, waiting.iter().map(|arrival| arrival.at).fold(Time::NEVER, Time::min))
     }
 
-    /// Moves the `count` that are due to the first slots, in the order in which they were added if
-    /// that costs nothing, as it is usually the right one.
+    /// Moves the `count` arrivals that are due before `end` into the first slots. They keep the
+    /// order that they have in `waiting`, which is usually already sorted.
     #[inline(always)]
     fn pick(&mut self, waiting: &mut Vec<Arrival>, end: Time, count: usize) -> usize {
         let mut index = waiting.len();
         for slot in self.slots[..count].iter_mut().rev() {
             let due = waiting[..index].iter().rposition(|arrival| arrival.at < end);
-            index = due.expect("they were counted");
+            index = due.expect("the due arrivals were counted");
             fill(slot, waiting.swap_remove(index));
         }
         count
     }
 
-    /// Moves them there in order of bucket, and counts them.
+    /// Moves the arrivals that are due in the window into the first slots, by a counting sort on
+    /// their time buckets, and returns how many there are.
     #[inline(never)]
     fn spread(&mut self, waiting: &mut Vec<Arrival>, (start, end): (Time, Time)) -> usize {
         let span = (end - start).as_picos();
         let shift = (span / waiting.len().min(BUCKETS / 4) as u64).max(1).ilog2();
-        // Counted back from the window's end, so that bucket 0 takes all that is not yet due.
+        // Buckets are numbered backwards from the end of the window, so that bucket 0 takes every
+        // arrival that is not yet due.
         let round_up = (1 << shift) - 1;
         let bucket = |at: Time| (((end - at).as_picos() + round_up) >> shift) as usize % BUCKETS;
         let (slots, starts) = (&mut self.slots[..waiting.len()], &mut *self.starts);
@@ -89,12 +99,14 @@ impl Sorter {
     }
 }
 
-/// Sorts slots that are likely to be nearly in order.
+/// Sorts `slots` by insertion, which is fast because they are usually nearly sorted.
 #[inline(always)]
 fn finish_sorting(slots: &mut [Option<Arrival>]) {
     let (mut steps, mut latest) = (0, Time::ZERO);
     for next in 0..slots.len() {
-        let Some(Arrival { at, port, .. }) = slots[next] else { unreachable!("it was filled") };
+        let Some(Arrival { at, port, .. }) = slots[next] else {
+            unreachable!("the slot was filled")
+        };
         if at > latest {
             latest = at;
             continue;
@@ -106,7 +118,8 @@ fn finish_sorting(slots: &mut [Option<Arrival>]) {
         }
         steps += next - index;
         if steps > slots.len() * MAX_STEPS {
-            // Senders that start together do this.
+            // Senders that start at the same time put many arrivals in one bucket, where insertion
+            // would take quadratic time.
             return slots.sort_unstable_by_key(sort_key);
         }
     }
@@ -117,7 +130,8 @@ fn sort_key(slot: &Option<Arrival>) -> Option<(Time, u16)> {
     slot.as_ref().map(|arrival| (arrival.at, arrival.port.0))
 }
 
-/// Assigning would first look into the empty slot for something to drop.
+/// Puts `arrival` in an empty `slot`. A plain assignment would first read the slot to see whether
+/// there is an old value to drop.
 #[inline(always)]
 fn fill(slot: &mut Option<Arrival>, arrival: Arrival) {
     std::mem::forget(slot.replace(arrival));
