@@ -6,6 +6,7 @@
 //! arrive within it, and it is fast because the node's state stays in the cache. The `lookahead`
 //! module says how long a window may be.
 
+mod at_barrier;
 mod far_future;
 mod inboxes;
 mod next_events;
@@ -17,10 +18,9 @@ use std::ops::Range;
 use fabric_model::ids::NodeId;
 use fabric_model::packet::Arrival;
 use fabric_model::units::Time;
-use fabric_model::{CheckDepth, Fabric, Node, Outbox, ProgressCounters};
+use fabric_model::{Fabric, Node, Outbox, ProgressCounters};
 
-use crate::barrier_report::BarrierReport;
-use crate::initial_state::{InitialState, MigratingNode, Snapshot};
+use crate::initial_state::InitialState;
 use crate::lookahead::{HOST_LP, InputChannel, LP_TIERS, inputs, lp_of};
 use crate::partitioning::Partitioning;
 use crate::violation::{Violation, catching_panics};
@@ -334,80 +334,5 @@ impl<'a> Scheduler<'a> {
             let violation = Violation { node: slot.node.id(), problem };
             Violation::keep_least(&mut self.violation, Some(Box::new(violation)));
         }
-    }
-
-    /// Returns this partition's report for the barrier at `now`, which takes the records produced
-    /// since the last one.
-    pub fn report(&mut self, now: Time) -> BarrierReport {
-        let hosts = self.slots.get_mut(self.lps[HOST_LP].indices.clone()).unwrap_or_default();
-        if let Some(host) = self.fabric.metered_host
-            && let Ok(index) = hosts.binary_search_by_key(&host, |slot| slot.node.id())
-        {
-            hosts[index].node.read_meter(self.fabric, now, &mut self.outbox);
-        }
-        self.update_progress();
-        let records = std::mem::take(&mut self.outbox.records);
-        BarrierReport {
-            progress: self.progress,
-            next_event: self.next_event(),
-            records: Vec::from_iter((!records.is_empty()).then_some(records)),
-            snapshots: Vec::new(),
-            violation: self.violation.clone(),
-        }
-    }
-
-    /// Checks the invariants of the nodes that have run since the last barrier, and updates their
-    /// progress counters. The other nodes cannot have changed, so a quiet epoch costs little.
-    fn update_progress(&mut self) {
-        let mut indices = std::mem::take(&mut self.changed);
-        self.for_each_node(&indices, |scheduler, position| {
-            let index = indices[position];
-            let (slot, last) = (&mut scheduler.slots[index], &mut scheduler.node_progress[index]);
-            slot.node.check_invariants(scheduler.fabric, CheckDepth::Counters)?;
-            let progress = slot.node.progress(scheduler.fabric);
-            scheduler.progress = scheduler.progress + progress - std::mem::replace(last, progress);
-            slot.is_unchanged = true;
-            Ok(())
-        });
-        indices.clear();
-        self.changed = indices;
-    }
-
-    /// Returns a report with a snapshot of every node. Every arrival that other partitions have
-    /// sent must already have been accepted, or the snapshots would lack it.
-    pub fn save(&self) -> BarrierReport {
-        let snapshot = |(index, NodeSlot { node, far_future, .. }): (usize, &NodeSlot)| {
-            Snapshot::of(node, self.inboxes[index].iter().chain(far_future.iter()))
-        };
-        let snapshots = self.slots.iter().enumerate().map(snapshot).collect();
-        BarrierReport { snapshots, ..BarrierReport::empty() }
-    }
-
-    /// Takes the scheduler apart, and returns its nodes with their pending arrivals so that they
-    /// can be repartitioned.
-    pub fn into_nodes(mut self) -> Vec<MigratingNode> {
-        let leave = |(index, NodeSlot { node, mut far_future, events, .. })| {
-            let mut arrivals = std::mem::take(&mut self.inboxes[index]);
-            far_future.restore(&mut arrivals, Time::NEVER);
-            MigratingNode { id: node.id(), state: InitialState::Moved(node, arrivals), events }
-        };
-        self.slots.into_iter().enumerate().map(leave).collect()
-    }
-
-    /// Ends the run at `now`: checks every node's invariants in full, has it record its totals, and
-    /// returns the final report. The scheduler has no nodes afterwards.
-    pub fn finish(&mut self, now: Time) -> BarrierReport {
-        self.update_progress();
-        for NodeSlot { mut node, .. } in self.slots.drain(..) {
-            let id = node.id();
-            let outcome = catching_panics(|| {
-                node.check_invariants(self.fabric, CheckDepth::Full)?;
-                node.finish(self.fabric, now, &mut self.outbox);
-                Ok(())
-            });
-            let violation = outcome.err().map(|problem| Box::new(Violation { node: id, problem }));
-            Violation::keep_least(&mut self.violation, violation);
-        }
-        self.report(now)
     }
 }
