@@ -89,7 +89,7 @@ def method(args, fabrics):
 - The runs were simulated by {figures.listed(sorted(simulated))}. Every figure was measured from
   their records by {version(args)}, with [that version's definitions](metrics.md#metrics).
 - A requirement's figure is the worst seed's, in bold if it passes. Fairness is a typical seed's.
-- Bus bandwidth is that of the slowest job. Time paused is the share of its time in use for which the worst port was paused.
+- Bus bandwidth is that of the slowest job. Time paused is the largest share of any read, iteration or other message for which a port on its paths was paused.
 - The last column counts the reads of all seeds that [had no full queue, pause or drop](metrics.md#did-senders-back-off-in-time).
 - {page.promises(fabrics)}"""
 

@@ -7,7 +7,9 @@ use fabric_scenario::{Metric, MetricKey, Unit};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use thousands::Separable;
 
-use crate::measure::{Backgrounds, Congestion, Traffic, by_load, deadlocks, paused_shares};
+use crate::measure::{
+    Backgrounds, Congestion, HostGroups, Traffic, by_load, deadlocks, flows, paused_shares,
+};
 use crate::units::{Bytes, GigabitsPerSecond, GigabytesPerSecond, Nanos, Plain, Slowdown};
 use crate::{Setup, Source, Sources};
 
@@ -64,22 +66,26 @@ impl Measures {
         let tags = &reported_tags(run, setup);
         let fabric = setup.map(|setup| &setup.fabric);
         let backgrounds = &Backgrounds::of(fabric);
+        let host_groups = &HostGroups::of(run, &records.messages, backgrounds)?;
         let ((traffic, of_loads), (congestion, paused)) = rayon::join(
             || {
                 rayon::join(
                     || Traffic::of(run, &records.messages),
-                    || by_load::of_messages(run, &records.messages, backgrounds, tags),
+                    || by_load::of_messages(run, &records.messages, backgrounds, host_groups, tags),
                 )
             },
             || {
                 rayon::join(
                     || Congestion::of(run, records),
-                    || paused_shares(records, fabric, tags),
+                    || paused_shares(run, records, fabric, tags),
                 )
             },
         );
         let (traffic, congestion, mut of_loads) = (traffic?, congestion?, of_loads?);
-        by_load::offer_flows(&mut of_loads, run, &records.messages, &traffic, backgrounds, tags)?;
+        let messages = &records.messages;
+        flows::offer_throughputs(&mut of_loads, run, messages, &traffic, backgrounds, host_groups)?;
+        flows::offer_fairnesses(&mut of_loads, run, messages, &traffic, host_groups, tags)?;
+        flows::offer_victim_share(&mut of_loads, &traffic);
 
         let (mut metrics, mut sources) = (Metrics::default(), Sources::new());
         for (key, figure, source) in of_loads.into_figures().chain(paused?.into_figures()) {
@@ -90,7 +96,7 @@ impl Measures {
             }
         }
         for &metric in Metric::ALL {
-            if let Some(figure) = of_whole_run(metric, run, &traffic, &congestion) {
+            if let Some(figure) = of_whole_run(metric, run, &congestion) {
                 metrics.0.insert(metric.into(), Figure(figure));
                 sources.remove(&metric.into());
             }
@@ -110,17 +116,11 @@ fn reported_tags<'a>(run: &'a Summary, setup: Option<&'a Setup>) -> BTreeSet<&'a
 }
 
 /// The figure of a metric that is a total or a peak, unless it is the worst of several loads or ports.
-fn of_whole_run(
-    metric: Metric,
-    run: &Summary,
-    traffic: &Traffic,
-    fabric: &Congestion,
-) -> Option<f64> {
+fn of_whole_run(metric: Metric, run: &Summary, fabric: &Congestion) -> Option<f64> {
     use Metric::*;
     let undelivered = run.messages.failed + run.messages.unfinished();
     Some(match metric {
         LastDelivery if undelivered > 0 => Nanos::NEVER.0,
-        VictimShare => traffic.victim_share()?,
         PauseFrames => run.pause.frames as f64,
         LongestPause => fabric.longest_pause.0,
         PeakQueue => fabric.peak_queue.0,
@@ -131,7 +131,7 @@ fn of_whole_run(
         Deadlocks => deadlocks(run) as f64,
         ReadP50 | ReadP99 | ReadMax | CollectiveTime | BusBandwidth | BusBandwidthMin
         | SlowdownP50 | SlowdownP99 | LastDelivery | Throughput | Fairness | FairnessMin
-        | PausedShare | PausedShareMax => return None,
+        | VictimShare | PausedShare | PausedShareMax => return None,
     })
 }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::phrases::counted;
-use crate::{Metric, MetricKey, Unit};
+use crate::{Metric, MetricKey};
 
 /// The sources of one run's figures. A figure that needs no remark has no entry.
 pub type Sources = BTreeMap<MetricKey, Source>;
@@ -21,6 +21,14 @@ pub struct Source {
     /// If the figure is that of one port, its node and its number.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub port: Option<(u32, u16)>,
+    /// If the figure is that of flows whose hosts exchange nothing with the tag's other flows, the
+    /// lowest-numbered of those hosts.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub host_group: Option<u32>,
+    /// If the figure is the worst possible because reads, iterations or messages never finished,
+    /// their number.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub never_finished: Option<u64>,
     /// If the figure is a percentile of so few samples that it is their maximum, their number.
     pub maximum_of: Option<u64>,
 }
@@ -31,7 +39,10 @@ impl Source {
     pub fn remark(&self, metric: Metric) -> String {
         let maximum = self.maximum_of.map(|count| format!(", {}", maximum_phrase(metric, count)));
         let part = self.part.as_ref().map(|part| format!(", for {part}"));
-        maximum.into_iter().chain(part).collect()
+        let never_finished = self.never_finished.map(|count| {
+            format!(", because {} never finished", counted(count, sample_noun(metric)))
+        });
+        maximum.into_iter().chain(part).chain(never_finished).collect()
     }
 }
 
@@ -64,5 +75,10 @@ fn maximum_phrase(metric: Metric, count: u64) -> String {
 }
 
 fn sample_noun(metric: Metric) -> &'static str {
-    if metric.unit() == Unit::Times { "message" } else { "read" }
+    match metric {
+        Metric::ReadP50 | Metric::ReadP99 | Metric::ReadMax => "read",
+        Metric::CollectiveTime | Metric::BusBandwidth | Metric::BusBandwidthMin => "iteration",
+        Metric::Fairness | Metric::FairnessMin => "incast",
+        _ => "message",
+    }
 }

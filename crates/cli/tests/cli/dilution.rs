@@ -63,8 +63,12 @@ const UNRELATED: [(&str, &str); 7] = [
 ];
 
 fn measure(extra_load: &str, flags: &str) -> Metrics {
-    let test_dir = TestDir::with_scenario(&[CONGESTED, extra_load].concat());
-    test_dir.write("flows.csv", FLOWS);
+    measure_scenario(&[CONGESTED, extra_load].concat(), FLOWS, flags)
+}
+
+fn measure_scenario(scenario: &str, flows: &str, flags: &str) -> Metrics {
+    let test_dir = TestDir::with_scenario(scenario);
+    test_dir.write("flows.csv", flows);
     test_dir.call(&format!("run scenario.toml --out out --threads 1 {flags}")).exits(0);
     let run = Run::open(&test_dir.path("out/pfc-only/seed-1")).unwrap();
     MeasuredRun::of(&run).unwrap().metrics
@@ -72,7 +76,7 @@ fn measure(extra_load: &str, flags: &str) -> Metrics {
 
 fn assert_nothing_is_diluted(flags: &str) {
     let alone = measure("", flags);
-    assert!(alone.get(Metric::PausedShare) > Some(0.5), "the congested loads must be paused");
+    assert!(alone.get(Metric::PausedShare) > Some(0.25), "the congested loads must be paused");
     let mut diluted = Vec::new();
     for (name, load) in UNRELATED {
         let together = measure(load, flags);
@@ -124,4 +128,77 @@ fn an_easy_background_load_does_not_hide_a_congested_one_with_the_same_tag_and_s
         let [before, after] = [&alone, &together].map(|metrics| metrics.get(&key).unwrap());
         assert!(metric.better().lead(after, before) < 0.01 * before, "{key}: {before}, {after}");
     }
+}
+
+const STAR: &str = "schemes = ['pfc-only']\n[topology]\nkind = 'star'\nhosts = 24\n\
+                    [switch]\nbuffer = '8MB'\n";
+const FLOW_FILE: &str = "[[flows]]\nfile = 'flows.csv'\n";
+
+/// Makes a flow file without tags, from the source, destination, size and start of each flow.
+fn untagged_flows(flows: impl IntoIterator<Item = [u64; 4]>) -> String {
+    let rows = flows.into_iter().enumerate().map(|(id, [src, dst, bytes, start_ns])| {
+        format!("{id},{src},{dst},{bytes},{start_ns},3,,\n")
+    });
+    String::from("id,src,dst,bytes,start_ns,priority,after,tag\n") + &rows.collect::<String>()
+}
+
+#[test]
+fn later_traffic_from_the_paused_hosts_leaves_the_share_paused_as_it_was() {
+    let read = format!("{STAR}[[reads]]\nservers = '1-8'\nclients = '0'\nbytes = '1MB'\n");
+    let flows = untagged_flows((1..=8).map(|src| [src, 23, 16_000, 3_000_000]));
+    let shares = |later: &str| {
+        let metrics = measure_scenario(&format!("{read}{later}"), &flows, "");
+        [Metric::PausedShare.into(), MetricKey::of_load("storage", Metric::PausedShare)]
+            .map(|key| metrics.get(key).unwrap())
+    };
+    let alone = shares("");
+    assert!(alone[0] > 0.25, "the read must be paused");
+    let background = "[[background]]\nhosts = '1-8'\nbytes = '100kB'\nload = 0.05\n\
+                      start = '2ms'\nduration = '100ms'";
+    let slow = format!("{FLOW_FILE}[[nic.slow_receivers]]\nhosts = '23'\nrate = '10Mbps'");
+    assert_eq!(shares(background), alone);
+    assert_eq!(shares(&slow), alone);
+}
+
+#[test]
+fn untagged_flows_between_other_hosts_improve_no_figure_of_a_flow_file() {
+    // The first flow is short, which makes the incast unfair.
+    let congested = (1..=8).map(|src| [src, 0, if src == 1 { 1_000 } else { 2_000_000 }, 0]);
+    let pair = (0..800).map(|turn| [22, 23, 2_000_000, turn * 200_000]);
+    let fair_incasts = (0..80).map(|id| [10 + id % 8, 9, 100_000, id / 8 * 1_000_000]);
+    let scenario = format!("{STAR}{FLOW_FILE}");
+    let alone = measure_scenario(&scenario, &untagged_flows(congested.clone()), "");
+    let all = untagged_flows(congested.chain(pair).chain(fair_incasts));
+    let together = measure_scenario(&scenario, &all, "");
+    for metric in [Metric::SlowdownP50, Metric::SlowdownP99, Metric::Throughput, Metric::Fairness] {
+        let [before, after] = [&alone, &together].map(|metrics| metrics.get(metric).unwrap());
+        assert!(metric.better().lead(after, before) < 0.01 * before, "{metric}: {before}, {after}");
+    }
+}
+
+#[test]
+fn work_that_finished_does_not_make_up_for_work_that_never_does() {
+    // Each load has finished nearly all its work when one of its hosts crashes for good.
+    let crash = |host| format!("[[faults]]\nkind = 'crash'\na = {host}\nat = '4.8ms'\n");
+    let scenario = format!(
+        "{STAR}[nic]\ngive_up_after = '20ms'\n{FLOW_FILE}\
+         [[training]]\nranks = '0-3'\nbytes = '4MiB'\niterations = 10\n\
+         [[reads]]\nservers = '5-6'\nclients = '4'\nbytes = '10kB'\ncount = 200\nwithin = '5ms'\n{}",
+        [1, 5, 20].map(crash).concat()
+    );
+    let mut flows = String::from("id,src,dst,bytes,start_ns,priority,after,tag\n");
+    for turn in 0..200 {
+        let start_ns = turn * 25_000;
+        flows += &format!("{},20,21,10000,{start_ns},3,,victim\n", 2 * turn);
+        flows += &format!("{},22,23,10000,{start_ns},3,,control\n", 2 * turn + 1);
+    }
+    let metrics = measure_scenario(&scenario, &flows, "");
+    use Metric::*;
+    for metric in [ReadP50, ReadP99, CollectiveTime, SlowdownP50, SlowdownP99, LastDelivery] {
+        assert_eq!(metrics.get(metric), Some(f64::INFINITY), "{metric}");
+    }
+    for metric in [BusBandwidth, BusBandwidthMin, Throughput, Fairness, FairnessMin, VictimShare] {
+        assert_eq!(metrics.get(metric), Some(0.0), "{metric}");
+    }
+    assert!(metrics.get(MetricKey::of_load("control", Throughput)) > Some(1.0));
 }

@@ -5,20 +5,21 @@
 //! measured alone, and a metric is the worst of their figures.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use fabric_records::{Error, Load, LoadKind, LongTable, MessageRow, Outcome, Status, Summary};
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
 
-use super::incast::fairnesses;
+use super::flows::Part;
 use super::operations::{Loads, Operation, Operations};
 use super::traffic::slowdown;
 use super::worst::WorstLoads;
-use super::{Backgrounds, Series, SizeClass, Traffic, throughput};
+use super::{Backgrounds, HostGroups, Series, SizeClass};
 use crate::samples::{is_maximum, nearest_rank};
 use crate::units::{Fairness, Nanos};
-use crate::{Metric, Samples};
+use crate::{Metric, Samples, Source};
+
+pub(super) const FAIRNESS_METRICS: [Metric; 2] = [Metric::Fairness, Metric::FairnessMin];
 
 const SLOWDOWN_PERCENTILES: [(Metric, f64); 2] =
     [(Metric::SlowdownP50, 50.0), (Metric::SlowdownP99, 99.0)];
@@ -26,9 +27,7 @@ const SLOWDOWN_PERCENTILES: [(Metric, f64); 2] =
 /// The messages whose slowdowns are comparable: those of one size class in one part of the load.
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Group {
-    tag: Arc<str>,
-    /// The first id of the job or other generated load, if the messages belong to one.
-    first_id: Option<u64>,
+    part: Part,
     class: SizeClass,
 }
 
@@ -44,6 +43,7 @@ pub fn of_messages<'a>(
     summary: &Summary,
     messages: &LongTable<MessageRow>,
     backgrounds: &Backgrounds,
+    host_groups: &HostGroups,
     reported_tags: &'a BTreeSet<&'a str>,
 ) -> Result<WorstLoads<'a>, Error> {
     let loads = Loads::of(summary);
@@ -54,11 +54,7 @@ pub fn of_messages<'a>(
     messages.for_each(|message| {
         operations.add(message);
         let group = Group {
-            tag: message.tag.clone(),
-            first_id: loads
-                .owner(message.id)
-                .map(|(load, _)| load.first_id)
-                .or_else(|| backgrounds.owner(message.id)),
+            part: Part::of(message, &loads, backgrounds, host_groups),
             class: SizeClass::of(message.bytes),
         };
         let index = *indices.entry(group).or_insert_with_key(|group| {
@@ -78,53 +74,27 @@ pub fn of_messages<'a>(
     names.extend(backgrounds_that_share_tags(summary));
     let slowdowns = slowdowns.sort();
     for (index, sorted) in &slowdowns.iter().chunk_by(|&[index, _]| index) {
-        let (group, Tally { messages: count, .. }) = &groups[index as usize];
-        let name = group.first_id.and_then(|id| names.get(&id)).map_or(&*group.tag, String::as_str);
-        let part = || Some(format!("{name}, messages of {}", group.class));
+        let (group, Tally { messages: count, undelivered, .. }) = &groups[index as usize];
+        let mut source = group.part.source(&names);
+        source.part = source.part.map(|name| format!("{name}, messages of {}", group.class));
+        if *undelivered > 0 {
+            let metrics = SLOWDOWN_PERCENTILES.map(|(metric, _)| metric);
+            worst.offer_never_finished(&metrics, *undelivered, &source);
+            continue;
+        }
         let ranks = SLOWDOWN_PERCENTILES.map(|(_, percent)| nearest_rank(percent, *count as usize));
         for (rank, [_, bits]) in (1..).zip(sorted) {
             for (&(metric, percent), wanted) in SLOWDOWN_PERCENTILES.iter().zip(ranks) {
                 if rank == wanted {
                     let maximum_of = is_maximum(percent, *count as usize).then_some(*count);
-                    worst.offer(metric, Some(&group.tag), f64::from_bits(bits), maximum_of, part);
+                    let source = || Source { maximum_of, ..source.clone() };
+                    worst.offer_from(metric, Some(&group.part.tag), f64::from_bits(bits), source);
                 }
             }
         }
     }
     offer_deliveries(&mut worst, &groups);
     Ok(worst)
-}
-
-/// Offers the figures of the messages outside reads and collectives, which `traffic` has measured.
-pub fn offer_flows(
-    worst: &mut WorstLoads,
-    summary: &Summary,
-    messages: &LongTable<MessageRow>,
-    traffic: &Traffic,
-    backgrounds: &Backgrounds,
-    reported_tags: &BTreeSet<&str>,
-) -> Result<(), Error> {
-    for (tag, throughput) in &traffic.throughput {
-        let part = || Some(tag.to_string());
-        worst.offer(Metric::Throughput, Some(tag), throughput.rate().0, None, part);
-    }
-    for (first_id, name) in backgrounds_that_share_tags(summary) {
-        let is_own = |message: &MessageRow| backgrounds.owner(message.id) == Some(first_id);
-        for (tag, own) in throughput::by_tag(messages, is_own, summary.fabric_time_ns)? {
-            worst.offer(Metric::Throughput, Some(&tag), own.rate().0, None, || Some(name.clone()));
-        }
-    }
-    if traffic.flow_fairness.iter().len() == 0 {
-        return Ok(());
-    }
-    let loads = Loads::of(summary);
-    for &tag in reported_tags.iter().filter(|&&tag| traffic.throughput.contains_key(tag)) {
-        let is_own = |it: &MessageRow| *it.tag == *tag && loads.owner(it.id).is_none();
-        offer_fairness(worst, Some(tag), &fairnesses(messages, is_own)?, tag);
-    }
-    // The senders of one incast may have different tags.
-    offer_fairness(worst, None, &traffic.flow_fairness, "the incasts of the flow files");
-    Ok(())
 }
 
 /// Offers each load of reads, and each training job at its largest size. Returns what to call each
@@ -147,7 +117,21 @@ fn offer_operations(
         let (load, operations) = largest.expect("a chunk is never empty");
         let name = name_of(load, (counts[&kind_of(part)] > 1).then_some(*number));
         let times: Samples<Nanos> = operations.iter().filter_map(|it| it.time(status)).collect();
-        if let LoadKind::Collective { bytes, bus_factor, .. } = load.kind {
+        let source =
+            Source { load: Some(load.tag.clone()), part: Some(name.clone()), ..Source::default() };
+        let never_ends = |it: &&Operation| it.time(status) == Some(Nanos::NEVER);
+        let unfinished = part.iter().flat_map(|(_, operations)| operations).filter(never_ends);
+        let never_finished = unfinished.count() as u64;
+        if never_finished > 0 {
+            let metrics = match load.kind {
+                LoadKind::Reads => [Metric::ReadP50, Metric::ReadP99, Metric::ReadMax],
+                _ => [Metric::CollectiveTime, Metric::BusBandwidth, Metric::BusBandwidthMin],
+            };
+            worst.offer_never_finished(&metrics, never_finished, &source);
+            if load.kind == LoadKind::Reads && operations.iter().any(Operation::is_incast) {
+                worst.offer_never_finished(&FAIRNESS_METRICS, never_finished, &source);
+            }
+        } else if let LoadKind::Collective { bytes, bus_factor, .. } = load.kind {
             let bandwidth = |time: Nanos| bytes as f64 * bus_factor / time.0.max(1.0);
             let bandwidths: Samples<f64> = times.iter().map(bandwidth).collect();
             for (metric, figure) in [
@@ -162,7 +146,7 @@ fn offer_operations(
         } else {
             offer_reads(worst, &load.tag, &times, &name);
             let fairness = operations.iter().filter_map(Operation::fairness).collect();
-            offer_fairness(worst, Some(&load.tag), &fairness, &name);
+            offer_fairness(worst, &fairness, &source);
         }
         names.extend(part.iter().map(|(load, _)| (load.first_id, name.clone())));
     }
@@ -182,17 +166,12 @@ fn offer_reads(worst: &mut WorstLoads, tag: &str, times: &Samples<Nanos>, name: 
     }
 }
 
-fn offer_fairness(
-    worst: &mut WorstLoads,
-    tag: Option<&str>,
-    incasts: &Samples<Fairness>,
-    name: &str,
-) {
+pub(super) fn offer_fairness(worst: &mut WorstLoads, incasts: &Samples<Fairness>, source: &Source) {
     for (metric, index) in
         [(Metric::Fairness, incasts.mean()), (Metric::FairnessMin, incasts.min())]
     {
         if let Some(index) = index {
-            worst.offer(metric, tag, index.0, None, || Some(name.to_owned()));
+            worst.offer_from(metric, source.load.as_deref(), index.0, || source.clone());
         }
     }
 }
@@ -200,7 +179,7 @@ fn offer_fairness(
 fn offer_deliveries(worst: &mut WorstLoads, groups: &[(Group, Tally)]) {
     let mut by_tag = BTreeMap::<&str, Tally>::new();
     for (group, tally) in groups {
-        let total = by_tag.entry(&group.tag).or_default();
+        let total = by_tag.entry(&group.part.tag).or_default();
         total.undelivered += tally.undelivered;
         total.last_delivery_ns = total.last_delivery_ns.max(tally.last_delivery_ns);
     }
@@ -213,7 +192,7 @@ fn offer_deliveries(worst: &mut WorstLoads, groups: &[(Group, Tally)]) {
 }
 
 /// The first id and the name of each background load whose tag another one has too.
-fn backgrounds_that_share_tags(summary: &Summary) -> BTreeMap<u64, String> {
+pub(super) fn backgrounds_that_share_tags(summary: &Summary) -> BTreeMap<u64, String> {
     let loads = summary.loads.iter().filter(|load| load.kind == LoadKind::Background);
     let sharing = loads.into_group_map_by(|load| &load.tag).into_values().filter(|it| it.len() > 1);
     let numbered = sharing.flat_map(|loads| (1..).zip(loads));

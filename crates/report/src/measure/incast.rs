@@ -16,16 +16,23 @@ pub const MIN_INCAST_SOURCES: usize = 8;
 /// The sums from which Jain's index of some throughputs follows.
 #[derive(Clone, Copy, Default)]
 pub struct Shares {
-    count: u64,
+    pub count: u64,
     sum: f64,
     sum_of_squares: f64,
+    has_undelivered: bool,
 }
 
 impl Shares {
     pub fn add(&mut self, throughput: f64) {
         self.count += 1;
+        self.has_undelivered |= throughput == 0.0;
         self.sum += throughput;
         self.sum_of_squares += throughput * throughput;
+    }
+
+    /// Whether any of the throughputs is zero, as that of an undelivered message is.
+    pub fn has_undelivered(&self) -> bool {
+        self.has_undelivered
     }
 
     /// `None` if there is nothing to compare: a lone message, or none that arrived.
@@ -50,7 +57,7 @@ pub struct ListedIncast {
     pub receiver: u32,
     pub start_ns: u64,
     pub senders: u64,
-    shares: Shares,
+    pub shares: Shares,
 }
 
 /// The fairness of each incast among the messages that are `is_loose`.

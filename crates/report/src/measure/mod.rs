@@ -3,8 +3,11 @@
 mod backgrounds;
 pub(crate) mod by_load;
 mod congestion;
+pub(crate) mod flows;
+mod host_groups;
 mod incast;
 mod operations;
+mod pause_history;
 mod paused_paths;
 mod paused_share;
 mod throughput;
@@ -15,6 +18,7 @@ use fabric_records::{Error, MessageRow, NodeRow, Outcome, Run, Status, Summary};
 
 pub(crate) use backgrounds::Backgrounds;
 pub use congestion::{Congestion, LimitReached, PeakBuffer};
+pub(crate) use host_groups::HostGroups;
 pub(crate) use incast::{MIN_INCAST_SOURCES, Shares, for_each_listed_incast, throughput};
 pub(crate) use operations::Loads;
 pub(crate) use paused_share::paused_shares;

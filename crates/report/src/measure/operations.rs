@@ -37,6 +37,11 @@ impl Operation {
         }
     }
 
+    /// Whether the operation has several messages, so that they can be compared for fairness.
+    pub fn is_incast(&self) -> bool {
+        self.shares.count > 1
+    }
+
     pub fn fairness(&self) -> Option<Fairness> {
         self.shares.fairness()
     }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use fabric_model::Fabric;
 use fabric_model::ecmp::{OpenedQps, Tracer};
 use fabric_model::ids::{MessageId, NodeId};
-use fabric_records::{Error, MessageRow, PortRow, Records, Tier};
+use fabric_records::{Error, FaultKind, MessageRow, PortRow, Records, Tier};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 /// The paths that cross paused ports. A path is known only by those ports, so many connections
@@ -21,6 +21,8 @@ pub struct PausedPaths {
     /// A connection that is not traced has two parts: the links of its two hosts, and the links
     /// between their switches. A connection that crosses no paused port has no entry.
     of_connections: FxHashMap<u64, [Option<u32>; 2]>,
+    /// See [`Self::detours`].
+    detours: Option<u32>,
 }
 
 impl PausedPaths {
@@ -76,7 +78,22 @@ impl PausedPaths {
                 all.of_connections.insert(connection, parts);
             }
         }
+        let changes_routes =
+            |kind| matches!(kind, FaultKind::LinkDown | FaultKind::Crash | FaultKind::Isolate);
+        if records.faults.iter().any(|fault| changes_routes(fault.kind)) {
+            let is_between_switches = |&index: &usize| {
+                let PortRow { node, peer, .. } = paused[index];
+                !graph.hosts.contains(node) && !graph.hosts.contains(peer)
+            };
+            all.detours = all.index_of((0..paused.len()).filter(is_between_switches).collect());
+        }
         Ok(all)
+    }
+
+    /// Paths are traced as they are before any fault. If a fault changes the routes, traffic may
+    /// cross any link between switches, so this returns a path that has all their paused ports.
+    pub fn detours(&self) -> Option<usize> {
+        self.detours.map(|path| path as usize)
     }
 
     /// The indices of the paths that a message took.

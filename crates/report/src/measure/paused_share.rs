@@ -1,131 +1,157 @@
-//! The share of its time in use for which each port was paused.
+//! The share of an operation's duration for which a port on its paths was paused.
 //!
-//! A port's share depends only on its own pauses and on the messages that cross it, and a run is
-//! judged by its worst port. Traffic elsewhere therefore cannot lower the figure, whether it adds
-//! ports or lengthens the run. `journal/056-metrics-that-cannot-be-diluted.md` has the alternatives.
+//! An operation is a read, an iteration of a training job, or any other single message. Each share
+//! depends only on one operation and on the pauses of one port, and the metric is the largest of
+//! them. Added traffic can therefore only add candidates to that maximum, even if it crosses the
+//! same ports. `journal/056-metrics-that-cannot-be-diluted.md` has the alternatives.
 
 use std::collections::BTreeSet;
 
 use fabric_model::Fabric;
-use fabric_records::{Error, MessageRow, PortRow, Records, Tier};
+use fabric_records::{Error, MessageRow, PortRow, Records, Sorted, Summary, Tier};
+use itertools::Itertools;
 use rustc_hash::FxHashMap;
 
+use super::Loads;
+use super::pause_history::{Interval, PauseHistory};
 use super::paused_paths::PausedPaths;
 use super::worst::WorstLoads;
 use crate::{Metric, Source};
 
-/// Stands for the end of a message that was never acknowledged.
-const UNKNOWN_END: u64 = u64::MAX;
+/// The most pauses that are held in memory at once, unless a single port has more.
+const MAX_PAUSES_IN_MEMORY: usize = 1 << 18;
 
-/// A port that was paused, and how long its traffic lasted.
-struct Usage<'a> {
-    port: &'a PortRow,
-    last_pause_end_ns: u64,
-    /// The length of the union of its messages' intervals.
-    busy_ns: u64,
-    /// The end of the latest of those intervals.
-    counted_until_ns: u64,
+/// The scope of the figure for the whole run. The scope of a reported tag is its index plus one.
+const WHOLE_RUN: usize = 0;
+
+/// The largest share that has been found in one scope.
+#[derive(Clone, Copy, Default)]
+struct WorstPort {
+    share: f64,
+    /// An index into the list of paused ports.
+    port: Option<usize>,
 }
 
-impl Usage<'_> {
-    /// Intervals must be added in order of their starts. The records do not say when a message
-    /// failed, so one without an end counts until the port's last pause is over.
-    fn add(&mut self, from_ns: u64, until_ns: u64) {
-        let until_ns = if until_ns == UNKNOWN_END { self.last_pause_end_ns } else { until_ns };
-        self.busy_ns += until_ns.saturating_sub(from_ns.max(self.counted_until_ns));
-        self.counted_until_ns = self.counted_until_ns.max(until_ns);
-    }
-
-    /// A fault can move traffic to a port that no traced path crosses, so the port counts as in use
-    /// for at least the time that it was paused or sending.
-    fn paused_share(&self) -> f64 {
-        let paused_ns = self.port.paused_ns as f64;
-        let sending_ns = self.port.sent_bytes as f64 * 8e9 / self.port.rate_bps.max(1) as f64;
-        paused_ns / (self.busy_ns as f64).max(paused_ns + sending_ns)
-    }
-}
-
-/// Measures the worst port of the run, and the worst port on the paths of each reported load.
+/// Measures the worst operation of the run, and the worst operation of each reported load.
 pub fn paused_shares<'a>(
+    summary: &Summary,
     records: &Records,
     fabric: Option<&Fabric>,
     reported_tags: &'a BTreeSet<&'a str>,
 ) -> Result<WorstLoads<'a>, Error> {
-    const METRICS: [Metric; 2] = [Metric::PausedShare, Metric::PausedShareMax];
-    let mut worst = WorstLoads::new(reported_tags);
-    for metric in METRICS {
-        for tag in reported_tags.iter().copied().map(Some).chain([None]) {
-            worst.offer(metric, tag, 0.0, None, || None);
-        }
-    }
     let paused = Vec::from_iter(records.ports.iter().filter(|port| port.paused_ns > 0));
-    if paused.is_empty() {
-        return Ok(worst);
-    }
-    let paths = PausedPaths::of(records, fabric, &paused)?;
-    let mut usages = unused(records, &paused)?;
-    let mut paths_of_tags = BTreeSet::new();
-    let mut intervals = records.messages.pile();
-    let host_rates = FxHashMap::from_iter(records.ports.iter().map(|it| (it.node, it.rate_bps)));
-    records.messages.for_each(|message| {
-        for path in paths.of_message(message) {
-            if let Some((from_ns, until_ns)) = interval(message, host_rates.get(&message.src)) {
-                intervals.push([from_ns, until_ns, path as u64]);
-            }
-            if let Some(&tag) = reported_tags.get(&*message.tag) {
-                paths_of_tags.insert((tag, path));
-            }
-        }
-    })?;
-    for [from_ns, until_ns, path] in intervals.sort().iter() {
-        for &port in paths.ports(path as usize) {
-            usages[port].add(from_ns, until_ns);
-        }
+    let scopes = Vec::from_iter([None].into_iter().chain(reported_tags.iter().copied().map(Some)));
+    let mut worst_ports = vec![WorstPort::default(); scopes.len()];
+    if !paused.is_empty() {
+        let paths = PausedPaths::of(records, fabric, &paused)?;
+        let operations = operations_on_paths(summary, records, &paths, &scopes)?;
+        for_each_batch_of_ports(records, &paused, |histories| {
+            find_worst_ports(&operations, &paths, histories, &mut worst_ports);
+        })?;
     }
 
     let tiers = FxHashMap::from_iter(records.nodes.iter().map(|it| (it.node, it.tier)));
-    let of_tags = paths_of_tags
-        .into_iter()
-        .flat_map(|(tag, path)| paths.ports(path).iter().map(move |&port| (Some(tag), port)));
-    for (tag, port) in (0..usages.len()).map(|port| (None, port)).chain(of_tags) {
-        let PortRow { node, port: number, .. } = usages[port].port;
-        let tier = tiers.get(node).unwrap_or(&Tier::Host);
-        for metric in METRICS {
-            worst.offer_from(metric, tag, usages[port].paused_share(), || Source {
+    let mut worst = WorstLoads::new(reported_tags);
+    for metric in [Metric::PausedShare, Metric::PausedShareMax] {
+        for (&tag, worst_port) in scopes.iter().zip(&worst_ports) {
+            worst.offer(metric, tag, 0.0, None, || None);
+            let Some(index) = worst_port.port else { continue };
+            let &PortRow { node, port, .. } = paused[index];
+            let tier = tiers.get(&node).unwrap_or(&Tier::Host);
+            worst.offer_from(metric, tag, worst_port.share, || Source {
                 load: tag.map(str::to_owned),
-                part: Some(format!("{tier} {node} port {number}")),
-                port: Some((*node, *number)),
-                maximum_of: None,
+                part: Some(format!("{tier} {node} port {port}")),
+                port: Some((node, port)),
+                ..Source::default()
             });
         }
     }
     Ok(worst)
 }
 
-/// A [`Usage`] for each of the `paused` ports, before any message is added to it.
-fn unused<'a>(records: &Records, paused: &[&'a PortRow]) -> Result<Vec<Usage<'a>>, Error> {
-    let mut last_ends = FxHashMap::<_, u64>::default();
-    records.pauses.for_each(|pause| {
-        let last_ns = last_ends.entry((pause.node, pause.port)).or_default();
-        *last_ns = pause.until_ns.max(*last_ns);
-    })?;
-    let usage = |&port: &&'a PortRow| Usage {
-        port,
-        last_pause_end_ns: last_ends.get(&(port.node, port.port)).copied().unwrap_or(0),
-        busy_ns: 0,
-        counted_until_ns: 0,
+/// Lists `[from_ns, until_ns, path, scope]` for each operation and each paused path that it uses.
+fn operations_on_paths(
+    summary: &Summary,
+    records: &Records,
+    paths: &PausedPaths,
+    scopes: &[Option<&str>],
+) -> Result<Sorted<4>, Error> {
+    let loads = Loads::of(summary);
+    let operation_of = |message: &MessageRow| {
+        loads.owner(message.id).map(|(load, number)| (load.first_id, number))
     };
-    Ok(paused.iter().map(usage).collect())
+    let mut intervals = FxHashMap::<_, Interval>::default();
+    records.messages.for_each(|message| {
+        if let Some((operation, own)) = operation_of(message).zip(Interval::of(message)) {
+            intervals.entry(operation).and_modify(|all| all.include(own)).or_insert(own);
+        }
+    })?;
+    let mut operations = records.messages.pile();
+    records.messages.for_each(|message| {
+        let Some(own) = Interval::of(message) else { return };
+        let Interval { from_ns, until_ns } = operation_of(message).map_or(own, |it| intervals[&it]);
+        let scope = scopes.binary_search(&Some(&*message.tag)).unwrap_or(WHOLE_RUN);
+        for path in paths.of_message(message) {
+            operations.push([from_ns, until_ns, path as u64, scope as u64]);
+        }
+        // Any load may have taken a detour, so detours count only for the run as a whole.
+        if let Some(path) = paths.detours() {
+            operations.push([from_ns, until_ns, path as u64, WHOLE_RUN as u64]);
+        }
+    })?;
+    Ok(operations.sort())
 }
 
-/// The time for which a message was being sent or held up. The round trip that it needs even on an
-/// empty fabric is left out, because otherwise a trickle of tiny messages would keep a port in use.
-fn interval(message: &MessageRow, sender_rate_bps: Option<&u64>) -> Option<(u64, u64)> {
-    let from_ns = message.start_ns?;
-    let Some(acked_ns) = message.acked_ns else { return Some((from_ns, UNKNOWN_END)) };
-    let round_trip_ns = sender_rate_bps.map_or(0, |&rate_bps| {
-        let sending_ns = message.bytes as f64 * 8e9 / rate_bps.max(1) as f64;
-        message.ideal_ns.saturating_sub(sending_ns as u64)
-    });
-    Some((from_ns, acked_ns.saturating_sub(round_trip_ns)))
+/// Reads the pauses of the `paused` ports, as many ports at a time as fit in memory. In each call
+/// of `visit`, the ports outside the batch have an empty history.
+fn for_each_batch_of_ports(
+    records: &Records,
+    paused: &[&PortRow],
+    mut visit: impl FnMut(&[PauseHistory]),
+) -> Result<(), Error> {
+    let indices =
+        FxHashMap::from_iter(paused.iter().enumerate().map(|(i, it)| ((it.node, it.port), i)));
+    let mut pauses = records.pauses.pile();
+    records.pauses.for_each(|pause| {
+        if let Some(&index) = indices.get(&(pause.node, pause.port)) {
+            pauses.push([index as u64, pause.from_ns, pause.until_ns]);
+        }
+    })?;
+    let pauses = pauses.sort();
+    let mut histories = vec![PauseHistory::default(); paused.len()];
+    let mut in_memory = 0;
+    for (index, of_port) in &pauses.iter().chunk_by(|&[index, ..]| index as usize) {
+        if in_memory >= MAX_PAUSES_IN_MEMORY {
+            visit(&histories);
+            histories.fill_with(PauseHistory::default);
+            in_memory = 0;
+        }
+        for [_, from_ns, until_ns] in of_port {
+            histories[index].add(Interval { from_ns, until_ns });
+            in_memory += 1;
+        }
+    }
+    visit(&histories);
+    Ok(())
+}
+
+/// Raises each scope's entry in `worst_ports` to the largest share of any of its `operations`.
+fn find_worst_ports(
+    operations: &Sorted<4>,
+    paths: &PausedPaths,
+    histories: &[PauseHistory],
+    worst_ports: &mut [WorstPort],
+) {
+    for [from_ns, until_ns, path, scope] in operations.iter().dedup() {
+        let operation = Interval { from_ns, until_ns };
+        for &port in paths.ports(path as usize) {
+            let to_beat = worst_ports[scope as usize].share;
+            let Some(share) = histories[port].share_above(operation, to_beat) else { continue };
+            for scope in [scope as usize, WHOLE_RUN] {
+                if share > worst_ports[scope].share {
+                    worst_ports[scope] = WorstPort { share, port: Some(port) };
+                }
+            }
+        }
+    }
 }

@@ -1,7 +1,7 @@
 //! The throughput that a tag's connections get while they have something to send.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::hash::Hash;
 
 use fabric_records::{Error, LongTable, MessageRow, Outcome};
 use itertools::Itertools;
@@ -18,6 +18,8 @@ pub struct Throughput {
     pub delivered: Bytes,
     /// The time for which a connection had one outstanding, summed over connections.
     pub busy: Nanos,
+    /// How many of the messages were not delivered.
+    pub undelivered: u64,
 }
 
 impl Throughput {
@@ -27,6 +29,7 @@ impl Throughput {
             offered: Bytes(self.offered.0 + other.offered.0),
             delivered: Bytes(self.delivered.0 + other.delivered.0),
             busy: Nanos(self.busy.0 + other.busy.0),
+            undelivered: self.undelivered + other.undelivered,
         }
     }
 
@@ -36,44 +39,46 @@ impl Throughput {
     }
 }
 
-/// That of the `messages` which are `is_loose`.
-pub fn by_tag(
+/// Measures each group of messages that `key_of` gives the same key. It leaves out messages that
+/// have no key.
+pub fn by_key<Key: Hash + Ord>(
     messages: &LongTable<MessageRow>,
-    is_loose: impl Fn(&MessageRow) -> bool,
+    key_of: impl Fn(&MessageRow) -> Option<Key>,
     run_end_ns: u64,
-) -> Result<BTreeMap<Arc<str>, Throughput>, Error> {
-    // Tags are numbered as they come.
-    let (mut tags, mut totals) = (FxHashMap::default(), Vec::<Throughput>::new());
+) -> Result<BTreeMap<Key, Throughput>, Error> {
+    // Groups are numbered as they come.
+    let mut groups = FxHashMap::default();
+    let mut totals = Vec::<Throughput>::new();
     let mut outstanding = messages.pile().with_room_for(messages.len());
     messages.for_each(|message| {
-        if !is_loose(message) {
-            return;
-        }
-        let tag = tags.get(&message.tag).copied().unwrap_or_else(|| {
+        let Some(key) = key_of(message) else { return };
+        let group = *groups.entry(key).or_insert_with(|| {
             totals.push(Throughput::default());
-            *tags.entry(message.tag.clone()).or_insert(totals.len() as u32 - 1)
+            totals.len() as u32 - 1
         });
-        let Throughput { offered, delivered, .. } = &mut totals[tag as usize];
+        let Throughput { offered, delivered, undelivered, .. } = &mut totals[group as usize];
         offered.0 += message.bytes as f64;
         if message.outcome == Outcome::Delivered {
             delivered.0 += message.bytes as f64;
+        } else {
+            *undelivered += 1;
         }
         if let Some(from_ns) = message.start_ns {
             let connection = message.connection.unwrap_or(u64::MAX);
-            let src_and_tag = u64::from(message.src) << u32::BITS | u64::from(tag);
+            let src_and_group = u64::from(message.src) << u32::BITS | u64::from(group);
             let until_ns = message.acked_ns.unwrap_or(run_end_ns);
-            outstanding.push([connection, src_and_tag, from_ns, until_ns]);
+            outstanding.push([connection, src_and_group, from_ns, until_ns]);
         }
     })?;
     let (outstanding, mut busy) = (outstanding.sort(), vec![0; totals.len()]);
     let lines =
-        outstanding.iter().chunk_by(|&[connection, src_and_tag, ..]| (connection, src_and_tag));
-    for ((_, src_and_tag), line) in &lines {
+        outstanding.iter().chunk_by(|&[connection, src_and_group, ..]| (connection, src_and_group));
+    for ((_, src_and_group), line) in &lines {
         let intervals = line.map(|[.., from_ns, until_ns]| (from_ns, until_ns));
-        busy[src_and_tag as u32 as usize] += busy_ns(intervals);
+        busy[src_and_group as u32 as usize] += busy_ns(intervals);
     }
-    let throughput = |tag: usize| Throughput { busy: busy[tag].into(), ..totals[tag] };
-    Ok(tags.into_iter().map(|(name, tag)| (name, throughput(tag as usize))).collect())
+    let throughput = |group: usize| Throughput { busy: busy[group].into(), ..totals[group] };
+    Ok(groups.into_iter().map(|(key, group)| (key, throughput(group as usize))).collect())
 }
 
 /// The length of the union of intervals, which are in order of start.

@@ -25,8 +25,6 @@ pub struct Traffic {
     pub slowdown: BTreeMap<SizeClass, Samples<Slowdown>>,
     /// The fairness within each incast.
     pub fairness: Samples<Fairness>,
-    /// The same for only those incasts that are not reads, which come from flow files.
-    pub flow_fairness: Samples<Fairness>,
     /// The messages outside reads and collectives, by tag.
     pub throughput: BTreeMap<Arc<str>, Throughput>,
 }
@@ -111,7 +109,8 @@ impl Traffic {
     pub fn of(summary: &Summary, messages: &LongTable<MessageRow>) -> Result<Self, Error> {
         let loads = Loads::of(summary);
         let is_loose = |message: &MessageRow| loads.owner(message.id).is_none();
-        let throughput = || throughput::by_tag(messages, is_loose, summary.fabric_time_ns);
+        let tag_of = |message: &MessageRow| is_loose(message).then(|| message.tag.clone());
+        let throughput = || throughput::by_key(messages, tag_of, summary.fabric_time_ns);
         let incasts = || fairnesses(messages, is_loose);
         let operations = || Self::of_operations(summary, messages);
         let ((throughput, incasts), (traffic, slowdown)) = rayon::join(
@@ -119,8 +118,7 @@ impl Traffic {
             || rayon::join(operations, || slowdowns(messages)),
         );
         let mut traffic = Self { throughput: throughput?, slowdown: slowdown?, ..traffic? };
-        traffic.flow_fairness = incasts?;
-        traffic.fairness.add(traffic.flow_fairness.iter());
+        traffic.fairness.add(incasts?.iter());
         Ok(traffic)
     }
 
@@ -139,7 +137,6 @@ impl Traffic {
     pub fn pool(&mut self, other: Self) {
         self.read_time.add(other.read_time.iter());
         self.fairness.add(other.fairness.iter());
-        self.flow_fairness.pool(other.flow_fairness);
         for (class, slowdowns) in other.slowdown {
             self.slowdown.entry(class).or_default().pool(slowdowns);
         }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{Metric, MetricKey, Source};
+use crate::{Better, Metric, MetricKey, Source};
 
 /// For each metric, the worst figure that has been offered: over the whole run, and for each tag
 /// whose own figures are reported.
@@ -33,12 +33,30 @@ impl<'a> WorstLoads<'a> {
         maximum_of: Option<u64>,
         part: impl Fn() -> Option<String>,
     ) {
-        let source =
-            || Source { load: tag.map(str::to_owned), part: part(), port: None, maximum_of };
+        let source = || Source {
+            load: tag.map(str::to_owned),
+            part: part(),
+            maximum_of,
+            ..Source::default()
+        };
         self.offer_from(metric, tag, figure, source);
     }
 
-    /// The same for a figure that has any `source`.
+    /// Offers the worst possible figure for each of the `metrics`, because `count` of the reads,
+    /// iterations or messages that they measure never finished. A mean or a median could otherwise
+    /// pass on the strength of those that did.
+    pub fn offer_never_finished(&mut self, metrics: &[Metric], count: u64, source: &Source) {
+        for &metric in metrics {
+            let figure = match metric.better() {
+                Better::Lower => f64::INFINITY,
+                Better::Higher => 0.0,
+            };
+            let with_count = || Source { never_finished: Some(count), ..source.clone() };
+            self.offer_from(metric, source.load.as_deref(), figure, with_count);
+        }
+    }
+
+    /// Offers a figure with a `source` that the caller has filled in.
     pub fn offer_from(
         &mut self,
         metric: Metric,

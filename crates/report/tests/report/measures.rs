@@ -144,21 +144,39 @@ fn seeds_pool_into_their_schemes_column() {
 }
 
 #[test]
-fn a_port_is_in_use_only_while_its_own_messages_are_sent_or_held_up() {
-    // Alone, a message takes 80 ns to send and 20 ns more to be acknowledged.
-    let share = |start_ns: u64, others: Vec<MessageRow>| {
-        let own = (0..10).map(|id| delivered(id, start_ns, start_ns + 920));
-        let own = own.map(|message| MessageRow { src: HOST, dst: 50, ..message });
-        let folder = Folder::new("a").messages(own).messages(others).paused(HOST, start_ns, 500);
-        folder.column().seeds[0].metrics.get(Metric::PausedShare).unwrap()
+fn the_share_paused_is_that_of_the_worst_operation_whatever_else_crosses_the_port() {
+    const MS: u64 = 1_000_000;
+    // `delivered` acknowledges a message 100 ns after its delivery.
+    let sent = |id, start_ns, for_ns| MessageRow {
+        src: HOST,
+        dst: 50,
+        ..delivered(id, start_ns, start_ns + for_ns - 100)
     };
-    let straggler_elsewhere = MessageRow { dst: 60, ..delivered(20, 0, 100_000) };
-    let never_acknowledged = MessageRow { src: HOST, ..undelivered(20, 0, Outcome::Failed) };
+    let share = |folder: Folder| folder.column().seeds[0].metrics.get(Metric::PausedShare).unwrap();
+    let half_paused = || Folder::new("a").messages([sent(0, 0, 4 * MS)]).paused(HOST, 0, 2 * MS);
 
-    assert_eq!(share(0, vec![]), 0.5);
-    assert_eq!(share(2_000_000_000, vec![]), 0.5);
-    assert_eq!(share(0, vec![straggler_elsewhere]), 0.5);
-    assert_eq!(share(0, vec![never_acknowledged]), 0.5);
+    assert_eq!(share(half_paused()), 0.5);
+    assert_eq!(share(half_paused().messages([sent(1, 5 * MS, 900 * MS)])), 0.5);
+    assert_eq!(share(half_paused().messages([sent(1, 0, 900 * MS)])), 0.5);
+    // Two priorities that are paused at the same time count once.
+    assert_eq!(share(half_paused().paused(HOST, MS, 2 * MS)), 0.75);
+    // A message of a read counts for as long as the whole read lasts.
+    let read = half_paused().load(LoadKind::Reads, 0, 1, 2).messages([sent(1, 0, 8 * MS)]);
+    assert_eq!(share(read), 0.25);
+
+    // A tiny message is measured over a millisecond, but only if it met a pause itself.
+    let tiny = || Folder::new("a").messages([sent(0, 0, 2_000)]);
+    assert_eq!(share(tiny().paused(HOST, 0, 2_000)), 0.002);
+    assert_eq!(share(tiny().paused(HOST, 3_000, MS)), 0.0);
+
+    let failed = MessageRow {
+        src: HOST,
+        connection: Some(0),
+        sequence: Some(0),
+        ..undelivered(0, 0, Outcome::Failed)
+    };
+    let stuck = Folder::new("a").messages([failed]).paused(HOST, MS, 3 * MS);
+    assert_eq!(share(stuck.paused(HOST, 900 * MS, MS)), 0.75);
 }
 
 #[test]

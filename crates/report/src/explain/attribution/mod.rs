@@ -60,6 +60,8 @@ pub(crate) struct Miss<'a> {
     tag: Option<&'a str>,
     /// The port that has the figure.
     port: Option<End>,
+    /// The group of hosts that has the figure, if the flows with that tag form several.
+    host_group: Option<u32>,
 }
 
 impl<'a> Miss<'a> {
@@ -70,7 +72,9 @@ impl<'a> Miss<'a> {
             let figure = metrics.get(&key).filter(|&figure| !requirement.is_met_by(figure))?;
             let source = sources.get(&key);
             let tag = requirement.load.as_deref().or(source.and_then(|it| it.load.as_deref()));
-            Some(Self { requirement, figure, tag, port: source.and_then(|it| it.port) })
+            let port = source.and_then(|it| it.port);
+            let host_group = source.and_then(|it| it.host_group);
+            Some(Self { requirement, figure, tag, port, host_group })
         };
         setup.requirements.iter().filter_map(missed).collect()
     }
@@ -172,12 +176,12 @@ fn analyse(cx: &Context, miss: &Miss) -> Result<Analysis, Error> {
             Ok(unbounded(costs, &time_of(&subjects, "a message with about that slowdown")))
         }
         Throughput => Ok(Analysis {
-            costs: message_time_shares(cx, &subjects::busy_time(cx, miss.tag)?)?,
+            costs: message_time_shares(cx, &subjects::busy_time(cx, miss.tag, miss.host_group)?)?,
             whole: "the time for which its connections had data to send".to_owned(),
             bound: bounds::connection_rate(cx, miss.tag)?,
         }),
         VictimShare => {
-            let costs = message_time_shares(cx, &subjects::busy_time(cx, Some("victim"))?)?;
+            let costs = message_time_shares(cx, &subjects::busy_time(cx, Some("victim"), None)?)?;
             Ok(unbounded(costs, "the time for which the victims had data to send"))
         }
         Undelivered => {

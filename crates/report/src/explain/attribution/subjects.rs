@@ -10,7 +10,9 @@ use rustc_hash::FxHashMap;
 
 use super::costs::sample_by_weight;
 use super::{Context, Miss};
-use crate::measure::{Loads, Shares, SizeClass, delivered_ns, slowdown, throughput};
+use crate::measure::{
+    Backgrounds, HostGroups, Loads, Shares, SizeClass, delivered_ns, slowdown, throughput,
+};
 use crate::{Metric, samples};
 
 /// The most reads or iterations whose critical paths are followed.
@@ -151,19 +153,31 @@ pub(super) fn operations<'a>(
     let candidates = by_load.iter().filter_map(|(&first_id, groups)| {
         let (load, _) = loads.owner(first_id)?;
         let figures: samples::Samples<f64> = groups.iter().map(|it| figure_of(load, it)).collect();
+        let never_ends = groups.iter().find(|it| it.time_ns().is_infinite());
         let figure = match read_percentile(metric) {
+            _ if never_ends.is_some() => figure_of(load, never_ends?),
             Some(percent) => figures.percentile(percent)?,
             None if metric == Metric::BusBandwidthMin => figures.min()?,
             None => figures.mean()?,
         };
-        Some((load, groups, metric.better().lead(figure, miss.figure).abs()))
+        Some((
+            load,
+            groups,
+            if figure == miss.figure {
+                0.0
+            } else {
+                metric.better().lead(figure, miss.figure).abs()
+            },
+        ))
     });
     let Some((load, groups, _)) = candidates.min_by(|a, b| a.2.total_cmp(&b.2)) else {
         return Ok(None);
     };
 
     // An iteration adds to the gap of a mean what it falls short by.
-    let is_mean = matches!(metric, Metric::BusBandwidth | Metric::CollectiveTime);
+    // If some never end, however, they alone decide the figure.
+    let is_mean = matches!(metric, Metric::BusBandwidth | Metric::CollectiveTime)
+        && groups.iter().all(|it| it.time_ns().is_finite());
     let weighted = groups.iter().filter_map(|group| {
         let figure = figure_of(load, group);
         let shortfall = metric.better().lead(miss.requirement.limit, figure);
@@ -284,15 +298,23 @@ pub(super) fn near_slowdown(cx: &Context, miss: &Miss) -> Result<Vec<Subject>, E
     Ok(sample.map(subject).collect())
 }
 
-/// A sample of the time for which the connections of the load with this `tag` were busy.
-pub(super) fn busy_time(cx: &Context, tag: Option<&str>) -> Result<Vec<Subject>, Error> {
+/// A sample of the time for which the connections of the load with this `tag` were busy. If a
+/// `host_group` is given, only the flows between its hosts count.
+pub(super) fn busy_time(
+    cx: &Context,
+    tag: Option<&str>,
+    host_group: Option<u32>,
+) -> Result<Vec<Subject>, Error> {
     let loads = Loads::of(cx.scene.summary);
+    let backgrounds = Backgrounds::of(Some(cx.fabric));
+    let host_groups = HostGroups::of(cx.scene.summary, &cx.scene.records.messages, &backgrounds)?;
     let mut busy_until = FxHashMap::default();
     let mut reservoir = Reservoir::default();
     cx.scene.records.messages.for_each(|message| {
         if let Some(start_ns) = message.start_ns
             && tag.is_none_or(|tag| *message.tag == *tag)
             && loads.owner(message.id).is_none()
+            && (host_group.is_none() || host_groups.group_of(tag, message.src) == host_group)
         {
             let end_ns = message.acked_ns.unwrap_or(cx.scene.summary.fabric_time_ns);
             let until_ns = busy_until.entry(message.connection).or_insert(0);

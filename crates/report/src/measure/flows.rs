@@ -1,0 +1,149 @@
+//! The metrics of the messages outside reads and collectives: throughput, the fairness of their
+//! incasts, and the victims' share. Each is offered for every part of the load on its own.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use fabric_records::{Error, LoadKind, LongTable, MessageRow, Summary};
+
+use super::by_load::{FAIRNESS_METRICS, backgrounds_that_share_tags, offer_fairness};
+use super::worst::WorstLoads;
+use super::{Backgrounds, HostGroups, Loads, Shares, Traffic, for_each_listed_incast, throughput};
+use crate::{Metric, Source};
+
+/// A part of the load that is measured on its own.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct Part {
+    pub tag: Arc<str>,
+    /// The first id of the job or other generated load, if the messages belong to one.
+    first_id: Option<u64>,
+    /// For the messages of flow files, their group of hosts, if their tag has several.
+    host_group: Option<u32>,
+}
+
+impl Part {
+    pub fn of(
+        message: &MessageRow,
+        loads: &Loads,
+        backgrounds: &Backgrounds,
+        host_groups: &HostGroups,
+    ) -> Self {
+        let owner = loads.owner(message.id).map(|(load, _)| load.first_id);
+        let first_id = owner.or_else(|| backgrounds.owner(message.id));
+        let host_group = match first_id {
+            Some(_) => None,
+            None => host_groups.group_of(Some(&message.tag), message.src),
+        };
+        Self { tag: message.tag.clone(), first_id, host_group }
+    }
+
+    /// Describes the part. `names` says what to call generated loads, by their first ids.
+    pub fn source(&self, names: &BTreeMap<u64, String>) -> Source {
+        let name = self.first_id.and_then(|id| names.get(&id)).map_or(&*self.tag, String::as_str);
+        source_of(Some(&self.tag), name, self.host_group)
+    }
+}
+
+fn source_of(tag: Option<&str>, name: &str, host_group: Option<u32>) -> Source {
+    let part = match host_group {
+        Some(host) => format!("{name} among the hosts that communicate with host {host}"),
+        None => name.to_owned(),
+    };
+    Source { load: tag.map(str::to_owned), part: Some(part), host_group, ..Source::default() }
+}
+
+/// Offers the throughput of each background load, and of each group of hosts in the flow files.
+pub fn offer_throughputs(
+    worst: &mut WorstLoads,
+    summary: &Summary,
+    messages: &LongTable<MessageRow>,
+    traffic: &Traffic,
+    backgrounds: &Backgrounds,
+    host_groups: &HostGroups,
+) -> Result<(), Error> {
+    let tags_of = |kind| summary.loads.iter().filter(move |it| it.kind == kind).map(|it| &it.tag);
+    let names = backgrounds_that_share_tags(summary);
+    let is_each_tag_one_part = names.is_empty()
+        && !host_groups.is_any_tag_split()
+        && !tags_of(LoadKind::Background).any(|tag| tags_of(LoadKind::Flows).any(|it| it == tag));
+    let parts = if is_each_tag_one_part {
+        // `traffic` has measured each tag already, which saves a pass over the messages.
+        let whole = |tag: &Arc<str>| Part { tag: tag.clone(), first_id: None, host_group: None };
+        traffic.throughput.iter().map(|(tag, &throughput)| (whole(tag), throughput)).collect()
+    } else {
+        let loads = Loads::of(summary);
+        let part_of = |message: &MessageRow| {
+            let is_loose = loads.owner(message.id).is_none();
+            is_loose.then(|| Part::of(message, &loads, backgrounds, host_groups))
+        };
+        throughput::by_key(messages, part_of, summary.fabric_time_ns)?
+    };
+    for (part, throughput) in parts {
+        let source = part.source(&names);
+        if throughput.undelivered > 0 {
+            worst.offer_never_finished(&[Metric::Throughput], throughput.undelivered, &source);
+        } else {
+            let rate = throughput.rate().0;
+            worst.offer_from(Metric::Throughput, Some(&part.tag), rate, || source.clone());
+        }
+    }
+    Ok(())
+}
+
+/// Offers the fairness of the incasts in the flow files, for each group of hosts.
+pub fn offer_fairnesses(
+    worst: &mut WorstLoads,
+    summary: &Summary,
+    messages: &LongTable<MessageRow>,
+    traffic: &Traffic,
+    host_groups: &HostGroups,
+    reported_tags: &BTreeSet<&str>,
+) -> Result<(), Error> {
+    let loads = Loads::of(summary);
+    let incasts_by_group = |tag: Option<&str>| {
+        let mut groups = BTreeMap::<_, Vec<Shares>>::new();
+        let is_own = |message: &MessageRow| {
+            tag.is_none_or(|tag| *message.tag == *tag) && loads.owner(message.id).is_none()
+        };
+        for_each_listed_incast(messages, is_own, |incast| {
+            let group = host_groups.group_of(tag, incast.receiver);
+            groups.entry(group).or_default().push(incast.shares);
+        })?;
+        Ok::<_, Error>(groups)
+    };
+    // The senders of one incast may have different tags, so incasts are also sought across tags.
+    let of_all_tags = incasts_by_group(None)?;
+    if of_all_tags.is_empty() {
+        return Ok(());
+    }
+    for &tag in reported_tags.iter().filter(|&&tag| traffic.throughput.contains_key(tag)) {
+        for (group, incasts) in incasts_by_group(Some(tag))? {
+            offer_incasts(worst, &incasts, &source_of(Some(tag), tag, group));
+        }
+    }
+    for (group, incasts) in of_all_tags {
+        offer_incasts(worst, &incasts, &source_of(None, "the incasts of the flow files", group));
+    }
+    Ok(())
+}
+
+fn offer_incasts(worst: &mut WorstLoads, incasts: &[Shares], source: &Source) {
+    match incasts.iter().filter(|incast| incast.has_undelivered()).count() {
+        0 => offer_fairness(worst, &incasts.iter().filter_map(Shares::fairness).collect(), source),
+        count => worst.offer_never_finished(&FAIRNESS_METRICS, count as u64, source),
+    }
+}
+
+/// Offers the throughput of the tag `victim` over that of the tag `control`, if both exist.
+pub fn offer_victim_share(worst: &mut WorstLoads, traffic: &Traffic) {
+    let [Some(victim), Some(control)] = ["victim", "control"].map(|it| traffic.throughput.get(it))
+    else {
+        return;
+    };
+    let undelivered = victim.undelivered + control.undelivered;
+    if undelivered > 0 {
+        worst.offer_never_finished(&[Metric::VictimShare], undelivered, &Source::default());
+    } else if let Some(share) = traffic.victim_share() {
+        worst.offer(Metric::VictimShare, None, share, None, || None);
+    }
+}
