@@ -32,7 +32,7 @@ fn main() -> fabric_bench::Result<()> {
 
     let verdict = results.verdict();
     if let Some(leader) = verdict.leader() {
-        println!("\n{} ranks first ({:?}, {:?}).", leader.scheme, leader.grade, verdict.call);
+        println!("\n{} ranks first ({:?}, {:?}).", leader.scheme, leader.grade, verdict.certainty);
     }
     println!("\n{}", verdict.text());
     Ok(())

@@ -5,11 +5,13 @@
 
 use std::collections::hash_map::Entry;
 
-use fabric_records::{Bookmark, DeliveryRow, Error, MessageRow, Outcome, Records, Status, Summary};
+use fabric_records::{
+    DeliveryRow, Error, MessageRow, Outcome, Records, Status, Summary, TableCursor,
+};
 use rustc_hash::FxHashMap;
 
 use crate::folder::Totals;
-use crate::order::{Fates, Order};
+use crate::order::{MessageBatch, OrderChecker};
 use crate::{Finding, Promise};
 
 const DUPLICATE: &str = "duplicate deliveries";
@@ -26,7 +28,7 @@ struct Matcher {
     repeats: Vec<DeliveryRow>,
     /// The messages that have had no delivery yet.
     awaited: FxHashMap<u64, MessageRow>,
-    fates: Fates,
+    messages: MessageBatch,
 }
 
 /// A set that takes a few bits for each id, if they are close together.
@@ -50,14 +52,14 @@ pub(crate) fn check(
     records: &Records,
     totals: &mut Totals,
 ) -> Result<Finding, Error> {
-    let (listed, early, repeats, awaited, fates) = Default::default();
+    let (listed, early, repeats, awaited, messages) = Default::default();
     let finding = Finding::new(Promise::ExactlyOnce);
-    let mut matcher = Matcher { finding, listed, early, repeats, awaited, fates };
+    let mut matcher = Matcher { finding, listed, early, repeats, awaited, messages };
     let mut deliveries = records.deliveries.start();
-    let (mut order, mut paired) = (Order::default(), Fates::default());
+    let (mut order, mut paired) = (OrderChecker::default(), MessageBatch::default());
     for group in 0..records.messages.group_count() {
         for messages in records.messages.group(group)?.chunks(MESSAGES_AT_ONCE) {
-            std::mem::swap(&mut paired, &mut matcher.fates);
+            std::mem::swap(&mut paired, &mut matcher.messages);
             let pair = || matcher.add_messages(messages, &mut deliveries, totals);
             rayon::join(pair, || order.walk(&mut paired)).0?;
         }
@@ -75,7 +77,7 @@ pub(crate) fn check(
     if summary.status == Status::Finished && counts.unfinished() > 0 {
         records.messages.for_each(|message| {
             if message.outcome == Outcome::Unfinished {
-                finding.breach("unfinished messages in a finished run", || name(message));
+                finding.add_violation("unfinished messages in a finished run", || name(message));
             }
         })?;
     }
@@ -87,7 +89,7 @@ impl Matcher {
     fn add_messages(
         &mut self,
         messages: &[MessageRow],
-        deliveries: &mut Bookmark<'_, DeliveryRow>,
+        deliveries: &mut TableCursor<'_, DeliveryRow>,
         totals: &mut Totals,
     ) -> Result<(), Error> {
         for message in messages {
@@ -102,7 +104,8 @@ impl Matcher {
 
     fn add_message(&mut self, message: &MessageRow) {
         if !self.listed.insert(message.id) {
-            self.finding.breach("messages listed twice", || format!("message {}", message.id));
+            self.finding
+                .add_violation("messages listed twice", || format!("message {}", message.id));
         } else if let Some(delivery) = self.early.remove(&message.id) {
             self.pair(message, &delivery);
         } else {
@@ -119,43 +122,43 @@ impl Matcher {
         } else if let Some(message) = self.awaited.remove(&delivery.id) {
             self.pair(&message, delivery);
         } else {
-            self.finding.breach(DUPLICATE, || describe(delivery));
+            self.finding.add_violation(DUPLICATE, || describe(delivery));
         }
     }
 
     fn pair(&mut self, message: &MessageRow, delivery: &DeliveryRow) {
-        if let Some(offence) = offence(message, delivery) {
-            self.finding.breach(offence, || describe(delivery));
+        if let Some(violation) = violation(message, delivery) {
+            self.finding.add_violation(violation, || describe(delivery));
         }
-        self.fates.add(message, Some(delivery.at_ns));
+        self.messages.add(message, Some(delivery.at_ns));
     }
 
     /// Judges all that has found no partner.
-    fn finish(self, mut order: Order) -> Finding {
-        let Self { mut finding, listed, early, repeats: mut strays, awaited, mut fates } = self;
+    fn finish(self, mut order: OrderChecker) -> Finding {
+        let Self { mut finding, listed, early, repeats: mut strays, awaited, mut messages } = self;
         strays.extend(early.into_values());
         strays.sort_by_key(|delivery| (delivery.at_ns, delivery.id));
         for delivery in strays {
             let is_known = listed.contains(delivery.id);
-            let offence = if is_known { DUPLICATE } else { "deliveries of unknown messages" };
-            finding.breach(offence, || describe(&delivery));
+            let violation = if is_known { DUPLICATE } else { "deliveries of unknown messages" };
+            finding.add_violation(violation, || describe(&delivery));
         }
         let mut unreceived = Vec::from_iter(awaited.values());
         unreceived.sort_by_key(|message| message.id);
         for message in unreceived {
             if message.outcome == Outcome::Delivered {
-                finding.breach("reported delivered but never received", || name(message));
+                finding.add_violation("reported delivered but never received", || name(message));
             }
-            fates.add(message, None);
+            messages.add(message, None);
         }
-        order.walk(&mut fates);
+        order.walk(&mut messages);
         order.check(&mut finding);
         finding
     }
 }
 
 /// What is wrong with the first delivery of a message.
-fn offence(message: &MessageRow, delivery: &DeliveryRow) -> Option<&'static str> {
+fn violation(message: &MessageRow, delivery: &DeliveryRow) -> Option<&'static str> {
     let is_confirmed = message.outcome == Outcome::Delivered;
     let place = (Some(delivery.connection), Some(delivery.sequence));
     if delivery.host != message.dst {

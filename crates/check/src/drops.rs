@@ -26,10 +26,10 @@ pub(crate) fn check(
         if !is_lossless {
             return;
         }
-        match offence(drop, wiring, &mut outages) {
-            Some(offence) => {
+        match violation(drop, wiring, &mut outages) {
+            Some(violation) => {
                 unexcused += 1;
-                finding.breach(offence, || describe(drop));
+                finding.add_violation(violation, || describe(drop));
             }
             None => excused += 1,
         }
@@ -37,7 +37,7 @@ pub(crate) fn check(
     for report in &records.watchdog {
         let WatchdogRow { at_ns, incident, node, port, peer, .. } = *report;
         if incident == Incident::Storm && !outages.is_peer_at_fault((node, port), at_ns) {
-            finding.breach("storms blamed on a healthy node", || {
+            finding.add_violation("storms blamed on a healthy node", || {
                 format!("at {at_ns} ns, node {node} port {port} gave up on node {peer}")
             });
         }
@@ -48,7 +48,7 @@ pub(crate) fn check(
 }
 
 /// What is wrong with the drop of a lossless packet, unless it is excused.
-fn offence(drop: &DropRow, wiring: &Wiring, outages: &mut Outages<'_>) -> Option<&'static str> {
+fn violation(drop: &DropRow, wiring: &Wiring, outages: &mut Outages<'_>) -> Option<&'static str> {
     let end = (drop.node, drop.port);
     match drop.cause {
         DropCause::Overflow => Some("overflow drops"),
@@ -61,7 +61,7 @@ fn offence(drop: &DropRow, wiring: &Wiring, outages: &mut Outages<'_>) -> Option
         }
         DropCause::CrashedOrCut => {
             let is_excused = outages.is_down(end, drop.at_ns)
-                || outages.are_parted(drop.node, drop.dst, drop.at_ns);
+                || outages.are_partitioned(drop.node, drop.dst, drop.at_ns);
             (!is_excused).then_some("drops that no fault explains")
         }
     }

@@ -41,10 +41,12 @@ pub(crate) fn check_status(summary: &Summary) -> Finding {
     let Summary { status, reason, saved, copies, .. } = summary;
     finding.evidence = format!("{}, copies: {copies}", if *saved { "saved" } else { "not saved" });
     if *saved && *copies < 2 {
-        finding.breach("saved on fewer than two machines", || format!("copies is {copies}"));
+        finding.add_violation("saved on fewer than two machines", || format!("copies is {copies}"));
     }
     if let (Status::Finished, Some(reason)) = (status, reason) {
-        finding.breach("finished although it stopped early", || format!("the reason is {reason}"));
+        finding.add_violation("finished although it stopped early", || {
+            format!("the reason is {reason}")
+        });
     }
     finding
 }
@@ -55,7 +57,7 @@ pub(crate) fn check_totals(summary: &Summary, totals: &Totals) -> Finding {
     let Summary { messages, drops, pause, watchdog, .. } = summary;
     let mut compare = |field: &str, claimed: u64, counted: u64| {
         if claimed != counted {
-            finding.breach("totals that disagree with the rows", || {
+            finding.add_violation("totals that disagree with the rows", || {
                 format!("{field} is {claimed}, but the rows give {counted}")
             });
         }

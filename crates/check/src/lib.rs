@@ -9,16 +9,16 @@
 mod deliveries;
 mod drops;
 mod folder;
-mod judgement;
 mod order;
 mod outages;
 mod pauses;
+mod report;
 mod wiring;
 
 use fabric_records::{Error, Records, Run, Status};
 
-pub use judgement::{Breach, Finding, Judgement, Promise, Verdict};
 pub use outages::Outages;
+pub use report::{CheckReport, CheckStatus, Finding, Promise, Violation};
 pub use wiring::Wiring;
 
 use folder::Totals;
@@ -27,21 +27,21 @@ use folder::Totals;
 ///
 /// Tables that cannot be read are an error only where they break no promise and no interruption
 /// explains them.
-pub fn check(run: &Run) -> Result<Judgement, Error> {
+pub fn check(run: &Run) -> Result<CheckReport, Error> {
     let mut saving = folder::check_status(&run.summary);
     match Records::read(run).and_then(|records| check_records(run, &records)) {
-        Ok(judgement) => return Ok(judgement),
+        Ok(report) => return Ok(report),
         Err(Error::Unclosed(_)) if run.summary.status == Status::Incomplete => {}
         Err(error) if run.summary.status == Status::Finished => {
-            saving.breach("unreadable tables in a finished run", || error.to_string());
+            saving.add_violation("unreadable tables in a finished run", || error.to_string());
         }
         Err(error) => return Err(error),
     }
-    Ok(Judgement::new(run, vec![saving]))
+    Ok(CheckReport::new(run, vec![saving]))
 }
 
 /// Judges a run whose tables have been read.
-pub fn check_records(run: &Run, records: &Records) -> Result<Judgement, Error> {
+pub fn check_records(run: &Run, records: &Records) -> Result<CheckReport, Error> {
     let summary = &run.summary;
     let wiring = Wiring::from_rows(summary, &records.ports, &records.nodes);
     let outages = Outages::from_rows(&records.faults, &wiring);
@@ -52,5 +52,5 @@ pub fn check_records(run: &Run, records: &Records) -> Result<Judgement, Error> {
         pauses::check(summary, records, &wiring, &mut totals)?,
         folder::check_totals(summary, &totals),
     ];
-    Ok(Judgement::new(run, findings))
+    Ok(CheckReport::new(run, findings))
 }

@@ -12,21 +12,21 @@ const GROUPS: usize = 13;
 
 /// Takes messages in any order. It keeps only those that come out of turn, or may be at fault.
 #[derive(Default)]
-pub(crate) struct Order([Group; GROUPS]);
+pub(crate) struct OrderChecker([QpGroup; GROUPS]);
 
 /// Messages that have yet to be walked, by group.
 #[derive(Default)]
-pub(crate) struct Fates([Vec<Fate>; GROUPS]);
+pub(crate) struct MessageBatch([Vec<SequencedMessage>; GROUPS]);
 
 /// Some of the connections.
 #[derive(Default)]
-struct Group {
-    lines: FxHashMap<Option<u64>, Line>,
-    held_over: Vec<Fate>,
+struct QpGroup {
+    qps: FxHashMap<Option<u64>, QpProgress>,
+    deferred: Vec<SequencedMessage>,
 }
 
 /// A message on a connection, and when a receiver first handed it over.
-struct Fate {
+struct SequencedMessage {
     connection: Option<u64>,
     sequence: u64,
     id: u64,
@@ -37,27 +37,37 @@ struct Fate {
 
 /// How far one connection has been walked.
 #[derive(Default)]
-struct Line {
+struct QpProgress {
     next_sequence: u64,
     latest_start_ns: Option<u64>,
     latest_received_ns: Option<u64>,
 }
 
-impl Fates {
+impl MessageBatch {
     pub fn add(&mut self, message: &MessageRow, received_ns: Option<u64>) {
         let MessageRow { connection, id, start_ns, outcome, .. } = *message;
         let (Some(sequence), has_failed) = (message.sequence, outcome == Outcome::Failed) else {
             return;
         };
         let waiting = &mut self.0[connection.unwrap_or_default() as usize % GROUPS];
-        waiting.push(Fate { connection, sequence, id, start_ns, received_ns, has_failed });
+        waiting.push(SequencedMessage {
+            connection,
+            sequence,
+            id,
+            start_ns,
+            received_ns,
+            has_failed,
+        });
     }
 }
 
-impl Order {
-    /// Takes all of the `fates`.
-    pub fn walk(&mut self, fates: &mut Fates) {
-        self.0.par_iter_mut().zip(&mut fates.0).for_each(|(group, fates)| group.walk(fates));
+impl OrderChecker {
+    /// Takes all of the `messages`.
+    pub fn walk(&mut self, messages: &mut MessageBatch) {
+        self.0
+            .par_iter_mut()
+            .zip(&mut messages.0)
+            .for_each(|(group, messages)| group.walk(messages));
     }
 
     pub fn check(self, finding: &mut Finding) {
@@ -65,56 +75,61 @@ impl Order {
     }
 }
 
-impl Group {
-    fn walk(&mut self, fates: &mut Vec<Fate>) {
-        for fate in fates.drain(..) {
-            let line = self.lines.entry(fate.connection).or_default();
-            if line.offences(&fate).next().is_none() {
-                line.pass(&fate);
+impl QpGroup {
+    fn walk(&mut self, messages: &mut Vec<SequencedMessage>) {
+        for message in messages.drain(..) {
+            let progress = self.qps.entry(message.connection).or_default();
+            if progress.violations(&message).next().is_none() {
+                progress.advance(&message);
             } else {
-                self.held_over.push(fate);
+                self.deferred.push(message);
             }
         }
     }
 
     /// Walks the rest of each connection, up to the last message that was received.
     fn check(mut self, finding: &mut Finding) {
-        self.held_over.sort_unstable_by_key(|fate| (fate.connection, fate.sequence, fate.id));
-        for fates in self.held_over.chunk_by(|a, b| a.connection == b.connection) {
-            let line = self.lines.entry(fates[0].connection).or_default();
-            let is_within =
-                |it: &Fate| it.received_ns.is_some() || it.sequence < line.next_sequence;
-            let Some(last) = fates.iter().rposition(is_within) else { continue };
-            for fate in &fates[..=last] {
-                let (id, sequence) = (fate.id, fate.sequence);
-                let connection = fate.connection.unwrap_or_default();
+        self.deferred
+            .sort_unstable_by_key(|message| (message.connection, message.sequence, message.id));
+        for messages in self.deferred.chunk_by(|a, b| a.connection == b.connection) {
+            let progress = self.qps.entry(messages[0].connection).or_default();
+            let is_within = |it: &SequencedMessage| {
+                it.received_ns.is_some() || it.sequence < progress.next_sequence
+            };
+            let Some(last) = messages.iter().rposition(is_within) else { continue };
+            for message in &messages[..=last] {
+                let (id, sequence) = (message.id, message.sequence);
+                let connection = message.connection.unwrap_or_default();
                 let describe =
                     || format!("message {id}, number {sequence} on connection {connection}");
-                line.offences(fate).for_each(|offence| finding.breach(offence, describe));
-                line.pass(fate);
+                progress
+                    .violations(message)
+                    .for_each(|violation| finding.add_violation(violation, describe));
+                progress.advance(message);
             }
         }
     }
 }
 
-impl Line {
-    /// What is wrong with `fate`, if it comes next.
-    fn offences(&self, fate: &Fate) -> impl Iterator<Item = &'static str> + use<> {
+impl QpProgress {
+    /// What is wrong with `message`, if it comes next.
+    fn violations(&self, message: &SequencedMessage) -> impl Iterator<Item = &'static str> + use<> {
         let is_in_turn =
-            fate.sequence == self.next_sequence && fate.start_ns >= self.latest_start_ns;
-        let is_early = fate.received_ns.is_some() && fate.received_ns < self.latest_received_ns;
+            message.sequence == self.next_sequence && message.start_ns >= self.latest_start_ns;
+        let is_early =
+            message.received_ns.is_some() && message.received_ns < self.latest_received_ns;
         [
             (!is_in_turn).then_some("messages numbered out of turn"),
-            (fate.received_ns.is_none() && !fate.has_failed).then_some("gaps"),
+            (message.received_ns.is_none() && !message.has_failed).then_some("gaps"),
             is_early.then_some("deliveries out of order"),
         ]
         .into_iter()
         .flatten()
     }
 
-    fn pass(&mut self, fate: &Fate) {
-        self.next_sequence = self.next_sequence.max(fate.sequence.saturating_add(1));
-        self.latest_start_ns = self.latest_start_ns.max(fate.start_ns);
-        self.latest_received_ns = self.latest_received_ns.max(fate.received_ns);
+    fn advance(&mut self, message: &SequencedMessage) {
+        self.next_sequence = self.next_sequence.max(message.sequence.saturating_add(1));
+        self.latest_start_ns = self.latest_start_ns.max(message.start_ns);
+        self.latest_received_ns = self.latest_received_ns.max(message.received_ns);
     }
 }

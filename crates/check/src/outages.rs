@@ -77,7 +77,7 @@ impl<'a> Outages<'a> {
     }
 
     /// Whether faults have left no path between two nodes. Only switches forward.
-    pub fn are_parted(&mut self, from: u32, to: u32, at_ns: u64) -> bool {
+    pub fn are_partitioned(&mut self, from: u32, to: u32, at_ns: u64) -> bool {
         let epoch = self.changes_ns.partition_point(|&change_ns| change_ns <= at_ns);
         if std::mem::replace(&mut self.epoch, epoch) != epoch {
             self.islands.clear();
@@ -87,7 +87,7 @@ impl<'a> Outages<'a> {
         {
             return false;
         }
-        self.islands_of(from, at_ns).is_disjoint(&self.islands_of(to, at_ns))
+        self.components_of(from, at_ns).is_disjoint(&self.components_of(to, at_ns))
     }
 
     fn neighbours(&self, node: u32, at_ns: u64) -> impl Iterator<Item = u32> {
@@ -100,7 +100,7 @@ impl<'a> Outages<'a> {
     }
 
     /// The islands of switches that a node is on or is attached to.
-    fn islands_of(&mut self, node: u32, at_ns: u64) -> BTreeSet<u32> {
+    fn components_of(&mut self, node: u32, at_ns: u64) -> BTreeSet<u32> {
         let switches =
             if self.wiring.is_host(node) { self.switches_beside(node, at_ns) } else { vec![node] };
         for &first in &switches {

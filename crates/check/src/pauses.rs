@@ -19,7 +19,7 @@ pub(crate) fn check(
         totals.add_pause(pause);
         count += 1;
         if pause.until_ns < pause.from_ns {
-            finding.breach("pauses that end before they begin", || describe(pause));
+            finding.add_violation("pauses that end before they begin", || describe(pause));
         }
     })?;
     let sorted = records.pauses.by_queue()?;
@@ -32,13 +32,13 @@ pub(crate) fn check(
             longest_ns = longest_ns.max(until_ns - from_ns);
             if until_ns - from_ns > bound_ns {
                 let pause = PauseRow { node, port, priority, from_ns, until_ns };
-                finding.breach("pauses beyond the bound", || describe(&pause));
+                finding.add_violation("pauses beyond the bound", || describe(&pause));
             }
         }
     }
     if summary.reason.as_deref() == Some(Summary::DEADLOCK) {
         let diagnosis = || summary.diagnosis.first().cloned().unwrap_or_default();
-        finding.breach("deadlocks that were never broken", diagnosis);
+        finding.add_violation("deadlocks that were never broken", diagnosis);
     }
     check_reports(records, totals, &mut finding);
     finding.evidence = format!(
@@ -85,7 +85,7 @@ fn check_reports(records: &Records, totals: &mut Totals, finding: &mut Finding) 
             continue;
         }
         if !ports.iter().all(|port| ports.iter().any(|next| next.node == port.peer)) {
-            finding.breach("reported cycles that do not close", || {
+            finding.add_violation("reported cycles that do not close", || {
                 format!("report {report}, at {at_ns} ns")
             });
         }

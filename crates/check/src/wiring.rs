@@ -6,7 +6,7 @@ use fabric_records::{Error, NodeRow, PortRow, Run, Summary, Table, Tier};
 
 const PICOS_PER_NANO: u64 = 1_000;
 /// The least that Ethernet sends, with its preamble and gap. A pause frame is this size.
-const SMALLEST_FRAME_BYTES: u64 = 84;
+const MIN_FRAME_BYTES: u64 = 84;
 
 /// A node and one of its ports.
 pub(crate) type End = (u32, u16);
@@ -39,13 +39,13 @@ impl Link {
         let flight_ns = port.delay_ps.saturating_add(full_frame).div_ceil(PICOS_PER_NANO);
         // On a short or slow link, a small packet can cross and earn the next pause in less time
         // than a full frame takes. That is progress too.
-        let smallest_trip = port.delay_ps.saturating_add(picos_for(SMALLEST_FRAME_BYTES));
+        let smallest_trip = port.delay_ps.saturating_add(picos_for(MIN_FRAME_BYTES));
         Self {
             far_end: (port.peer, port.peer_port),
             is_lossy: port.loss_ppb > 0,
             flight_ns,
             news_ns: flight_ns
-                .saturating_add(picos_for(2 * SMALLEST_FRAME_BYTES).div_ceil(PICOS_PER_NANO)),
+                .saturating_add(picos_for(2 * MIN_FRAME_BYTES).div_ceil(PICOS_PER_NANO)),
             // A frame there, and the pause back behind a frame. The third flight is for the pause
             // frames themselves.
             echo_ns: (3 * flight_ns).saturating_add(summary.pause_reaction_ns),

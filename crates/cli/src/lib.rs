@@ -6,7 +6,7 @@
 //!     reads = [{ servers = 8, clients = 1, bytes = "256KiB" }]"#.parse()?;
 //! let results = scenario.with_schemes(["dcqcn", "hpcc"])?.compare(&Options::new().seeds(3))?;
 //! println!("{}", results.verdict().sentences.join(" "));
-//! # assert_eq!((results.verdict().standings.len(), results.runs().len()), (2, 6));
+//! # assert_eq!((results.verdict().schemes.len(), results.runs().len()), (2, 6));
 //! # Ok::<(), fabric_bench::Error>(())
 //! ```
 //!

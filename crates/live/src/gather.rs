@@ -51,7 +51,7 @@ pub fn gather(folder: &Folder, plan: &Plan) -> Result<PathBuf> {
     }
     let summary = Summary {
         reason: Some("live".to_owned()),
-        fabric_time_ns: end.as_nanos(),
+        simulated_time_ns: end.as_nanos(),
         placement: format!("live, with the records of {event_logs} of its {nodes} processes"),
         attempts: 1,
         ..fabric_engine::initial_summary(&experiment, &name, &label)

@@ -51,13 +51,13 @@ pub fn position(schema: &SchemaDescriptor, name: &str) -> Option<usize> {
 }
 
 /// A column of a row group, which is read a few rows at a time.
-pub struct Cursor {
+pub struct ColumnCursor {
     name: &'static str,
     reader: ColumnReader,
     is_unsigned: bool,
 }
 
-impl Cursor {
+impl ColumnCursor {
     pub fn open(group: &dyn RowGroupReader, name: &'static str) -> Result<Self> {
         let schema = group.metadata().schema_descr();
         let index = position(schema, name).ok_or_else(|| damaged(name))?;

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use crate::TABLES;
 
-pub(crate) type Cause = Box<dyn std::error::Error + Send + Sync>;
+pub(crate) type BoxError = Box<dyn std::error::Error + Send + Sync>;
 
 /// A failure to write or read a run. Each message is complete: it names the path and the cause.
 #[derive(Debug, thiserror::Error)]
@@ -21,10 +21,10 @@ pub enum Error {
     NotARun(PathBuf),
     /// A file or folder could not be written.
     #[error("cannot write {0}: {1}")]
-    Write(PathBuf, Cause),
+    Write(PathBuf, BoxError),
     /// A file or folder could not be read, or does not hold what it should.
     #[error("cannot read {0}: {1}")]
-    Read(PathBuf, Cause),
+    Read(PathBuf, BoxError),
     /// The table has no Parquet footer yet, and may never get one.
     #[error("cannot read {0}: its run was interrupted or is still going, so it was not closed")]
     Unclosed(PathBuf),
@@ -48,12 +48,12 @@ impl Error {
 }
 
 /// Names the path that a failed operation was working on.
-pub(crate) trait At<T> {
+pub(crate) trait WithPath<T> {
     fn writing(self, path: &Path) -> Result<T, Error>;
     fn reading(self, path: &Path) -> Result<T, Error>;
 }
 
-impl<T, E: Into<Cause>> At<T> for Result<T, E> {
+impl<T, E: Into<BoxError>> WithPath<T> for Result<T, E> {
     fn writing(self, path: &Path) -> Result<T, Error> {
         self.map_err(|cause| Error::Write(path.to_owned(), cause.into()))
     }

@@ -8,7 +8,7 @@
 //! - `writer`, `folder` and `lock` make a folder that is never wrongly marked as finished.
 //! - `table`, `cell` and `column` turn rows into Parquet and back.
 //! - [`Records`] has all of a run's tables at hand. A [`LongTable`] is read again for each pass if
-//!   it is too long to hold, and a [`Pile`] sorts in bounded memory.
+//!   it is too long to hold, and a [`ExternalSorter`] sorts in bounded memory.
 
 mod cell;
 mod column;
@@ -18,9 +18,9 @@ mod loaded;
 mod lock;
 mod long;
 mod pause_order;
-mod pile;
 mod plausible;
 mod run;
+mod sorter;
 mod summary;
 mod table;
 mod tables;
@@ -30,10 +30,10 @@ pub use error::Error;
 pub use folder::{read_plain, run_dir, treat_folders_as_scratch};
 pub use loaded::Table;
 pub use lock::FolderLock;
-pub use long::{Bookmark, LongTable};
+pub use long::{LongTable, TableCursor};
 pub use pause_order::PausesByQueue;
-pub use pile::{Pile, Sorted};
 pub use run::Run;
+pub use sorter::{ExternalSorter, Sorted};
 pub use summary::{
     DropCounts, EcnThresholds, Load, LoadKind, MessageCounts, PauseTotals, Status, Summary,
     WatchdogCounts,

@@ -9,8 +9,8 @@ const HELD_BYTES_PER_NODE: usize = 32 << 10;
 const MIN_HELD_BYTES: usize = 72 << 20;
 
 /// A way to have a table at hand.
-pub(crate) trait Load: Sized {
-    fn load(run: &Run, bytes_max: usize) -> Result<Self, Error>;
+pub(crate) trait ReadTable: Sized {
+    fn load(run: &Run, max_bytes: usize) -> Result<Self, Error>;
 }
 
 impl Records {
@@ -28,7 +28,7 @@ pub struct Table<R> {
     pub(crate) groups: Vec<Vec<R>>,
 }
 
-impl<R: Row> Load for Table<R> {
+impl<R: Row> ReadTable for Table<R> {
     fn load(run: &Run, _: usize) -> Result<Self, Error> {
         run.table()
     }

@@ -3,7 +3,7 @@
 use std::fs::{File, TryLockError};
 use std::path::Path;
 
-use crate::error::{At, Error};
+use crate::error::{Error, WithPath};
 
 /// Keeps others from locking a folder, until it is dropped or its process ends.
 #[derive(Debug)]

@@ -2,13 +2,13 @@
 
 use std::borrow::Cow;
 
-use crate::loaded::Load;
-use crate::{Error, MessageRow, Pile, Row, Run, Table};
+use crate::loaded::ReadTable;
+use crate::{Error, ExternalSorter, MessageRow, Row, Run, Table};
 
-/// A pile may take one part in so many of what a table may, for a table that is held and one that
+/// A sorter may take one part in so many of what a table may, for a table that is held and one that
 /// is not. A dozen are made at once, and a short run's should not need the disk.
-const PILE_ONE_PART_IN_HELD: usize = 4;
-const PILE_ONE_PART_IN_STREAMED: usize = 32;
+const SORTER_MEMORY_DIVISOR_HELD: usize = 4;
+const SORTER_MEMORY_DIVISOR_STREAMED: usize = 32;
 
 /// A table that is held in memory if it is short, and otherwise read again for each pass.
 #[derive(Debug)]
@@ -17,24 +17,24 @@ pub struct LongTable<R> {
     held: Option<Table<R>>,
     row_count: usize,
     group_count: usize,
-    bytes_max: usize,
+    max_bytes: usize,
 }
 
-impl<R: Row> Load for LongTable<R> {
-    fn load(run: &Run, bytes_max: usize) -> Result<Self, Error> {
+impl<R: Row> ReadTable for LongTable<R> {
+    fn load(run: &Run, max_bytes: usize) -> Result<Self, Error> {
         let rows = run.rows::<R>()?;
         let (row_count, group_count) = (rows.row_count(), rows.group_count());
         // Once the messages must be streamed, holding the other tables would save little time.
-        let is_short = run.summary.messages.total <= (bytes_max / size_of::<MessageRow>()) as u64;
-        let fits = row_count <= bytes_max / size_of::<R>();
+        let is_short = run.summary.messages.total <= (max_bytes / size_of::<MessageRow>()) as u64;
+        let fits = row_count <= max_bytes / size_of::<R>();
         let held = (is_short && fits).then(|| run.table()).transpose()?;
-        Ok(Self { run: run.clone(), held, row_count, group_count, bytes_max })
+        Ok(Self { run: run.clone(), held, row_count, group_count, max_bytes })
     }
 }
 
 impl<R: Row> LongTable<R> {
     /// The error for a table that does not agree with the rest of its run.
-    pub fn at_odds(&self, problem: String) -> Error {
+    pub fn inconsistency(&self, problem: String) -> Error {
         Error::Read(crate::folder::table_path(&self.run.dir, R::TABLE), problem.into())
     }
 
@@ -43,15 +43,16 @@ impl<R: Row> LongTable<R> {
         self.held.as_ref()
     }
 
-    /// An empty pile, for sorting something of each row.
-    pub fn pile<const N: usize>(&self) -> Pile<N> {
-        let parts = self.held().map_or(PILE_ONE_PART_IN_STREAMED, |_| PILE_ONE_PART_IN_HELD);
-        Pile::within(self.bytes_max / parts)
+    /// An empty sorter, for sorting something of each row.
+    pub fn sorter<const N: usize>(&self) -> ExternalSorter<N> {
+        let parts =
+            self.held().map_or(SORTER_MEMORY_DIVISOR_STREAMED, |_| SORTER_MEMORY_DIVISOR_HELD);
+        ExternalSorter::within(self.max_bytes / parts)
     }
 
     /// How much of it may be in memory.
-    pub fn bytes_max(&self) -> usize {
-        self.bytes_max
+    pub fn max_bytes(&self) -> usize {
+        self.max_bytes
     }
 
     /// How many rows its file says that it has.
@@ -86,20 +87,20 @@ impl<R: Row> LongTable<R> {
     }
 
     /// A place before the first row, for going through two tables together.
-    pub fn start(&self) -> Bookmark<'_, R> {
-        Bookmark { table: self, next_group: 0, group: Cow::Borrowed(&[]), next_row: 0 }
+    pub fn start(&self) -> TableCursor<'_, R> {
+        TableCursor { table: self, next_group: 0, group: Cow::Borrowed(&[]), next_row: 0 }
     }
 }
 
 /// A place in a [`LongTable`].
-pub struct Bookmark<'a, R: Row> {
+pub struct TableCursor<'a, R: Row> {
     table: &'a LongTable<R>,
     next_group: usize,
     group: Cow<'a, [R]>,
     next_row: usize,
 }
 
-impl<R: Row> Bookmark<'_, R> {
+impl<R: Row> TableCursor<'_, R> {
     /// Moves past the next row, if there is one and it `is_wanted`.
     pub fn next_if(&mut self, is_wanted: impl FnOnce(&R) -> bool) -> Result<Option<&R>, Error> {
         while self.next_row == self.group.len() && self.next_group < self.table.group_count {

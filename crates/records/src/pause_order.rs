@@ -8,12 +8,12 @@ pub struct PausesByQueue(Sorted<3>);
 impl LongTable<PauseRow> {
     /// Sorts them, in bounded memory.
     pub fn by_queue(&self) -> Result<PausesByQueue, Error> {
-        let mut pile = self.pile().with_room_for(self.len());
+        let mut sorter = self.sorter().with_room_for(self.len());
         self.for_each(|&PauseRow { node, port, priority, from_ns, until_ns }| {
             let queue = u64::from(node) << 24 | u64::from(port) << 8 | u64::from(priority);
-            pile.push([queue, from_ns, until_ns]);
+            sorter.push([queue, from_ns, until_ns]);
         })?;
-        Ok(PausesByQueue(pile.sort()))
+        Ok(PausesByQueue(sorter.sort()))
     }
 }
 

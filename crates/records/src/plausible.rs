@@ -4,14 +4,14 @@
 use serde_json::Value as Json;
 
 /// Over a year in nanoseconds, and 36 petabytes.
-const LARGEST_FIGURE: u64 = 1 << 55;
+const MAX_FIGURE: u64 = 1 << 55;
 
 /// Numbers that name things and are never added up.
 const LABELS: [&str; 6] = ["id", "first_id", "connection", "sequence", "report", "seed"];
 
 /// The most that a column or a field with this name may hold.
 pub(crate) fn largest(name: &str) -> u64 {
-    if LABELS.contains(&name) { u64::MAX } else { LARGEST_FIGURE }
+    if LABELS.contains(&name) { u64::MAX } else { MAX_FIGURE }
 }
 
 /// Checks every number in `json`, which is the field called `name`.

@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use crate::error::{At, Error};
+use crate::error::{Error, WithPath};
 use crate::folder::{SCENARIO, STAGING_PREFIX, SUMMARY, read_plain, table_path};
 use crate::tables::open::export_by_name;
 use crate::{Row, Rows, Summary, plausible};

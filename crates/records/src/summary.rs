@@ -39,7 +39,8 @@ pub struct Summary {
     /// The version of the program that made the run.
     pub version: String,
     /// How much simulated time was simulated.
-    pub fabric_time_ns: u64,
+    #[serde(rename = "fabric_time_ns")]
+    pub simulated_time_ns: u64,
     /// How long that took.
     pub wall_seconds: f64,
     /// When the last attempt had made its nodes, and simulated time began to pass.

@@ -19,7 +19,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::column::position;
-use crate::error::{At, Error};
+use crate::error::{Error, WithPath};
 use crate::folder::{open_plain, table_path};
 use crate::tables::open::Tables;
 
@@ -76,12 +76,12 @@ macro_rules! tables {
         }
 
         impl Records {
-            /// Reads the tables side by side. A long one stays on disk if it is over `bytes_max`.
-            pub fn read_within(run: &$crate::Run, bytes_max: usize) -> Result<Self, $crate::Error> {
-                use $crate::loaded::Load;
+            /// Reads the tables side by side. A long one stays on disk if it is over `max_bytes`.
+            pub fn read_within(run: &$crate::Run, max_bytes: usize) -> Result<Self, $crate::Error> {
+                use $crate::loaded::ReadTable;
                 $(let mut $table = None;)+
                 rayon::scope(|scope| {
-                    $(scope.spawn(|_| $table = Some(Load::load(run, bytes_max)));)+
+                    $(scope.spawn(|_| $table = Some(ReadTable::load(run, max_bytes)));)+
                 });
                 Ok(Self { $($table: $table.expect("the scope has ended")?,)+ })
             }
@@ -98,7 +98,7 @@ macro_rules! tables {
 
             use super::*;
             use $crate::cell::{declare_column, write_column};
-            use $crate::column::Cursor;
+            use $crate::column::ColumnCursor;
             use $crate::table::{WriteColumn, Columnar, ROWS_PER_BATCH, ROWS_PER_GROUP, TableWriter};
             use $crate::table::UNPOISONED;
             use $crate::{Error, Row, Run};
@@ -145,7 +145,7 @@ macro_rules! tables {
                         &[$(|rows, column| write_column(column, rows, |row| &row.$column)),+];
 
                     fn read_group(group: &dyn RowGroupReader) -> ParquetResult<Vec<Self>> {
-                        $(let mut $column = Cursor::open(group, stringify!($column))?;)+
+                        $(let mut $column = ColumnCursor::open(group, stringify!($column))?;)+
                         let count = usize::try_from(group.metadata().num_rows())?;
                         // A damaged file may claim any number of rows.
                         let mut rows = Vec::with_capacity(count.min(ROWS_PER_GROUP));

@@ -8,7 +8,7 @@ use std::thread::{self, JoinHandle};
 
 use bytes::Bytes;
 
-use crate::error::{At, Error};
+use crate::error::{Error, WithPath};
 use crate::folder::{
     SCENARIO, STAGING_PREFIX, SUMMARY, sync_together, table_path, write_after, write_atomically,
 };
@@ -20,27 +20,27 @@ use crate::{FolderLock, Row, Run, Status, Summary, TABLES};
 pub struct RunWriter {
     dir: PathBuf,
     tables: Tables,
-    chores: Chores,
+    tasks: BackgroundTasks,
     /// Shows that the run is alive, for exactly as long as it is.
     _lock: FolderLock,
 }
 
 /// Waits for the disk that a run need not share. They are over before the folder is given up.
 #[derive(Default)]
-struct Chores(Vec<JoinHandle<Result<(), Error>>>);
+struct BackgroundTasks(Vec<JoinHandle<Result<(), Error>>>);
 
-impl Chores {
-    fn begin(&mut self, chore: impl FnOnce() -> Result<(), Error> + Send + 'static) {
-        self.0.push(thread::spawn(chore));
+impl BackgroundTasks {
+    fn begin(&mut self, task: impl FnOnce() -> Result<(), Error> + Send + 'static) {
+        self.0.push(thread::spawn(task));
     }
 
     fn wait(&mut self) -> Result<(), Error> {
-        let ends = self.0.drain(..).map(|chore| chore.join().expect("chores do not panic"));
+        let ends = self.0.drain(..).map(|task| task.join().expect("tasks do not panic"));
         Vec::from_iter(ends).into_iter().collect()
     }
 }
 
-impl Drop for Chores {
+impl Drop for BackgroundTasks {
     fn drop(&mut self) {
         _ = self.wait();
     }
@@ -72,9 +72,9 @@ impl RunWriter {
             renamed => renamed.writing(dir)?,
         }
         staged.disable_cleanup(true);
-        let (mut chores, parent) = (Chores::default(), parent.to_owned());
-        chores.begin(|| sync_together(&[parent]));
-        Ok(Self { dir: dir.to_owned(), tables: Tables::create(dir)?, chores, _lock: lock })
+        let (mut tasks, parent) = (BackgroundTasks::default(), parent.to_owned());
+        tasks.begin(|| sync_together(&[parent]));
+        Ok(Self { dir: dir.to_owned(), tables: Tables::create(dir)?, tasks, _lock: lock })
     }
 
     /// Takes over the folder of a run that was cut short, with empty tables, and says how many
@@ -86,8 +86,8 @@ impl RunWriter {
             return Err(Error::Exists(dir.to_owned()));
         }
         write_summary(dir, &interrupted(&summary))?;
-        let (tables, chores) = (empty_tables(dir)?, Chores::default());
-        let writer = Self { dir: dir.to_owned(), tables, chores, _lock: lock };
+        let (tables, tasks) = (empty_tables(dir)?, BackgroundTasks::default());
+        let writer = Self { dir: dir.to_owned(), tables, tasks, _lock: lock };
         Ok((writer, summary.attempts))
     }
 
@@ -127,7 +127,7 @@ impl RunWriter {
             return Err("an attachment needs a plain file name of its own").writing(&path);
         }
         let (dir, name) = (self.dir.clone(), name.to_owned());
-        self.chores.begin(move || write_atomically(&dir, &name, &bytes));
+        self.tasks.begin(move || write_atomically(&dir, &name, &bytes));
         Ok(())
     }
 
@@ -141,7 +141,7 @@ impl RunWriter {
     /// `incomplete`.
     pub fn finish(mut self, summary: &Summary) -> Result<(), Error> {
         self.tables.close()?;
-        self.chores.wait()?;
+        self.tasks.wait()?;
         let tables = TABLES.iter().map(|table| table_path(&self.dir, table));
         let earlier = tables.chain([self.dir.clone()]).collect();
         write_after(earlier, &self.dir, SUMMARY, &json(&self.dir, summary)?)

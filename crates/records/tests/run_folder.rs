@@ -211,7 +211,7 @@ fn a_figure_that_no_run_can_have_is_refused_but_any_id_or_seed_is_taken() {
     assert_eq!(all::<MessageRow>(&large_id.unwrap())[0].id, u64::MAX);
     let late = folder("b", MessageRow { acked_ns: Some(u64::MAX), ..message(1) }, finished(1));
     assert!(csv(&late.unwrap(), "messages").unwrap_err().contains("acked_ns"));
-    let long = folder("c", message(1), Summary { fabric_time_ns: u64::MAX, ..finished(1) });
+    let long = folder("c", message(1), Summary { simulated_time_ns: u64::MAX, ..finished(1) });
     assert!(long.unwrap_err().contains("`fabric_time_ns` cannot be"));
 }
 

@@ -1,6 +1,6 @@
 //! Runs, grouped by scheme, measured and judged.
 
-use fabric_check::Judgement;
+use fabric_check::CheckReport;
 use fabric_records::{Error, Records, Run, Summary};
 use rayon::prelude::*;
 
@@ -10,7 +10,7 @@ use crate::measure::{Congestion, Traffic, has_records};
 use crate::metrics::Measures;
 use crate::timeline::{self, Timeline};
 use crate::verdict::Diagnoses;
-use crate::{Metrics, Setup, Sources, Verdict, page, render};
+use crate::{Metrics, Provenances, Setup, Verdict, page, render};
 
 /// Runs are read side by side while they have no more messages than this between them, which keeps
 /// their tables to about a gigabyte.
@@ -26,18 +26,18 @@ type Read<'a> = dyn Fn(&Run) -> Result<Records, Error> + Sync + 'a;
 #[derive(Clone, Debug)]
 pub struct Comparison {
     /// One for each scheme, in the order first seen.
-    pub columns: Vec<Column>,
+    pub variants: Vec<Variant>,
     /// Which to choose.
     pub verdict: Verdict,
 }
 
 /// One scheme, with the figures of all its seeds pooled.
 #[derive(Clone, Debug, Default)]
-pub struct Column {
+pub struct Variant {
     /// The scheme's label.
     pub scheme: String,
     /// Its runs.
-    pub seeds: Vec<Seed>,
+    pub seeds: Vec<AnalysedRun>,
     /// How the load fared.
     pub traffic: Traffic,
     /// What that did to the fabric.
@@ -46,7 +46,7 @@ pub struct Column {
 
 /// One run of a scheme.
 #[derive(Clone, Debug)]
-pub struct Seed {
+pub struct AnalysedRun {
     /// Its summary.
     pub summary: Summary,
     /// What it was given, or why that cannot be read.
@@ -56,11 +56,11 @@ pub struct Seed {
     /// Its figures by name.
     pub metrics: Metrics,
     /// What those figures were taken from.
-    pub sources: Sources,
+    pub sources: Provenances,
     /// Why it missed each requirement that it missed.
     pub diagnoses: Diagnoses,
     /// How the four promises fared.
-    pub promises: Judgement,
+    pub promises: CheckReport,
     /// Why it went as it did, if it left records.
     pub explanation: Option<Explanation>,
     /// Only one seed of each scheme has one.
@@ -78,34 +78,34 @@ impl Comparison {
         Self::reading(runs, setup_of, &Records::read)
     }
 
-    /// The same as [`Self::of`], if no table may take more than `bytes_max` of memory.
-    pub fn within(runs: &[Run], bytes_max: usize) -> Result<Self, Error> {
-        Self::reading(runs, &Setup::of, &|run| Records::read_within(run, bytes_max))
+    /// The same as [`Self::of`], if no table may take more than `max_bytes` of memory.
+    pub fn within(runs: &[Run], max_bytes: usize) -> Result<Self, Error> {
+        Self::reading(runs, &Setup::of, &|run| Records::read_within(run, max_bytes))
     }
 
     fn reading(runs: &[Run], setup_of: &SetupOf<'_>, read: &Read<'_>) -> Result<Self, Error> {
         rayon::spawn(page::prepare);
         let largest = runs.iter().map(|run| run.summary.messages.total).max().unwrap_or(0);
         let at_once = (MESSAGES_AT_ONCE / largest.max(1)).max(1) as usize;
-        let mut columns: Vec<Column> = Vec::new();
+        let mut variants: Vec<Variant> = Vec::new();
         let featured = timeline::featured(runs);
         let measure = |run: &Run| {
             let timelines = featured.iter().any(|it| it.dir == run.dir).then_some(featured.len());
-            Seed::of(run, timelines, setup_of, read)
+            AnalysedRun::of(run, timelines, setup_of, read)
         };
         for batch in runs.chunks(at_once) {
             for (seed, traffic) in batch.par_iter().map(measure).collect::<Result<Vec<_>, _>>()? {
                 let scheme = &seed.summary.scheme;
-                match columns.iter_mut().find(|column| column.scheme == *scheme) {
-                    Some(column) => column,
+                match variants.iter_mut().find(|variant| variant.scheme == *scheme) {
+                    Some(variant) => variant,
                     None => {
-                        columns.push_mut(Column { scheme: scheme.clone(), ..Column::default() })
+                        variants.push_mut(Variant { scheme: scheme.clone(), ..Variant::default() })
                     }
                 }
                 .add(seed, traffic);
             }
         }
-        Ok(Self { verdict: judge(&columns), columns })
+        Ok(Self { verdict: judge(&variants), variants })
     }
 
     /// A table for a terminal, with a column for each scheme and no final newline.
@@ -138,11 +138,11 @@ impl Comparison {
     }
 
     pub(crate) fn summaries(&self) -> impl Iterator<Item = &Summary> {
-        self.columns.iter().flat_map(|column| &column.seeds).map(|seed| &seed.summary)
+        self.variants.iter().flat_map(|variant| &variant.seeds).map(|seed| &seed.summary)
     }
 }
 
-impl Seed {
+impl AnalysedRun {
     /// Its incasts, in order of their start.
     pub fn incasts(&self) -> &[Incast] {
         self.explanation.as_ref().map_or(&[], |explanation| &explanation.incasts)
@@ -166,7 +166,7 @@ impl Seed {
                 setup,
                 congestion: None,
                 metrics,
-                sources: Sources::new(),
+                sources: Provenances::new(),
                 diagnoses: Diagnoses::new(),
                 promises,
                 explanation: None,
@@ -198,8 +198,8 @@ impl Seed {
     }
 }
 
-impl Column {
-    fn add(&mut self, seed: Seed, traffic: Traffic) {
+impl Variant {
+    fn add(&mut self, seed: AnalysedRun, traffic: Traffic) {
         if let Some(congestion) = &seed.congestion {
             self.congestion.pool(congestion);
             self.traffic.pool(traffic);
@@ -214,7 +214,7 @@ impl Column {
 
     /// The incasts of all its seeds.
     pub fn incasts(&self) -> impl Iterator<Item = &Incast> {
-        self.seeds.iter().flat_map(Seed::incasts)
+        self.seeds.iter().flat_map(AnalysedRun::incasts)
     }
 
     /// The run that the page shows over time.

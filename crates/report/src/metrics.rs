@@ -11,7 +11,7 @@ use crate::measure::{
     Backgrounds, Congestion, HostGroups, Traffic, by_load, deadlocks, flows, paused_shares,
 };
 use crate::units::{Bytes, GigabitsPerSecond, GigabytesPerSecond, Nanos, Plain, Slowdown};
-use crate::{Setup, Source, Sources};
+use crate::{Provenance, Provenances, Setup};
 
 /// A flow file may have a tag for every message. In a run with more tags than this, only the loads
 /// that requirements name get figures of their own.
@@ -27,7 +27,7 @@ pub struct Metrics(BTreeMap<MetricKey, Figure>);
 /// A run's figures, with what they were taken from.
 pub(crate) struct Measures {
     pub metrics: Metrics,
-    pub sources: Sources,
+    pub sources: Provenances,
     pub traffic: Traffic,
     pub congestion: Congestion,
 }
@@ -39,7 +39,7 @@ impl Metrics {
         run: &Summary,
         records: &Records,
         setup: Option<&Setup>,
-    ) -> Result<(Self, Sources), Error> {
+    ) -> Result<(Self, Provenances), Error> {
         let Measures { metrics, sources, .. } = Measures::of(run, records, setup)?;
         Ok((metrics, sources))
     }
@@ -87,11 +87,11 @@ impl Measures {
         flows::offer_fairnesses(&mut of_loads, run, messages, &traffic, host_groups, tags)?;
         flows::offer_victim_share(&mut of_loads, &traffic);
 
-        let (mut metrics, mut sources) = (Metrics::default(), Sources::new());
+        let (mut metrics, mut sources) = (Metrics::default(), Provenances::new());
         for (key, figure, source) in of_loads.into_figures().chain(paused?.into_figures()) {
             metrics.0.insert(key.clone(), Figure(figure));
             // The key of one load's figure already says which load it comes from.
-            if source != (Source { load: key.load.clone(), ..Source::default() }) {
+            if source != (Provenance { load: key.load.clone(), ..Provenance::default() }) {
                 sources.insert(key, source);
             }
         }

@@ -2,7 +2,7 @@
 
 use std::marker::PhantomData;
 
-use fabric_records::{Pile, Sorted};
+use fabric_records::{ExternalSorter, Sorted};
 
 const SIGN: u64 = 1 << 63;
 
@@ -17,13 +17,13 @@ pub struct Samples<Q> {
 /// Takes observations one at a time.
 #[derive(Default)]
 pub(crate) struct Sampler<Q> {
-    keys: Pile<1>,
+    keys: ExternalSorter<1>,
     quantity: PhantomData<Q>,
 }
 
 impl<Q: Into<f64>> Sampler<Q> {
-    /// It adds to a pile that is empty, or holds only other observations.
-    pub fn on(keys: Pile<1>) -> Self {
+    /// It adds to a sorter that is empty, or holds only other observations.
+    pub fn on(keys: ExternalSorter<1>) -> Self {
         Self { keys, quantity: PhantomData }
     }
 
@@ -122,7 +122,7 @@ mod tests {
 
     #[test]
     fn percentiles_are_exact_when_most_observations_are_on_disk() {
-        let mut sampler = Sampler::on(Pile::within(800));
+        let mut sampler = Sampler::on(ExternalSorter::within(800));
         (0..990).for_each(|k| sampler.push(f64::from(k * 7 % 990 - 10) / 4.0));
         (0..10).for_each(|_| sampler.push(f64::INFINITY));
         let samples = sampler.finish();

@@ -73,15 +73,15 @@ impl Nanos {
 /// A point in a run. From one second on it is shown to the microsecond, since HPCC's flow files
 /// start at 2 s and are over within three digits of that.
 #[derive(Clone, Copy, Debug)]
-pub struct Moment(pub Nanos);
+pub struct Timestamp(pub Nanos);
 
-impl From<u64> for Moment {
+impl From<u64> for Timestamp {
     fn from(ns: u64) -> Self {
         Self(ns.into())
     }
 }
 
-impl Display for Moment {
+impl Display for Timestamp {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         match self.0 {
             Nanos(ns @ 1e9..f64::INFINITY) => write!(formatter, "{} s", (ns / 1e3).round() / 1e6),
@@ -122,7 +122,7 @@ mod tests {
 
     #[test]
     fn moments_after_a_late_start_are_told_apart() {
-        assert_eq!(Moment::from(36_049).to_string(), "36 µs");
-        assert_eq!(Moment::from(2_000_036_049).to_string(), "2.000036 s");
+        assert_eq!(Timestamp::from(36_049).to_string(), "36 µs");
+        assert_eq!(Timestamp::from(2_000_036_049).to_string(), "2.000036 s");
     }
 }

@@ -11,7 +11,7 @@ use fabric_records::{Records, Run, Summary};
 use fabric_report::explain::diagnose;
 use fabric_report::measure::has_records;
 use fabric_report::verdict::Diagnoses;
-use fabric_report::{Metrics, Requirement, Setup, Sources, Trial};
+use fabric_report::{Metrics, Provenances, Requirement, RunResult, Setup};
 use fabric_scenario::Scenario;
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +37,7 @@ pub struct MeasuredRun {
     pub metrics: Metrics,
     /// What those figures were taken from.
     #[serde(default)]
-    pub sources: Sources,
+    pub sources: Provenances,
     /// What its scenario requires, so that it can be judged where the scenario is not at hand.
     #[serde(default)]
     pub requirements: Vec<Requirement>,
@@ -129,9 +129,9 @@ impl MeasuredRun {
         })
     }
 
-    pub(crate) fn trial(&self) -> Trial {
+    pub(crate) fn result(&self) -> RunResult {
         let Self { summary, metrics, sources, diagnoses, broken_promises, .. } = self.clone();
-        Trial::new(&summary, metrics, sources, diagnoses, broken_promises)
+        RunResult::new(&summary, metrics, sources, diagnoses, broken_promises)
     }
 
     /// Whether doing the run again would give the same. A deadlock is a result, and so is a broken

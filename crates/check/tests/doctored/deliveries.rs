@@ -5,7 +5,7 @@ use crate::records::Records;
 fn breaches_after(doctor: impl FnOnce(&mut Records)) -> Vec<&'static str> {
     let mut records = Records::clean();
     doctor(&mut records);
-    records.breaches(2)
+    records.violations(2)
 }
 
 #[test]
@@ -26,13 +26,13 @@ fn a_gap_is_allowed_only_where_the_message_failed() {
     records.summary.status = Status::Incomplete;
     records.deliveries.remove(1);
     records.messages[1].outcome = Outcome::Unfinished;
-    assert_eq!(records.breaches(2), ["gaps"]);
+    assert_eq!(records.violations(2), ["gaps"]);
 
     records.messages[1].outcome = Outcome::Failed;
     assert!(records.keeps(2));
 
     records.messages.remove(1);
-    assert_eq!(records.breaches(2), ["messages numbered out of turn"]);
+    assert_eq!(records.violations(2), ["messages numbered out of turn"]);
 }
 
 #[test]
@@ -87,7 +87,7 @@ fn a_message_listed_twice_is_caught_each_time() {
     let mut records = Records::clean();
     records.messages.extend(vec![records.messages[0].clone(); 2]);
     assert!(records.printed().contains("messages listed twice: 2"));
-    assert_eq!(records.breaches(2), ["messages listed twice"]);
+    assert_eq!(records.violations(2), ["messages listed twice"]);
 }
 
 #[test]

@@ -30,7 +30,7 @@ fn no_fault_excuses_an_overflow_a_flush_or_an_expiry() {
 #[test]
 fn a_drop_on_a_healthy_node_is_caught() {
     for elsewhere in [vec![], vec![fault(FaultKind::Crash, 0, None)]] {
-        assert_eq!(drop_at(15_000, DropCause::CrashedOrCut, &elsewhere).breaches(1), UNEXPLAINED);
+        assert_eq!(drop_at(15_000, DropCause::CrashedOrCut, &elsewhere).violations(1), UNEXPLAINED);
     }
 }
 
@@ -49,9 +49,9 @@ fn a_fault_excuses_nothing_before_it_begins_or_once_the_wire_has_emptied() {
     for a in [FAR, 1] {
         let drop =
             |at_ns| drop_at(at_ns, DropCause::CrashedOrCut, &[fault(FaultKind::Crash, a, None)]);
-        assert_eq!(drop(9_999).breaches(1), UNEXPLAINED);
+        assert_eq!(drop(9_999).violations(1), UNEXPLAINED);
         assert!(drop(10_000).keeps(1) && drop(21_300).keeps(1));
-        assert_eq!(drop(21_400).breaches(1), UNEXPLAINED);
+        assert_eq!(drop(21_400).violations(1), UNEXPLAINED);
     }
 }
 
@@ -60,7 +60,7 @@ fn only_a_storm_excuses_the_few_more_nanoseconds_that_the_news_of_its_end_takes(
     for (kind, last_ns) in [(FaultKind::Crash, 21_335), (FaultKind::PauseStorm, 21_349)] {
         let drop = |at_ns| drop_at(at_ns, DropCause::CrashedOrCut, &[fault(kind, FAR, None)]);
         assert!(drop(last_ns).keeps(1), "{kind}");
-        assert_eq!(drop(last_ns + 1).breaches(1), UNEXPLAINED);
+        assert_eq!(drop(last_ns + 1).violations(1), UNEXPLAINED);
     }
 }
 
@@ -68,13 +68,13 @@ fn only_a_storm_excuses_the_few_more_nanoseconds_that_the_news_of_its_end_takes(
 fn a_cut_link_does_not_excuse_the_one_beside_it() {
     let cut = |port| FaultRow { port: Some(port), ..fault(FaultKind::LinkDown, NEAR, Some(FAR)) };
     assert!(drop_at(15_000, DropCause::CrashedOrCut, &[cut(2)]).keeps(1));
-    assert_eq!(drop_at(15_000, DropCause::CrashedOrCut, &[cut(3)]).breaches(1), UNEXPLAINED);
+    assert_eq!(drop_at(15_000, DropCause::CrashedOrCut, &[cut(3)]).violations(1), UNEXPLAINED);
 }
 
 #[test]
 fn only_a_lossy_link_may_corrupt_a_packet() {
     let mut records = drop_at(15_000, DropCause::LinkError, &[]);
-    assert_eq!(records.breaches(1), ["errors on a link that has no loss"]);
+    assert_eq!(records.violations(1), ["errors on a link that has no loss"]);
     records.ports.iter_mut().for_each(|port| port.loss_ppb = 1);
     assert!(records.keeps(1));
 }
@@ -93,13 +93,13 @@ fn cutting_off_a_healthy_node_is_caught() {
     };
     let mut records = Records { watchdog: vec![storm], ..Records::clean() };
     records.faults = vec![fault(FaultKind::PauseStorm, FAR, None)];
-    assert_eq!(records.breaches(1), ["storms blamed on a healthy node"]);
+    assert_eq!(records.violations(1), ["storms blamed on a healthy node"]);
 
     records.faults = vec![fault(FaultKind::PauseStorm, 1, None)];
     assert!(records.keeps(1));
 
     records.watchdog[0].at_ns = 30_000;
-    assert_eq!(records.breaches(1), ["storms blamed on a healthy node"]);
+    assert_eq!(records.violations(1), ["storms blamed on a healthy node"]);
 }
 
 /// Both links between the switches are down from 10 µs until 20 µs.
@@ -120,7 +120,7 @@ fn a_path_that_has_come_back_excuses_nothing_though_another_link_is_still_down()
     records.drops = [15_000, 21_335].map(drop_at_the_source).to_vec();
     assert!(records.keeps(1));
     records.drops.push(drop_at_the_source(21_336));
-    assert_eq!(records.breaches(1), UNEXPLAINED);
+    assert_eq!(records.violations(1), UNEXPLAINED);
 }
 
 #[test]
@@ -128,7 +128,7 @@ fn a_host_with_two_links_forwards_nothing_but_can_be_reached_by_either() {
     let mut records = Records { faults: vec![switches_parted()], ..Records::clean() };
     records.link(1, 4, NEAR);
     records.drops = vec![drop_at_the_source(15_000)];
-    assert_eq!(records.breaches(1), UNEXPLAINED);
+    assert_eq!(records.violations(1), UNEXPLAINED);
 
     records.drops = vec![DropRow { node: FAR, src: 1, dst: 0, ..drop_at_the_source(15_000) }];
     assert!(records.keeps(1));
@@ -141,7 +141,7 @@ fn no_fault_parts_a_host_from_itself_or_from_a_host_that_it_has_a_cable_to() {
     records.link(0, 4, 1);
     for dst in [0, 1] {
         records.drops = vec![DropRow { port: 4, dst, ..drop_at_the_source(15_000) }];
-        assert_eq!(records.breaches(1), UNEXPLAINED, "{dst}");
+        assert_eq!(records.violations(1), UNEXPLAINED, "{dst}");
     }
 }
 

@@ -1,18 +1,18 @@
-use fabric_check::{Verdict, check};
+use fabric_check::{CheckStatus, check};
 use fabric_records::{Run, RunWriter, Status, TABLES};
 
 use crate::records::Records;
 
 #[test]
 fn clean_records_keep_every_promise() {
-    assert_eq!(Records::clean().judge().verdict(), Verdict::Kept);
+    assert_eq!(Records::clean().judge().status(), CheckStatus::Kept);
 }
 
 #[test]
 fn saved_needs_two_copies() {
     let mut records = Records::clean();
     records.summary.saved = true;
-    assert_eq!(records.breaches(4), ["saved on fewer than two machines"]);
+    assert_eq!(records.violations(4), ["saved on fewer than two machines"]);
     records.summary.copies = 2;
     assert!(records.keeps(4));
 }
@@ -30,7 +30,7 @@ fn a_finished_run_needs_every_table() {
     for table in TABLES {
         let (_desk, run) = Records::clean().write();
         std::fs::write(run.dir.join(format!("{table}.parquet")), "PAR1").unwrap();
-        assert_eq!(check(&run).unwrap().verdict(), Verdict::Broken, "{table}");
+        assert_eq!(check(&run).unwrap().status(), CheckStatus::Broken, "{table}");
     }
 }
 
@@ -40,10 +40,10 @@ fn a_run_that_died_is_incomplete_and_is_not_said_to_have_kept_anything_of_the_fa
     let dir = desk.path().join("run");
     drop(RunWriter::create(&dir, &Records::clean().summary, "").unwrap());
 
-    let judgement = check(&Run::open(&dir).unwrap()).unwrap();
+    let report = check(&Run::open(&dir).unwrap()).unwrap();
 
-    assert_eq!(judgement.verdict(), Verdict::Incomplete);
-    assert_eq!(judgement.to_string().matches("not judged").count(), 3);
+    assert_eq!(report.status(), CheckStatus::Incomplete);
+    assert_eq!(report.to_string().matches("not judged").count(), 3);
 }
 
 #[test]

@@ -19,15 +19,15 @@ fn split_by(gap_ns: u64) -> Records {
 fn a_long_pause_is_caught_in_the_escape_class_too() {
     assert!(paused(&[(5, BOUND_NS + 5)]).keeps(3));
     let mut records = paused(&[(5, BOUND_NS + 6)]);
-    assert_eq!(records.breaches(3), TOO_LONG);
+    assert_eq!(records.violations(3), TOO_LONG);
     records.pauses[0].priority = 8;
-    assert_eq!(records.breaches(3), TOO_LONG);
+    assert_eq!(records.violations(3), TOO_LONG);
 }
 
 #[test]
 fn a_release_shorter_than_a_frame_is_no_release() {
-    assert_eq!(split_by(0).breaches(3), TOO_LONG);
-    assert_eq!(split_by(333).breaches(3), TOO_LONG);
+    assert_eq!(split_by(0).violations(3), TOO_LONG);
+    assert_eq!(split_by(333).violations(3), TOO_LONG);
     assert!(split_by(334).keeps(3));
 }
 
@@ -56,15 +56,15 @@ fn sending(packets: usize, times: &[(u64, u64)]) -> Records {
 fn a_port_that_sends_a_frame_between_brief_pauses_is_not_stuck() {
     let busy = |times: &[_]| sending(times.len(), times);
     assert!(busy(&brief(0, 200)).keeps(3));
-    assert_eq!(busy(&brief(0, 0)).breaches(3), TOO_LONG);
+    assert_eq!(busy(&brief(0, 0)).violations(3), TOO_LONG);
 
     let after_a_long_one = [vec![(0, 50_000)], brief(50_200, 200)].concat();
-    assert_eq!(busy(&after_a_long_one).breaches(3), TOO_LONG);
+    assert_eq!(busy(&after_a_long_one).violations(3), TOO_LONG);
 }
 
 #[test]
 fn a_port_that_sends_nothing_between_brief_pauses_is_stuck() {
-    assert_eq!(sending(10, &brief(0, 200)).breaches(3), TOO_LONG);
+    assert_eq!(sending(10, &brief(0, 200)).violations(3), TOO_LONG);
 }
 
 #[test]
@@ -79,7 +79,7 @@ fn a_run_that_ends_in_deadlock_breaks_the_promise_before_the_bound_is_reached() 
     let mut records = paused(&[(0, 10)]);
     records.summary.status = Status::Incomplete;
     records.summary.reason = Some("deadlock".to_owned());
-    assert_eq!(records.breaches(3), ["deadlocks that were never broken"]);
+    assert_eq!(records.violations(3), ["deadlocks that were never broken"]);
 }
 
 #[test]
@@ -98,13 +98,13 @@ fn a_reported_cycle_must_close() {
     let mut records = Records { watchdog, ..Records::clean() };
     assert!(records.keeps(3));
     records.watchdog.pop();
-    assert_eq!(records.breaches(3), ["reported cycles that do not close"]);
+    assert_eq!(records.violations(3), ["reported cycles that do not close"]);
 }
 
 #[test]
 fn a_pause_may_take_no_time_but_may_not_end_before_it_begins() {
     assert!(paused(&[(5, 5)]).keeps(3));
-    assert_eq!(paused(&[(5, 4)]).breaches(3), ["pauses that end before they begin"]);
+    assert_eq!(paused(&[(5, 4)]).violations(3), ["pauses that end before they begin"]);
 }
 
 #[test]
@@ -112,7 +112,7 @@ fn a_port_that_left_no_row_has_sent_only_what_its_peer_received() {
     let times = brief(0, 200);
     let mut records = sending(times.len(), &times);
     records.ports.retain(|port| port.node != NEAR);
-    assert_eq!(records.breaches(3), TOO_LONG);
+    assert_eq!(records.violations(3), TOO_LONG);
     records.ports.iter_mut().for_each(|port| port.received_packets = times.len() as u64);
     assert!(records.keeps(3));
 }

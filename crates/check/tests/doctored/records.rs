@@ -1,6 +1,6 @@
 //! The records of a small, clean run, to be doctored.
 
-use fabric_check::{Judgement, check};
+use fabric_check::{CheckReport, check};
 use fabric_records::*;
 use tempfile::TempDir;
 
@@ -67,7 +67,7 @@ impl Records {
         (desk, Run::open(&dir).unwrap())
     }
 
-    pub fn judge(&self) -> Judgement {
+    pub fn judge(&self) -> CheckReport {
         check(&self.write().1).unwrap()
     }
 
@@ -76,12 +76,12 @@ impl Records {
     }
 
     /// The ways in which the promise of this number is broken.
-    pub fn breaches(&self, promise: usize) -> Vec<&'static str> {
-        self.judge().findings[promise - 1].breaches.keys().copied().collect()
+    pub fn violations(&self, promise: usize) -> Vec<&'static str> {
+        self.judge().findings[promise - 1].violations.keys().copied().collect()
     }
 
     pub fn keeps(&self, promise: usize) -> bool {
-        self.breaches(promise).is_empty()
+        self.violations(promise).is_empty()
     }
 }
 

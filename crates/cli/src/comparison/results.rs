@@ -81,7 +81,7 @@ impl Results {
                  {left_out}. `fabric-bench report DIR --like RUN` reports on them."
             ));
         }
-        let measured = comparison.columns.iter().flat_map(|scheme| &scheme.seeds);
+        let measured = comparison.variants.iter().flat_map(|scheme| &scheme.seeds);
         let metrics: HashMap<_, _> = measured
             .map(|it| ((it.summary.scheme.clone(), it.summary.seed), &it.metrics))
             .collect();

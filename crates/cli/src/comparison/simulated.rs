@@ -120,7 +120,7 @@ impl Simulated {
             summary.diagnosis.join(";\n"),
             summary.scheme,
             summary.seed,
-            Nanos::from(summary.fabric_time_ns),
+            Nanos::from(summary.simulated_time_ns),
         );
         Err(Error::PauseBoundTooTight { safe_bound_ns, message })
     }

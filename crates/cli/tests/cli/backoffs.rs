@@ -41,7 +41,7 @@ fn run(scenario: &str, rows: &str, args: &str) -> (Vec<Incast>, String) {
     let test_dir = test_dir(scenario, rows);
     test_dir.call(&format!("run scenario.toml --out out --threads 2 {args}")).exits(0);
     let comparison = Comparison::of(&Run::find(&test_dir.path("out")).unwrap()).unwrap();
-    (comparison.columns[0].seeds[0].incasts().to_vec(), comparison.answers())
+    (comparison.variants[0].seeds[0].incasts().to_vec(), comparison.answers())
 }
 
 #[test]

@@ -10,7 +10,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
-use fabric_check::{Outages, Verdict, Wiring};
+use fabric_check::{CheckStatus, Outages, Wiring};
 use fabric_engine::{Placement, RunControl, RunOutput};
 use fabric_model::Experiment;
 use fabric_records::{
@@ -86,9 +86,9 @@ fn try_seed(seed: u64) -> Option<Troubles> {
     try_on_test_dir("CAMPAIGN_SEEDS", seed, |test_dir| {
         let (scenario, scheme) = write_with_faults(test_dir, seed);
         let (experiment, run) = run_scenario(test_dir, &scenario, scheme, "run");
-        let judgement = fabric_check::check(&run).unwrap();
-        if judgement.verdict() != Verdict::Kept {
-            return Err(format!("{judgement}\n{}", run.summary.diagnosis.join("\n")));
+        let report = fabric_check::check(&run).unwrap();
+        if report.status() != CheckStatus::Kept {
+            return Err(format!("{report}\n{}", run.summary.diagnosis.join("\n")));
         }
         match needless_failures(test_dir, &experiment, &run).as_slice() {
             [] => Ok(troubles(&run)),
@@ -159,7 +159,7 @@ fn needless_failures(test_dir: &TestDir, experiment: &Experiment, run: &Run) -> 
     let mut outages = Outages::read(run, &wiring).unwrap();
     let failed = rows::<MessageRow>(run).into_iter().filter(|row| row.outcome == Outcome::Failed);
     let (parted, mut others): (Vec<_>, Vec<_>) =
-        failed.partition(|row| outages.are_parted(row.src, row.dst, IN_THE_END_NS));
+        failed.partition(|row| outages.are_partitioned(row.src, row.dst, IN_THE_END_NS));
 
     let failed_ids: BTreeSet<_> = parted.iter().chain(&others).map(|row| row.id).collect();
     let flows = std::fs::read_to_string(test_dir.path("flows.csv")).unwrap();
@@ -180,7 +180,7 @@ fn needless_failures(test_dir: &TestDir, experiment: &Experiment, run: &Run) -> 
 fn troubles(run: &Run) -> Troubles {
     let (summary, nodes) = (&run.summary, rows::<NodeRow>(run));
     let mut faults = rows::<FaultRow>(run);
-    faults.retain(|fault| fault.from_ns < summary.fabric_time_ns);
+    faults.retain(|fault| fault.from_ns < summary.simulated_time_ns);
     let has_crashed = |is_host: bool| {
         let mut crashes = faults.iter().filter(|fault| fault.kind == FaultKind::Crash);
         crashes.any(|crash| (nodes[crash.a as usize].tier == Tier::Host) == is_host)

@@ -32,7 +32,7 @@ fn run(test_dir: &TestDir, args: &str) -> Run {
 
 fn explained(test_dir: &TestDir, args: &str) -> Explanation {
     let mut comparison = Comparison::of(&[run(test_dir, args)]).unwrap();
-    comparison.columns.remove(0).seeds.remove(0).explanation.unwrap()
+    comparison.variants.remove(0).seeds.remove(0).explanation.unwrap()
 }
 
 /// The worst episode, which must hold nine tenths of all time paused.
@@ -233,7 +233,7 @@ fn a_message_that_failed_long_before_is_not_blamed_when_tables_are_streamed() {
 
     for bytes_max in [usize::MAX, 8_000] {
         let comparison = Comparison::within(&runs, bytes_max).unwrap();
-        let episode = main_episode(comparison.columns[0].seeds[0].explanation.as_ref().unwrap());
+        let episode = main_episode(comparison.variants[0].seeds[0].explanation.as_ref().unwrap());
         assert_eq!(Vec::from_iter(episode.culprits.iter().map(|it| &*it.tag)), ["incast"]);
         assert_eq!(episode.connections_at_start, 7);
     }

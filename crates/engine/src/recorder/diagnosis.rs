@@ -15,7 +15,7 @@ const EXAMPLES: usize = 4;
 type Queue = (NodeId, PortId, Priority);
 
 #[derive(Default)]
-pub(super) struct Diagnosis {
+pub(super) struct StallDiagnosis {
     /// The wait-for graph: for each paused queue, the paused queues at the next switch that hold
     /// packets from it.
     waits: BTreeMap<Queue, BTreeSet<Queue>>,
@@ -24,7 +24,7 @@ pub(super) struct Diagnosis {
     messages: [(Vec<String>, u64); 5],
 }
 
-impl Diagnosis {
+impl StallDiagnosis {
     pub fn add_wait(&mut self, waiter: Queue, awaited: Queue) {
         self.waits.entry(waiter).or_default().insert(awaited);
     }

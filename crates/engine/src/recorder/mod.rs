@@ -20,7 +20,7 @@ pub use initial_summary::initial_summary;
 pub(crate) use totals::port_row;
 
 use crate::barrier::EndReason;
-use diagnosis::Diagnosis;
+use diagnosis::StallDiagnosis;
 use digest::Digest;
 use messages::Messages;
 use totals::Totals;
@@ -45,7 +45,7 @@ impl<'a> Recorder<'a> {
         writer: &'a RunWriter,
         initial_summary: Summary,
     ) -> Result<Self, Error> {
-        let (fabric, diagnosis) = (&experiment.fabric, Diagnosis::default());
+        let (fabric, diagnosis) = (&experiment.fabric, StallDiagnosis::default());
         let mut totals =
             Totals { fabric, writer, summary: initial_summary, diagnosis, watchdog_reports: 0 };
         totals.write_faults()?;
@@ -126,7 +126,7 @@ impl<'a> Recorder<'a> {
             reason: reason.map(str::to_owned),
             digest: (end != EndReason::Interrupted).then(|| self.digest.finish()),
             link_transmissions: progress.transmissions,
-            fabric_time_ns: now.as_nanos(),
+            simulated_time_ns: now.as_nanos(),
             cycle,
             diagnosis: lines,
             ..summary

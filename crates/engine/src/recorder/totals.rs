@@ -9,13 +9,13 @@ use fabric_model::units::{Bytes, Time};
 use fabric_model::workload::Message;
 use fabric_records::{self as rows, Error, RunWriter, Summary};
 
-use super::diagnosis::Diagnosis;
+use super::diagnosis::StallDiagnosis;
 
 pub(super) struct Totals<'a> {
     pub fabric: &'a Fabric,
     pub writer: &'a RunWriter,
     pub summary: Summary,
-    pub diagnosis: Diagnosis,
+    pub diagnosis: StallDiagnosis,
     /// The number of reports and actions in the `watchdog` table so far, which numbers the next
     /// one.
     pub watchdog_reports: u64,

@@ -88,7 +88,7 @@ fn a_sender_that_hears_nothing_gives_up_on_time() {
     let results = impatient.flows([flow(0, 1, 10_000)]).run();
     assert_eq!(results.summary().status, Status::Finished);
     assert_eq!(results.messages()[0].outcome, Outcome::Failed);
-    assert_eq!(results.summary().fabric_time_ns, 1_000_000);
+    assert_eq!(results.summary().simulated_time_ns, 1_000_000);
 }
 
 #[test]

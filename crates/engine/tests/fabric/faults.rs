@@ -103,7 +103,7 @@ fn messages_to_and_from_a_host_that_never_returns_fail_after_a_second_and_so_do_
             outcomes,
             [Outcome::Failed, Outcome::Failed, Outcome::Failed, Outcome::Delivered]
         );
-        assert_within(results.summary().fabric_time_ns, 1_000_000_000..1_010_000_000);
+        assert_within(results.summary().simulated_time_ns, 1_000_000_000..1_010_000_000);
     }
 }
 

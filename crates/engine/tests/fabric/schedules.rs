@@ -83,7 +83,7 @@ fn a_message_that_comes_early_waits_for_its_receive_even_from_the_same_rank() {
 #[test]
 fn a_last_calc_counts_in_the_length_of_the_run() {
     let results = goal(&["send 1b to 1; calc 5000000", ""]).deliver();
-    assert!(results.summary().fabric_time_ns >= 5_000_000);
+    assert!(results.summary().simulated_time_ns >= 5_000_000);
 }
 
 #[test]

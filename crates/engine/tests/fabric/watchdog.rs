@@ -28,7 +28,7 @@ fn without_a_watchdog_a_brief_loop_leaves_a_deadlock_that_outlives_it() {
     assert_eq!(summary.reason.as_deref(), Some("deadlock"));
     assert!(summary.diagnosis[0].contains("switch 21"), "{:?}", summary.diagnosis);
     // Routes have healed, and no retry has run out.
-    assert_within(summary.fabric_time_ns, 1_000_000..60_000_000);
+    assert_within(summary.simulated_time_ns, 1_000_000..60_000_000);
     assert_eq!(summary.messages.failed, 0);
 }
 

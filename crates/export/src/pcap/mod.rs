@@ -47,7 +47,7 @@ impl Capture {
 
         let mut scribe = Scribe::new(self, run, &experiment.fabric, near, &mut out)?;
         let threads = self.threads.min(fabric_engine::useful_threads(&experiment.fabric.topology));
-        let end = Time::ZERO + Duration::from_nanos(run.summary.fabric_time_ns);
+        let end = Time::ZERO + Duration::from_nanos(run.summary.simulated_time_ns);
         let replayed = fabric_engine::replay(&experiment, threads, end, |at, node, sighting| {
             scribe.note(at, node, sighting)
         })?;

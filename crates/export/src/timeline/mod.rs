@@ -68,7 +68,7 @@ fn write_outline(run: &Run, trace: &mut Trace<impl Write>) -> Result<(), Error> 
     let end = summary.reason.as_ref().map_or("finished".into(), |why| format!("incomplete: {why}"));
     let name = format!("{}, {}, seed {} ({end})", summary.scenario, summary.scheme, summary.seed);
     let label = Label { category: "run", name: &name };
-    Ok(trace.slice(&overview(0, "run"), 0..summary.fabric_time_ns, label)?)
+    Ok(trace.slice(&overview(0, "run"), 0..summary.simulated_time_ns, label)?)
 }
 
 /// Each lasts from its first start to its last delivery, or else to the end of the run.
@@ -98,7 +98,7 @@ fn write_operations(run: &Run, trace: &mut Trace<impl Write>) -> Result<(), Erro
             _ => ("read", format!("{} {place}: reads", load.tag)),
         };
         let name = format!("{category} {number}{}", last.map_or(" (never completed)", |_| ""));
-        let during = first..last.unwrap_or(run.summary.fabric_time_ns);
+        let during = first..last.unwrap_or(run.summary.simulated_time_ns);
         trace.slice(
             &overview(3 + place as u32, &track),
             during,
@@ -109,7 +109,7 @@ fn write_operations(run: &Run, trace: &mut Trace<impl Write>) -> Result<(), Erro
 }
 
 fn write_faults(run: &Run, names: &Names, trace: &mut Trace<impl Write>) -> Result<(), Error> {
-    let (mut faults, end_ns) = (all::<FaultRow>(run)?, run.summary.fabric_time_ns);
+    let (mut faults, end_ns) = (all::<FaultRow>(run)?, run.summary.simulated_time_ns);
     faults.sort_by_key(|fault| fault.from_ns);
     for fault in faults.iter().filter(|fault| fault.from_ns < end_ns) {
         let struck = [fault.a].into_iter().chain(fault.b).map(|node| names.node(node));

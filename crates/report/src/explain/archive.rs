@@ -201,7 +201,7 @@ impl Source<'_> {
         let (queue_groups, queue_marks): (_, Vec<_>) = queues?.into_iter().collect();
         let marks = message_marks.into_iter().chain(queue_marks).flatten().collect();
         let stock = Stock::Shelved { landmarks, message_groups, queue_groups };
-        let cuts_ns = cuts(marks, self.records.messages.bytes_max() / 2);
+        let cuts_ns = cuts(marks, self.records.messages.max_bytes() / 2);
         Ok(Archive { source: self, stock, cuts_ns })
     }
 
@@ -247,22 +247,25 @@ fn is_opener(row: &MessageRow) -> bool {
 }
 
 /// When some rows begin, and how many bytes they take.
-type Mark = (u64, usize);
+type RequirementStatus = (u64, usize);
 
 /// The time that `rows` cover, and their marks.
-fn extent<R>(rows: &[R], span_of: impl Fn(&R) -> Option<Span>) -> (Option<Span>, Vec<Mark>) {
+fn extent<R>(
+    rows: &[R],
+    span_of: impl Fn(&R) -> Option<Span>,
+) -> (Option<Span>, Vec<RequirementStatus>) {
     let spans = || rows.iter().filter_map(&span_of);
     let marks =
         spans().step_by(ROWS_PER_MARK).map(|it| (it.from_ns, ROWS_PER_MARK * size_of::<R>()));
     (spans().reduce(Span::hull), marks.collect())
 }
 
-/// Times between which rows of about `bytes_max` begin.
-fn cuts(mut marks: Vec<Mark>, bytes_max: usize) -> Vec<u64> {
+/// Times between which rows of about `max_bytes` begin.
+fn cuts(mut marks: Vec<RequirementStatus>, max_bytes: usize) -> Vec<u64> {
     marks.sort_unstable();
     let (mut cuts_ns, mut bytes) = (Vec::new(), 0);
     for (at_ns, more) in marks {
-        if bytes > bytes_max && Some(&at_ns) > cuts_ns.last() {
+        if bytes > max_bytes && Some(&at_ns) > cuts_ns.last() {
             cuts_ns.push(at_ns);
             bytes = 0;
         }

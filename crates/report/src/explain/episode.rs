@@ -173,7 +173,7 @@ impl Episode {
             victims,
             cycle: cycle(outbreak, inquiry),
             is_unended: scene.summary.reason.is_some()
-                && outbreak.source_until_ns >= scene.summary.fabric_time_ns,
+                && outbreak.source_until_ns >= scene.summary.simulated_time_ns,
             are_paths_certain,
         })
     }

@@ -225,7 +225,10 @@ fn end_of(&(node, port): &(NodeId, PortId)) -> End {
 
 /// From a message's start until it was acknowledged or the run ended.
 pub(super) fn span_of(row: &MessageRow, summary: &Summary) -> Option<Span> {
-    Some(Span { from_ns: row.start_ns?, until_ns: row.acked_ns.unwrap_or(summary.fabric_time_ns) })
+    Some(Span {
+        from_ns: row.start_ns?,
+        until_ns: row.acked_ns.unwrap_or(summary.simulated_time_ns),
+    })
 }
 
 /// Each of the messages that was put on a connection, in order of connection and sequence.

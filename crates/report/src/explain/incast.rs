@@ -166,8 +166,9 @@ fn find(scene: &Scene, loads: &Loads) -> Result<(Vec<Incast>, Backoffs), Error> 
     const MESSAGE: u64 = 0;
     const BACKOFF: u64 = 1;
     let Records { messages, backoffs, .. } = scene.records;
-    let end_of = |delivered_ns: Option<u64>| delivered_ns.unwrap_or(scene.summary.fabric_time_ns);
-    let (mut incasts, mut by_id) = (Vec::<Incast>::new(), messages.pile());
+    let end_of =
+        |delivered_ns: Option<u64>| delivered_ns.unwrap_or(scene.summary.simulated_time_ns);
+    let (mut incasts, mut by_id) = (Vec::<Incast>::new(), messages.sorter());
 
     // Every listed message with an incast's receiver and start belongs to it.
     let is_listed = |message: &MessageRow| loads.owner(message.id).is_none();
@@ -182,7 +183,7 @@ fn find(scene: &Scene, loads: &Loads) -> Result<(Vec<Incast>, Backoffs), Error> 
     })?;
     let has_reads = scene.summary.loads.iter().any(|load| load.kind == LoadKind::Reads);
     if simultaneous.is_empty() && staggered.is_empty() && !has_reads {
-        return Ok((incasts, backoffs.pile().sort()));
+        return Ok((incasts, backoffs.sorter().sort()));
     }
 
     let mut places = FxHashMap::default();
@@ -226,7 +227,7 @@ fn find(scene: &Scene, loads: &Loads) -> Result<(Vec<Incast>, Backoffs), Error> 
         }
     })?;
 
-    let mut joined = backoffs.pile();
+    let mut joined = backoffs.sorter();
     for (message, backoff) in by_id.sort().iter().tuple_windows() {
         if let ([id, MESSAGE, place, start_ns], [same_id, BACKOFF, at_ns, sender]) =
             (message, backoff)

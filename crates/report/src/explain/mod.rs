@@ -27,7 +27,7 @@ use serde::Serialize;
 use crate::measure::Loads;
 use crate::metrics::Measures;
 use crate::verdict::Diagnoses;
-use crate::{Metrics, Setup, Sources};
+use crate::{Metrics, Provenances, Setup};
 use archive::Archive;
 use attribution::Miss;
 use blame::{Blame, Source};
@@ -123,7 +123,7 @@ pub fn diagnose(
     records: &Records,
     setup: &Setup,
     metrics: &Metrics,
-    sources: &Sources,
+    sources: &Provenances,
 ) -> Result<Diagnoses, Error> {
     let misses = Miss::all(setup, metrics, sources);
     if misses.is_empty() {

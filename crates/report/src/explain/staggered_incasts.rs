@@ -43,7 +43,7 @@ impl StaggeredIncasts {
                 (2.0 * in_window) as u64 / MIN_INCAST_SOURCES as u64;
         }
         let mut all = Self { min_bytes, by_receiver: FxHashMap::default() };
-        let mut large = records.messages.pile();
+        let mut large = records.messages.sorter();
         records.messages.for_each(|message| {
             if let Some(start_ns) = message.start_ns
                 && all.is_large(message)

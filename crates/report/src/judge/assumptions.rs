@@ -11,24 +11,24 @@ const NOT_MODELLED: &str = "Hosts are ideal, and switches add no latency of thei
                             PCIe, CPUs and switch pipelines are not modelled.";
 
 /// For these labels and what each was given.
-pub(super) fn assumptions(columns: &[(&str, &Fabric)]) -> Vec<String> {
+pub(super) fn assumptions(variants: &[(&str, &Fabric)]) -> Vec<String> {
     let mut lines: Vec<_> =
-        columns.iter().map(|(label, fabric)| of_scheme(label, fabric)).collect();
-    let settings: Vec<_> = columns.iter().map(|(_, fabric)| of_settings(fabric)).collect();
+        variants.iter().map(|(label, fabric)| of_scheme(label, fabric)).collect();
+    let settings: Vec<_> = variants.iter().map(|(_, fabric)| of_settings(fabric)).collect();
     let mut said = Vec::new();
     for line in settings.iter().flatten() {
         if said.contains(&line) {
             continue;
         }
         said.push(line);
-        let holders = columns.iter().zip(&settings).filter(|(_, lines)| lines.contains(line));
+        let holders = variants.iter().zip(&settings).filter(|(_, lines)| lines.contains(line));
         let labels: Vec<_> = holders.map(|((label, _), _)| label).collect();
-        lines.push(match listed(&labels).filter(|_| labels.len() < columns.len()) {
+        lines.push(match listed(&labels).filter(|_| labels.len() < variants.len()) {
             Some(labels) => format!("{line} (For {labels} only.)"),
             None => line.clone(),
         });
     }
-    lines.extend((!columns.is_empty()).then(|| NOT_MODELLED.to_owned()));
+    lines.extend((!variants.is_empty()).then(|| NOT_MODELLED.to_owned()));
     lines
 }
 

@@ -5,35 +5,35 @@ mod assumptions;
 use fabric_scenario::{Metric, MetricKey};
 
 use crate::explain::{Cause, Explanation, Work};
-use crate::verdict::{Lead, RunIncast, Standing};
-use crate::{Column, Seed, Trial, Verdict};
+use crate::verdict::{Lead, RunIncast, SchemeResult};
+use crate::{AnalysedRun, RunResult, Variant, Verdict};
 use assumptions::assumptions;
 
-pub(crate) fn judge(columns: &[Column]) -> Verdict {
-    let seeds = || columns.iter().flat_map(|column| &column.seeds);
+pub(crate) fn judge(variants: &[Variant]) -> Verdict {
+    let seeds = || variants.iter().flat_map(|variant| &variant.seeds);
     let mut asked = seeds().filter_map(|seed| Some(&seed.setup.as_ref().ok()?.requirements[..]));
     let requirements = asked.next().unwrap_or_default();
-    let mut verdict = Verdict::of(&Vec::from_iter(seeds().map(trial)), requirements);
+    let mut verdict = Verdict::of(&Vec::from_iter(seeds().map(run_result)), requirements);
     if asked.any(|others| others != requirements) {
         verdict.notes.push("The runs state different requirements; the first run's count.".into());
     }
     if let Some(error) = seeds().find_map(|seed| seed.setup.as_ref().err()) {
         verdict.notes.push(format!("A run's scenario and requirements cannot be read: {error}."));
     }
-    let given = columns.iter().filter_map(|column| {
-        let setup = column.seeds.iter().find_map(|seed| seed.setup.as_ref().ok())?;
-        Some((column.scheme.as_str(), &setup.fabric))
+    let given = variants.iter().filter_map(|variant| {
+        let setup = variant.seeds.iter().find_map(|seed| seed.setup.as_ref().ok())?;
+        Some((variant.scheme.as_str(), &setup.fabric))
     });
     verdict.assumptions = assumptions(&Vec::from_iter(given));
     verdict.incasts = seeds().flat_map(incasts).collect();
-    for standing in &mut verdict.standings {
-        let column = columns.iter().find(|column| column.scheme == standing.scheme);
-        standing.why.extend(column.map(|column| causes(standing, column)).unwrap_or_default());
+    for result in &mut verdict.schemes {
+        let variant = variants.iter().find(|variant| variant.scheme == result.scheme);
+        result.why.extend(variant.map(|variant| causes(result, variant)).unwrap_or_default());
     }
     verdict
 }
 
-fn incasts(seed: &Seed) -> impl Iterator<Item = RunIncast> {
+fn incasts(seed: &AnalysedRun) -> impl Iterator<Item = RunIncast> {
     seed.incasts().iter().map(|incast| RunIncast {
         scheme: seed.summary.scheme.clone(),
         seed: seed.summary.seed,
@@ -42,84 +42,88 @@ fn incasts(seed: &Seed) -> impl Iterator<Item = RunIncast> {
     })
 }
 
-fn trial(seed: &Seed) -> Trial {
-    let Seed { summary, metrics, sources, diagnoses, promises, .. } = seed;
-    Trial::new(summary, metrics.clone(), sources.clone(), diagnoses.clone(), promises.broken())
+fn run_result(seed: &AnalysedRun) -> RunResult {
+    let AnalysedRun { summary, metrics, sources, diagnoses, promises, .. } = seed;
+    RunResult::new(summary, metrics.clone(), sources.clone(), diagnoses.clone(), promises.broken())
 }
 
 /// What in the records speaks to a metric.
 #[derive(Clone, Copy, PartialEq)]
-enum Witness {
+enum Evidence {
     WorstEpisode,
     Deadlock,
     Slowest(Work),
 }
 
 /// For each kind of metric that a scheme fails or is behind on, what its worst seed shows.
-fn causes(standing: &Standing, column: &Column) -> Vec<String> {
-    let failed = standing.shortfalls().map(|assessment| assessment.requirement.key());
-    let lost = standing.gaps.iter().filter(|gap| gap.lead == Lead::Behind).map(|gap| gap.key());
+fn causes(result: &SchemeResult, variant: &Variant) -> Vec<String> {
+    let failed = result.shortfalls().map(|assessment| assessment.requirement.key());
+    let lost = result.gaps.iter().filter(|gap| gap.lead == Lead::Behind).map(|gap| gap.key());
     let has_deadlocked =
-        column.seeds.iter().any(|it| it.metrics.get(Metric::Deadlocks) > Some(0.0));
-    let (mut causes, mut heard) = (Vec::new(), Vec::new());
+        variant.seeds.iter().any(|it| it.metrics.get(Metric::Deadlocks) > Some(0.0));
+    let (mut causes, mut cited) = (Vec::new(), Vec::new());
     let deadlocks = has_deadlocked.then(|| MetricKey::from(Metric::Deadlocks));
     for key in deadlocks.into_iter().chain(failed).chain(lost) {
         let metric = key.metric;
-        let figures = column.seeds.iter().filter_map(|seed| Some((seed.metrics.get(&key)?, seed)));
+        let figures = variant.seeds.iter().filter_map(|seed| Some((seed.metrics.get(&key)?, seed)));
         let worst = figures.min_by(|a, b| metric.better().lead(a.0, b.0).total_cmp(&0.0));
-        let Some((_, Seed { summary, sources, explanation: Some(explanation), .. })) = worst else {
+        let Some((_, AnalysedRun { summary, sources, explanation: Some(explanation), .. })) = worst
+        else {
             continue;
         };
-        let Some(witness) = witness(metric, explanation).filter(|it| !heard.contains(it)) else {
+        let Some(evidence) = evidence_for(metric, explanation).filter(|it| !cited.contains(it))
+        else {
             continue;
         };
         // The slowest message of another load says nothing about this figure.
         let load = key.load.as_ref().or_else(|| sources.get(&key)?.load.as_ref());
-        if let (Witness::Slowest(work), Some(tag)) = (witness, load)
+        if let (Evidence::Slowest(work), Some(tag)) = (evidence, load)
             && explanation.slowest.get(&work).is_some_and(|it| *it.message.tag != **tag)
         {
             continue;
         }
-        heard.push(witness);
-        let seed = (column.seeds.len() > 1).then(|| format!("Seed {}: ", summary.seed));
-        causes.extend(testimony(witness, explanation).map(|it| seed.unwrap_or_default() + &it));
+        cited.push(evidence);
+        let seed = (variant.seeds.len() > 1).then(|| format!("Seed {}: ", summary.seed));
+        causes.extend(
+            describe_evidence(evidence, explanation).map(|it| seed.unwrap_or_default() + &it),
+        );
     }
     let mut inactions =
-        column.seeds.iter().filter_map(|it| Some(it.explanation.as_ref()?.inaction));
+        variant.seeds.iter().filter_map(|it| Some(it.explanation.as_ref()?.inaction));
     let inaction =
         inactions.next().flatten().filter(|&first| inactions.all(|it| it == Some(first)));
     causes.extend(inaction.map(|inaction| inaction.to_string()));
     causes
 }
 
-fn witness(metric: Metric, explanation: &Explanation) -> Option<Witness> {
+fn evidence_for(metric: Metric, explanation: &Explanation) -> Option<Evidence> {
     use Metric::*;
     Some(match metric {
-        ReadP50 | ReadP99 | ReadMax => Witness::Slowest(Work::Reads),
-        CollectiveTime | BusBandwidth | BusBandwidthMin => Witness::Slowest(Work::Collectives),
+        ReadP50 | ReadP99 | ReadMax => Evidence::Slowest(Work::Reads),
+        CollectiveTime | BusBandwidth | BusBandwidthMin => Evidence::Slowest(Work::Collectives),
         SlowdownP50 | SlowdownP99 | LastDelivery | Throughput => {
-            Witness::Slowest(*explanation.slowest.keys().last()?)
+            Evidence::Slowest(*explanation.slowest.keys().last()?)
         }
         Undelivered => {
             let mut slowest = explanation.slowest.iter();
-            Witness::Slowest(*slowest.find(|(_, it)| it.message.acked_ns.is_none())?.0)
+            Evidence::Slowest(*slowest.find(|(_, it)| it.message.acked_ns.is_none())?.0)
         }
         VictimShare | PausedShare | PausedShareMax | PauseFrames | LongestPause => {
-            Witness::WorstEpisode
+            Evidence::WorstEpisode
         }
-        Deadlocks => Witness::Deadlock,
+        Deadlocks => Evidence::Deadlock,
         Fairness | FairnessMin | PeakQueue | PeakBuffer | Overflow | Drops => return None,
     })
 }
 
-fn testimony(witness: Witness, explanation: &Explanation) -> Option<String> {
-    Some(match witness {
-        Witness::Slowest(work) => explanation.slowest.get(&work)?.brief(work),
-        Witness::Deadlock => {
+fn describe_evidence(evidence: Evidence, explanation: &Explanation) -> Option<String> {
+    Some(match evidence {
+        Evidence::Slowest(work) => explanation.slowest.get(&work)?.brief(work),
+        Evidence::Deadlock => {
             let deadlock = explanation.episodes.iter().find(|it| it.cause == Cause::Deadlock)?;
             format!("An episode {}.", deadlock.brief())
         }
-        Witness::WorstEpisode => {
+        Evidence::WorstEpisode => {
             let worst = explanation.episodes.first()?;
             let share = 100.0 * worst.paused_ns as f64 / explanation.paused_ns.max(1) as f64;
             format!("The worst episode, with {share:.0}% of all time paused, {}.", worst.brief())

@@ -17,7 +17,7 @@ use super::worst::WorstLoads;
 use super::{Backgrounds, HostGroups, Series, SizeClass};
 use crate::samples::{is_maximum, nearest_rank};
 use crate::units::{Fairness, Nanos};
-use crate::{Metric, Samples, Source};
+use crate::{Metric, Provenance, Samples};
 
 pub(super) const FAIRNESS_METRICS: [Metric; 2] = [Metric::Fairness, Metric::FairnessMin];
 
@@ -32,7 +32,7 @@ struct Group {
 }
 
 #[derive(Default)]
-struct Tally {
+struct DeliveryCounts {
     messages: u64,
     undelivered: u64,
     last_delivery_ns: Option<u64>,
@@ -49,8 +49,8 @@ pub fn of_messages<'a>(
     let loads = Loads::of(summary);
     let mut operations = Operations::of(summary, messages)?;
     let mut indices = FxHashMap::default();
-    let mut groups: Vec<(Group, Tally)> = Vec::new();
-    let mut slowdowns = messages.pile().with_room_for(messages.len());
+    let mut groups: Vec<(Group, DeliveryCounts)> = Vec::new();
+    let mut slowdowns = messages.sorter().with_room_for(messages.len());
     messages.for_each(|message| {
         operations.add(message);
         let group = Group {
@@ -58,13 +58,13 @@ pub fn of_messages<'a>(
             class: SizeClass::of(message.bytes),
         };
         let index = *indices.entry(group).or_insert_with_key(|group| {
-            groups.push((group.clone(), Tally::default()));
+            groups.push((group.clone(), DeliveryCounts::default()));
             groups.len() - 1
         });
-        let (_, tally) = &mut groups[index];
-        tally.messages += 1;
-        tally.undelivered += u64::from(message.outcome != Outcome::Delivered);
-        tally.last_delivery_ns = tally.last_delivery_ns.max(message.delivered_ns);
+        let (_, counts) = &mut groups[index];
+        counts.messages += 1;
+        counts.undelivered += u64::from(message.outcome != Outcome::Delivered);
+        counts.last_delivery_ns = counts.last_delivery_ns.max(message.delivered_ns);
         // A slowdown is never negative, so its bits sort as it does.
         slowdowns.push([index as u64, slowdown(message).0.to_bits()]);
     })?;
@@ -74,7 +74,7 @@ pub fn of_messages<'a>(
     names.extend(backgrounds_that_share_tags(summary));
     let slowdowns = slowdowns.sort();
     for (index, sorted) in &slowdowns.iter().chunk_by(|&[index, _]| index) {
-        let (group, Tally { messages: count, undelivered, .. }) = &groups[index as usize];
+        let (group, DeliveryCounts { messages: count, undelivered, .. }) = &groups[index as usize];
         let mut source = group.part.source(&names);
         source.part = source.part.map(|name| format!("{name}, messages of {}", group.class));
         if *undelivered > 0 {
@@ -87,7 +87,7 @@ pub fn of_messages<'a>(
             for (&(metric, percent), wanted) in SLOWDOWN_PERCENTILES.iter().zip(ranks) {
                 if rank == wanted {
                     let maximum_of = is_maximum(percent, *count as usize).then_some(*count);
-                    let source = || Source { maximum_of, ..source.clone() };
+                    let source = || Provenance { maximum_of, ..source.clone() };
                     worst.offer_from(metric, Some(&group.part.tag), f64::from_bits(bits), source);
                 }
             }
@@ -117,8 +117,11 @@ fn offer_operations(
         let (load, operations) = largest.expect("a chunk is never empty");
         let name = name_of(load, (counts[&kind_of(part)] > 1).then_some(*number));
         let times: Samples<Nanos> = operations.iter().filter_map(|it| it.time(status)).collect();
-        let source =
-            Source { load: Some(load.tag.clone()), part: Some(name.clone()), ..Source::default() };
+        let source = Provenance {
+            load: Some(load.tag.clone()),
+            part: Some(name.clone()),
+            ..Provenance::default()
+        };
         let never_ends = |it: &&Operation| it.time(status) == Some(Nanos::NEVER);
         let unfinished = part.iter().flat_map(|(_, operations)| operations).filter(never_ends);
         let never_finished = unfinished.count() as u64;
@@ -166,7 +169,11 @@ fn offer_reads(worst: &mut WorstLoads, tag: &str, times: &Samples<Nanos>, name: 
     }
 }
 
-pub(super) fn offer_fairness(worst: &mut WorstLoads, incasts: &Samples<Fairness>, source: &Source) {
+pub(super) fn offer_fairness(
+    worst: &mut WorstLoads,
+    incasts: &Samples<Fairness>,
+    source: &Provenance,
+) {
     for (metric, index) in
         [(Metric::Fairness, incasts.mean()), (Metric::FairnessMin, incasts.min())]
     {
@@ -176,14 +183,14 @@ pub(super) fn offer_fairness(worst: &mut WorstLoads, incasts: &Samples<Fairness>
     }
 }
 
-fn offer_deliveries(worst: &mut WorstLoads, groups: &[(Group, Tally)]) {
-    let mut by_tag = BTreeMap::<&str, Tally>::new();
-    for (group, tally) in groups {
+fn offer_deliveries(worst: &mut WorstLoads, groups: &[(Group, DeliveryCounts)]) {
+    let mut by_tag = BTreeMap::<&str, DeliveryCounts>::new();
+    for (group, counts) in groups {
         let total = by_tag.entry(&group.part.tag).or_default();
-        total.undelivered += tally.undelivered;
-        total.last_delivery_ns = total.last_delivery_ns.max(tally.last_delivery_ns);
+        total.undelivered += counts.undelivered;
+        total.last_delivery_ns = total.last_delivery_ns.max(counts.last_delivery_ns);
     }
-    for (tag, Tally { undelivered, last_delivery_ns, .. }) in by_tag {
+    for (tag, DeliveryCounts { undelivered, last_delivery_ns, .. }) in by_tag {
         let last = last_delivery_ns.filter(|_| undelivered == 0).map_or(Nanos::NEVER, Nanos::from);
         let part = || Some(tag.to_owned());
         worst.offer(Metric::LastDelivery, Some(tag), last.0, None, part);

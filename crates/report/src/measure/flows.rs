@@ -8,8 +8,10 @@ use fabric_records::{Error, LoadKind, LongTable, MessageRow, Summary};
 
 use super::by_load::{FAIRNESS_METRICS, backgrounds_that_share_tags, offer_fairness};
 use super::worst::WorstLoads;
-use super::{Backgrounds, HostGroups, Loads, Shares, Traffic, for_each_listed_incast, throughput};
-use crate::{Metric, Source};
+use super::{
+    Backgrounds, HostGroups, JainSums, Loads, Traffic, for_each_listed_incast, throughput,
+};
+use crate::{Metric, Provenance};
 
 /// A part of the load that is measured on its own.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -38,18 +40,23 @@ impl Part {
     }
 
     /// Describes the part. `names` says what to call generated loads, by their first ids.
-    pub fn source(&self, names: &BTreeMap<u64, String>) -> Source {
+    pub fn source(&self, names: &BTreeMap<u64, String>) -> Provenance {
         let name = self.first_id.and_then(|id| names.get(&id)).map_or(&*self.tag, String::as_str);
         source_of(Some(&self.tag), name, self.host_group)
     }
 }
 
-fn source_of(tag: Option<&str>, name: &str, host_group: Option<u32>) -> Source {
+fn source_of(tag: Option<&str>, name: &str, host_group: Option<u32>) -> Provenance {
     let part = match host_group {
         Some(host) => format!("{name} among the hosts that communicate with host {host}"),
         None => name.to_owned(),
     };
-    Source { load: tag.map(str::to_owned), part: Some(part), host_group, ..Source::default() }
+    Provenance {
+        load: tag.map(str::to_owned),
+        part: Some(part),
+        host_group,
+        ..Provenance::default()
+    }
 }
 
 /// Offers the throughput of each background load, and of each group of hosts in the flow files.
@@ -73,10 +80,10 @@ pub fn offer_throughputs(
     } else {
         let loads = Loads::of(summary);
         let part_of = |message: &MessageRow| {
-            let is_loose = loads.owner(message.id).is_none();
-            is_loose.then(|| Part::of(message, &loads, backgrounds, host_groups))
+            let is_standalone = loads.owner(message.id).is_none();
+            is_standalone.then(|| Part::of(message, &loads, backgrounds, host_groups))
         };
-        throughput::by_key(messages, part_of, summary.fabric_time_ns)?
+        throughput::by_key(messages, part_of, summary.simulated_time_ns)?
     };
     for (part, throughput) in parts {
         let source = part.source(&names);
@@ -101,7 +108,7 @@ pub fn offer_fairnesses(
 ) -> Result<(), Error> {
     let loads = Loads::of(summary);
     let incasts_by_group = |tag: Option<&str>| {
-        let mut groups = BTreeMap::<_, Vec<Shares>>::new();
+        let mut groups = BTreeMap::<_, Vec<JainSums>>::new();
         let is_own = |message: &MessageRow| {
             tag.is_none_or(|tag| *message.tag == *tag) && loads.owner(message.id).is_none()
         };
@@ -127,9 +134,11 @@ pub fn offer_fairnesses(
     Ok(())
 }
 
-fn offer_incasts(worst: &mut WorstLoads, incasts: &[Shares], source: &Source) {
+fn offer_incasts(worst: &mut WorstLoads, incasts: &[JainSums], source: &Provenance) {
     match incasts.iter().filter(|incast| incast.has_undelivered()).count() {
-        0 => offer_fairness(worst, &incasts.iter().filter_map(Shares::fairness).collect(), source),
+        0 => {
+            offer_fairness(worst, &incasts.iter().filter_map(JainSums::fairness).collect(), source)
+        }
         count => worst.offer_never_finished(&FAIRNESS_METRICS, count as u64, source),
     }
 }
@@ -142,7 +151,7 @@ pub fn offer_victim_share(worst: &mut WorstLoads, traffic: &Traffic) {
     };
     let undelivered = victim.undelivered + control.undelivered;
     if undelivered > 0 {
-        worst.offer_never_finished(&[Metric::VictimShare], undelivered, &Source::default());
+        worst.offer_never_finished(&[Metric::VictimShare], undelivered, &Provenance::default());
     } else if let Some(share) = traffic.victim_share() {
         worst.offer(Metric::VictimShare, None, share, None, || None);
     }

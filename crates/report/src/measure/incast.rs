@@ -15,14 +15,14 @@ pub const MIN_INCAST_SOURCES: usize = 8;
 
 /// The sums from which Jain's index of some throughputs follows.
 #[derive(Clone, Copy, Default)]
-pub struct Shares {
+pub struct JainSums {
     pub count: u64,
     sum: f64,
     sum_of_squares: f64,
     has_undelivered: bool,
 }
 
-impl Shares {
+impl JainSums {
     pub fn add(&mut self, throughput: f64) {
         self.count += 1;
         self.has_undelivered |= throughput == 0.0;
@@ -57,32 +57,32 @@ pub struct ListedIncast {
     pub receiver: u32,
     pub start_ns: u64,
     pub senders: u64,
-    pub shares: Shares,
+    pub shares: JainSums,
 }
 
-/// The fairness of each incast among the messages that are `is_loose`.
+/// The fairness of each incast among the messages that are `is_standalone`.
 pub fn fairnesses(
     messages: &LongTable<MessageRow>,
-    is_loose: impl Fn(&MessageRow) -> bool,
+    is_standalone: impl Fn(&MessageRow) -> bool,
 ) -> Result<Samples<Fairness>, Error> {
     let mut fairnesses = Vec::new();
-    for_each_listed_incast(messages, is_loose, |it| fairnesses.extend(it.shares.fairness()))?;
+    for_each_listed_incast(messages, is_standalone, |it| fairnesses.extend(it.shares.fairness()))?;
     Ok(fairnesses.into_iter().collect())
 }
 
-/// Finds the incasts among the messages that are `is_loose`.
+/// Finds the incasts among the messages that are `is_standalone`.
 pub fn for_each_listed_incast(
     messages: &LongTable<MessageRow>,
-    is_loose: impl Fn(&MessageRow) -> bool,
+    is_standalone: impl Fn(&MessageRow) -> bool,
     mut visit: impl FnMut(ListedIncast),
 ) -> Result<(), Error> {
     // Most messages start alone. Counting them by a hash rules those out, for a byte each.
     let counters = messages.len().min(MAX_COUNTERS).next_power_of_two();
     let counter_of = |message: &MessageRow| {
-        let start_ns = message.start_ns.filter(|_| is_loose(message))?;
+        let start_ns = message.start_ns.filter(|_| is_standalone(message))?;
         Some((FxBuildHasher.hash_one((message.dst, start_ns)) as usize % counters, start_ns))
     };
-    let (mut counts, mut candidates) = (vec![0_u8; counters], messages.pile());
+    let (mut counts, mut candidates) = (vec![0_u8; counters], messages.sorter());
     messages.for_each(|message| {
         if let Some((counter, _)) = counter_of(message) {
             counts[counter] = counts[counter].saturating_add(1);
@@ -101,7 +101,7 @@ pub fn for_each_listed_incast(
     let candidates = candidates.sort();
     let groups = candidates.iter().chunk_by(|&[dst, start_ns, ..]| (dst, start_ns));
     for ((dst, start_ns), group) in &groups {
-        let (mut shares, mut sources, mut last_src) = (Shares::default(), 0, None);
+        let (mut shares, mut sources, mut last_src) = (JainSums::default(), 0, None);
         for [_, _, src, _, bits] in group {
             sources += usize::from(last_src.replace(src) != Some(src));
             shares.add(f64::from_bits(bits));

@@ -19,7 +19,7 @@ use fabric_records::{Error, MessageRow, NodeRow, Outcome, Run, Status, Summary};
 pub(crate) use backgrounds::Backgrounds;
 pub use congestion::{Congestion, LimitReached, PeakBuffer};
 pub(crate) use host_groups::HostGroups;
-pub(crate) use incast::{MIN_INCAST_SOURCES, Shares, for_each_listed_incast, throughput};
+pub(crate) use incast::{JainSums, MIN_INCAST_SOURCES, for_each_listed_incast, throughput};
 pub(crate) use operations::Loads;
 pub(crate) use paused_share::paused_shares;
 pub use throughput::Throughput;

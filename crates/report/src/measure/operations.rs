@@ -3,7 +3,7 @@
 use fabric_records::{Error, Load, LongTable, MessageRow, Status, Summary};
 
 use super::elapsed_ns;
-use super::incast::{Shares, throughput};
+use super::incast::{JainSums, throughput};
 use crate::units::{Fairness, Nanos};
 
 /// One read, or one iteration of a collective.
@@ -12,7 +12,7 @@ pub struct Operation {
     /// The first start and the last delivery among its delivered messages.
     span_ns: Option<(u64, u64)>,
     has_undelivered: bool,
-    shares: Shares,
+    shares: JainSums,
 }
 
 impl Operation {
@@ -84,7 +84,7 @@ impl<'a> Operations<'a> {
         let count = loads.0.iter().map(|it| it.operations).fold(0, u64::saturating_add);
         if count.saturating_sub(messages.len() as u64) > MAX_WITHOUT_MESSAGES {
             let problem = format!("it has too few rows for {count} reads and iterations");
-            return Err(messages.at_odds(problem));
+            return Err(messages.inconsistency(problem));
         }
         let by_load = loads.0.iter().map(|it| vec![Operation::default(); it.operations as usize]);
         Ok(Self { by_load: by_load.collect(), loads })

@@ -20,7 +20,7 @@ pub struct PausedPaths {
     indices: FxHashMap<Vec<usize>, u32>,
     /// A connection that is not traced has two parts: the links of its two hosts, and the links
     /// between their switches. A connection that crosses no paused port has no entry.
-    of_connections: FxHashMap<u64, [Option<u32>; 2]>,
+    of_qps: FxHashMap<u64, [Option<u32>; 2]>,
     /// See [`Self::detours`].
     detours: Option<u32>,
 }
@@ -32,12 +32,12 @@ impl PausedPaths {
         paused: &[&PortRow],
     ) -> Result<Self, Error> {
         // The tracer needs each sender's connections in the order in which they were opened.
-        let mut connections = records.messages.pile();
+        let mut qps = records.messages.sorter();
         records.messages.for_each(
             |&MessageRow { id, src, dst, priority, connection, sequence, .. }| {
                 if let (Some(connection), Some(0)) = (connection, sequence) {
                     let hosts = u64::from(src) << u32::BITS | u64::from(dst);
-                    connections.push([connection, id, hosts, priority.into()]);
+                    qps.push([connection, id, hosts, priority.into()]);
                 }
             },
         )?;
@@ -48,7 +48,7 @@ impl PausedPaths {
         let mut graph = Graph::of(records);
         let mut between_switches = FxHashMap::default();
         let mut all = Self::default();
-        for [connection, id, hosts, priority] in connections.sort().iter() {
+        for [connection, id, hosts, priority] in qps.sort().iter() {
             let (src, dst) = ((hosts >> u32::BITS) as u32, hosts as u32);
             let trace = tracer.as_ref().and_then(|tracer| {
                 let priority = (priority as u8).try_into().ok()?;
@@ -75,7 +75,7 @@ impl PausedPaths {
                 }
             };
             if parts != [None; 2] {
-                all.of_connections.insert(connection, parts);
+                all.of_qps.insert(connection, parts);
             }
         }
         let changes_routes =
@@ -98,7 +98,7 @@ impl PausedPaths {
 
     /// The indices of the paths that a message took.
     pub fn of_message(&self, message: &MessageRow) -> impl Iterator<Item = usize> {
-        let parts = message.connection.and_then(|connection| self.of_connections.get(&connection));
+        let parts = message.connection.and_then(|connection| self.of_qps.get(&connection));
         parts.into_iter().flatten().flatten().map(|&path| path as usize)
     }
 

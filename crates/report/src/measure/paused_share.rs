@@ -16,7 +16,7 @@ use super::Loads;
 use super::pause_history::{Interval, PauseHistory};
 use super::paused_paths::PausedPaths;
 use super::worst::WorstLoads;
-use crate::{Metric, Source};
+use crate::{Metric, Provenance};
 
 /// The most pauses that are held in memory at once, unless a single port has more.
 const MAX_PAUSES_IN_MEMORY: usize = 1 << 18;
@@ -58,11 +58,11 @@ pub fn paused_shares<'a>(
             let Some(index) = worst_port.port else { continue };
             let &PortRow { node, port, .. } = paused[index];
             let tier = tiers.get(&node).unwrap_or(&Tier::Host);
-            worst.offer_from(metric, tag, worst_port.share, || Source {
+            worst.offer_from(metric, tag, worst_port.share, || Provenance {
                 load: tag.map(str::to_owned),
                 part: Some(format!("{tier} {node} port {port}")),
                 port: Some((node, port)),
-                ..Source::default()
+                ..Provenance::default()
             });
         }
     }
@@ -86,7 +86,7 @@ fn operations_on_paths(
             intervals.entry(operation).and_modify(|all| all.include(own)).or_insert(own);
         }
     })?;
-    let mut operations = records.messages.pile();
+    let mut operations = records.messages.sorter();
     records.messages.for_each(|message| {
         let Some(own) = Interval::of(message) else { return };
         let Interval { from_ns, until_ns } = operation_of(message).map_or(own, |it| intervals[&it]);
@@ -111,7 +111,7 @@ fn for_each_batch_of_ports(
 ) -> Result<(), Error> {
     let indices =
         FxHashMap::from_iter(paused.iter().enumerate().map(|(i, it)| ((it.node, it.port), i)));
-    let mut pauses = records.pauses.pile();
+    let mut pauses = records.pauses.sorter();
     records.pauses.for_each(|pause| {
         if let Some(&index) = indices.get(&(pause.node, pause.port)) {
             pauses.push([index as u64, pause.from_ns, pause.until_ns]);

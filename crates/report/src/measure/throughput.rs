@@ -49,7 +49,7 @@ pub fn by_key<Key: Hash + Ord>(
     // Groups are numbered as they come.
     let mut groups = FxHashMap::default();
     let mut totals = Vec::<Throughput>::new();
-    let mut outstanding = messages.pile().with_room_for(messages.len());
+    let mut outstanding = messages.sorter().with_room_for(messages.len());
     messages.for_each(|message| {
         let Some(key) = key_of(message) else { return };
         let group = *groups.entry(key).or_insert_with(|| {

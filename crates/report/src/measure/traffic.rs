@@ -108,10 +108,10 @@ impl Traffic {
     /// Measures one run.
     pub fn of(summary: &Summary, messages: &LongTable<MessageRow>) -> Result<Self, Error> {
         let loads = Loads::of(summary);
-        let is_loose = |message: &MessageRow| loads.owner(message.id).is_none();
-        let tag_of = |message: &MessageRow| is_loose(message).then(|| message.tag.clone());
-        let throughput = || throughput::by_key(messages, tag_of, summary.fabric_time_ns);
-        let incasts = || fairnesses(messages, is_loose);
+        let is_standalone = |message: &MessageRow| loads.owner(message.id).is_none();
+        let tag_of = |message: &MessageRow| is_standalone(message).then(|| message.tag.clone());
+        let throughput = || throughput::by_key(messages, tag_of, summary.simulated_time_ns);
+        let incasts = || fairnesses(messages, is_standalone);
         let operations = || Self::of_operations(summary, messages);
         let ((throughput, incasts), (traffic, slowdown)) = rayon::join(
             || rayon::join(throughput, incasts),
@@ -190,7 +190,7 @@ fn slowdowns(
     let mut by_size = BTreeMap::new();
     messages.for_each(|message| {
         let class = by_size.entry(SizeClass::of(message.bytes));
-        class.or_insert_with(|| Sampler::on(messages.pile())).push(slowdown(message));
+        class.or_insert_with(|| Sampler::on(messages.sorter())).push(slowdown(message));
     })?;
     Ok(by_size.into_iter().map(|(class, sampler)| (class, sampler.finish())).collect())
 }

@@ -2,18 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{Better, Metric, MetricKey, Source};
+use crate::{Better, Metric, MetricKey, Provenance};
 
 /// For each metric, the worst figure that has been offered: over the whole run, and for each tag
 /// whose own figures are reported.
 pub struct WorstLoads<'a> {
     reported_tags: &'a BTreeSet<&'a str>,
-    kept: BTreeMap<(Option<&'a str>, Metric), Kept>,
+    kept: BTreeMap<(Option<&'a str>, Metric), WorstFigure>,
 }
 
-struct Kept {
+struct WorstFigure {
     figure: f64,
-    source: Source,
+    source: Provenance,
     /// Whether more than one figure was offered. If not, there is no need to say whose it is.
     has_rivals: bool,
 }
@@ -24,7 +24,7 @@ impl<'a> WorstLoads<'a> {
     }
 
     /// Offers the figure of one part of the load with this `tag`. `maximum_of` and `part` are as in
-    /// [`Source`].
+    /// [`Provenance`].
     pub fn offer(
         &mut self,
         metric: Metric,
@@ -33,11 +33,11 @@ impl<'a> WorstLoads<'a> {
         maximum_of: Option<u64>,
         part: impl Fn() -> Option<String>,
     ) {
-        let source = || Source {
+        let source = || Provenance {
             load: tag.map(str::to_owned),
             part: part(),
             maximum_of,
-            ..Source::default()
+            ..Provenance::default()
         };
         self.offer_from(metric, tag, figure, source);
     }
@@ -45,13 +45,13 @@ impl<'a> WorstLoads<'a> {
     /// Offers the worst possible figure for each of the `metrics`, because `count` of the reads,
     /// iterations or messages that they measure never finished. A mean or a median could otherwise
     /// pass on the strength of those that did.
-    pub fn offer_never_finished(&mut self, metrics: &[Metric], count: u64, source: &Source) {
+    pub fn offer_never_finished(&mut self, metrics: &[Metric], count: u64, source: &Provenance) {
         for &metric in metrics {
             let figure = match metric.better() {
                 Better::Lower => f64::INFINITY,
                 Better::Higher => 0.0,
             };
-            let with_count = || Source { never_finished: Some(count), ..source.clone() };
+            let with_count = || Provenance { never_finished: Some(count), ..source.clone() };
             self.offer_from(metric, source.load.as_deref(), figure, with_count);
         }
     }
@@ -62,17 +62,17 @@ impl<'a> WorstLoads<'a> {
         metric: Metric,
         tag: Option<&str>,
         figure: f64,
-        source: impl Fn() -> Source,
+        source: impl Fn() -> Provenance,
     ) {
         let reported = tag.and_then(|tag| self.reported_tags.get(tag)).copied();
         for scope in [None].into_iter().chain(reported.map(Some)) {
             match self.kept.get_mut(&(scope, metric)) {
                 Some(kept) if metric.better().lead(figure, kept.figure) < 0.0 => {
-                    *kept = Kept { figure, source: source(), has_rivals: true };
+                    *kept = WorstFigure { figure, source: source(), has_rivals: true };
                 }
                 Some(kept) => kept.has_rivals = true,
                 None => {
-                    let kept = Kept { figure, source: source(), has_rivals: false };
+                    let kept = WorstFigure { figure, source: source(), has_rivals: false };
                     self.kept.insert((scope, metric), kept);
                 }
             }
@@ -80,10 +80,12 @@ impl<'a> WorstLoads<'a> {
     }
 
     /// Each figure that was kept, with its key and its source.
-    pub fn into_figures(self) -> impl Iterator<Item = (MetricKey, f64, Source)> {
-        self.kept.into_iter().map(|((tag, metric), Kept { figure, mut source, has_rivals })| {
-            source.part = source.part.filter(|_| has_rivals);
-            (MetricKey { load: tag.map(str::to_owned), metric }, figure, source)
-        })
+    pub fn into_figures(self) -> impl Iterator<Item = (MetricKey, f64, Provenance)> {
+        self.kept.into_iter().map(
+            |((tag, metric), WorstFigure { figure, mut source, has_rivals })| {
+                source.part = source.part.filter(|_| has_rivals);
+                (MetricKey { load: tag.map(str::to_owned), metric }, figure, source)
+            },
+        )
     }
 }

@@ -11,7 +11,7 @@ use super::why::prose;
 use crate::phrases::listed;
 use crate::render::answers::unsaved;
 use crate::render::scorecard::Scorecard;
-use crate::{Column, Comparison};
+use crate::{Comparison, Variant};
 
 /// More than this would not fit on paper.
 const MAX_COLUMNS: usize = 6;
@@ -43,15 +43,15 @@ fn row(label: &str, cells: &[String]) -> Markup {
 
 pub fn assumptions(comparison: &Comparison) -> Option<Section> {
     let versions: BTreeSet<_> = comparison.summaries().map(|run| &run.version).collect();
-    let differences = differences(&comparison.columns);
+    let differences = differences(&comparison.variants);
     let content = html! {
         ul { @for assumption in &comparison.verdict.assumptions { li { (assumption) } } }
         @if !differences.is_empty() {
             h3 { "Settings that differ between the schemes" }
             div.scrolls {
                 table #differences {
-                    thead { tr { td {} @for (place, column) in comparison.columns.iter().enumerate() {
-                        th scope="col" { (scheme(place, &column.scheme)) }
+                    thead { tr { td {} @for (place, variant) in comparison.variants.iter().enumerate() {
+                        th scope="col" { (scheme(place, &variant.scheme)) }
                     } } }
                     tbody { @for (key, values) in &differences { (row(key, values)) } }
                 }
@@ -67,14 +67,14 @@ pub fn assumptions(comparison: &Comparison) -> Option<Section> {
 }
 
 /// The fabric's settings that are not the same in every column, with each column's value.
-fn differences(columns: &[Column]) -> BTreeMap<String, Vec<String>> {
-    let of_column = |column: &Column| {
+fn differences(variants: &[Variant]) -> BTreeMap<String, Vec<String>> {
+    let of_variant = |variant: &Variant| {
         let mut flat = BTreeMap::new();
-        let setup = column.seeds.iter().find_map(|seed| seed.setup.as_ref().ok())?;
+        let setup = variant.seeds.iter().find_map(|seed| seed.setup.as_ref().ok())?;
         flatten("", &serde_json::to_value(&setup.fabric.settings).ok()?, &mut flat);
         Some(flat)
     };
-    let settings = columns.iter().map(of_column).collect::<Option<Vec<_>>>().unwrap_or_default();
+    let settings = variants.iter().map(of_variant).collect::<Option<Vec<_>>>().unwrap_or_default();
     let values = |key: &String| {
         Vec::from_iter(settings.iter().map(|it| it.get(key).cloned().unwrap_or_default()))
     };

@@ -7,7 +7,7 @@ use super::report::Section;
 use crate::explain::Incast;
 use crate::phrases::counted;
 use crate::render::backoffs::{HEADINGS, cells};
-use crate::{Column, Comparison};
+use crate::{Comparison, Variant};
 
 /// A longer table would make the page slow to open. `verdict.json` has every incast.
 const MAX_ROWS: usize = 1_000;
@@ -15,13 +15,13 @@ const MAX_ROWS: usize = 1_000;
 const MAX_UNFOLDED_ROWS: usize = 40;
 
 pub fn section(comparison: &Comparison) -> Option<Section> {
-    let rows = comparison.columns.iter().flat_map(Column::incasts).count();
+    let rows = comparison.variants.iter().flat_map(Variant::incasts).count();
     let content = html! {
-        @for (place, column) in comparison.columns.iter().enumerate() {
-            @for seed in column.seeds.iter().filter(|seed| !seed.incasts().is_empty()) {
+        @for (place, variant) in comparison.variants.iter().enumerate() {
+            @for seed in variant.seeds.iter().filter(|seed| !seed.incasts().is_empty()) {
                 details.episode.incasts open[rows <= MAX_UNFOLDED_ROWS] {
                     summary {
-                        (scheme(place, &column.scheme)) ", seed " (seed.summary.seed) ": "
+                        (scheme(place, &variant.scheme)) ", seed " (seed.summary.seed) ": "
                         (counted(seed.incasts().len() as u64, "incast"))
                     }
                     (table(seed.incasts()))

@@ -10,8 +10,8 @@ use super::document::scheme;
 use super::why::prose;
 use crate::phrases::counted;
 use crate::render::{gap_word, why_incomplete};
-use crate::verdict::{CONFIDENCE, Grade, Lead, Mark, Standing, typical};
-use crate::{Column, Comparison, Metric, MetricKey, Unit, Verdict, maximum_note, show, with_note};
+use crate::verdict::{CONFIDENCE, Grade, Lead, RequirementStatus, SchemeResult, typical};
+use crate::{Comparison, Metric, MetricKey, Unit, Variant, Verdict, maximum_note, show, with_note};
 
 /// What the scorecard shows when there is no contest whose metrics it could show.
 const HEADLINES: [Metric; 5] = [
@@ -24,8 +24,8 @@ const HEADLINES: [Metric; 5] = [
 
 const MAX_COLUMNS: usize = 4;
 
-/// A scheme's place among the columns, which gives its colour; its figures; and its standing.
-type Entry<'a> = (usize, &'a Column, &'a Standing);
+/// A scheme's place among the columns, which gives its colour; its figures; and its result.
+type Entry<'a> = (usize, &'a Variant, &'a SchemeResult);
 
 pub fn of(title: &str, comparison: &Comparison) -> Markup {
     let verdict = &comparison.verdict;
@@ -42,16 +42,16 @@ pub fn of(title: &str, comparison: &Comparison) -> Markup {
 }
 
 pub fn best_first(comparison: &Comparison) -> Vec<Entry<'_>> {
-    let entries = comparison.verdict.standings.iter().filter_map(|standing| {
-        let place = comparison.columns.iter().position(|it| it.scheme == standing.scheme)?;
-        Some((place, &comparison.columns[place], standing))
+    let entries = comparison.verdict.schemes.iter().filter_map(|result| {
+        let place = comparison.variants.iter().position(|it| it.scheme == result.scheme)?;
+        Some((place, &comparison.variants[place], result))
     });
     entries.collect()
 }
 
 fn facts(comparison: &Comparison) -> Vec<String> {
     let mut facts = Vec::new();
-    let mut seeds = comparison.columns.iter().flat_map(|column| &column.seeds);
+    let mut seeds = comparison.variants.iter().flat_map(|variant| &variant.seeds);
     if let Some(setup) = seeds.find_map(|seed| seed.setup.as_ref().ok()) {
         let topology = &setup.fabric.topology;
         facts.push(counted(topology.hosts().count() as u64, "host"));
@@ -61,7 +61,7 @@ fn facts(comparison: &Comparison) -> Vec<String> {
         messages.filter(|&count| count > 0).map(|count| counted(count, "message") + " a run"),
     );
     let seeds: BTreeSet<_> = comparison.summaries().map(|run| run.seed).collect();
-    facts.push(counted(comparison.columns.len() as u64, "scheme"));
+    facts.push(counted(comparison.variants.len() as u64, "scheme"));
     facts.push(counted(seeds.len() as u64, "seed"));
     let is_saved = comparison.summaries().all(|run| run.saved);
     facts.push(if is_saved { "saved on two machines" } else { "not saved on two machines" }.into());
@@ -79,22 +79,23 @@ fn groups(verdict: &Verdict, entries: &[Entry]) -> Vec<Group> {
     let row = |label: &str, cell: &dyn Fn(&Entry) -> Markup| {
         (label.to_owned(), entries.iter().map(cell).collect())
     };
-    let asked = entries.iter().take(1).flat_map(|(.., standing)| &standing.requirements);
-    let is_pooled = entries.iter().any(|(_, column, _)| column.seeds.len() > 1);
+    let asked = entries.iter().take(1).flat_map(|(.., result)| &result.requirements);
+    let is_pooled = entries.iter().any(|(_, variant, _)| variant.seeds.len() > 1);
     let requirements = Group {
         class: "requirements",
         title: if is_pooled { "Requirements, on the worst seed" } else { "Requirements" }.into(),
         rows: asked
             .enumerate()
-            .map(|(index, it)| row(&it.title(), &|(.., standing)| requirement(standing, index)))
+            .map(|(index, it)| row(&it.title(), &|(.., result)| requirement(result, index)))
             .collect(),
     };
-    let sources = || entries.iter().flat_map(|(_, column, _)| &column.seeds).map(|it| &it.sources);
+    let sources =
+        || entries.iter().flat_map(|(_, variant, _)| &variant.seeds).map(|it| &it.sources);
     let metrics = headlines(entries).into_iter().map(|key| {
         let label = with_note(key.title(), maximum_note(&key, sources()).as_deref());
         row(&label, &|entry| figure(entry, &key, verdict))
     });
-    let lost = row("failed or unfinished messages", &|(_, column, _)| undelivered(column));
+    let lost = row("failed or unfinished messages", &|(_, variant, _)| undelivered(variant));
     let figures = Group {
         class: "figures",
         title: if is_pooled { "Geometric means over seeds" } else { "Figures" }.into(),
@@ -103,7 +104,9 @@ fn groups(verdict: &Verdict, entries: &[Entry]) -> Vec<Group> {
     let promises = Group {
         class: "promises",
         title: "The four promises".into(),
-        rows: Promise::ALL.map(|it| row(it.title(), &|(_, column, _)| promise(column, it))).into(),
+        rows: Promise::ALL
+            .map(|it| row(it.title(), &|(_, variant, _)| promise(variant, it)))
+            .into(),
     };
     [requirements, figures, promises].into_iter().filter(|group| !group.rows.is_empty()).collect()
 }
@@ -115,7 +118,7 @@ fn scorecard(verdict: &Verdict, entries: &[Entry]) -> Markup {
         @for first in (0..entries.len()).step_by(MAX_COLUMNS) {
             (columns(&groups, entries, first..entries.len().min(first + MAX_COLUMNS)))
         }
-        @if entries.iter().any(|(.., standing)| !standing.gaps.is_empty()) {
+        @if entries.iter().any(|(.., result)| !result.gaps.is_empty()) {
             p.caption {
                 "Ahead and behind are against the first."
                 @if verdict.seeds.len() > 1 {
@@ -169,12 +172,12 @@ fn rows(groups: &[Group], entries: &[Entry]) -> Markup {
     }
 }
 
-fn heading(&(place, column, standing): &Entry) -> Markup {
+fn heading(&(place, variant, result): &Entry) -> Markup {
     let incomplete: BTreeSet<_> =
-        column.seeds.iter().filter_map(|it| why_incomplete(&it.summary)).collect();
+        variant.seeds.iter().filter_map(|it| why_incomplete(&it.summary)).collect();
     html! {
-        (scheme(place, &column.scheme))
-        @match (standing.rank, standing.grade) {
+        (scheme(place, &variant.scheme))
+        @match (result.rank, result.grade) {
             (Some(rank), _) => small { "rank " (rank) },
             (None, Grade::Deadlocked) => small.bad { "fails: deadlock" },
             (None, _) => small.warn { "not ranked" },
@@ -183,20 +186,20 @@ fn heading(&(place, column, standing): &Entry) -> Markup {
     }
 }
 
-fn requirement(standing: &Standing, index: usize) -> Markup {
-    let assessment = &standing.requirements[index];
+fn requirement(result: &SchemeResult, index: usize) -> Markup {
+    let assessment = &result.requirements[index];
     html! {
         small { (assessment.finding()) } " "
-        @if assessment.mark == Mark::Pass { b.mark.good { "✓ pass" } } @else { b.mark.bad { "✗ fail" } }
-        @if let Some(cause) = assessment.cause().filter(|_| assessment.mark == Mark::Fail) {
+        @if assessment.status == RequirementStatus::Pass { b.status.good { "✓ pass" } } @else { b.status.bad { "✗ fail" } }
+        @if let Some(cause) = assessment.cause().filter(|_| assessment.status == RequirementStatus::Fail) {
             small.interval { a href="#about-why" { "cause: " (cause) } }
         }
     }
 }
 
 fn headlines(entries: &[Entry]) -> Vec<MetricKey> {
-    let contested = entries.iter().flat_map(|(.., standing)| &standing.gaps).map(|gap| gap.key());
-    let seeds = || entries.iter().flat_map(|(_, column, _)| &column.seeds);
+    let contested = entries.iter().flat_map(|(.., result)| &result.gaps).map(|gap| gap.key());
+    let seeds = || entries.iter().flat_map(|(_, variant, _)| &variant.seeds);
     let mut metrics = BTreeSet::from_iter(contested);
     if metrics.is_empty() {
         metrics.extend(HEADLINES.map(MetricKey::from));
@@ -205,12 +208,12 @@ fn headlines(entries: &[Entry]) -> Vec<MetricKey> {
     metrics.into_iter().filter(|it| seeds().any(|seed| seed.metrics.get(it).is_some())).collect()
 }
 
-fn figure((_, column, standing): &Entry, key: &MetricKey, verdict: &Verdict) -> Markup {
+fn figure((_, variant, result): &Entry, key: &MetricKey, verdict: &Verdict) -> Markup {
     let metric = key.metric;
-    let own: Vec<_> = column.seeds.iter().filter_map(|seed| seed.metrics.get(key)).collect();
+    let own: Vec<_> = variant.seeds.iter().filter_map(|seed| seed.metrics.get(key)).collect();
     let figure =
-        standing.typical.get(key).or_else(|| (!own.is_empty()).then(|| typical(metric, &own)));
-    let gap = standing.gaps.iter().find(|gap| gap.key() == *key);
+        result.typical.get(key).or_else(|| (!own.is_empty()).then(|| typical(metric, &own)));
+    let gap = result.gaps.iter().find(|gap| gap.key() == *key);
     let figure = figure.map_or("–".to_owned(), |figure| show(metric.unit(), figure));
     let Some(gap) = gap else { return html! { b { (figure) } } };
     let is_surely = |lead| gap.is_sure && gap.lead == lead;
@@ -221,18 +224,18 @@ fn figure((_, column, standing): &Entry, key: &MetricKey, verdict: &Verdict) -> 
     }
 }
 
-fn undelivered(column: &Column) -> Markup {
-    let count = column.total(|run| run.messages.failed + run.messages.unfinished());
-    let is_known = column.measured().next().is_some();
+fn undelivered(variant: &Variant) -> Markup {
+    let count = variant.total(|run| run.messages.failed + run.messages.unfinished());
+    let is_known = variant.measured().next().is_some();
     html! { b.bad[count > 0] { @if is_known { (show(Unit::Count, count as f64)) } @else { "–" } } }
 }
 
 /// Kept only if it was judged, and kept, on every seed.
-fn promise(column: &Column, promise: Promise) -> Markup {
-    let findings = column.seeds.iter().flat_map(|seed| &seed.promises.findings);
+fn promise(variant: &Variant, promise: Promise) -> Markup {
+    let findings = variant.seeds.iter().flat_map(|seed| &seed.promises.findings);
     let findings: Vec<&Finding> = findings.filter(|finding| finding.promise == promise).collect();
-    let broken = findings.iter().filter(|finding| !finding.breaches.is_empty()).count();
-    let seeds = column.seeds.len();
+    let broken = findings.iter().filter(|finding| !finding.violations.is_empty()).count();
+    let seeds = variant.seeds.len();
     let on = |count: usize| {
         if seeds > 1 { format!(" on {count} of {seeds} seeds") } else { String::new() }
     };

@@ -16,13 +16,13 @@ use crate::units::{Bytes, Nanos};
 const MAX_SCHEMES_IN_HALF: usize = 6;
 
 fn any_timeline(comparison: &Comparison, test: impl Fn(&Timeline) -> bool) -> bool {
-    comparison.columns.iter().filter_map(|column| column.featured()).any(|(_, it)| test(it))
+    comparison.variants.iter().filter_map(|variant| variant.featured()).any(|(_, it)| test(it))
 }
 
 /// Which runs the plots over time show, if there is any choice.
 fn which_seed(comparison: &Comparison) -> String {
     let all: BTreeSet<_> = comparison.summaries().map(|run| run.seed).collect();
-    let featured = || comparison.columns.iter().filter_map(|column| Some(column.featured()?.0));
+    let featured = || comparison.variants.iter().filter_map(|variant| Some(variant.featured()?.0));
     let seeds: BTreeSet<_> = featured().map(|run| run.seed).collect();
     let each = featured().map(|run| format!("seed {} of {}", run.seed, run.scheme));
     match seeds.first() {
@@ -37,9 +37,9 @@ fn plot(heading: &str, id: &str, caption: &str) -> Markup {
 }
 
 pub fn speed(comparison: &Comparison) -> Option<Section> {
-    let any = |test: fn(&Traffic) -> bool| comparison.columns.iter().any(|it| test(&it.traffic));
+    let any = |test: fn(&Traffic) -> bool| comparison.variants.iter().any(|it| test(&it.traffic));
     let content = html! {
-        div class=(if comparison.columns.len() > MAX_SCHEMES_IN_HALF { "crowded" } else { "panels" }) {
+        div class=(if comparison.variants.len() > MAX_SCHEMES_IN_HALF { "crowded" } else { "panels" }) {
             @if any(|traffic| traffic.read_time.max().is_some()) {
                 (plot("Read times", "read-times",
                     "Whole reads of all seeds, from their start until the last server's answer has \
@@ -74,7 +74,7 @@ pub fn speed(comparison: &Comparison) -> Option<Section> {
 pub fn fabric(comparison: &Comparison) -> Option<Section> {
     let filmed = || {
         comparison
-            .columns
+            .variants
             .iter()
             .enumerate()
             .filter_map(|(place, it)| Some((place, it.featured()?.0)))
@@ -115,7 +115,7 @@ pub fn fabric(comparison: &Comparison) -> Option<Section> {
 }
 
 pub fn queues(comparison: &Comparison) -> Option<Section> {
-    let (run, _) = comparison.columns.iter().find_map(|column| column.featured())?;
+    let (run, _) = comparison.variants.iter().find_map(|variant| variant.featured())?;
     let content = html! {
         div.panels #queues {}
         p.caption {

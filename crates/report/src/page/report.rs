@@ -42,11 +42,11 @@ struct Scheme<'a> {
 }
 
 pub fn html(comparison: &Comparison) -> String {
-    let schemes = comparison.columns.iter().map(|column| Scheme {
-        label: &column.scheme,
-        victim_share: column.traffic.victim_share(),
-        timeline: column.featured().map(|(_, timeline)| timeline),
-        distributions: Distributions::of(&column.traffic),
+    let schemes = comparison.variants.iter().map(|variant| Scheme {
+        label: &variant.scheme,
+        victim_share: variant.traffic.victim_share(),
+        timeline: variant.featured().map(|(_, timeline)| timeline),
+        distributions: Distributions::of(&variant.traffic),
     });
     let data = Data {
         schemes: schemes.collect(),
@@ -85,7 +85,7 @@ pub fn html(comparison: &Comparison) -> String {
 
 fn read_limits(comparison: &Comparison) -> Vec<(String, f64)> {
     let of_reads = [Metric::ReadP50, Metric::ReadP99, Metric::ReadMax];
-    let asked = comparison.verdict.standings.iter().take(1).flat_map(|it| &it.requirements);
+    let asked = comparison.verdict.schemes.iter().take(1).flat_map(|it| &it.requirements);
     let asked = asked.filter(|it| of_reads.contains(&it.requirement.metric));
     asked.map(|it| (it.title(), it.requirement.limit)).collect()
 }

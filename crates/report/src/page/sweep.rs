@@ -11,7 +11,9 @@ use super::document::{document, navigation};
 use super::sweep_points::{Point, SweepSummary, decisive_metrics};
 use crate::phrases::counted;
 use crate::verdict::WatchdogActions;
-use crate::{Better, Figure, Metric, MetricKey, Metrics, Requirement, Sources, Unit, maximum_note};
+use crate::{
+    Better, Figure, Metric, MetricKey, Metrics, Provenances, Requirement, Unit, maximum_note,
+};
 
 /// The runs of a sweep or a search.
 #[derive(Clone, Debug, Default)]
@@ -41,7 +43,7 @@ pub struct SweepRun {
     /// Its figures, if it has any.
     pub metrics: Metrics,
     /// What those figures were taken from.
-    pub sources: Sources,
+    pub sources: Provenances,
     /// What its scenario requires, which a sweep may vary too.
     pub requirements: Vec<Requirement>,
     /// What its watchdog did.

@@ -7,7 +7,7 @@ use itertools::Itertools;
 
 use super::{Sweep, SweepRun};
 use crate::phrases::{counted, listed};
-use crate::verdict::{Assessment, Mark, miss_factor};
+use crate::verdict::{Assessment, RequirementStatus, miss_factor};
 use crate::{Figure, MetricKey};
 
 /// The most points that the summary names.
@@ -29,7 +29,7 @@ impl Point<'_> {
     }
 
     pub fn misses(&self) -> impl Iterator<Item = &Assessment> {
-        self.assessments.iter().filter(|assessment| assessment.mark != Mark::Pass)
+        self.assessments.iter().filter(|assessment| assessment.status != RequirementStatus::Pass)
     }
 
     /// The logarithm of the product of the factors by which it misses.
@@ -119,7 +119,7 @@ impl Sweep {
             ),
         };
         let finding = |it: &Assessment| {
-            let verb = if it.mark == Mark::Pass { "meets" } else { "fails" };
+            let verb = if it.status == RequirementStatus::Pass { "meets" } else { "fails" };
             format!("It {verb} {}: {}.", it.title(), it.finding())
         };
         let findings = best.assessments.iter().filter(|_| !best.has_trouble).map(finding).collect();
@@ -131,7 +131,8 @@ impl Sweep {
         if passing > MAX_POINTS_LISTED {
             remarks.push("The table of runs has the others that meet them.".to_owned());
         }
-        let missed = points.iter().flat_map(Point::misses).filter(|it| it.mark == Mark::Fail);
+        let missed =
+            points.iter().flat_map(Point::misses).filter(|it| it.status == RequirementStatus::Fail);
         let missed = missed.counts_by(Assessment::title).into_iter();
         for (title, count) in
             missed.sorted_by_key(|(title, count)| (Reverse(*count), title.clone()))
@@ -155,7 +156,7 @@ pub(super) fn decisive_metrics(points: &[Point]) -> Vec<MetricKey> {
     for assessment in points.iter().flat_map(|point| &point.assessments) {
         let (misses, least_margin) =
             tallies.entry(assessment.requirement.key()).or_insert((0, f64::INFINITY));
-        *misses += usize::from(assessment.mark == Mark::Fail);
+        *misses += usize::from(assessment.status == RequirementStatus::Fail);
         if let Some(Figure(margin)) = assessment.margin {
             *least_margin = margin.min(*least_margin);
         }

@@ -8,25 +8,25 @@ use super::report::Section;
 use crate::phrases::capitalised;
 use crate::render::answers::answer;
 use crate::render::why_incomplete;
-use crate::{Column, Comparison, Unit, show};
+use crate::{Comparison, Unit, Variant, show};
 
 /// With more schemes than this, even each one's worst episode starts folded away.
 const MAX_SCHEMES_UNFOLDED: usize = 4;
 
 pub fn section(comparison: &Comparison) -> Option<Section> {
     let content = html! {
-        @for (place, column, standing) in best_first(comparison) {
-            h3 { (scheme(place, &column.scheme)) }
-            @for (_, assessment, diagnosis) in comparison.verdict.failures().filter(|it| it.0.scheme == standing.scheme) {
+        @for (place, variant, result) in best_first(comparison) {
+            h3 { (scheme(place, &variant.scheme)) }
+            @for (_, assessment, diagnosis) in comparison.verdict.failures().filter(|it| it.0.scheme == result.scheme) {
                 p.cause {
                     b { (capitalised(&assessment.title())) ": " (diagnosis.cause) "." } " "
                     (prose(&diagnosis.evidence))
                 }
             }
-            @if !standing.why.is_empty() { ul { @for reason in &standing.why { li { (prose(reason)) } } } }
-            p { (answer(column)) }
-            (troubles(column))
-            (explanation(place, column, &standing.why, comparison.columns.len() <= MAX_SCHEMES_UNFOLDED))
+            @if !result.why.is_empty() { ul { @for reason in &result.why { li { (prose(reason)) } } } }
+            p { (answer(variant)) }
+            (troubles(variant))
+            (explanation(place, variant, &result.why, comparison.variants.len() <= MAX_SCHEMES_UNFOLDED))
         }
     };
     Some(Section { link: "Why", heading: "Why", content })
@@ -34,15 +34,15 @@ pub fn section(comparison: &Comparison) -> Option<Section> {
 
 /// The pauses and the slowest messages of the run that the fabric's picture shows,
 /// without what has been `said`.
-fn explanation(place: usize, column: &Column, said: &[String], is_unfolded: bool) -> Markup {
-    let seed = column
+fn explanation(place: usize, variant: &Variant, said: &[String], is_unfolded: bool) -> Markup {
+    let seed = variant
         .featured()
-        .and_then(|(run, _)| column.seeds.iter().find(|it| it.summary.seed == run.seed));
+        .and_then(|(run, _)| variant.seeds.iter().find(|it| it.summary.seed == run.seed));
     let Some((run, why)) = seed.and_then(|it| Some((&it.summary, it.explanation.as_ref()?))) else {
         return html! {};
     };
     let on_seed =
-        if column.seeds.len() > 1 { format!("Seed {}: ", run.seed) } else { String::new() };
+        if variant.seeds.len() > 1 { format!("Seed {}: ", run.seed) } else { String::new() };
     let is_news = |sentence: &String| !said.iter().any(|it| it.contains(sentence));
     let slowest = why.slowest.iter().map(|(&work, journey)| journey.brief(work));
     let slowest = Vec::from_iter(slowest.filter(is_news));
@@ -69,9 +69,9 @@ fn explanation(place: usize, column: &Column, said: &[String], is_unfolded: bool
 }
 
 /// The runs that are incomplete or broke a promise, with the evidence.
-fn troubles(column: &Column) -> Markup {
+fn troubles(variant: &Variant) -> Markup {
     html! {
-        @for seed in &column.seeds {
+        @for seed in &variant.seeds {
             @let run = &seed.summary;
             @if let Some(reason) = why_incomplete(run) {
                 aside {
@@ -79,7 +79,7 @@ fn troubles(column: &Column) -> Markup {
                     ul { @for line in &run.diagnosis { li { (line) } } }
                 }
             }
-            @for finding in seed.promises.findings.iter().filter(|it| !it.breaches.is_empty()) {
+            @for finding in seed.promises.findings.iter().filter(|it| !it.violations.is_empty()) {
                 details.printed {
                     summary.bad { "Seed " (run.seed) " broke " (finding.promise) }
                     pre { (finding) }

@@ -8,7 +8,7 @@ use crate::explain::Explanation;
 use crate::measure::Congestion;
 use crate::phrases::counted;
 use crate::units::{Bytes, Nanos};
-use crate::{Column, Comparison};
+use crate::{Comparison, Variant};
 
 pub const QUESTION: &str =
     "Did any queue overflow, and did senders back off before pauses were needed?";
@@ -44,7 +44,7 @@ pub fn unsaved(comparison: &Comparison) -> Option<String> {
 
 /// Times from different seeds cannot be set against each other, so for several seeds this counts
 /// those that went wrong and then tells the story of the worst.
-pub fn answer(column: &Column) -> String {
+pub fn answer(variant: &Variant) -> String {
     let severity = |run: &Summary, congestion: &Congestion| {
         let is_incomplete = why_incomplete(run).is_some();
         (
@@ -55,7 +55,7 @@ pub fn answer(column: &Column) -> String {
             congestion.ports_at_limit,
         )
     };
-    let measured = column.seeds.iter().filter_map(|seed| {
+    let measured = variant.seeds.iter().filter_map(|seed| {
         Some((&seed.summary, seed.congestion.as_ref()?, seed.explanation.as_ref()?))
     });
     let worst = measured.max_by_key(|(run, congestion, _)| severity(run, congestion));
@@ -63,15 +63,15 @@ pub fn answer(column: &Column) -> String {
         return "No answer: it was stopped before its records were written.".to_owned();
     };
     let story = story(run, congestion, explanation);
-    if column.seeds.len() == 1 {
+    if variant.seeds.len() == 1 {
         return story;
     }
     format!(
         "Of {} with records, a queue overflowed in {} and ports were paused in {}. \
          The worst was seed {}. {story}",
-        counted(column.measured().count() as u64, "seed"),
-        column.measured().filter(|(run, _)| overflowed(run)).count(),
-        column.measured().filter(|(_, congestion)| congestion.first_pause.is_some()).count(),
+        counted(variant.measured().count() as u64, "seed"),
+        variant.measured().filter(|(run, _)| overflowed(run)).count(),
+        variant.measured().filter(|(_, congestion)| congestion.first_pause.is_some()).count(),
         run.seed,
     )
 }
@@ -93,7 +93,7 @@ fn overflowed(run: &Summary) -> bool {
 }
 
 fn incomplete(run: &Summary) -> Option<String> {
-    let (reason, time) = (why_incomplete(run)?, Nanos::from(run.fabric_time_ns));
+    let (reason, time) = (why_incomplete(run)?, Nanos::from(run.simulated_time_ns));
     Some(format!("The run is incomplete ({reason}), so this covers only its first {time}."))
 }
 

@@ -9,7 +9,7 @@ use thousands::Separable;
 use crate::explain::{Explanation, Incast, Timeliness};
 use crate::measure::Congestion;
 use crate::phrases::{counted, listed};
-use crate::units::{Moment, Nanos};
+use crate::units::{Nanos, Timestamp};
 use crate::{Unit, show};
 
 /// The part of a run's answer that is about back-offs and pauses.
@@ -125,7 +125,7 @@ fn story(incast: &Incast, is_one_of_several: bool) -> Option<String> {
     Some(format!(
         "Counted from {which} (to host {}, {} into the run): {}.",
         incast.receiver,
-        Moment::from(incast.start_ns),
+        Timestamp::from(incast.start_ns),
         listed(events)?,
     ))
 }
@@ -138,7 +138,7 @@ fn without_incasts(
 ) -> Vec<String> {
     let has_overflowed = run.drops.overflow > 0 || run.drops.lossy > 0;
     if congestion.first_pause.is_none() {
-        return vec![match congestion.first_backoff.map(Moment) {
+        return vec![match congestion.first_backoff.map(Timestamp) {
             None => "No port was paused, and no sender backed off.".to_owned(),
             Some(_) if has_overflowed => "No port was paused.".to_owned(),
             Some(at) => format!("Senders backed off, first at {at}, and no pauses were needed."),
@@ -149,7 +149,7 @@ fn without_incasts(
         _ if congestion.first_backoff.is_none() => Some("No sender backed off.".to_owned()),
         Some(episode) => Some(format!(
             "When the worst episode of pauses began, at {}, {} of the {} through {} had backed off.",
-            Moment::from(episode.from_ns),
+            Timestamp::from(episode.from_ns),
             episode.backed_off_at_start.separate_with_commas(),
             counted(episode.connections_at_start, "connection"),
             episode.origin,
@@ -191,7 +191,7 @@ pub fn cells(incast: &Incast) -> [String; 12] {
     };
     let overlap = if incast.overlaps_earlier { "*" } else { "" };
     [
-        format!("{}{overlap}", Moment::from(incast.start_ns)),
+        format!("{}{overlap}", Timestamp::from(incast.start_ns)),
         incast.receiver.to_string(),
         answer.to_owned(),
         count(incast.senders),

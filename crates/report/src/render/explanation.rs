@@ -8,7 +8,7 @@ use fabric_records::{FaultKind, FaultRow, Tier};
 use super::terminal::bullets;
 use crate::explain::{Cause, Culprit, Episode, Explanation, Inaction, Port, Victim};
 use crate::phrases::{counted, listed};
-use crate::units::{Bytes, Moment, Nanos, Slowdown};
+use crate::units::{Bytes, Nanos, Slowdown, Timestamp};
 use crate::{Unit, show};
 
 impl Display for Port {
@@ -72,7 +72,7 @@ impl Explanation {
 impl Episode {
     /// "from 3 µs to 5.4 ms".
     pub fn when(&self) -> String {
-        format!("from {} to {}", Moment::from(self.from_ns), Moment::from(self.until_ns))
+        format!("from {} to {}", Timestamp::from(self.from_ns), Timestamp::from(self.until_ns))
     }
 
     /// Where it began and why, the traffic, how far it spread, and whom it hurt.

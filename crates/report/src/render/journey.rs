@@ -7,7 +7,7 @@ use super::terminal::{bullets, printable, table_of};
 use crate::explain::{Hop, Journey, Work};
 use crate::measure::{delivered_ns, slowdown};
 use crate::phrases::counted;
-use crate::units::{Bytes, Moment, Nanos};
+use crate::units::{Bytes, Nanos, Timestamp};
 
 /// A share of a message's time, or of a link, that is too small to be given as a reason.
 const SLIGHT: f64 = 0.1;
@@ -18,13 +18,14 @@ impl Journey {
         let message = &self.message;
         let (bytes, tag) = (Bytes::from(message.bytes), name_tag(&message.tag));
         let (id, src, dst) = (message.id, message.src, message.dst);
-        let started = message.start_ns.map(|at_ns| format!(", started at {}", Moment::from(at_ns)));
+        let started =
+            message.start_ns.map(|at_ns| format!(", started at {}", Timestamp::from(at_ns)));
         let mut points = vec![
             format!(
                 "Message {id} is {bytes}, {tag}, from host {src} to host {dst}{}.",
                 started.unwrap_or_default()
             ),
-            format!("It {}.", self.fate()),
+            format!("It {}.", self.outcome()),
         ];
         points.extend(self.obstacles().into_iter().map(|obstacle| capitalised(&obstacle) + "."));
         if !self.hops.is_empty() {
@@ -43,8 +44,8 @@ impl Journey {
         };
         let obstacles = self.obstacles().join("; ");
         let colon = if obstacles.is_empty() { "" } else { ": " };
-        let (id, fate) = (self.message.id, self.fate());
-        format!("The slowest message {kind} (id {id}) {fate}{colon}{obstacles}.")
+        let (id, outcome) = (self.message.id, self.outcome());
+        format!("The slowest message {kind} (id {id}) {outcome}{colon}{obstacles}.")
     }
 
     fn elapsed_ns(&self) -> Option<u64> {
@@ -52,7 +53,7 @@ impl Journey {
         Some(self.message.acked_ns?.saturating_sub(self.message.start_ns?))
     }
 
-    fn fate(&self) -> String {
+    fn outcome(&self) -> String {
         let message = &self.message;
         match (self.elapsed_ns(), message.start_ns) {
             (Some(ns), _) => {
@@ -88,7 +89,7 @@ impl Journey {
         let backoff = self.backoffs_ns.first().map(|&at_ns| {
             let when = match self.message.start_ns {
                 Some(start_ns) if start_ns == at_ns => "from the start".to_owned(),
-                _ => format!("at {}", Moment::from(at_ns)),
+                _ => format!("at {}", Timestamp::from(at_ns)),
             };
             format!("its sender was held to half its line rate or less {when}")
         });

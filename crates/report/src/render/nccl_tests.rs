@@ -16,9 +16,9 @@ const FLOAT_BYTES: u64 = 4;
 
 pub fn compared(comparison: &Comparison) -> Option<String> {
     let mut lines = Vec::new();
-    for column in &comparison.columns {
-        for (series, sizes) in &column.traffic.collectives {
-            lines.push(printable(format!("# {}: {series}", column.scheme)));
+    for variant in &comparison.variants {
+        for (series, sizes) in &variant.traffic.collectives {
+            lines.push(printable(format!("# {}: {series}", variant.scheme)));
             lines.extend(sizes.iter().map(|(&bytes, results)| row(series, bytes, results)));
         }
     }

@@ -9,8 +9,8 @@ use thousands::Separable;
 use super::why_incomplete;
 use crate::phrases::counted;
 use crate::samples::is_maximum;
-use crate::units::{Bytes, Moment, Nanos};
-use crate::{Column, Comparison, Metric, show};
+use crate::units::{Bytes, Nanos, Timestamp};
+use crate::{Comparison, Metric, Variant, show};
 
 /// A flow file may have a tag for every message, so only the tags with the most bytes get a row.
 const MAX_TAGS_SHOWN: usize = 6;
@@ -31,43 +31,43 @@ pub struct Row {
 
 impl Scorecard {
     pub fn of(comparison: &Comparison) -> Self {
-        let columns = &comparison.columns[..];
+        let variants = &comparison.variants[..];
         let sections = [outcomes, operations, messages, pauses, backoffs, queues, losses, cost]
             .map(|fill| {
-                let mut section = Section { columns, rows: Vec::new() };
+                let mut section = Section { variants, rows: Vec::new() };
                 fill(&mut section);
                 section.rows
             });
         Self {
-            headings: columns.iter().map(heading).collect(),
+            headings: variants.iter().map(heading).collect(),
             sections: sections.into_iter().filter(|rows| !rows.is_empty()).collect(),
         }
     }
 }
 
-fn heading(column: &Column) -> Vec<String> {
-    let mut lines = vec![column.scheme.clone()];
-    let (seeds, measured) = (column.seeds.len(), column.measured().count());
+fn heading(variant: &Variant) -> Vec<String> {
+    let mut lines = vec![variant.scheme.clone()];
+    let (seeds, measured) = (variant.seeds.len(), variant.measured().count());
     if seeds > 1 {
         let some_of = if measured < seeds { format!("{measured} of ") } else { String::new() };
         lines.push(format!("{some_of}{seeds} seeds pooled"));
     }
-    if column.seeds.iter().any(|seed| why_incomplete(&seed.summary).is_some()) {
+    if variant.seeds.iter().any(|seed| why_incomplete(&seed.summary).is_some()) {
         lines.push("INCOMPLETE".to_owned());
     }
     lines
 }
 
 struct Section<'a> {
-    columns: &'a [Column],
+    variants: &'a [Variant],
     rows: Vec<Row>,
 }
 
 impl<'a> Section<'a> {
     /// Adds a row, unless no column has a figure for it.
-    fn row<T: Display>(&mut self, label: impl Display, figure: impl Fn(&Column) -> Option<T>) {
-        let figures: Vec<_> = (self.columns.iter())
-            .map(|column| column.measured().next().and_then(|_| figure(column)))
+    fn row<T: Display>(&mut self, label: impl Display, figure: impl Fn(&Variant) -> Option<T>) {
+        let figures: Vec<_> = (self.variants.iter())
+            .map(|variant| variant.measured().next().and_then(|_| figure(variant)))
             .collect();
         if figures.iter().any(Option::is_some) {
             let cell = |figure: Option<T>| figure.map_or(NO_FIGURE.to_owned(), |it| it.to_string());
@@ -78,12 +78,12 @@ impl<'a> Section<'a> {
 
     /// Adds a row for a count in the summary.
     fn total(&mut self, label: impl Display, count: impl Fn(&Summary) -> u64) {
-        self.row(label, |column| Some(column.total(&count).separate_with_commas()));
+        self.row(label, |variant| Some(variant.total(&count).separate_with_commas()));
     }
 
     /// The same, unless it is zero in every column.
     fn total_if_any(&mut self, label: impl Display, count: impl Fn(&Summary) -> u64) {
-        if self.columns.iter().any(|column| column.total(&count) > 0) {
+        if self.variants.iter().any(|variant| variant.total(&count) > 0) {
             self.total(label, count);
         }
     }
@@ -91,9 +91,9 @@ impl<'a> Section<'a> {
     /// The keys that any column has in one of its maps.
     fn keys<K: Ord, V: 'a>(
         &self,
-        map: impl Fn(&'a Column) -> &'a BTreeMap<K, V>,
+        map: impl Fn(&'a Variant) -> &'a BTreeMap<K, V>,
     ) -> BTreeSet<&'a K> {
-        self.columns.iter().flat_map(|column| map(column).keys()).collect()
+        self.variants.iter().flat_map(|variant| map(variant).keys()).collect()
     }
 }
 
@@ -113,16 +113,16 @@ fn maximum_note(percent: f64, counts: impl Iterator<Item = usize>) -> String {
 }
 
 fn outcomes(section: &mut Section) {
-    let cells = section.columns.iter().map(status).collect();
+    let cells = section.variants.iter().map(status).collect();
     section.rows.push(Row { label: "Status".to_owned(), cells });
     section.total("Messages delivered", |run| run.messages.delivered);
     section.total_if_any("Messages failed", |run| run.messages.failed);
     section.total_if_any("Messages unfinished", |run| run.messages.unfinished());
 }
 
-fn status(column: &Column) -> String {
+fn status(variant: &Variant) -> String {
     let mut counts = BTreeMap::<_, u64>::new();
-    for seed in &column.seeds {
+    for seed in &variant.seeds {
         *counts.entry(why_incomplete(&seed.summary).unwrap_or("finished")).or_default() += 1;
     }
     let is_mixed = counts.len() > 1;
@@ -135,13 +135,13 @@ fn status(column: &Column) -> String {
 
 fn operations(section: &mut Section) {
     for (name, percent) in [("p50", 50.0), ("p99", 99.0)] {
-        let counts = section.columns.iter().map(|column| column.traffic.read_time.iter().len());
+        let counts = section.variants.iter().map(|variant| variant.traffic.read_time.iter().len());
         let label = format!("Read time, {name}{}", maximum_note(percent, counts));
-        section.row(label, |column| column.traffic.read_time.percentile(percent));
+        section.row(label, |variant| variant.traffic.read_time.percentile(percent));
     }
-    section.row("Read time, max", |column| column.traffic.read_time.max());
-    section.row("Incast fairness, mean / worst", |column| {
-        pair(column.traffic.fairness.mean(), column.traffic.fairness.min())
+    section.row("Read time, max", |variant| variant.traffic.read_time.max());
+    section.row("Incast fairness, mean / worst", |variant| {
+        pair(variant.traffic.fairness.mean(), variant.traffic.fairness.min())
     });
     collectives(section);
 }
@@ -149,44 +149,44 @@ fn operations(section: &mut Section) {
 /// Each series at its largest size, since a mean over a sweep of sizes would mean nothing. Several
 /// series or sizes get less detail, as their times are printed under the table.
 fn collectives(section: &mut Section) {
-    let shown: BTreeSet<_> = (section.columns.iter())
-        .flat_map(|column| &column.traffic.collectives)
+    let shown: BTreeSet<_> = (section.variants.iter())
+        .flat_map(|variant| &variant.traffic.collectives)
         .filter_map(|(series, sizes)| Some((series, *sizes.keys().last()?, sizes.len())))
         .collect();
     for &(series, bytes, sizes) in &shown {
         let results =
-            |column: &Column| column.traffic.collectives.get(series)?.get(&bytes).cloned();
-        let bandwidth = |column: &Column| results(column).map(|results| results.bus_bandwidth);
+            |variant: &Variant| variant.traffic.collectives.get(series)?.get(&bytes).cloned();
+        let bandwidth = |variant: &Variant| results(variant).map(|results| results.bus_bandwidth);
         if (shown.len(), sizes) != (1, 1) {
             let label = format!("Bus bandwidth, {series}, {}", Bytes::from(bytes));
-            section.row(label, |column| bandwidth(column)?.mean());
+            section.row(label, |variant| bandwidth(variant)?.mean());
             continue;
         }
         let name = &series.name;
-        section.row(format!("{name} time, mean / worst"), |column| {
-            let time = results(column)?.time;
+        section.row(format!("{name} time, mean / worst"), |variant| {
+            let time = results(variant)?.time;
             pair(time.mean(), time.max())
         });
-        section.row(format!("{name} bus bandwidth, mean"), |column| bandwidth(column)?.mean());
-        section.row(format!("{name} bus bandwidth, worst"), |column| bandwidth(column)?.min());
+        section.row(format!("{name} bus bandwidth, mean"), |variant| bandwidth(variant)?.mean());
+        section.row(format!("{name} bus bandwidth, worst"), |variant| bandwidth(variant)?.min());
     }
 }
 
 fn messages(section: &mut Section) {
-    for class in section.keys(|column| &column.traffic.slowdown) {
-        let samples = section.columns.iter().filter_map(|it| it.traffic.slowdown.get(class));
+    for class in section.keys(|variant| &variant.traffic.slowdown) {
+        let samples = section.variants.iter().filter_map(|it| it.traffic.slowdown.get(class));
         let note = maximum_note(99.0, samples.map(|samples| samples.iter().len()));
-        section.row(format!("Slowdown {class}, p50 / p99{note}"), |column| {
-            let slowdown = column.traffic.slowdown.get(class)?;
+        section.row(format!("Slowdown {class}, p50 / p99{note}"), |variant| {
+            let slowdown = variant.traffic.slowdown.get(class)?;
             pair(slowdown.percentile(50.0), slowdown.percentile(99.0))
         });
     }
 
-    let columns = section.columns;
+    let variants = section.variants;
     let offered = |tag: &str| -> f64 {
-        columns.iter().filter_map(|c| Some(c.traffic.throughput.get(tag)?.offered.0)).sum()
+        variants.iter().filter_map(|c| Some(c.traffic.throughput.get(tag)?.offered.0)).sum()
     };
-    let mut tags = Vec::from_iter(section.keys(|column| &column.traffic.throughput));
+    let mut tags = Vec::from_iter(section.keys(|variant| &variant.traffic.throughput));
     tags.sort_by_cached_key(|tag| std::cmp::Reverse(offered(tag) as u64));
     for &tag in tags.iter().take(MAX_TAGS_SHOWN) {
         let name = if tag.is_empty() { "untagged" } else { tag };
@@ -197,27 +197,27 @@ fn messages(section: &mut Section) {
     section.row(format!("Throughput of {}", counted(hidden, "more tag")), |_| {
         (hidden > 0).then_some("not shown")
     });
-    section.row("Victims' share of control throughput", |column| {
-        Some(format!("{:.1}%", 100.0 * column.traffic.victim_share()?))
+    section.row("Victims' share of control throughput", |variant| {
+        Some(format!("{:.1}%", 100.0 * variant.traffic.victim_share()?))
     });
 }
 
 fn pauses(section: &mut Section) {
     section.row("Time paused, all ports", |c| Some(Nanos::from(c.total(|run| run.pause.total_ns))));
-    if section.columns.iter().any(|column| column.congestion.first_pause.is_some()) {
-        for tier in section.keys(|column| &column.congestion.paused_by_tier) {
+    if section.variants.iter().any(|variant| variant.congestion.first_pause.is_some()) {
+        for tier in section.keys(|variant| &variant.congestion.paused_by_tier) {
             let label = format!("Time paused, {tier} ports");
-            section.row(label, |column| column.congestion.paused_by_tier.get(tier).copied());
+            section.row(label, |variant| variant.congestion.paused_by_tier.get(tier).copied());
         }
-        section.row("Time paused, worst port", |column| {
-            let shares = column.seeds.iter().filter_map(|it| it.metrics.get(Metric::PausedShare));
+        section.row("Time paused, worst port", |variant| {
+            let shares = variant.seeds.iter().filter_map(|it| it.metrics.get(Metric::PausedShare));
             Some(show(Metric::PausedShare.unit(), shares.reduce(f64::max)?))
         });
     }
     section.total("Pause frames", |run| run.pause.frames);
     section
         .row("Longest pause", |c| c.congestion.first_pause.and(Some(c.congestion.longest_pause)));
-    section.row("First pause at", |column| column.congestion.first_pause.map(Moment));
+    section.row("First pause at", |variant| variant.congestion.first_pause.map(Timestamp));
     section.total_if_any("Deadlocks reported", |run| run.watchdog.deadlocks);
     section.total_if_any("Pause storms reported", |run| run.watchdog.storms);
     section.total_if_any("Releases by the watchdog", |run| run.watchdog.releases);
@@ -230,28 +230,28 @@ fn backoffs(section: &mut Section) {
         (all > 0)
             .then(|| format!("{} of {}", some.separate_with_commas(), all.separate_with_commas()))
     };
-    section.row("Incasts with a full queue or a pause", |column| {
-        let congested = column.incasts().filter(|it| it.deadline_after_ns().is_some());
-        share(congested.count() as u64, column.incasts().count() as u64)
+    section.row("Incasts with a full queue or a pause", |variant| {
+        let congested = variant.incasts().filter(|it| it.deadline_after_ns().is_some());
+        share(congested.count() as u64, variant.incasts().count() as u64)
     });
-    section.row("Their senders that had backed off by then", |column| {
+    section.row("Their senders that had backed off by then", |variant| {
         let counts =
-            || column.incasts().filter_map(|it| Some((it.backed_off_in_time?, it.senders)));
+            || variant.incasts().filter_map(|it| Some((it.backed_off_in_time?, it.senders)));
         share(counts().map(|it| it.0).sum(), counts().map(|it| it.1).sum())
     });
 }
 
 fn queues(section: &mut Section) {
-    section.row("Peak queue", |column| Some(column.congestion.peak_queue));
-    section.row("Peak buffer", |column| {
-        column.congestion.peak_buffer.map(|buffer| format!("{} of {}", buffer.used, buffer.size))
+    section.row("Peak queue", |variant| Some(variant.congestion.peak_queue));
+    section.row("Peak buffer", |variant| {
+        variant.congestion.peak_buffer.map(|buffer| format!("{} of {}", buffer.used, buffer.size))
     });
-    section.row("Ports reaching the queue limit", |column| {
-        let has_limit = column.measured().any(|(run, _)| run.queue_limit_bytes.is_some());
-        has_limit.then(|| column.congestion.ports_at_limit.separate_with_commas())
+    section.row("Ports reaching the queue limit", |variant| {
+        let has_limit = variant.measured().any(|(run, _)| run.queue_limit_bytes.is_some());
+        has_limit.then(|| variant.congestion.ports_at_limit.separate_with_commas())
     });
-    section.row("Time to reach it, first port", |column| column.congestion.first_at_limit?.fill);
-    section.row("Time to reach it, fastest", |column| column.congestion.fastest_fill);
+    section.row("Time to reach it, first port", |variant| variant.congestion.first_at_limit?.fill);
+    section.row("Time to reach it, fastest", |variant| variant.congestion.fastest_fill);
 }
 
 fn losses(section: &mut Section) {
@@ -266,12 +266,13 @@ fn losses(section: &mut Section) {
 }
 
 fn cost(section: &mut Section) {
-    section
-        .row("Simulated time", |column| Some(Moment::from(column.total(|run| run.fabric_time_ns))));
+    section.row("Simulated time", |variant| {
+        Some(Timestamp::from(variant.total(|run| run.simulated_time_ns)))
+    });
     section.total("Link transmissions", |run| run.link_transmissions);
     section.row("Wall time", |c| Some(Nanos::from(c.total(|run| (run.wall_seconds * 1e9) as u64))));
-    section.row("Digest", |column| {
-        let [only] = &column.seeds[..] else { return None };
+    section.row("Digest", |variant| {
+        let [only] = &variant.seeds[..] else { return None };
         Some(only.summary.digest.as_ref()?.chars().take(DIGEST_CHARS_SHOWN).collect::<String>())
     });
 }

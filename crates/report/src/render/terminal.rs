@@ -38,8 +38,8 @@ pub fn table(comparison: &Comparison) -> String {
 
 pub fn answers(comparison: &Comparison) -> String {
     let mut lines = vec![QUESTION.to_owned()];
-    for column in &comparison.columns {
-        lines.extend([String::new(), format!("{}: {}", column.scheme, answer(column))]);
+    for variant in &comparison.variants {
+        lines.extend([String::new(), format!("{}: {}", variant.scheme, answer(variant))]);
     }
     for note in notes(comparison) {
         lines.extend([String::new(), note.text]);
@@ -50,7 +50,7 @@ pub fn answers(comparison: &Comparison) -> String {
 
 /// Why each run went as it did, and then the verdict.
 pub fn explanations(comparison: &Comparison) -> String {
-    let runs = comparison.columns.iter().flat_map(|column| &column.seeds).filter_map(|seed| {
+    let runs = comparison.variants.iter().flat_map(|variant| &variant.seeds).filter_map(|seed| {
         let run = &seed.summary;
         let heading = format!("== {}, seed {} ==", run.scheme, run.seed);
         let stuck = bullets("What waits on what", &run.diagnosis).map(|it| format!("\n\n{it}"));

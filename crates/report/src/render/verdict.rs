@@ -3,7 +3,7 @@
 use super::terminal::{bullets, paragraph, printable, table_of};
 use crate::show;
 use crate::verdict::{
-    Assessment, CONFIDENCE, Diagnosis, Gap, Grade, Lead, Mark, Standing, Verdict,
+    Assessment, CONFIDENCE, Diagnosis, Gap, Grade, Lead, RequirementStatus, SchemeResult, Verdict,
 };
 
 impl Verdict {
@@ -17,8 +17,8 @@ impl Verdict {
             &Vec::from_iter(self.failures().map(|it| failure(it.0, it.1, it.2))),
         ));
         parts.extend(ranking(self));
-        for standing in &self.standings {
-            parts.extend(bullets(&heading(standing), &standing.why));
+        for result in &self.schemes {
+            parts.extend(bullets(&heading(result), &result.why));
         }
         parts.extend(bullets("Notes", &self.notes));
         let [first, second] = &self.sentences;
@@ -27,28 +27,28 @@ impl Verdict {
     }
 }
 
-fn failure(standing: &Standing, assessment: &Assessment, diagnosis: &Diagnosis) -> String {
+fn failure(result: &SchemeResult, assessment: &Assessment, diagnosis: &Diagnosis) -> String {
     let Diagnosis { cause, evidence, .. } = diagnosis;
-    format!("{}, {}: {cause}. {evidence}", standing.scheme, assessment.title())
+    format!("{}, {}: {cause}. {evidence}", result.scheme, assessment.title())
 }
 
-fn heading(standing: &Standing) -> String {
-    match (standing.rank, standing.grade) {
-        (Some(rank), _) => format!("{rank}. {}", standing.scheme),
-        (None, Grade::Deadlocked) => format!("{} (fails)", standing.scheme),
-        (None, _) => format!("{} (not ranked)", standing.scheme),
+fn heading(result: &SchemeResult) -> String {
+    match (result.rank, result.grade) {
+        (Some(rank), _) => format!("{rank}. {}", result.scheme),
+        (None, Grade::Deadlocked) => format!("{} (fails)", result.scheme),
+        (None, _) => format!("{} (not ranked)", result.scheme),
     }
 }
 
 fn requirements(verdict: &Verdict) -> Option<String> {
-    let count = verdict.standings.first()?.requirements.len();
+    let count = verdict.schemes.first()?.requirements.len();
     let mut table = table_of(["Requirement", "Scheme", "", "On its worst seed"]);
     for index in 0..count {
-        for (place, standing) in verdict.standings.iter().enumerate() {
-            let assessment = &standing.requirements[index];
+        for (place, result) in verdict.schemes.iter().enumerate() {
+            let assessment = &result.requirements[index];
             let title = if place == 0 { assessment.title() } else { String::new() };
-            let mark = if assessment.mark == Mark::Pass { "pass" } else { "FAIL" };
-            table.add_row([&title, &standing.scheme, mark, &assessment.finding()].map(printable));
+            let status = if assessment.status == RequirementStatus::Pass { "pass" } else { "FAIL" };
+            table.add_row([&title, &result.scheme, status, &assessment.finding()].map(printable));
         }
     }
     (count > 0).then(|| table.to_string())
@@ -62,11 +62,11 @@ fn ranking(verdict: &Verdict) -> Option<String> {
         _ => format!("Against the first ({:.0}% interval)", 100.0 * CONFIDENCE),
     };
     let mut table = table_of(["Compared on", "Scheme", "", &interval]);
-    let compared = &verdict.standings.get(1)?.gaps;
+    let compared = &verdict.schemes.get(1)?.gaps;
     for first in compared {
         let figure = show(first.metric.unit(), first.leader.0);
         table.add_row([&first.title(), &heading(leader), "", &figure].map(printable));
-        for rival in &verdict.standings {
+        for rival in &verdict.schemes {
             let Some(gap) = rival.gaps.iter().find(|it| it.key() == first.key()) else { continue };
             let word = gap_word(gap, verdict);
             table.add_row(["", &heading(rival), word, &gap.finding()].map(printable));
@@ -78,7 +78,7 @@ fn ranking(verdict: &Verdict) -> Option<String> {
 /// Where a rival stands against the leader.
 pub fn gap_word(gap: &Gap, verdict: &Verdict) -> &'static str {
     match (gap.lead, gap.is_sure || verdict.seeds.len() == 1) {
-        (Lead::Level, _) => "level",
+        (Lead::Tied, _) => "level",
         (_, false) => "too close",
         (Lead::Ahead, true) => "ahead",
         (Lead::Behind, true) => "behind",

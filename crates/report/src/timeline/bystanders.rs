@@ -26,13 +26,13 @@ pub struct Bystanders {
 }
 
 /// What is shown of a message.
-struct Mark {
+struct RequirementStatus {
     start_ns: u64,
     gbps: f64,
     is_delivered: bool,
 }
 
-impl Mark {
+impl RequirementStatus {
     /// These sort by start, and then by `place` in the table.
     fn to_words(&self, place: u64) -> [u64; 3] {
         [self.start_ns, place << 1 | u64::from(self.is_delivered), self.gbps.to_bits()]
@@ -55,12 +55,13 @@ pub fn of(summary: &Summary, records: &Records) -> Result<Vec<Bystanders>, Error
     tags.truncate(TAGS_SHOWN);
     let (messages, mut place) = (&records.messages, 0);
     let mut marks =
-        Vec::from_iter(tags.iter().map(|_| messages.pile().with_room_for(messages.len())));
+        Vec::from_iter(tags.iter().map(|_| messages.sorter().with_room_for(messages.len())));
     messages.for_each(|message| {
         let tag = tags.iter().position(|&tag| *tag == *message.tag);
         if let (Some(tag), Some(start_ns)) = (tag, message.start_ns) {
             let is_delivered = message.outcome == Outcome::Delivered;
-            let mark = Mark { start_ns, gbps: 8.0 * throughput(message), is_delivered };
+            let mark =
+                RequirementStatus { start_ns, gbps: 8.0 * throughput(message), is_delivered };
             marks[tag].push(mark.to_words(place));
             place += 1;
         }
@@ -72,7 +73,7 @@ impl Bystanders {
     fn of(tag: &str, started: &Sorted<3>) -> Self {
         let per_stretch =
             if started.len() > MAX_MARKS { started.len().div_ceil(STRETCHES) } else { 1 };
-        let marks = || started.iter().map(Mark::from_words);
+        let marks = || started.iter().map(RequirementStatus::from_words);
         let mut left = marks();
         let stretches = std::iter::from_fn(|| stretch(left.by_ref().take(per_stretch)));
         let undelivered =
@@ -88,7 +89,7 @@ impl Bystanders {
 }
 
 /// One of [`Bystanders::stretches`], unless there are no `marks`.
-fn stretch(marks: impl ExactSizeIterator<Item = Mark>) -> Option<(u64, [f32; 3])> {
+fn stretch(marks: impl ExactSizeIterator<Item = RequirementStatus>) -> Option<(u64, [f32; 3])> {
     let middle = marks.len().checked_sub(1)? / 2;
     let (mut middle_ns, mut rates) = (0, Sampler::default());
     for (place, mark) in marks.enumerate() {

@@ -44,12 +44,12 @@ impl Film {
         map: &Map,
         incidents: &[Incident],
         start_ns: u64,
-        bytes_max: usize,
+        max_bytes: usize,
     ) -> Result<Self, Error> {
         let pauses = records.pauses.by_queue()?;
         let (links, spans) = survey(&pauses, records, map);
-        let frames_max = (bytes_max / links.len().max(1)).max(MIN_FRAMES);
-        let shown_ns = start_ns..summary.fabric_time_ns;
+        let frames_max = (max_bytes / links.len().max(1)).max(MIN_FRAMES);
+        let shown_ns = start_ns..summary.simulated_time_ns;
         let cuts = Cuts::choose(shown_ns, &links, &spans, map, incidents, frames_max);
         let of_switches =
             records.ports.iter().filter(|port| map.place(port.node) < Some(map.switch_places()));
@@ -70,7 +70,7 @@ fn ends(node: u32, port: u16, map: &Map) -> Option<(usize, usize)> {
 /// The links that were paused, and the end and the start of each of their pauses.
 fn survey(pauses: &PausesByQueue, records: &Records, map: &Map) -> (Links, Sorted<2>) {
     let mut links = Links::new();
-    let mut spans = records.pauses.pile().with_room_for(records.pauses.len());
+    let mut spans = records.pauses.sorter().with_room_for(records.pauses.len());
     for ((node, port), pauses) in &pauses.iter().chunk_by(|row| (row.node, row.port)) {
         let Some(ends) = ends(node, port, map) else { continue };
         let first_ns = links.entry(ends).or_insert(u64::MAX);

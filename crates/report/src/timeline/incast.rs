@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use super::rounded;
 use crate::Samples;
-use crate::measure::Shares;
+use crate::measure::JainSums;
 use crate::units::GigabitsPerSecond;
 
 /// In a window too short for each sender to get this many packets through, rates would be noise.
@@ -81,7 +81,7 @@ impl Window {
         line_gbps: f64,
     ) -> Self {
         let samples: Samples<_> = rates.values().map(|&rate| GigabitsPerSecond(rate)).collect();
-        let mut shares = Shares::default();
+        let mut shares = JainSums::default();
         rates.values().for_each(|&rate| shares.add(rate));
         Self {
             from_ns,
@@ -97,8 +97,8 @@ impl Window {
 
 /// Where windows may meet: 0, and then readings, so that no bytes are split between windows.
 fn edges(summary: &Summary, records: &Records) -> Result<Vec<u64>, Error> {
-    let (mut readings, mut last) = (records.incast.pile(), None);
-    readings.push([summary.fabric_time_ns]);
+    let (mut readings, mut last) = (records.incast.sorter(), None);
+    readings.push([summary.simulated_time_ns]);
     records.incast.for_each(|row| {
         if last.replace((row.from_ns, row.until_ns)) != Some((row.from_ns, row.until_ns)) {
             readings.extend([[row.from_ns], [row.until_ns]]);
@@ -113,11 +113,11 @@ fn edges(summary: &Summary, records: &Records) -> Result<Vec<u64>, Error> {
 }
 
 fn busy(host: u32, edges: &[u64], summary: &Summary, records: &Records) -> Result<Busy, Error> {
-    let (mut busy, mut spans) = (Busy::new(), records.messages.pile());
+    let (mut busy, mut spans) = (Busy::new(), records.messages.sorter());
     records.messages.for_each(|message| {
         if message.dst == host {
             busy.entry(message.src).or_default();
-            let until_ns = message.delivered_ns.unwrap_or(summary.fabric_time_ns);
+            let until_ns = message.delivered_ns.unwrap_or(summary.simulated_time_ns);
             spans.extend(message.start_ns.map(|from_ns| [message.src.into(), from_ns, until_ns]));
         }
     })?;

@@ -4,7 +4,7 @@ use fabric_records::{self as rows, Error, FaultKind, FaultRow, Records, Summary,
 use serde::Serialize;
 
 use super::map::Map;
-use crate::units::Moment;
+use crate::units::Timestamp;
 
 /// Of faults, and again of watchdogs' reports, only the first are drawn.
 const MAX_SHOWN: usize = 24;
@@ -29,7 +29,7 @@ enum Kind {
 
 /// In order of their beginnings.
 pub fn of(summary: &Summary, records: &Records, map: &Map) -> Result<Vec<Incident>, Error> {
-    let end_ns = summary.fabric_time_ns;
+    let end_ns = summary.simulated_time_ns;
     let begun = records.faults.iter().filter(|fault| fault.from_ns < end_ns);
     let faults = begun.map(|row| fault(row, end_ns, map)).take(MAX_SHOWN);
     let mut rows = Vec::from_iter(records.watchdog.iter().filter(|row| row.incident.is_finding()));
@@ -72,7 +72,7 @@ fn fault(row: &FaultRow, end_ns: u64, map: &Map) -> Incident {
 fn report(ports: &[&WatchdogRow], map: &Map) -> Incident {
     let WatchdogRow { at_ns, node, peer, .. } = *ports[0];
     let span = (ports.iter().map(|port| port.paused_since_ns).max().unwrap_or(at_ns), at_ns);
-    let at = Moment::from(at_ns);
+    let at = Timestamp::from(at_ns);
     if ports[0].incident == rows::Incident::Storm {
         let text = format!("Storm: {} gives up on {} at {at}.", map.name(node), map.name(peer));
         return incident(Kind::Storm, span, &[peer], text, map);
@@ -88,7 +88,7 @@ fn last_deadlock(
     records: &Records,
     map: &Map,
 ) -> Result<Option<Incident>, Error> {
-    let (nodes, end_ns) = (&summary.cycle, summary.fabric_time_ns);
+    let (nodes, end_ns) = (&summary.cycle, summary.simulated_time_ns);
     let mut lasting = Vec::new();
     if !nodes.is_empty() {
         records

@@ -45,9 +45,10 @@ impl Timeline {
     pub fn of(summary: &Summary, records: &Records, schemes: usize) -> Result<Self, Error> {
         let map = Map::of(records);
         let incidents = incidents::of(summary, records, &map)?;
-        let (start_ns, end_ns) = (start_ns(summary, records, &incidents)?, summary.fabric_time_ns);
-        let bytes_max = MAX_FILMS_BYTES / schemes;
-        let shoot = || Film::of(summary, records, &map, &incidents, start_ns, bytes_max);
+        let (start_ns, end_ns) =
+            (start_ns(summary, records, &incidents)?, summary.simulated_time_ns);
+        let max_bytes = MAX_FILMS_BYTES / schemes;
+        let shoot = || Film::of(summary, records, &map, &incidents, start_ns, max_bytes);
         let queues = || Queues::of(summary, records, &map);
         let fabric = || rayon::join(|| pauses::by_tier(records, &map), queues);
         let incast = || Incast::of(summary, records);
@@ -72,7 +73,7 @@ impl Timeline {
 
 /// Where plots begin: at 0, unless nothing happens for most of the run, as with HPCC's flow files.
 fn start_ns(summary: &Summary, records: &Records, incidents: &[Incident]) -> Result<u64, Error> {
-    let end_ns = summary.fabric_time_ns;
+    let end_ns = summary.simulated_time_ns;
     let mut first_ns = incidents.iter().map(|incident| incident.from_ns).fold(end_ns, u64::min);
     records.messages.for_each(|it| first_ns = first_ns.min(it.start_ns.unwrap_or(end_ns)))?;
     Ok(if (end_ns / 2..end_ns).contains(&first_ns) { first_ns } else { 0 })

@@ -26,7 +26,7 @@ pub fn holding(
     counts: impl Fn(&PauseRow) -> bool,
     points_max: usize,
 ) -> Result<Series, Error> {
-    let mut changes = records.pauses.pile();
+    let mut changes = records.pauses.sorter();
     records.pauses.for_each(|row| {
         if counts(row) {
             changes.extend([[row.from_ns, BEGINS], [row.until_ns, ENDS]]);

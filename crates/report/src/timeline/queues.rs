@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use fabric_records::{Error, PauseRow, Pile, PortRow, Records, Summary, Tier};
+use fabric_records::{Error, ExternalSorter, PauseRow, PortRow, Records, Summary, Tier};
 use itertools::Itertools;
 use serde::Serialize;
 
@@ -38,7 +38,7 @@ impl Queues {
         let mut ports: Vec<_> = records.ports.iter().filter(is_used).collect();
         ports.sort_unstable_by_key(|port| (Reverse(port.peak_queue_bytes), port.node, port.port));
         ports.truncate(QUEUES_SHOWN);
-        let mut samples = vec![records.queues.pile(); ports.len()];
+        let mut samples = vec![records.queues.sorter(); ports.len()];
         records.queues.for_each(|row| {
             if let Some(rank) =
                 ports.iter().position(|it| (it.node, it.port) == (row.node, row.port))
@@ -66,15 +66,15 @@ impl Queues {
 }
 
 /// From a queue's `samples`, each a time and a depth.
-fn depth(samples: Pile<2>, summary: &Summary) -> Series {
-    let Summary { queue_interval_ns, fabric_time_ns, .. } = *summary;
+fn depth(samples: ExternalSorter<2>, summary: &Summary) -> Series {
+    let Summary { queue_interval_ns, simulated_time_ns, .. } = *summary;
     let samples = samples.sort();
     let points = || {
         // A queue under the floor has no samples. Without these zeros a line would bridge that time.
         let before = samples.iter().map(|[at_ns, _]| at_ns.saturating_sub(queue_interval_ns));
         let after = samples.iter().map(|[at_ns, _]| at_ns + queue_interval_ns);
         // The run ends before the sample that is due at its last instant.
-        let zeros = before.merge(after).filter(|&at_ns| at_ns < fabric_time_ns);
+        let zeros = before.merge(after).filter(|&at_ns| at_ns < simulated_time_ns);
         let all = samples.iter().merge(zeros.map(|at_ns| [at_ns, 0]));
         let deepest = all.coalesce(|a, b| if a[0] == b[0] { Ok(b) } else { Err((a, b)) });
         deepest.map(|[at_ns, bytes]| (at_ns, bytes as f64))

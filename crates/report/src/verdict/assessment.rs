@@ -3,8 +3,8 @@
 use fabric_scenario::{Better, Requirement};
 use serde::Serialize;
 
-use super::{Bound, Cause, Diagnosis, Trial};
-use crate::{Figure, Metrics, Source, Sources, show};
+use super::{Bound, Cause, Diagnosis, RunResult};
+use crate::{Figure, Metrics, Provenance, Provenances, show};
 
 /// One scheme against one requirement. Its worst seed decides, since nobody gets to choose the
 /// hash that their fabric draws.
@@ -13,11 +13,12 @@ pub struct Assessment {
     /// What was asked.
     pub requirement: Requirement,
     /// The answer.
-    pub mark: Mark,
+    #[serde(rename = "mark")]
+    pub status: RequirementStatus,
     /// The worst figure of any seed.
     pub worst: Option<Figure>,
     /// What that figure was taken from, such as the job that has it.
-    pub source: Source,
+    pub source: Provenance,
     /// The room that this leaves. See [`Requirement::margin`].
     pub margin: Option<Figure>,
     /// On how many seeds it was met.
@@ -33,7 +34,7 @@ pub struct Assessment {
 /// Whether a requirement is met.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Mark {
+pub enum RequirementStatus {
     /// On every seed.
     Pass,
     /// Not on every seed.
@@ -44,7 +45,7 @@ pub enum Mark {
 
 impl Assessment {
     /// Judges the figures of one run for each seed.
-    pub(crate) fn of(requirement: &Requirement, runs: &[(&Metrics, &Sources)]) -> Self {
+    pub(crate) fn of(requirement: &Requirement, runs: &[(&Metrics, &Provenances)]) -> Self {
         let key = requirement.key();
         let figures: Vec<_> = runs
             .iter()
@@ -56,19 +57,21 @@ impl Assessment {
             .min_by(|a, b| requirement.margin(a.0).total_cmp(&requirement.margin(b.0)));
         let source = worst.and_then(|(_, sources)| sources.get(&key)).cloned();
         let worst = worst.map(|&(figure, _)| figure);
-        let mark = if seeds_met < figures.len() {
-            Mark::Fail
+        let status = if seeds_met < figures.len() {
+            RequirementStatus::Fail
         } else if figures.is_empty() || figures.len() < runs.len() {
-            Mark::Unmeasured
+            RequirementStatus::Unmeasured
         } else {
-            Mark::Pass
+            RequirementStatus::Pass
         };
         Self {
             requirement: requirement.clone(),
-            mark,
+            status,
             worst: worst.map(Figure),
-            source: source
-                .unwrap_or_else(|| Source { load: requirement.load.clone(), ..Source::default() }),
+            source: source.unwrap_or_else(|| Provenance {
+                load: requirement.load.clone(),
+                ..Provenance::default()
+            }),
             margin: worst.map(|figure| Figure(requirement.margin(figure))),
             seeds_met,
             seeds: runs.len(),
@@ -76,13 +79,15 @@ impl Assessment {
         }
     }
 
-    /// Adds the reason why it does not pass, from the `trials` that it was assessed on.
-    pub(super) fn with_diagnosis(self, trials: &[&Trial]) -> Self {
+    /// Adds the reason why it does not pass, from the `runs` that it was assessed on.
+    pub(super) fn with_diagnosis(self, runs: &[&RunResult]) -> Self {
         let key = self.requirement.key();
-        let worst = trials.iter().find(|trial| trial.metrics.get(&key).map(Figure) == self.worst);
-        let diagnosis = match (self.mark, worst) {
-            (Mark::Pass, _) => None,
-            (Mark::Fail, Some(worst)) => Some(diagnose(&self.requirement, worst, trials)),
+        let worst = runs.iter().find(|run| run.metrics.get(&key).map(Figure) == self.worst);
+        let diagnosis = match (self.status, worst) {
+            (RequirementStatus::Pass, _) => None,
+            (RequirementStatus::Fail, Some(worst)) => {
+                Some(diagnose(&self.requirement, worst, runs))
+            }
             _ => Some(Diagnosis::unknown("Not every run has this figure.")),
         };
         Self { diagnosis, ..self }
@@ -110,13 +115,15 @@ impl Assessment {
     /// What was measured: "6 ms, 2 ms to spare", "9 ms, 1 ms over; met on 3 of 5 seeds".
     pub fn finding(&self) -> String {
         let Requirement { metric, limit, .. } = self.requirement;
-        let (Some(Figure(worst)), Mark::Pass | Mark::Fail) = (self.worst, self.mark) else {
+        let (Some(Figure(worst)), RequirementStatus::Pass | RequirementStatus::Fail) =
+            (self.worst, self.status)
+        else {
             return "could not be measured".to_owned();
         };
         let mut text = show(metric.unit(), worst);
         if limit > 0.0 && worst.is_finite() {
-            let side = match (self.mark, metric.better()) {
-                (Mark::Pass, _) => "to spare",
+            let side = match (self.status, metric.better()) {
+                (RequirementStatus::Pass, _) => "to spare",
                 (_, Better::Lower) => "over",
                 (_, Better::Higher) => "short",
             };
@@ -125,16 +132,16 @@ impl Assessment {
         if let Some(remark) = self.source.remark(metric).strip_prefix(", ") {
             text += &format!(" ({remark})");
         }
-        if self.mark == Mark::Fail && self.seeds > 1 {
+        if self.status == RequirementStatus::Fail && self.seeds > 1 {
             text += &format!("; met on {} of {} seeds", self.seeds_met, self.seeds);
         }
         text
     }
 }
 
-fn diagnose(requirement: &Requirement, worst: &Trial, trials: &[&Trial]) -> Diagnosis {
-    let of_trial = |trial: &Trial| {
-        let found = trial.diagnoses.iter().find(|(missed, _)| {
+fn diagnose(requirement: &Requirement, worst: &RunResult, runs: &[&RunResult]) -> Diagnosis {
+    let of_trial = |run: &RunResult| {
+        let found = run.diagnoses.iter().find(|(missed, _)| {
             missed.key() == requirement.key() && missed.written == requirement.written
         });
         found.map(|(_, diagnosis)| diagnosis.clone())
@@ -142,11 +149,11 @@ fn diagnose(requirement: &Requirement, worst: &Trial, trials: &[&Trial]) -> Diag
     let Some(mut diagnosis) = of_trial(worst) else {
         return Diagnosis::unknown("The run's records were not examined for this requirement.");
     };
-    if trials.len() > 1 {
+    if runs.len() > 1 {
         diagnosis.evidence = format!("Seed {}: {}", worst.seed, diagnosis.evidence);
     }
     let margin = |bound: &Bound| requirement.margin(bound.figure.0);
-    let bounds = trials.iter().filter_map(|trial| of_trial(trial)?.best_possible);
+    let bounds = runs.iter().filter_map(|run| of_trial(run)?.best_possible);
     diagnosis.best_possible = bounds.min_by(|a, b| margin(a).total_cmp(&margin(b)));
     diagnosis
 }

@@ -3,8 +3,8 @@
 //! Requirements come before everything else in the ranking, and room to spare counts for nothing.
 //! So a scheme can lead by being slightly nearer to one limit while it only just meets another.
 
-use super::contest::worth;
-use super::{Gap, Lead, Mark, Standing, Verdict};
+use super::ranking::log_utility;
+use super::{Gap, Lead, RequirementStatus, SchemeResult, Verdict};
 use crate::{Figure, Unit, show};
 
 /// A loss by a smaller factor than this is not worth a sentence.
@@ -14,9 +14,9 @@ const MAX_NARROW_MARGIN: f64 = 0.1;
 
 /// A sentence about the leader's largest loss to a rival, if that exceeds all that it gains over
 /// the same rival. With several seeds, only losses that are more than luck count.
-pub(super) fn sentence(verdict: &Verdict, leader: &Standing) -> Option<String> {
+pub(super) fn sentence(verdict: &Verdict, leader: &SchemeResult) -> Option<String> {
     let is_quick = verdict.seeds.len() == 1;
-    let drawbacks = verdict.standings.iter().filter_map(|rival| {
+    let drawbacks = verdict.schemes.iter().filter_map(|rival| {
         let largest = |lead| {
             let gaps = rival.gaps.iter().filter(|gap| gap.lead == lead);
             let gaps = gaps.filter(|gap| lead == Lead::Behind || gap.is_sure || is_quick);
@@ -40,7 +40,7 @@ pub(super) fn sentence(verdict: &Verdict, leader: &Standing) -> Option<String> {
 
 /// The logarithm of the factor between the two figures, as the ranking values it.
 fn size(gap: &Gap) -> f64 {
-    (worth(gap.metric, gap.figure.0) - worth(gap.metric, gap.leader.0)).abs()
+    (log_utility(gap.metric, gap.figure.0) - log_utility(gap.metric, gap.leader.0)).abs()
 }
 
 /// "4% better" or "2.1 times worse". A ratio of counts or of shares means little near zero, so
@@ -62,11 +62,11 @@ fn with_figures(gap: &Gap) -> String {
     format!("{} ({ours} against {theirs}{note})", gap.key().title())
 }
 
-fn narrow_pass(leader: &Standing, loss: &Gap) -> Option<String> {
+fn narrow_pass(leader: &SchemeResult, loss: &Gap) -> Option<String> {
     let assessment = leader.requirements.iter().find(|it| it.requirement.key() == loss.key())?;
     let (Figure(worst), Figure(margin)) = assessment.worst.zip(assessment.margin)?;
     let limit = assessment.requirement.limit;
     let spare = show(loss.metric.unit(), (worst - limit).abs());
-    (assessment.mark == Mark::Pass && limit > 0.0 && margin < MAX_NARROW_MARGIN)
+    (assessment.status == RequirementStatus::Pass && limit > 0.0 && margin < MAX_NARROW_MARGIN)
         .then(|| format!(", where it meets the limit with only {spare} to spare"))
 }

@@ -12,7 +12,7 @@ use crate::{Figure, show, with_note};
 pub const CONFIDENCE: f64 = 0.95;
 
 /// Figures whose ratio is closer to 1 than this are level: nobody buys a fabric for that.
-const LEVEL_WITHIN: f64 = 0.01;
+const TIE_TOLERANCE: f64 = 0.01;
 
 /// With few seeds Student's t is very large, and its exponential can reach any size. An interval that
 /// reaches beyond this many times the larger figure only shows that the seeds set no upper limit.
@@ -48,7 +48,8 @@ pub enum Lead {
     /// It is better.
     Ahead,
     /// They are within 1%.
-    Level,
+    #[serde(rename = "level")]
+    Tied,
     /// It is worse.
     Behind,
 }
@@ -56,9 +57,9 @@ pub enum Lead {
 impl Lead {
     pub(super) fn of(metric: Metric, figure: f64, other: f64) -> Self {
         match metric.better().lead(log(metric, figure), log(metric, other)) {
-            lead if lead > LEVEL_WITHIN => Self::Ahead,
-            lead if lead < -LEVEL_WITHIN => Self::Behind,
-            _ => Self::Level,
+            lead if lead > TIE_TOLERANCE => Self::Ahead,
+            lead if lead < -TIE_TOLERANCE => Self::Behind,
+            _ => Self::Tied,
         }
     }
 }
@@ -94,7 +95,7 @@ impl Gap {
                 (None, ratios.len() > 1 && ratios.iter().all(is_alike))
             }
         };
-        let is_sure = is_one_sided && lead != Lead::Level;
+        let is_sure = is_one_sided && lead != Lead::Tied;
         let (figure, leader) = (Figure(figure), Figure(leader));
         Self { metric, load, note: None, figure, leader, interval, lead, is_sure }
     }

@@ -3,11 +3,11 @@
 //! It needs only each run's [`Metrics`], so it also judges runs whose records are elsewhere.
 
 mod assessment;
-mod contest;
 mod diagnosis;
 mod drawback;
 mod gap;
 mod out_of_reach;
+mod ranking;
 mod watchdog;
 mod words;
 
@@ -18,30 +18,30 @@ use fabric_scenario::{Metric, MetricKey, Requirement};
 use serde::Serialize;
 
 use crate::explain::{Incast, Timeliness};
-use crate::{Metrics, Sources};
-use contest::Criteria;
+use crate::{Metrics, Provenances};
+use ranking::Criteria;
 
-pub use assessment::{Assessment, Mark};
-pub(crate) use contest::miss_factor;
+pub use assessment::{Assessment, RequirementStatus};
 pub(crate) use diagnosis::allowed_share;
 pub use diagnosis::{Bound, Cause, Diagnoses, Diagnosis};
 pub(crate) use gap::typical;
 pub use gap::{CONFIDENCE, Gap, Lead};
+pub(crate) use ranking::miss_factor;
 pub use watchdog::WatchdogActions;
 
 /// One run, as far as a verdict needs it.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Trial {
+pub struct RunResult {
     /// The scheme's label.
     pub scheme: String,
     /// The seed.
     pub seed: u64,
     /// How it ended.
-    pub ending: Ending,
+    pub termination: Termination,
     /// Its figures.
     pub metrics: Metrics,
     /// What those figures were taken from.
-    pub sources: Sources,
+    pub sources: Provenances,
     /// Why it missed each requirement that it missed.
     pub diagnoses: Diagnoses,
     /// The promises that it broke, by name.
@@ -52,7 +52,7 @@ pub struct Trial {
 
 /// How a run ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Ending {
+pub enum Termination {
     /// Every message was delivered or failed.
     Finished,
     /// The fabric stopped for good. That is a result, and the scheme fails.
@@ -63,29 +63,29 @@ pub enum Ending {
     Interrupted,
 }
 
-impl Trial {
+impl RunResult {
     /// A run that has been measured and checked.
     pub fn new(
         summary: &Summary,
         metrics: Metrics,
-        sources: Sources,
+        sources: Provenances,
         diagnoses: Diagnoses,
         broken_promises: Vec<String>,
     ) -> Self {
-        let ending = match (summary.status, summary.reason.as_deref()) {
-            (Status::Finished, _) => Ending::Finished,
-            (Status::Incomplete, Some("deadlock" | "stalled")) => Ending::Stuck,
-            (Status::Incomplete, Some(Summary::BOUND_TOO_TIGHT)) => Ending::Refused,
-            (Status::Incomplete, _) => Ending::Interrupted,
+        let termination = match (summary.status, summary.reason.as_deref()) {
+            (Status::Finished, _) => Termination::Finished,
+            (Status::Incomplete, Some("deadlock" | "stalled")) => Termination::Stuck,
+            (Status::Incomplete, Some(Summary::BOUND_TOO_TIGHT)) => Termination::Refused,
+            (Status::Incomplete, _) => Termination::Interrupted,
         };
         let (scheme, seed) = (summary.scheme.clone(), summary.seed);
         let watchdog = WatchdogActions::of(summary);
-        Self { scheme, seed, ending, metrics, sources, diagnoses, broken_promises, watchdog }
+        Self { scheme, seed, termination, metrics, sources, diagnoses, broken_promises, watchdog }
     }
 
     /// Also if a watchdog broke the deadlock: switches that can be bought do that by dropping.
     pub fn has_deadlocked(&self) -> bool {
-        self.ending == Ending::Stuck || self.metrics.get(Metric::Deadlocks) > Some(0.0)
+        self.termination == Termination::Stuck || self.metrics.get(Metric::Deadlocks) > Some(0.0)
     }
 }
 
@@ -95,11 +95,13 @@ pub struct Verdict {
     /// All of it in plain words: who comes first, and then how sure that is.
     pub sentences: [String; 2],
     /// How sure the first place is.
-    pub call: Call,
+    #[serde(rename = "call")]
+    pub certainty: Certainty,
     /// The seeds that every ranked scheme finished. Only these are compared.
     pub seeds: Vec<u64>,
     /// Every scheme, best first. Those that are not ranked come last.
-    pub standings: Vec<Standing>,
+    #[serde(rename = "standings")]
+    pub schemes: Vec<SchemeResult>,
     /// What must be read with it, such as runs that were left out.
     pub notes: Vec<String>,
     /// What it takes for granted about the hardware.
@@ -126,7 +128,7 @@ pub struct RunIncast {
 /// How sure the first place is, from least to most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Call {
+pub enum Certainty {
     /// No scheme could be ranked.
     NoRanking,
     /// There is only one seed to compare on.
@@ -143,7 +145,7 @@ pub enum Call {
 
 /// How one scheme fared.
 #[derive(Clone, Debug, PartialEq, Serialize)]
-pub struct Standing {
+pub struct SchemeResult {
     /// Its label.
     pub scheme: String,
     /// Its place, from 1, if it is ranked.
@@ -184,62 +186,63 @@ pub enum Grade {
     Interrupted,
 }
 
-/// A scheme's standing while it is worked out, and its runs that count.
-struct Entrant<'a> {
-    standing: Standing,
-    trials: Vec<&'a Trial>,
+/// A scheme's result while it is worked out, and its runs that count.
+struct Candidate<'a> {
+    result: SchemeResult,
+    runs: Vec<&'a RunResult>,
 }
 
 impl Verdict {
     /// Judges the runs. If a scheme has a seed twice, only the first run of it is compared.
-    pub fn of(trials: &[Trial], requirements: &[Requirement]) -> Self {
-        let mut schemes: Vec<&str> = trials.iter().map(|trial| trial.scheme.as_str()).collect();
+    pub fn of(runs: &[RunResult], requirements: &[Requirement]) -> Self {
+        let mut schemes: Vec<&str> = runs.iter().map(|run| run.scheme.as_str()).collect();
         let mut seen = BTreeSet::new();
         schemes.retain(|&scheme| seen.insert(scheme));
-        let entrants = schemes.iter().map(|scheme| Entrant::new(scheme, trials, requirements));
-        let (mut contenders, mut others): (Vec<_>, Vec<_>) =
-            entrants.partition(|entrant| entrant.standing.grade <= Grade::Fails);
-        others.sort_by_key(|entrant| entrant.standing.grade);
+        let candidates = schemes.iter().map(|scheme| Candidate::new(scheme, runs, requirements));
+        let (mut rankable, mut others): (Vec<_>, Vec<_>) =
+            candidates.partition(|candidate| candidate.result.grade <= Grade::Fails);
+        others.sort_by_key(|candidate| candidate.result.grade);
 
-        let seeds = shared_seeds(&contenders);
-        let call = if seeds.is_empty() {
-            Call::NoRanking
+        let seeds = shared_seeds(&rankable);
+        let certainty = if seeds.is_empty() {
+            Certainty::NoRanking
         } else {
-            let has_deadlocked = others.iter().any(|it| it.standing.grade == Grade::Deadlocked);
-            match contest::hold(&mut contenders, &seeds) {
-                None if !has_deadlocked => Call::Unopposed,
-                _ if seeds.len() == 1 => Call::QuickLook,
-                call => call.unwrap_or(Call::Clear),
+            let has_deadlocked = others.iter().any(|it| it.result.grade == Grade::Deadlocked);
+            match ranking::rank(&mut rankable, &seeds) {
+                None if !has_deadlocked => Certainty::Unopposed,
+                _ if seeds.len() == 1 => Certainty::QuickLook,
+                certainty => certainty.unwrap_or(Certainty::Clear),
             }
         };
-        let standings = contenders.into_iter().chain(others).map(|it| it.standing).collect();
+        let results = rankable.into_iter().chain(others).map(|it| it.result).collect();
         let mut verdict = Self {
             sentences: Default::default(),
-            call,
+            certainty,
             seeds,
-            standings,
+            schemes: results,
             notes: Vec::new(),
             assumptions: Vec::new(),
             incasts: Vec::new(),
         };
-        words::fill_in(&mut verdict, trials);
+        words::fill_in(&mut verdict, runs);
         verdict
     }
 
     /// The scheme that ranks first. It may still fail a requirement, or lead by luck.
-    pub fn leader(&self) -> Option<&Standing> {
-        self.standings.first().filter(|standing| standing.rank.is_some())
+    pub fn leader(&self) -> Option<&SchemeResult> {
+        self.schemes.first().filter(|result| result.rank.is_some())
     }
 
     /// Each requirement that a scheme was measured to fail, with the reason. They come in the order
     /// of the requirements.
-    pub fn failures(&self) -> impl Iterator<Item = (&Standing, &Assessment, &Diagnosis)> {
-        let count = self.standings.first().map_or(0, |standing| standing.requirements.len());
+    pub fn failures(&self) -> impl Iterator<Item = (&SchemeResult, &Assessment, &Diagnosis)> {
+        let count = self.schemes.first().map_or(0, |result| result.requirements.len());
         (0..count).flat_map(move |index| {
-            self.standings.iter().filter_map(move |standing| {
-                let assessment = &standing.requirements[index];
+            self.schemes.iter().filter_map(move |result| {
+                let assessment = &result.requirements[index];
                 let diagnosis = assessment.diagnosis.as_ref()?;
-                (assessment.mark == Mark::Fail).then_some((standing, assessment, diagnosis))
+                (assessment.status == RequirementStatus::Fail)
+                    .then_some((result, assessment, diagnosis))
             })
         })
     }
@@ -250,68 +253,71 @@ impl Verdict {
     }
 
     /// The ranked schemes behind the leader, and how sure its lead over each is.
-    fn rivals(&self) -> Vec<(&Standing, Call)> {
-        let ranked: Vec<_> = self.standings.iter().filter(|it| it.rank.is_some()).collect();
+    fn rivals(&self) -> Vec<(&SchemeResult, Certainty)> {
+        let ranked: Vec<_> = self.schemes.iter().filter(|it| it.rank.is_some()).collect();
         let criteria = Criteria::of(&ranked);
-        ranked.iter().skip(1).map(|&rival| (rival, criteria.call(ranked[0], rival))).collect()
+        ranked.iter().skip(1).map(|&rival| (rival, criteria.certainty(ranked[0], rival))).collect()
     }
 }
 
-impl Standing {
+impl SchemeResult {
     /// The requirements that it does not pass.
     pub fn shortfalls(&self) -> impl Iterator<Item = &Assessment> {
-        self.requirements.iter().filter(|assessment| assessment.mark != Mark::Pass)
+        self.requirements.iter().filter(|assessment| assessment.status != RequirementStatus::Pass)
     }
 }
 
-impl<'a> Entrant<'a> {
-    fn new(scheme: &str, all: &'a [Trial], requirements: &[Requirement]) -> Self {
-        let own = || all.iter().filter(|trial| trial.scheme == scheme);
-        let has_result = |trial: &&Trial| matches!(trial.ending, Ending::Finished | Ending::Stuck);
-        let trials: Vec<_> = own().filter(has_result).collect();
-        let figures = Vec::from_iter(trials.iter().map(|trial| (&trial.metrics, &trial.sources)));
+impl<'a> Candidate<'a> {
+    fn new(scheme: &str, all: &'a [RunResult], requirements: &[Requirement]) -> Self {
+        let own = || all.iter().filter(|run| run.scheme == scheme);
+        let has_result = |run: &&RunResult| {
+            matches!(run.termination, Termination::Finished | Termination::Stuck)
+        };
+        let runs: Vec<_> = own().filter(has_result).collect();
+        let figures = Vec::from_iter(runs.iter().map(|run| (&run.metrics, &run.sources)));
         let requirements: Vec<_> = requirements
             .iter()
-            .map(|requirement| Assessment::of(requirement, &figures).with_diagnosis(&trials))
+            .map(|requirement| Assessment::of(requirement, &figures).with_diagnosis(&runs))
             .collect();
         // Judging a scheme only on the seeds that were not refused would flatter it.
-        let grade = if own().any(|trial| trial.ending == Ending::Refused) {
+        let grade = if own().any(|run| run.termination == Termination::Refused) {
             Grade::Refused
-        } else if trials.is_empty() {
+        } else if runs.is_empty() {
             Grade::Interrupted
-        } else if trials.iter().any(|trial| trial.has_deadlocked()) {
+        } else if runs.iter().any(|run| run.has_deadlocked()) {
             Grade::Deadlocked
-        } else if requirements.iter().all(|assessment| assessment.mark == Mark::Pass) {
+        } else if requirements.iter().all(|assessment| assessment.status == RequirementStatus::Pass)
+        {
             Grade::Passes
         } else {
             Grade::Fails
         };
-        let undelivered = trials.iter().filter_map(|trial| trial.metrics.get(Metric::Undelivered));
-        let standing = Standing {
+        let undelivered = runs.iter().filter_map(|run| run.metrics.get(Metric::Undelivered));
+        let result = SchemeResult {
             scheme: scheme.to_owned(),
             rank: None,
             grade,
-            seeds: BTreeSet::from_iter(trials.iter().map(|it| it.seed)).into_iter().collect(),
+            seeds: BTreeSet::from_iter(runs.iter().map(|it| it.seed)).into_iter().collect(),
             requirements,
             typical: Metrics::default(),
             gaps: Vec::new(),
-            broken_promises: trials.iter().flat_map(|it| &it.broken_promises).cloned().collect(),
+            broken_promises: runs.iter().flat_map(|it| &it.broken_promises).cloned().collect(),
             undelivered: undelivered.sum::<f64>() as u64,
-            watchdog: WatchdogActions::sum(trials.iter().map(|trial| trial.watchdog)),
+            watchdog: WatchdogActions::sum(runs.iter().map(|run| run.watchdog)),
             why: Vec::new(),
         };
-        Self { standing, trials }
+        Self { result, runs }
     }
 
     /// A metric on each of these seeds, unless one lacks it.
     fn figures(&self, key: &MetricKey, seeds: &[u64]) -> Option<Vec<f64>> {
-        let on = |&seed| self.trials.iter().find(|trial| trial.seed == seed)?.metrics.get(key);
+        let on = |&seed| self.runs.iter().find(|run| run.seed == seed)?.metrics.get(key);
         seeds.iter().map(on).collect()
     }
 }
 
-fn shared_seeds(contenders: &[Entrant]) -> Vec<u64> {
-    let mut seeds = contenders.first().map_or(Vec::new(), |first| first.standing.seeds.clone());
-    seeds.retain(|seed| contenders.iter().all(|it| it.standing.seeds.binary_search(seed).is_ok()));
+fn shared_seeds(rankable: &[Candidate]) -> Vec<u64> {
+    let mut seeds = rankable.first().map_or(Vec::new(), |first| first.result.seeds.clone());
+    seeds.retain(|seed| rankable.iter().all(|it| it.result.seeds.binary_search(seed).is_ok()));
     seeds
 }

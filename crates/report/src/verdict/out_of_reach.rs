@@ -1,15 +1,15 @@
 //! Notes on the requirements that no choice of scheme would meet.
 
-use super::{Assessment, Cause, Mark, Verdict};
+use super::{Assessment, Cause, RequirementStatus, Verdict};
 use crate::show;
 
 /// A note for each requirement that every scheme fails, if a bound or a shared cause says why.
 pub(super) fn notes(verdict: &Verdict) -> Vec<String> {
-    let count = verdict.standings.first().map_or(0, |standing| standing.requirements.len());
+    let count = verdict.schemes.first().map_or(0, |result| result.requirements.len());
     let note = |index: usize| {
-        let assessments = verdict.standings.iter().map(|standing| &standing.requirements[index]);
+        let assessments = verdict.schemes.iter().map(|result| &result.requirements[index]);
         let measured = Vec::from_iter(assessments.filter(|it| it.worst.is_some()));
-        if measured.is_empty() || measured.iter().any(|it| it.mark != Mark::Fail) {
+        if measured.is_empty() || measured.iter().any(|it| it.status != RequirementStatus::Fail) {
             return None;
         }
         impossible(&measured).or_else(|| collisions(&measured))

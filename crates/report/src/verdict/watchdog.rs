@@ -6,7 +6,7 @@
 use fabric_records::{Summary, WatchdogCounts};
 use serde::Serialize;
 
-use super::Standing;
+use super::SchemeResult;
 use crate::phrases::{counted, listed};
 
 /// What a watchdog did, in one run or in several.
@@ -45,7 +45,7 @@ impl WatchdogActions {
     }
 
     /// What the lossless watchdog did, if it did anything.
-    fn lossless_deeds(self) -> Option<String> {
+    fn lossless_actions(self) -> Option<String> {
         let deeds = [
             (self.releases, format!("released a paused port {}", counted(self.releases, "time"))),
             (self.escapes, format!("moved {} to its escape class", counted(self.escapes, "queue"))),
@@ -56,21 +56,21 @@ impl WatchdogActions {
 }
 
 /// The sentence that is added to the verdict itself, if the lossless watchdog has acted.
-pub(super) fn caution(standings: &[Standing]) -> Option<String> {
-    let helped = standings.iter().filter(|it| it.watchdog.lossless_count() > 0);
-    let schemes = listed(helped.map(|standing| &standing.scheme))?;
+pub(super) fn caution(results: &[SchemeResult]) -> Option<String> {
+    let helped = results.iter().filter(|it| it.watchdog.lossless_count() > 0);
+    let schemes = listed(helped.map(|result| &result.scheme))?;
     Some(format!("The lossless watchdog acted under {schemes}, which no switch on sale would do."))
 }
 
 /// A note for each scheme under which a watchdog acted, and then how to see a real switch.
-pub(super) fn notes(standings: &[Standing]) -> Vec<String> {
+pub(super) fn notes(results: &[SchemeResult]) -> Vec<String> {
     let mut notes = Vec::new();
-    for Standing { scheme, watchdog, seeds, .. } in standings {
+    for SchemeResult { scheme, watchdog, seeds, .. } in results {
         let over = match seeds.len() {
             0 | 1 => String::new(),
             count => format!(" over {count} seeds"),
         };
-        if let Some(deeds) = watchdog.lossless_deeds() {
+        if let Some(deeds) = watchdog.lossless_actions() {
             notes.push(format!("Under {scheme}, the lossless watchdog {deeds}{over}."));
         }
         if watchdog.flushes > 0 {
@@ -78,7 +78,7 @@ pub(super) fn notes(standings: &[Standing]) -> Vec<String> {
             notes.push(format!("Under {scheme}, the watchdog flushed {queues}{over}."));
         }
     }
-    if caution(standings).is_some() {
+    if caution(results).is_some() {
         notes.push(
             "A switch on sale would have let those pauses last, and flushed a queue that stayed \
              paused for 200 ms or more. To see that, add `--set watchdog.action=drop --set \

@@ -1,24 +1,27 @@
 //! The verdict in plain words.
 
-use super::contest::misses_more_by_less;
 use super::drawback;
+use super::ranking::misses_more_by_less;
 use super::watchdog;
-use super::{Assessment, CONFIDENCE, Call, Ending, Grade, Lead, Mark, Standing, Trial, Verdict};
+use super::{
+    Assessment, CONFIDENCE, Certainty, Grade, Lead, RequirementStatus, RunResult, SchemeResult,
+    Termination, Verdict,
+};
 use crate::phrases::{counted, listed};
 use crate::{Figure, MetricKey, show};
 
-pub(super) fn fill_in(verdict: &mut Verdict, trials: &[Trial]) {
+pub(super) fn fill_in(verdict: &mut Verdict, runs: &[RunResult]) {
     verdict.sentences = match verdict.leader() {
         Some(leader) => [who_leads(verdict, leader), how_sure(verdict, leader)],
         None => no_ranking(verdict),
     };
-    if let Some(caution) = watchdog::caution(&verdict.standings) {
+    if let Some(caution) = watchdog::caution(&verdict.schemes) {
         verdict.sentences[1] += &format!(" {caution}");
     }
-    verdict.notes = notes(verdict, trials);
+    verdict.notes = notes(verdict, runs);
     let leader = verdict.leader().map(|leader| leader.scheme.clone()).unwrap_or_default();
-    for standing in &mut verdict.standings {
-        standing.why = why(standing, &leader, trials);
+    for result in &mut verdict.schemes {
+        result.why = why(result, &leader, runs);
     }
 }
 
@@ -34,7 +37,7 @@ fn no_ranking(verdict: &Verdict) -> [String; 2] {
     let mut reasons: Vec<_> = (reasons.iter())
         .filter_map(|(grade, what)| Some(format!("{} {what}", graded(verdict, *grade)?)))
         .collect();
-    if verdict.standings.iter().any(|standing| standing.grade <= Grade::Fails) {
+    if verdict.schemes.iter().any(|result| result.grade <= Grade::Fails) {
         reasons.insert(0, "the schemes finished no seed in common, so nothing is paired".into());
     }
     let reasons = if reasons.is_empty() { "nothing was run".into() } else { reasons.join("; ") };
@@ -42,27 +45,27 @@ fn no_ranking(verdict: &Verdict) -> [String; 2] {
 }
 
 fn graded(verdict: &Verdict, grade: Grade) -> Option<String> {
-    let schemes = verdict.standings.iter().filter(|standing| standing.grade == grade);
-    listed(schemes.map(|standing| &standing.scheme))
+    let schemes = verdict.schemes.iter().filter(|result| result.grade == grade);
+    listed(schemes.map(|result| &result.scheme))
 }
 
-fn who_leads(verdict: &Verdict, leader: &Standing) -> String {
+fn who_leads(verdict: &Verdict, leader: &SchemeResult) -> String {
     let scheme = &leader.scheme;
     let all = match leader.requirements.len() {
         1 => "the requirement".to_owned(),
         2 => "both requirements".to_owned(),
         count => format!("all {count} requirements"),
     };
-    let passing = verdict.standings.iter().filter(|it| it.grade == Grade::Passes).count();
-    let is_chosen = verdict.call == Call::Clear && leader.broken_promises.is_empty();
+    let passing = verdict.schemes.iter().filter(|it| it.grade == Grade::Passes).count();
+    let is_chosen = verdict.certainty == Certainty::Clear && leader.broken_promises.is_empty();
     let subject = if is_chosen { format!("Choose {scheme}: it") } else { scheme.clone() };
-    let is_alone = verdict.call == Call::Unopposed;
-    let is_tied = |rival: &&Standing| {
+    let is_alone = verdict.certainty == Certainty::Unopposed;
+    let is_tied = |rival: &&SchemeResult| {
         (rival.rank, rival.grade) == (Some(2), Grade::Passes)
             && rival.broken_promises == leader.broken_promises
-            && rival.gaps.iter().all(|gap| gap.lead == Lead::Level)
+            && rival.gaps.iter().all(|gap| gap.lead == Lead::Tied)
     };
-    let first = match verdict.standings.iter().find(is_tied) {
+    let first = match verdict.schemes.iter().find(is_tied) {
         Some(rival) => format!("ties with {} for first", rival.scheme),
         None => "ranks first".to_owned(),
     };
@@ -85,8 +88,8 @@ fn who_leads(verdict: &Verdict, leader: &Standing) -> String {
         (None, false) if passing == 1 => format!("{subject} alone meets {all}"),
         (None, false) => format!("{subject} {first} of the {passing} schemes that meet {all}"),
     };
-    let claim = match blemishes(leader) {
-        Some(blemishes) => format!("{claim}; note that it {blemishes}."),
+    let claim = match caveats(leader) {
+        Some(caveats) => format!("{claim}; note that it {caveats}."),
         None => format!("{claim}."),
     };
     match drawback::sentence(verdict, leader) {
@@ -96,15 +99,15 @@ fn who_leads(verdict: &Verdict, leader: &Standing) -> String {
 }
 
 /// Counting requirements can put first a scheme that misses one of them by far.
-fn nearer_rivals(verdict: &Verdict, leader: &Standing) -> Option<String> {
-    let ranked = verdict.standings.iter().filter(|standing| standing.rank.is_some());
+fn nearer_rivals(verdict: &Verdict, leader: &SchemeResult) -> Option<String> {
+    let ranked = verdict.schemes.iter().filter(|result| result.rank.is_some());
     listed(ranked.filter(|rival| misses_more_by_less(rival, leader)).map(|rival| &rival.scheme))
 }
 
 fn missed(assessment: &Assessment) -> String {
     let metric = assessment.requirement.metric;
-    let figure = match (assessment.mark, assessment.worst) {
-        (Mark::Fail, Some(Figure(worst))) => {
+    let figure = match (assessment.status, assessment.worst) {
+        (RequirementStatus::Fail, Some(Figure(worst))) => {
             show(metric.unit(), worst) + &assessment.source.remark(metric)
         }
         _ => "not measured".to_owned(),
@@ -112,33 +115,36 @@ fn missed(assessment: &Assessment) -> String {
     format!("{} ({figure})", assessment.title())
 }
 
-fn blemishes(standing: &Standing) -> Option<String> {
-    let broke = listed(&standing.broken_promises).map(|promises| format!("broke {promises}"));
-    let left = (standing.undelivered > 0)
-        .then(|| format!("left {} undelivered", counted(standing.undelivered, "message")));
+fn caveats(result: &SchemeResult) -> Option<String> {
+    let broke = listed(&result.broken_promises).map(|promises| format!("broke {promises}"));
+    let left = (result.undelivered > 0)
+        .then(|| format!("left {} undelivered", counted(result.undelivered, "message")));
     listed(broke.into_iter().chain(left))
 }
 
-fn how_sure(verdict: &Verdict, leader: &Standing) -> String {
+fn how_sure(verdict: &Verdict, leader: &SchemeResult) -> String {
     let (scheme, seeds) = (&leader.scheme, counted(verdict.seeds.len() as u64, "seed"));
     let rivals = verdict.rivals();
     let is_quick = verdict.seeds.len() == 1;
-    let decisive = rivals.iter().find(|&&(_, call)| is_quick || call == verdict.call);
+    let decisive =
+        rivals.iter().find(|&&(_, certainty)| is_quick || certainty == verdict.certainty);
     let evidence = match (decisive, graded(verdict, Grade::Deadlocked)) {
         (Some((rival, _)), _) => against(leader, rival, is_quick),
         (None, Some(deadlocked)) => format!("{deadlocked} deadlocked"),
         (None, None) => "there is no other scheme to compare it with".to_owned(),
     };
     let confidence = format!("Over {seeds}, with {:.0}% confidence", 100.0 * CONFIDENCE);
-    match verdict.call {
+    match verdict.certainty {
         _ if is_quick => format!("This is one seed: a quick look, in which {evidence}."),
-        Call::TooClose => {
-            let close = rivals.iter().filter(|(_, call)| *call == Call::TooClose);
+        Certainty::TooClose => {
+            let close = rivals.iter().filter(|(_, certainty)| *certainty == Certainty::TooClose);
             let close = [scheme].into_iter().chain(close.map(|(rival, _)| &rival.scheme));
             format!("Over {seeds}, {} are too close to call.", listed(close).unwrap_or_default())
         }
-        Call::TradeOff => format!("{confidence}, it is a trade-off: {evidence}."),
-        Call::Clear if decisive.is_some_and(|(it, _)| it.gaps.iter().any(|gap| gap.is_sure)) => {
+        Certainty::TradeOff => format!("{confidence}, it is a trade-off: {evidence}."),
+        Certainty::Clear
+            if decisive.is_some_and(|(it, _)| it.gaps.iter().any(|gap| gap.is_sure)) =>
+        {
             format!("{confidence}, {evidence}.")
         }
         _ => format!("That is over {seeds}, and {evidence}."),
@@ -146,7 +152,7 @@ fn how_sure(verdict: &Verdict, leader: &Standing) -> String {
 }
 
 /// What sets two schemes apart. With several seeds, only what is sure.
-fn against(leader: &Standing, rival: &Standing, is_quick: bool) -> String {
+fn against(leader: &SchemeResult, rival: &SchemeResult, is_quick: bool) -> String {
     let metrics = |lead| {
         let gaps = rival.gaps.iter().filter(|gap| gap.lead == lead && (gap.is_sure || is_quick));
         listed(gaps.map(|gap| gap.key().title()))
@@ -169,32 +175,32 @@ fn against(leader: &Standing, rival: &Standing, is_quick: bool) -> String {
     }
 }
 
-fn why(standing: &Standing, leader: &str, trials: &[Trial]) -> Vec<String> {
-    if standing.grade == Grade::Interrupted {
+fn why(result: &SchemeResult, leader: &str, runs: &[RunResult]) -> Vec<String> {
+    if result.grade == Grade::Interrupted {
         return vec!["It did not run to the end, so it is not ranked.".to_owned()];
     }
     let mut why = Vec::new();
-    let own = || trials.iter().filter(|trial| trial.scheme == standing.scheme);
-    let refused = own().filter(|trial| trial.ending == Ending::Refused);
-    if let Some(seeds) = name_seeds(refused.map(|trial| trial.seed)) {
+    let own = || runs.iter().filter(|run| run.scheme == result.scheme);
+    let refused = own().filter(|run| run.termination == Termination::Refused);
+    if let Some(seeds) = name_seeds(refused.map(|run| run.seed)) {
         return vec![format!(
             "On {seeds} a pause exceeded `watchdog.bound`, which is too tight for this load, so it \
              is not ranked. `describe` names a bound that holds."
         )];
     }
     let deadlocks = [
-        (Ending::Stuck, "The fabric stopped for good"),
-        (Ending::Finished, "A watchdog had to break a deadlock"),
+        (Termination::Stuck, "The fabric stopped for good"),
+        (Termination::Finished, "A watchdog had to break a deadlock"),
     ];
-    for (ending, what) in deadlocks {
-        let struck = own().filter(|trial| trial.ending == ending && trial.has_deadlocked());
-        let seeds = name_seeds(struck.map(|trial| trial.seed));
+    for (termination, what) in deadlocks {
+        let struck = own().filter(|run| run.termination == termination && run.has_deadlocked());
+        let seeds = name_seeds(struck.map(|run| run.seed));
         why.extend(seeds.map(|seeds| format!("{what} on {seeds}, so it fails.")));
     }
-    why.extend(listed(standing.shortfalls().map(missed)).map(|it| format!("It fails {it}.")));
-    why.extend(blemishes(standing).map(|blemishes| format!("It {blemishes}.")));
+    why.extend(listed(result.shortfalls().map(missed)).map(|it| format!("It fails {it}.")));
+    why.extend(caveats(result).map(|caveats| format!("It {caveats}.")));
     for (lead, side) in [(Lead::Behind, "behind"), (Lead::Ahead, "ahead of")] {
-        let gaps = standing.gaps.iter().filter(|gap| gap.lead == lead);
+        let gaps = result.gaps.iter().filter(|gap| gap.lead == lead);
         let (sure, unsure): (Vec<_>, Vec<_>) = gaps.partition(|gap| gap.is_sure);
         for (gaps, verb) in [(sure, "is"), (unsure, "may be")] {
             let metrics = listed(gaps.iter().map(|gap| gap.key().title()));
@@ -204,17 +210,18 @@ fn why(standing: &Standing, leader: &str, trials: &[Trial]) -> Vec<String> {
     why
 }
 
-fn notes(verdict: &Verdict, trials: &[Trial]) -> Vec<String> {
+fn notes(verdict: &Verdict, runs: &[RunResult]) -> Vec<String> {
     let mut notes = Vec::new();
-    for standing in &verdict.standings {
-        let scheme = &standing.scheme;
-        let own = trials.iter().filter(|trial| trial.scheme == *scheme);
-        let stopped = own.filter(|trial| trial.ending == Ending::Interrupted).map(|it| it.seed);
+    for result in &verdict.schemes {
+        let scheme = &result.scheme;
+        let own = runs.iter().filter(|run| run.scheme == *scheme);
+        let stopped =
+            own.filter(|run| run.termination == Termination::Interrupted).map(|it| it.seed);
         notes.extend(name_seeds(stopped).map(|seeds| {
             format!("{scheme} did not run to the end on {seeds}, which counts for nothing here.")
         }));
-        let unshared = standing.seeds.iter().filter(|seed| !verdict.seeds.contains(seed));
-        notes.extend(standing.rank.and(name_seeds(unshared.copied())).map(|seeds| {
+        let unshared = result.seeds.iter().filter(|seed| !verdict.seeds.contains(seed));
+        notes.extend(result.rank.and(name_seeds(unshared.copied())).map(|seeds| {
             format!(
                 "Not every scheme finished {seeds}, so there {scheme} is held to the \
                  requirements but not compared."
@@ -223,15 +230,15 @@ fn notes(verdict: &Verdict, trials: &[Trial]) -> Vec<String> {
     }
     notes.extend(super::out_of_reach::notes(verdict));
     notes.extend(unmeasurable(verdict));
-    notes.extend(freed(verdict, trials));
-    notes.extend(watchdog::notes(&verdict.standings));
-    notes.extend(sameness(verdict, trials));
+    notes.extend(freed(verdict, runs));
+    notes.extend(watchdog::notes(&verdict.schemes));
+    notes.extend(sameness(verdict, runs));
     notes
 }
 
 /// A scenario keeps its requirements when `--flows` replaces the loads that they were about.
 fn unmeasurable(verdict: &Verdict) -> Option<String> {
-    let assessments = || verdict.standings.iter().flat_map(|standing| &standing.requirements);
+    let assessments = || verdict.schemes.iter().flat_map(|result| &result.requirements);
     let metrics = verdict.leader()?.requirements.iter().map(|it| it.requirement.key());
     let is_absent = |key: &MetricKey| {
         assessments().all(|it| it.requirement.key() != *key || it.worst.is_none())
@@ -244,28 +251,28 @@ fn unmeasurable(verdict: &Verdict) -> Option<String> {
 }
 
 /// Lest "deadlocked" be read as a run that never ended.
-fn freed(verdict: &Verdict, trials: &[Trial]) -> Option<String> {
-    let was_freed = |standing: &&Standing| {
-        let mut own = trials.iter().filter(|trial| trial.scheme == standing.scheme);
-        standing.grade == Grade::Deadlocked && own.all(|trial| trial.ending != Ending::Stuck)
+fn freed(verdict: &Verdict, runs: &[RunResult]) -> Option<String> {
+    let was_freed = |result: &&SchemeResult| {
+        let mut own = runs.iter().filter(|run| run.scheme == result.scheme);
+        result.grade == Grade::Deadlocked && own.all(|run| run.termination != Termination::Stuck)
     };
-    let schemes = listed(verdict.standings.iter().filter(was_freed).map(|it| &it.scheme))?;
+    let schemes = listed(verdict.schemes.iter().filter(was_freed).map(|it| &it.scheme))?;
     Some(format!(
         "A watchdog broke every deadlock of {schemes}, and the runs finished. That still fails, \
          because switches that can be bought break a deadlock by dropping packets."
     ))
 }
 
-fn sameness(verdict: &Verdict, trials: &[Trial]) -> Option<String> {
-    let is_alike = |standing: &Standing| {
-        let own = trials.iter().filter(|trial| trial.scheme == standing.scheme);
-        let compared = Vec::from_iter(own.filter(|trial| verdict.seeds.contains(&trial.seed)));
-        let metrics = verdict.standings.iter().flat_map(|it| &it.gaps).map(|gap| gap.key());
+fn sameness(verdict: &Verdict, runs: &[RunResult]) -> Option<String> {
+    let is_alike = |result: &SchemeResult| {
+        let own = runs.iter().filter(|run| run.scheme == result.scheme);
+        let compared = Vec::from_iter(own.filter(|run| verdict.seeds.contains(&run.seed)));
+        let metrics = verdict.schemes.iter().flat_map(|it| &it.gaps).map(|gap| gap.key());
         let figures =
-            |trial: &Trial| Vec::from_iter(metrics.clone().map(|it| trial.metrics.get(it)));
+            |run: &RunResult| Vec::from_iter(metrics.clone().map(|it| run.metrics.get(it)));
         compared.array_windows().all(|[a, b]| figures(a) == figures(b))
     };
-    let ranked = || verdict.standings.iter().filter(|standing| standing.rank.is_some());
+    let ranked = || verdict.schemes.iter().filter(|result| result.rank.is_some());
     (verdict.seeds.len() > 1 && ranked().count() > 1 && ranked().all(is_alike)).then(|| {
         "The seed changes none of the figures that are compared. The gaps are exact for this load, \
          but the seeds say nothing about any other."

@@ -1,7 +1,7 @@
 //! Run folders made by hand, with the dull fields filled in.
 
 use fabric_records::*;
-use fabric_report::{Column, Comparison};
+use fabric_report::{Comparison, Variant};
 
 pub const HOST: u32 = 0;
 pub const LEAF: u32 = 100;
@@ -33,7 +33,7 @@ impl Folder {
                 saved: true,
                 scheme: scheme.into(),
                 seed: 1,
-                fabric_time_ns: 100_000,
+                simulated_time_ns: 100_000,
                 queue_limit_bytes: Some(2_000_000),
                 ..Summary::default()
             },
@@ -108,8 +108,8 @@ impl Folder {
         self
     }
 
-    pub fn column(self) -> Column {
-        compare([self]).columns.remove(0)
+    pub fn variant(self) -> Variant {
+        compare([self]).variants.remove(0)
     }
 
     fn write(self, dir: &std::path::Path) -> Run {

@@ -11,9 +11,9 @@ fn a_read_lasts_from_its_first_start_to_its_last_delivery() {
     let reads = [(10, 100, 400), (11, 200, 900), (13, 0, 50), (14, 10, 40), (16, 500, 800)];
     let others = [(9, 0, 90_000), (19, 0, 90_000)];
     let messages = reads.into_iter().chain(others).map(|(id, from, to)| delivered(id, from, to));
-    let column = Folder::new("a").load(LoadKind::Reads, 10, 3, 3).messages(messages).column();
+    let variant = Folder::new("a").load(LoadKind::Reads, 10, 3, 3).messages(messages).variant();
 
-    let time = column.traffic.read_time;
+    let time = variant.traffic.read_time;
     assert_eq!(Vec::from_iter(time.iter()), [Nanos(50.0), Nanos(300.0), Nanos(800.0)]);
     assert_eq!(time.percentile(50.0), Some(Nanos(300.0)));
     assert_eq!(time.percentile(99.0), Some(Nanos(800.0)));
@@ -24,7 +24,7 @@ fn reads_that_failed_or_never_began_are_infinitely_slow() {
     let messages = [delivered(0, 0, 10), delivered(2, 0, 10), undelivered(3, 0, Outcome::Failed)];
     let folder = Folder::new("a").incomplete("deadlock").load(LoadKind::Reads, 0, 3, 2);
 
-    let time = folder.messages(messages).column().traffic.read_time;
+    let time = folder.messages(messages).variant().traffic.read_time;
     assert_eq!(Vec::from_iter(time.iter()), [Nanos(10.0), Nanos::NEVER, Nanos::NEVER]);
 }
 
@@ -32,15 +32,15 @@ fn reads_that_failed_or_never_began_are_infinitely_slow() {
 fn a_collective_is_measured_over_every_iteration_of_every_job() {
     let first_job = [delivered(0, 0, 400), delivered(1, 400, 1_000), delivered(2, 5_000, 8_000)];
     let folder = Folder::new("a").load(all_reduce(), 4, 1, 2).load(all_reduce(), 0, 2, 2);
-    let column = folder.messages(first_job).messages([delivered(4, 0, 2_000)]).column();
+    let variant = folder.messages(first_job).messages([delivered(4, 0, 2_000)]).variant();
 
     // 9,000 bytes in 1,000, 3,000 and 2,000 ns are 9, 3 and 4.5 GB/s.
-    let collective = &column.traffic.collectives.values().next().unwrap()[&6_000];
+    let collective = &variant.traffic.collectives.values().next().unwrap()[&6_000];
     assert_eq!(collective.time.mean(), Some(Nanos(2_000.0)));
     assert_eq!(collective.time.max(), Some(Nanos(3_000.0)));
     assert_eq!(collective.bus_bandwidth.mean(), Some(GigabytesPerSecond(5.5)));
     assert_eq!(collective.bus_bandwidth.min(), Some(GigabytesPerSecond(3.0)));
-    assert!(column.traffic.throughput.is_empty());
+    assert!(variant.traffic.throughput.is_empty());
 }
 
 #[test]
@@ -51,8 +51,8 @@ fn the_99th_percentile_is_never_once_more_than_one_in_a_hundred_is_lost() {
             true => delivered(id, 0, 100 * id),
             false => undelivered(id, 0, Outcome::Unfinished),
         };
-        let column = Folder::new("a").messages((0..100).map(message)).column();
-        column.traffic.slowdown[&SizeClass::UpTo10kB].percentile(99.0).unwrap().to_string()
+        let variant = Folder::new("a").messages((0..100).map(message)).variant();
+        variant.traffic.slowdown[&SizeClass::UpTo10kB].percentile(99.0).unwrap().to_string()
     };
 
     assert_eq!(p99_with(1), "99×");
@@ -63,7 +63,7 @@ fn the_99th_percentile_is_never_once_more_than_one_in_a_hundred_is_lost() {
 fn a_size_class_includes_its_upper_edge() {
     let sizes = [10_000, 10_001, 100_000, 100_001, 500_000, 1_000_000, 1_000_001];
     let messages = sizes.map(|bytes| MessageRow { bytes, ..delivered(bytes, 0, 0) });
-    let slowdown = Folder::new("a").messages(messages).column().traffic.slowdown;
+    let slowdown = Folder::new("a").messages(messages).variant().traffic.slowdown;
 
     assert_eq!(Vec::from_iter(slowdown.values().map(|class| class.iter().len())), [1, 2, 3, 1]);
 }
@@ -76,7 +76,7 @@ fn fairness_is_jains_index_within_each_read() {
     let folder = Folder::new("a").load(LoadKind::Reads, 0, 2, 2).messages(uneven).messages(starved);
 
     assert_eq!(
-        Vec::from_iter(folder.column().traffic.fairness.iter()),
+        Vec::from_iter(folder.variant().traffic.fairness.iter()),
         [Fairness(0.5), Fairness(0.9)]
     );
 }
@@ -89,7 +89,7 @@ fn in_a_flow_file_eight_senders_that_start_together_for_one_host_are_an_incast()
     let elsewhere = MessageRow { dst: 50, ..delivered(20, 5, 9) };
     let folder = Folder::new("a").load(LoadKind::Flows, 0, 0, 0).messages(incast);
 
-    let fairness = folder.messages(seven_senders).messages([elsewhere]).column().traffic.fairness;
+    let fairness = folder.messages(seven_senders).messages([elsewhere]).variant().traffic.fairness;
     assert_eq!(Vec::from_iter(fairness.iter()), [Fairness(0.9)]);
 }
 
@@ -101,15 +101,15 @@ fn throughput_counts_overlapping_messages_once_and_idle_time_not_at_all() {
     let busy = times.map(|(from, to)| on_one_connection(delivered(from, from, to)));
     // Another connection is stuck for the last 500 ns of the run.
     let stuck = undelivered(7, 99_500, Outcome::Unfinished);
-    let column = Folder::new("a").messages(busy).messages([stuck]).column();
+    let variant = Folder::new("a").messages(busy).messages([stuck]).variant();
 
     // 32,000 bits in 2,000 ns.
-    assert_eq!(column.traffic.throughput["bystander"].rate(), GigabitsPerSecond(16.0));
+    assert_eq!(variant.traffic.throughput["bystander"].rate(), GigabitsPerSecond(16.0));
 }
 
 #[test]
 fn the_first_port_to_reach_the_limit_need_not_be_the_fastest() {
-    let congestion = Folder::new("a").filled(9_000, 600).filled(2_000, 800).column().congestion;
+    let congestion = Folder::new("a").filled(9_000, 600).filled(2_000, 800).variant().congestion;
 
     assert_eq!(congestion.ports_at_limit, 2);
     assert_eq!(congestion.first_at_limit.unwrap().fill, Some(Nanos(800.0)));
@@ -118,7 +118,7 @@ fn the_first_port_to_reach_the_limit_need_not_be_the_fastest() {
 
 #[test]
 fn peak_queue_and_buffer_are_those_of_switches() {
-    let congestion = Folder::new("a").column().congestion;
+    let congestion = Folder::new("a").variant().congestion;
 
     assert_eq!(congestion.peak_queue, Bytes(50_000.0));
     assert_eq!(congestion.peak_buffer.unwrap().used, Bytes(3_000_000.0));
@@ -132,7 +132,7 @@ fn seeds_pool_into_their_schemes_column() {
     let first = read("z", 700).paused(HOST, 900, 10).paused(LEAF, 800, 40);
     let comparison = compare([first, read("a", 1), read("z", 300).paused(HOST, 500, 20)]);
 
-    let [z, a] = &comparison.columns[..] else { panic!("two schemes make two columns") };
+    let [z, a] = &comparison.variants[..] else { panic!("two schemes make two columns") };
     assert_eq!([&z.scheme, &a.scheme], ["z", "a"]);
     assert_eq!(Vec::from_iter(z.traffic.read_time.iter()), [Nanos(300.0), Nanos(700.0)]);
     assert_eq!(
@@ -152,7 +152,8 @@ fn the_share_paused_is_that_of_the_worst_operation_whatever_else_crosses_the_por
         dst: 50,
         ..delivered(id, start_ns, start_ns + for_ns - 100)
     };
-    let share = |folder: Folder| folder.column().seeds[0].metrics.get(Metric::PausedShare).unwrap();
+    let share =
+        |folder: Folder| folder.variant().seeds[0].metrics.get(Metric::PausedShare).unwrap();
     let half_paused = || Folder::new("a").messages([sent(0, 0, 4 * MS)]).paused(HOST, 0, 2 * MS);
 
     assert_eq!(share(half_paused()), 0.5);
@@ -191,7 +192,7 @@ fn in_a_folder_that_does_not_number_its_jobs_a_job_goes_on_while_its_sizes_grow(
     let sizes = (0..).zip([100, 8_000, 100, 8_000]);
     let folder = sizes.fold(Folder::new("a"), |it, (id, bytes)| it.load(of_size(bytes), id, 1, 1));
     let times = (0..).zip([1_000, 1_000, 1_000, 4_000]).map(|(id, ns)| delivered(id, 0, ns));
-    let seed = folder.messages(times).column().seeds.remove(0);
+    let seed = folder.messages(times).variant().seeds.remove(0);
 
     assert_eq!(seed.metrics.get(Metric::BusBandwidth), Some(2.0));
     let part = seed.sources[&Metric::BusBandwidth.into()].part.as_deref();

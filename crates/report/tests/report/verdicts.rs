@@ -1,39 +1,41 @@
 //! Verdicts on figures that are made up to tell one story each.
 
-use fabric_report::verdict::{Call, Ending, Gap, Grade, Lead, Mark, Standing, WatchdogActions};
-use fabric_report::{Figure, Metric, Requirement, Sources, Trial, Verdict};
+use fabric_report::verdict::{
+    Certainty, Gap, Grade, Lead, RequirementStatus, SchemeResult, Termination, WatchdogActions,
+};
+use fabric_report::{Figure, Metric, Provenances, Requirement, RunResult, Verdict};
 
 /// Runs of a scheme on seeds 1, 2, ..., with these read times in milliseconds.
-fn reads(scheme: &str, milliseconds: &[f64]) -> Vec<Trial> {
-    let trial = |(seed, time): (u64, &f64)| Trial {
+fn reads(scheme: &str, milliseconds: &[f64]) -> Vec<RunResult> {
+    let run = |(seed, time): (u64, &f64)| RunResult {
         scheme: scheme.into(),
         seed,
-        ending: Ending::Finished,
+        termination: Termination::Finished,
         diagnoses: Vec::new(),
         metrics: [(Metric::ReadP99, time * 1e6)].into_iter().collect(),
-        sources: Sources::new(),
+        sources: Provenances::new(),
         broken_promises: Vec::new(),
         watchdog: WatchdogActions::default(),
     };
-    (1..).zip(milliseconds).map(trial).collect()
+    (1..).zip(milliseconds).map(run).collect()
 }
 
-fn with(mut trials: Vec<Trial>, metric: Metric, figure: f64) -> Vec<Trial> {
-    for trial in &mut trials {
-        trial.metrics = trial.metrics.iter().chain([(&metric.into(), figure)]).collect();
+fn with(mut runs: Vec<RunResult>, metric: Metric, figure: f64) -> Vec<RunResult> {
+    for run in &mut runs {
+        run.metrics = run.metrics.iter().chain([(&metric.into(), figure)]).collect();
     }
-    trials
+    runs
 }
 
-fn judge<const N: usize>(schemes: [Vec<Trial>; N], asked: &[(Metric, &str)]) -> Verdict {
+fn judge<const N: usize>(schemes: [Vec<RunResult>; N], asked: &[(Metric, &str)]) -> Verdict {
     let parse = |&(metric, text)| Requirement::parse(metric, text).unwrap();
     Verdict::of(&schemes.concat(), &Vec::from_iter(asked.iter().map(parse)))
 }
 
 const UNDER_8_MS: (Metric, &str) = (Metric::ReadP99, "under 8ms");
 
-fn standing<'a>(verdict: &'a Verdict, scheme: &str) -> &'a Standing {
-    verdict.standings.iter().find(|standing| standing.scheme == scheme).unwrap()
+fn result<'a>(verdict: &'a Verdict, scheme: &str) -> &'a SchemeResult {
+    verdict.schemes.iter().find(|result| result.scheme == scheme).unwrap()
 }
 
 #[test]
@@ -55,7 +57,7 @@ fn the_interval_is_students_on_the_log_ratios() {
     // The log ratios are 0.1, 0.2 and 0.3, and the tables give t = 4.303 for 2 degrees of freedom.
     let slow = reads("slow", &[0.1, 0.2, 0.3].map(f64::exp));
     let verdict = judge([reads("fast", &[1.0; 3]), slow], &[]);
-    let [Figure(low), Figure(high)] = verdict.standings[1].gaps[0].interval.unwrap();
+    let [Figure(low), Figure(high)] = verdict.schemes[1].gaps[0].interval.unwrap();
     let reach = 4.303 * 0.1 / 3_f64.sqrt();
     assert!((low / 1e6 - (0.2 - reach).exp_m1()).abs() < 1e-3, "{low}");
     assert!((high / 1e6 - (0.2 + reach).exp_m1()).abs() < 1e-3, "{high}");
@@ -64,7 +66,7 @@ fn the_interval_is_students_on_the_log_ratios() {
 #[test]
 fn a_lead_that_changes_sides_with_the_seed_is_too_close_to_call() {
     let verdict = judge([reads("a", &[5.0, 7.0, 5.0]), reads("b", &[6.0, 6.0, 6.0])], &[]);
-    assert_eq!(verdict.call, Call::TooClose);
+    assert_eq!(verdict.certainty, Certainty::TooClose);
     assert_eq!(verdict.sentences[1], "Over 3 seeds, a and b are too close to call.");
     assert!(!verdict.sentences[0].contains("Choose"));
 }
@@ -72,17 +74,17 @@ fn a_lead_that_changes_sides_with_the_seed_is_too_close_to_call() {
 #[test]
 fn more_rivals_need_more_evidence() {
     let (best, next) = (reads("best", &[5.0; 4]), reads("next", &[5.4, 5.9, 5.5, 6.0]));
-    assert_eq!(judge([best.clone(), next.clone()], &[]).call, Call::Clear);
+    assert_eq!(judge([best.clone(), next.clone()], &[]).certainty, Certainty::Clear);
     let far = (0..8).flat_map(|it| reads(&format!("far-{it}"), &[50.0; 4])).collect();
-    assert_eq!(judge([best, next, far], &[]).call, Call::TooClose);
+    assert_eq!(judge([best, next, far], &[]).certainty, Certainty::TooClose);
 }
 
 #[test]
 fn one_seed_is_a_quick_look_however_large_the_lead() {
     let verdict = judge([reads("a", &[1.0]), reads("b", &[100.0])], &[]);
-    assert_eq!(verdict.call, Call::QuickLook);
+    assert_eq!(verdict.certainty, Certainty::QuickLook);
     assert!(verdict.sentences[1].contains("one seed: a quick look"));
-    assert_eq!(verdict.standings[1].gaps[0].interval, None);
+    assert_eq!(verdict.schemes[1].gaps[0].interval, None);
 }
 
 #[test]
@@ -90,7 +92,7 @@ fn faster_against_fairer_is_a_trade_off_until_a_requirement_settles_it() {
     let fast = with(reads("fast", &[5.0, 5.1, 5.2]), Metric::Fairness, 0.5);
     let fair = with(reads("fair", &[7.0, 7.1, 7.3]), Metric::Fairness, 0.99);
     let verdict = judge([fast.clone(), fair.clone()], &[]);
-    assert_eq!(verdict.call, Call::TradeOff);
+    assert_eq!(verdict.certainty, Certainty::TradeOff);
     assert!(verdict.sentences[1].ends_with("on incast fairness, but loses on read p99."));
 
     let verdict = judge([fast, fair], &[UNDER_8_MS, (Metric::Fairness, "over 0.9")]);
@@ -101,16 +103,16 @@ fn faster_against_fairer_is_a_trade_off_until_a_requirement_settles_it() {
 fn the_worst_seed_decides_a_requirement_and_gives_its_margin() {
     let (steady, unlucky) = (reads("steady", &[6.0, 5.9, 6.0]), reads("unlucky", &[2.0, 2.0, 9.0]));
     let verdict = judge([unlucky, steady], &[UNDER_8_MS]);
-    let [steady, unlucky] = [0, 1].map(|rank| &verdict.standings[rank].requirements[0]);
-    assert_eq!((steady.mark, steady.margin), (Mark::Pass, Some(Figure(0.25))));
+    let [steady, unlucky] = [0, 1].map(|rank| &verdict.schemes[rank].requirements[0]);
+    assert_eq!((steady.status, steady.margin), (RequirementStatus::Pass, Some(Figure(0.25))));
     assert_eq!(unlucky.finding(), "9 ms, 1 ms over; met on 2 of 3 seeds");
-    assert_eq!(verdict.call, Call::TooClose, "one bad seed may be luck");
+    assert_eq!(verdict.certainty, Certainty::TooClose, "one bad seed may be luck");
 }
 
 #[test]
 fn a_requirement_that_could_not_be_measured_never_passes() {
     let verdict = judge([reads("a", &[1.0, 1.0])], &[(Metric::BusBandwidth, "over 10GB/s")]);
-    assert_eq!(verdict.standings[0].grade, Grade::Fails);
+    assert_eq!(verdict.schemes[0].grade, Grade::Fails);
     assert_eq!(verdict.sentences[0], "a fails bus bandwidth over 10 GB/s (not measured).");
     assert!(verdict.notes[0].contains("--set requirements.bus_bandwidth=any"));
 }
@@ -140,8 +142,8 @@ fn a_scheme_that_meets_the_most_but_misses_by_far_is_not_called_the_closest() {
 #[test]
 fn an_interval_that_stops_at_a_leaders_zero_has_one_sign() {
     let paused = |scheme, shares: [f64; 3]| {
-        let trials = reads(scheme, &[5.0; 3]).into_iter().zip(shares);
-        trials.flat_map(|(it, share)| with(vec![it], Metric::PausedShare, share)).collect()
+        let runs = reads(scheme, &[5.0; 3]).into_iter().zip(shares);
+        runs.flat_map(|(it, share)| with(vec![it], Metric::PausedShare, share)).collect()
     };
     let text = judge([paused("a", [0.0; 3]), paused("b", [0.0, 0.001, 0.1])], &[]).text();
     assert!(text.contains("by +0% to"), "{text}");
@@ -152,22 +154,20 @@ fn a_read_that_never_finished_loses_and_is_shown() {
     let lossy = with(reads("lossy", &[f64::INFINITY; 2]), Metric::Undelivered, 3.0);
     let sound = with(reads("sound", &[7.0, 7.0]), Metric::Undelivered, 0.0);
     let verdict = judge([lossy, sound], &[UNDER_8_MS]);
-    assert_eq!(verdict.call, Call::Clear);
+    assert_eq!(verdict.certainty, Certainty::Clear);
     let why = ["It fails read p99 under 8 ms (never).", "It left 6 messages undelivered."];
-    assert_eq!(standing(&verdict, "lossy").why[..2], why);
+    assert_eq!(result(&verdict, "lossy").why[..2], why);
     assert!(verdict.json().contains(r#""worst": "inf""#));
 }
 
 #[test]
 fn a_scheme_that_deadlocks_on_any_seed_fails_even_if_a_watchdog_freed_it() {
     let mut frozen = reads("frozen", &[1.0, 1.0]);
-    frozen[1].ending = Ending::Stuck;
+    frozen[1].termination = Termination::Stuck;
     let freed = with(reads("freed", &[1.0, 1.0]), Metric::Deadlocks, 1.0);
     let verdict = judge([frozen.clone(), freed, reads("slow", &[7.0, 7.0])], &[]);
     assert_eq!(verdict.sentences[0], "Choose slow: it alone finished without a deadlock.");
-    assert!(
-        verdict.standings[1..].iter().all(|it| (it.grade, it.rank) == (Grade::Deadlocked, None))
-    );
+    assert!(verdict.schemes[1..].iter().all(|it| (it.grade, it.rank) == (Grade::Deadlocked, None)));
     assert!(verdict.notes[0].starts_with("A watchdog broke every deadlock of freed, and"));
     assert_eq!(judge([frozen], &[]).sentences[0], "No scheme can be recommended.");
 }
@@ -175,12 +175,16 @@ fn a_scheme_that_deadlocks_on_any_seed_fails_even_if_a_watchdog_freed_it() {
 #[test]
 fn an_interrupted_run_is_never_ranked_and_takes_its_seed_out_of_the_pairs() {
     let (mut cut, mut stopped) = (reads("cut", &[6.0, 6.1, 0.1]), reads("stopped", &[0.1]));
-    (cut[2].ending, stopped[0].ending) = (Ending::Interrupted, Ending::Interrupted);
+    (cut[2].termination, stopped[0].termination) =
+        (Termination::Interrupted, Termination::Interrupted);
     let verdict = judge([stopped, cut, reads("whole", &[5.0, 5.0, 7.9])], &[UNDER_8_MS]);
     assert_eq!(verdict.seeds, [1, 2]);
     assert_eq!(verdict.leader().unwrap().scheme, "whole");
-    let stopped = standing(&verdict, "stopped");
-    assert_eq!((stopped.rank, stopped.requirements[0].mark), (None, Mark::Unmeasured));
+    let stopped = result(&verdict, "stopped");
+    assert_eq!(
+        (stopped.rank, stopped.requirements[0].status),
+        (None, RequirementStatus::Unmeasured)
+    );
     assert_eq!(verdict.notes.len(), 3, "{:?}", verdict.notes);
 }
 
@@ -188,7 +192,7 @@ fn an_interrupted_run_is_never_ranked_and_takes_its_seed_out_of_the_pairs() {
 fn schemes_with_no_seed_in_common_are_not_ranked() {
     let other = reads("b", &[9.0; 4]).split_off(2);
     let verdict = judge([reads("a", &[1.0, 1.0]), other], &[]);
-    assert_eq!((verdict.call, verdict.leader()), (Call::NoRanking, None));
+    assert_eq!((verdict.certainty, verdict.leader()), (Certainty::NoRanking, None));
 }
 
 #[test]
@@ -229,22 +233,20 @@ fn every_miss_counts_towards_who_comes_closest() {
 fn seeds_that_change_nothing_are_not_passed_off_as_evidence() {
     let same = judge([reads("a", &[5.0; 3]), reads("b", &[6.0; 3])], &[]);
     assert!(same.notes[0].starts_with("The seed changes none of the figures"));
-    assert_eq!(same.standings[1].gaps[0].finding(), "6 ms against 5 ms (by +1 ms)");
+    assert_eq!(same.schemes[1].gaps[0].finding(), "6 ms against 5 ms (by +1 ms)");
     assert_eq!(judge([reads("a", &[5.0; 3]), reads("b", &[6.0, 6.0, 6.1])], &[]).notes, [""; 0]);
 }
 
 #[test]
 fn two_seeds_give_no_interval_beyond_what_is_possible_or_means_anything() {
-    let paused = |trials: Vec<Trial>, shares: [f64; 2]| {
-        let pairs = trials.into_iter().zip(shares);
+    let paused = |runs: Vec<RunResult>, shares: [f64; 2]| {
+        let pairs = runs.into_iter().zip(shares);
         pairs.flat_map(|(it, share)| with(vec![it], Metric::PausedShare, share)).collect()
     };
     let steady = paused(reads("steady", &[5.0, 5.0]), [0.0, 0.0]);
     let verdict = judge([steady, paused(reads("erratic", &[6.0, 20.0]), [0.002, 0.3])], &[]);
 
-    let [reads, pauses] = &verdict.standings[1].gaps[..] else {
-        panic!("two metrics are compared")
-    };
+    let [reads, pauses] = &verdict.schemes[1].gaps[..] else { panic!("two metrics are compared") };
     assert_eq!(reads.finding(), "11 ms against 5 ms (too few seeds for an interval)");
     assert_eq!(reads.interval.unwrap()[1], Figure(f64::INFINITY));
     assert_eq!(pauses.interval, Some([Figure(0.0), Figure(1.0)]));
@@ -278,10 +280,10 @@ fn slowdowns_are_compared_by_their_ratio_and_no_interval_goes_under_one() {
 #[test]
 fn a_scheme_that_is_refused_on_one_seed_is_not_ranked_on_its_others() {
     let mut tight = reads("tight", &[1.0, 1.0, 1.0]);
-    tight[1].ending = Ending::Refused;
+    tight[1].termination = Termination::Refused;
     let verdict = judge([tight, reads("slow", &[9.0, 9.0, 9.0])], &[]);
     assert_eq!(verdict.leader().unwrap().scheme, "slow");
-    let tight = &verdict.standings[1];
+    let tight = &verdict.schemes[1];
     assert_eq!((tight.rank, tight.grade), (None, Grade::Refused));
     assert!(tight.why[0].starts_with("On seed 2 a pause exceeded"), "{:?}", tight.why);
 }

@@ -180,7 +180,7 @@ impl Sizer {
             for ((scheme_index, size), runs) in tried.into_iter().zip(search_runs.run(&candidates)?)
             {
                 let failure = self.failure(&runs);
-                if runs.iter().any(|run| run.trial().watchdog.lossless_count() > 0) {
+                if runs.iter().any(|run| run.result().watchdog.lossless_count() > 0) {
                     self.schemes[scheme_index].sizes_with_watchdog.insert(size);
                 }
                 self.schemes[scheme_index].search.0.insert(size, failure);
@@ -212,12 +212,12 @@ impl Sizer {
 
     /// Why these runs will not do, if they will not.
     fn failure(&self, runs: &[MeasuredRun]) -> Option<String> {
-        let trials: Vec<_> = runs.iter().map(MeasuredRun::trial).collect();
-        let standing = Verdict::of(&trials, &self.requirements).standings.swap_remove(0);
+        let results: Vec<_> = runs.iter().map(MeasuredRun::result).collect();
+        let result = Verdict::of(&results, &self.requirements).schemes.swap_remove(0);
         let missed =
-            standing.shortfalls().map(|it| format!("fails \"{}\" ({})", it.title(), it.finding()));
-        match standing.grade {
-            Grade::Passes => standing.broken_promises.first().map(|it| format!("breaks {it}")),
+            result.shortfalls().map(|it| format!("fails \"{}\" ({})", it.title(), it.finding()));
+        match result.grade {
+            Grade::Passes => result.broken_promises.first().map(|it| format!("breaks {it}")),
             Grade::Deadlocked => Some("deadlocks".into()),
             Grade::Refused => Some("cannot keep `watchdog.bound`".into()),
             Grade::Fails | Grade::Interrupted => Some(missed.collect::<Vec<_>>().join(" and ")),

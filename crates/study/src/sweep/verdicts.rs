@@ -28,9 +28,9 @@ impl Verdicts {
     /// Judges the `outcomes` of the `plan`'s batch.
     pub fn of(plan: &Plan, outcomes: &[Outcome]) -> Self {
         let verdicts = plan.points.iter().filter_map(|(jobs, requirements)| {
-            let trials =
-                outcomes[jobs.clone()].iter().map(|it| it.measured().map(MeasuredRun::trial));
-            let verdict = Verdict::of(&trials.collect::<Option<Vec<_>>>()?, requirements);
+            let results =
+                outcomes[jobs.clone()].iter().map(|it| it.measured().map(MeasuredRun::result));
+            let verdict = Verdict::of(&results.collect::<Option<Vec<_>>>()?, requirements);
             let (_, values) = &plan.batch.jobs[jobs.start];
             let settings = plan.batch.varied.iter().cloned().zip(values.clone()).collect();
             Some(PointVerdict { settings, verdict })

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use fabric_report::verdict::{Assessment, Gap, Lead, Mark};
-use fabric_report::{MetricKey, Trial, Verdict, maximum_note};
+use fabric_report::verdict::{Assessment, Gap, Lead, RequirementStatus};
+use fabric_report::{MetricKey, RunResult, Verdict, maximum_note};
 use serde::Serialize;
 
 use super::Objective;
@@ -49,7 +49,7 @@ impl Confirmation {
             gain,
             gaps,
             requirements: assess(objective, runs),
-            has_deadlocked: runs.iter().any(|run| run.trial().has_deadlocked()),
+            has_deadlocked: runs.iter().any(|run| run.result().has_deadlocked()),
             broken_promises: runs.iter().flat_map(|run| &run.broken_promises).cloned().collect(),
         };
         let Some(winner) = winner else {
@@ -70,8 +70,12 @@ impl Confirmation {
         }
         let before = assess(objective, defaults);
         // More room where there was enough is no answer to a requirement that was missed.
-        let missed =
-            || before.iter().filter(|it| it.mark != Mark::Pass).map(|it| it.requirement.key());
+        let missed = || {
+            before
+                .iter()
+                .filter(|it| it.status != RequirementStatus::Pass)
+                .map(|it| it.requirement.key())
+        };
         let is_sought = |gap: &Gap| missed().next().is_none() || missed().any(|it| it == gap.key());
         let holds = gaps.iter().any(|gap| gap.is_sure && gap.lead == Lead::Ahead && is_sought(gap));
         keeping(winner, if holds { Gain::Holds } else { Gain::Unsure }, gaps)
@@ -79,14 +83,14 @@ impl Confirmation {
 }
 
 fn assess(objective: &Objective, runs: &[MeasuredRun]) -> Vec<Assessment> {
-    let trials: Vec<Trial> = runs.iter().map(MeasuredRun::trial).collect();
-    Verdict::of(&trials, objective.requirements()).standings.swap_remove(0).requirements
+    let results: Vec<RunResult> = runs.iter().map(MeasuredRun::result).collect();
+    Verdict::of(&results, objective.requirements()).schemes.swap_remove(0).requirements
 }
 
 #[cfg(test)]
 mod tests {
     use fabric_records::{Status, Summary};
-    use fabric_report::{Metric, Sources};
+    use fabric_report::{Metric, Provenances};
 
     use super::*;
 
@@ -94,7 +98,7 @@ mod tests {
         let run = |(seed, read_ms): (u64, f64)| MeasuredRun {
             summary: Summary { seed, status: Status::Finished, ..Summary::default() },
             metrics: [(Metric::ReadP99, read_ms * 1e6)].into_iter().collect(),
-            sources: Sources::new(),
+            sources: Provenances::new(),
             requirements: Vec::new(),
             diagnoses: Vec::new(),
             broken_promises: Vec::new(),

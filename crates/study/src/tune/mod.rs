@@ -206,7 +206,7 @@ impl Tuner {
                 _ => (Overrides::new(), defaults),
             };
             let ecn = runs.first().map(|run| run.summary.ecn.clone()).unwrap_or_default();
-            kept.extend(runs.iter().map(MeasuredRun::trial));
+            kept.extend(runs.iter().map(MeasuredRun::result));
             let scenario = self.planner.load(Some(&label), &for_label(&label, &changes))?;
             let nvidia = nvidia::settings(&scenario.build(&label, self.seeds.start)?.fabric);
             scenarios.push(scenario);

@@ -27,7 +27,7 @@ pub(super) struct Score {
 
 impl Objective {
     pub(super) fn score(&self, runs: &[MeasuredRun]) -> Score {
-        let deadlocked_runs = runs.iter().filter(|run| run.trial().has_deadlocked()).count();
+        let deadlocked_runs = runs.iter().filter(|run| run.result().has_deadlocked()).count();
         let score = |run: &MeasuredRun| match self {
             Self::Requirements(requirements) => room(requirements, &run.metrics),
             Self::Metric(key) => run

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use fabric_report::verdict::{Lead, Mark};
+use fabric_report::verdict::{Lead, RequirementStatus};
 
 use super::{Gain, Tuned, TunedScheme, scenario};
 use crate::text::describe_ecn;
@@ -62,14 +62,15 @@ impl TunedScheme {
         lines.extend(describe_ecn(&self.ecn).map(|ecn| format!("  It ran with ECN at {ecn}.")));
         lines.extend(confirmation.gaps.iter().map(|gap| {
             let side = match (gap.lead, gap.is_sure) {
-                (Lead::Level, _) => "level",
+                (Lead::Tied, _) => "level",
                 (_, false) => "too close to call",
                 (Lead::Ahead, true) => "better",
                 (Lead::Behind, true) => "worse",
             };
             format!("  {}: {}, {side}", gap.title(), gap.finding())
         }));
-        let missed = confirmation.requirements.iter().filter(|it| it.mark != Mark::Pass);
+        let missed =
+            confirmation.requirements.iter().filter(|it| it.status != RequirementStatus::Pass);
         lines.extend(missed.map(|it| format!("  It fails \"{}\": {}.", it.title(), it.finding())));
         lines.extend(confirmation.has_deadlocked.then(|| "  It deadlocks.".to_owned()));
         lines.extend(confirmation.broken_promises.iter().map(|it| format!("  It breaks {it}.")));

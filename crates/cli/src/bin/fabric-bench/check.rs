@@ -3,18 +3,18 @@
 use std::path::Path;
 
 use fabric_bench::find_runs;
-use fabric_check::Verdict;
+use fabric_check::CheckStatus;
 
 use crate::exit::{Exit, Failure, Outcome, print_line};
 
 pub fn check(dir: &Path) -> Outcome {
     let runs = find_runs(dir)?;
-    let (mut verdicts, mut unreadable) = (Vec::new(), 0);
+    let (mut statuses, mut unreadable) = (Vec::new(), 0);
     for run in &runs {
         match fabric_check::check(run) {
-            Ok(judgement) => {
-                print_line(format_args!("{judgement}\n"))?;
-                verdicts.push(judgement.verdict());
+            Ok(report) => {
+                print_line(format_args!("{report}\n"))?;
+                statuses.push(report.status());
             }
             Err(error) => {
                 Failure::bad_input(error).print();
@@ -22,8 +22,9 @@ pub fn check(dir: &Path) -> Outcome {
             }
         }
     }
-    let [kept, broken, incomplete] = [Verdict::Kept, Verdict::Broken, Verdict::Incomplete]
-        .map(|wanted| verdicts.iter().filter(|&&verdict| verdict == wanted).count());
+    let [kept, broken, incomplete] =
+        [CheckStatus::Kept, CheckStatus::Broken, CheckStatus::Incomplete]
+            .map(|wanted| statuses.iter().filter(|&&status| status == wanted).count());
     print_line(format_args!(
         "Runs: {kept} kept every promise, {broken} did not, {incomplete} incomplete, \
          {unreadable} unreadable."

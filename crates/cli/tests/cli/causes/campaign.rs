@@ -14,7 +14,7 @@ use std::sync::Mutex;
 use fabric_records::{Records, Run};
 use fabric_report::explain::diagnose;
 use fabric_report::verdict::{Cause, Diagnoses};
-use fabric_report::{Better, Metric, Metrics, Requirement, Setup, Sources};
+use fabric_report::{Better, Metric, Metrics, Provenances, Requirement, Setup};
 use fastrand::Rng;
 
 use super::plan::Plan;
@@ -129,7 +129,7 @@ struct Outcome {
     records: Records,
     setup: Setup,
     metrics: Metrics,
-    sources: Sources,
+    sources: Provenances,
     _test_dir: TestDir,
 }
 

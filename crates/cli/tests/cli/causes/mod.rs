@@ -58,11 +58,11 @@ fn verdict(scenario: &str, flows: &str, args: &str) -> Value {
 /// Checks the cause of every requirement of every scheme, and returns the first of them.
 #[track_caller]
 fn assert_cause(verdict: &Value, cause: &str) -> Value {
-    let standings = verdict["standings"].as_array().unwrap();
-    for assessment in standings.iter().flat_map(|it| it["requirements"].as_array().unwrap()) {
+    let results = verdict["standings"].as_array().unwrap();
+    for assessment in results.iter().flat_map(|it| it["requirements"].as_array().unwrap()) {
         assert_eq!(assessment["cause"], cause, "{assessment:#}");
     }
-    standings[0]["requirements"][0].clone()
+    results[0]["requirements"][0].clone()
 }
 
 #[test]

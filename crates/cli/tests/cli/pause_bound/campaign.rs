@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use fabric_check::Verdict;
+use fabric_check::CheckStatus;
 use fabric_records::{MessageRow, Outcome, Run, Summary};
 use fabric_scenario::Scenario;
 
@@ -89,9 +89,9 @@ fn try_scenario(test_dir: &TestDir, drawn: &Drawn) -> Result<Troubles, String> {
 }
 
 fn keeps_every_promise(run: &Run) -> Result<(), String> {
-    let judgement = fabric_check::check(run).unwrap();
-    if judgement.verdict() != Verdict::Kept {
-        return Err(format!("{judgement}\n{}", run.summary.diagnosis.join("\n")));
+    let report = fabric_check::check(run).unwrap();
+    if report.status() != CheckStatus::Kept {
+        return Err(format!("{report}\n{}", run.summary.diagnosis.join("\n")));
     }
     Ok(())
 }

@@ -159,7 +159,7 @@ impl Findings {
                 }
                 // A queue that was too shallow to be sampled has no time, so the whole run is used.
                 (None, Some(link)) => {
-                    let span = Span { from_ns: 0, until_ns: cx.scene.summary.fabric_time_ns };
+                    let span = Span { from_ns: 0, until_ns: cx.scene.summary.simulated_time_ns };
                     let slowness = slow_receiver(cx, row.peer).filter(|_| row.paused_ns > 0);
                     self.overloads.push((Overload { port: link.port, span, slowness }, weight));
                 }

@@ -69,7 +69,7 @@ type ByHost<'a> = FxHashMap<u32, Vec<&'a Flow<'a>>>;
 /// The critical path of each of the `subjects`.
 pub(super) fn follow(cx: &Context, subjects: &[Subject]) -> Result<Vec<CriticalPath>, Error> {
     let mut walks = Vec::from_iter(subjects.iter().map(|subject| Walk::new(cx, subject)));
-    let run = Span { from_ns: 0, until_ns: cx.scene.summary.fabric_time_ns };
+    let run = Span { from_ns: 0, until_ns: cx.scene.summary.simulated_time_ns };
     for part in Vec::from_iter(cx.archive.by_chapter(run)).into_iter().rev() {
         if !walks.iter().any(|walk| walk.is_due_in(part)) {
             continue;

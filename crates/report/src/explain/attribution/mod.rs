@@ -32,7 +32,7 @@ use super::scene::{End, Span};
 use crate::phrases::{capitalised, percent};
 use crate::units::Nanos;
 use crate::verdict::{Bound, Cause, Diagnoses, Diagnosis, allowed_share};
-use crate::{Figure, Metric, Metrics, Requirement, Setup, Sources};
+use crate::{Figure, Metric, Metrics, Provenances, Requirement, Setup};
 use bottleneck::Inspection;
 use bounds::MinTime;
 use context::Context;
@@ -66,7 +66,7 @@ pub(crate) struct Miss<'a> {
 
 impl<'a> Miss<'a> {
     /// The requirements of the `setup` that these `metrics` do not meet.
-    pub fn all(setup: &'a Setup, metrics: &Metrics, sources: &'a Sources) -> Vec<Self> {
+    pub fn all(setup: &'a Setup, metrics: &Metrics, sources: &'a Provenances) -> Vec<Self> {
         let missed = |requirement: &'a Requirement| {
             let key = requirement.key();
             let figure = metrics.get(&key).filter(|&figure| !requirement.is_met_by(figure))?;

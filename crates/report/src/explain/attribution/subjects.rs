@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use super::costs::sample_by_weight;
 use super::{Context, Miss};
 use crate::measure::{
-    Backgrounds, HostGroups, Loads, Shares, SizeClass, delivered_ns, slowdown, throughput,
+    Backgrounds, HostGroups, JainSums, Loads, SizeClass, delivered_ns, slowdown, throughput,
 };
 use crate::{Metric, samples};
 
@@ -58,7 +58,7 @@ impl Subject {
     /// If the message was not delivered, the subject is its attempt up to when its sender gave up.
     fn new(cx: &Context, last: &MessageRow, extent: Extent, time_ns: u64, weight: f64) -> Self {
         let time_ns = match (delivered_ns(last), last.start_ns) {
-            (None, Some(start_ns)) => (cx.scene.summary.fabric_time_ns.saturating_sub(start_ns))
+            (None, Some(start_ns)) => (cx.scene.summary.simulated_time_ns.saturating_sub(start_ns))
                 .min(cx.fabric.settings.nic.give_up_after.as_nanos()),
             _ => time_ns,
         };
@@ -316,7 +316,7 @@ pub(super) fn busy_time(
             && loads.owner(message.id).is_none()
             && (host_group.is_none() || host_groups.group_of(tag, message.src) == host_group)
         {
-            let end_ns = message.acked_ns.unwrap_or(cx.scene.summary.fabric_time_ns);
+            let end_ns = message.acked_ns.unwrap_or(cx.scene.summary.simulated_time_ns);
             let until_ns = busy_until.entry(message.connection).or_insert(0);
             reservoir.offer(message, end_ns.saturating_sub(start_ns.max(*until_ns)) as f64);
             *until_ns = end_ns.max(*until_ns);
@@ -348,7 +348,7 @@ pub(super) fn undelivered(cx: &Context, miss: &Miss) -> Result<Vec<Subject>, Err
 /// Of the least fair incast, some of the slowest quarter of its messages and some of the fastest.
 pub(super) fn unfair_incast(cx: &Context, miss: &Miss) -> Result<[Vec<Subject>; 2], Error> {
     let (loads, messages) = (Loads::of(cx.scene.summary), &cx.scene.records.messages);
-    let mut members = messages.pile();
+    let mut members = messages.sorter();
     messages.for_each(|message| {
         let incast = match (loads.owner(message.id), message.start_ns) {
             (Some((load, read)), _) if load.kind == LoadKind::Reads => {
@@ -365,7 +365,7 @@ pub(super) fn unfair_incast(cx: &Context, miss: &Miss) -> Result<[Vec<Subject>; 
     let members = members.sort();
     let mut worst: Option<(f64, Vec<u64>)> = None;
     for ((kind, _), incast) in &members.iter().chunk_by(|&[kind, which, ..]| (kind, which)) {
-        let mut shares = Shares::default();
+        let mut shares = JainSums::default();
         let ids = Vec::from_iter(incast.map(|[.., bits, id]| {
             shares.add(f64::from_bits(bits));
             id

@@ -46,7 +46,7 @@ impl Display for Promise {
 
 /// All the cases of one way of breaking a promise.
 #[derive(Clone, Debug, Default)]
-pub struct Breach {
+pub struct Violation {
     /// How many there are.
     pub count: u64,
     /// The first few.
@@ -61,28 +61,28 @@ pub struct Finding {
     /// What was looked at, in figures.
     pub evidence: String,
     /// The ways in which it was broken, by name.
-    pub breaches: BTreeMap<&'static str, Breach>,
+    pub violations: BTreeMap<&'static str, Violation>,
 }
 
 impl Finding {
     pub(crate) fn new(promise: Promise) -> Self {
-        Self { promise, evidence: String::new(), breaches: BTreeMap::new() }
+        Self { promise, evidence: String::new(), violations: BTreeMap::new() }
     }
 
-    pub(crate) fn breach(&mut self, name: &'static str, example: impl FnOnce() -> String) {
-        let breach = self.breaches.entry(name).or_default();
-        breach.count += 1;
-        if breach.examples.len() < MAX_EXAMPLES {
-            breach.examples.push(example());
+    pub(crate) fn add_violation(&mut self, name: &'static str, example: impl FnOnce() -> String) {
+        let violation = self.violations.entry(name).or_default();
+        violation.count += 1;
+        if violation.examples.len() < MAX_EXAMPLES {
+            violation.examples.push(example());
         }
     }
 }
 
 impl Display for Finding {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
-        let word = if self.breaches.is_empty() { "kept" } else { "BROKEN" };
+        let word = if self.violations.is_empty() { "kept" } else { "BROKEN" };
         write!(out, "{}: {word}; {}", self.promise, self.evidence)?;
-        for (name, Breach { count, examples }) in &self.breaches {
+        for (name, Violation { count, examples }) in &self.violations {
             write!(out, "\n    {name}: {count}")?;
             examples.iter().try_for_each(|example| write!(out, "\n      {example}"))?;
         }
@@ -92,7 +92,7 @@ impl Display for Finding {
 
 /// A run in one word, from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Verdict {
+pub enum CheckStatus {
     /// It finished and kept every promise.
     Kept,
     /// It broke none as far as its records go, but did not finish.
@@ -103,7 +103,7 @@ pub enum Verdict {
 
 /// How one run fared.
 #[derive(Clone, Debug)]
-pub struct Judgement {
+pub struct CheckReport {
     dir: PathBuf,
     /// Why the run is incomplete, if it is.
     unfinished: Option<String>,
@@ -111,10 +111,10 @@ pub struct Judgement {
     pub findings: Vec<Finding>,
 }
 
-impl Judgement {
+impl CheckReport {
     /// The promises that were broken, by name.
     pub fn broken(&self) -> Vec<String> {
-        let broken = self.findings.iter().filter(|finding| !finding.breaches.is_empty());
+        let broken = self.findings.iter().filter(|finding| !finding.violations.is_empty());
         broken.map(|finding| finding.promise.to_string()).collect()
     }
 
@@ -125,18 +125,18 @@ impl Judgement {
     }
 
     /// The run in one word.
-    pub fn verdict(&self) -> Verdict {
-        if self.findings.iter().any(|finding| !finding.breaches.is_empty()) {
-            Verdict::Broken
+    pub fn status(&self) -> CheckStatus {
+        if self.findings.iter().any(|finding| !finding.violations.is_empty()) {
+            CheckStatus::Broken
         } else if self.unfinished.is_some() {
-            Verdict::Incomplete
+            CheckStatus::Incomplete
         } else {
-            Verdict::Kept
+            CheckStatus::Kept
         }
     }
 }
 
-impl Display for Judgement {
+impl Display for CheckReport {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
         match &self.unfinished {
             Some(reason) => write!(out, "{}: incomplete ({reason})", self.dir.display())?,

@@ -23,17 +23,17 @@ const UNPOISONED: &str = "reading and writing a batch does not panic";
 
 /// Items that are yet to be sorted.
 #[derive(Clone, Debug)]
-pub struct Pile<const N: usize> {
+pub struct ExternalSorter<const N: usize> {
     held: Vec<[u64; N]>,
-    held_max: usize,
+    max_held: usize,
     batches: Vec<Batch>,
 }
 
-/// The items of a [`Pile`], smallest first.
+/// The items of a [`ExternalSorter`], smallest first.
 #[derive(Clone, Debug, Default)]
-pub struct Sorted<const N: usize>(Pile<N>);
+pub struct Sorted<const N: usize>(ExternalSorter<N>);
 
-/// Sorted items in a file. All of a pile's batches share one, and so do its clones.
+/// Sorted items in a file. All of a sorter's batches share one, and so do its clones.
 #[derive(Clone, Debug)]
 struct Batch {
     file: Arc<Mutex<File>>,
@@ -41,30 +41,30 @@ struct Batch {
     len: usize,
 }
 
-impl<const N: usize> Default for Pile<N> {
+impl<const N: usize> Default for ExternalSorter<N> {
     fn default() -> Self {
         Self::within(MAX_DEFAULT_BYTES)
     }
 }
 
-impl<const N: usize> Pile<N> {
-    /// An empty pile that holds no more than `bytes_max` in memory.
-    pub fn within(bytes_max: usize) -> Self {
-        let held_max = (bytes_max / size_of::<[u64; N]>()).max(1);
-        Self { held: Vec::new(), held_max, batches: Vec::new() }
+impl<const N: usize> ExternalSorter<N> {
+    /// An empty sorter that holds no more than `max_bytes` in memory.
+    pub fn within(max_bytes: usize) -> Self {
+        let max_held = (max_bytes / size_of::<[u64; N]>()).max(1);
+        Self { held: Vec::new(), max_held, batches: Vec::new() }
     }
 
     /// The same, ready for so many items. A list that had to grow would touch twice the memory.
     pub fn with_room_for(mut self, count: usize) -> Self {
-        self.held.reserve_exact(count.min(self.held_max));
+        self.held.reserve_exact(count.min(self.max_held));
         self
     }
 
     /// Adds an item.
     pub fn push(&mut self, item: [u64; N]) {
-        if self.held.len() >= self.held_max && self.put_aside().is_err() {
+        if self.held.len() >= self.max_held && self.spill().is_err() {
             // A full or read-only disk costs memory, but not the answer.
-            self.held_max = usize::MAX;
+            self.max_held = usize::MAX;
         }
         self.held.push(item);
     }
@@ -76,7 +76,7 @@ impl<const N: usize> Pile<N> {
     }
 
     #[cold]
-    fn put_aside(&mut self) -> io::Result<()> {
+    fn spill(&mut self) -> io::Result<()> {
         let file = match self.batches.last() {
             Some(batch) => batch.file.clone(),
             None => {
@@ -103,7 +103,7 @@ fn compare<const N: usize>(a: &[u64; N], b: &[u64; N]) -> Ordering {
     a[differing].cmp(&b[differing])
 }
 
-impl<const N: usize> Extend<[u64; N]> for Pile<N> {
+impl<const N: usize> Extend<[u64; N]> for ExternalSorter<N> {
     fn extend<I: IntoIterator<Item = [u64; N]>>(&mut self, items: I) {
         items.into_iter().for_each(|item| self.push(item));
     }
@@ -122,7 +122,7 @@ impl<const N: usize> Sorted<N> {
 
     /// The items, smallest first.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = [u64; N]> {
-        let Pile { held, batches, .. } = &self.0;
+        let ExternalSorter { held, batches, .. } = &self.0;
         let share = batches.first().map_or(0, |batch| batch.len / batches.len());
         let per_read = share.max(MIN_ITEMS_PER_READ);
         let start = |items, batch| Reader { items, next: 0, batch, unread_from: 0, per_read };
@@ -145,8 +145,8 @@ impl<const N: usize> Sorted<N> {
         held + self.0.batches.iter().map(in_batch).sum::<usize>()
     }
 
-    /// The pile again, to add more to.
-    pub fn reopen(self) -> Pile<N> {
+    /// The sorter again, to add more to.
+    pub fn reopen(self) -> ExternalSorter<N> {
         self.0
     }
 }
@@ -200,12 +200,12 @@ mod tests {
     }
 
     #[test]
-    fn a_pile_that_outgrows_its_memory_is_sorted_all_the_same() {
+    fn a_sorter_that_outgrows_its_memory_still_sorts() {
         for count in [0, 1, 200, 201, 10_000] {
-            let mut pile = Pile::within(200 * 16);
-            pile.extend(scrambled(count));
-            assert!(pile.held.len() <= 200);
-            let (sorted, expected) = (pile.sort(), Vec::from_iter(scrambled(count).sorted()));
+            let mut sorter = ExternalSorter::within(200 * 16);
+            sorter.extend(scrambled(count));
+            assert!(sorter.held.len() <= 200);
+            let (sorted, expected) = (sorter.sort(), Vec::from_iter(scrambled(count).sorted()));
 
             assert_eq!(Vec::from_iter(sorted.iter()), expected);
             for bound in [[0, 0], [50, 8], [200, 0]] {
@@ -215,24 +215,24 @@ mod tests {
     }
 
     #[test]
-    fn a_pile_whose_disk_fails_keeps_the_rest_in_memory() {
-        let (mut items, mut pile) = (scrambled(1_000), Pile::within(160));
-        pile.extend(items.by_ref().take(55));
+    fn a_sorter_whose_disk_fails_keeps_the_rest_in_memory() {
+        let (mut items, mut sorter) = (scrambled(1_000), ExternalSorter::within(160));
+        sorter.extend(items.by_ref().take(55));
         // From now on its file can be read, but not written.
         let copy = tempfile::NamedTempFile::new().unwrap();
-        let mut file = pile.batches[0].file.lock().unwrap();
+        let mut file = sorter.batches[0].file.lock().unwrap();
         file.rewind().and_then(|()| io::copy(&mut *file, &mut copy.as_file())).unwrap();
         *file = File::open(copy.path()).unwrap();
         drop(file);
-        pile.extend(items);
+        sorter.extend(items);
 
-        assert_eq!((pile.batches.len(), pile.held.len()), (5, 950));
-        assert!(pile.sort().iter().eq(scrambled(1_000).sorted()));
+        assert_eq!((sorter.batches.len(), sorter.held.len()), (5, 950));
+        assert!(sorter.sort().iter().eq(scrambled(1_000).sorted()));
     }
 
     #[test]
     fn a_clone_does_not_see_what_its_original_is_given() {
-        let mut original = Pile::within(160);
+        let mut original = ExternalSorter::within(160);
         original.extend(scrambled(55));
         let mut clone = original.clone();
         original.extend([[1_000, 0]; 30]);

@@ -8,12 +8,12 @@ use crate::phrases::counted;
 use crate::{Metric, MetricKey};
 
 /// The sources of one run's figures. A figure that needs no remark has no entry.
-pub type Sources = BTreeMap<MetricKey, Source>;
+pub type Provenances = BTreeMap<MetricKey, Provenance>;
 
 /// What one figure of one run was taken from.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
-pub struct Source {
+pub struct Provenance {
     /// The tag of the load that has this figure.
     pub load: Option<String>,
     /// If the figure is the worst of several, the job, load or port that has it, in words.
@@ -33,7 +33,7 @@ pub struct Source {
     pub maximum_of: Option<u64>,
 }
 
-impl Source {
+impl Provenance {
     /// The words that follow the figure, as in ", the maximum of 16 reads, for storage". They are
     /// empty if there is nothing to say.
     pub fn remark(&self, metric: Metric) -> String {
@@ -50,7 +50,7 @@ impl Source {
 /// of 16 reads".
 pub fn maximum_note<'a>(
     key: &MetricKey,
-    runs: impl IntoIterator<Item = &'a Sources>,
+    runs: impl IntoIterator<Item = &'a Provenances>,
 ) -> Option<String> {
     let counts = runs.into_iter().filter_map(|sources| Some(sources.get(key)?.maximum_of));
     let counts = Vec::from_iter(counts);

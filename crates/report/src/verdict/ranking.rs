@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use fabric_scenario::{Metric, MetricKey};
 
 use super::gap::{log, typical};
-use super::{Assessment, Call, Entrant, Gap, Lead, Mark, Standing};
+use super::{Assessment, Candidate, Certainty, Gap, Lead, RequirementStatus, SchemeResult};
 use crate::{Better, Figure, maximum_note};
 
 /// The metrics that stand for fast, fair and free of pauses, with their weights.
@@ -13,16 +13,16 @@ pub(super) struct Criteria(Vec<(Metric, f64)>);
 
 impl Criteria {
     /// Each aspect that the load gives a meaning has the same weight, which its metrics share.
-    pub fn of(standings: &[&Standing]) -> Self {
+    pub fn of(results: &[&SchemeResult]) -> Self {
         let measured = |metrics: &[Metric]| -> Vec<_> {
-            let all_have = |&it: &Metric| standings.iter().all(|one| one.typical.get(it).is_some());
+            let all_have = |&it: &Metric| results.iter().all(|one| one.typical.get(it).is_some());
             metrics.iter().copied().filter(all_have).collect()
         };
         let mut fast = measured(&[Metric::ReadP99, Metric::BusBandwidth]);
         if fast.is_empty() {
             fast = measured(&[Metric::SlowdownP99]);
         }
-        if standings.iter().any(|standing| standing.undelivered > 0) {
+        if results.iter().any(|result| result.undelivered > 0) {
             fast.push(Metric::Undelivered);
         }
         let fair = measured(&[Metric::Fairness, Metric::VictimShare]);
@@ -34,38 +34,43 @@ impl Criteria {
     }
 
     /// What each metric adds to a scheme's score.
-    fn points(&self, standing: &Standing) -> Vec<f64> {
-        let of = |&(metric, weight)| Some(weight * worth(metric, standing.typical.get(metric)?));
+    fn points(&self, result: &SchemeResult) -> Vec<f64> {
+        let of =
+            |&(metric, weight)| Some(weight * log_utility(metric, result.typical.get(metric)?));
         self.0.iter().filter_map(of).collect()
     }
 
     /// How sure it is that `leader` beats `rival`.
-    pub fn call(&self, leader: &Standing, rival: &Standing) -> Call {
+    pub fn certainty(&self, leader: &SchemeResult, rival: &SchemeResult) -> Certainty {
         if leader.broken_promises.is_empty() && !rival.broken_promises.is_empty() {
-            return Call::Clear;
+            return Certainty::Clear;
         }
         let gap = |key: MetricKey| rival.gaps.iter().find(|gap| gap.key() == key);
         let is_surely = |lead| move |gap: &Gap| gap.is_sure && gap.lead == lead;
         let wins_on_requirement = rival.requirements.iter().zip(&leader.requirements).any(
-            |(rivals, leaders)| match rivals.mark {
-                Mark::Pass => false,
-                Mark::Fail => gap(rivals.requirement.key()).is_some_and(is_surely(Lead::Behind)),
-                Mark::Unmeasured => leaders.mark == Mark::Pass,
+            |(rivals, leaders)| match rivals.status {
+                RequirementStatus::Pass => false,
+                RequirementStatus::Fail => {
+                    gap(rivals.requirement.key()).is_some_and(is_surely(Lead::Behind))
+                }
+                RequirementStatus::Unmeasured => leaders.status == RequirementStatus::Pass,
             },
         );
         if wins_on_requirement && rival.shortfalls().count() > leader.shortfalls().count() {
-            return Call::Clear;
+            return Certainty::Clear;
         }
         // A lead that may be luck counts against the leader, but not for it.
         let sure_points = self.0.iter().filter_map(|&(metric, weight)| {
             let gap = gap(metric.into()).filter(|it| it.is_sure || it.lead == Lead::Ahead)?;
-            Some(weight * (worth(metric, gap.leader.0) - worth(metric, gap.figure.0)))
+            Some(weight * (log_utility(metric, gap.leader.0) - log_utility(metric, gap.figure.0)))
         });
         let any = |lead| rival.gaps.iter().any(is_surely(lead));
         match (any(Lead::Behind), any(Lead::Ahead)) {
-            (true, true) => Call::TradeOff,
-            (true, false) if wins_on_requirement || sure_points.sum::<f64>() > 0.0 => Call::Clear,
-            _ => Call::TooClose,
+            (true, true) => Certainty::TradeOff,
+            (true, false) if wins_on_requirement || sure_points.sum::<f64>() > 0.0 => {
+                Certainty::Clear
+            }
+            _ => Certainty::TooClose,
         }
     }
 }
@@ -73,7 +78,7 @@ impl Criteria {
 /// The logarithm of how good a figure is, so that being twice as fast and twice as fair are worth
 /// the same. The paused share is that of the worst port, which often comes near 100%, so a port that
 /// is always paused is set to cost a factor of two, and not everything.
-pub(super) fn worth(metric: Metric, figure: f64) -> f64 {
+pub(super) fn log_utility(metric: Metric, figure: f64) -> f64 {
     match (metric, metric.better()) {
         (Metric::PausedShare | Metric::PausedShareMax, _) => (1.0 - figure / 2.0).max(0.0).ln(),
         (_, Better::Higher) => log(metric, figure),
@@ -81,31 +86,31 @@ pub(super) fn worth(metric: Metric, figure: f64) -> f64 {
     }
 }
 
-/// Ranks one or more contenders on their shared seeds. Returns the least sure call against any
+/// Ranks one or more schemes on their shared seeds. Returns the least sure call against any
 /// rival, if the leader has one.
-pub(super) fn hold(contenders: &mut Vec<Entrant>, seeds: &[u64]) -> Option<Call> {
-    for entrant in contenders.iter_mut() {
-        let required = entrant.standing.requirements.iter().map(|it| it.requirement.key());
+pub(super) fn rank(rankable: &mut Vec<Candidate>, seeds: &[u64]) -> Option<Certainty> {
+    for candidate in rankable.iter_mut() {
+        let required = candidate.result.requirements.iter().map(|it| it.requirement.key());
         let keys = Metric::ALL.iter().copied().map(MetricKey::from).chain(required);
         let of = |key: MetricKey| {
-            let figure = typical(key.metric, &entrant.figures(&key, seeds)?);
+            let figure = typical(key.metric, &candidate.figures(&key, seeds)?);
             Some((key, figure))
         };
-        entrant.standing.typical = keys.filter_map(of).collect();
+        candidate.result.typical = keys.filter_map(of).collect();
     }
-    let standings: Vec<_> = contenders.iter().map(|entrant| &entrant.standing).collect();
-    let criteria = Criteria::of(&standings);
-    let merits: Vec<_> = standings.iter().map(|it| Merit::of(it, &criteria)).collect();
-    let mut ranked: Vec<_> = merits.into_iter().zip(contenders.drain(..)).collect();
+    let results: Vec<_> = rankable.iter().map(|candidate| &candidate.result).collect();
+    let criteria = Criteria::of(&results);
+    let keys: Vec<_> = results.iter().map(|it| RankingKey::of(it, &criteria)).collect();
+    let mut ranked: Vec<_> = keys.into_iter().zip(rankable.drain(..)).collect();
     ranked.sort_by(|(a, _), (b, _)| b.partial_cmp(a).expect("no figure is NaN"));
-    for (rank, (_, mut entrant)) in (1..).zip(ranked) {
-        entrant.standing.rank = Some(rank);
-        contenders.push(entrant);
+    for (rank, (_, mut candidate)) in (1..).zip(ranked) {
+        candidate.result.rank = Some(rank);
+        rankable.push(candidate);
     }
 
-    let trials = Vec::from_iter(contenders.iter().flat_map(|entrant| entrant.trials.clone()));
-    let (leader, rivals) = contenders.split_first_mut()?;
-    let required = leader.standing.requirements.iter().map(|it| it.requirement.key());
+    let runs = Vec::from_iter(rankable.iter().flat_map(|candidate| candidate.runs.clone()));
+    let (leader, rivals) = rankable.split_first_mut()?;
+    let required = leader.result.requirements.iter().map(|it| it.requirement.key());
     let mut metrics: Vec<_> =
         criteria.0.iter().map(|&(metric, _)| metric.into()).chain(required).collect();
     metrics.sort();
@@ -115,16 +120,16 @@ pub(super) fn hold(contenders: &mut Vec<Entrant>, seeds: &[u64]) -> Option<Call>
         let gap = |key| {
             let figures = rival.figures(key, seeds)?;
             let gap = Gap::paired(key, &figures, &leader.figures(key, seeds)?, family);
-            Some(Gap { note: maximum_note(key, trials.iter().map(|trial| &trial.sources)), ..gap })
+            Some(Gap { note: maximum_note(key, runs.iter().map(|run| &run.sources)), ..gap })
         };
-        rival.standing.gaps = metrics.iter().filter_map(gap).collect();
+        rival.result.gaps = metrics.iter().filter_map(gap).collect();
     }
-    rivals.iter().map(|rival| criteria.call(&leader.standing, &rival.standing)).min()
+    rivals.iter().map(|rival| criteria.certainty(&leader.result, &rival.result)).min()
 }
 
 /// What schemes are ranked by, in order. More is better.
 #[derive(PartialEq, PartialOrd)]
-struct Merit {
+struct RankingKey {
     requirements_met: usize,
     keeps_promises: bool,
     nearness: Score,
@@ -136,24 +141,24 @@ struct Merit {
 /// A sum in which one infinitely bad term does not hide the others.
 #[derive(PartialEq, PartialOrd)]
 struct Score {
-    hopeless: Reverse<usize>,
+    infinite_terms: Reverse<usize>,
     rest: f64,
 }
 
 impl FromIterator<f64> for Score {
     fn from_iter<I: IntoIterator<Item = f64>>(terms: I) -> Self {
         let (finite, infinite): (Vec<_>, Vec<_>) = terms.into_iter().partition(|it| it.is_finite());
-        Self { hopeless: Reverse(infinite.len()), rest: finite.iter().sum() }
+        Self { infinite_terms: Reverse(infinite.len()), rest: finite.iter().sum() }
     }
 }
 
-impl Merit {
-    fn of(standing: &Standing, criteria: &Criteria) -> Self {
-        let points = criteria.points(standing);
+impl RankingKey {
+    fn of(result: &SchemeResult, criteria: &Criteria) -> Self {
+        let points = criteria.points(result);
         Self {
-            requirements_met: standing.requirements.len() - standing.shortfalls().count(),
-            keeps_promises: standing.broken_promises.is_empty(),
-            nearness: nearness(standing),
+            requirements_met: result.requirements.len() - result.shortfalls().count(),
+            keeps_promises: result.broken_promises.is_empty(),
+            nearness: nearness(result),
             score: points.iter().copied().collect(),
             points,
         }
@@ -161,21 +166,25 @@ impl Merit {
 }
 
 /// Less the logarithm of the factor of each miss. Room to spare does not decide anything.
-fn nearness(standing: &Standing) -> Score {
-    let misses = standing.shortfalls().filter(|it| it.mark == Mark::Fail);
+fn nearness(result: &SchemeResult) -> Score {
+    let misses = result.shortfalls().filter(|it| it.status == RequirementStatus::Fail);
     misses.map(|miss| -miss_factor(miss)).collect()
 }
 
 /// The logarithm of the factor by which a requirement is missed. Without a figure, it is infinite.
 pub(crate) fn miss_factor(miss: &Assessment) -> f64 {
-    let (Mark::Fail, Some(Figure(worst))) = (miss.mark, miss.worst) else { return f64::INFINITY };
+    let (RequirementStatus::Fail, Some(Figure(worst))) = (miss.status, miss.worst) else {
+        return f64::INFINITY;
+    };
     let metric = miss.requirement.metric;
     metric.better().lead(log(metric, worst), log(metric, miss.requirement.limit)).abs()
 }
 
 /// Whether `rival` fails more requirements than `leader`, but by less, all misses taken together.
-pub(super) fn misses_more_by_less(rival: &Standing, leader: &Standing) -> bool {
-    let unmeasured = |of: &Standing| of.shortfalls().filter(|it| it.mark != Mark::Fail).count();
+pub(super) fn misses_more_by_less(rival: &SchemeResult, leader: &SchemeResult) -> bool {
+    let unmeasured = |of: &SchemeResult| {
+        of.shortfalls().filter(|it| it.status != RequirementStatus::Fail).count()
+    };
     rival.shortfalls().count() > leader.shortfalls().count()
         && unmeasured(rival) <= unmeasured(leader)
         && nearness(rival) > nearness(leader)
