@@ -70,7 +70,7 @@ impl SafeBound {
             let frame =
                 fabric.settings.packet.time_on_link(fabric.largest_frame(), rate.byte_time());
             let round = frame.scaled((ports * FRAMES_PER_RELEASE) as f64 / efficiency);
-            let bound = (round + stalled).scaled(1.0 / WatchdogSettings::RELIEF_SHARE);
+            let bound = (round + stalled).scaled(1.0 / WatchdogSettings::RELEASE_SHARE);
             // The count of ports for a link is only an upper limit, so a slow receiver that needs more
             // than the requested bound is the likelier reason, even if it needs less than a link.
             if bound > safe.bound && (slow_receiver.is_some() || !is_receiver_named) {

@@ -284,7 +284,7 @@ impl Port {
             }
             pause_times.xoff_sent_at = is_pause.then(|| pause_times.xoff_sent_at.unwrap_or(cx.now));
             if is_pause && !std::mem::replace(&mut pause_times.has_pausing_check, true) {
-                let due = cx.now + settings.relieve_after();
+                let due = cx.now + settings.release_after();
                 self.set_timer(due, priority, Action::CheckPausing, timers);
             }
             if let Some(time) = xon_duration {
@@ -304,16 +304,17 @@ impl Port {
         let settings = &cx.fabric.settings.watchdog;
         let pause_times = &mut self.cold.watchdog.pause_times[priority.index()];
         pause_times.has_pausing_check = pause_times.xoff_sent_at.is_some();
-        let due = pause_times.unreleased_since()? + settings.relieve_after();
+        let due = pause_times.unreleased_since()? + settings.release_after();
         if cx.now < due {
             self.set_timer(due, priority, Action::CheckPausing, timers);
             return None;
         }
         // A node that is frozen or storming releases nobody, and its peers will cut it off. So it
         // checks less often, in case it recovers.
-        let wait = if self.is_healthy() { settings.relief_retry() } else { settings.stuck_after() };
+        let wait =
+            if self.is_healthy() { settings.release_retry() } else { settings.stuck_after() };
         self.set_timer(cx.now + wait, priority, Action::CheckPausing, timers);
-        self.request_release_after(settings.relieve_after(), priority, cx)
+        self.request_release_after(settings.release_after(), priority, cx)
     }
 
     /// Asks the device to release the peer, if this node is healthy and has paused it for this

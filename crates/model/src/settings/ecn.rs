@@ -1,4 +1,5 @@
-//! The ECN thresholds that a scenario gives. [`crate::ecn`] works out the ones in force.
+//! The ECN marking thresholds that a scenario gives. Any of them may be unset, so [`crate::ecn`]
+//! combines them with the scheme's defaults to get the thresholds in force.
 
 use std::collections::BTreeMap;
 
@@ -8,20 +9,20 @@ use serde::{Deserialize, Serialize};
 use crate::invalid::{Invalid, require_fraction};
 use crate::units::{Bytes, Rate};
 
-/// ECN marking, by the depth of the queue as a packet leaves it.
+/// ECN marking as in RED, by the depth of the egress queue when a packet leaves it.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct EcnSettings {
-    /// Kmin: nothing is marked up to this depth. If it is unset and its default is above the `max`
-    /// that you give, it keeps the scheme's ratio to that `max`.
+    /// No packet is marked while the queue is at most this deep. If you give only `kmax`, and the
+    /// default Kmin is above it, Kmin keeps the scheme's ratio to your `kmax`.
     pub kmin: Option<Bytes>,
-    /// Kmax: everything is marked above this depth. If it is unset and its default is below the
-    /// `min` that you give, it keeps the scheme's ratio to that `min`.
+    /// Every packet is marked while the queue is deeper than this. If you give only `kmin`, and the
+    /// default Kmax is below it, Kmax keeps the scheme's ratio to your `kmin`.
     pub kmax: Option<Bytes>,
-    /// Pmax: the share marked just under `max`.
+    /// The marking probability at `kmax`, from 0 to 1. It rises linearly from zero at `kmin`.
     pub pmax: Option<f64>,
-    /// Thresholds for the ports of one speed, as in `[switch.ecn.by_rate.400Gbps]`. They replace
-    /// those of `[switch.ecn]` on such ports, unless a later `--set` gives those again.
+    /// Thresholds for the ports of one speed, as in `[switch.ecn.by_rate.400Gbps]`. On such ports
+    /// they replace the thresholds of `[switch.ecn]`, unless a later `--set` gives those again.
     pub by_rate: BTreeMap<String, EcnAtRate>,
 }
 
@@ -29,17 +30,17 @@ pub struct EcnSettings {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct EcnAtRate {
-    /// Kmin on these ports.
+    /// Kmin for the ports of this speed.
     pub kmin: Option<Bytes>,
-    /// Kmax on these ports.
+    /// Kmax for the ports of this speed.
     pub kmax: Option<Bytes>,
-    /// Pmax on these ports.
+    /// Pmax for the ports of this speed.
     pub pmax: Option<f64>,
 }
 
 impl EcnSettings {
-    /// The name of the table in `by_rate` for ports of this `rate`. It has no decimal point, because
-    /// `--set` would split its key there.
+    /// Returns the name of the table in `by_rate` for ports of this `rate`. Since `--set` splits
+    /// its key at every dot, the name uses the largest unit that needs no decimal point.
     pub fn key_for(rate: Rate) -> String {
         let bps = rate.as_bps() as u64;
         let units = [("Gbps", 1_000_000_000), ("Mbps", 1_000_000), ("kbps", 1_000)];
@@ -48,7 +49,8 @@ impl EcnSettings {
         format!("{}{unit}", bps / scale)
     }
 
-    /// The table in `by_rate` for ports of this `rate`, with its name as the scenario spells it.
+    /// Finds the table in `by_rate` for ports of this `rate`, and returns it with its name as the
+    /// scenario spells it.
     pub fn table_for(&self, rate: Rate) -> Option<(&str, &EcnAtRate)> {
         let is_for_rate =
             |key: &str| key.parse().is_ok_and(|it: Rate| it.as_bps() == rate.as_bps().trunc());
@@ -56,7 +58,8 @@ impl EcnSettings {
         tables.find(|(key, _)| is_for_rate(key))
     }
 
-    /// All that is given for ports of this `rate`.
+    /// Returns the thresholds that the scenario gives for ports of this `rate`. A value in that
+    /// speed's own table wins over the value for all speeds.
     pub(crate) fn given_for(&self, rate: Rate) -> EcnAtRate {
         let own = self.table_for(rate).map(|(_, table)| *table).unwrap_or_default();
         EcnAtRate {
@@ -66,7 +69,8 @@ impl EcnSettings {
         }
     }
 
-    /// The same settings for a fabric whose rates and depths are all multiplied by `factor`.
+    /// Returns the equivalent settings for a fabric whose link rates and queue depths are all
+    /// multiplied by `factor`.
     pub fn scaled(&self, factor: f64) -> Self {
         let scaled = |depth: Option<Bytes>| depth.map(|depth| depth.scaled(factor));
         let by_rate = self.by_rate.iter().filter_map(|(key, table)| {

@@ -1,4 +1,5 @@
-//! How much a port must still be able to take after it has decided to pause its peer.
+//! PFC headroom: the buffer that a priority group needs for the packets that still arrive after it
+//! has decided to send XOFF.
 
 use std::{fmt, str::FromStr};
 
@@ -13,18 +14,19 @@ use crate::units::{Bytes, Duration, ParseError};
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub enum Headroom {
-    /// Enough for the worst case on that link.
+    /// Enough for the worst case on the port's link, so that no lossless packet is dropped.
     Auto,
-    /// This percentage of `Auto`.
+    /// This percentage of what [`Self::Auto`] gives.
     Percent(f64),
-    /// The same on every link.
+    /// This size, whatever the link.
     Fixed(Bytes),
     /// This many times the link's rate times its delay.
     LinkDelays(f64),
 }
 
 impl Headroom {
-    /// The headroom for a port on `cable`, where no frame is larger than `largest_frame`.
+    /// Returns the headroom for a port on `cable`, in a fabric whose frames are at most
+    /// `largest_frame`.
     pub fn on(self, cable: Cable, settings: &Settings, largest_frame: Bytes) -> Bytes {
         let headroom = match self {
             Self::Auto => worst_case(cable, settings, largest_frame),
@@ -38,27 +40,29 @@ impl Headroom {
     }
 }
 
-/// IEEE 802.1Qbb Annex O, with the delays that the model has.
+/// Returns the headroom that the worst case needs. The calculation follows IEEE 802.1Qbb Annex O,
+/// with only those delays that the model has.
 fn worst_case(cable: Cable, settings: &Settings, largest_frame: Bytes) -> Bytes {
     let exposed = round_trip_of_pause(cable, settings, largest_frame);
-    // The packet that crossed the threshold needs a place too.
+    // The packet that crossed the XOFF threshold is stored in the headroom too.
     arrivals_within(exposed, cable, settings, largest_frame)
         + settings.switch.in_cells(largest_frame)
 }
 
-/// For how long packets can go on arriving after a port has decided to pause its peer.
+/// Returns how long packets can go on arriving after a port has decided to send XOFF.
 pub(crate) fn round_trip_of_pause(
     cable: Cable,
     settings: &Settings,
     largest_frame: Bytes,
 ) -> Duration {
     let time = |frame| settings.packet.time_on_link(frame, cable.rate.byte_time());
-    // Our pause waits for a frame that has just started, crosses the link and is obeyed just after
-    // the peer has started another. What was already on its way to us adds the second delay.
+    // In the worst case the XOFF waits behind a full frame, crosses the link, and takes effect just
+    // after the peer has started another full frame. That frame must then cross the link as well.
     time(largest_frame) * 2 + time(settings.packet.pause) + cable.delay * 2 + settings.pfc.reaction
 }
 
-/// The most buffer that frames arriving for the time `exposed` can take.
+/// Returns the most buffer that can be taken by frames that arrive at line rate for the time
+/// `exposed`.
 pub(crate) fn arrivals_within(
     exposed: Duration,
     cable: Cable,
@@ -67,12 +71,13 @@ pub(crate) fn arrivals_within(
 ) -> Bytes {
     let byte_time = cable.rate.byte_time();
     let time = |frame| settings.packet.time_on_link(frame, byte_time);
-    // Small frames can fill cells faster than large ones, so look for the densest size.
+    // A frame takes whole cells, so small frames can fill the buffer faster than large ones. The
+    // worst size is found by trying the sizes near the smallest.
     let smallest = settings.packet.smallest_frame().0;
-    let awkward = smallest..=largest_frame.0.min(smallest + 2 * settings.switch.cell.0 + 256);
+    let small_sizes = smallest..=largest_frame.0.min(smallest + 2 * settings.switch.cell.0 + 256);
     let bytes_while_exposed =
         |frame| settings.switch.in_cells(frame).as_f64() * exposed.ratio(time(frame));
-    let most = awkward.chain([largest_frame.0]).map(Bytes).map(bytes_while_exposed);
+    let most = small_sizes.chain([largest_frame.0]).map(Bytes).map(bytes_while_exposed);
     let at_line_rate = cable.rate.bytes_in(exposed);
     Bytes(most.fold(at_line_rate, f64::max) as u64).min(Bytes::MAX_INPUT)
 }

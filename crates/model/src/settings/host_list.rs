@@ -1,4 +1,4 @@
-//! Hosts named by their ids.
+//! A list of host ids, in the forms in which a scenario may write it.
 
 use std::fmt;
 use std::ops::RangeInclusive;
@@ -11,12 +11,13 @@ use crate::ids::NodeId;
 
 const FORMS: &str = "ids in quotes such as \"0-63,100\", or a list such as [0, 1]";
 
-/// Ids in order, written `"0-63,100"` or `[0, 1]`.
+/// Host ids in the order in which they were written, as `"0-63,100"` or `[0, 1]`.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct HostList(pub Vec<RangeInclusive<u32>>);
 
 impl HostList {
-    /// Reads the form `0-63,100`.
+    /// Parses the form `0-63,100`. Returns `None` if a part is neither an id nor an ascending
+    /// range.
     pub fn parse(text: &str) -> Option<Self> {
         let range = |part: &str| {
             let (first, last) = part.split_once('-').unwrap_or((part, part));
@@ -26,7 +27,7 @@ impl HostList {
         text.split(',').map(range).collect::<Option<_>>().map(Self)
     }
 
-    /// Each id, as often as it is listed.
+    /// Yields the ids in order. An id that is listed twice is yielded twice.
     pub fn iter(&self) -> impl Iterator<Item = NodeId> {
         self.0.iter().cloned().flatten().map(NodeId)
     }

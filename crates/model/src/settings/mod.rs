@@ -1,5 +1,9 @@
-//! How the switches and NICs are configured. Each struct is a table of a scenario file, and its
-//! defaults are those of real hardware.
+//! The configuration of switches and NICs.
+//!
+//! Each struct is one table of a scenario file, and its defaults follow real hardware. The comments
+//! on the fields are published as `docs/settings.md` and in the JSON Schema, so they are written
+//! for users. The former names of keys are resolved by `fabric-scenario`, before these structs are
+//! read.
 
 mod ecn;
 mod headroom;
@@ -30,48 +34,50 @@ pub use watchdog::{WatchdogAction, WatchdogSettings};
 use crate::invalid::{Invalid, require, require_positive};
 use crate::units::{Bytes, Duration};
 
-/// Everything about a fabric but its shape, its load and its scheme.
+/// Everything that configures a fabric, apart from its topology, its workload and the parameters of
+/// its congestion-control scheme.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// Frame sizes.
+    /// The sizes of frames and of their headers.
     pub packet: PacketSettings,
     /// Which priorities are lossless, and how they share a link.
     pub priorities: PrioritySettings,
-    /// Priority flow control.
+    /// Priority flow control (PFC, IEEE 802.1Qbb).
     pub pfc: PfcSettings,
-    /// Switch buffers and marking.
+    /// A switch's shared buffer, its PFC thresholds and its ECN marking.
     pub switch: SwitchSettings,
-    /// How switches choose among equally short paths.
+    /// How switches choose among equal-cost paths, and how soon they route around a failure.
     pub routing: RoutingSettings,
-    /// What is done about a port that stays paused.
+    /// The PFC watchdog, which limits how long a port may stay paused.
     pub watchdog: WatchdogSettings,
-    /// In-band telemetry, for the schemes that use it.
+    /// In-band network telemetry (INT), for the schemes that use it.
     pub telemetry: TelemetrySettings,
-    /// Connections, acknowledgements and retries.
+    /// A NIC's queue pairs, acknowledgements and retransmissions.
     pub nic: NicSettings,
-    /// Messages that wait for others.
+    /// Messages that start only after other messages have been delivered.
     pub dependencies: DependencySettings,
-    /// What is written down.
+    /// How often a run samples its queues.
     pub records: RecordSettings,
 }
 
-/// Messages that wait for others.
+/// Settings for messages that start only after other messages have been delivered.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct DependencySettings {
-    /// How long a host takes to learn, outside the fabric, of a delivery at another host. By
-    /// default, the longest link's delay.
+    /// How long a host takes to learn of a delivery at another host. That news travels out of band,
+    /// and not through the fabric. Unset, it takes the longest link's delay.
     pub out_of_band_delay: Option<Duration>,
 }
 
-/// What is written down.
+/// How often a run samples its queues.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct RecordSettings {
-    /// The time between samples of a queue's depth.
+    /// The simulated time between two samples of an egress queue's depth.
     pub queue_interval: Duration,
-    /// Queues are sampled only while they reach this depth.
+    /// An egress queue is sampled only while it is at least this deep, which keeps idle queues out
+    /// of the records.
     pub queue_floor: Bytes,
 }
 
@@ -82,7 +88,7 @@ impl Default for RecordSettings {
 }
 
 impl Settings {
-    /// Checks what can be checked without knowing the topology.
+    /// Checks the settings, as far as that is possible without knowing the topology.
     pub(crate) fn validate(&self) -> Result<(), Invalid> {
         self.packet.validate()?;
         self.telemetry.validate()?;
@@ -95,7 +101,8 @@ impl Settings {
         if let Some(delay) = self.dependencies.out_of_band_delay {
             require_positive(delay, "dependencies.out_of_band_delay")?;
         }
-        // A run can neither write its samples out nor be stopped more often than every 100 µs.
+        // A run writes out its samples, and can be stopped, only at the barrier that ends each epoch
+        // of 100 µs. This limits a queue to a thousand samples in between.
         let is_sparse = self.records.queue_interval >= Duration::from_nanos(100);
         require(is_sparse, "records.queue_interval", "at least 100ns")
     }

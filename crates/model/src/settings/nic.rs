@@ -1,4 +1,5 @@
-//! A NIC's connections, acknowledgements and retries.
+//! The settings of a NIC: its queue pairs (QPs), acknowledgements, loss recovery and receive
+//! buffer.
 
 use std::{fmt, str::FromStr};
 
@@ -11,42 +12,49 @@ use crate::invalid::{Invalid, require};
 use crate::units::text::written_as_text;
 use crate::units::{Bytes, Duration, ParseError, Rate};
 
-/// Connections, acknowledgements and retries.
+/// A NIC's queue pairs, acknowledgements and retransmissions.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct NicSettings {
-    /// How many connections carry the messages of one source, destination and priority, in turn.
-    /// A collective splits each transfer among them.
-    /// With "per-message", each message opens its own and so starts at line rate.
+    /// How many queue pairs carry the messages of one source, destination and priority. Messages
+    /// use them in turn, and a collective splits each transfer among them. With "per-message", each
+    /// message gets a new queue pair, and so starts with fresh congestion-control state.
     pub qps: QpCount,
     /// How long a receiver takes to answer a packet with an ACK, NAK or CNP.
     pub reaction: Duration,
-    /// The priority of ACKs and NAKs. Unset, it is that of the data, as in RoCE.
+    /// The priority of ACKs and NAKs. Unset, they use the priority of the data, as in RoCE.
     pub ack_priority: Option<Priority>,
-    /// The priority of CNPs, and of requests and grants of credit.
+    /// The priority of congestion notification packets (CNPs), and of the requests and grants of a
+    /// credit-based scheme.
     pub cnp_priority: Priority,
-    /// Whether a paused NIC still sends ACKs, as in HPCC's ns-3. This can overflow headroom.
+    /// Whether a paused NIC still sends ACKs, as in HPCC's ns-3. Those ACKs can overflow the
+    /// switch's headroom.
     pub acks_ignore_pause: bool,
-    /// Whether a change of rate also moves the packet that is waiting for the pacer.
+    /// Whether a change of rate applies at once to the packet that is waiting for the rate limiter.
+    /// If false, that packet keeps its time, and the new rate applies from the next one.
     pub repace: bool,
-    /// Whether windows count whole frames or only payload.
+    /// Which bytes a congestion window counts.
     pub window_counts: WindowCounts,
-    /// The round trip that schemes take as unloaded. By default, the fabric's longest.
+    /// The round-trip time that congestion control assumes for an unloaded path. Unset, it is the
+    /// longest unloaded round trip in the fabric.
     pub base_rtt: Option<Duration>,
-    /// What the longest round trip counts at each link, beside its delay both ways.
+    /// Which serialisation times the default `base_rtt` counts at each link, in addition to the
+    /// link's delay in both directions.
     pub base_rtt_counts: BaseRttCounts,
-    /// How lost packets are made good.
+    /// How lost packets are recovered.
     pub recovery: Recovery,
-    /// Under selective repeat, how far a packet may fall behind a later one before it is taken for
-    /// lost. By default that follows from how paths are chosen and whether losses are expected.
+    /// Under selective repeat, how long a packet may lag behind a later one before it is considered
+    /// lost. Unset, the time depends on `routing.balance` and on whether losses are expected.
     pub reorder_window: Option<Duration>,
-    /// How long a sender waits for an ACK before it goes back. The default is 4.096 µs × 2¹⁴.
+    /// The retransmission timeout: how long a sender waits for an ACK before it takes
+    /// `timeout_action`. The default is 4.096 µs × 2¹⁴, which is a `timeout` of 14 in the verbs
+    /// API.
     pub rto: Duration,
-    /// What a sender does when that time has passed.
+    /// What a sender does when its `rto` expires.
     pub timeout_action: TimeoutAction,
-    /// How long a sender retries without progress before a message fails.
+    /// How long a sender keeps retrying without progress before its message fails.
     pub give_up_after: Duration,
-    /// What a slow receiver holds of one priority before it pauses its link.
+    /// How many bytes of one priority a slow receiver buffers before it pauses its link.
     pub receive_buffer: Bytes,
     /// Hosts that take packets in more slowly than their links bring them.
     pub slow_receivers: Vec<SlowReceivers>,
@@ -79,13 +87,13 @@ impl Default for NicSettings {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SlowReceivers {
-    /// Their ids.
+    /// The ids of the slow hosts.
     pub hosts: HostList,
-    /// How fast each empties its receive buffer.
+    /// The rate at which each of these hosts drains its receive buffer.
     pub rate: Rate,
 }
 
-/// How lost packets are made good.
+/// How lost packets are recovered.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum Recovery {
@@ -99,45 +107,48 @@ pub enum Recovery {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum TimeoutAction {
-    /// It resends everything that is not acknowledged, as in RoCEv2.
+    /// The sender resends everything that is not acknowledged, as in RoCEv2.
     Resend,
-    /// It sends an empty packet behind its data, and resends only if the receiver then reports a
-    /// gap. The timeout may then be shorter than the time that packets wait in queues.
+    /// The sender queues an empty loss probe behind its data, and resends only if the receiver then
+    /// reports a gap. An early timeout thus resends nothing, so `rto` may be shorter than the time
+    /// that packets wait in queues.
     Probe,
 }
 
-/// What a window counts.
+/// Which bytes a congestion window counts.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum WindowCounts {
-    /// Everything on the wire, as rates and telemetry do.
+    /// Every byte on the wire counts, as it does for rates and telemetry.
     Wire,
-    /// Only payload, as in HPCC's ns-3.
+    /// Only payload counts, as in HPCC's ns-3.
     Payload,
 }
 
-/// What the base round trip counts at each link.
+/// Which serialisation times the base round-trip time counts at each link.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum BaseRttCounts {
-    /// A full data frame and its ACK.
+    /// A full data frame and its ACK count.
     Frames,
-    /// Only a full payload, as in HPCC's ns-3.
+    /// Only a full payload counts, as in HPCC's ns-3.
     Payload,
 }
 
-/// How messages share connections.
+/// How many queue pairs carry the messages of one source, destination and priority.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub enum QpCount {
-    /// This many for each source, destination and priority. They keep their rate state.
+    /// A fixed number of queue pairs, which keep their congestion-control state from one message to
+    /// the next.
     PerPair(u16),
-    /// A fresh one for each message.
+    /// A new queue pair for each message.
     PerMessage,
 }
 
 impl QpCount {
-    /// How many a pair of hosts keeps open, counting those of single messages as one.
+    /// Returns the number of queue pairs over which a transfer between two hosts can be split. That
+    /// is one if every message gets a queue pair of its own.
     pub fn per_pair(self) -> u16 {
         match self {
             Self::PerPair(count) => count,
@@ -156,7 +167,7 @@ impl FromStr for QpCount {
             Ok(count @ 1..) => Ok(Self::PerPair(count)),
             _ if text == "per-message" => Ok(Self::PerMessage),
             _ => Err(ParseError(format!(
-                "`{text}` is not a number of connections; write {QP_COUNT_FORMS}"
+                "`{text}` is not a number of queue pairs; write {QP_COUNT_FORMS}"
             ))),
         }
     }
@@ -177,7 +188,7 @@ written_as_text!(
 );
 
 impl NicSettings {
-    /// How fast `host` takes packets in, if it is slow.
+    /// Returns the rate at which `host` drains its receive buffer, if it is a slow receiver.
     pub fn receive_rate(&self, host: NodeId) -> Option<Rate> {
         self.slow_receivers.iter().find(|slow| slow.hosts.contains(host)).map(|slow| slow.rate)
     }

@@ -1,4 +1,4 @@
-//! The sizes of frames, and the time they take on a link.
+//! The sizes of frames and of in-band telemetry, and the serialisation time of a frame.
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -10,22 +10,25 @@ use crate::units::{ByteTime, Bytes, Duration};
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct PacketSettings {
-    /// The most payload in one packet.
+    /// The largest payload of one packet, which RoCE calls the path MTU.
     pub payload: Bytes,
-    /// What a data frame adds to its payload: Ethernet 18, IPv4 20, UDP 8, BTH 12 and ICRC 4.
+    /// The bytes that a data frame adds to its payload. The default is Ethernet 18, IPv4 20, UDP 8,
+    /// BTH 12 and ICRC 4.
     pub header: Bytes,
-    /// What a timestamp adds to a data frame. NICs remember when packets left, and need none.
+    /// The bytes that a timestamp adds to a data frame. NICs remember when each packet left, so
+    /// this only matches the frame size of simulators that do send one.
     pub timestamp: Bytes,
-    /// The preamble and the gap between frames, which take link time but no buffer.
+    /// The preamble and the inter-frame gap, which take link time but no buffer.
     pub gap: Bytes,
-    /// An ACK or NAK frame.
+    /// The size of an ACK or NAK frame.
     pub ack: Bytes,
-    /// A congestion notification frame, and a request or grant of credit.
+    /// The size of a CNP, and of a request or grant of a credit-based scheme.
     pub cnp: Bytes,
-    /// A PFC frame.
+    /// The size of a PFC frame.
     pub pause: Bytes,
-    /// Rounds every transmission time down to a whole number of these, and takes one more off an
-    /// exact multiple, as ns-3's clock does. Unset, times are exact to the picosecond.
+    /// Imitates ns-3's clock, by rounding every serialisation time down to a whole number of ticks
+    /// of this length. An exact multiple loses one more tick. Unset, times are exact to the
+    /// picosecond.
     pub clock_tick: Option<Duration>,
 }
 
@@ -45,14 +48,17 @@ impl Default for PacketSettings {
 }
 
 impl PacketSettings {
-    /// What `frame` takes of a link, with its gap. This is worked out several times for every
-    /// transmission, and neither term can pass 64 KiB, so the sum is not checked for overflow.
+    /// Returns the bytes that `frame` takes on a link, including the preamble and the gap.
+    ///
+    /// This runs several times for every transmission, and neither term can exceed 64 KiB, so the
+    /// sum is not checked for overflow.
     #[inline(always)]
     pub(crate) fn on_wire(&self, frame: Bytes) -> Bytes {
         Bytes(frame.0 + self.gap.0)
     }
 
-    /// How long `frame` occupies a link. Never zero, so that a link keeps its frames in order.
+    /// Returns the serialisation time of `frame`. It is never zero, because two frames that arrived
+    /// at the same instant could be handled out of order.
     pub fn time_on_link(&self, frame: Bytes, byte_time: ByteTime) -> Duration {
         let on_wire = self.on_wire(frame);
         Duration::from_picos(match self.clock_tick.map(Duration::as_picos) {
@@ -61,7 +67,8 @@ impl PacketSettings {
         })
     }
 
-    /// The frame that crosses a link soonest.
+    /// Returns the size of the smallest frame of any kind, which has the shortest serialisation
+    /// time.
     pub(crate) fn smallest_frame(&self) -> Bytes {
         self.header.min(self.ack).min(self.cnp).min(self.pause)
     }
@@ -83,15 +90,16 @@ impl PacketSettings {
     }
 }
 
-/// In-band telemetry. The defaults are the HPCC paper's.
+/// In-band network telemetry (INT). The defaults are the HPCC paper's.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct TelemetrySettings {
-    /// What per-hop telemetry adds to every data packet and ACK: five hops of 8 bytes, and 2 more.
+    /// The bytes that INT adds to every data packet and ACK. The default is five hops of 8 bytes,
+    /// and 2 more.
     pub header: Bytes,
-    /// A port's count of bytes sent is reported in these units.
+    /// The unit in which INT reports the bytes that a port has sent.
     pub sent_unit: Bytes,
-    /// A queue's depth is reported in these units.
+    /// The unit in which INT reports the depth of a queue.
     pub queue_unit: Bytes,
 }
 

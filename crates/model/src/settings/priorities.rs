@@ -1,4 +1,5 @@
-//! Priorities, and the flow control that makes some of them lossless.
+//! The settings of the eight priorities: which are lossless, how an egress port schedules them, and
+//! the timing of priority flow control (PFC).
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -7,15 +8,18 @@ use crate::ids::{Priority, PrioritySet};
 use crate::invalid::{Invalid, require, require_positive};
 use crate::units::{ByteTime, Bytes, Duration};
 
-/// Which priorities are lossless, and how they share a link. Switches and NICs agree on this.
+/// Which priorities are lossless, and how they share a link. Switches and NICs use the same
+/// settings.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct PrioritySettings {
-    /// These are paused when buffers fill. The others are dropped.
+    /// The priorities that PFC pauses when buffers fill. Packets of the other priorities are
+    /// dropped instead.
     pub lossless: PrioritySet,
-    /// These are served first, highest number first.
+    /// The priorities that an egress port serves before all others, highest number first.
     pub strict: PrioritySet,
-    /// The others share the rest of a link in these proportions, from priority 0 to 7.
+    /// The weights of priorities 0 to 7. The priorities that are not `strict` share the rest of a
+    /// link in these proportions.
     pub weights: [u16; Priority::COUNT],
 }
 
@@ -39,11 +43,14 @@ impl PrioritySettings {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct PfcSettings {
-    /// How long a pause frame holds, in units of 512 bit times. It is repeated at half that.
+    /// How long one pause frame holds a link, in quanta of 512 bit times. A port that is still
+    /// congested repeats the frame after half of that time.
     pub quanta: u16,
-    /// If false, a pause holds until it is lifted and is never repeated, as in HPCC's ns-3.
+    /// Whether a pause ends when its `quanta` run out. If false, a pause holds until XON and is
+    /// never repeated, as in HPCC's ns-3.
     pub expires: bool,
-    /// How long a port takes to obey a PFC frame. The default is the most the standard allows.
+    /// How long a port takes to obey a PFC frame. The default is the longest that the standard
+    /// allows.
     pub reaction: Duration,
 }
 
@@ -54,12 +61,13 @@ impl Default for PfcSettings {
 }
 
 impl PfcSettings {
-    /// How long one pause frame holds a link, if pauses expire.
+    /// Returns how long one pause frame holds a link, or `None` if pauses do not expire.
     pub(crate) fn hold_time(&self, byte_time: ByteTime) -> Option<Duration> {
         self.expires.then(|| byte_time.times(self.hold_bytes()))
     }
 
-    /// What the link could have carried while one pause frame holds it.
+    /// Returns the bytes that a link could have carried during the time that one pause frame holds
+    /// it.
     pub(crate) fn hold_bytes(&self) -> Bytes {
         Bytes(512 / 8) * self.quanta.into()
     }

@@ -1,4 +1,4 @@
-//! How switches choose among equally short paths.
+//! The settings of load balancing over equal-cost paths, and of route reconvergence.
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -6,20 +6,21 @@ use serde::{Deserialize, Serialize};
 use crate::invalid::{Invalid, require, require_positive};
 use crate::units::Duration;
 
-/// How switches choose among equally short paths.
+/// How switches choose among equal-cost paths, and how soon they route around a failure.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct RoutingSettings {
-    /// How often the choice is made afresh.
+    /// How a switch spreads packets over equal-cost paths.
     pub balance: Balance,
-    /// How a flow is hashed onto a path.
+    /// The hash function that maps a flow to a path.
     pub hash: Hash,
-    /// The silence after which a flow may change its path. Meta tried 256 and 512 µs.
+    /// How long a flow must be idle before it may change its path. Meta tried 256 and 512 µs.
     pub flowlet_gap: Duration,
-    /// The entries in each switch's table of flowlets. Flows that hash to one entry move together.
+    /// The number of entries in each switch's flowlet table. Flows that hash to the same entry
+    /// change their path together.
     pub flowlet_entries: u32,
-    /// How long routes stay stale. Each switch takes between half of this and all of it, after it
-    /// hears that a link has failed or returned.
+    /// How long a switch keeps its old routes after it hears that a link has failed or returned.
+    /// Each switch takes between half of this time and all of it.
     pub reconvergence: Duration,
 }
 
@@ -35,15 +36,15 @@ impl Default for RoutingSettings {
     }
 }
 
-/// How often a switch chooses a path afresh.
+/// How a switch spreads packets over equal-cost paths.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum Balance {
-    /// Never: a hash keeps each connection to one path.
+    /// A hash keeps each queue pair on one path.
     Ecmp,
-    /// At random, whenever a connection has been silent for `flowlet_gap`.
+    /// A queue pair gets a new random path whenever it has been idle for `flowlet_gap`.
     Flowlet,
-    /// At random, for every packet.
+    /// Every packet takes a random path.
     Spray,
 }
 

@@ -1,4 +1,8 @@
-//! A switch's buffer and its marking.
+//! The settings of a switch's shared buffer (its MMU), its PFC thresholds and its ECN marking.
+//!
+//! PFC counts bytes for each priority group (PG), which is one lossless priority of one ingress
+//! port. A PG fills its reserve first and then draws on the shared pool. After it has sent XOFF,
+//! what still arrives goes to its headroom.
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -7,42 +11,50 @@ use super::{EcnSettings, Headroom};
 use crate::invalid::{Invalid, require};
 use crate::units::{Bytes, Rate};
 
-/// Switch buffers and marking.
+/// A switch's shared buffer, its PFC thresholds and its ECN marking.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct SwitchSettings {
-    /// The chip, such as "tomahawk-4", from which the scenario took `capacity`, `buffer` and `cell`.
+    /// A switch chip, such as "tomahawk-4", which supplies `capacity`, `buffer` and `cell`.
     pub preset: Option<String>,
-    /// The most that a switch's ports should add up to. More is only a warning.
+    /// The chip's switching capacity. A switch whose port speeds add up to more gets a warning, and
+    /// is simulated all the same.
     pub capacity: Option<Rate>,
-    /// All of a switch's packet memory. What headroom and reserves leave is the shared pool.
+    /// All of a switch's packet memory. The shared pool is what remains of it after every port's
+    /// headroom and reserve have been set aside.
     pub buffer: Bytes,
-    /// The most that one queue may take. Further lossless arrivals for it go to their ingress
-    /// port's headroom and pause that port; lossy ones are dropped. Unset, there is no limit.
+    /// The most buffer that one egress queue may take. Further lossless packets for that queue go
+    /// to their ingress port's headroom and pause that port, and further lossy packets are dropped.
+    /// Unset, there is no limit.
     pub queue_limit: Option<Bytes>,
-    /// Room for what still arrives after a pause is decided, for each port and lossless priority:
-    /// "auto" (computed for each link), a share of that ("50%"), a size ("40kB"), or a multiple of
-    /// the link's rate times its delay ("3bdp").
+    /// The buffer that each priority group (one lossless priority of one ingress port) keeps for
+    /// packets that arrive after XOFF: "auto" (computed for each link), a share of that ("50%"), a
+    /// size ("40kB"), or a multiple of the link's rate times its delay ("3bdp").
     pub headroom: Headroom,
-    /// What each port and lossless priority may hold before it draws on the shared pool.
+    /// The bytes that each priority group may hold before it draws on the shared pool.
     pub reserve: Bytes,
-    /// The dynamic threshold: an ingress port is paused once it holds this share of what is still
-    /// free in the pool.
+    /// The dynamic XOFF threshold. A priority group sends XOFF once its bytes in the shared pool
+    /// reach `alpha` times the pool's free bytes.
     pub alpha: f64,
-    /// Whether a port uses `alpha` times its speed over 100 Gb/s, as HPCC's ns-3 does, instead of
-    /// `alpha` itself. The `hpcc-ns3` profile sets it.
+    /// Whether a port multiplies `alpha` by its speed over 100 Gb/s, as HPCC's ns-3 does. The
+    /// `hpcc-ns3` profile turns this on.
     pub alpha_scales_with_rate: bool,
-    /// A static threshold, which replaces `alpha`.
+    /// A static XOFF threshold, which replaces `alpha`. A priority group sends XOFF once it holds
+    /// this many bytes of the shared pool. SONiC's `xoff` is a different thing, which is `headroom`
+    /// here.
     pub xoff: Option<Bytes>,
-    /// How far under its threshold a paused port must fall to be resumed.
+    /// How far below its XOFF threshold a priority group must drain before it sends XON. Its
+    /// headroom must be empty too.
     pub xon_offset: Bytes,
-    /// A lossy queue drops once it holds this share of what is still free in the pool.
+    /// The dynamic threshold for lossy priorities. A packet is dropped if it would take its egress
+    /// queue above `lossy_alpha` times the shared pool's free bytes.
     pub lossy_alpha: f64,
-    /// Memory is handed out in cells of this size.
+    /// The buffer is allocated in cells of this size, so each frame takes a whole number of cells.
     pub cell: Bytes,
-    /// ECN marking, by the depth of the queue as a packet leaves it. What you give is used as it is,
-    /// on ports of every speed. What you leave unset takes the scheme's default, whose depths are in
-    /// proportion to a port's speed. `describe` shows the values in force.
+    /// ECN marking, by the depth of the egress queue when a packet leaves it. A threshold that you
+    /// give is used as it is, on ports of every speed. One that you leave unset takes the scheme's
+    /// default, whose depths are in proportion to a port's speed. `describe` shows the values in
+    /// force.
     pub ecn: EcnSettings,
 }
 
@@ -67,12 +79,12 @@ impl Default for SwitchSettings {
 }
 
 impl SwitchSettings {
-    /// The memory that a frame takes.
+    /// Returns the buffer that a `frame` occupies, which is its size rounded up to whole cells.
     pub(crate) fn in_cells(&self, frame: Bytes) -> Bytes {
         if self.cell == Bytes(1) { frame } else { Bytes(frame.0.next_multiple_of(self.cell.0)) }
     }
 
-    /// The dynamic threshold of a port of this `rate`.
+    /// Returns the alpha that is in force on a port of this `rate`.
     pub fn alpha_at(&self, rate: Rate) -> f64 {
         self.alpha * if self.alpha_scales_with_rate { rate.ratio(Rate::REFERENCE) } else { 1.0 }
     }

@@ -1,4 +1,5 @@
-//! What is done about a port that stays paused.
+//! The settings of the PFC watchdog, which limits how long a port may stay paused, and the timers
+//! that are derived from them. `docs/faults.md` describes how the watchdog works.
 
 use derive_more::Display;
 use schemars::JsonSchema;
@@ -7,19 +8,20 @@ use serde::{Deserialize, Serialize};
 use crate::invalid::{Invalid, require};
 use crate::units::Duration;
 
-/// What is done about a port that stays paused.
+/// The PFC watchdog, which limits how long a port may stay paused.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct WatchdogSettings {
-    /// The longest that any port and priority may stay paused.
+    /// The longest time that any priority of any port may stay paused.
     pub bound: Duration,
-    /// How that is enforced.
+    /// How the watchdog enforces `bound`.
     pub action: WatchdogAction,
     /// Under the "drop" action, how long a queue stays paused before it is flushed. Real switches
-    /// wait 200 ms or more, so their pauses exceed the default bound. Unset, it is 0.54 of the bound.
+    /// wait 200 ms or more, so their pauses exceed the default `bound`. Unset, it is 0.54 times
+    /// `bound`.
     pub detection_time: Option<Duration>,
-    /// Under the "drop" action, how long the pause must be gone before a flushed queue is used
-    /// again. Unset, it is `detection_time`, as in SONiC, or nothing if that is unset too.
+    /// Under the "drop" action, how long a flushed queue must be free of pauses before it is used
+    /// again. Unset, it equals `detection_time`, as in SONiC, or is zero if that is unset too.
     pub restoration_time: Option<Duration>,
 }
 
@@ -28,11 +30,12 @@ pub struct WatchdogSettings {
 #[serde(rename_all = "kebab-case")]
 #[display(rename_all = "kebab-case")]
 pub enum WatchdogAction {
-    /// Our proposal, which no switch ships: nothing is dropped on a healthy node.
+    /// A watchdog that drops nothing on a healthy node. It is our proposal, and no switch has it.
     Lossless,
-    /// As switches do today: a queue that stays paused is flushed, and looping packets expire.
+    /// The watchdog of today's switches. A queue that stays paused is flushed, and looping packets
+    /// expire.
     Drop,
-    /// It is not. A deadlock lasts for ever.
+    /// There is no watchdog, so a deadlock lasts for ever.
     Off,
 }
 
@@ -48,8 +51,8 @@ impl Default for WatchdogSettings {
 }
 
 impl WatchdogSettings {
-    /// The share of the bound after which a port that is still pausing releases its peer.
-    pub(crate) const RELIEF_SHARE: f64 = 0.7;
+    /// The share of the bound after which a port that is still pausing its peer must release it.
+    pub(crate) const RELEASE_SHARE: f64 = 0.7;
 
     pub(super) fn validate(&self) -> Result<(), Invalid> {
         let timers = [
@@ -78,58 +81,64 @@ impl WatchdogSettings {
         self.action != WatchdogAction::Off
     }
 
-    /// Whether it has an escape class and lends buffer, so as to drop nothing.
+    /// Whether the watchdog avoids drops, by using an escape class and by lending buffer.
     pub fn is_lossless(&self) -> bool {
         self.action == WatchdogAction::Lossless
     }
 
-    /// How long the "drop" action lets a queue stay paused.
+    /// Returns how long the "drop" action lets a queue stay paused before it flushes the queue.
     pub fn detection(&self) -> Duration {
         self.probe_period() * 2
     }
 
-    /// How long the "drop" action waits after a pause has ended before it stops discarding.
+    /// Returns how long the "drop" action goes on discarding after a pause has ended.
     pub fn restoration(&self) -> Duration {
         self.restoration_time.or(self.detection_time).unwrap_or_default()
     }
 
-    /// The time within which the watchdog deals with any pause. Its timers are shares of this.
+    /// Returns the time within which the watchdog deals with any pause. That is the bound, or else
+    /// the bound whose default detection time would be the given `detection_time`.
     pub(crate) fn time_to_act(&self) -> Duration {
         self.detection_time.map_or(self.bound, |detection| detection.scaled(1.0 / 0.54))
     }
 
-    /// How often a paused port probes its peer: three times within the bound.
+    /// Returns the time between the PFC probes that a paused port sends to its peer. By default,
+    /// three probes fit within the bound.
     pub(crate) fn probe_period(&self) -> Duration {
         self.detection_time.map_or(self.bound.scaled(0.27), |detection| detection.scaled(0.5))
     }
 
-    /// How long the peer has to answer before it is cut off.
+    /// Returns how long a peer has to answer a PFC probe before it is cut off. A pause that begins
+    /// this soon after a long one also counts as continuing it.
     pub(crate) fn grace(&self) -> Duration {
         self.time_to_act().scaled(0.1)
     }
 
-    /// How long a switch may send no keepalive before its neighbours cut it off.
+    /// Returns how long a switch may send no keepalive before its neighbours cut it off.
     pub(crate) fn hold_time(&self) -> Duration {
         self.bound.scaled(0.5)
     }
 
-    /// How long a queue must have been paused to count as part of a cycle.
+    /// Returns how long a queue must have been paused to count as part of a deadlock.
     pub(crate) fn stuck_after(&self) -> Duration {
         self.time_to_act().scaled(0.125)
     }
 
-    /// How long a port pauses its peer before it lets some packets in regardless. This is before
-    /// the third probe, so a peer that answers that one has already done so.
-    pub(crate) fn relieve_after(&self) -> Duration {
-        self.bound.scaled(Self::RELIEF_SHARE)
+    /// Returns how long a port may pause its peer before it must release it, with a timed XON or a
+    /// link credit. This is earlier than the peer's third PFC probe, so a port that answers that
+    /// probe has already released the peer.
+    pub(crate) fn release_after(&self) -> Duration {
+        self.bound.scaled(Self::RELEASE_SHARE)
     }
 
-    /// How long a port that could not afford that waits before it tries again.
-    pub(crate) fn relief_retry(&self) -> Duration {
+    /// Returns how long a port waits before it tries again, if it had no buffer for releasing its
+    /// peer.
+    pub(crate) fn release_retry(&self) -> Duration {
         self.bound.scaled(0.02)
     }
 
-    /// The shortest bound that leaves these timers room, if frames take `exchange` there and back.
+    /// Returns the shortest bound for which the watchdog's timers outlast an `exchange`, which is
+    /// the time that a frame and its answer take on one link.
     pub(crate) fn shortest_bound(exchange: Duration) -> Duration {
         exchange * 12
     }
