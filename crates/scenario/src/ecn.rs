@@ -4,7 +4,7 @@
 use fabric_model::schemes::EcnDefaults;
 use fabric_model::units::{Bytes, Rate};
 
-use crate::document::{Node, Value};
+use crate::document::{TomlNode, Value};
 use crate::error::Error;
 
 const TABLE: &str = "switch.ecn";
@@ -15,8 +15,8 @@ const BY_RATE: &str = "switch.ecn.by_rate";
 /// What `upper` gives for all speeds is removed from the tables for single speeds in `lower`.
 /// Otherwise `--set switch.ecn.kmin` would do nothing to a scenario that has such tables. A speed that
 /// the two spell differently, such as `1.6Tbps` and `1600Gbps`, takes the spelling of `upper`.
-pub(crate) fn make_way(lower: &mut Node, upper: &Node) {
-    let Some(Node { value: Value::Table(tables), .. }) = lower.get_mut(BY_RATE) else { return };
+pub(crate) fn clear_overridden(lower: &mut TomlNode, upper: &TomlNode) {
+    let Some(TomlNode { value: Value::Table(tables), .. }) = lower.get_mut(BY_RATE) else { return };
     for table in tables.values_mut() {
         *table = table.only(|key| upper.get(&format!("{TABLE}.{key}")).is_none());
     }
@@ -33,18 +33,18 @@ pub(crate) fn make_way(lower: &mut Node, upper: &Node) {
 /// The Kmin and Kmax in a resolved scenario that was written when every port scaled them by its speed
 /// over 100 Gb/s. They go on meaning that, so that the scenario repeats its run.
 #[derive(Debug, Clone)]
-pub(crate) struct QuotedThresholds {
+pub(crate) struct LegacyThresholds {
     kmin: Option<Bytes>,
     kmax: Option<Bytes>,
-    pub table: Node,
+    pub table: TomlNode,
 }
 
-impl QuotedThresholds {
+impl LegacyThresholds {
     /// Takes them out of `file`, if it is such a scenario. A resolved scenario spells out every key,
     /// which no person does, and since the change one of those keys is `by_rate`.
     ///
     /// Such a file uses the former names of its keys, so this must run before aliases are resolved.
-    pub fn take_from(file: &mut Node) -> Result<Option<Self>, Error> {
+    pub fn take_from(file: &mut TomlNode) -> Result<Option<Self>, Error> {
         const SPELT_OUT: [&str; 9] = [
             "switch.ecn.min",
             "switch.ecn.max",
@@ -71,7 +71,8 @@ impl QuotedThresholds {
         Ok(Some(Self { kmin, kmax, table: table.clone() }))
     }
 
-    /// They take the place of the scheme's `defaults`, which are scaled in just that way.
+    /// Returns the scheme's `defaults` with these thresholds in their place. Defaults are still scaled
+    /// by a port's speed, which is what makes the old run repeat.
     pub fn instead_of(&self, defaults: EcnDefaults) -> EcnDefaults {
         let Self { kmin, kmax, .. } = self;
         EcnDefaults {

@@ -7,19 +7,19 @@ use fabric_model::units::ParseError;
 use miette::{Diagnostic, LabeledSpan, SourceCode};
 
 use crate::aliases::Alias;
-use crate::source::Place;
+use crate::source::Location;
 
 /// A bad input. It prints as `path:LINE: problem`, and its diagnostic's help is the remedy.
 #[derive(Debug, Clone)]
 pub struct Error {
-    place: Option<Place>,
+    location: Option<Location>,
     problem: String,
     remedy: String,
 }
 
 impl Error {
     pub(crate) fn new(problem: impl Into<String>, remedy: impl Into<String>) -> Self {
-        Self { place: None, problem: problem.into(), remedy: remedy.into() }
+        Self { location: None, problem: problem.into(), remedy: remedy.into() }
     }
 
     /// Refuses `text` in the place of `what`, such as "a priority".
@@ -36,22 +36,22 @@ impl Error {
         )
     }
 
-    /// Points at `place`, unless it already points somewhere more exact.
-    pub(crate) fn at(mut self, place: &Place) -> Self {
-        if self.place.is_some() {
+    /// Points at `location`, unless it already points somewhere more exact.
+    pub(crate) fn at(mut self, location: &Location) -> Self {
+        if self.location.is_some() {
             return self;
         }
         // Messages use a key's current name, which someone who wrote an alias may not know.
-        if let Some(Alias { name, key, .. }) = place.alias()
+        if let Some(Alias { name, key, .. }) = location.alias()
             && self.problem.contains(&format!("{key}`"))
         {
             self.problem += &format!(" (`{name}` sets `{key}`)");
         }
-        self.place = Some(place.clone());
+        self.location = Some(location.clone());
         self
     }
 
-    /// What is wrong, without the place.
+    /// What is wrong, without the location.
     pub fn problem(&self) -> &str {
         &self.problem
     }
@@ -76,8 +76,8 @@ impl From<ParseError> for Error {
 
 impl fmt::Display for Error {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if let Some(place) = &self.place {
-            write!(f, "{place}: ")?;
+        if let Some(location) = &self.location {
+            write!(f, "{location}: ")?;
         }
         f.write_str(&self.problem)
     }
@@ -91,11 +91,11 @@ impl Diagnostic for Error {
     }
 
     fn source_code(&self) -> Option<&dyn SourceCode> {
-        Some(self.place.as_ref()?.quotation()?.0)
+        Some(self.location.as_ref()?.quotation()?.0)
     }
 
     fn labels(&self) -> Option<Box<dyn Iterator<Item = LabeledSpan> + '_>> {
-        let (_, span) = self.place.as_ref()?.quotation()?;
+        let (_, span) = self.location.as_ref()?.quotation()?;
         Some(Box::new(std::iter::once(LabeledSpan::underline(span))))
     }
 }

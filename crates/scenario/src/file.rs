@@ -7,8 +7,7 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use serde_json::Value as Json;
 
-use crate::column::Column;
-use crate::document::{Node, UNSET};
+use crate::document::{TomlNode, UNSET};
 use crate::error::Error;
 use crate::faults::Faults;
 use crate::flows::FlowFile;
@@ -16,7 +15,8 @@ use crate::keys::{keys_of, one, read_part};
 use crate::loads::{Generators, LOAD_KEYS};
 use crate::request::Request;
 use crate::requirements::Requirements;
-use crate::topology::Shape;
+use crate::topology::TopologySpec;
+use crate::variant::Variant;
 
 /// A fabric, its load, and the schemes to compare on it.
 #[derive(Debug, Clone, Serialize, JsonSchema)]
@@ -27,14 +27,14 @@ pub(crate) struct ScenarioFile {
     /// A set of settings and parameters to start from: "hpcc-ns3".
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub profile: Option<String>,
-    /// The schemes or labels to run, a column each.
+    /// The congestion-control schemes to compare, or the labels of your own variants of them.
     #[schemars(default = "default_schemes")]
     pub schemes: Vec<String>,
     /// The source of all randomness.
     #[schemars(default = "one::<u64>")]
     pub seed: u64,
     /// Nodes and links.
-    pub topology: Shape,
+    pub topology: TopologySpec,
     #[serde(flatten)]
     pub generators: Generators,
     /// Files that list messages one by one.
@@ -48,16 +48,17 @@ pub(crate) struct ScenarioFile {
     pub requirements: Requirements,
 }
 
-/// A scenario with the tables that can differ between its columns.
+/// A scenario with the tables that can differ between its variants.
 #[derive(Serialize, JsonSchema)]
 #[schemars(title = "Scenario", deny_unknown_fields)]
-pub(crate) struct Whole<'a> {
+pub(crate) struct FullScenario<'a> {
     #[serde(flatten)]
     common: ScenarioFile,
     #[serde(flatten)]
     settings: &'a Settings,
-    /// For each scheme or label: its parameters, a `base` scheme if the label is your own, and a
-    /// `set` table of settings for that column alone.
+    /// A table for each congestion-control scheme, or for each variant of one under your own label.
+    /// It holds the parameters, a variant's `base` scheme, and a `set` table of settings that apply
+    /// to that scheme or variant alone.
     #[schemars(default)]
     scheme: BTreeMap<&'a str, Json>,
 }
@@ -67,10 +68,10 @@ fn default_schemes() -> Vec<String> {
 }
 
 impl ScenarioFile {
-    /// Reads key by key, because serde forgets places when it flattens.
-    pub fn read(root: &Node, request: &Request) -> Result<Self, Error> {
-        root.allow_only(&keys_of::<Whole>())?;
-        let missing = |problem: &str, remedy: &str| Error::new(problem, remedy).at(&root.place);
+    /// Reads key by key, because serde forgets locations when it flattens.
+    pub fn read(root: &TomlNode, request: &Request) -> Result<Self, Error> {
+        root.allow_only(&keys_of::<FullScenario>())?;
+        let missing = |problem: &str, remedy: &str| Error::new(problem, remedy).at(&root.location);
         let topology = root.get("topology").ok_or_else(|| {
             missing("there is no topology", "add a [topology] table, or give --topology FILE")
         })?;
@@ -80,7 +81,7 @@ impl ScenarioFile {
             profile: root.read("profile")?.flatten(),
             schemes: root.read("schemes")?.unwrap_or_else(default_schemes),
             seed: root.read("seed")?.unwrap_or_else(one),
-            topology: Shape::read(topology)?,
+            topology: TopologySpec::read(topology)?,
             generators: read_part(root)?,
             flows: root.read("flows")?.unwrap_or_default(),
             faults: read_part(root)?,
@@ -94,16 +95,16 @@ impl ScenarioFile {
         Ok(file)
     }
 
-    /// TOML for one column and seed, with every default spelt out.
-    pub fn write(&self, column: &Column, seed: u64) -> String {
+    /// TOML for one variant and seed, with every default spelt out.
+    pub fn write(&self, variant: &Variant, seed: u64) -> String {
         const PLAIN: &str = "a scenario is plain data";
         let mut scheme =
-            column.scheme.write_parameters(serde_json::value::Serializer).expect(PLAIN);
-        scheme["base"] = column.scheme.name().into();
-        let whole = Whole {
-            common: Self { schemes: vec![column.label.clone()], seed, ..self.clone() },
-            settings: &column.settings,
-            scheme: [(column.label.as_str(), scheme)].into(),
+            variant.scheme.write_parameters(serde_json::value::Serializer).expect(PLAIN);
+        scheme["base"] = variant.scheme.name().into();
+        let whole = FullScenario {
+            common: Self { schemes: vec![variant.label.clone()], seed, ..self.clone() },
+            settings: &variant.settings,
+            scheme: [(variant.label.as_str(), scheme)].into(),
         };
         let mut tree = serde_json::to_value(whole).expect(PLAIN);
         spell_out_unset(&mut tree);

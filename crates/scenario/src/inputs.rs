@@ -13,7 +13,7 @@ use rayon::prelude::*;
 
 use crate::error::Error;
 use crate::shipped;
-use crate::source::{Place, Source};
+use crate::source::{Location, Source};
 
 /// The most that a file may hold, before or after it is unpacked.
 const MAX_BYTES: u64 = 1 << 30;
@@ -21,8 +21,8 @@ const MAX_BYTES: u64 = 1 << 30;
 /// thousandfold.
 const MAX_GROWTH: u64 = 100;
 const HARMLESS_BYTES: u64 = 16 << 20;
-/// A large file is read side by side, in pieces of this size.
-const PIECE_BYTES: usize = 2 << 20;
+/// A large file is read in parallel, in chunks of this size.
+const CHUNK_BYTES: usize = 2 << 20;
 const BYTE_ORDER_MARK: char = '\u{feff}';
 const GZIP_MAGIC: &[u8] = &[0x1f, 0x8b];
 
@@ -30,12 +30,12 @@ const GZIP_MAGIC: &[u8] = &[0x1f, 0x8b];
 #[derive(Debug, Default)]
 pub(crate) struct FileCache {
     files: Mutex<BTreeMap<PathBuf, Cached>>,
-    reach: Reach,
+    reach: DiskAccess,
 }
 
 /// Which files on the disk may be read.
 #[derive(Debug, Default)]
-enum Reach {
+enum DiskAccess {
     #[default]
     Any,
     /// The plain files in this folder itself.
@@ -51,7 +51,7 @@ struct Cached {
 }
 
 /// Lends a file's text as its contents.
-struct Verbatim(Arc<Source>);
+struct SourceBytes(Arc<Source>);
 
 /// The files that a scenario refers to.
 #[derive(Debug, Clone)]
@@ -65,17 +65,17 @@ impl FileCache {
     /// A cache that holds these files and will never hold another.
     pub fn sealed(files: impl IntoIterator<Item = (PathBuf, Bytes)>) -> Self {
         let files = files.into_iter().map(|(path, contents)| (path, contents.into()));
-        Self { files: Mutex::new(files.collect()), reach: Reach::Nothing }
+        Self { files: Mutex::new(files.collect()), reach: DiskAccess::Nothing }
     }
 
     /// A cache that reads only the plain files in `folder`, and follows no link out of it.
     pub fn within(folder: &Path) -> Self {
-        Self { files: Mutex::default(), reach: Reach::Within(folder.to_owned()) }
+        Self { files: Mutex::default(), reach: DiskAccess::Within(folder.to_owned()) }
     }
 
     /// The path of the scenario that a user calls `name`.
     pub fn locate_scenario(&self, name: &Path) -> PathBuf {
-        if matches!(self.reach, Reach::Any) { shipped::locate(name) } else { name.to_owned() }
+        if matches!(self.reach, DiskAccess::Any) { shipped::locate(name) } else { name.to_owned() }
     }
 
     /// A file's contents, and its text, which is unpacked if it is gzipped.
@@ -84,7 +84,7 @@ impl FileCache {
         let known = files().get(path).cloned();
         let cached = match known {
             Some(known) => known,
-            // It is not locked meanwhile: a thread that waits for its pieces takes on other work.
+            // It is not locked meanwhile: a thread that waits for its chunks takes on other work.
             None => {
                 self.reach.allow(path)?;
                 let shipped = shipped::contents(path).map(|it| Bytes::from(it).into());
@@ -99,7 +99,7 @@ impl FileCache {
     }
 }
 
-impl Reach {
+impl DiskAccess {
     fn allow(&self, path: &Path) -> Result<(), Error> {
         let is_special = || path.symlink_metadata().is_ok_and(|it| !it.is_file());
         match self {
@@ -126,7 +126,7 @@ impl Cached {
             Ok(text) if text.starts_with(BYTE_ORDER_MARK) => Bytes::from(text).into(),
             Ok(text) => {
                 let text = Source::file(path, text);
-                Self { contents: Bytes::from_owner(Verbatim(text.clone())), text: Some(text) }
+                Self { contents: Bytes::from_owner(SourceBytes(text.clone())), text: Some(text) }
             }
             Err(not_text) => Bytes::from(not_text.into_bytes()).into(),
         })
@@ -139,7 +139,7 @@ impl From<Bytes> for Cached {
     }
 }
 
-impl AsRef<[u8]> for Verbatim {
+impl AsRef<[u8]> for SourceBytes {
     fn as_ref(&self) -> &[u8] {
         self.0.text().as_bytes()
     }
@@ -150,11 +150,11 @@ impl Inputs {
         Self { cache: cache.clone(), by_path: BTreeMap::new() }
     }
 
-    /// Opens the file that `name`, written at `place`, refers to, and changes `name` to that of
+    /// Opens the file that `name`, written at `location`, refers to, and changes `name` to that of
     /// its copy in a run folder.
-    pub fn import(&mut self, name: &mut String, place: &Place) -> Result<Arc<Source>, Error> {
-        let path = place.locate(Path::new(name));
-        let (contents, source) = self.cache.read(&path).map_err(|error| error.at(place))?;
+    pub fn import(&mut self, name: &mut String, location: &Location) -> Result<Arc<Source>, Error> {
+        let path = location.locate(Path::new(name));
+        let (contents, source) = self.cache.read(&path).map_err(|error| error.at(location))?;
         let format = if is_csv(&source) { "csv" } else { "txt" };
         let packing = if contents.starts_with(GZIP_MAGIC) { ".gz" } else { "" };
         let local_name = format!("input-{}.{format}{packing}", self.by_path.len() + 1);
@@ -177,10 +177,11 @@ fn read_from_disk(path: &Path) -> io::Result<Vec<u8>> {
     let mut file = File::open(path)?;
     // A pipe claims no length, and is read to its end below.
     let (length, mut contents) = (file.metadata()?.len(), Vec::new());
-    if (PIECE_BYTES as u64..=MAX_BYTES).contains(&length) {
+    if (CHUNK_BYTES as u64..=MAX_BYTES).contains(&length) {
         contents = vec![0; length as usize];
-        let pieces = contents.par_chunks_mut(PIECE_BYTES).enumerate();
-        pieces.try_for_each(|(at, piece)| file.read_exact_at(piece, (at * PIECE_BYTES) as u64))?;
+        let parsed_chunks = contents.par_chunks_mut(CHUNK_BYTES).enumerate();
+        parsed_chunks
+            .try_for_each(|(at, parsed)| file.read_exact_at(parsed, (at * CHUNK_BYTES) as u64))?;
         file.seek(SeekFrom::Start(length))?;
     }
     read_at_most(file, MAX_BYTES, &mut contents).map(|()| contents)

@@ -7,7 +7,7 @@ use schemars::JsonSchema;
 use serde::Deserialize;
 use serde_json::Value as Json;
 
-use crate::document::Node;
+use crate::document::TomlNode;
 use crate::error::Error;
 
 /// The default of counts.
@@ -29,7 +29,9 @@ pub(crate) fn keys_of<T: JsonSchema>() -> Vec<String> {
 }
 
 /// Reads a `T` from those keys of `table` that are its own.
-pub(crate) fn read_part<T: JsonSchema + for<'a> Deserialize<'a>>(table: &Node) -> Result<T, Error> {
+pub(crate) fn read_part<T: JsonSchema + for<'a> Deserialize<'a>>(
+    table: &TomlNode,
+) -> Result<T, Error> {
     let keys = keys_of::<T>();
     T::deserialize(&table.only(|key| keys.iter().any(|own| own == key)))
 }

@@ -2,52 +2,55 @@
 
 use std::path::Path;
 
-use crate::document::{Node, Value};
-use crate::ecn::{self, QuotedThresholds};
+use crate::document::{TomlNode, Value};
+use crate::ecn::{self, LegacyThresholds};
 use crate::error::Error;
 use crate::faults::FAULT_KEYS;
 use crate::inputs::FileCache;
 use crate::loads::LOAD_KEYS;
 use crate::request::Request;
-use crate::source::{Place, Source};
+use crate::source::{Location, Source};
 use crate::{aliases, presets, profiles};
 
 /// What errors call a scenario that was given as text.
 const TEXT_NAME: &str = "<string>";
 
-pub(crate) struct Layers {
+pub(crate) struct LayerStack {
     /// Lowest first. There is at least one.
-    tables: Vec<Node>,
+    tables: Vec<TomlNode>,
     /// Set only for the resolved scenario of an earlier version.
-    pub quoted_ecn: Option<QuotedThresholds>,
+    pub legacy_ecn: Option<LegacyThresholds>,
 }
 
-impl Layers {
+impl LayerStack {
     pub fn of(request: &Request, cache: &FileCache) -> Result<Self, Error> {
-        let mut layers = Self { tables: Vec::new(), quoted_ecn: None };
+        let mut layers = Self { tables: Vec::new(), legacy_ecn: None };
         let source = match (&request.text, &request.scenario) {
             (Some(text), _) => Some(Source::file(Path::new(TEXT_NAME), text.clone())),
             (None, Some(path)) => Some(cache.read(&cache.locate_scenario(path))?.1),
             (None, None) => None,
         };
         if let Some(source) = source {
-            let mut file = Node::parse(&source)?;
-            layers.quoted_ecn = QuotedThresholds::take_from(&mut file)?;
+            let mut file = TomlNode::parse(&source)?;
+            layers.legacy_ecn = LegacyThresholds::take_from(&mut file)?;
             layers.tables.push(file);
         }
         if let Some(path) = &request.topology {
             let mut topology = file_table("--topology", path);
-            topology.merge(&Node::text(&topology.place, "file").under("kind"))?;
+            topology.merge(&TomlNode::text(&topology.location, "file").under("kind"))?;
             layers.replace(&["topology"], topology.under("topology"));
         }
         if let Some(path) = &request.flows {
             let flows = file_table("--flows", path);
-            let list = Node { place: flows.place.clone(), value: Value::List(vec![flows]) };
+            let list =
+                TomlNode { location: flows.location.clone(), value: Value::Array(vec![flows]) };
             layers.replace(&LOAD_KEYS, list.under("flows"));
         }
         if let Some(path) = &request.faults {
-            let name =
-                Node::text(&Place::flag("--faults", path.display()), &path.to_string_lossy());
+            let name = TomlNode::text(
+                &Location::flag("--faults", path.display()),
+                &path.to_string_lossy(),
+            );
             layers.replace(&FAULT_KEYS, name.under("fault_file"));
         }
         for assignment in &request.sets {
@@ -58,28 +61,31 @@ impl Layers {
             return Err(Error::new("there is nothing to run", remedy));
         }
         if !request.schemes.is_empty() {
-            let place = Place::flag("--scheme", request.schemes.join(","));
-            let labels = request.schemes.iter().map(|label| Node::text(&place, label)).collect();
-            layers.tables.push(Node::new(&place, Value::List(labels)).under("schemes"));
+            let location = Location::flag("--scheme", request.schemes.join(","));
+            let labels =
+                request.schemes.iter().map(|label| TomlNode::text(&location, label)).collect();
+            layers.tables.push(TomlNode::new(&location, Value::Array(labels)).under("schemes"));
         }
         if let Some(name) = &request.profile {
-            layers.tables.push(Node::text(&Place::flag("--profile", name), name).under("profile"));
+            layers
+                .tables
+                .push(TomlNode::text(&Location::flag("--profile", name), name).under("profile"));
         }
         if let Some(mut profile) = profiles::layer(&layers.merged(&[])?)? {
             // What is missing from the whole is blamed on the lowest layer, which is the user's.
-            profile.place = layers.tables[0].place.clone();
+            profile.location = layers.tables[0].location.clone();
             layers.tables.insert(0, profile);
         }
         for assignment in &request.defaults {
-            let place = layers.tables[0].place.clone();
-            layers.tables.insert(0, Node { place, ..assignment_layer(assignment)? });
+            let location = layers.tables[0].location.clone();
+            layers.tables.insert(0, TomlNode { location, ..assignment_layer(assignment)? });
         }
         aliases::resolve(&mut layers.tables)?;
         Ok(layers)
     }
 
     /// Adds `layer` in the place of all that earlier layers say under `keys`.
-    fn replace(&mut self, keys: &[&str], layer: Node) {
+    fn replace(&mut self, keys: &[&str], layer: TomlNode) {
         for lower in &mut self.tables {
             *lower = lower.only(|key| !keys.contains(&key));
         }
@@ -88,21 +94,21 @@ impl Layers {
 
     /// All layers as one. Each is followed by its own `set` tables for these `labels`, in order.
     /// The switch preset that wins goes just under the table that names it.
-    pub fn merged(&self, labels: &[&str]) -> Result<Node, Error> {
+    pub fn merged(&self, labels: &[&str]) -> Result<TomlNode, Error> {
         let mut tables = Vec::new();
         for layer in &self.tables {
             tables.push(layer);
             tables.extend(labels.iter().filter_map(|it| layer.get(&format!("scheme.{it}.set"))));
         }
         let naming = tables.iter().rposition(|table| table.get(presets::KEY).is_some());
-        let mut merged = Node::table(&self.tables[0].place);
+        let mut merged = TomlNode::table(&self.tables[0].location);
         for (position, table) in tables.into_iter().enumerate() {
             if naming == Some(position)
                 && let Some(preset) = presets::named_in(table)?
             {
                 merged.merge(&preset)?;
             }
-            ecn::make_way(&mut merged, table);
+            ecn::clear_overridden(&mut merged, table);
             merged.merge(table)?;
         }
         Ok(merged)
@@ -110,18 +116,18 @@ impl Layers {
 }
 
 /// A table whose `file` is the `path` given to `flag`.
-fn file_table(flag: &str, path: &Path) -> Node {
-    Node::text(&Place::flag(flag, path.display()), &path.to_string_lossy()).under("file")
+fn file_table(flag: &str, path: &Path) -> TomlNode {
+    TomlNode::text(&Location::flag(flag, path.display()), &path.to_string_lossy()).under("file")
 }
 
-fn assignment_layer(assignment: &str) -> Result<Node, Error> {
-    const DEEPEST: usize = 16;
-    let place = Place::flag("--set", assignment);
-    let is_key = |key: &str| key.split('.').count() <= DEEPEST && !key.trim().is_empty();
+fn assignment_layer(assignment: &str) -> Result<TomlNode, Error> {
+    const MAX_DEPTH: usize = 16;
+    let location = Location::flag("--set", assignment);
+    let is_key = |key: &str| key.split('.').count() <= MAX_DEPTH && !key.trim().is_empty();
     let Some((key, value)) = assignment.split_once('=').filter(|(key, _)| is_key(key)) else {
         let remedy = "write KEY=VALUE, as in --set switch.buffer=16MB";
-        return Err(Error::new("this is not an assignment", remedy).at(&place));
+        return Err(Error::new("this is not an assignment", remedy).at(&location));
     };
-    let value = Node::parse_value(value.trim(), &place)?;
-    Ok(key.rsplit('.').map(str::trim).fold(value, Node::under))
+    let value = TomlNode::parse_value(value.trim(), &location)?;
+    Ok(key.rsplit('.').map(str::trim).fold(value, TomlNode::under))
 }

@@ -3,15 +3,14 @@
 //!
 //! [`Scenario::load`] works in steps:
 //!
-//! 1. `layers` lists the file and flags of a [`Request`] as `document` trees, which are merged.
-//!    Every value remembers the place where it was written.
-//! 2. `file` reads the merged tree into structs, and `column` does so for each scheme.
+//! 1. `layers` lists the file and flags of a [`Request`] as `document` trees, which are merged
+//!    once `aliases` has given every key its current name. Every value remembers where it was written.
+//! 2. `file` reads the merged tree into structs, and `variant` does so for each scheme.
 //! 3. `topology` and `flows` build what no seed changes, from files that `inputs` reads. A
 //!    [`Loader`] shares both between scenarios that differ only in other keys.
 //! 4. `loads` and `faults` draw the rest, again for each seed.
 
 mod aliases;
-mod column;
 mod document;
 mod ecn;
 mod error;
@@ -33,6 +32,7 @@ mod shipped;
 mod source;
 mod suggestions;
 mod topology;
+mod variant;
 mod warnings;
 
 pub use aliases::{canonical_key, canonical_table};

@@ -7,36 +7,36 @@ use bytes::Bytes;
 use fabric_model::topology::Topology;
 use fabric_model::workload::Traffic;
 
-use crate::document::Node;
+use crate::document::TomlNode;
 use crate::error::Error;
 use crate::file::ScenarioFile;
 use crate::flows::{self, FlowFile};
 use crate::inputs::{FileCache, Inputs};
 use crate::request::Request;
 use crate::scenario::Scenario;
-use crate::topology::Shape;
+use crate::topology::TopologySpec;
 
 /// Loads scenarios. It reads each file once, and builds the topology and the flow files' messages
 /// again only when their keys change.
 #[derive(Debug, Default)]
 pub struct Loader {
     pub(crate) cache: Arc<FileCache>,
-    latest: Mutex<Option<Arc<Ground>>>,
+    latest: Mutex<Option<Arc<StaticInputs>>>,
 }
 
 /// The costly part of a scenario, which no seed and no setting changes.
 #[derive(Debug)]
-pub(crate) struct Ground {
+pub(crate) struct StaticInputs {
     pub topology: Topology,
     /// The messages of the flow files.
     pub listed: Traffic,
     /// The files that those two come from.
     pub inputs: Inputs,
     pub warnings: Vec<String>,
-    /// The keys that it was built from, with their places, since paths are relative to those.
+    /// The keys that it was built from, with their locations, since paths are relative to those.
     written: String,
     /// Those keys as a resolved scenario has them.
-    resolved: (Shape, Vec<FlowFile>),
+    resolved: (TopologySpec, Vec<FlowFile>),
 }
 
 impl Loader {
@@ -58,23 +58,25 @@ impl Loader {
     }
 
     /// Also gives the files that `file` names their names in a run folder.
-    pub(crate) fn ground(
+    pub(crate) fn static_inputs(
         &self,
-        root: &Node,
+        root: &TomlNode,
         file: &mut ScenarioFile,
-    ) -> Result<Arc<Ground>, Error> {
+    ) -> Result<Arc<StaticInputs>, Error> {
         let latest = || self.latest.lock().expect("nothing panics while it is locked");
         let written = format!("{:?}", [root.get("topology"), root.get("flows")]);
-        if let Some(ground) = latest().clone().filter(|ground| ground.written == written) {
-            (file.topology, file.flows) = ground.resolved.clone();
-            return Ok(ground);
+        if let Some(static_inputs) =
+            latest().clone().filter(|static_inputs| static_inputs.written == written)
+        {
+            (file.topology, file.flows) = static_inputs.resolved.clone();
+            return Ok(static_inputs);
         }
         let (mut inputs, mut warnings) = (Inputs::on(&self.cache), Vec::new());
         let topology = file.topology.build(root.get("topology").unwrap_or(root), &mut inputs)?;
         let files = file.flows.iter_mut().zip(root.items("flows"));
         let listed = flows::import(files, &topology, &mut inputs, &mut warnings)?;
         let resolved = (file.topology.clone(), file.flows.clone());
-        let ground = Ground { topology, listed, inputs, warnings, written, resolved };
-        Ok(latest().insert(Arc::new(ground)).clone())
+        let static_inputs = StaticInputs { topology, listed, inputs, warnings, written, resolved };
+        Ok(latest().insert(Arc::new(static_inputs)).clone())
     }
 }

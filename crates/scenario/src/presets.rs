@@ -6,7 +6,7 @@ use fabric_model::topology::Topology;
 use fabric_model::units::Rate;
 
 use crate::aliases;
-use crate::document::{Node, UNSET};
+use crate::document::{TomlNode, UNSET};
 use crate::error::Error;
 use crate::source::Source;
 
@@ -21,15 +21,15 @@ const PRESETS: [(&str, &str); 5] = [
 ];
 
 /// The settings of the preset that `layer` names, if it names one.
-pub(crate) fn named_in(layer: &Node) -> Result<Option<Node>, Error> {
+pub(crate) fn named_in(layer: &TomlNode) -> Result<Option<TomlNode>, Error> {
     let Some(name) = layer.read::<&str>(KEY)?.filter(|&name| name != UNSET) else {
         return Ok(None);
     };
     let unknown = || Error::unknown("preset", name, &PRESETS.map(|(name, _)| name));
     let preset = PRESETS.iter().find(|(known, _)| *known == name);
-    let (_, text) = preset.ok_or_else(|| unknown().at(layer.place_of(KEY)))?;
+    let (_, text) = preset.ok_or_else(|| unknown().at(layer.location_of(KEY)))?;
     let path = format!("presets/{name}.toml");
-    let mut preset = Node::parse(&Source::file(Path::new(&path), text.to_string()))?;
+    let mut preset = TomlNode::parse(&Source::file(Path::new(&path), text.to_string()))?;
     aliases::resolve(std::slice::from_mut(&mut preset))?;
     Ok(Some(preset))
 }

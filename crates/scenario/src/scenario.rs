@@ -7,23 +7,23 @@ use fabric_model::Experiment;
 use fabric_model::fault::Fault;
 use fabric_model::workload::Traffic;
 
-use crate::column::Column;
-use crate::document::Node;
+use crate::document::TomlNode;
 use crate::error::Error;
 use crate::file::ScenarioFile;
-use crate::layers::Layers;
-use crate::loader::{Ground, Loader};
+use crate::layers::LayerStack;
+use crate::loader::{Loader, StaticInputs};
 use crate::request::Request;
 use crate::requirements::{Requirement, check_named_loads};
+use crate::variant::Variant;
 
 /// A scenario that has been read and checked. It needs no file after that.
 #[derive(Debug)]
 pub struct Scenario {
     file: ScenarioFile,
     /// What the user wrote, for errors to point at.
-    root: Node,
-    columns: Vec<Column>,
-    ground: Arc<Ground>,
+    root: TomlNode,
+    variants: Vec<Variant>,
+    static_inputs: Arc<StaticInputs>,
     /// The faults that no seed changes.
     faults: Vec<Fault>,
     files: Vec<(String, Bytes)>,
@@ -46,30 +46,39 @@ impl Scenario {
     }
 
     pub(crate) fn load_with(request: &Request, loader: &Loader) -> Result<Self, Error> {
-        let layers = Layers::of(request, &loader.cache)?;
+        let layers = LayerStack::of(request, &loader.cache)?;
         let root = layers.merged(&[])?;
         let mut file = ScenarioFile::read(&root, request)?;
-        let mut columns = Column::read_all(&file.schemes, &layers, &root)?;
+        let mut variants = Variant::read_all(&file.schemes, &layers, &root)?;
 
-        let ground = loader.ground(&root, &mut file)?;
-        let Ground { topology, listed, .. } = &*ground;
-        let (mut inputs, mut warnings) = (ground.inputs.clone(), ground.warnings.clone());
+        let static_inputs = loader.static_inputs(&root, &mut file)?;
+        let StaticInputs { topology, listed, .. } = &*static_inputs;
+        let (mut inputs, mut warnings) =
+            (static_inputs.inputs.clone(), static_inputs.warnings.clone());
         file.generators.import(&root, &mut inputs)?;
 
         let faults = file.faults.import(&root, topology, &mut inputs)?;
-        for column in &mut columns {
-            let nic = &column.settings.nic;
+        for variant in &mut variants {
+            let nic = &variant.settings.nic;
             let generated = file.generators.generate(&root, topology, listed, nic, file.seed)?;
             check_named_loads(&file.requirements.0, &root, &generated, listed)?;
             for warning in
-                column.resolve(topology, generated, file.seed, layers.quoted_ecn.as_ref())?
+                variant.resolve(topology, generated, file.seed, layers.legacy_ecn.as_ref())?
             {
                 if !warnings.contains(&warning) {
                     warnings.push(warning);
                 }
             }
         }
-        Ok(Self { file, root, columns, ground, faults, files: inputs.into_files(), warnings })
+        Ok(Self {
+            file,
+            root,
+            variants,
+            static_inputs,
+            faults,
+            files: inputs.into_files(),
+            warnings,
+        })
     }
 
     /// What reports call it.
@@ -99,12 +108,12 @@ impl Scenario {
 
     /// One run. Its load depends on `seed`; `label` can change only how transfers are split.
     pub fn build(&self, label: &str, seed: u64) -> Result<Experiment, Error> {
-        let column = self.column(label)?;
-        let Ground { topology, listed, .. } = &*self.ground;
-        let (generators, nic) = (&self.file.generators, &column.settings.nic);
+        let variant = self.variant(label)?;
+        let StaticInputs { topology, listed, .. } = &*self.static_inputs;
+        let (generators, nic) = (&self.file.generators, &variant.settings.nic);
         let generated = generators.generate(&self.root, topology, listed, nic, seed)?;
         let traffic = Traffic { tags: generated.tags, loads: generated.loads, ..listed.clone() };
-        let mut experiment = column.experiment(topology, traffic, seed)?;
+        let mut experiment = variant.experiment(topology, traffic, seed)?;
         let drawn = self.file.faults.draw(topology, seed);
         experiment.fabric.faults = self.faults.iter().copied().chain(drawn).collect();
         Ok(experiment)
@@ -115,12 +124,12 @@ impl Scenario {
     /// # Panics
     /// If `label` is not one of [`Self::labels`].
     pub fn resolved(&self, label: &str, seed: u64) -> Resolved {
-        let column = self.column(label).expect("the label is one of the scenario's");
-        Resolved { toml: self.file.write(column, seed), files: self.files.clone() }
+        let variant = self.variant(label).expect("the label is one of the scenario's");
+        Resolved { toml: self.file.write(variant, seed), files: self.files.clone() }
     }
 
-    fn column(&self, label: &str) -> Result<&Column, Error> {
-        let column = self.columns.iter().find(|column| column.label == label);
-        column.ok_or_else(|| Error::unknown("label", label, self.labels()))
+    fn variant(&self, label: &str) -> Result<&Variant, Error> {
+        let variant = self.variants.iter().find(|variant| variant.label == label);
+        variant.ok_or_else(|| Error::unknown("label", label, self.labels()))
     }
 }

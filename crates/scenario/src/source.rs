@@ -1,4 +1,4 @@
-//! Text that a user wrote, and places in it.
+//! Text that a user wrote, and locations in it.
 
 use std::fmt;
 use std::ops::Range;
@@ -9,9 +9,9 @@ use std::sync::Arc;
 use crate::aliases::Alias;
 use crate::error::Error;
 
-/// No record has this many words. Readers keep no more, since a word takes far more memory than its
+/// No record has this many tokens. Readers keep no more, since a token takes far more memory than its
 /// text, and refuse the record for having too many.
-pub(crate) const MAX_WORDS: usize = 64;
+pub(crate) const MAX_TOKENS: usize = 64;
 
 /// The text of a file or of a flag.
 pub(crate) struct Source {
@@ -22,7 +22,7 @@ pub(crate) struct Source {
 
 /// Where something was written.
 #[derive(Clone)]
-pub(crate) struct Place {
+pub(crate) struct Location {
     source: Arc<Source>,
     span: Range<usize>,
     /// The alias that was written here, if the key has since been given its current name.
@@ -31,7 +31,7 @@ pub(crate) struct Place {
 
 /// A piece of a file's text, which an error can point at.
 #[derive(Clone, Copy)]
-pub(crate) struct Word<'a> {
+pub(crate) struct Token<'a> {
     source: &'a Arc<Source>,
     pub text: &'a str,
 }
@@ -45,42 +45,42 @@ impl Source {
         &self.text
     }
 
-    pub fn place(self: &Arc<Self>, span: Range<usize>) -> Place {
-        Place { source: self.clone(), span, alias: None }
+    pub fn location(self: &Arc<Self>, span: Range<usize>) -> Location {
+        Location { source: self.clone(), span, alias: None }
     }
 
     /// The whole of the line that holds byte `offset`.
-    pub fn line_at(self: &Arc<Self>, offset: usize) -> Place {
+    pub fn line_at(self: &Arc<Self>, offset: usize) -> Location {
         let (before, after) = self.text.split_at(self.text.floor_char_boundary(offset));
         let start = before.rfind('\n').map_or(0, |newline| newline + 1);
-        self.place(start..before.len() + after.find(['\r', '\n']).unwrap_or(after.len()))
+        self.location(start..before.len() + after.find(['\r', '\n']).unwrap_or(after.len()))
     }
 
     /// The last line that is not blank.
-    pub fn last_line(self: &Arc<Self>) -> Place {
+    pub fn last_line(self: &Arc<Self>) -> Location {
         self.line_at(self.text.trim_end().len())
     }
 
     /// All of its text.
-    pub fn all(self: &Arc<Self>) -> Word<'_> {
-        Word { source: self, text: &self.text }
+    pub fn all(self: &Arc<Self>) -> Token<'_> {
+        Token { source: self, text: &self.text }
     }
 
     /// The lines that are not blank.
-    pub fn lines(self: &Arc<Self>) -> impl Iterator<Item = Word<'_>> {
+    pub fn lines(self: &Arc<Self>) -> impl Iterator<Item = Token<'_>> {
         let lines = self.text.lines().map(str::trim).filter(|line| !line.is_empty());
-        lines.map(|text| Word { source: self, text })
+        lines.map(|text| Token { source: self, text })
     }
 }
 
-impl Place {
+impl Location {
     /// A flag of the command line, such as `--set seed=2`.
     pub fn flag(name: &str, value: impl fmt::Display) -> Self {
         let source = Arc::new(Source { path: None, text: format!("{name} {value}") });
-        source.place(0..0)
+        source.location(0..0)
     }
 
-    /// Records that the key at this place was written as `alias`.
+    /// Records that the key at this location was written as `alias`.
     pub fn written_as(self, alias: &'static Alias) -> Self {
         Self { alias: Some(alias), ..self }
     }
@@ -101,11 +101,11 @@ impl Place {
 
     /// The file's text and the span in it, if that makes a readable quotation.
     pub fn quotation(&self) -> Option<(&String, Range<usize>)> {
-        const LONGEST_LINE: usize = 500;
+        const MAX_LINE_LENGTH: usize = 500;
         let text = &self.source.text;
         let line = self.source.line_at(self.span.start).span;
         let is_legible = |line: &str| {
-            line.len() <= LONGEST_LINE
+            line.len() <= MAX_LINE_LENGTH
                 && !line.contains(|c: char| c.is_control() && !c.is_whitespace())
         };
         // The neighbouring lines are shown too.
@@ -116,7 +116,7 @@ impl Place {
     }
 }
 
-impl fmt::Display for Place {
+impl fmt::Display for Location {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Source { path, text } = &*self.source;
         let Some(path) = path else { return f.write_str(text) };
@@ -131,15 +131,15 @@ impl fmt::Debug for Source {
     }
 }
 
-impl fmt::Debug for Place {
+impl fmt::Debug for Location {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         fmt::Display::fmt(self, f)
     }
 }
 
-impl<'a> Word<'a> {
+impl<'a> Token<'a> {
     /// Its parts between white space.
-    pub fn words(self) -> impl Iterator<Item = Word<'a>> {
+    pub fn words(self) -> impl Iterator<Item = Token<'a>> {
         self.text.split_ascii_whitespace().map(move |text| Self { text, ..self })
     }
 
@@ -160,13 +160,13 @@ impl<'a> Word<'a> {
         self.text.as_ptr().addr() - self.source.text.as_ptr().addr()
     }
 
-    pub fn place(self) -> Place {
-        self.source.place(self.offset()..self.offset() + self.text.len())
+    pub fn location(self) -> Location {
+        self.source.location(self.offset()..self.offset() + self.text.len())
     }
 
     /// Reads it with `parse`, whose error is made to point here.
     pub fn read<T>(self, parse: impl FnOnce(&str) -> Result<T, Error>) -> Result<T, Error> {
-        parse(self.text).map_err(|error| error.at(&self.place()))
+        parse(self.text).map_err(|error| error.at(&self.location()))
     }
 
     /// Reads a whole number that stands for `what`, such as "a node's id".

@@ -10,8 +10,8 @@ use fabric_model::ecn::PortEcn;
 use fabric_model::ids::NodeId;
 use fabric_model::units::{Bytes, Rate};
 
-use crate::document::Node;
-use crate::ecn::QuotedThresholds;
+use crate::document::TomlNode;
+use crate::ecn::LegacyThresholds;
 use crate::{presets, profiles};
 
 /// What is odd, and the keys that may be to blame, likeliest first.
@@ -20,8 +20,8 @@ struct Warning {
     text: String,
 }
 
-/// The warnings about the column with this `label`. Each starts with its place in what was `written`.
-pub(crate) fn of(fabric: &Fabric, label: &str, written: &Node) -> Vec<String> {
+/// The warnings about the variant with this `label`. Each starts with its location in what was `written`.
+pub(crate) fn of(fabric: &Fabric, label: &str, written: &TomlNode) -> Vec<String> {
     let mut warnings = Vec::from_iter(chip_too_small(fabric));
     warnings.extend(kmin_out_of_reach(fabric, label));
     warnings.extend(ecn_for_absent_speeds(fabric));
@@ -30,19 +30,19 @@ pub(crate) fn of(fabric: &Fabric, label: &str, written: &Node) -> Vec<String> {
     warnings.extend(min_rate_at_line_rate(fabric, label));
     let placed = warnings.into_iter().map(|Warning { keys, text }| {
         let cause = keys.iter().find_map(|key| written.get(key)).unwrap_or(written);
-        format!("{}: {text}", cause.place)
+        format!("{}: {text}", cause.location)
     });
     placed.collect()
 }
 
 /// Says that an earlier version's thresholds have been scaled, if any port's speed makes that so.
-pub(crate) fn quoted_ecn(fabric: &Fabric, quoted: &QuotedThresholds) -> Option<String> {
+pub(crate) fn legacy_ecn(fabric: &Fabric, legacy: &LegacyThresholds) -> Option<String> {
     fabric.ecn.by_rate().iter().any(|ecn| ecn.rate != Rate::REFERENCE).then(|| {
         format!(
             "{}: an earlier version wrote this scenario, and its `min` and `max` are for a 100Gbps \
              port. To repeat its run they are scaled as they were then, which gives {}. To use \
              them as they are written, add `by_rate = {{}}` to this table",
-            quoted.table.place, fabric.ecn
+            legacy.table.location, fabric.ecn
         )
     })
 }
@@ -101,8 +101,8 @@ fn ecn_for_absent_speeds(fabric: &Fabric) -> Vec<Warning> {
 }
 
 /// A profile may have turned the scaling on for a user who gives only `alpha`.
-fn scaled_alpha(fabric: &Fabric, written: &Node) -> Option<Warning> {
-    let is_users = |key| written.get(key).is_some_and(|node| !profiles::contains(&node.place));
+fn scaled_alpha(fabric: &Fabric, written: &TomlNode) -> Option<Warning> {
+    let is_users = |key| written.get(key).is_some_and(|node| !profiles::contains(&node.location));
     let in_force = fabric.scaled_alphas()?;
     (is_users("switch.alpha") && !is_users("switch.alpha_scales_with_rate")).then(|| Warning {
         keys: &["switch.alpha"],

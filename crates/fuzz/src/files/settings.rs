@@ -47,7 +47,7 @@ fn extremes(kind: &str) -> Vec<String> {
         "integer" => "0 1 2 3 4 8 255 65535 4294967295 9223372036854775807 none",
         "number" => "0 1e-308 1e-9 0.01 0.5 0.999999999 1 1.000000001 2 1e9 1e308 -1 nan inf none",
         "boolean" => "true false",
-        "Bytes" | "Sweep" => "0 1B 2B 64B 1KiB 4097B 32KiB 1MB 4GiB 1TB 1000TB none",
+        "Bytes" | "SizeList" => "0 1B 2B 64B 1KiB 4097B 32KiB 1MB 4GiB 1TB 1000TB none",
         "Duration" => "0 1ps 999ps 1ns 100ns 1us 30us 100us 1ms 1s 999999s 1000000s none",
         "Rate" => "0bps 1bps 1kbps 1Mbps 7Gbps 400Gbps 100Tbps none",
         "Hosts" | "HostList" => "0 1 2 4 12 all 0-1 0-11 0-4294967295 [] [0] [11] 4294967295",

@@ -14,7 +14,7 @@ use std::path::Path;
 
 use serde::Deserialize;
 
-use crate::document::{Node, Value};
+use crate::document::{TomlNode, Value};
 use crate::error::Error;
 use crate::source::Source;
 
@@ -55,22 +55,22 @@ impl AliasGroup {
         })
     }
 
-    /// Moves the value of each alias in `table` to its current name. The value keeps its place, so
+    /// Moves the value of each alias in `table` to its current name. The value keeps its location, so
     /// that errors point at what the user wrote.
-    fn rename_in(&'static self, table: &mut BTreeMap<String, Node>) -> Result<(), Error> {
+    fn rename_in(&'static self, table: &mut BTreeMap<String, TomlNode>) -> Result<(), Error> {
         for alias in self.aliases {
             let Alias { name, key, conversion } = alias;
             let Some(mut node) = table.remove(*name) else { continue };
             if let Some(other) = table.get(*key) {
                 let problem = format!("`{name}` and `{key}` are two names for the same key");
-                let remedy = format!("remove one of them; `{key}` is set at {}", other.place);
-                return Err(Error::new(problem, remedy).at(&node.place));
+                let remedy = format!("remove one of them; `{key}` is set at {}", other.location);
+                return Err(Error::new(problem, remedy).at(&node.location));
             }
             if let Some(conversion) = conversion {
                 let converted = conversion.apply(name, node.value);
-                node.value = converted.map_err(|error| error.at(&node.place))?;
+                node.value = converted.map_err(|error| error.at(&node.location))?;
             }
-            node.place = node.place.written_as(alias);
+            node.location = node.location.written_as(alias);
             table.insert((*key).to_owned(), node);
         }
         Ok(())
@@ -81,11 +81,11 @@ impl AliasGroup {
 ///
 /// NVIDIA's names apply only to labels whose base scheme is NVIDIA's DCQCN. One layer may choose the
 /// base and another set a parameter, which is why this takes all the layers at once.
-pub(crate) fn resolve(layers: &mut [Node]) -> Result<(), Error> {
+pub(crate) fn resolve(layers: &mut [TomlNode]) -> Result<(), Error> {
     let mut bases = BTreeMap::new();
     for layer in layers.iter_mut() {
         for (label, table) in scheme_tables(layer) {
-            if let Some(Value::Text(base)) = table.get("base").map(|node| &node.value) {
+            if let Some(Value::String(base)) = table.get("base").map(|node| &node.value) {
                 bases.insert(label.clone(), base.clone());
             }
         }
@@ -109,7 +109,7 @@ pub(crate) fn resolve(layers: &mut [Node]) -> Result<(), Error> {
 }
 
 /// Returns each label in `layer` with its `[scheme.<label>]` table.
-fn scheme_tables(layer: &mut Node) -> impl Iterator<Item = (&String, &mut Node)> {
+fn scheme_tables(layer: &mut TomlNode) -> impl Iterator<Item = (&String, &mut TomlNode)> {
     let tables = match layer.get_mut("scheme").map(|node| &mut node.value) {
         Some(Value::Table(tables)) => Some(tables),
         _ => None,
@@ -118,7 +118,7 @@ fn scheme_tables(layer: &mut Node) -> impl Iterator<Item = (&String, &mut Node)>
 }
 
 /// Rewrites the former names in `node`, which is at `path`, and in the tables below it.
-fn resolve_former_names(node: &mut Node, path: &[&str]) -> Result<(), Error> {
+fn resolve_former_names(node: &mut TomlNode, path: &[&str]) -> Result<(), Error> {
     let Value::Table(table) = &mut node.value else { return Ok(()) };
     if let Some(group) = FORMER_NAMES.iter().find(|group| group.occurs_at(path)) {
         group.rename_in(table)?;
@@ -159,7 +159,7 @@ pub fn canonical_key(key: &str) -> String {
 /// Parses a scenario's `text` and gives every key its current name, so that the resolved scenarios
 /// of different versions can be compared. Nothing else about the scenario is checked.
 pub fn canonical_table(text: &str) -> Result<toml::Table, Error> {
-    let mut layers = [Node::parse(&Source::file(Path::new("scenario.toml"), text.to_owned()))?];
+    let mut layers = [TomlNode::parse(&Source::file(Path::new("scenario.toml"), text.to_owned()))?];
     resolve(&mut layers)?;
     toml::Table::deserialize(&layers[0])
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use fabric_model::units::Rate;
 
 use super::{Alias, AliasGroup};
-use crate::document::{Node, UNSET, Value};
+use crate::document::{TomlNode, UNSET, Value};
 use crate::error::Error;
 
 /// `dcqcn-paper` is a different algorithm, in which NVIDIA's parameters have no exact counterparts.
@@ -62,14 +62,14 @@ pub(crate) const FIXED_PARAMETERS: [FixedParameter; 3] = [
 ];
 
 /// Removes the fixed parameters from a DCQCN table, and refuses any that is not at its default.
-pub(super) fn remove_fixed_parameters(table: &mut BTreeMap<String, Node>) -> Result<(), Error> {
+pub(super) fn remove_fixed_parameters(table: &mut BTreeMap<String, TomlNode>) -> Result<(), Error> {
     for FixedParameter { name, default, behaviour } in FIXED_PARAMETERS {
         if let Some(node) = table.remove(name)
-            && !matches!(node.value, Value::Whole(value) if value == default.into())
+            && !matches!(node.value, Value::Integer(value) if value == default.into())
         {
             let problem = format!("`{name}` cannot be changed, because in this model {behaviour}");
             let remedy = format!("leave it out, or give NVIDIA's default, {default}");
-            return Err(Error::new(problem, remedy).at(&node.place));
+            return Err(Error::new(problem, remedy).at(&node.location));
         }
     }
     Ok(())
@@ -102,23 +102,23 @@ impl Conversion {
     /// passed on where the key that it sets will refuse it.
     pub(super) fn apply(self, name: &str, value: Value) -> Result<Value, Error> {
         let bare_number = match &value {
-            Value::Whole(number) => Some(*number as f64),
-            Value::Real(number) => Some(*number),
-            Value::Text(text) => text.trim().parse().ok(),
+            Value::Integer(number) => Some(*number as f64),
+            Value::Float(number) => Some(*number),
+            Value::String(text) => text.trim().parse().ok(),
             _ => None,
         };
         match (self, bare_number) {
             (Self::Flag, _) => match value {
-                Value::Truth(_) => Ok(value),
-                Value::Whole(flag @ (0 | 1)) => Ok(Value::Truth(flag == 1)),
+                Value::Boolean(_) => Ok(value),
+                Value::Integer(flag @ (0 | 1)) => Ok(Value::Boolean(flag == 1)),
                 _ => Err(Error::new(format!("`{name}` is a flag"), "write 0 or 1")),
             },
-            (Self::In1024ths, _) => Ok(Value::Real(in_1024ths(name, &value, "initial_alpha")?)),
+            (Self::In1024ths, _) => Ok(Value::Float(in_1024ths(name, &value, "initial_alpha")?)),
             (Self::ComplementIn1024ths, _) => {
-                Ok(Value::Real(1.0 - in_1024ths(name, &value, "gain")?))
+                Ok(Value::Float(1.0 - in_1024ths(name, &value, "gain")?))
             }
             (Self::RateOrOff, _) if bare_number == Some(0.0) || is_zero_rate(&value) => {
-                Ok(Value::Text(UNSET.to_owned()))
+                Ok(Value::String(UNSET.to_owned()))
             }
             (Self::Count, _) | (_, None) => Ok(value),
             (Self::Time, Some(number)) => with_unit(name, number, "microseconds", 1.0, "us"),
@@ -147,13 +147,13 @@ impl Conversion {
 }
 
 fn is_zero_rate(value: &Value) -> bool {
-    matches!(value, Value::Text(text) if text.parse().is_ok_and(|rate: Rate| rate.as_bps() == 0.0))
+    matches!(value, Value::String(text) if text.parse().is_ok_and(|rate: Rate| rate.as_bps() == 0.0))
 }
 
 /// Reads the NIC's fixed-point form of the fraction that we call `key`.
 fn in_1024ths(name: &str, value: &Value, key: &str) -> Result<f64, Error> {
     match value {
-        Value::Whole(number @ 0..=1024) => Ok(*number as f64 / 1024.0),
+        Value::Integer(number @ 0..=1024) => Ok(*number as f64 / 1024.0),
         _ => Err(Error::new(
             format!("`{name}` counts 1024ths, as on the NIC"),
             format!("write a whole number from 0 to 1024, or give a fraction as `{key}`"),
@@ -172,7 +172,7 @@ fn with_unit(
 ) -> Result<Value, Error> {
     let quantity = format!("{}{unit}", number * scale);
     if number == 0.0 {
-        return Ok(Value::Text(quantity));
+        return Ok(Value::String(quantity));
     }
     let remedy = format!("the NIC counts {nic_unit}, so for its {number} write \"{quantity}\"");
     Err(Error::new(format!("`{name}` needs a unit"), remedy))

@@ -12,46 +12,49 @@ use serde::Deserialize;
 use toml::de::{DeTable, DeValue};
 
 use crate::error::Error;
-use crate::source::{Place, Source};
+use crate::source::{Location, Source};
 
 /// The value that leaves an optional key unset, since TOML has no null.
 pub(crate) const UNSET: &str = "none";
 
-/// A value, and the place of its key.
+/// A value, and the location of its key.
 #[derive(Debug, Clone)]
-pub(crate) struct Node {
-    pub place: Place,
+pub(crate) struct TomlNode {
+    pub location: Location,
     pub value: Value,
 }
 
 #[derive(Debug, Clone)]
 pub(crate) enum Value {
-    Table(BTreeMap<String, Node>),
-    List(Vec<Node>),
-    Text(String),
-    Whole(i128),
+    Table(BTreeMap<String, TomlNode>),
+    Array(Vec<TomlNode>),
+    String(String),
+    Integer(i128),
     /// Always finite.
-    Real(f64),
-    Truth(bool),
+    Float(f64),
+    Boolean(bool),
 }
 
-impl Node {
+impl TomlNode {
     /// An empty table.
-    pub fn table(place: &Place) -> Self {
-        Self::new(place, Value::Table(BTreeMap::new()))
+    pub fn table(location: &Location) -> Self {
+        Self::new(location, Value::Table(BTreeMap::new()))
     }
 
-    pub fn text(place: &Place, text: &str) -> Self {
-        Self::new(place, Value::Text(text.to_owned()))
+    pub fn text(location: &Location, text: &str) -> Self {
+        Self::new(location, Value::String(text.to_owned()))
     }
 
-    pub fn new(place: &Place, value: Value) -> Self {
-        Self { place: place.clone(), value }
+    pub fn new(location: &Location, value: Value) -> Self {
+        Self { location: location.clone(), value }
     }
 
     /// A table that holds only this node, under `key`.
     pub fn under(self, key: &str) -> Self {
-        Self { place: self.place.clone(), value: Value::Table([(key.to_owned(), self)].into()) }
+        Self {
+            location: self.location.clone(),
+            value: Value::Table([(key.to_owned(), self)].into()),
+        }
     }
 
     /// Parses a whole file.
@@ -60,59 +63,62 @@ impl Node {
         const MAX_BYTES: usize = 16 << 20;
         if source.text().len() > MAX_BYTES {
             let remedy = "move messages to a flow file, and faults to a `fault_file`";
-            return Err(Error::new("this is over 16 MiB of TOML", remedy).at(&source.place(0..0)));
+            return Err(
+                Error::new("this is over 16 MiB of TOML", remedy).at(&source.location(0..0))
+            );
         }
         let table = DeTable::parse(source.text()).map_err(|error| {
             let remedy = "mend the TOML; text and quantities need quotes, as in rate = \"100Gbps\"";
-            Error::new(error.message(), remedy).at(&source.place(error.span().unwrap_or(0..0)))
+            Error::new(error.message(), remedy).at(&source.location(error.span().unwrap_or(0..0)))
         })?;
-        Self::convert(&DeValue::Table(table.into_inner()), 0..0, &|span| source.place(span))
+        Self::convert(&DeValue::Table(table.into_inner()), 0..0, &|span| source.location(span))
     }
 
     /// Parses the value of a flag: TOML, or else a string without its quotes.
-    pub fn parse_value(text: &str, place: &Place) -> Result<Self, Error> {
+    pub fn parse_value(text: &str, location: &Location) -> Result<Self, Error> {
         match DeValue::parse(text) {
-            Ok(value) => Self::convert(value.get_ref(), 0..0, &|_| place.clone()),
-            Err(_) => Ok(Self::text(place, text)),
+            Ok(value) => Self::convert(value.get_ref(), 0..0, &|_| location.clone()),
+            Err(_) => Ok(Self::text(location, text)),
         }
     }
 
     fn convert(
         value: &DeValue,
         span: Range<usize>,
-        place_of: &dyn Fn(Range<usize>) -> Place,
+        location_of: &dyn Fn(Range<usize>) -> Location,
     ) -> Result<Self, Error> {
-        let place = place_of(span);
-        let refuse = |problem: &str, remedy: &str| Error::new(problem, remedy).at(&place);
+        let location = location_of(span);
+        let refuse = |problem: &str, remedy: &str| Error::new(problem, remedy).at(&location);
         let bad_number =
             || refuse("this number is too large or is not a number", "write a finite number");
         let value = match value {
             DeValue::Table(table) => {
                 let entries = table.iter().map(|(key, value)| {
-                    let node = Self::convert(value.get_ref(), key.span(), place_of)?;
+                    let node = Self::convert(value.get_ref(), key.span(), location_of)?;
                     Ok((key.get_ref().to_string(), node))
                 });
                 Value::Table(entries.collect::<Result<_, Error>>()?)
             }
             DeValue::Array(items) => {
-                let items = items.iter().map(|it| Self::convert(it.get_ref(), it.span(), place_of));
-                Value::List(items.collect::<Result<_, _>>()?)
+                let items =
+                    items.iter().map(|it| Self::convert(it.get_ref(), it.span(), location_of));
+                Value::Array(items.collect::<Result<_, _>>()?)
             }
-            DeValue::String(text) => Value::Text(text.to_string()),
+            DeValue::String(text) => Value::String(text.to_string()),
             DeValue::Integer(digits) => {
                 let number = i128::from_str_radix(digits.as_str(), digits.radix());
-                Value::Whole(number.map_err(|_| bad_number())?)
+                Value::Integer(number.map_err(|_| bad_number())?)
             }
             DeValue::Float(digits) => {
                 let number = digits.as_str().parse().ok().filter(|real: &f64| real.is_finite());
-                Value::Real(number.ok_or_else(bad_number)?)
+                Value::Float(number.ok_or_else(bad_number)?)
             }
-            DeValue::Boolean(truth) => Value::Truth(*truth),
+            DeValue::Boolean(truth) => Value::Boolean(*truth),
             DeValue::Datetime(_) => {
                 return Err(refuse("no key takes a date", "write a duration, such as \"20ms\""));
             }
         };
-        Ok(Self { place, value })
+        Ok(Self { location, value })
     }
 
     /// Lays `upper` over this node. Tables merge key by key; anything else is replaced.
@@ -128,7 +134,7 @@ impl Node {
                     }
                 }
             }
-            (Value::List(items), Value::Table(upper)) => {
+            (Value::Array(items), Value::Table(upper)) => {
                 for (key, node) in upper {
                     match key.parse::<usize>() {
                         Ok(index) if index < items.len() => items[index].merge(node)?,
@@ -137,7 +143,7 @@ impl Node {
                             let count = items.len();
                             let problem = format!("`{key}` picks no item from a list of {count}");
                             let remedy = "number the item, from 0, as in `reads.0.count`";
-                            return Err(Error::new(problem, remedy).at(&node.place));
+                            return Err(Error::new(problem, remedy).at(&node.location));
                         }
                     }
                 }
@@ -148,11 +154,11 @@ impl Node {
     }
 
     /// The keys and values of a table.
-    pub fn entries(&self) -> Result<&BTreeMap<String, Node>, Error> {
+    pub fn entries(&self) -> Result<&BTreeMap<String, TomlNode>, Error> {
         match &self.value {
             Value::Table(entries) => Ok(entries),
             _ => Err(Error::new("this must be a table", "write [name], with its keys below it")
-                .at(&self.place)),
+                .at(&self.location)),
         }
     }
 
@@ -175,7 +181,7 @@ impl Node {
     /// The items of the list at `key`, if there is one.
     pub fn items(&self, key: &str) -> &[Self] {
         match self.get(key).map(|node| &node.value) {
-            Some(Value::List(items)) => items,
+            Some(Value::Array(items)) => items,
             _ => &[],
         }
     }
@@ -192,7 +198,7 @@ impl Node {
     /// Refuses a table with a key that is not `known`.
     pub fn allow_only(&self, known: &[String]) -> Result<(), Error> {
         match self.entries()?.iter().find(|(key, _)| !known.contains(key)) {
-            Some((key, node)) => Err(Error::unknown("key", key, known).at(&node.place)),
+            Some((key, node)) => Err(Error::unknown("key", key, known).at(&node.location)),
             None => Ok(()),
         }
     }
@@ -202,16 +208,16 @@ impl Node {
         self.get(key).map(T::deserialize).transpose()
     }
 
-    /// The place of `key`, or of this table if the key has its default.
-    pub fn place_of(&self, key: &str) -> &Place {
-        &self.get(key).unwrap_or(self).place
+    /// The location of `key`, or of this table if the key has its default.
+    pub fn location_of(&self, key: &str) -> &Location {
+        &self.get(key).unwrap_or(self).location
     }
 
     /// Points at the first of the keys of `invalid` that is set, or else at this table. A key set by
     /// a flag comes first, since the file probably worked without it.
-    pub fn blame(&self, invalid: Invalid) -> Error {
+    pub fn locate_error(&self, invalid: Invalid) -> Error {
         let set = invalid.keys.iter().filter_map(|key| self.get(key));
-        let culprit = set.min_by_key(|node| !node.place.is_flag()).unwrap_or(self);
-        Error::from(invalid).at(&culprit.place)
+        let cause = set.min_by_key(|node| !node.location.is_flag()).unwrap_or(self);
+        Error::from(invalid).at(&cause.location)
     }
 }

@@ -6,10 +6,10 @@ use serde::de::{
     DeserializeSeed, Deserializer, Error as _, IntoDeserializer, MapAccess, SeqAccess, Visitor,
 };
 
-use super::{Node, UNSET, Value};
+use super::{TomlNode, UNSET, Value};
 use crate::error::Error;
 
-impl<'de> Deserializer<'de> for &'de Node {
+impl<'de> Deserializer<'de> for &'de TomlNode {
     type Error = Error;
 
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
@@ -17,7 +17,7 @@ impl<'de> Deserializer<'de> for &'de Node {
             Value::Table(entries) => {
                 visitor.visit_map(Entries { rest: entries.iter(), value: None })
             }
-            Value::List(items) => {
+            Value::Array(items) => {
                 let mut list = Items(items.iter());
                 visitor.visit_seq(&mut list).and_then(|value| match list.0.len() {
                     0 => Ok(value),
@@ -26,21 +26,21 @@ impl<'de> Deserializer<'de> for &'de Node {
                     }
                 })
             }
-            Value::Text(text) => visitor.visit_borrowed_str(text),
-            &Value::Whole(number) => match (u64::try_from(number), i64::try_from(number)) {
+            Value::String(text) => visitor.visit_borrowed_str(text),
+            &Value::Integer(number) => match (u64::try_from(number), i64::try_from(number)) {
                 (Ok(number), _) => visitor.visit_u64(number),
                 (_, Ok(number)) => visitor.visit_i64(number),
                 _ => Err(Error::new("this number is too large", "use a smaller one")),
             },
-            &Value::Real(number) => visitor.visit_f64(number),
-            &Value::Truth(truth) => visitor.visit_bool(truth),
+            &Value::Float(number) => visitor.visit_f64(number),
+            &Value::Boolean(truth) => visitor.visit_bool(truth),
         };
-        result.map_err(|error| error.at(&self.place))
+        result.map_err(|error| error.at(&self.location))
     }
 
     fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
         match &self.value {
-            Value::Text(text) if text == UNSET => visitor.visit_none(),
+            Value::String(text) if text == UNSET => visitor.visit_none(),
             _ => visitor.visit_some(self),
         }
     }
@@ -71,13 +71,13 @@ impl<'de> Deserializer<'de> for &'de Node {
         visitor: V,
     ) -> Result<V::Value, Error> {
         let result = match &self.value {
-            Value::Text(text) => visitor.visit_enum(text.as_str().into_deserializer()),
+            Value::String(text) => visitor.visit_enum(text.as_str().into_deserializer()),
             _ => Err(Error::new(
                 "this must be a word",
                 format!("use one of: {}", choices.join(", ")),
             )),
         };
-        result.map_err(|error| error.at(&self.place))
+        result.map_err(|error| error.at(&self.location))
     }
 
     serde::forward_to_deserialize_any! {
@@ -87,11 +87,11 @@ impl<'de> Deserializer<'de> for &'de Node {
 }
 
 /// A type that converts what it has read fails outside `deserialize_any`, so it needs this too.
-fn read_at<'de, S: DeserializeSeed<'de>>(node: &'de Node, seed: S) -> Result<S::Value, Error> {
-    seed.deserialize(node).map_err(|error| error.at(&node.place))
+fn read_at<'de, S: DeserializeSeed<'de>>(node: &'de TomlNode, seed: S) -> Result<S::Value, Error> {
+    seed.deserialize(node).map_err(|error| error.at(&node.location))
 }
 
-struct Items<'de>(std::slice::Iter<'de, Node>);
+struct Items<'de>(std::slice::Iter<'de, TomlNode>);
 
 impl<'de> SeqAccess<'de> for Items<'de> {
     type Error = Error;
@@ -105,9 +105,9 @@ impl<'de> SeqAccess<'de> for Items<'de> {
 }
 
 struct Entries<'de> {
-    rest: btree_map::Iter<'de, String, Node>,
+    rest: btree_map::Iter<'de, String, TomlNode>,
     /// The value of the key that was read last.
-    value: Option<&'de Node>,
+    value: Option<&'de TomlNode>,
 }
 
 impl<'de> MapAccess<'de> for Entries<'de> {
@@ -120,7 +120,7 @@ impl<'de> MapAccess<'de> for Entries<'de> {
         let Some((key, node)) = self.rest.next() else { return Ok(None) };
         self.value = Some(node);
         let key = seed.deserialize(key.as_str().into_deserializer());
-        key.map(Some).map_err(|error: Error| error.at(&node.place))
+        key.map(Some).map_err(|error: Error| error.at(&node.location))
     }
 
     fn next_value_seed<V: DeserializeSeed<'de>>(&mut self, seed: V) -> Result<V::Value, Error> {

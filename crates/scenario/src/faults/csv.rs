@@ -11,7 +11,7 @@ use serde::de::value::StrDeserializer;
 use super::{Kind, Listed};
 use crate::error::Error;
 use crate::flows::start;
-use crate::source::{MAX_WORDS, Source, whole};
+use crate::source::{MAX_TOKENS, Source, whole};
 
 const HEADER: &str = "at_ns,kind,a,b,for_ns";
 
@@ -33,7 +33,7 @@ pub(super) fn read(source: &Arc<Source>, topology: &Topology) -> Result<Vec<Faul
 
 /// No field can hold a comma, so quotes have nothing to protect.
 fn fields(line: &str) -> Vec<&str> {
-    line.split(',').take(MAX_WORDS).map(|field| field.trim().trim_matches('"')).collect()
+    line.split(',').take(MAX_TOKENS).map(|field| field.trim().trim_matches('"')).collect()
 }
 
 fn listed(line: &str) -> Result<Listed, Error> {

@@ -11,7 +11,7 @@ use fabric_model::units::{Duration, Time};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::document::Node;
+use crate::document::TomlNode;
 use crate::error::Error;
 use crate::inputs::Inputs;
 use crate::keys::one;
@@ -84,23 +84,26 @@ impl Faults {
     /// The faults that no seed changes, checked against `topology`.
     pub fn import(
         &mut self,
-        root: &Node,
+        root: &TomlNode,
         topology: &Topology,
         inputs: &mut Inputs,
     ) -> Result<Vec<Fault>, Error> {
         let mut faults = Vec::new();
         for (listed, table) in self.faults.iter().zip(root.items("faults")) {
-            faults.extend(listed.expand(topology).map_err(|invalid| table.blame(invalid))?);
-            require_few(faults.len()).map_err(|error| error.at(&table.place))?;
+            faults.extend(listed.expand(topology).map_err(|invalid| table.locate_error(invalid))?);
+            require_few(faults.len()).map_err(|error| error.at(&table.location))?;
         }
         let mut drawn = 0;
         for (random, table) in self.random_faults.iter().zip(root.items("random_faults")) {
-            random.validate(topology).map_err(|invalid| table.blame(invalid))?;
+            random.validate(topology).map_err(|invalid| table.locate_error(invalid))?;
             drawn += random.count as usize;
-            require_few(faults.len() + drawn).map_err(|error| error.at(&table.place))?;
+            require_few(faults.len() + drawn).map_err(|error| error.at(&table.location))?;
         }
         if let Some(name) = &mut self.fault_file {
-            faults.extend(csv::read(&inputs.import(name, root.place_of("fault_file"))?, topology)?);
+            faults.extend(csv::read(
+                &inputs.import(name, root.location_of("fault_file"))?,
+                topology,
+            )?);
         }
         Ok(faults)
     }

@@ -22,7 +22,7 @@ pub(super) struct RandomFaults {
     kinds: Vec<Kind>,
     /// What they strike. A link between a host and a switch counts as the host's.
     #[serde(default)]
-    strike: Victims,
+    strike: Targets,
     /// None begins before this.
     #[serde(default)]
     start: Duration,
@@ -38,7 +38,7 @@ pub(super) struct RandomFaults {
 /// What random faults strike.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
-enum Victims {
+enum Targets {
     /// Hosts and switches, with equal chances however few the switches are.
     #[default]
     Both,
@@ -86,7 +86,7 @@ impl RandomFaults {
     fn groups(&self, topology: &Topology) -> Vec<Vec<NodeId>> {
         let linked = topology.nodes().filter(|&node| !topology.ports(node).is_empty());
         let (hosts, switches): (Vec<_>, Vec<_>) = linked.partition(|&node| topology.is_host(node));
-        let groups = [(hosts, Victims::Switches), (switches, Victims::Hosts)].into_iter();
+        let groups = [(hosts, Targets::Switches), (switches, Targets::Hosts)].into_iter();
         let wanted = groups.filter(|(group, unless)| !group.is_empty() && self.strike != *unless);
         wanted.map(|(group, _)| group).collect()
     }

@@ -10,10 +10,10 @@ use fabric_model::units::{Bytes, Duration};
 use fabric_model::workload::{Dependency, DependencyList, Flow, Message};
 use rayon::prelude::*;
 
-use super::{FlowFile, Listing, priority, start};
+use super::{FlowCollector, FlowFile, priority, start};
 use crate::error::Error;
 use crate::loads::Tags;
-use crate::source::{Place, Source, whole};
+use crate::source::{Location, Source, whole};
 use crate::topology::reach;
 
 const COLUMNS: [&str; 8] = ["id", "src", "dst", "bytes", "start_ns", "priority", "after", "tag"];
@@ -22,8 +22,8 @@ const REQUIRED: [&str; 4] = ["src", "dst", "bytes", "start_ns"];
 /// Where each of [`COLUMNS`] is in a row.
 type Layout = [Option<usize>; COLUMNS.len()];
 
-/// Rows are parsed side by side, in pieces of about so many bytes.
-const PIECE_BYTES: usize = 1 << 16;
+/// Rows are parsed in parallel, in chunks of about this many bytes.
+const CHUNK_BYTES: usize = 1 << 16;
 const SHORTEST_ROW: &str = "0,1,0,0";
 
 /// The rows in part of a file, but for the blank ones.
@@ -33,67 +33,69 @@ struct Rows<'a> {
     reader: csv::Reader<&'a [u8]>,
 }
 
-/// Some rows, and their places in the listing. Flows are parsed straight into those, since one
-/// thread would take longer to copy them there than all take to parse them.
-struct Room<'a> {
+/// One chunk of rows, and the slots that the collector has set aside for its flows. Flows are parsed
+/// straight into their slots, because one thread would take longer to copy them there than all
+/// threads take to parse them.
+struct ChunkSlots<'a> {
     span: Range<usize>,
     flows: &'a mut [Flow],
     offsets: &'a mut [usize],
 }
 
-/// What was in the rows of a room, up to the first mistake.
+/// What the rows of one chunk held, up to the first error.
 #[derive(Default)]
-struct Piece {
+struct ParsedChunk {
     count: usize,
     tags: Tags,
-    mistake: Option<Error>,
+    error: Option<Error>,
 }
 
 pub(super) fn read(
     source: &Arc<Source>,
     file: &FlowFile,
-    listing: &mut Listing,
+    collector: &mut FlowCollector,
 ) -> Result<(), Error> {
     let (mut rows, mut header) = (Rows::of(source, 0..source.text().len()), StringRecord::new());
     let Some(offset) = rows.read(&mut header)? else { return Ok(()) };
-    let layout @ [id_column, ..] = layout(&header, &source.line_at(offset), listing)?;
+    let layout @ [id_column, ..] = layout(&header, &source.line_at(offset), collector)?;
     let spans = split(source.text(), rows.offset());
-    let sizes: Vec<_> = spans.par_iter().map(|it| most_rows(&source.text()[it.clone()])).collect();
-    let (first, topology) = (listing.flows.len(), listing.topology);
-    let parse = |room: Room<'_>| {
-        let (mut piece, rows) = (Piece::default(), Rows::of(source, room.span.clone()));
-        piece.mistake = piece.fill(room, rows, header.len(), &layout, file, topology).err();
-        piece
+    let sizes: Vec<_> = spans.par_iter().map(|it| max_rows(&source.text()[it.clone()])).collect();
+    let (first, topology) = (collector.flows.len(), collector.topology);
+    let parse = |slots: ChunkSlots<'_>| {
+        let (mut parsed, rows) = (ParsedChunk::default(), Rows::of(source, slots.span.clone()));
+        parsed.error = parsed.fill(slots, rows, header.len(), &layout, file, topology).err();
+        parsed
     };
-    let pieces: Vec<_> = make_rooms(spans, &sizes, listing).into_par_iter().map(parse).collect();
+    let parsed_chunks: Vec<_> =
+        split_into_chunks(spans, &sizes, collector).into_par_iter().map(parse).collect();
 
-    let (mut room_start, mut end) = (first, first);
-    for (Piece { count, tags, mistake }, size) in pieces.into_iter().zip(sizes) {
-        let tags: Vec<_> = Vec::from(tags).iter().map(|tag| listing.tags.id(tag)).collect();
-        for place in room_start..room_start + count {
-            if place != end {
-                listing.flows.swap(place, end);
-                listing.offsets.swap(place, end);
+    let (mut chunk_start, mut end) = (first, first);
+    for (ParsedChunk { count, tags, error }, size) in parsed_chunks.into_iter().zip(sizes) {
+        let tags: Vec<_> = Vec::from(tags).iter().map(|tag| collector.tags.id(tag)).collect();
+        for position in chunk_start..chunk_start + count {
+            if position != end {
+                collector.flows.swap(position, end);
+                collector.offsets.swap(position, end);
             }
-            let message = &mut listing.flows[end].message;
+            let message = &mut collector.flows[end].message;
             message.tag = tags[message.tag.0 as usize];
             if id_column.is_none() {
-                message.id = listing.next_id;
+                message.id = collector.next_id;
             }
             let message = *message;
-            listing.admit(message).map_err(|error| error.at(&listing.place_of(end)))?;
+            collector.admit(message).map_err(|error| error.at(&collector.location_of(end)))?;
             end += 1;
         }
-        mistake.map_or(Ok(()), Err)?;
-        room_start += size;
+        error.map_or(Ok(()), Err)?;
+        chunk_start += size;
     }
-    listing.flows.truncate(end);
-    listing.offsets.truncate(end);
+    collector.flows.truncate(end);
+    collector.offsets.truncate(end);
     Ok(())
 }
 
 /// No more sound rows than this are in `text`. Most often there are just so many.
-fn most_rows(text: &str) -> usize {
+fn max_rows(text: &str) -> usize {
     let is_break = |byte: u8| (byte == b'\n') | (byte == b'\r');
     let with_earlier = text.bytes().zip(text.bytes().skip(1));
     let later_lines = with_earlier.filter(|&(earlier, byte)| is_break(earlier) & !is_break(byte));
@@ -101,12 +103,12 @@ fn most_rows(text: &str) -> usize {
     lines.min(text.len() / SHORTEST_ROW.len())
 }
 
-/// Adds rooms of these `sizes` to the end of the `listing`.
-fn make_rooms<'a>(
+/// Sets aside slots at the end of the `collector`, for chunks of these `sizes`.
+fn split_into_chunks<'a>(
     spans: Vec<Range<usize>>,
     sizes: &[usize],
-    Listing { flows, offsets, .. }: &'a mut Listing,
-) -> Vec<Room<'a>> {
+    FlowCollector { flows, offsets, .. }: &'a mut FlowCollector,
+) -> Vec<ChunkSlots<'a>> {
     let (first, total) = (flows.len(), sizes.iter().sum());
     let (id, priority, tag) = (MessageId(0), Priority::default(), TagId(0));
     let message = Message { id, dst: NodeId(0), bytes: Bytes::ZERO, priority, tag };
@@ -117,17 +119,17 @@ fn make_rooms<'a>(
         || offsets.par_extend(rayon::iter::repeat_n(0, total)),
     );
     let (mut flows, mut offsets) = (&mut flows[first..], &mut offsets[first..]);
-    let room = |(span, &size)| {
+    let slots = |(span, &size)| {
         let (flows, offsets) = flows.split_off_mut(..size).zip(offsets.split_off_mut(..size))?;
-        Some(Room { span, flows, offsets })
+        Some(ChunkSlots { span, flows, offsets })
     };
-    spans.into_iter().zip(sizes).map_while(room).collect()
+    spans.into_iter().zip(sizes).map_while(slots).collect()
 }
 
 /// Cuts `text` between rows, from `start` on. A line break may be within quotes, so a file with
 /// any stays whole.
 fn split(text: &str, mut start: usize) -> Vec<Range<usize>> {
-    let least = if text[start..].contains('"') { text.len() } else { PIECE_BYTES };
+    let least = if text[start..].contains('"') { text.len() } else { CHUNK_BYTES };
     let mut spans = Vec::new();
     while start < text.len() {
         let from = text.ceil_char_boundary(start + least);
@@ -166,10 +168,10 @@ impl<'a> Rows<'a> {
     }
 }
 
-impl Piece {
+impl ParsedChunk {
     fn fill(
         &mut self,
-        room: Room<'_>,
+        slots: ChunkSlots<'_>,
         mut rows: Rows<'_>,
         length: usize,
         layout: &Layout,
@@ -187,18 +189,22 @@ impl Piece {
             }
             let flow = flow(&row, layout, file, &mut self.tags).map_err(here)?;
             reach::check_pair(topology, flow.src, flow.message.dst).map_err(here)?;
-            (room.flows[self.count], room.offsets[self.count]) = (flow, offset);
+            (slots.flows[self.count], slots.offsets[self.count]) = (flow, offset);
             self.count += 1;
         }
         Ok(())
     }
 }
 
-fn layout(header: &StringRecord, place: &Place, listing: &mut Listing) -> Result<Layout, Error> {
+fn layout(
+    header: &StringRecord,
+    location: &Location,
+    collector: &mut FlowCollector,
+) -> Result<Layout, Error> {
     let names: Vec<_> = header.iter().map(str::trim).collect();
     let refuse = |problem| {
         Error::new(problem, format!("start the file with the header {}", COLUMNS.join(",")))
-            .at(place)
+            .at(location)
     };
     for column in COLUMNS {
         match names.iter().filter(|&&name| name == column).count() {
@@ -211,7 +217,9 @@ fn layout(header: &StringRecord, place: &Place, listing: &mut Listing) -> Result
     }
     let others: Vec<_> = names.iter().copied().filter(|name| !COLUMNS.contains(name)).collect();
     if !others.is_empty() {
-        listing.warnings.push(format!("{place}: ignoring unknown columns: {}", others.join(", ")));
+        collector
+            .warnings
+            .push(format!("{location}: ignoring unknown columns: {}", others.join(", ")));
     }
     Ok(COLUMNS.map(|column| names.iter().position(|&name| name == column)))
 }

@@ -4,7 +4,7 @@ use fabric_model::units::Duration;
 use fabric_model::workload::{Dependency, Flow, FlowList};
 
 use crate::error::Error;
-use crate::source::Place;
+use crate::source::Location;
 
 #[derive(Clone, Copy)]
 enum Visit {
@@ -14,13 +14,16 @@ enum Visit {
     Done(Duration),
 }
 
-/// `place_of` finds the line of the flow at a position.
-pub(super) fn check(flows: &FlowList, place_of: impl Fn(usize) -> Place) -> Result<(), Error> {
+/// `location_of` finds the line of the flow at a position.
+pub(super) fn check(
+    flows: &FlowList,
+    location_of: impl Fn(usize) -> Location,
+) -> Result<(), Error> {
     if let Some(position) = flows.first_duplicate() {
         let id = flows[position].message.id;
-        let first = place_of(flows.position(id).expect("a flow has it"));
+        let first = location_of(flows.position(id).expect("a flow has it"));
         let problem = format!("duplicate id {id}, first used at {first}");
-        return Err(Error::new(problem, "give each flow its own id").at(&place_of(position)));
+        return Err(Error::new(problem, "give each flow its own id").at(&location_of(position)));
     }
 
     // Depth first, on a stack of our own: a chain can be millions long. Each entry is a flow, how
@@ -33,7 +36,8 @@ pub(super) fn check(flows: &FlowList, place_of: impl Fn(usize) -> Place) -> Resu
         }
         while let Some((position, done, latest)) = path.last_mut() {
             let (position, flow) = (*position, &flows[*position]);
-            let refuse = |problem, remedy| Err(Error::new(problem, remedy).at(&place_of(position)));
+            let refuse =
+                |problem, remedy| Err(Error::new(problem, remedy).at(&location_of(position)));
             visits[position] = Visit::OnPath;
             // A flow that waits for a step waits for nothing else, and is checked with the steps.
             let Some(Dependency::Delivered(id)) = flow.after.get(*done) else {

@@ -1,13 +1,13 @@
 //! The `key value` pairs that end a line of a connection matrix or a schedule.
 
 use crate::error::Error;
-use crate::source::Word;
+use crate::source::Token;
 
 /// The values of `keys`, each of which may be among `words` once, in any order.
 pub(super) fn read<'a, const N: usize>(
-    words: &[Word<'a>],
+    words: &[Token<'a>],
     keys: [&str; N],
-) -> Result<[Option<Word<'a>>; N], Error> {
+) -> Result<[Option<Token<'a>>; N], Error> {
     let mut values = [None; N];
     for pair in words.chunks(2) {
         let value = pair.get(1).copied();

@@ -6,9 +6,9 @@ use fabric_model::ids::NodeId;
 use fabric_model::units::Bytes;
 use fabric_model::workload::{Flow, Message};
 
-use super::{FlowFile, Listing, priority, start};
+use super::{FlowCollector, FlowFile, priority, start};
 use crate::error::Error;
-use crate::source::{MAX_WORDS, Source, Word};
+use crate::source::{MAX_TOKENS, Source, Token};
 
 const RECORD: &str = "<src> <dst> <priority> <port> <bytes> <start in seconds>";
 
@@ -16,7 +16,7 @@ const RECORD: &str = "<src> <dst> <priority> <port> <bytes> <start in seconds>";
 pub(super) fn read(
     source: &Arc<Source>,
     file: &FlowFile,
-    listing: &mut Listing,
+    collector: &mut FlowCollector,
 ) -> Result<(), Error> {
     let mut lines = source.lines();
     let remedy = "start with the number of flows, a CSV header, `Nodes` or `num_ranks`";
@@ -28,12 +28,12 @@ pub(super) fn read(
     let (mut found, mut usual_length, mut fields) = (0, None, Vec::new());
     for line in lines.take(declared) {
         fields.clear();
-        fields.extend(line.words().take(MAX_WORDS));
+        fields.extend(line.words().take(MAX_TOKENS));
         // A record cut off after its fifth field must not pass for one of conweave's.
         let usual_length = *usual_length.get_or_insert(fields.len().clamp(5, 6));
         line.read(|_| {
-            let flow = record(&fields, usual_length, file, listing)?;
-            listing.add(flow, line.offset())
+            let flow = record(&fields, usual_length, file, collector)?;
+            collector.add(flow, line.offset())
         })?;
         found += 1;
     }
@@ -45,7 +45,7 @@ pub(super) fn read(
     let problem = format!("the file ends after {found} of its {declared} flows");
     if found > 0 && declared / 10 == found && source.text().ends_with('\n') {
         let guess = "taking the count's last digit for a stray one";
-        listing.warnings.push(format!("{}: {problem}; {guess}", header.place()));
+        collector.warnings.push(format!("{}: {problem}; {guess}", header.location()));
         return Ok(());
     }
     let remedy = "if it was truncated, copy it again; otherwise mend the count on its first line";
@@ -53,10 +53,10 @@ pub(super) fn read(
 }
 
 fn record(
-    fields: &[Word],
+    fields: &[Token],
     usual_length: usize,
     file: &FlowFile,
-    listing: &mut Listing,
+    collector: &mut FlowCollector,
 ) -> Result<Flow, Error> {
     let (src, dst, class, bytes, seconds) = match *fields {
         [src, dst, class, port, bytes, seconds] if usual_length == 6 => {
@@ -72,11 +72,11 @@ fn record(
     };
     let src = NodeId(src.whole("a host's id")?);
     let message = Message {
-        id: listing.next_id,
+        id: collector.next_id,
         dst: NodeId(dst.whole("a host's id")?),
         bytes: Bytes(bytes.whole("a number of bytes")?),
         priority: class.read(priority)?,
-        tag: listing.tags.id(&file.tag),
+        tag: collector.tags.id(&file.tag),
     };
     let delay = seconds.read(|text| start(text, "s"))?;
     Ok(Flow { src, message, delay, after: Default::default() })

@@ -19,11 +19,11 @@ use fabric_model::workload::{Flow, FlowList, Message, Traffic};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::document::Node;
+use crate::document::TomlNode;
 use crate::error::Error;
 use crate::inputs::{Inputs, is_csv};
 use crate::loads::Tags;
-use crate::source::{Place, Source, whole};
+use crate::source::{Location, Source, whole};
 use crate::topology::reach;
 use htsim::StartUnit;
 use ranks::Ranks;
@@ -53,7 +53,7 @@ fn default_tag() -> String {
 }
 
 /// The flows read so far.
-struct Listing<'a> {
+struct FlowCollector<'a> {
     topology: &'a Topology,
     warnings: &'a mut Vec<String>,
     tags: Tags,
@@ -69,54 +69,62 @@ struct Listing<'a> {
 
 /// Reads and checks the `files`, each of which comes with its table.
 pub(crate) fn import<'a>(
-    files: impl Iterator<Item = (&'a mut FlowFile, &'a Node)>,
+    files: impl Iterator<Item = (&'a mut FlowFile, &'a TomlNode)>,
     topology: &Topology,
     inputs: &mut Inputs,
     warnings: &mut Vec<String>,
 ) -> Result<Traffic, Error> {
     let (tags, flows, steps, sources, offsets) = Default::default();
-    let mut listing =
-        Listing { topology, warnings, tags, flows, steps, sources, offsets, next_id: MessageId(0) };
+    let mut collector = FlowCollector {
+        topology,
+        warnings,
+        tags,
+        flows,
+        steps,
+        sources,
+        offsets,
+        next_id: MessageId(0),
+    };
     for (file, table) in files {
-        let source = inputs.import(&mut file.file, table.place_of("file"))?;
-        listing.sources.push((listing.flows.len(), source.clone()));
-        read(&source, file, table, &mut listing)?;
+        let source = inputs.import(&mut file.file, table.location_of("file"))?;
+        collector.sources.push((collector.flows.len(), source.clone()));
+        read(&source, file, table, &mut collector)?;
     }
-    let flows = FlowList::from(std::mem::take(&mut listing.flows));
-    let check = || dependencies::check(&flows, |position| listing.place_of(position));
+    let flows = FlowList::from(std::mem::take(&mut collector.flows));
+    let check = || dependencies::check(&flows, |position| collector.location_of(position));
     rayon::join(check, || rayon::join(|| flows.totals(), || flows.index())).0?;
-    let steps = listing.steps.finish(&flows)?;
-    Ok(Traffic { tags: listing.tags.into(), loads: Vec::new(), flows: flows.into(), steps })
+    let steps = collector.steps.finish(&flows)?;
+    Ok(Traffic { tags: collector.tags.into(), loads: Vec::new(), flows: flows.into(), steps })
 }
 
 /// Tells the format by how the file starts, since a pipe or a copy may have any name.
 fn read(
     source: &Arc<Source>,
     file: &FlowFile,
-    table: &Node,
-    listing: &mut Listing,
+    table: &TomlNode,
+    collector: &mut FlowCollector,
 ) -> Result<(), Error> {
-    let ranks = Ranks::of(file, table, listing.topology)?;
+    let ranks = Ranks::of(file, table, collector.topology)?;
     let misplaced = |key: &str, formats: &str| {
         let problem = format!("`{key}` applies only to {formats}");
-        Err(Error::new(problem, "remove it").at(table.place_of(key)))
+        Err(Error::new(problem, "remove it").at(table.location_of(key)))
     };
     if htsim::recognises(source) {
-        htsim::read(source, file, &ranks, listing)
+        htsim::read(source, file, &ranks, collector)
     } else if file.start_unit.is_some() {
         misplaced("start_unit", "connection matrices")
     } else if goal::recognises(source) {
-        goal::read(source, file, &ranks, listing)
+        goal::read(source, file, &ranks, collector)
     } else if file.hosts.is_some() {
         misplaced("hosts", "connection matrices and GOAL schedules")
     } else if is_csv(source) {
-        csv::read(source, file, listing)
+        csv::read(source, file, collector)
     } else {
-        hpcc::read(source, file, listing)
+        hpcc::read(source, file, collector)
     }
 }
 
-impl Listing<'_> {
+impl FlowCollector<'_> {
     /// Adds the `flow` that is written at `offset` in the latest file.
     fn add(&mut self, flow: Flow, offset: usize) -> Result<(), Error> {
         reach::check_pair(self.topology, flow.src, flow.message.dst)?;
@@ -142,7 +150,7 @@ impl Listing<'_> {
         Ok(())
     }
 
-    fn place_of(&self, position: usize) -> Place {
+    fn location_of(&self, position: usize) -> Location {
         let begun = self.sources.partition_point(|&(first, _)| first <= position);
         self.sources[begun - 1].1.line_at(self.offsets[position])
     }

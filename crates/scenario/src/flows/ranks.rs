@@ -4,9 +4,9 @@ use fabric_model::ids::NodeId;
 use fabric_model::topology::Topology;
 
 use super::FlowFile;
-use crate::document::Node;
+use crate::document::TomlNode;
 use crate::error::Error;
-use crate::source::Word;
+use crate::source::Token;
 use crate::topology::reach;
 
 /// The host of each rank. They are all different.
@@ -14,16 +14,16 @@ pub(super) struct Ranks(Vec<NodeId>);
 
 impl Ranks {
     /// The hosts that `file` lists in its `table`, or else all of them in order.
-    pub fn of(file: &FlowFile, table: &Node, topology: &Topology) -> Result<Self, Error> {
+    pub fn of(file: &FlowFile, table: &TomlNode, topology: &Topology) -> Result<Self, Error> {
         let Some(list) = &file.hosts else { return Ok(Self(topology.hosts().collect())) };
         let hosts = reach::check_list(topology, list);
-        hosts.map(Self).map_err(|error| error.at(table.place_of("hosts")))
+        hosts.map(Self).map_err(|error| error.at(table.location_of("hosts")))
     }
 
     /// Reads one of the `count` ranks that the file declares, and finds its host.
-    pub fn read(&self, word: Word, count: u32) -> Result<(u32, NodeId), Error> {
+    pub fn read(&self, word: Token, count: u32) -> Result<(u32, NodeId), Error> {
         let rank: u32 = word.whole("a rank or node number")?;
-        let refuse = |problem, remedy| Error::new(problem, remedy).at(&word.place());
+        let refuse = |problem, remedy| Error::new(problem, remedy).at(&word.location());
         if rank >= count {
             let problem = format!("{rank} is not among the {count} that the file declares");
             return Err(refuse(problem, "count from 0, or raise the number in the header"));

@@ -6,12 +6,12 @@ use fabric_model::workload::{Action, Dependency, Flow, MatchKey, Step, StepId};
 use rustc_hash::FxHashMap;
 
 use crate::error::Error;
-use crate::source::{Place, Word};
+use crate::source::{Location, Token};
 
 #[derive(Default)]
 pub(super) struct Steps {
     steps: Vec<Step>,
-    places: Vec<Place>,
+    locations: Vec<Location>,
     names: u32,
 }
 
@@ -25,14 +25,14 @@ impl Steps {
     /// Adds a step for what is written at `origin`, and returns the dependency that it is done.
     pub fn add(
         &mut self,
-        origin: Word,
+        origin: Token,
         host: NodeId,
         after: impl IntoIterator<Item = Dependency>,
         action: Action,
     ) -> Dependency {
         let after = after.into_iter().collect();
         self.steps.push(Step { host, after, delay: Duration::ZERO, action });
-        self.places.push(origin.place());
+        self.locations.push(origin.location());
         Dependency::Done(StepId(self.steps.len() as u32 - 1))
     }
 
@@ -47,23 +47,23 @@ impl Steps {
     /// Refuses steps that could not be done however the `flows` were timed.
     pub fn finish(mut self, flows: &[Flow]) -> Result<Vec<Step>, Error> {
         let mut total = Duration::ZERO;
-        for (step, place) in self.steps.iter_mut().zip(&self.places) {
+        for (step, location) in self.steps.iter_mut().zip(&self.locations) {
             step.after.sort_unstable();
             step.after.dedup();
             total += step.delay;
             if total > Duration::MAX_INPUT {
                 let problem = "by here, the computing of all ranks adds up to over 11 days";
-                return Err(Error::new(problem, "`calc` is in nanoseconds").at(place));
+                return Err(Error::new(problem, "`calc` is in nanoseconds").at(location));
             }
         }
         if let Some(position) = first_without_a_token(&self.steps) {
             let remedy = "add a send with its source and tag, or remove it";
             let error = Error::new("no send is left to match this receive", remedy);
-            return Err(error.at(&self.places[position]));
+            return Err(error.at(&self.locations[position]));
         }
         if let Some(position) = first_stuck(&self.steps, flows) {
             let problem = "this can never happen, because of a cycle in what it waits for";
-            return Err(Error::new(problem, "break the cycle").at(&self.places[position]));
+            return Err(Error::new(problem, "break the cycle").at(&self.locations[position]));
         }
         Ok(self.steps)
     }

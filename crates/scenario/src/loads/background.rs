@@ -9,10 +9,10 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::hosts::{Hosts, Placement};
-use super::pool::Claim;
+use super::pool::HostRequest;
 use super::sizes::Distribution;
-use super::{Draft, check_end};
-use crate::document::Node;
+use super::{TrafficBuilder, check_end};
+use crate::document::TomlNode;
 use crate::error::Error;
 use crate::inputs::Inputs;
 use crate::topology::reach;
@@ -55,40 +55,45 @@ fn default_tag() -> String {
 }
 
 /// Adds a load for each of `all`, whose `tables` are in the same order. No load may follow them.
-pub(super) fn add_all(all: &[Background], tables: &[Node], draft: &mut Draft) -> Result<(), Error> {
+pub(super) fn add_all(
+    all: &[Background],
+    tables: &[TomlNode],
+    builder: &mut TrafficBuilder,
+) -> Result<(), Error> {
     let mut placed = Vec::new();
     for (load, table) in all.iter().zip(tables) {
-        let hosts = load.hosts(draft).map_err(|error| error.at(table.place_of("hosts")))?;
+        let hosts = load.hosts(builder).map_err(|error| error.at(table.location_of("hosts")))?;
         placed.push((load, table, hosts));
     }
     let id_stride = placed.iter().map(|(_, _, hosts)| hosts.len() as u64).sum();
     for (load, table, hosts) in placed {
-        let blame = |invalid| table.blame(invalid);
-        let plan = load.plan(id_stride).map_err(blame)?;
-        let ids = most_messages(&plan, draft.topology).map_err(blame)?.saturating_mul(id_stride);
-        let added = draft
+        let locate_error = |invalid| table.locate_error(invalid);
+        let plan = load.plan(id_stride).map_err(locate_error)?;
+        let ids =
+            max_messages(&plan, builder.topology).map_err(locate_error)?.saturating_mul(id_stride);
+        let added = builder
             .id_after(ids)
-            .and_then(|_| draft.add(&load.tag, load.priority, hosts, LoadKind::Background(plan)));
-        added.map_err(|error| error.at(&table.place))?;
+            .and_then(|_| builder.add(&load.tag, load.priority, hosts, LoadKind::Background(plan)));
+        added.map_err(|error| error.at(&table.location))?;
     }
     Ok(())
 }
 
 impl Background {
-    pub fn import(&mut self, table: &Node, inputs: &mut Inputs) -> Result<(), Error> {
+    pub fn import(&mut self, table: &TomlNode, inputs: &mut Inputs) -> Result<(), Error> {
         self.sizes.as_mut().map_or(Ok(()), |sizes| sizes.import(table, inputs))
     }
 
-    pub fn claim(&self) -> Claim<'_> {
-        Claim { hosts: &self.hosts, placement: self.placement, copies: 1 }
+    pub fn request(&self) -> HostRequest<'_> {
+        HostRequest { hosts: &self.hosts, placement: self.placement, copies: 1 }
     }
 
-    fn hosts(&self, draft: &mut Draft) -> Result<Vec<NodeId>, Error> {
-        let hosts = draft.pool.take(self.claim())?;
+    fn hosts(&self, builder: &mut TrafficBuilder) -> Result<Vec<NodeId>, Error> {
+        let hosts = builder.pool.take(self.request())?;
         require(hosts.len() >= 2, "hosts", "at least 2 hosts")?;
         let group = if self.pairs { 2 } else { hosts.len() };
         require(hosts.len().is_multiple_of(group), "hosts", "an even number, to make pairs")?;
-        hosts.chunks(group).try_for_each(|group| reach::check_all(draft.topology, group))?;
+        hosts.chunks(group).try_for_each(|group| reach::check_all(builder.topology, group))?;
         Ok(hosts)
     }
 
@@ -124,7 +129,7 @@ impl Background {
 }
 
 /// More messages than any host will start, wherever the seed has placed the load.
-fn most_messages(plan: &workload::Background, topology: &Topology) -> Result<u64, Invalid> {
+fn max_messages(plan: &workload::Background, topology: &Topology) -> Result<u64, Invalid> {
     let rates = topology.hosts().map(|host| topology.capacity(host));
     let offered = |span| rates.map(|rate| rate.bytes_in(span)).fold(0.0, f64::max) * plan.load;
     let per_nanosecond = offered(Duration::from_nanos(1)) / plan.sizes.mean();

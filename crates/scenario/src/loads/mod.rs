@@ -4,9 +4,9 @@ mod background;
 mod hosts;
 mod pool;
 mod reads;
+mod size_list;
 mod sizes;
 mod stragglers;
-mod sweep;
 mod tags;
 mod training;
 
@@ -22,11 +22,11 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use tags::Tags;
 
-use crate::document::Node;
+use crate::document::TomlNode;
 use crate::error::Error;
 use crate::inputs::Inputs;
 use background::Background;
-use pool::Pool;
+use pool::HostPool;
 use reads::Reads;
 use training::Training;
 
@@ -53,9 +53,9 @@ pub(crate) struct Generators {
 }
 
 /// The loads of one seed, as far as they have been drawn.
-struct Draft<'a> {
+struct TrafficBuilder<'a> {
     topology: &'a Topology,
-    pool: Pool<'a>,
+    pool: HostPool<'a>,
     tags: Tags,
     loads: Vec<Load>,
     next_id: u64,
@@ -64,7 +64,7 @@ struct Draft<'a> {
 
 impl Generators {
     /// Reads the files that the loads name.
-    pub fn import(&mut self, root: &Node, inputs: &mut Inputs) -> Result<(), Error> {
+    pub fn import(&mut self, root: &TomlNode, inputs: &mut Inputs) -> Result<(), Error> {
         let mut loads = self.background.iter_mut().zip(root.items("background"));
         loads.try_for_each(|(load, table)| load.import(table, inputs))
     }
@@ -72,33 +72,33 @@ impl Generators {
     /// Draws the loads. Their ids and tags follow those of the `listed` flows, which are left out.
     pub fn generate(
         &self,
-        root: &Node,
+        root: &TomlNode,
         topology: &Topology,
         listed: &Traffic,
         nic: &NicSettings,
         seed: u64,
     ) -> Result<Traffic, Error> {
-        let claims = (self.training.iter().map(Training::claim))
-            .chain(self.reads.iter().flat_map(Reads::claims))
-            .chain(self.background.iter().map(Background::claim));
-        let mut draft = Draft {
+        let requests = (self.training.iter().map(Training::request))
+            .chain(self.reads.iter().flat_map(Reads::requests))
+            .chain(self.background.iter().map(Background::request));
+        let mut builder = TrafficBuilder {
             topology,
-            pool: Pool::new(topology, claims, Random::new(seed, "placement", 0)),
+            pool: HostPool::new(topology, requests, Random::new(seed, "placement", 0)),
             tags: Tags::starting_with(&listed.tags),
             loads: Vec::new(),
             next_id: listed.flows.totals().next_id,
             messages: 0,
         };
         for (jobs, table) in self.training.iter().zip(root.items("training")) {
-            jobs.add_to(&mut draft, table, nic.qps.per_pair(), seed)?;
+            jobs.add_to(&mut builder, table, nic.qps.per_pair(), seed)?;
         }
-        reads::add_all(&self.reads, root.items("reads"), seed, &mut draft)?;
-        background::add_all(&self.background, root.items("background"), &mut draft)?;
-        Ok(Traffic { tags: draft.tags.into(), loads: draft.loads, ..Traffic::default() })
+        reads::add_all(&self.reads, root.items("reads"), seed, &mut builder)?;
+        background::add_all(&self.background, root.items("background"), &mut builder)?;
+        Ok(Traffic { tags: builder.tags.into(), loads: builder.loads, ..Traffic::default() })
     }
 }
 
-impl Draft<'_> {
+impl TrafficBuilder<'_> {
     /// Adds a load, which takes the next ids. Background loads interleave theirs, so each takes
     /// one for each host.
     fn add(

@@ -1,4 +1,4 @@
-//! Deals hosts out to loads.
+//! Assigns hosts to loads.
 
 use std::collections::VecDeque;
 
@@ -12,7 +12,7 @@ use crate::topology::reach;
 
 /// What one load asks for.
 #[derive(Clone, Copy)]
-pub(super) struct Claim<'a> {
+pub(super) struct HostRequest<'a> {
     pub hosts: &'a Hosts,
     pub placement: Placement,
     /// A count of hosts is wanted this many times over.
@@ -20,7 +20,7 @@ pub(super) struct Claim<'a> {
 }
 
 /// The hosts that no load has taken.
-pub(super) struct Pool<'a> {
+pub(super) struct HostPool<'a> {
     topology: &'a Topology,
     packed: VecDeque<NodeId>,
     shuffled: VecDeque<NodeId>,
@@ -28,7 +28,7 @@ pub(super) struct Pool<'a> {
     is_connected: bool,
 }
 
-impl Claim<'_> {
+impl HostRequest<'_> {
     /// How many hosts it draws from the pool.
     fn count(self) -> usize {
         match *self.hosts {
@@ -38,23 +38,23 @@ impl Claim<'_> {
     }
 }
 
-impl<'a> Pool<'a> {
-    /// Sets aside first what `claims` list and then what they pack, so that their order in the
+impl<'a> HostPool<'a> {
+    /// Sets aside first what `requests` list and then what they pack, so that their order in the
     /// file cannot scatter a packed job.
     pub fn new<'c>(
         topology: &'a Topology,
-        claims: impl Iterator<Item = Claim<'c>>,
+        requests: impl Iterator<Item = HostRequest<'c>>,
         mut random: Random,
     ) -> Self {
         let (mut is_listed, mut to_pack) = (vec![false; topology.node_count()], 0usize);
-        for claim in claims {
-            if let Hosts::Listed(list) = claim.hosts {
+        for request in requests {
+            if let Hosts::Listed(list) = request.hosts {
                 for ids in &list.0 {
                     let flags = is_listed.iter_mut().take(*ids.end() as usize + 1);
                     flags.skip(*ids.start() as usize).for_each(|flag| *flag = true);
                 }
-            } else if claim.placement == Placement::Packed {
-                to_pack = to_pack.saturating_add(claim.count());
+            } else if request.placement == Placement::Packed {
+                to_pack = to_pack.saturating_add(request.count());
             }
         }
         let mut free = linked_hosts(topology).filter(|host| !is_listed[host.index()]);
@@ -64,11 +64,11 @@ impl<'a> Pool<'a> {
         Self { topology, packed, shuffled: shuffled.into(), is_connected: false }
     }
 
-    /// The hosts for one of the claims that it was made with. They are all different.
-    pub fn take(&mut self, claim: Claim) -> Result<Vec<NodeId>, Error> {
-        match claim.hosts {
+    /// The hosts for one of the requests that the pool was made with. They are all different.
+    pub fn take(&mut self, request: HostRequest) -> Result<Vec<NodeId>, Error> {
+        match request.hosts {
             Hosts::All => Ok(linked_hosts(self.topology).collect()),
-            Hosts::Count(_) => self.draw(claim.count(), claim.placement),
+            Hosts::Count(_) => self.draw(request.count(), request.placement),
             Hosts::Listed(list) => reach::check_list(self.topology, list),
         }
     }

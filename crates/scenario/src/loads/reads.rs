@@ -11,9 +11,9 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::hosts::{Hosts, Placement};
-use super::pool::Claim;
-use super::{Draft, check_end};
-use crate::document::Node;
+use super::pool::HostRequest;
+use super::{TrafficBuilder, check_end};
+use crate::document::TomlNode;
 use crate::error::Error;
 use crate::keys::one;
 use crate::topology::reach;
@@ -64,30 +64,30 @@ fn default_tag() -> String {
 /// Adds a load for each of `all`, whose `tables` are in the same order.
 pub(super) fn add_all(
     all: &[Reads],
-    tables: &[Node],
+    tables: &[TomlNode],
     seed: u64,
-    draft: &mut Draft,
+    builder: &mut TrafficBuilder,
 ) -> Result<(), Error> {
     let mut total = 0;
     for (number, (reads, table)) in (0..).zip(all.iter().zip(tables)) {
-        let (servers, clients) = reads.hosts(draft, table)?;
+        let (servers, clients) = reads.hosts(builder, table)?;
         total += u64::from(reads.count);
-        reads.check(servers.len(), total).map_err(|invalid| table.blame(invalid))?;
+        reads.check(servers.len(), total).map_err(|invalid| table.locate_error(invalid))?;
         let plan = workload::Reads {
             reads: reads.draw(&clients, Random::new(seed, "reads", number)),
             fan_in: reads.fan_in.unwrap_or(servers.len() as u32),
             bytes: reads.bytes,
         };
-        let added = draft.add(&reads.tag, reads.priority, servers, LoadKind::Reads(plan));
-        added.map_err(|error| error.at(&table.place))?;
+        let added = builder.add(&reads.tag, reads.priority, servers, LoadKind::Reads(plan));
+        added.map_err(|error| error.at(&table.location))?;
     }
     Ok(())
 }
 
 impl Reads {
     /// For its servers and for its clients.
-    pub fn claims(&self) -> [Claim<'_>; 2] {
-        [&self.servers, &self.clients].map(|hosts| Claim {
+    pub fn requests(&self) -> [HostRequest<'_>; 2] {
+        [&self.servers, &self.clients].map(|hosts| HostRequest {
             hosts,
             placement: self.placement,
             copies: 1,
@@ -95,9 +95,13 @@ impl Reads {
     }
 
     /// Its servers and its clients: at least one of each, and no host is both.
-    fn hosts(&self, draft: &mut Draft, table: &Node) -> Result<(Vec<NodeId>, Vec<NodeId>), Error> {
-        let at = |key| move |error: Error| error.at(table.place_of(key));
-        let [servers, clients] = self.claims().map(|claim| draft.pool.take(claim));
+    fn hosts(
+        &self,
+        builder: &mut TrafficBuilder,
+        table: &TomlNode,
+    ) -> Result<(Vec<NodeId>, Vec<NodeId>), Error> {
+        let at = |key| move |error: Error| error.at(table.location_of(key));
+        let [servers, clients] = self.requests().map(|request| builder.pool.take(request));
         let (mut servers, mut clients) =
             (servers.map_err(at("servers"))?, clients.map_err(at("clients"))?);
 
@@ -121,7 +125,7 @@ impl Reads {
                 "split the hosts into servers and clients",
             )));
         }
-        reach::check_all(draft.topology, &[&servers[..], &clients].concat())
+        reach::check_all(builder.topology, &[&servers[..], &clients].concat())
             .map_err(at("servers"))?;
         Ok((servers, clients))
     }

@@ -9,10 +9,10 @@ use serde::de::value::SeqAccessDeserializer;
 use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::document::Node;
+use crate::document::TomlNode;
 use crate::error::Error;
 use crate::inputs::Inputs;
-use crate::source::{MAX_WORDS, Place, Word};
+use crate::source::{Location, MAX_TOKENS, Token};
 
 const FORMS: &str = "the path of a file, or points such as [[\"1kB\", 0], [\"1MB\", 100]]";
 
@@ -29,14 +29,14 @@ pub(super) struct Distribution {
 
 impl Distribution {
     /// Reads its file, if it has one, and checks its points. It is the `sizes` of `table`.
-    pub fn import(&mut self, table: &Node, inputs: &mut Inputs) -> Result<(), Error> {
-        let place = table.place_of("sizes");
+    pub fn import(&mut self, table: &TomlNode, inputs: &mut Inputs) -> Result<(), Error> {
+        let location = table.location_of("sizes");
         let Some(file) = &mut self.file else {
-            return check(&self.points, |at| table.items("sizes")[at].place.clone(), place);
+            return check(&self.points, |at| table.items("sizes")[at].location.clone(), location);
         };
-        let source = inputs.import(file, place)?;
+        let source = inputs.import(file, location)?;
         self.points = source.lines().map(point).collect::<Result<_, _>>()?;
-        let line = |at| source.lines().nth(at).expect("each point has a line").place();
+        let line = |at| source.lines().nth(at).expect("each point has a line").location();
         check(&self.points, line, &source.last_line())
     }
 
@@ -45,10 +45,12 @@ impl Distribution {
     }
 }
 
-fn point(line: Word) -> Result<Point, Error> {
-    let [size, percent] = line.words().take(MAX_WORDS).collect::<Vec<_>>()[..] else {
+fn point(line: Token) -> Result<Point, Error> {
+    let [size, percent] = line.words().take(MAX_TOKENS).collect::<Vec<_>>()[..] else {
         let remedy = "write <bytes> <cumulative percent>";
-        return Err(Error::not_a(line.text, "a point of a distribution", remedy).at(&line.place()));
+        return Err(
+            Error::not_a(line.text, "a point of a distribution", remedy).at(&line.location())
+        );
     };
     let size = Bytes(size.whole("a number of bytes")?);
     let percent = percent.read(|text| {
@@ -57,10 +59,14 @@ fn point(line: Word) -> Result<Point, Error> {
     Ok((size, percent))
 }
 
-fn check(points: &[Point], place_of: impl Fn(usize) -> Place, end: &Place) -> Result<(), Error> {
+fn check(
+    points: &[Point],
+    location_of: impl Fn(usize) -> Location,
+    end: &Location,
+) -> Result<(), Error> {
     let mut before = (Bytes::ZERO, 0.0);
     for (position, &(size, percent)) in points.iter().enumerate() {
-        let refuse = |problem, remedy| Err(Error::new(problem, remedy).at(&place_of(position)));
+        let refuse = |problem, remedy| Err(Error::new(problem, remedy).at(&location_of(position)));
         if position == 0 && percent != 0.0 {
             return refuse("the first point is not at 0%", "start with the smallest size and 0");
         }

@@ -9,11 +9,11 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::hosts::{Hosts, Placement};
-use super::pool::Claim;
+use super::pool::HostRequest;
+use super::size_list::SizeList;
 use super::stragglers::Stragglers;
-use super::sweep::Sweep;
-use super::{Draft, check_end};
-use crate::document::Node;
+use super::{TrafficBuilder, check_end};
+use crate::document::TomlNode;
 use crate::error::Error;
 use crate::keys::one;
 use crate::topology::reach;
@@ -36,14 +36,14 @@ pub(super) struct Training {
     /// How. Unset, it is a ring, or direct for an all-to-all.
     #[serde(default)]
     algorithm: Option<Algorithm>,
-    /// How many copies of the algorithm share the buffer, each on connections of its own.
+    /// How many copies of the algorithm share the buffer, each on queue pairs of its own.
     #[serde(default = "one::<u8>")]
     channels: u8,
     /// The most that a tree sends in one message.
     #[serde(default = "default_chunk")]
     chunk: Bytes,
     /// The size of the whole buffer, or several sizes to run one after another.
-    bytes: Sweep,
+    bytes: SizeList,
     /// How many times each size is run.
     #[serde(default = "one::<u32>")]
     iterations: u32,
@@ -73,29 +73,29 @@ fn default_tag() -> String {
 }
 
 impl Training {
-    pub fn claim(&self) -> Claim<'_> {
-        Claim { hosts: &self.ranks, placement: self.placement, copies: self.jobs }
+    pub fn request(&self) -> HostRequest<'_> {
+        HostRequest { hosts: &self.ranks, placement: self.placement, copies: self.jobs }
     }
 
     /// Adds a load for each job.
     pub fn add_to(
         &self,
-        draft: &mut Draft,
-        table: &Node,
+        builder: &mut TrafficBuilder,
+        table: &TomlNode,
         connections: u16,
         seed: u64,
     ) -> Result<(), Error> {
-        let at_ranks = |error: Error| error.at(table.place_of("ranks"));
-        let hosts = draft.pool.take(self.claim()).map_err(at_ranks)?;
-        self.check(hosts.len()).map_err(|invalid| table.blame(invalid))?;
+        let at_ranks = |error: Error| error.at(table.location_of("ranks"));
+        let hosts = builder.pool.take(self.request()).map_err(at_ranks)?;
+        self.check(hosts.len()).map_err(|invalid| table.locate_error(invalid))?;
         for ranks in hosts.chunks(hosts.len() / self.jobs as usize) {
-            reach::check_all(draft.topology, ranks).map_err(at_ranks)?;
-            let random = Random::new(seed, "stragglers", draft.loads.len() as u64);
+            reach::check_all(builder.topology, ranks).map_err(at_ranks)?;
+            let random = Random::new(seed, "stragglers", builder.loads.len() as u64);
             let job = self
                 .job(ranks.len(), connections, random)
-                .map_err(|invalid| table.blame(invalid))?;
+                .map_err(|invalid| table.locate_error(invalid))?;
             let kind = LoadKind::Collective(job);
-            draft.add(&self.tag, self.priority, ranks.to_vec(), kind).map_err(at_ranks)?;
+            builder.add(&self.tag, self.priority, ranks.to_vec(), kind).map_err(at_ranks)?;
         }
         Ok(())
     }

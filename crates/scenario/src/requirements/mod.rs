@@ -10,7 +10,7 @@ use std::borrow::Cow;
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::document::{Node, UNSET, Value};
+use crate::document::{TomlNode, UNSET, Value};
 use crate::error::Error;
 
 pub use key::MetricKey;
@@ -96,17 +96,17 @@ impl Requirement {
 pub(crate) struct Requirements(pub Vec<Requirement>);
 
 impl Requirements {
-    pub fn read(table: &Node) -> Result<Self, Error> {
+    pub fn read(table: &TomlNode) -> Result<Self, Error> {
         let mut requirements = Vec::new();
         for (name, node) in table.entries()? {
             match &node.value {
                 Value::Table(limits) => {
                     for (metric, node) in limits {
                         let read = read_for_load(name, metric, node);
-                        requirements.extend(read.map_err(|error| error.at(&node.place))?);
+                        requirements.extend(read.map_err(|error| error.at(&node.location))?);
                     }
                 }
-                _ => requirements.extend(read_one(name, node).map_err(|it| it.at(&node.place))?),
+                _ => requirements.extend(read_one(name, node).map_err(|it| it.at(&node.location))?),
             }
         }
         requirements.sort_by_key(Requirement::key);
@@ -119,7 +119,7 @@ impl Requirements {
 }
 
 /// Reads one line of the table of requirements for the load with this `tag`.
-fn read_for_load(tag: &str, name: &str, node: &Node) -> Result<Option<Requirement>, Error> {
+fn read_for_load(tag: &str, name: &str, node: &TomlNode) -> Result<Option<Requirement>, Error> {
     match (Metric::named(tag), Metric::named(name)) {
         (Some(metric), None) => {
             let remedy = format!("the load's tag comes first, as in {name}.{metric}");
@@ -133,15 +133,15 @@ fn read_for_load(tag: &str, name: &str, node: &Node) -> Result<Option<Requiremen
     }
 }
 
-fn read_one(name: &str, node: &Node) -> Result<Option<Requirement>, Error> {
+fn read_one(name: &str, node: &TomlNode) -> Result<Option<Requirement>, Error> {
     let metric = Metric::named(name).ok_or_else(|| {
         Error::unknown("metric", name, &Vec::from_iter(Metric::ALL.iter().map(|it| it.name())))
     })?;
     let written = match &node.value {
-        Value::Text(text) if text == LIFTED => return Ok(None),
-        Value::Text(text) => text.clone(),
-        Value::Whole(number) => number.to_string(),
-        Value::Real(number) => number.to_string(),
+        Value::String(text) if text == LIFTED => return Ok(None),
+        Value::String(text) => text.clone(),
+        Value::Integer(number) => number.to_string(),
+        Value::Float(number) => number.to_string(),
         _ => {
             let remedy = format!("write {name} = \"{}\"", example(metric));
             return Err(Error::new("this is not a limit", remedy));

@@ -4,7 +4,7 @@ use fabric_model::ids::TagId;
 use fabric_model::workload::{LoadKind, Traffic};
 
 use super::{Metric, Requirement};
-use crate::document::Node;
+use crate::document::TomlNode;
 use crate::error::Error;
 
 /// A flow file may have a tag for every message, so an error lists no more than this many.
@@ -13,7 +13,7 @@ const MAX_TAGS_LISTED: usize = 20;
 /// `generated` has the tags of all loads, and `listed` has the messages of the flow files.
 pub(crate) fn check_named_loads(
     requirements: &[Requirement],
-    root: &Node,
+    root: &TomlNode,
     generated: &Traffic,
     listed: &Traffic,
 ) -> Result<(), Error> {
@@ -21,7 +21,7 @@ pub(crate) fn check_named_loads(
         let Some(tag) = &requirement.load else { continue };
         let table = &root.get("requirements").unwrap_or(root).entries()?[tag];
         let Some(position) = generated.tags.iter().position(|known| known == tag) else {
-            return Err(unknown_tag(requirement, tag, &generated.tags).at(&table.place));
+            return Err(unknown_tag(requirement, tag, &generated.tags).at(&table.location));
         };
         let id = TagId(position as u32);
         let has = |is_kind: fn(&LoadKind) -> bool| {
@@ -48,7 +48,7 @@ pub(crate) fn check_named_loads(
             let problem = format!("the load `{tag}` has no `{metric}`, which only {needed} have");
             let remedy = "name another load, or limit a metric that every load has, such as \
                           `last_delivery` or `slowdown_p99`";
-            return Err(Error::new(problem, remedy).at(table.place_of(metric.name())));
+            return Err(Error::new(problem, remedy).at(table.location_of(metric.name())));
         }
     }
     Ok(())

@@ -13,7 +13,7 @@ pub(crate) use reference::all_keys;
 pub use reference::settings_reference;
 
 use crate::document::UNSET;
-use crate::file::Whole;
+use crate::file::FullScenario;
 use crate::keys::keys_of;
 
 /// The JSON Schema of a scenario file.
@@ -25,12 +25,12 @@ pub fn schema() -> Schema {
 
 /// The schema with each key under its current name only, which is how the reference lists them.
 fn schema_without_aliases() -> Schema {
-    let mut schema = schemars::schema_for!(Whole);
+    let mut schema = schemars::schema_for!(FullScenario);
     schema.insert("description".into(), "A fabric-bench scenario.".into());
     let mut root = schema.to_value();
     describe_schemes(&mut root);
     let mut schema = Schema::try_from(root).expect("it is still an object");
-    RecursiveTransform(speak_toml).transform(&mut schema);
+    RecursiveTransform(adapt_to_toml).transform(&mut schema);
     schema
 }
 
@@ -38,7 +38,7 @@ fn schema_without_aliases() -> Schema {
 fn describe_schemes(root: &mut Json) {
     let refer = |key: String| (key.clone(), json!({ "$ref": format!("#/properties/{key}") }));
     root["$defs"]["Set"] = json!({
-        "description": "Settings for this column alone.",
+        "description": "Settings for this variant alone.",
         "type": "object",
         "properties": Map::from_iter(keys_of::<Settings>().into_iter().map(refer)),
         "additionalProperties": false,
@@ -78,7 +78,7 @@ fn describe_schemes(root: &mut Json) {
 }
 
 /// TOML has no null: an optional key is left out, or set to "none".
-fn speak_toml(schema: &mut Schema) {
+fn adapt_to_toml(schema: &mut Schema) {
     let Some(keywords) = schema.as_object_mut() else { return };
     // A table's default only repeats those of its keys.
     if keywords.get("default").is_some_and(|it| it.is_null() || it.is_object() || it == "") {

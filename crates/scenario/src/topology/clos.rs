@@ -7,7 +7,7 @@ use fabric_model::units::{Duration, Rate};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{CableChange, check_size, checked_cable, usual_delay, usual_rate};
+use super::{LinkOverrides, check_size, checked_cable, default_delay, default_rate};
 use crate::keys::one;
 
 /// A Clos. Ids run through hosts, leaves, spines, then core switches.
@@ -18,7 +18,8 @@ pub(crate) struct Clos {
     hosts_per_leaf: u32,
     /// The leaves in all pods together.
     leaves: u32,
-    /// The spines in all pods together. In three tiers they are the middle one, which is also called aggregation.
+    /// The spine switches in all pods together. In three tiers they are the middle tier, which is
+    /// also called aggregation.
     spines: u32,
     /// The core switches, or 0 for two tiers.
     #[serde(default)]
@@ -34,23 +35,23 @@ pub(crate) struct Clos {
     /// all of group j mod `planes`. By default, the fewest that the uplinks allow.
     planes: Option<u32>,
     /// Every link's rate, unless its tier has its own.
-    #[serde(default = "usual_rate")]
+    #[serde(default = "default_rate")]
     rate: Rate,
     /// Every link's delay, one way, unless its tier has its own.
-    #[serde(default = "usual_delay")]
+    #[serde(default = "default_delay")]
     delay: Duration,
     /// The probability that a link loses a packet, unless its tier has its own.
     #[serde(default)]
     loss: f64,
-    /// What differs between hosts and leaves.
+    /// Overrides for the links between hosts and leaves.
     #[serde(default)]
-    host_leaf: CableChange,
-    /// What differs between leaves and spines.
+    host_leaf: LinkOverrides,
+    /// Overrides for the links between leaves and spines.
     #[serde(default)]
-    leaf_spine: CableChange,
-    /// What differs between spines and core switches.
+    leaf_spine: LinkOverrides,
+    /// Overrides for the links between spines and core switches.
     #[serde(default)]
-    spine_core: CableChange,
+    spine_core: LinkOverrides,
 }
 
 const SIZE_KEYS: &[&str] = &["leaves", "hosts_per_leaf", "spines", "core"];

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use fabric_model::ids::NodeId;
 use fabric_model::topology::{Link, Topology};
 
-use super::{CableChange, check_size, checked_cable};
+use super::{LinkOverrides, check_size, checked_cable};
 use crate::error::Error;
-use crate::source::{Source, Word};
+use crate::source::{Source, Token};
 
 /// Whatever follows the declared links is ignored, as it is by ns-3.
-pub(super) fn read(source: &Arc<Source>, change: CableChange) -> Result<Topology, Error> {
-    let mut words = source.lines().flat_map(Word::words);
+pub(super) fn read(source: &Arc<Source>, change: LinkOverrides) -> Result<Topology, Error> {
+    let mut words = source.lines().flat_map(Token::words);
     let mut next = |part: &str| {
         words.next().ok_or_else(|| {
             let remedy = "if it was cut short, copy it again; otherwise mend its first line: \
@@ -33,7 +33,7 @@ pub(super) fn read(source: &Arc<Source>, change: CableChange) -> Result<Topology
         if std::mem::replace(&mut is_switch[switch.index()], true) {
             let remedy = "list each switch once, and check the count on the first line";
             return Err(
-                Error::new(format!("switch {switch} is listed twice"), remedy).at(&word.place())
+                Error::new(format!("switch {switch} is listed twice"), remedy).at(&word.location())
             );
         }
     }
@@ -49,7 +49,7 @@ pub(super) fn read(source: &Arc<Source>, change: CableChange) -> Result<Topology
             if ports[end.index()] > Topology::MAX_PORTS {
                 let remedy = format!("give it at most {} links", Topology::MAX_PORTS);
                 let error = Error::new(format!("node {end} has too many ports"), remedy);
-                return Err(error.at(&record[0].place()));
+                return Err(error.at(&record[0].location()));
             }
         }
         links.push(link);
@@ -71,20 +71,20 @@ fn check_routes(topology: &Topology) -> Result<(), Error> {
     }
 }
 
-fn node(word: Word, nodes: u64) -> Result<NodeId, Error> {
+fn node(word: Token, nodes: u64) -> Result<NodeId, Error> {
     let id = word.whole("a node's id")?;
     if u64::from(id) < nodes {
         return Ok(NodeId(id));
     }
     let remedy = format!("use an id below {nodes}, the number of nodes on the first line");
-    Err(Error::new(format!("there is no node {id}"), remedy).at(&word.place()))
+    Err(Error::new(format!("there is no node {id}"), remedy).at(&word.location()))
 }
 
-fn link([a, b, rate, delay, loss]: [Word; 5], nodes: u64) -> Result<Link, Error> {
+fn link([a, b, rate, delay, loss]: [Token; 5], nodes: u64) -> Result<Link, Error> {
     let ends = (node(a, nodes)?, node(b, nodes)?);
     if ends.0 == ends.1 {
         let problem = format!("this link joins node {} to itself", ends.0);
-        return Err(Error::new(problem, "join two different nodes").at(&b.place()));
+        return Err(Error::new(problem, "join two different nodes").at(&b.location()));
     }
     let delay = delay.read(|text| Ok(text.parse()?))?;
     let loss = loss.read(|text| match text.parse() {

@@ -12,7 +12,7 @@ use schemars::JsonSchema;
 use serde::de::Error as _;
 use serde::{Deserialize, Serialize};
 
-use crate::document::Node;
+use crate::document::TomlNode;
 use crate::error::Error;
 use crate::inputs::Inputs;
 use clos::Clos;
@@ -20,7 +20,7 @@ use clos::Clos;
 /// Nodes and links.
 #[derive(Debug, Clone, Serialize, JsonSchema)]
 #[serde(tag = "kind", rename_all = "lowercase")]
-pub(crate) enum Shape {
+pub(crate) enum TopologySpec {
     /// Hosts on one switch.
     Star(Star),
     /// A Clos of two or three tiers.
@@ -36,10 +36,10 @@ pub(crate) struct Star {
     /// How many hosts there are.
     hosts: u32,
     /// Every link's rate.
-    #[serde(default = "usual_rate")]
+    #[serde(default = "default_rate")]
     rate: Rate,
     /// Every link's delay, one way.
-    #[serde(default = "usual_delay")]
+    #[serde(default = "default_delay")]
     delay: Duration,
     /// The probability that a link loses a packet.
     #[serde(default)]
@@ -50,7 +50,7 @@ pub(crate) struct Star {
 #[derive(Debug, Clone, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Graph {
-    /// Its path, relative to the scenario file.
+    /// The path of the file, relative to the scenario file.
     file: String,
     /// Replaces every link's rate.
     rate: Option<Rate>,
@@ -60,29 +60,29 @@ pub(crate) struct Graph {
     loss: Option<f64>,
 }
 
-/// What differs for some links.
+/// Overrides of the rate, delay and loss of some links.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
-struct CableChange {
-    /// Their rate.
+struct LinkOverrides {
+    /// The rate of these links.
     rate: Option<Rate>,
-    /// Their delay, one way.
+    /// The one-way delay of these links.
     delay: Option<Duration>,
-    /// Their probability of losing a packet.
+    /// The probability that one of these links loses a packet.
     loss: Option<f64>,
 }
 
-fn usual_rate() -> Rate {
+fn default_rate() -> Rate {
     Rate::from_gbps(100.0)
 }
 
-fn usual_delay() -> Duration {
+fn default_delay() -> Duration {
     Duration::from_micros(1)
 }
 
-impl Shape {
-    /// Looks at `kind` first, because serde forgets places when it reads a tagged enum.
-    pub fn read(table: &Node) -> Result<Self, Error> {
+impl TopologySpec {
+    /// Looks at `kind` first, because serde forgets locations when it reads a tagged enum.
+    pub fn read(table: &TomlNode) -> Result<Self, Error> {
         table.entries()?;
         let rest = table.only(|key| key != "kind");
         let shape = match table.read("kind")? {
@@ -92,19 +92,19 @@ impl Shape {
             Some(other) => Err(Error::unknown("kind", other, &["star", "clos", "file"])),
             None => Err(Error::missing_field("kind")),
         };
-        shape.map_err(|error| error.at(table.place_of("kind")))
+        shape.map_err(|error| error.at(table.location_of("kind")))
     }
 
     /// Builds it, and fills in the defaults that depend on other keys.
-    pub fn build(&mut self, table: &Node, inputs: &mut Inputs) -> Result<Topology, Error> {
-        let blame = |invalid| table.blame(invalid);
+    pub fn build(&mut self, table: &TomlNode, inputs: &mut Inputs) -> Result<Topology, Error> {
+        let locate_error = |invalid| table.locate_error(invalid);
         match self {
-            Self::Star(star) => star.build().map_err(blame),
-            Self::Clos(clos) => clos.build().map_err(blame),
+            Self::Star(star) => star.build().map_err(locate_error),
+            Self::Clos(clos) => clos.build().map_err(locate_error),
             Self::File(Graph { file, rate, delay, loss }) => {
-                let change = CableChange { rate: *rate, delay: *delay, loss: *loss };
-                change.check("").map_err(blame)?;
-                hpcc::read(&inputs.import(file, table.place_of("file"))?, change)
+                let change = LinkOverrides { rate: *rate, delay: *delay, loss: *loss };
+                change.check("").map_err(locate_error)?;
+                hpcc::read(&inputs.import(file, table.location_of("file"))?, change)
             }
         }
     }
@@ -122,7 +122,7 @@ impl Star {
     }
 }
 
-impl CableChange {
+impl LinkOverrides {
     /// Its keys start with `prefix`.
     fn check(self, prefix: &str) -> Result<(), Invalid> {
         let is_moving = self.rate.is_none_or(|rate| rate >= Rate::from_mbps(0.001));
@@ -143,7 +143,7 @@ impl CableChange {
 }
 
 fn checked_cable(rate: Rate, delay: Duration, loss: f64) -> Result<Cable, Invalid> {
-    CableChange { rate: Some(rate), delay: Some(delay), loss: Some(loss) }.check("")?;
+    LinkOverrides { rate: Some(rate), delay: Some(delay), loss: Some(loss) }.check("")?;
     Ok(Cable { rate, delay, loss })
 }
 

@@ -15,9 +15,9 @@ use rustc_hash::FxHashMap;
 
 use super::fields::truncated;
 use super::ranks::Ranks;
-use super::{FlowFile, Listing};
+use super::{FlowCollector, FlowFile};
 use crate::error::Error;
-use crate::source::{Source, Word};
+use crate::source::{Source, Token};
 use syntax::{ANY, Block, Kind, Operation};
 
 /// What the ranks of one file share.
@@ -29,12 +29,12 @@ struct Schedule<'a, 'b> {
     mailbox: u32,
     /// By `cpu`.
     processors: FxHashMap<u32, u32>,
-    listing: &'a mut Listing<'b>,
+    collector: &'a mut FlowCollector<'b>,
 }
 
 /// What others can wait for in an operation.
 #[derive(Clone, Copy)]
-struct Milestones {
+struct OperationEvents {
     start: Dependency,
     end: Dependency,
 }
@@ -48,18 +48,18 @@ pub(super) fn read(
     source: &Arc<Source>,
     file: &FlowFile,
     ranks: &Ranks,
-    listing: &mut Listing,
+    collector: &mut FlowCollector,
 ) -> Result<(), Error> {
     let at_end = |error: Error| error.at(&source.last_line());
     let mut statements = syntax::statements(source);
     let header = statements.next().unwrap_or_default();
-    let [Word { text: "num_ranks", .. }, count] = header[..] else {
-        let place = header.first().map_or(source.last_line(), |word| word.place());
-        return Err(truncated("a schedule starts with `num_ranks N`").at(&place));
+    let [Token { text: "num_ranks", .. }, count] = header[..] else {
+        let location = header.first().map_or(source.last_line(), |word| word.location());
+        return Err(truncated("a schedule starts with `num_ranks N`").at(&location));
     };
     let rank_count = count.whole("a number of ranks")?;
-    let (mailbox, processors) = (listing.steps.new_name(), FxHashMap::default());
-    let mut schedule = Schedule { file, ranks, rank_count, mailbox, processors, listing };
+    let (mailbox, processors) = (collector.steps.new_name(), FxHashMap::default());
+    let mut schedule = Schedule { file, ranks, rank_count, mailbox, processors, collector };
 
     let mut seen = BTreeSet::new();
     while let Some(opening) = statements.next() {
@@ -67,7 +67,7 @@ pub(super) fn read(
         let (rank, host) = ranks.read(block.rank, rank_count)?;
         if !seen.insert(rank) {
             let error = Error::new(format!("rank {rank} has two blocks"), "join them");
-            return Err(error.at(&block.rank.place()));
+            return Err(error.at(&block.rank.location()));
         }
         schedule.add_block(&block, rank, host)?;
     }
@@ -86,17 +86,17 @@ impl Schedule<'_, '_> {
                 && labels.insert(label.text, milestones).is_some()
             {
                 let problem = format!("rank {rank} has two operations labelled `{}`", label.text);
-                return Err(Error::new(problem, "rename one").at(&label.place()));
+                return Err(Error::new(problem, "rename one").at(&label.location()));
             }
         }
-        let find = |label: Word| {
+        let find = |label: Token| {
             let (what, remedy) = ("a label of this rank", "give an operation that label");
             label.read(|text| labels.get(text).ok_or_else(|| Error::not_a(text, what, remedy)))
         };
         for requirement in &block.requirements {
             let (waiter, awaited) = (find(requirement.waiter)?, find(requirement.awaited)?);
             let dependency = if requirement.only_its_start { awaited.start } else { awaited.end };
-            self.listing.steps.edit(waiter.start).after.push(dependency);
+            self.collector.steps.edit(waiter.start).after.push(dependency);
         }
         Ok(())
     }
@@ -106,8 +106,8 @@ impl Schedule<'_, '_> {
         &Operation { verb, cpu, kind, .. }: &Operation,
         rank: u32,
         host: NodeId,
-    ) -> Result<Milestones, Error> {
-        let (mailbox, steps) = (self.mailbox, &mut self.listing.steps);
+    ) -> Result<OperationEvents, Error> {
+        let (mailbox, steps) = (self.mailbox, &mut self.collector.steps);
         let processor = *self.processors.entry(cpu).or_insert_with(|| steps.new_name());
         let time = if let Kind::Calc(time) = kind { time } else { Duration::ZERO };
         let start = steps.add(verb, host, [], Action::Occupy { processor, time });
@@ -126,18 +126,18 @@ impl Schedule<'_, '_> {
                 let (_, dst) = self.ranks.read(to, self.rank_count)?;
                 let put = Action::Put(MatchKey { mailbox, sender: Some(rank), tag: Some(tag) });
                 if dst == host {
-                    return Ok(Milestones { start, end: steps.add(verb, host, [start], put) });
+                    return Ok(OperationEvents { start, end: steps.add(verb, host, [start], put) });
                 }
-                let id = self.listing.next_id;
+                let id = self.collector.next_id;
                 steps.add(verb, dst, [Dependency::Delivered(id)], put);
-                let (priority, tag) = (self.file.priority, self.listing.tags.id(&self.file.tag));
+                let (priority, tag) = (self.file.priority, self.collector.tags.id(&self.file.tag));
                 let message = Message { id, dst, bytes, priority, tag };
                 let after = [start].into_iter().collect();
                 let flow = Flow { src: host, message, delay: Duration::ZERO, after };
-                self.listing.add(flow, verb.offset())?;
+                self.collector.add(flow, verb.offset())?;
                 Dependency::Acked(id)
             }
         };
-        Ok(Milestones { start, end })
+        Ok(OperationEvents { start, end })
     }
 }

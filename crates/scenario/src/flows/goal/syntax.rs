@@ -6,7 +6,7 @@ use fabric_model::units::{Bytes, Duration};
 
 use crate::error::Error;
 use crate::flows::fields::{self, truncated};
-use crate::source::{MAX_WORDS, Source, Word, whole};
+use crate::source::{MAX_TOKENS, Source, Token, whole};
 
 /// What a receive writes for any source or tag.
 pub(super) const ANY: &str = "-1";
@@ -16,35 +16,35 @@ const FORMS: &str = "write `LABEL: send 8b to 1`, `LABEL: recv 8b from 0`, `LABE
 
 /// One rank's block.
 pub(super) struct Block<'a> {
-    pub rank: Word<'a>,
+    pub rank: Token<'a>,
     pub operations: Vec<Operation<'a>>,
     pub requirements: Vec<Requirement<'a>>,
 }
 
 pub(super) struct Operation<'a> {
     /// The word that names its kind.
-    pub verb: Word<'a>,
-    pub label: Option<Word<'a>>,
+    pub verb: Token<'a>,
+    pub label: Option<Token<'a>>,
     pub cpu: u32,
     pub kind: Kind<'a>,
 }
 
 #[derive(Clone, Copy)]
 pub(super) enum Kind<'a> {
-    Send { bytes: Bytes, to: Word<'a>, tag: u64 },
-    Recv { from: Word<'a>, tag: Option<u64> },
+    Send { bytes: Bytes, to: Token<'a>, tag: u64 },
+    Recv { from: Token<'a>, tag: Option<u64> },
     Calc(Duration),
 }
 
 pub(super) struct Requirement<'a> {
-    pub waiter: Word<'a>,
-    pub awaited: Word<'a>,
+    pub waiter: Token<'a>,
+    pub awaited: Token<'a>,
     /// True for `irequires`.
     pub only_its_start: bool,
 }
 
 /// The words of each statement, without comments. A line break or a brace ends one.
-pub(super) fn statements(source: &Arc<Source>) -> impl Iterator<Item = Vec<Word<'_>>> {
+pub(super) fn statements(source: &Arc<Source>) -> impl Iterator<Item = Vec<Token<'_>>> {
     let mut rest = source.all();
     std::iter::from_fn(move || {
         let mut words = Vec::new();
@@ -63,10 +63,10 @@ pub(super) fn statements(source: &Arc<Source>) -> impl Iterator<Item = Vec<Word<
                 let length = text.find(is_break).unwrap_or(text.len());
                 (length.max(first.len_utf8()), !first.is_whitespace())
             };
-            let (piece, after) = rest.split_at(length);
+            let (parsed, after) = rest.split_at(length);
             rest = after;
-            words.extend(is_word.then_some(piece));
-            if "\n{}".contains(first) && !words.is_empty() || words.len() == MAX_WORDS {
+            words.extend(is_word.then_some(parsed));
+            if "\n{}".contains(first) && !words.is_empty() || words.len() == MAX_TOKENS {
                 break;
             }
         }
@@ -76,18 +76,18 @@ pub(super) fn statements(source: &Arc<Source>) -> impl Iterator<Item = Vec<Word<
 
 /// Reads the block that the statement `opening` begins.
 pub(super) fn block<'a>(
-    opening: &[Word<'a>],
-    statements: &mut impl Iterator<Item = Vec<Word<'a>>>,
+    opening: &[Token<'a>],
+    statements: &mut impl Iterator<Item = Vec<Token<'a>>>,
 ) -> Result<Block<'a>, Error> {
-    let &[Word { text: "rank", .. }, rank, Word { text: "{", .. }] = opening else {
+    let &[Token { text: "rank", .. }, rank, Token { text: "{", .. }] = opening else {
         let error = truncated("a rank's block should open here, with `rank N {`");
-        return Err(error.at(&opening[0].place()));
+        return Err(error.at(&opening[0].location()));
     };
     let mut block = Block { rank, operations: Vec::new(), requirements: Vec::new() };
     for words in statements {
         match words[..] {
-            [Word { text: "}", .. }] => return Ok(block),
-            [waiter, Word { text: verb @ ("requires" | "irequires"), .. }, awaited] => {
+            [Token { text: "}", .. }] => return Ok(block),
+            [waiter, Token { text: verb @ ("requires" | "irequires"), .. }, awaited] => {
                 let only_its_start = verb == "irequires";
                 block.requirements.push(Requirement { waiter, awaited, only_its_start });
             }
@@ -97,23 +97,23 @@ pub(super) fn block<'a>(
     Err(truncated(format!("the file ends before the `}}` of rank {}", rank.text)))
 }
 
-fn operation<'a>(words: &[Word<'a>]) -> Result<Operation<'a>, Error> {
+fn operation<'a>(words: &[Token<'a>]) -> Result<Operation<'a>, Error> {
     let (label, words) = match words {
-        [label, Word { text: ":", .. }, rest @ ..] => (Some(*label), rest),
+        [label, Token { text: ":", .. }, rest @ ..] => (Some(*label), rest),
         _ => (None, words),
     };
     let (kind, cpu) = match *words {
-        [Word { text: "send", .. }, size, Word { text: "to", .. }, to, ref rest @ ..] => {
+        [Token { text: "send", .. }, size, Token { text: "to", .. }, to, ref rest @ ..] => {
             let [tag, cpu, _] = fields::read(rest, ["tag", "cpu", "nic"])?;
             (Kind::Send { bytes: size.read(bytes)?, to, tag: number(tag)? }, cpu)
         }
-        [Word { text: "recv", .. }, size, Word { text: "from", .. }, from, ref rest @ ..] => {
+        [Token { text: "recv", .. }, size, Token { text: "from", .. }, from, ref rest @ ..] => {
             size.read(bytes)?;
             let [tag, cpu, _] = fields::read(rest, ["tag", "cpu", "nic"])?;
             let is_any = tag.is_some_and(|tag| tag.text == ANY);
             (Kind::Recv { from, tag: (!is_any).then(|| number(tag)).transpose()? }, cpu)
         }
-        [Word { text: "calc", .. }, time, ref rest @ ..] => {
+        [Token { text: "calc", .. }, time, ref rest @ ..] => {
             let [cpu, _] = fields::read(rest, ["cpu", "nic"])?;
             let nanos: u64 = time.whole("a number of nanoseconds")?;
             (Kind::Calc(time.read(|_| Ok(format!("{nanos}ns").parse()?))?), cpu)
@@ -130,6 +130,6 @@ fn bytes(text: &str) -> Result<Bytes, Error> {
 }
 
 /// A `tag` or `cpu`, which is 0 if it is left out.
-fn number<T: std::str::FromStr + Default>(word: Option<Word>) -> Result<T, Error> {
+fn number<T: std::str::FromStr + Default>(word: Option<Token>) -> Result<T, Error> {
     word.map_or(Ok(T::default()), |word| word.whole("a tag or cpu number"))
 }

@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use super::fields::{self, truncated};
 use super::ranks::Ranks;
-use super::{FlowFile, Listing, start};
+use super::{FlowCollector, FlowFile, start};
 use crate::error::Error;
-use crate::source::{MAX_WORDS, Source, Word};
+use crate::source::{MAX_TOKENS, Source, Token};
 use triggers::Triggers;
 
 const HEADER: [&str; 4] = ["Nodes", "Connections", "Triggers", "Failures"];
@@ -32,16 +32,16 @@ pub(super) enum StartUnit {
 
 /// A line that describes a flow.
 struct Connection<'a> {
-    line: Word<'a>,
-    ends: (Word<'a>, Word<'a>),
+    line: Token<'a>,
+    ends: (Token<'a>, Token<'a>),
     /// The values of [`ATTRIBUTES`].
-    values: [Option<Word<'a>>; ATTRIBUTES.len()],
+    values: [Option<Token<'a>>; ATTRIBUTES.len()],
 }
 
 /// A file's lines, sorted by kind.
 #[derive(Default)]
 struct Matrix<'a> {
-    header: Vec<Word<'a>>,
+    header: Vec<Token<'a>>,
     connections: Vec<Connection<'a>>,
     triggers: Triggers<'a>,
 }
@@ -51,7 +51,7 @@ pub(super) fn recognises(source: &Arc<Source>) -> bool {
     first.is_some_and(|word| HEADER.contains(&word.text))
 }
 
-fn lines(source: &Arc<Source>) -> impl Iterator<Item = Word<'_>> {
+fn lines(source: &Arc<Source>) -> impl Iterator<Item = Token<'_>> {
     source.lines().filter(|line| !line.text.starts_with('#'))
 }
 
@@ -59,7 +59,7 @@ pub(super) fn read(
     source: &Arc<Source>,
     file: &FlowFile,
     ranks: &Ranks,
-    listing: &mut Listing,
+    collector: &mut FlowCollector,
 ) -> Result<(), Error> {
     let mut matrix = Matrix::default();
     lines(source).try_for_each(|line| line.read(|_| matrix.add(line)))?;
@@ -69,30 +69,30 @@ pub(super) fn read(
     // A flow without an id must not take one that a later line gives.
     for id in connections.iter().filter_map(|connection| connection.values[0]) {
         let after = MessageId(id.whole::<u64>("a flow's id")?.saturating_add(1));
-        listing.next_id = listing.next_id.max(after);
+        collector.next_id = collector.next_id.max(after);
     }
     for connection in &connections {
         let [.., trigger, send_done, recv_done, _] = connection.values;
         connection.line.read(|_| {
-            let flow = connection.flow(file, (ranks, nodes), listing)?;
-            triggers.join(listing.flows.len(), [trigger, send_done, recv_done])?;
-            listing.add(flow, connection.line.offset())
+            let flow = connection.flow(file, (ranks, nodes), collector)?;
+            triggers.join(collector.flows.len(), [trigger, send_done, recv_done])?;
+            collector.add(flow, connection.line.offset())
         })?;
     }
     if let Some(prio) = connections.iter().find_map(|connection| connection.values[6]) {
         let warning = "ignoring `prio`, which is not a PFC priority; `flows.priority` sets that";
-        listing.warnings.push(format!("{}: {warning}", prio.place()));
+        collector.warnings.push(format!("{}: {warning}", prio.location()));
     }
     if !source.text().ends_with('\n') {
         let warning = "the last line has no line break; check that it was not cut short";
-        listing.warnings.push(format!("{}: {warning}", source.last_line()));
+        collector.warnings.push(format!("{}: {warning}", source.last_line()));
     }
-    triggers.add_steps(listing)
+    triggers.add_steps(collector)
 }
 
 impl<'a> Matrix<'a> {
-    fn add(&mut self, line: Word<'a>) -> Result<(), Error> {
-        let words: Vec<_> = line.words().take(MAX_WORDS).collect();
+    fn add(&mut self, line: Token<'a>) -> Result<(), Error> {
+        let words: Vec<_> = line.words().take(MAX_TOKENS).collect();
         let Some((first, rest)) = words.split_first() else { return Ok(()) };
         if let Some(ends) = first.split_once("->") {
             let values = fields::read(rest, ATTRIBUTES)?;
@@ -144,7 +144,7 @@ impl Connection<'_> {
         &self,
         file: &FlowFile,
         (ranks, nodes): (&Ranks, u32),
-        listing: &mut Listing,
+        collector: &mut FlowCollector,
     ) -> Result<Flow, Error> {
         let [id, size, start, trigger, ..] = self.values;
         let (_, src) = ranks.read(self.ends.0, nodes)?;
@@ -157,11 +157,11 @@ impl Connection<'_> {
             _ => return Err(Error::new("this flow has both `start` and `trigger`", "remove one")),
         };
         let message = Message {
-            id: id.map_or(Ok(listing.next_id), |id| id.whole("a flow's id").map(MessageId))?,
+            id: id.map_or(Ok(collector.next_id), |id| id.whole("a flow's id").map(MessageId))?,
             dst,
             bytes: Bytes(size.whole("a number of bytes")?),
             priority: file.priority,
-            tag: listing.tags.id(&file.tag),
+            tag: collector.tags.id(&file.tag),
         };
         Ok(Flow { src, message, delay, after: DependencyList::new() })
     }

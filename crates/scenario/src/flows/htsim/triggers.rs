@@ -5,17 +5,17 @@ use std::collections::BTreeMap;
 use fabric_model::workload::{Action, Dependency, MatchKey};
 
 use crate::error::Error;
-use crate::flows::Listing;
+use crate::flows::FlowCollector;
 use crate::flows::fields::{self, truncated};
-use crate::source::Word;
+use crate::source::Token;
 
 /// By id.
 #[derive(Default)]
 pub(super) struct Triggers<'a>(BTreeMap<u64, Trigger<'a>>);
 
-/// Flows are known by their position in the listing.
+/// Flows are known by their position in the collector.
 struct Trigger<'a> {
-    line: Word<'a>,
+    line: Token<'a>,
     kind: Kind,
     starts: Vec<usize>,
     fired_when_acked: Vec<usize>,
@@ -38,15 +38,15 @@ impl<'a> Triggers<'a> {
     }
 
     /// Reads the `words` that follow `trigger` on `line`.
-    pub fn declare(&mut self, line: Word<'a>, words: &[Word<'a>]) -> Result<(), Error> {
+    pub fn declare(&mut self, line: Token<'a>, words: &[Token<'a>]) -> Result<(), Error> {
         let (kinds, pairs): (Vec<_>, Vec<_>) =
             words.iter().partition(|word| ["oneshot", "multishot", "barrier"].contains(&word.text));
         let [id, count] = fields::read(&pairs, ["id", "count"])?;
         let count = count.map(|count| count.whole("a count")).transpose()?;
         let kind = match (&kinds[..], count) {
-            ([Word { text: "oneshot", .. }], None) => Kind::Oneshot,
-            ([Word { text: "multishot", .. }], None) => Kind::Multishot,
-            ([Word { text: "barrier", .. }], Some(count @ 1..)) => Kind::Barrier(count),
+            ([Token { text: "oneshot", .. }], None) => Kind::Oneshot,
+            ([Token { text: "multishot", .. }], None) => Kind::Multishot,
+            ([Token { text: "barrier", .. }], Some(count @ 1..)) => Kind::Barrier(count),
             _ => {
                 let remedy = "write `oneshot`, `multishot`, or `barrier count N` with N above 0";
                 return Err(Error::new("this trigger's kind is not clear", remedy));
@@ -62,7 +62,7 @@ impl<'a> Triggers<'a> {
     }
 
     /// Notes which triggers start `flow`, and which its sender and its receiver fire.
-    pub fn join(&mut self, flow: usize, ids: [Option<Word>; 3]) -> Result<(), Error> {
+    pub fn join(&mut self, flow: usize, ids: [Option<Token>; 3]) -> Result<(), Error> {
         for (role, word) in ids.into_iter().enumerate() {
             let Some(word) = word else { continue };
             let id = word.whole("a trigger's id")?;
@@ -74,18 +74,18 @@ impl<'a> Triggers<'a> {
         Ok(())
     }
 
-    pub fn add_steps(&self, listing: &mut Listing) -> Result<(), Error> {
+    pub fn add_steps(&self, collector: &mut FlowCollector) -> Result<(), Error> {
         let mut used = self.0.values().filter(|trigger| !trigger.starts.is_empty());
-        used.try_for_each(|trigger| trigger.line.read(|_| trigger.add_steps(listing)))
+        used.try_for_each(|trigger| trigger.line.read(|_| trigger.add_steps(collector)))
     }
 }
 
 impl Trigger<'_> {
-    fn add_steps(&self, listing: &mut Listing) -> Result<(), Error> {
+    fn add_steps(&self, collector: &mut FlowCollector) -> Result<(), Error> {
         let firings_needed = self.firings_needed()?;
-        let home = listing.flows[self.starts[0]].src;
-        let address = MatchKey { mailbox: listing.steps.new_name(), sender: None, tag: None };
-        let Listing { flows, steps, .. } = listing;
+        let home = collector.flows[self.starts[0]].src;
+        let address = MatchKey { mailbox: collector.steps.new_name(), sender: None, tag: None };
+        let FlowCollector { flows, steps, .. } = collector;
         for flow in self.fired_when_acked.iter().map(|&position| &flows[position]) {
             let acked = [Dependency::Acked(flow.message.id)];
             let told = steps.add(self.line, flow.src, acked, Action::Nothing);

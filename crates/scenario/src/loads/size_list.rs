@@ -11,9 +11,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 const FORMS: &str = "a size in quotes such as \"2MB\", or a list of sizes";
 
 #[derive(Debug, Clone)]
-pub(super) struct Sweep(pub Vec<Bytes>);
+pub(super) struct SizeList(pub Vec<Bytes>);
 
-impl Serialize for Sweep {
+impl Serialize for SizeList {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         match &self.0[..] {
             [size] => Serialize::serialize(size, to),
@@ -22,15 +22,15 @@ impl Serialize for Sweep {
     }
 }
 
-impl<'de> Deserialize<'de> for Sweep {
+impl<'de> Deserialize<'de> for SizeList {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        from.deserialize_any(SweepVisitor).map(Self)
+        from.deserialize_any(SizeListVisitor).map(Self)
     }
 }
 
-struct SweepVisitor;
+struct SizeListVisitor;
 
-impl<'de> Visitor<'de> for SweepVisitor {
+impl<'de> Visitor<'de> for SizeListVisitor {
     type Value = Vec<Bytes>;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -50,9 +50,9 @@ impl<'de> Visitor<'de> for SweepVisitor {
     }
 }
 
-impl JsonSchema for Sweep {
+impl JsonSchema for SizeList {
     fn schema_name() -> std::borrow::Cow<'static, str> {
-        "Sweep".into()
+        "SizeList".into()
     }
 
     fn json_schema(_: &mut schemars::SchemaGenerator) -> schemars::Schema {

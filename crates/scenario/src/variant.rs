@@ -1,4 +1,4 @@
-//! One column of a comparison: a scheme with its parameters and settings, under a label.
+//! One variant of a comparison: a scheme with its parameters and settings, under a label.
 
 use fabric_model::Experiment;
 use fabric_model::ecn::EcnTable;
@@ -7,59 +7,70 @@ use fabric_model::settings::Settings;
 use fabric_model::topology::Topology;
 use fabric_model::workload::Traffic;
 
-use crate::document::Node;
-use crate::ecn::QuotedThresholds;
+use crate::document::TomlNode;
+use crate::ecn::LegacyThresholds;
 use crate::error::Error;
 use crate::keys::{keys_of, read_part};
-use crate::layers::Layers;
-use crate::source::Place;
+use crate::layers::LayerStack;
+use crate::source::Location;
 use crate::warnings;
 
 #[derive(Debug)]
-pub(crate) struct Column {
+pub(crate) struct Variant {
     pub label: String,
     pub scheme: AnyScheme,
     pub settings: Settings,
     /// What the user set, with this scheme's parameters directly under `scheme`.
-    written: Node,
+    written: TomlNode,
 }
 
-impl Column {
-    /// The columns for `labels`. The tables of other labels are checked for mistakes too.
-    pub fn read_all(labels: &[String], layers: &Layers, root: &Node) -> Result<Vec<Self>, Error> {
+impl Variant {
+    /// The variants for `labels`. The tables of other labels are checked for mistakes too.
+    pub fn read_all(
+        labels: &[String],
+        layers: &LayerStack,
+        root: &TomlNode,
+    ) -> Result<Vec<Self>, Error> {
         if let Some(tables) = root.get("scheme") {
             // Each is merged with the whole scenario.
             const MAX_LABELS: usize = 1000;
             if tables.entries()?.len() > MAX_LABELS {
                 let problem = format!("there are over {MAX_LABELS} labels");
-                return Err(Error::new(problem, "use `sweep` instead").at(&tables.place));
+                return Err(Error::new(problem, "use `sweep` instead").at(&tables.location));
             }
             for (label, table) in tables.entries()? {
-                Self::read(label, &table.place, layers, root)?;
+                Self::read(label, &table.location, layers, root)?;
             }
         }
-        let place = root.place_of("schemes");
+        let location = root.location_of("schemes");
         if labels.is_empty() {
-            return Err(Error::new("no scheme is chosen", "list one or more").at(place));
+            return Err(Error::new("no scheme is chosen", "list one or more").at(location));
         }
-        let column = |(position, label): (usize, &String)| {
+        let variant = |(position, label): (usize, &String)| {
             // Some file systems ignore case.
             if labels[..position].iter().any(|earlier| earlier.eq_ignore_ascii_case(label)) {
                 let remedy = "list it once; to compare two settings, give one a label and a `base`";
-                return Err(Error::new(format!("`{label}` is listed twice"), remedy).at(place));
+                return Err(Error::new(format!("`{label}` is listed twice"), remedy).at(location));
             }
-            Self::read(label, place, layers, root)
+            Self::read(label, location, layers, root)
         };
-        labels.iter().enumerate().map(column).collect()
+        labels.iter().enumerate().map(variant).collect()
     }
 
-    fn read(label: &str, place: &Place, layers: &Layers, root: &Node) -> Result<Self, Error> {
-        check_label(label).map_err(|error| error.at(place))?;
-        let base = base_of(label, root).map_err(|error| error.at(place))?;
-        let lineage: &[&str] = if label == base.name() { &[label] } else { &[base.name(), label] };
+    fn read(
+        label: &str,
+        location: &Location,
+        layers: &LayerStack,
+        root: &TomlNode,
+    ) -> Result<Self, Error> {
+        check_label(label).map_err(|error| error.at(location))?;
+        let base = base_of(label, root).map_err(|error| error.at(location))?;
+        let labels_in_order: &[&str] =
+            if label == base.name() { &[label] } else { &[base.name(), label] };
 
-        let mut parameters = Node::table(place);
-        for table in lineage.iter().filter_map(|label| root.get(&format!("scheme.{label}"))) {
+        let mut parameters = TomlNode::table(location);
+        for table in labels_in_order.iter().filter_map(|label| root.get(&format!("scheme.{label}")))
+        {
             if let Some(set) = table.entries()?.get("set") {
                 set.allow_only(&keys_of::<Settings>())?;
             }
@@ -67,11 +78,11 @@ impl Column {
         }
         let scheme = base.with_parameters(&parameters)?;
 
-        let mut written = layers.merged(lineage)?.only(|key| key != "scheme");
+        let mut written = layers.merged(labels_in_order)?.only(|key| key != "scheme");
         let settings = read_part(&written)?;
         written.merge(&parameters.under("scheme"))?;
         // Defaults that cannot work together have only the topology to blame.
-        written.place = root.place_of("topology").clone();
+        written.location = root.location_of("topology").clone();
         Ok(Self { label: label.to_owned(), scheme, settings, written })
     }
 
@@ -82,15 +93,15 @@ impl Column {
         topology: &Topology,
         traffic: Traffic,
         seed: u64,
-        quoted_ecn: Option<&QuotedThresholds>,
+        legacy_ecn: Option<&LegacyThresholds>,
     ) -> Result<Vec<String>, Error> {
         let mut fabric = self.experiment(topology, traffic, seed)?.fabric;
         let mut found = Vec::new();
-        if let Some((quoted, defaults)) = quoted_ecn.zip(fabric.needs.marking) {
-            let defaults = Some(quoted.instead_of(defaults));
+        if let Some((legacy, defaults)) = legacy_ecn.zip(fabric.needs.marking) {
+            let defaults = Some(legacy.instead_of(defaults));
             let in_force = EcnTable::new(defaults, &self.settings.switch.ecn, topology);
-            fabric.ecn = in_force.map_err(|invalid| self.written.blame(invalid))?;
-            found.extend(warnings::quoted_ecn(&fabric, quoted));
+            fabric.ecn = in_force.map_err(|invalid| self.written.locate_error(invalid))?;
+            found.extend(warnings::legacy_ecn(&fabric, legacy));
         }
         found.extend(warnings::of(&fabric, &self.label, &self.written));
         if fabric.needs.marking.is_some() {
@@ -106,7 +117,7 @@ impl Column {
         seed: u64,
     ) -> Result<Experiment, Error> {
         Experiment::new(topology.clone(), self.settings.clone(), self.scheme.clone(), traffic, seed)
-            .map_err(|invalid| self.written.blame(invalid))
+            .map_err(|invalid| self.written.locate_error(invalid))
     }
 }
 
@@ -121,11 +132,11 @@ fn check_label(label: &str) -> Result<(), Error> {
 }
 
 /// The scheme that `label` stands for, with its default parameters.
-fn base_of(label: &str, root: &Node) -> Result<AnyScheme, Error> {
+fn base_of(label: &str, root: &TomlNode) -> Result<AnyScheme, Error> {
     let mut known: Vec<_> = AnyScheme::all().iter().map(AnyScheme::name).collect();
     let key = format!("scheme.{label}.base");
     let Some(base) = root.read::<&str>(&key)? else {
-        let tables = root.get("scheme").map(Node::entries).transpose()?.into_iter().flatten();
+        let tables = root.get("scheme").map(TomlNode::entries).transpose()?.into_iter().flatten();
         for (other, table) in tables {
             if table.get("base").is_some() && !known.contains(&other.as_str()) {
                 known.push(other);
@@ -137,10 +148,10 @@ fn base_of(label: &str, root: &Node) -> Result<AnyScheme, Error> {
             Error::new(unknown.to_string(), remedy)
         });
     };
-    let place = root.place_of(&key);
+    let location = root.location_of(&key);
     if base != label && known.contains(&label) {
         let problem = format!("`{label}` is a scheme, so it cannot be a label for `{base}`");
-        return Err(Error::new(problem, "choose another label").at(place));
+        return Err(Error::new(problem, "choose another label").at(location));
     }
-    AnyScheme::named(base).ok_or_else(|| Error::unknown("scheme", base, &known).at(place))
+    AnyScheme::named(base).ok_or_else(|| Error::unknown("scheme", base, &known).at(location))
 }
