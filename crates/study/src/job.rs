@@ -105,6 +105,16 @@ impl Job {
         hasher.finalize()
     }
 
+    /// Whether `toml` is this job's resolved scenario. An earlier version wrote the same scenario
+    /// with other names for its keys, so text that differs is resolved again before it is judged.
+    pub(crate) fn has_scenario(&self, toml: &[u8]) -> bool {
+        if toml == self.scenario.as_bytes() {
+            return true;
+        }
+        let other = Self { scenario: String::from_utf8_lossy(toml).into_owned(), ..self.clone() };
+        other.load().is_ok_and(|it| it.resolved(&self.label, it.seed()).toml == self.scenario)
+    }
+
     /// Reads and checks the scenario, without opening any file on this machine.
     pub fn load(&self) -> Result<Scenario, Error> {
         let path = PathBuf::from("scenario.toml");

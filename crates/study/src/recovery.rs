@@ -50,11 +50,13 @@ impl Recovery<'_> {
 
 /// A run that was killed at once may not have all of its files yet.
 fn ensure_same_inputs(dir: &Path, job: &Job) -> Result<(), Error> {
-    let scenario = (Run::open(dir).map_err(Error::Folder)?.scenario(), job.scenario.as_bytes());
-    let files = job.files.iter().map(|(name, file)| (dir.join(name), file.contents()));
-    match files.chain([scenario]).find(|(path, ours)| fs::read(path).is_ok_and(|it| it != *ours)) {
+    let scenario = Run::open(dir).map_err(Error::Folder)?.scenario();
+    let has_other_scenario = fs::read(&scenario).is_ok_and(|it| !job.has_scenario(&it));
+    let mut files = job.files.iter().map(|(name, file)| (dir.join(name), file.contents()));
+    let other_file = files.find(|(path, ours)| fs::read(path).is_ok_and(|it| it != *ours));
+    match other_file.map(|(path, _)| path).or(has_other_scenario.then_some(scenario)) {
         None => Ok(()),
-        Some((path, _)) => Err(Error::Refused(format!(
+        Some(path) => Err(Error::Refused(format!(
             "{} was begun with other inputs: {} differs; give only the folder to go on with those",
             dir.display(),
             path.display()

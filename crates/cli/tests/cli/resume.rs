@@ -209,6 +209,19 @@ fn a_checkpoint_of_other_inputs_is_passed_over() {
 }
 
 #[test]
+fn a_run_whose_scenario_has_the_former_names_of_its_keys_is_resumed() {
+    let test_dir = TestDir::with_scenario(BUSY);
+    let (calm, run) = (calm_run(&test_dir), killed_run(&test_dir, "o"));
+    let current = fs::read_to_string(run.path("scenario.toml")).unwrap();
+    assert!(current.contains("\nspines = "));
+    fs::write(run.path("scenario.toml"), current.replace("\nspines", "\naggregation")).unwrap();
+
+    test_dir.call("run --resume o").exits(0);
+
+    run.assert_same_result_as(&calm);
+}
+
+#[test]
 fn a_run_that_is_alive_is_not_taken_over() {
     let test_dir = TestDir::with_scenario(&BUSY.replace("40ms", "1000s"));
     let mut command = test_dir.start(&format!("run scenario.toml --threads 1 --out o {OFTEN}"));
