@@ -14,12 +14,12 @@ pub(crate) fn compute(body: &[u8]) -> [u8; CHECKSUM_BYTES] {
     *blake3::hash(body).as_bytes().first_chunk().expect("it has 32")
 }
 
-/// `body`, and then its checksum.
+/// Returns `body` followed by its checksum.
 pub(crate) fn append(body: &[u8]) -> Vec<u8> {
     [body, &compute(body)].concat()
 }
 
-/// The body, if it is as it was closed.
+/// Returns the bytes before the checksum, if the checksum matches them.
 pub(crate) fn verify(checksummed: &[u8]) -> Option<&[u8]> {
     let (body, sum) = checksummed.split_last_chunk()?;
     (compute(body) == *sum).then_some(body)

@@ -17,7 +17,7 @@ use crate::plan::Plan;
 /// Keeps clients' messages apart from the scenario's in the record.
 const CLIENT_IDS: u64 = 1 << 63;
 
-/// Every host's notes, from the latest copy of its journal in `folder`.
+/// Returns every host's message history, from the latest copy of its journal in `folder`.
 pub(crate) fn read(folder: &Folder, plan: &Plan) -> Result<Vec<(NodeId, HistoryEntry)>> {
     let mut history = Vec::new();
     for host in plan.fabric.topology.hosts() {
@@ -30,7 +30,8 @@ pub(crate) fn read(folder: &Folder, plan: &Plan) -> Result<Vec<(NodeId, HistoryE
     Ok(history)
 }
 
-/// The record of one of `host`'s notes. A message that is still pending is unfinished at `end`.
+/// Returns the record for one entry of `host`'s history. A message that is still pending is
+/// unfinished at `end`.
 pub(crate) fn record(host: NodeId, entry: &HistoryEntry, tag: TagId, end: Time) -> Result<Record> {
     let (id, peer, sequence) =
         (MessageId(CLIENT_IDS | entry.id), NodeId(entry.peer), entry.sequence);

@@ -1,7 +1,7 @@
-//! What a node writes down, in one file through all its lives.
+//! A node's append-only log of records and link changes, which is kept across restarts.
 //!
-//! The file begins with how much of it has been synced. Pages beyond that may be torn by a crash,
-//! in any order, and are then dropped. Damage before it is refused.
+//! The file begins with how much of it has been synced. A crash may tear the pages beyond that, in
+//! any order, and they are then dropped. Damage before that point is an error.
 
 use std::fs::{self, File};
 use std::io;
@@ -129,7 +129,7 @@ fn load(path: &Path) -> Result<(Vec<Entry>, u64)> {
     parse(&bytes).map_err(|offset| {
         anyhow!(
             "{} is corrupt at byte {offset}. Put this node's latest folder back. If that is lost, \
-             delete the event log: no message is harmed, but the record will lack this node's rows",
+             delete this file: no message is harmed, but the record will lack this node's rows",
             path.display()
         )
     })
@@ -185,13 +185,13 @@ mod tests {
 
     #[test]
     fn every_flipped_bit_and_every_cut_in_what_was_synced_is_refused() {
-        let (sound, synced) = half_synced();
+        let (intact, synced) = half_synced();
         for bit in 0..synced * 8 {
-            let mut bytes = sound.clone();
+            let mut bytes = intact.clone();
             bytes[bit / 8] ^= 1 << (bit % 8);
             assert!(parse(&bytes).is_err(), "bit {bit}");
         }
-        assert!((1..synced).all(|length| parse(&sound[..length]).is_err()));
+        assert!((1..synced).all(|length| parse(&intact[..length]).is_err()));
     }
 
     #[test]
@@ -202,7 +202,7 @@ mod tests {
     }
 
     #[test]
-    fn a_page_torn_by_a_crash_does_not_hide_what_the_next_life_writes() {
+    fn a_page_torn_by_a_crash_does_not_hide_what_the_next_process_writes() {
         let dir = tempfile::tempdir().unwrap();
         let live = |peer| {
             let (mut event_log, _) = EventLog::open(dir.path()).unwrap();

@@ -68,7 +68,7 @@ impl Folder {
     }
 
     /// The process that is node `id` now. The kernel says who holds the lock, so unlike a pid file
-    /// this never names a stranger who has been given the same number.
+    /// this never names another process that has been given the same number.
     pub(crate) fn process(&self, id: NodeId) -> Option<Pid> {
         let lock = File::open(self.lock(id)).ok()?;
         fcntl_getlk(&lock, &Flock::from(FlockType::WriteLock)).ok()??.pid

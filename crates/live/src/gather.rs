@@ -148,7 +148,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_event_log_that_names_a_port_which_does_not_exist_is_refused() {
+    fn an_event_log_that_names_a_port_which_does_not_exist_is_refused() {
         let dir = tempfile::tempdir().unwrap();
         let (folder, node) = (Folder::at(dir.path()).unwrap(), NodeId(0));
         let plan = Plan::make(&folder, &crate::Options::default()).unwrap();

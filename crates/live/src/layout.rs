@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 /// Ports above these are handed out to outgoing connections, which could take a dead node's.
 const QUIET_PORTS: std::ops::Range<u16> = 10_000..32_768;
-/// Nothing slows down a stranger who guesses.
+/// Nothing slows down an attacker who guesses.
 const MIN_TOKEN_LENGTH: usize = 16;
 
 /// Where the user wants the nodes.

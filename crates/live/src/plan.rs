@@ -254,12 +254,12 @@ mod tests {
         let read =
             || Plan::read(&folder).and(Origin::read(&folder)).and(workload(&folder, NodeId(0)));
         for name in [PLAN, "origin", "workloads"] {
-            let sound = fs::read(folder.path(name)).unwrap();
-            let mut damaged = sound.clone();
-            damaged[sound.len() / 2] ^= 1;
+            let intact = fs::read(folder.path(name)).unwrap();
+            let mut damaged = intact.clone();
+            damaged[intact.len() / 2] ^= 1;
             folder.write(name, &damaged).unwrap();
             assert!(read().unwrap_err().to_string().contains("damaged"), "{name}");
-            folder.write(name, &sound).unwrap();
+            folder.write(name, &intact).unwrap();
         }
         read().unwrap();
     }

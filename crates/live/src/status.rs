@@ -16,7 +16,8 @@ use crate::wiring::neighbours;
 
 const STATUS_FILE: &str = "pulse";
 
-/// What a node keeps writing about itself.
+/// The state that a node's process keeps writing to a file, for `live status` and for its own
+/// restart.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct StatusReport {
     pub pid: u32,

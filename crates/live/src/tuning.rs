@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::wiring::neighbours;
 
-/// The time on one core that is allowed for each promise to a neighbour. One takes up to 40 µs
-/// (journal/012), so an idle fabric leaves most of its cores to its clients.
+/// The CPU time that is allowed for each null message, which tells a neighbour our clock. One takes
+/// up to 40 µs (journal/012), so an idle fabric leaves most of its cores to its clients.
 const NULL_MESSAGE_BUDGET: WallTime = WallTime::from_micros(100);
 const MIN_TICK: WallTime = WallTime::from_millis(5);
 

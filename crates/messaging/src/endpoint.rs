@@ -82,8 +82,9 @@ impl Endpoint {
         self.state_machine.awaited_backup()
     }
 
-    /// The leaf's word on how far this host has got. The endpoint answers nobody before the first,
-    /// and lets no promise out until the LSN that covers it has been stored by the leaf.
+    /// Takes in the progress that the leaf has stored for this host. The endpoint answers nobody
+    /// before the first call, and holds each reply back until the leaf has stored the LSN that it
+    /// depends on.
     pub fn handle_leaf_progress(&mut self, leaf_progress: LeafProgress) -> Result<(), Error> {
         self.unless_failed(|endpoint| endpoint.state_machine.handle_leaf_progress(leaf_progress))
     }

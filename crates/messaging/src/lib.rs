@@ -52,7 +52,7 @@ pub struct Config {
     pub hosts: Vec<u32>,
     /// The nodes that keep copies of its journal. With none, its own disk has the only copy.
     pub backups: Vec<u32>,
-    /// The node that witnesses its progress. If that is a backup too, its copy is a last resort.
+    /// The node that stores how far its journal has got. If that is a backup too, its copy is a last resort.
     pub leaf: Option<u32>,
     /// Tells this fabric's journals from another's.
     pub fabric_id: u128,

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use crate::journal::{self, Owner};
 use crate::{Error, HistoryEntry};
 
-/// Returns a note for every message that `host` has received or accepted, from whichever of these
+/// Returns an entry for every message that `host` has received or accepted, from whichever of these
 /// `copies` of its journal is furthest on. It changes no file.
 ///
 /// A copy that does not exist is skipped. So is one that is damaged, unless no other can be read.

@@ -160,7 +160,7 @@ fn live(dir: &Path, client_at: Option<Ipv4Addr>) {
 /// A lane for damage to each file, and then one for each event log's pages with their checksums
 /// right.
 fn files(input: &[u8]) {
-    static SOUND: LazyLock<Vec<(PathBuf, Vec<u8>)>> = LazyLock::new(|| {
+    static INTACT: LazyLock<Vec<(PathBuf, Vec<u8>)>> = LazyLock::new(|| {
         let (dir, machine) = (scratch(), address());
         make(dir.path(), &[machine], 0);
         live(dir.path(), Some(machine));
@@ -169,12 +169,12 @@ fn files(input: &[u8]) {
     let (dir, (_, mut forgers)) = (scratch(), forgers(input, KEPT.len() + 3));
     let (damage, pages) = forgers.split_at_mut(KEPT.len());
     let mut pages = pages.iter_mut();
-    for ((name, sound), damage) in SOUND.iter().zip(damage) {
+    for ((name, intact), damage) in INTACT.iter().zip(damage) {
         let is_event_log = name.ends_with("diary");
         let bytes = if is_event_log {
-            forge_event_log(sound, pages.next().unwrap())
+            forge_event_log(intact, pages.next().unwrap())
         } else {
-            sound.clone()
+            intact.clone()
         };
         fs::create_dir_all(dir.path().join(name).parent().unwrap()).unwrap();
         fs::write(dir.path().join(name), damage.forge(&bytes)).unwrap();
@@ -182,9 +182,9 @@ fn files(input: &[u8]) {
     live(dir.path(), None);
 }
 
-fn forge_event_log(sound: &[u8], forger: &mut Forger) -> Vec<u8> {
+fn forge_event_log(intact: &[u8], forger: &mut Forger) -> Vec<u8> {
     let checksum = |body: &[u8]| blake3::hash(body).as_bytes()[..8].to_vec();
-    let (mut event_log, mut unread) = ([vec![0; 8], checksum(&[0; 8])].concat(), &sound[16..]);
+    let (mut event_log, mut unread) = ([vec![0; 8], checksum(&[0; 8])].concat(), &intact[16..]);
     while let Some((length, rest)) = unread.split_first_chunk() {
         let body;
         (body, unread) = rest[8..].split_at(u32::from_le_bytes(*length) as usize);

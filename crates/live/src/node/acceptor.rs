@@ -1,4 +1,4 @@
-//! The listener, and callers who have yet to prove that they belong to the fabric.
+//! Accepts connections on a node's link port, and authenticates each before the node uses it.
 
 use std::collections::VecDeque;
 use std::io;
@@ -14,7 +14,8 @@ use rustix::event::{PollFd, PollFlags};
 use super::credentials::{Key, Proof};
 use super::wire::{Message, Socket, protocol_error};
 
-/// How many callers may wait, beyond one for each neighbour. The oldest makes way.
+/// How many unauthenticated connections are kept, beyond one for each neighbour. When there are
+/// more, the oldest are closed.
 const MAX_UNAUTHENTICATED: usize = 64;
 /// A process that has just been killed may hold its ports for a moment longer.
 const TIME_TO_BIND: WallTime = WallTime::from_secs(2);
@@ -34,7 +35,7 @@ struct Caller {
     claim: Option<(NodeId, Proof)>,
 }
 
-/// A node that has proved itself.
+/// A connection from a node that has proved that it knows the token.
 pub(super) struct AuthenticatedCaller {
     pub id: NodeId,
     pub socket: Socket,
@@ -74,7 +75,8 @@ impl Acceptor {
         [PollFd::new(&self.listener, PollFlags::IN)].into_iter().chain(callers)
     }
 
-    /// Lets callers in and hears them. Any that is slow or talks nonsense is shown out.
+    /// Accepts new connections, continues their handshakes, and returns those that have finished. A
+    /// connection that breaks the protocol is closed.
     pub fn serve(&mut self, scratch: &mut [u8], uptime: WallTime) -> Vec<AuthenticatedCaller> {
         let room = self.expected + MAX_UNAUTHENTICATED;
         let incoming = self.listener.incoming().take(MAX_UNAUTHENTICATED).map_while(Result::ok);
@@ -94,7 +96,7 @@ impl Acceptor {
         authenticated
     }
 
-    /// Shows out those who came before `time`.
+    /// Closes the unauthenticated connections that were opened before `time`.
     pub fn drop_older_than(&mut self, time: WallTime) {
         self.callers.retain(|caller| caller.socket.heard_at >= time);
     }

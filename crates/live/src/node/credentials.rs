@@ -27,8 +27,9 @@ impl Key {
         Self(blake3::derive_key("fabric-bench live link 1", &secret))
     }
 
-    /// What a dialler shows first. It could be a replay, so it earns only an answer. A stranger
-    /// must not get even that, or it could take our proof home and try tokens on it at leisure.
+    /// Returns the proof that goes with a `Hello`. It could be a replay, so it obtains only a
+    /// challenge. A caller without it must not get even that, because the challenge carries our own
+    /// proof, against which guesses at the token could be tried offline.
     pub fn hello_proof(self, from: NodeId, to: NodeId, nonce: Nonce) -> Proof {
         self.proof(from, to, [nonce, nonce])
     }

@@ -59,7 +59,7 @@ impl<'a> Device<'a> {
         Ok(device)
     }
 
-    /// Lives from `now` to `until`, within which no cable comes up. It is an error if the node
+    /// Simulates from `now` to `until`, within which no cable comes up. It is an error if the node
     /// has broken an invariant of the model by then.
     pub fn advance(
         &mut self,

@@ -24,7 +24,7 @@ const HEARTBEATS_PER_SILENCE: u32 = 8;
 /// part that it joins must wait while it catches up.
 const MAX_CATCH_UP_LAG: WallTime = WallTime::from_secs(4);
 
-/// What neighbours have said that is not about frames or time. Each comes with who said it.
+/// Something that a neighbour has said which is not about frames or time.
 pub(super) enum LinkEvent {
     Joined,
     Progress(Progress),
@@ -40,7 +40,8 @@ pub(super) struct Links<'a> {
     pub neighbours: Vec<Neighbour>,
     /// The latest time that any node is known to have reached.
     pub frontier: Time,
-    /// Wall time, less any for which this process stood still. Nobody is blamed for that.
+    /// Wall time since the process started, less any for which it was stopped, so that its own
+    /// pauses do not make a neighbour seem silent.
     pub uptime: WallTime,
     /// What the neighbours were last told that our clock says, and when.
     told: (Time, WallTime),

@@ -1,14 +1,17 @@
-//! One node's process: a single thread that polls its sockets and moves its clock.
+//! One node's process: a single thread that polls its sockets and advances its clock.
 //!
-//! A node lives through a step of simulated time once the wall clock allows that (`pacer`) and
-//! every connected `neighbour` has promised that no more frames will arrive within it. So the model
-//! runs exactly as in a measuring run, whatever the machines and their network do. A neighbour that
-//! hangs up or falls silent is no longer waited for, and its cables are cut (`links`, `device`).
+//! Nodes synchronise conservatively (Chandy-Misra). A node simulates a step of time once the wall
+//! clock allows it (`pacer`) and every connected `neighbour` has said that no more frames will
+//! arrive within that step. So the model runs exactly as in a measuring run, whatever the machines
+//! and their network do. A neighbour that disconnects or falls silent is no longer waited for, and
+//! its cables go down (`links`, `device`).
 //!
-//! A caller waits in the `acceptor` until it has shown its `credentials`. A host also has a
-//! messaging endpoint for its clients, which meets its NIC at the `nic_adapter`. Its leaf is the
-//! `rollback_guard` of its disk, and a few other nodes are its `backups`. After a restart it also
-//! makes a `peer_check`.
+//! The `acceptor` holds each incoming connection until it has shown its `credentials`. A host also
+//! runs a messaging endpoint for its clients, which the `nic_adapter` connects to the model's NIC.
+//! A few other nodes keep copies of the endpoint's journal (`backups`), and the host's leaf stores
+//! how far that journal has got, to detect a disk that was rolled back (`rollback_guard`). A
+//! restarted host also compares its journal with the other hosts' (`peer_check`), and tells its
+//! operator if it cannot prove that the journal is the latest (`rollback_warning`).
 
 mod acceptor;
 mod backups;
@@ -51,7 +54,7 @@ use rollback_guard::RollbackGuard;
 use syncer::Syncer;
 use work_requests::datagram_id_of;
 
-/// The longest that clients, timeouts and signals wait for a turn.
+/// A node sleeps no longer than this, so that clients, timeouts and signals are served in time.
 const MAX_SLEEP: WallTime = WallTime::from_millis(50);
 const STATUS_PERIOD: WallTime = WallTime::from_millis(250);
 const READ_BUFFER_BYTES: usize = 1 << 20;
@@ -61,9 +64,9 @@ pub struct Process<'a> {
     folder: &'a Folder,
     plan: &'a Plan,
     id: NodeId,
-    /// It has lived through all before this, which is a whole number of steps.
+    /// The node has simulated everything before this time, which is a whole number of steps.
     now: Time,
-    /// None until it knows when its life begins.
+    /// The modelled switch or NIC, once the node knows the simulated time at which it starts.
     device: Option<Device<'a>>,
     links: Links<'a>,
     pacer: Pacer,
@@ -74,7 +77,7 @@ pub struct Process<'a> {
     status_report: (File, StatusReport, Instant),
 }
 
-/// Is node `id` of the fabric in `folder`, until `should_stop` is set.
+/// Runs node `id` of the fabric in `folder`, until `should_stop` is set.
 pub fn serve(folder: &Folder, id: NodeId, should_stop: &AtomicBool) -> Result<()> {
     // It must outlive the terminal that started it. One that is run by hand cannot, and need not.
     _ = rustix::process::setsid();
@@ -174,13 +177,17 @@ impl<'a> Process<'a> {
     fn take_turn(&mut self, passed: WallTime) -> Result<()> {
         self.links.maintain(passed);
         self.pacer.accrue(passed, self.now, self.links.frontier);
-        for (peer, events) in std::mem::take(&mut self.links.events) {
-            match events {
-                LinkEvent::Joined => self.rollback_guard.hear(peer, None),
-                LinkEvent::Progress(progress) => self.rollback_guard.hear(peer, Some(progress)),
+        for (peer, event) in std::mem::take(&mut self.links.events) {
+            match event {
+                LinkEvent::Joined => self.rollback_guard.handle_report(peer, None),
+                LinkEvent::Progress(progress) => {
+                    self.rollback_guard.handle_report(peer, Some(progress))
+                }
                 LinkEvent::LeafProgress(_) => {}
             }
-            self.nic_adapter.iter_mut().try_for_each(|it| it.hear(peer, &events))?;
+            if let Some(nic_adapter) = &mut self.nic_adapter {
+                nic_adapter.handle_link_event(peer, &event)?;
+            }
         }
         self.rollback_guard.answer(&mut self.links)?;
         for (host, socket) in self.links.replication_calls.drain(..) {
@@ -240,8 +247,9 @@ impl<'a> Process<'a> {
         Ok(())
     }
 
-    /// When its life begins, if that is known yet. A new fabric starts once all its links are up,
-    /// so that the load finds it whole. One that is under way is joined at its own time.
+    /// Returns the simulated time at which the device starts, if that is known yet. A new fabric
+    /// starts once all its links are up, so that the load finds it whole. A fabric that is already
+    /// running is joined at its present time.
     fn start_time(&self) -> Option<Time> {
         let is_complete = self.links.neighbours.iter().all(|it| it.has_ever_joined);
         let is_under_way = self.links.join_times().any(|at| at > Time::ZERO);
@@ -252,7 +260,8 @@ impl<'a> Process<'a> {
         (first_join_time <= self.safe_time()).then_some(first_join_time)
     }
 
-    /// How far its neighbours let it go. With none, it stands still.
+    /// Returns the time up to which no neighbour can send an earlier frame. A node with no
+    /// connected neighbour does not advance.
     fn safe_time(&self) -> Time {
         let safe_time = self.links.neighbours.iter().map(Neighbour::safe_time).min();
         safe_time.filter(|_| self.links.join_times().next().is_some()).unwrap_or(self.now)
@@ -264,7 +273,7 @@ impl<'a> Process<'a> {
         join_times.fold(limit.next_multiple(step) - step, Time::min)
     }
 
-    /// Writes its status report, if that is due or there is news.
+    /// Writes the status report, if one is due or if anything but the clock has changed.
     fn write_status(&mut self, is_last: bool) -> Result<()> {
         let neighbours_up = self.links.join_times().count();
         let status_report = StatusReport {
@@ -297,7 +306,8 @@ impl<'a> Process<'a> {
     }
 }
 
-/// Datagrams are left out: the record has the clients' messages that they carry.
+/// Moves the model's records to the event log. Those about datagrams are left out, because the
+/// run's record has rows for the clients' messages that they carry.
 fn log_records(out: &mut Outbox, event_log: &mut EventLog) -> Result<()> {
     let is_about_datagram = |record: &Record| match record.event {
         Event::Ended { message, .. } => datagram_id_of(message.id).is_some(),

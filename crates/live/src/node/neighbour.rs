@@ -1,4 +1,5 @@
-//! One neighbour: the socket that carries all the cables to it, and what it has promised.
+//! One neighbour: the socket that carries all the cables to it, and the safe time that follows from
+//! its clock.
 
 use std::io;
 use std::time::Duration as WallTime;

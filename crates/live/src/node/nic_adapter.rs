@@ -1,5 +1,8 @@
-//! Where a host's messaging endpoint meets its NIC: datagrams both ways, and LSNs to and from the
-//! leaf.
+//! Connects a host's messaging endpoint to the model's NIC and to its leaf.
+//!
+//! The endpoint's datagrams become the NIC's work requests, and the NIC's completions go back to
+//! the endpoint. The journal's progress is reported to the leaf, whose answers let the endpoint
+//! commit.
 
 use std::path::Path;
 use std::time::{Duration as WallTime, Instant};
@@ -31,11 +34,11 @@ pub(super) struct NicAdapter {
     host: NodeId,
     endpoint: Endpoint,
     started_at: Instant,
-    /// Whether anything has shown that this may not be the NIC's first life.
+    /// Whether anything has shown that an earlier process may have run as this NIC.
     may_have_restarted: bool,
     peer_check: Option<PeerCheck>,
     leaf: Option<NodeId>,
-    /// Whether the witness has spoken on this connection, and what it has been told on it.
+    /// Whether the leaf has answered on the present connection, and what it was last told on it.
     has_leaf_answered: bool,
     reported: Option<Progress>,
     warning: RollbackWarning,
@@ -109,8 +112,8 @@ impl NicAdapter {
         self.peer_check.as_ref().filter(|_| self.warning.is_unverified())?.first_unanswered()
     }
 
-    pub fn hear(&mut self, peer: NodeId, events: &LinkEvent) -> Result<()> {
-        match *events {
+    pub fn handle_link_event(&mut self, peer: NodeId, event: &LinkEvent) -> Result<()> {
+        match *event {
             _ if Some(peer) != self.leaf => {}
             LinkEvent::Joined => {
                 self.has_leaf_answered = false;

@@ -1,7 +1,8 @@
 //! Keeps simulated time from running ahead of the scaled wall clock.
 //!
-//! Machines share no clock. Each node earns simulated time at the pace, and may also hurry to any
-//! time that some other node has reached, which that node had earned.
+//! Machines share no clock, so each node has a token bucket of simulated time that fills at the
+//! pace. A node may also advance to any time that another node has reached, since that node's pacer
+//! has allowed it.
 
 use std::time::Duration as WallTime;
 

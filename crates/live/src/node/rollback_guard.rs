@@ -1,7 +1,8 @@
-//! A leaf's memory of how far each of its hosts' journals has got.
+//! A leaf's durable record of how far each of its hosts' journals has got.
 //!
-//! A host cannot tell by itself that its disk has been wiped or put back to an older state. The
-//! leaf's LSN tells it how far a backup's copy must reach, and exposes the loss of every copy.
+//! A host cannot tell by itself that its disk has been emptied or rolled back. The log sequence
+//! number (LSN) that its leaf holds tells it how far a backup's copy must reach, and exposes the
+//! loss of every copy.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -17,6 +18,8 @@ use super::wire::Message;
 use crate::wiring::{leaf_of, neighbours};
 use crate::{checksum, folder};
 
+const FILE: &str = "marks";
+
 pub(super) struct RollbackGuard {
     /// Two checksummed numbers for each host, in order: its LSN and its epoch.
     file: File,
@@ -28,8 +31,8 @@ pub(super) struct RollbackGuard {
 
 impl RollbackGuard {
     pub fn open(dir: &Path, fabric: &Fabric, node: NodeId) -> Result<Self> {
-        let file = folder::open(&dir.join("marks"))?;
-        let saved = std::fs::read(dir.join("marks"))?;
+        let file = folder::open(&dir.join(FILE))?;
+        let saved = std::fs::read(dir.join(FILE))?;
         let mut saved = saved.chunks(checksum::NUMBER_BYTES).map(checksum::read_number);
         let mut hosts = neighbours(fabric, node);
         hosts.retain(|&host| leaf_of(fabric, host) == Some(node));
@@ -40,7 +43,7 @@ impl RollbackGuard {
                 [Some(lsn), Some(epoch)] => Progress { epoch, lsn },
                 _ => {
                     crate::log(format_args!(
-                        "The LSN of host {host} was corrupt, so only its backups can vouch for \
+                        "The stored journal position of host {host} was corrupt, so only its backups can verify \
                          its disk."
                     ));
                     Progress::default()
@@ -48,12 +51,12 @@ impl RollbackGuard {
             };
             hosts_progress.insert(host, LeafProgress { progress, is_current: false });
         }
-        // The last life may have died between writing and syncing.
+        // The previous process may have died between writing and syncing.
         Ok(Self { file, hosts_progress, owed: BTreeSet::new(), is_saved: false })
     }
 
-    /// Notes that `host` wants to hear its LSN, after any `report` of how far it has got.
-    pub fn hear(&mut self, host: NodeId, report: Option<Progress>) {
+    /// Queues an answer to `host`, and first takes in its `report` of how far it has got, if any.
+    pub fn handle_report(&mut self, host: NodeId, report: Option<Progress>) {
         let Some(known) = self.hosts_progress.get_mut(&host) else { return };
         if let Some(report) = report {
             let progress = known.progress.join(report);
@@ -69,7 +72,9 @@ impl RollbackGuard {
             let numbers =
                 self.hosts_progress.values().flat_map(|it| [it.progress.lsn, it.progress.epoch]);
             let written = checksum::write_numbers(&self.file, numbers);
-            written.and_then(|()| self.file.sync_data()).context("cannot write the LSNs")?;
+            written
+                .and_then(|()| self.file.sync_data())
+                .context("cannot store the hosts' journal positions")?;
         }
         for host in std::mem::take(&mut self.owed) {
             if let Some(neighbour) = links.neighbour(host) {

@@ -127,18 +127,18 @@ fn a_full_disk_fails_the_commit() {
 #[test]
 fn what_no_endpoint_could_have_written_is_refused_though_its_checksum_is_right() {
     let dir = TempDir::new().unwrap();
-    let (sound, ..) = three_commits(&dir);
+    let (intact, ..) = three_commits(&dir);
     let repeated = DurableState::default().outbox.next_message(0, STREAM, "new", &vec![].into());
-    let mut unsound = DurableState::default();
-    unsound.lsn = u64::MAX;
-    let after = |entry| [&sound[..], &frame::encode(&vec![entry])].concat();
+    let mut invalid = DurableState::default();
+    invalid.lsn = u64::MAX;
+    let after = |entry| [&intact[..], &frame::encode(&vec![entry])].concat();
     for (forged, place) in [
-        (after(Entry::Ended { stream: STREAM, outcome: Outcome::Failed, at_ns: 0 }), sound.len()),
-        (after(Entry::Acknowledged { position: 1 }), sound.len()),
-        (after(Entry::Submitted { stream: STREAM, message: repeated, at_ns: 0 }), sound.len()),
-        (after(Entry::BeginEpoch), sound.len()),
-        (after(Entry::Snapshot(Box::new(unsound.clone()))), sound.len()),
-        (frame::encode(&(OWNER, unsound)), 0),
+        (after(Entry::Ended { stream: STREAM, outcome: Outcome::Failed, at_ns: 0 }), intact.len()),
+        (after(Entry::Acknowledged { position: 1 }), intact.len()),
+        (after(Entry::Submitted { stream: STREAM, message: repeated, at_ns: 0 }), intact.len()),
+        (after(Entry::BeginEpoch), intact.len()),
+        (after(Entry::Snapshot(Box::new(invalid.clone()))), intact.len()),
+        (frame::encode(&(OWNER, invalid)), 0),
     ] {
         fs::write(dir.path().join(NAME), forged).unwrap();
         let refusal = open(&dir).err();

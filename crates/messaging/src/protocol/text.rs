@@ -26,7 +26,7 @@ pub fn check_key(key: &str) -> io::Result<()> {
 }
 
 impl Request {
-    /// Reads a connection's first request, and returns its token. A stranger gets no payload read.
+    /// Reads a connection's first request, and returns its token. No payload is read before it.
     pub(crate) fn read_hello(from: &mut impl BufRead) -> io::Result<String> {
         let line = read_line(from)?;
         let mut words = Words(&line);

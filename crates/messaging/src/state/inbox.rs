@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{ChainHash, MAX_COUNTER, Message, StreamId};
 use crate::limits::{self, INBOX_BYTES};
 
-/// How far a receiver has got in a stream.
+/// A cumulative delivery receipt: how far a receiver has got in a stream.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Receipt {
     /// It has every message from this sequence number on. The one before was given up.

@@ -65,12 +65,12 @@ impl Message {
     }
 }
 
-/// How far a durable state has got.
+/// How far a journal has got.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     /// The last epoch that was reserved. Each run of a NIC writes in an epoch of its own.
     pub epoch: u64,
-    /// The position of the last entry. It only grows, though not in even steps.
+    /// The log sequence number (LSN) of the last entry. It only grows, and jumps at each new epoch.
     pub lsn: u64,
 }
 
@@ -138,7 +138,7 @@ pub struct DurableState {
     pub found_behind: Option<String>,
     /// The latest simulated time in any entry.
     pub latest_ns: u64,
-    /// A note for each message that has been received or has ended.
+    /// An entry for each message that has been received or has ended.
     history: Vec<HistoryEntry>,
 }
 
@@ -203,7 +203,7 @@ impl DurableState {
         }
     }
 
-    /// A note for every message that this host has received or accepted, pending ones last.
+    /// An entry for every message that this host has received or accepted, pending ones last.
     pub fn history(&self) -> Vec<HistoryEntry> {
         let pending = self.outbox.stream_ids().flat_map(|stream| {
             self.outbox.stream(stream).pending.iter().map(

@@ -50,7 +50,7 @@ impl Stream {
             && self.weight == messages().map(|it| limits::weight(&it.payload)).sum()
     }
 
-    /// Whether the receiver's story could be of this stream. An old receipt always could.
+    /// Whether the receipt is consistent with what this stream has sent. An old receipt always is.
     pub fn agrees_with(&self, receipt: Receipt) -> bool {
         let chain = self.message(receipt.next).map_or(self.chain, |message| message.previous);
         receipt.next < self.floor()

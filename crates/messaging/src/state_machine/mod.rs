@@ -49,7 +49,7 @@ pub struct StateMachine {
     stage: Stage,
     /// How sure it is of the copy that it catches up from, once it has chosen one.
     freshness: Option<Freshness>,
-    /// All that the leaf has vouched for, once it has spoken.
+    /// The furthest progress that the leaf has said that it stores, once it has answered.
     leaf_progress: Option<LeafProgress>,
     /// Effects, by the LSN that they wait for.
     held: BTreeMap<u64, Vec<Effect>>,
@@ -140,6 +140,7 @@ impl StateMachine {
         Ok(effects)
     }
 
+    /// The LSN up to which the journal is on this disk and on a backup's, and known to the leaf.
     fn committed_lsn(&self) -> u64 {
         self.leaf_progress.unwrap_or_default().progress.lsn
     }

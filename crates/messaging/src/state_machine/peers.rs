@@ -195,7 +195,7 @@ mod tests {
     use crate::state_machine::step_tests::TestEndpoint;
 
     #[test]
-    fn a_message_whose_key_would_put_words_in_the_nics_mouth_is_dropped() {
+    fn a_message_whose_key_would_inject_a_reply_line_is_dropped() {
         let mut state_machine = TestEndpoint::new(0).state_machine;
         for (key, received) in [("a 0 0\nacked 9", 0), ("a", 1)] {
             let stream = StreamId { peer: 0, priority: 3 };

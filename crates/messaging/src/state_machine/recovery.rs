@@ -57,7 +57,8 @@ pub enum Stage {
 }
 
 impl StateMachine {
-    /// Takes in the leaf's word. A leaf that has lost its disk holds less than it once did.
+    /// Takes in the progress that the leaf stores. A leaf that has lost its disk may report less
+    /// than before.
     pub fn handle_leaf_progress(&mut self, leaf_progress: LeafProgress) -> Result<(), Error> {
         if !leaf_progress.progress.is_valid() {
             return Ok(());
@@ -168,9 +169,9 @@ impl StateMachine {
     }
 }
 
-fn every_copy_is_lost(leaf_progress: u64, best: u64) -> Error {
+fn every_copy_is_lost(leaf_lsn: u64, best: u64) -> Error {
     let evidence = format!(
-        "its leaf has seen its journal reach LSN {leaf_progress}, but neither its own disk nor any \
+        "its leaf has seen its journal reach LSN {leaf_lsn}, but neither its own disk nor any \
          backup's has more than {best}"
     );
     Error::Behind { evidence }

@@ -1,7 +1,7 @@
-//! When a stream's messages are sent, and sent again.
+//! Decides when a stream's messages are sent and retransmitted, by go-back-N.
 //!
-//! The transport keeps order unless something has failed, so a receiver takes only the message
-//! that it waits for, and a sender whose message is lost goes back to its oldest.
+//! The transport keeps order unless something has failed, so a receiver takes only the message that
+//! it expects, and a sender whose message is lost goes back to its oldest.
 //!
 //! A receipt can be late without any loss, if it waits in a queue or for the receiver's backups. So
 //! a sender that hears nothing first sends a small query, and goes back only if the answer says

@@ -101,8 +101,8 @@ impl StateMachine {
             .filter_map(|(&client, session)| Some((client, session.awaited.remove(&message.key)?)))
             .collect();
         for (client, accepted_lsn) in waiting {
-            // "Failed" promises nothing, so it needs no witness. A host whose leaf is dead has
-            // none.
+            // A `failed` reply promises nothing, so it need not wait for the leaf, which may be
+            // dead.
             let lsn = if outcome == Outcome::Failed { accepted_lsn } else { self.state.lsn };
             let (key, sequence) = (message.key.clone(), message.sequence);
             self.reply_at(lsn, client, Reply::Ended { key, sequence, outcome });

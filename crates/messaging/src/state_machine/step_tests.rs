@@ -16,7 +16,7 @@ const MIB: usize = 1 << 20;
 /// What the history may take for each message.
 const HISTORY_ENTRY_BYTES: usize = 32;
 
-/// A state machine with one client and no backups, and a leaf that vouches for whatever it is told.
+/// A state machine with one client and no backups, and a leaf that confirms whatever it is told.
 pub(super) struct TestEndpoint {
     pub state_machine: StateMachine,
     now_ns: u64,
@@ -305,7 +305,7 @@ fn streams_the_outbox_and_the_inbox_fill_at_their_limits_and_have_room_again_as_
         let message = state.outbox.next_message(0, stream, &number.to_string(), &payload);
         state.apply(Entry::Submitted { stream, message: message.clone(), at_ns: 0 });
         state.apply(Entry::Received { stream, message, at_ns: 0 });
-        // The history has no limit. It grows by one note for each message that arrives or ends.
+        // The history has no limit. It grows by one entry for each message that arrives or ends.
         assert_eq!(state.weight(), held(&state) + (number + 1) * HISTORY_ENTRY_BYTES);
         assert_eq!(state.outbox.has_room(stream), number % 4 < 3);
     }

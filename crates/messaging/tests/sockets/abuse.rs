@@ -38,7 +38,7 @@ fn garbage_closes_its_connection_and_no_other() {
 }
 
 #[test]
-fn strangers_who_say_nothing_keep_nobody_out() {
+fn connections_that_say_nothing_keep_nobody_out() {
     let testbed = Testbed::new(2, PATIENCE);
     let mut early = RawClient::greet(&testbed, 0);
     let _unauthenticated: Vec<_> =

@@ -105,18 +105,18 @@ fn assert_refuses(testbed: &Testbed, host: usize, evidence: &str) {
 #[test]
 fn the_leaf_catches_an_old_disk_and_an_empty_one_when_the_backup_is_old_too() {
     let testbed = with_an_old_disk(1, &[Also::Backup]);
-    let leaf_progress = testbed.hosts()[1].leaf.unwrap().progress.lsn;
+    let leaf_lsn = testbed.hosts()[1].leaf.unwrap().progress.lsn;
     // The old disks lack one commit, which is the arrival of the second message.
     let evidence = |best: u64| {
         format!(
-            "its leaf has seen its journal reach LSN {leaf_progress}, but neither its own disk nor \
+            "its leaf has seen its journal reach LSN {leaf_lsn}, but neither its own disk nor \
              any backup's has more than {best}."
         )
     };
-    assert_refuses(&testbed, 1, &evidence(leaf_progress - 1));
+    assert_refuses(&testbed, 1, &evidence(leaf_lsn - 1));
     fs::remove_dir_all(&testbed.hosts()[1].dir).unwrap();
     testbed.restart(1);
-    assert_refuses(&testbed, 1, &evidence(leaf_progress - 1));
+    assert_refuses(&testbed, 1, &evidence(leaf_lsn - 1));
 
     testbed.hosts()[1].stop_backup();
     fs::remove_file(BackupStore::path(&testbed.hosts()[1].backup_dir, 1)).unwrap();

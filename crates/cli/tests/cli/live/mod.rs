@@ -78,11 +78,11 @@ impl Live {
     /// Changes one of a dead node's files, and returns what it held.
     fn spoil(&self, id: u32, file: &str, change: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
         let name = format!("machine-0/nodes/{id}/{file}");
-        let sound = std::fs::read(self.test_dir.path(&name)).unwrap();
-        let mut bytes = sound.clone();
+        let intact = std::fs::read(self.test_dir.path(&name)).unwrap();
+        let mut bytes = intact.clone();
         change(&mut bytes);
         self.test_dir.write(&name, bytes);
-        sound
+        intact
     }
 
     fn wait_for_neighbours(&self, id: u32, count: u32) {
@@ -328,9 +328,9 @@ fn a_node_does_not_believe_a_corrupt_clock() {
     live.wait_for_simulated_time(10);
     live.kill(6);
     let last = live.node(6)["fabric_time_ns"].as_u64().unwrap();
-    live.spoil(6, "pulse", |pulse| {
-        let digits = pulse.windows(6).position(|it| it == br#""now":"#).unwrap() + 6;
-        pulse[digits] = if pulse[digits] == b'9' { b'8' } else { b'9' };
+    live.spoil(6, "pulse", |report| {
+        let digits = report.windows(6).position(|it| it == br#""now":"#).unwrap() + 6;
+        report[digits] = if report[digits] == b'9' { b'8' } else { b'9' };
     });
     assert!([0, last].contains(&live.node(6)["fabric_time_ns"].as_u64().unwrap()));
     live.call("restart 6").exits(0).prints("2/2");
@@ -343,11 +343,11 @@ fn a_corrupt_event_log_is_refused_by_its_node_and_by_the_record() {
     let live = Live::up(&format!("{TWO_RACKS}{load}"), "");
     live.wait_for_simulated_time(300);
     live.kill(2);
-    let sound = live.spoil(2, "diary", |event_log| event_log[30] ^= 1);
+    let intact = live.spoil(2, "diary", |event_log| event_log[30] ^= 1);
     live.call("restart 2").exits(3).complains("diary is corrupt at byte");
     live.call("down").exits(3).complains("diary is corrupt at byte");
 
-    live.spoil(2, "diary", |event_log| *event_log = sound);
+    live.spoil(2, "diary", |event_log| *event_log = intact);
     live.down_and_check();
     live.test_dir.call("run scenario.toml --out out").exits(0);
     let measured = live.test_dir.run_folder("out", "pfc-only", 1).export("deliveries");
@@ -417,7 +417,7 @@ fn a_switch_that_forgot_the_time_does_not_record_outages_that_never_were() {
 }
 
 #[test]
-fn a_stranger_gets_no_answer_to_test_guesses_at_the_token_on() {
+fn an_unauthenticated_caller_gets_no_answer_to_test_guesses_at_the_token_on() {
     let live = Live::up(TWO_RACKS, "--token secret");
     // A hello from host 0, with a nonce and a proof of zeros.
     let hello = [&[50, 0, 0, 0][..], &[0; 50]].concat();
@@ -428,7 +428,7 @@ fn a_stranger_gets_no_answer_to_test_guesses_at_the_token_on() {
 }
 
 #[test]
-fn an_overheard_hello_does_not_let_a_stranger_join() {
+fn an_overheard_hello_does_not_let_an_eavesdropper_join() {
     let live = Live::up(TWO_RACKS, "--token secret");
     live.kill(4);
     let mut hello = [0; 54];

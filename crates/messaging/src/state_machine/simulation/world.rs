@@ -15,11 +15,13 @@ use crate::{Config, Error, LeafProgress};
 pub const HOSTS: u32 = 3;
 const BACKUPS: usize = 3;
 const FAULTY_NS: u64 = 1500;
-/// After the storm comes a lull, then a last few messages that must all be delivered.
+/// The faults are followed by a quiet period, and then by a last few messages that must all be
+/// delivered.
 const QUIET_NS: u64 = 300;
 const CLIENT: ClientId = 0;
 
-/// NICs, leaves and backups crash in any weather. This says whose disks may then be old or empty.
+/// NICs, leaves and backups crash under every profile. This says whose disks may then be old or
+/// empty.
 #[derive(Clone, Copy)]
 pub struct FaultProfile {
     pub give_up_after_ns: u64,
@@ -74,12 +76,13 @@ pub struct World {
     profile: FaultProfile,
     rng: Rng,
     now_ns: u64,
-    /// The chance of each mishap on the way, in percent.
+    /// The chance of each fault on the way, in percent.
     loss: u32,
     hosts: Vec<Host>,
     events: BTreeMap<u64, Vec<(u32, Event)>>,
     clients: Clients,
-    /// How often a NIC has fetched a backup's copy, and has refused to run, during the storm.
+    /// How often a NIC has fetched a backup's copy, and has refused to run, while faults were
+    /// injected.
     pub restores: usize,
     pub refusals: usize,
 }
@@ -258,7 +261,7 @@ impl World {
         self.later(id, 8, Event::Response { index, connection, response: None });
     }
 
-    /// Whatever the storm did to a backup, it must by now hold a whole copy again.
+    /// Whatever the faults did to a backup, it must by now hold a whole copy again.
     fn lose_all_but_one_copy(&mut self, id: u32) {
         let (host, kept) = (&mut self.hosts[id as usize], self.rng.usize(..BACKUPS));
         host.disk.empty();
@@ -272,14 +275,11 @@ impl World {
 
     fn refuse(&mut self, id: u32, error: &Error) {
         let (seed, host) = (self.seed, &mut self.hosts[id as usize]);
-        let leaf_progress = host.leaf.disk.read().lsn;
-        assert!(
-            host.disk.read().lsn < leaf_progress,
-            "seed {seed}: a good disk is refused: {error}"
-        );
+        let leaf_lsn = host.leaf.disk.read().lsn;
+        assert!(host.disk.read().lsn < leaf_lsn, "seed {seed}: a good disk is refused: {error}");
         for backup in &host.backups {
             let held = backup.disk.read().lsn;
-            assert!(held < leaf_progress, "seed {seed}: a backup has LSN {held}, and yet: {error}");
+            assert!(held < leaf_lsn, "seed {seed}: a backup has LSN {held}, and yet: {error}");
         }
         host.disk.put_back_latest();
         host.state_machine = None;
