@@ -15,7 +15,7 @@ JUDGES = {
         "cli/cli": "campaign::",
     },
     "crates/check": {"check/doctored": "", "cli/cli": "campaign::|check::"},
-    "crates/messaging": {"post/fabric_messaging": "", "post/sockets": ""},
+    "crates/messaging": {"messaging/fabric_messaging": "", "messaging/sockets": ""},
 }
 PACKAGES = ["fabric-model", "fabric-engine", "fabric-check", "fabric-messaging", "fabric-bench"]
 

@@ -41,7 +41,7 @@ class Test:
     @property
     def cost_s(self):
         """Tests over sockets take little CPU, but fail by waiting."""
-        return self.cpu_s + 10 * (self.program == "post/sockets")
+        return self.cpu_s + 10 * (self.program == "messaging/sockets")
 
     def judges(self, file):
         judges = JUDGES[file.split("/src/")[0]]
