@@ -9,12 +9,12 @@ mod entropy;
 mod tracer;
 
 use crate::context::Context;
-use crate::ids::NodeId;
+use crate::ids::{NodeId, PortId};
 use crate::packet::{Kind, Packet};
 use crate::random::{Random, mix};
 use crate::settings::Hash;
 
-pub(crate) use entropy::{EntropyPicker, QpIdentity};
+pub(crate) use entropy::{EntropyPicker, QpIdentity, QpPath};
 pub use tracer::{Hops, OpenedQps, Trace, Tracer};
 
 /// A host's IPv4 address, as HPCC's ns-3 assigns it.
@@ -39,6 +39,11 @@ pub fn destination_port(seed: u64) -> u16 {
 pub(crate) fn key_of(switch: NodeId, seed: u64) -> (u64, Random) {
     let mut random = Random::new(seed, "switch", switch.0.into());
     (random.bits(), random)
+}
+
+/// Returns the one of the equal-cost `ports` that `hash` selects, or `None` if there are none.
+fn choose_port(ports: &[PortId], hash: u32) -> Option<PortId> {
+    Some(ports[(hash as usize).checked_rem(ports.len())?])
 }
 
 /// The header fields that the ECMP hash reads.

@@ -4,10 +4,11 @@
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Hash, source_port};
+use super::{Hash, choose_port, source_port};
 use crate::fabric::Fabric;
-use crate::ids::{MessageId, NodeId, Priority};
+use crate::ids::{MessageId, NodeId, PortId, Priority};
 use crate::random::{Random, mix};
+use crate::topology::Routes;
 
 /// What identifies a QP for the choice of its path.
 ///
@@ -19,6 +20,14 @@ pub(crate) enum QpIdentity {
     Message(MessageId),
     /// QP number `turn` of the pool that two hosts share for one priority and channel.
     Pool { turn: u64, priority: Priority, channel: u8 },
+}
+
+/// The sender's part in the choice of a QP's path.
+pub(crate) struct QpPath {
+    /// The host's port by which the QP's packets leave.
+    pub port: PortId,
+    /// The UDP source port, which switches hash.
+    pub entropy: u16,
 }
 
 /// Chooses the paths of one host's QPs.
@@ -36,9 +45,16 @@ impl EntropyPicker {
         Self { seed, opened: FxHashMap::default() }
     }
 
-    /// The draw that chooses among the host's links, and the entropy that switches will hash.
-    pub fn pick(&mut self, dst: NodeId, purpose: QpIdentity, hash: Hash) -> (u32, u16) {
-        let name = match purpose {
+    /// Chooses the path of a new QP to `dst`. `routes` is the host's forwarding table, which a host
+    /// with a single link does not need. Returns `None` if there is no route to `dst`.
+    pub fn pick(
+        &mut self,
+        dst: NodeId,
+        identity: QpIdentity,
+        routes: Option<&Routes>,
+        fabric: &Fabric,
+    ) -> Option<QpPath> {
+        let name = match identity {
             QpIdentity::Message(id) => id.0,
             QpIdentity::Pool { turn, priority, channel } => {
                 u64::from(channel) << 56
@@ -48,13 +64,17 @@ impl EntropyPicker {
             }
         };
         let draw = mix(self.seed ^ name);
-        let entropy = match hash {
+        let entropy = match fabric.settings.routing.hash {
             Hash::Seeded => (draw >> 48) as u16,
             Hash::Murmur3 => {
                 let opened = self.opened.entry(dst).or_default();
                 source_port(std::mem::replace(opened, opened.wrapping_add(1)))
             }
         };
-        (draw as u32, entropy)
+        let port = match routes {
+            Some(routes) => choose_port(routes.ports_to(dst, &fabric.topology), draw as u32)?,
+            None => PortId(0),
+        };
+        Some(QpPath { port, entropy })
     }
 }

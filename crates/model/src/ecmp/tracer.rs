@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use rustc_hash::FxHashMap;
 use smallvec::{SmallVec, smallvec};
 
-use super::{EntropyPicker, Header, QpIdentity, key_of};
+use super::{EntropyPicker, Header, QpIdentity, QpPath, choose_port, key_of};
 use crate::fabric::Fabric;
 use crate::ids::{MessageId, NodeId, PortId, Priority};
 use crate::settings::{Balance, QpCount};
@@ -66,7 +66,7 @@ impl<'a> Tracer<'a> {
         {
             return None;
         }
-        let purpose = match settings.nic.qps {
+        let identity = match settings.nic.qps {
             QpCount::PerMessage => QpIdentity::Message(first),
             QpCount::PerPair(_) => {
                 let channel = self.channel_of(first);
@@ -78,9 +78,9 @@ impl<'a> Tracer<'a> {
             .entropy_pickers
             .entry(src)
             .or_insert_with(|| EntropyPicker::new(self.fabric, src));
-        let (draw, entropy) = entropy_picker.pick(dst, purpose, settings.routing.hash);
         let has_choice = topology.ports(src).len() > 1;
-        let port = if has_choice { self.pick(src, dst, |_| draw)? } else { PortId(0) };
+        let routes = has_choice.then(|| &self.routes_and_key(src).0);
+        let QpPath { port, entropy } = entropy_picker.pick(dst, identity, routes, self.fabric)?;
         let data = self.follow((src, port), Header { src, dst, entropy, is_data: true })?;
         let &(last, port) = data.last()?;
         let back = (dst, topology.ports(last)[port.index()].peer_port);
@@ -109,8 +109,9 @@ impl<'a> Tracer<'a> {
             if node == header.dst {
                 return Some(hops);
             }
-            let hash = |key| settings.routing.hash.of_header(header, key, node, *seed);
-            hops.push((node, self.pick(node, header.dst, hash)?));
+            let (routes, key) = self.routes_and_key(node);
+            let hash = settings.routing.hash.of_header(header, *key, node, *seed);
+            hops.push((node, choose_port(routes.ports_to(header.dst, topology), hash)?));
         }
     }
 
@@ -119,11 +120,8 @@ impl<'a> Tracer<'a> {
         self.fabric
     }
 
-    fn pick(&self, node: NodeId, dst: NodeId, draw: impl Fn(u64) -> u32) -> Option<PortId> {
+    fn routes_and_key(&self, node: NodeId) -> &(Routes, u64) {
         let Fabric { topology, seed, .. } = self.fabric;
-        let (routes, key) = self.nodes[node.index()]
-            .get_or_init(|| (Routes::of(node, topology), key_of(node, *seed).0));
-        let ports = routes.ports_to(dst, topology);
-        Some(ports[(draw(*key) as usize).checked_rem(ports.len())?])
+        self.nodes[node.index()].get_or_init(|| (Routes::of(node, topology), key_of(node, *seed).0))
     }
 }

@@ -14,9 +14,9 @@ use super::completion_queue::CompletionQueue;
 use super::qp::{QpAttrs, QueuePair, SendCounters};
 use super::tx_port::TxPort;
 use crate::context::Context;
-use crate::ecmp::{EntropyPicker, QpIdentity};
+use crate::ecmp::{EntropyPicker, QpIdentity, QpPath};
 use crate::fabric::Fabric;
-use crate::ids::{NodeId, PortId, Priority, QpId};
+use crate::ids::{NodeId, Priority, QpId};
 use crate::packet::Packet;
 use crate::prefetch;
 use crate::random::mix;
@@ -275,7 +275,7 @@ impl Sender {
         let id = QpId(self.first_id + self.entries.len() as u32);
         let dst = message.dst;
         let priority = message.priority;
-        let mut purpose = QpIdentity::Message(message.id);
+        let mut identity = QpIdentity::Message(message.id);
         if let QpCount::PerPair(count) = cx.fabric.settings.nic.qps {
             let pool = self.pools.entry((dst, priority, channel)).or_default();
             let turn = pool.messages % u64::from(count);
@@ -284,12 +284,10 @@ impl Sender {
                 Some(&open) => return open,
                 None => pool.qps.push(id),
             }
-            purpose = QpIdentity::Pool { turn, priority, channel };
+            identity = QpIdentity::Pool { turn, priority, channel };
         }
-        let (draw, entropy) =
-            self.entropy_picker.pick(dst, purpose, cx.fabric.settings.routing.hash);
-        let ports = self.routes.as_ref().map(|routes| routes.ports_to(dst, &cx.fabric.topology));
-        let port = ports.map_or(PortId(0), |ports| ports[draw as usize % ports.len()]);
+        let path = self.entropy_picker.pick(dst, identity, self.routes.as_deref(), cx.fabric);
+        let QpPath { port, entropy } = path.expect("a message's hosts are connected");
         let qp = QueuePair::new(QpAttrs { id, dst, priority, port, entropy }, cx);
         let entry = QpEntry {
             is_queued: false,
