@@ -1,24 +1,91 @@
-//! Switches, NICs, congestion-control schemes and workloads, as state machines.
+//! The model of a lossless RDMA fabric: switches, NICs, congestion control and workloads.
 //!
-//! This crate opens no file or socket, reads no clock and shares nothing that changes. A node is
-//! given what arrived on its ports and how far to run, and answers with what it sent and what it
-//! wrote down. It calls no platform maths library, so every machine computes the same.
+//! This crate says what each node does. It does not say where or when nodes are run, which is the job
+//! of an engine. The same nodes can therefore run on threads, in processes, on several machines or
+//! against the wall clock. `docs/model.md` describes what is simulated.
 //!
-//! From the bottom up:
+//! # How a run uses the model
 //!
-//! 1. [`units`], [`ids`], [`random`] and `timer_queue` (a node's timers) are the vocabulary.
-//! 2. [`topology`], [`settings`], [`schemes`], [`workload`] and [`fault`] describe a run. An
-//!    [`Experiment`] checks them and holds them, and its [`Fabric`] is the part that nodes read.
-//!    That includes the [`ecn`] thresholds in force.
-//! 3. [`packet`] and `control` are what crosses a link, and [`record`] is what nodes write down.
-//! 4. `port` is one end of a link, with PFC and the watchdog's timers.
-//! 5. `switch` and `nic` are the two `device`s. Each acts on a `context`, and nothing else.
-//! 6. [`Node`] is either of them, and with [`Outbox`] is all that an engine needs. The engine also
-//!    has it check its `invariants`.
+//! An [`Experiment`] holds the validated input of one run. Its [`Fabric`] is the read-only part that
+//! every node needs. From these an engine creates one [`Node`] for each switch and host.
 //!
-//! [`verbs`] lets an application send real bytes, `validation` checks what comes from another
-//! process, and [`tap`] serves packet captures.
-//! [`prefetch()`], `packet_pool`, and every method called `prefetch` change nothing but speed.
+//! Unlike ns-3, there is no global event queue. Each node is a state machine with its own timers.
+//! [`Node::advance`] takes the [arrivals](packet::Arrival) up to some simulated time, and appends to
+//! an [`Outbox`] the frames that the node sends and the [records](record) that it makes. The engine
+//! delivers each frame to its destination, where it is an arrival. No frame arrives sooner than
+//! [`Fabric::lookahead`] after it was sent, so nodes can run that far apart from each other.
+//!
+//! This is a complete, if slow, engine. It sends one message between two hosts on a switch:
+//!
+//! ```
+//! use fabric_model::ids::{MessageId, NodeId, Priority, TagId};
+//! use fabric_model::record::Event;
+//! use fabric_model::schemes::AnyScheme;
+//! use fabric_model::topology::{Cable, Link, Paths, Topology};
+//! use fabric_model::units::{Bytes, Duration, Rate, Time};
+//! use fabric_model::workload::{Flow, FlowList, Message, Traffic};
+//! use fabric_model::{Experiment, Node, Outbox};
+//!
+//! let cable = Cable { rate: Rate::from_gbps(100.0), delay: Duration::from_micros(1), loss: 0.0 };
+//! let (src, dst, switch) = (NodeId(0), NodeId(1), NodeId(2));
+//! let links = [src, dst].map(|host| Link { a: host, b: switch, cable });
+//! let topology = Topology::new(&[false, false, true], &links);
+//!
+//! let bytes = Bytes(100_000);
+//! let message = Message { id: MessageId(0), dst, bytes, priority: Priority::ROCE, tag: TagId(0) };
+//! let flow = Flow { src, message, delay: Duration::ZERO, after: Default::default() };
+//! let traffic = Traffic { flows: FlowList::from(vec![flow]).into(), ..Traffic::default() };
+//! let scheme = AnyScheme::named("dcqcn").unwrap();
+//! let experiment = Experiment::new(topology, Default::default(), scheme, traffic, 1)?;
+//!
+//! let fabric = &experiment.fabric;
+//! let workloads = fabric.topology.nodes().zip(experiment.workloads());
+//! let mut nodes: Vec<_> = workloads.map(|(id, load)| Node::new(fabric, id, load)).collect();
+//! let mut out = Outbox::default();
+//! let mut until = Time::ZERO;
+//! while until.elapsed() < Duration::from_micros(20) {
+//!     until = until + fabric.lookahead(cable);
+//!     for node in &mut nodes {
+//!         let mut due: Vec<_> =
+//!             out.arrivals.extract_if(.., |it| it.node == node.id() && it.at < until).collect();
+//!         due.sort_by_key(|it| (it.at, it.port));
+//!         node.advance(fabric, due.into_iter(), until, &mut out);
+//!     }
+//! }
+//!
+//! // The message had the fabric to itself, so it took exactly the ideal time.
+//! let ended = out.records.iter().find(|it| matches!(it.event, Event::Ended { .. })).unwrap();
+//! let path = Paths::new(&fabric.topology).between(src, dst);
+//! assert_eq!(ended.at.elapsed(), fabric.latency().ideal_completion_time(&path, bytes));
+//! # Ok::<(), fabric_model::invalid::Invalid>(())
+//! ```
+//!
+//! # Determinism
+//!
+//! A run must give the same result however its nodes are divided among threads and machines. So this
+//! crate opens no file or socket, reads no clock and has no shared mutable state. Each node has its
+//! own random streams, and nothing calls the platform's maths library. All of a node's state can be
+//! serialised, so a node can be checkpointed, or moved to another process.
+//!
+//! # Layers
+//!
+//! The modules are listed from the bottom up. Each may import only those that are named before it,
+//! which `tests/layers.rs` checks against this list.
+//!
+//! 1. Basic types and helpers: [`units`], [`ids`], [`random`], [`invalid`] (errors in settings),
+//!    `invariants`, `prefetch` and `timer_queue`.
+//! 2. What crosses a link: `message`, [`verbs`] (messages with real bytes, from an application),
+//!    [`telemetry`] and [`pint`] (INT), `control` (frames between neighbours), [`packet`] and
+//!    `packet_pool`.
+//! 3. What nodes report: [`tap`] (packet capture) and [`record`].
+//! 4. The parts of a run's description: [`topology`], [`settings`], `latency`, [`schemes`], [`ecn`],
+//!    [`fault`] and [`workload`].
+//! 5. The whole description, and what is derived from it: `fabric`, `compatibility` (checks across
+//!    settings), `experiment`, `link_credit_sizes` and [`pause_bound`].
+//! 6. What switches and NICs share: `context`, `device` (their common trait), [`ecmp`], `port` (one
+//!    end of a link, with PFC), `link_errors` and `ingress_filter`.
+//! 7. The devices: `switch` and `nic`.
+//! 8. What an engine calls: `node`, and `validation` for whatever comes from another process.
 
 mod compatibility;
 mod context;
