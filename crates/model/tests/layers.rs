@@ -31,11 +31,15 @@ fn files_of(path: &Path) -> Vec<PathBuf> {
 }
 
 /// Returns the first segment of every path from the crate's root in `file`. Comments are left out,
-/// and so are unit tests, which may use any module.
+/// and so are the test modules at the end of a file, which may use anything.
 fn imports_of(file: &Path) -> BTreeSet<String> {
     let text = fs::read_to_string(file).unwrap();
-    let lines = text.lines().take_while(|line| !line.ends_with("mod tests {"));
-    let code = lines.filter(|line| !line.trim_start().starts_with("//"));
+    let lines = Vec::from_iter(text.lines());
+    let opens_test_module = |pair: &[&str]| {
+        pair[0] == "#[cfg(test)]" && pair[1].contains("mod ") && pair[1].ends_with('{')
+    };
+    let end = lines.windows(2).position(opens_test_module).unwrap_or(lines.len());
+    let code = lines[..end].iter().filter(|line| !line.trim_start().starts_with("//"));
     let paths = code.flat_map(|line| line.split("crate::").skip(1));
     let first_segment = |path: &str| {
         path.split(|c: char| !c.is_alphanumeric() && c != '_').next().unwrap().to_owned()
