@@ -5,13 +5,14 @@
 //! result.
 
 use crate::control::{Control, PfcProbe};
+use crate::device::ProgressCounters;
+use crate::experiment::Experiment;
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId, Priority};
 use crate::packet::{Arrival, Frame, Kind, MessageTrailer, OutOfBandEvent, Packet, PacketExt};
 use crate::record::{Ending, Event, Record, Waiting};
 use crate::units::{Bytes, Time};
 use crate::verbs::Payload;
-use crate::{Experiment, ProgressCounters};
 
 /// The largest counter that is accepted. No real run reaches it, and hundreds of such counters can
 /// be added without overflow.
