@@ -144,7 +144,7 @@ impl Rank {
         if self.is_computing || self.received < self.made.len() {
             return None;
         }
-        self.iteration = self.iteration + 1;
+        self.iteration += 1;
         self.received = 0;
         self.is_computing = true;
         (!self.is_done(job)).then(|| self.ready_after(now + job.compute, job))
