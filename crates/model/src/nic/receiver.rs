@@ -240,7 +240,7 @@ impl ReceiveState {
     /// Notes that the next `span` bytes have arrived in order, which closes any gap.
     #[inline(always)]
     fn advance(&mut self, span: Bytes) {
-        self.rcv_nxt = self.rcv_nxt + span;
+        self.rcv_nxt += span;
         self.last_out_of_order = Bytes::ZERO;
     }
 
