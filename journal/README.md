@@ -52,6 +52,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A share of a split run is not a busy core](048-a-share-is-not-a-core.md)
 - [The first build: thin LTO, and little effort for cold crates](049-the-first-build.md)
 - [The last survivor must commit its whole log](050-the-last-survivor.md)
+- [Keeping the pause bound: link credits](051-link-credits.md)
+- [Refusing a bound that cannot be kept: by the run, and not by a formula](052-refusing-a-bound.md)
 - [Replicating a NIC's journal: three backups, and any one confirms](053-replicating-the-journal.md)
 - [Probing before resending, in a live fabric](054-probing-before-resending.md)
 - [The cause of a missed requirement: a critical path, and what its links were doing](055-causes-of-missed-requirements.md)
