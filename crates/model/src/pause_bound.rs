@@ -61,10 +61,10 @@ impl SafeBound {
         let slowest = fabric.topology.cables().map(round_trip).max().unwrap_or_default();
         let mut safe = Self {
             bound: WatchdogSettings::shortest_bound(slowest),
-            limit: Limit::RoundTrip(slowest),
+            limit: Limit::RoundTrip(rounded_up(slowest)),
         };
 
-        let stalled = recurring_stalls(fabric);
+        let stalled = rounded_up(recurring_stalls(fabric));
         let mut is_receiver_named = false;
         for Bottleneck { ports, rate, efficiency, slow_receiver } in bottlenecks(experiment) {
             let frame =
