@@ -43,3 +43,24 @@ when a run is long. We did not time that on a quiet machine.
 Only the first time that a port reaches its limit is recorded, and samples of queues are 50 µs apart, which is too coarse for a race of 10 µs. A later
 incast to the same host is therefore judged by its first pause. In Kestrel's first read, that is 1.6 to 1.7 µs after the queue fills.
 The fairness metric still uses only incasts whose senders start at the same instant.
+
+## What an independent test found
+
+**Three of Kestrel's reads under `dcqcn` were wrongly `already_paused`.** The reads to hosts 959 and 352 were the first traffic to those hosts.
+A pause is traced from its state halfway through, and the whole of it was given to that origin. So a long pause that another queue had set off
+made the new queue seem to cause pauses before it existed. Such a pause now counts for the new queue only from a round trip after its middle.
+Both reads are `too_late`, with first pauses at 8.63 and 9.63 µs. So is the second read to host 564, whose queue had emptied before it began.
+Kestrel has 9 `too_late` and 7 `already_paused`, where it had 6 and 10. The same correction applies to the start of an episode.
+
+The first attempt asked whether the link fed the new queue when the pause took effect, and otherwise counted from the pause's middle. It gave a first
+pause 192 ns after the first packet, on a link of 1 µs. Both moments have to allow for the round trip of the data and the XOFF.
+
+**A read of 8 × 1 kB was blamed for 6.58 ms of pauses** that 14 MB from seven other hosts had caused, because it owned every pause of its receiver's port.
+
+| Option | Outcome |
+|---|---|
+| Compare its bytes with what other connections sent meanwhile | Not built. The records have no packets, and at an even pace a sender that is filling a queue looks like one that is not |
+| **Compare all its bytes with the depth of the queue** | This is a bound: if it has under half as many, most of the queue was other traffic. The answer is then `other_traffic` |
+
+Six incasts of 96 kB that fill a queue of 300 kB together would each pass as innocent, so incasts of a similar size are added up first. An incast
+also no longer owns the pauses that come after its last delivery. A large incast that starts just before other traffic fills the queue is still `too_late`.

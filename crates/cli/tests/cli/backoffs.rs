@@ -191,3 +191,51 @@ fn the_json_and_the_page_have_every_incast_of_reads_and_of_flow_files() {
     assert_eq!(verdict["incasts"][1]["answer"], "too_late");
     assert_eq!(read("out/report.html").matches("<td>too late</td>").count(), 4);
 }
+
+#[test]
+fn a_long_pause_that_began_elsewhere_does_not_make_a_new_incast_already_paused() {
+    // The first incast keeps its senders paused. Early in such a pause, the second one builds a
+    // deeper queue at the same switch, so the rest of that pause is traced to it.
+    let args = "--scheme pfc-only --set switch.queue_limit=1MB --set switch.buffer=64MB \
+                --set switch.resume_gap=900kB";
+    let star = "topology = { kind = 'star', hosts = 40 }\n";
+    for start_ns in [100_000, 150_000, 200_000, 250_000] {
+        let first = flows(2..10, 0, 2_000_000, 0, "first");
+        let second = flows(2..40, 1, 500_000, start_ns, "second");
+        let (incasts, _) = run(star, &(first + &second), args);
+
+        let [_, second] = &incasts[..] else { panic!("{incasts:?}") };
+        assert_eq!(second.timeliness(), Timeliness::TooLate, "{second:?}");
+        // No pause can answer its packets in less than a round trip of the link.
+        assert!(second.first_pause_after_ns > Some(2_000), "{second:?}");
+    }
+}
+
+#[test]
+fn a_small_incast_is_not_blamed_for_a_queue_that_other_traffic_fills() {
+    let large = flows(9..16, 0, 2_000_000, 0, "large");
+    let small = flows(1..9, 0, 1_000, 3_000, "small");
+    let (incasts, answer) = run(CLOS, &(large + &small), "--scheme pfc-only");
+
+    assert_eq!(incasts[0].timeliness(), Timeliness::OtherTraffic);
+    assert!(!answer.contains("did not back off"), "{answer}");
+    assert!(answer.contains("100% of that was not traced to an incast"), "{answer}");
+}
+
+#[test]
+fn small_incasts_that_fill_a_queue_together_are_all_too_late() {
+    let incast = |k: u32| flows(16 + 8 * k..24 + 8 * k, 0, 12_000, k.into(), "small");
+    let (incasts, _) = run(CLOS, &String::from_iter((0..6).map(incast)), "--scheme pfc-only");
+
+    assert_eq!(Vec::from_iter(incasts.iter().map(Incast::timeliness)), [Timeliness::TooLate; 6]);
+}
+
+#[test]
+fn pauses_that_go_on_after_an_incast_has_ended_are_not_its_own() {
+    let incast = flows(1..9, 0, 100_000, 0, "incast");
+    let lasting = flows(9..13, 0, 4_000_000, 20_000, "lasting");
+    let (incasts, answer) = run(CLOS, &(incast + &lasting), "--scheme pfc-only");
+
+    assert_eq!(incasts[0].timeliness(), Timeliness::TooLate);
+    assert!(answer.contains("of that was not traced to an incast"), "{answer}");
+}

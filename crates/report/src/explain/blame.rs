@@ -4,6 +4,8 @@
 //! A switch pauses a link because what came in on it waits in one of the switch's queues. If that
 //! queue has itself been paused, it only passes the pause on. If not, it is the origin. Each pause
 //! is looked at halfway through, since what keeps a long one going need not be what set it off.
+//! If the origin had no queue yet when such a pause began, it is held to cause that pause only from
+//! halfway through.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU16;
@@ -56,6 +58,8 @@ pub(super) struct Descent {
     pub outbreak: u32,
     /// How many links the pauses had crossed, with this one.
     pub hops: NonZeroU16,
+    /// Whether the pause began before its origin had a queue, so that something else set it off.
+    is_taken_over: bool,
 }
 
 pub(super) struct Blame {
@@ -71,6 +75,8 @@ enum Reason {
     Queue {
         node: u32,
         port: u16,
+        /// Whether that queue did not exist yet when the pause began.
+        is_taken_over: bool,
     },
     /// The [`Source::Peer`] of its own lane.
     Peer,
@@ -84,7 +90,7 @@ impl Reason {
     /// The source, if a pause of `lane` came straight from one.
     fn source(self, lane: Lane) -> Option<Source> {
         match self {
-            Self::Queue { node, port } => Some(Source::Queue(((node, port), lane.1))),
+            Self::Queue { node, port, .. } => Some(Source::Queue(((node, port), lane.1))),
             Self::Peer => Some(Source::Peer(lane)),
             Self::Cycle => Some(Source::Cycle),
             Self::Pause(_) | Self::Unknown => None,
@@ -97,7 +103,7 @@ impl Blame {
         let mut reasons = reasons(scene, archive)?;
         mark_cycles(&mut reasons, scene);
         let mut blame = Self { outbreaks: Vec::new(), descents: vec![None; reasons.len()] };
-        blame.open_outbreaks(&reasons, &scene.pauses);
+        blame.open_outbreaks(&reasons, scene);
         blame.hand_down(reasons);
         for (pause, descent) in scene.pauses.iter().zip(&blame.descents) {
             let Some(descent) = descent else { continue };
@@ -136,24 +142,30 @@ impl Blame {
         for (pause, descent) in scene.pauses.iter().zip(&self.descents) {
             let Some(descent) = descent.filter(|it| it.hops == NonZeroU16::MIN) else { continue };
             let spans = &mut spans[descent.outbreak as usize];
-            match spans.last_mut().filter(|last| last.touches(pause.span)) {
-                Some(last) => *last = last.hull(pause.span),
-                None => spans.push(pause.span),
-            }
+            let mut span = caused_part(pause, descent.is_taken_over, scene);
+            // The caused part of an earlier pause can begin after this one does.
+            let earlier = spans.partition_point(|it| it.until_ns < span.from_ns);
+            let touching = earlier..spans.partition_point(|it| it.from_ns <= span.until_ns);
+            span = spans.drain(touching).fold(span, Span::hull);
+            spans.insert(earlier, span);
         }
         spans
     }
 
     /// Groups the pauses that come straight from a source.
-    fn open_outbreaks(&mut self, reasons: &[Reason], pauses: &[Pause]) {
+    fn open_outbreaks(&mut self, reasons: &[Reason], scene: &Scene) {
         let mut latest = FxHashMap::default();
-        for (place, (&reason, &Pause { lane, span })) in reasons.iter().zip(pauses).enumerate() {
+        for (place, (&reason, pause)) in reasons.iter().zip(&scene.pauses).enumerate() {
+            let Pause { lane, span } = *pause;
             let Some(source) = reason.source(lane) else { continue };
+            let is_taken_over = matches!(reason, Reason::Queue { is_taken_over: true, .. });
+            let caused = caused_part(pause, is_taken_over, scene);
             let fresh = self.outbreaks.len() as u32;
             let outbreak = latest.entry(source).or_insert(fresh);
             let is_going_on =
                 |it: &&mut Outbreak| span.with_lead(QUIET_NS).from_ns <= it.source_until_ns;
             if let Some(known) = self.outbreaks.get_mut(*outbreak as usize).filter(is_going_on) {
+                known.span.from_ns = known.span.from_ns.min(caused.from_ns);
                 known.source_until_ns = known.source_until_ns.max(span.until_ns);
             } else {
                 let origin = match source {
@@ -165,12 +177,13 @@ impl Blame {
                     number: fresh,
                     source,
                     origin,
-                    span,
+                    span: caused,
                     source_until_ns: span.until_ns,
                     paused_ns: 0,
                 });
             }
-            self.descents[place] = Some(Descent { outbreak: *outbreak, hops: NonZeroU16::MIN });
+            self.descents[place] =
+                Some(Descent { outbreak: *outbreak, hops: NonZeroU16::MIN, is_taken_over });
         }
     }
 
@@ -192,6 +205,20 @@ impl Blame {
             }
         }
     }
+}
+
+/// The part of a pause that its origin is known to have caused. Traffic that was under way halfway
+/// through can have had an effect on the paused port only a round trip later.
+fn caused_part(pause: &Pause, is_taken_over: bool, scene: &Scene) -> Span {
+    if !is_taken_over {
+        return pause.span;
+    }
+    let from_ns = halfway_ns(pause.span).saturating_add(lead_up(pause, scene).length_ns());
+    Span { from_ns: from_ns.min(pause.span.until_ns), ..pause.span }
+}
+
+fn halfway_ns(span: Span) -> u64 {
+    span.from_ns + span.length_ns() / 2
 }
 
 /// Finds the pauses that wait for each other: those that a watchdog reported, and those whose
@@ -232,7 +259,7 @@ fn reasons(scene: &Scene, archive: &Archive) -> Result<Vec<Reason>, Error> {
         let Some(when) = when else { continue };
         let chapter = chapters.entry(archive.chapter_at(when.until_ns));
         let (span, places) = chapter.or_insert((when, Vec::new()));
-        *span = span.hull(when);
+        *span = span.hull(when).hull(lead_up(scene.pause(place), scene));
         places.push(place);
     }
     let mut reasons = vec![Reason::Unknown; scene.pauses.len()];
@@ -251,7 +278,7 @@ fn reasons(scene: &Scene, archive: &Archive) -> Result<Vec<Reason>, Error> {
 fn decisive_time(pause: &Pause, scene: &Scene) -> Option<Span> {
     let link = scene.link(pause.lane.0)?;
     let flight_ns = link.row.delay_ps / 1_000 + 2 * link.time_for(scene.summary.full_frame_bytes);
-    let halfway = Span::at(pause.span.from_ns + pause.span.length_ns() / 2);
+    let halfway = Span::at(halfway_ns(pause.span));
     Some(halfway.with_lead(flight_ns + scene.summary.pause_reaction_ns))
 }
 
@@ -270,8 +297,35 @@ fn reason(pause: &Pause, scene: &Scene, evidence: &Evidence) -> Option<Reason> {
     let longest = stops.max_by_key(stopped_ns);
     Some(match longest.filter(|_| total_ns * PAUSED_ONE_PART_IN >= lately.length_ns()) {
         Some(behind) => Reason::Pause(behind),
-        None => Reason::Queue { node: queue.0, port: queue.1 },
+        None => {
+            let is_taken_over = !was_fed_at_start(pause, queue, depth, scene, evidence);
+            Reason::Queue { node: queue.0, port: queue.1, is_taken_over }
+        }
     })
+}
+
+/// From the last moment at which the data that set a pause off can have been sent, until the pause
+/// took effect. In between, the data crossed the link, the XOFF came back and the port reacted.
+fn lead_up(pause: &Pause, scene: &Scene) -> Span {
+    let delay_ns = scene.link(pause.lane.0).map_or(0, |link| link.row.delay_ps / 1_000);
+    Span::at(pause.span.from_ns).with_lead(2 * delay_ns + scene.summary.pause_reaction_ns)
+}
+
+/// Whether the paused link was already feeding `queue` when the pause began. `depth` is that of the
+/// queue halfway through the pause, and is zero if the queue is too shallow for samples to tell.
+fn was_fed_at_start(
+    pause: &Pause,
+    queue: End,
+    depth: u64,
+    scene: &Scene,
+    evidence: &Evidence,
+) -> bool {
+    let Evidence { flows, depths } = evidence;
+    let lead_up = lead_up(pause, scene);
+    let was_empty = depth > 0 && depths.depth((queue, pause.lane.1), lead_up) == 0;
+    let turn = flows.turns_after(pause.lane).iter().find(|turn| turn.out == queue);
+    let was_unused = turn.is_some_and(|turn| !flows.is_in_use(turn, Span::at(lead_up.from_ns)));
+    !was_empty && !was_unused
 }
 
 /// The deepest queue of `switch` that `lane` feeds, and its depth. Where paths are in doubt, a far

@@ -13,6 +13,7 @@ use serde::Serialize;
 
 use super::Inquiry;
 use super::incast_pauses::IncastPauses;
+use super::incast_share::note_minor;
 use super::scene::{Scene, Span};
 use super::staggered_incasts::StaggeredIncasts;
 use crate::measure::{Loads, delivered_ns, for_each_listed_incast};
@@ -29,7 +30,9 @@ pub struct Incast {
     pub priority: u8,
     /// How many hosts send in it.
     pub senders: u64,
-    /// When the first of them starts.
+    /// The payload of all its messages.
+    pub bytes: u64,
+    /// When its first message starts.
     pub start_ns: u64,
     /// When the last of its messages starts.
     pub last_start_after_ns: u64,
@@ -45,6 +48,9 @@ pub struct Incast {
     pub first_pause_after_ns: Option<u64>,
     /// When a packet for its receiver was first dropped for lack of buffer.
     pub first_drop_after_ns: Option<u64>,
+    /// Whether it is too small to have made half of the queue that there was at its
+    /// [deadline](Self::deadline_after_ns), so that most of that queue was other traffic.
+    pub is_minor: bool,
     /// How many senders were already held to about half their line rate or less as they started,
     /// because their connections had been slowed during earlier messages.
     pub already_slow: u64,
@@ -69,6 +75,8 @@ pub enum Timeliness {
     NoPauseNeeded,
     /// Its queue was already causing pauses when it started, so no sender could have prevented them.
     AlreadyPaused,
+    /// Its queue filled, paused or dropped while it was under way, but mostly held other traffic.
+    OtherTraffic,
     /// It filled its queue or caused a pause or a drop, although at least half of its senders had backed off by then.
     NotEnough,
     /// That happened before half of its senders had backed off.
@@ -88,6 +96,7 @@ impl Incast {
         match self.backed_off_in_time {
             None => Timeliness::NoPauseNeeded,
             Some(_) if self.first_pause_after_ns == Some(0) => Timeliness::AlreadyPaused,
+            Some(_) if self.is_minor => Timeliness::OtherTraffic,
             Some(in_time) if 2 * in_time >= self.senders => Timeliness::NotEnough,
             Some(_) => Timeliness::TooLate,
         }
@@ -117,7 +126,7 @@ impl Incast {
     }
 }
 
-/// A run's incasts in order of their start, and the time paused in the episodes that they share in.
+/// A run's incasts in order of their start, and the time for which ports were paused because of them.
 pub(super) fn incasts(inquiry: &Inquiry, loads: &Loads) -> Result<(Vec<Incast>, u64), Error> {
     let scene = inquiry.scene;
     let (mut incasts, backoffs) = find(scene, loads)?;
@@ -129,9 +138,11 @@ pub(super) fn incasts(inquiry: &Inquiry, loads: &Loads) -> Result<(Vec<Incast>, 
     note_full_queues(&mut incasts, &by_receiver, scene.records);
     note_drops(&mut incasts, &by_receiver, scene.records)?;
     let pauses = IncastPauses::of(&incasts, &by_receiver, inquiry)?;
-    for (incast, first_ns) in incasts.iter_mut().zip(pauses.first_ns) {
-        incast.first_pause_after_ns = first_ns.map(|at_ns| at_ns - incast.start_ns);
+    for (incast, first) in incasts.iter_mut().zip(&pauses.first) {
+        incast.first_pause_after_ns = first.map(|(at_ns, _)| at_ns - incast.start_ns);
     }
+    note_minor(&mut incasts, &by_receiver, &pauses, inquiry)?;
+    let paused_ns = pauses.paused_ns(&incasts, inquiry);
 
     let mut backoffs = backoffs.iter().peekable();
     for (place, incast) in (0..).zip(&mut incasts) {
@@ -143,7 +154,7 @@ pub(super) fn incasts(inquiry: &Inquiry, loads: &Loads) -> Result<(Vec<Incast>, 
     }
     incasts.retain(|incast| incast.senders > 1);
     incasts.sort_by_key(|incast| (incast.start_ns, incast.receiver));
-    Ok((incasts, pauses.paused_ns))
+    Ok((incasts, paused_ns))
 }
 
 /// The places of the incasts to each host, in order of their start.
@@ -217,6 +228,7 @@ fn find(scene: &Scene, loads: &Loads) -> Result<(Vec<Incast>, Backoffs), Error> 
         incast.start_ns = incast.start_ns.min(start_ns);
         incast.last_start_after_ns = last_start_ns - incast.start_ns;
         incast.duration_ns = until_ns - incast.start_ns;
+        incast.bytes = incast.bytes.saturating_add(message.bytes);
         incast.senders = listed_senders.unwrap_or(incast.senders + 1);
         (first_id, last_id) = (first_id.min(message.id), last_id.max(message.id));
         by_id.push([message.id, MESSAGE, place as u64, start_ns]);

@@ -3,6 +3,7 @@
 //! `blame` has traced every pause to the queue where it began. An incast owns those that began at
 //! the port in front of its receiver. It also owns those that began further upstream, if two or more
 //! of its connections pass there and most of the connections in use there belong to incasts.
+//! An incast that made only a minor part of the queue (`incast_share`) owns none.
 
 use fabric_records::{Error, MessageRow};
 use itertools::Itertools;
@@ -13,14 +14,13 @@ use super::Inquiry;
 use super::blame::{Outbreak, Source};
 use super::flows::{Flow, Flows};
 use super::incast::{ByReceiver, Incast};
-use super::scene::{Lane, Span};
+use super::scene::{Lane, Pause, Span};
 
 pub(super) struct IncastPauses {
     /// For each incast, the first moment while it was under way at which one of its own pauses was
-    /// in force.
-    pub first_ns: Vec<Option<u64>>,
-    /// The time paused in all the episodes that some incast owns.
-    pub paused_ns: u64,
+    /// in force, and the queue at which that pause began.
+    pub first: Vec<Option<(u64, Lane)>>,
+    claims: Vec<Claim>,
 }
 
 /// An outbreak's pauses are an incast's own, from this time.
@@ -71,13 +71,34 @@ impl IncastPauses {
             }
         }
 
-        let mut first_ns = vec![None; incasts.len()];
+        let mut first = vec![None; incasts.len()];
         for claim in &claims {
-            let first_ns = first_ns[claim.incast].get_or_insert(claim.at_ns);
-            *first_ns = claim.at_ns.min(*first_ns);
+            let found = (claim.at_ns, blame.outbreaks[claim.outbreak as usize].origin);
+            let earliest = first[claim.incast].get_or_insert(found);
+            *earliest = found.min(*earliest);
         }
-        let owned = claims.iter().map(|claim| claim.outbreak as usize).unique();
-        Ok(Self { first_ns, paused_ns: owned.map(|it| blame.outbreaks[it].paused_ns).sum() })
+        Ok(Self { first, claims })
+    }
+
+    /// The total length of the pauses that were in force while an incast that owns them was under
+    /// way. Other traffic may overload the same queue before and after.
+    pub fn paused_ns(&self, incasts: &[Incast], Inquiry { scene, blame, .. }: &Inquiry) -> u64 {
+        let mut owned = vec![Vec::<Span>::new(); blame.outbreaks.len()];
+        let claims = self.claims.iter().filter(|claim| !incasts[claim.incast].is_minor);
+        for claim in claims.sorted_by_key(|claim| incasts[claim.incast].start_ns) {
+            let span = incasts[claim.incast].span();
+            let spans = &mut owned[claim.outbreak as usize];
+            match spans.last_mut().filter(|last| last.touches(span)) {
+                Some(last) => *last = last.hull(span),
+                None => spans.push(span),
+            }
+        }
+        let owned_ns = |(place, pause): (_, &Pause)| {
+            let spans = &owned[blame.outbreak_of(place)?.number as usize];
+            let is_owned = !pause.span.among(spans, |&span| span).is_empty();
+            is_owned.then(|| pause.span.length_ns())
+        };
+        (0..).zip(&scene.pauses).filter_map(owned_ns).sum()
     }
 }
 

@@ -14,6 +14,7 @@ mod episode;
 mod flows;
 mod incast;
 mod incast_pauses;
+mod incast_share;
 mod journey;
 mod scene;
 mod staggered_incasts;
@@ -56,7 +57,7 @@ pub struct Explanation {
     pub untraced_ns: u64,
     /// Every incast, in order of its start.
     pub incasts: Vec<Incast>,
-    /// How much of the time paused is in episodes that began at an incast's queues.
+    /// How much of the time paused began at an incast's queues while it was under way.
     pub incast_paused_ns: u64,
     /// Why the scheme did little or nothing, if it did.
     pub inaction: Option<Inaction>,

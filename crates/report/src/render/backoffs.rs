@@ -67,6 +67,10 @@ fn overview(incasts: &[Incast]) -> Vec<String> {
             Timeliness::AlreadyPaused => {
                 format!("Earlier traffic was already causing pauses at the start of {which}.")
             }
+            Timeliness::OtherTraffic => format!(
+                "Other traffic made up most of the queue in {which}, which had too few bytes to \
+                 have built it."
+            ),
             Timeliness::NoPauseNeeded => {
                 format!("No pause was needed in {which}: {senders} backed off{already_slow}.")
             }
@@ -75,6 +79,7 @@ fn overview(incasts: &[Incast]) -> Vec<String> {
     let outcomes = [
         Timeliness::TooLate,
         Timeliness::NotEnough,
+        Timeliness::OtherTraffic,
         Timeliness::AlreadyPaused,
         Timeliness::NoPauseNeeded,
     ];
@@ -186,6 +191,7 @@ pub fn cells(incast: &Incast) -> [String; 12] {
     let answer = match incast.timeliness() {
         Timeliness::NoPauseNeeded => "no pause",
         Timeliness::AlreadyPaused => "already paused",
+        Timeliness::OtherTraffic => "other traffic",
         Timeliness::NotEnough => "not enough",
         Timeliness::TooLate => "too late",
     };
