@@ -87,3 +87,19 @@ These are medians of 21 runs of `report` in the development profile, on eight th
 An earlier 15 runs gave 0.202 → 0.218 s for Kestrel. So its report is 8 to 15% slower, which is more than the few percent that
 was wanted, and is under 40 ms of a command that takes 17 s. A run that misses nothing is not examined. A long run whose tables
 are streamed gives the same causes, but reads its messages several more times for each failure; that time was not measured.
+
+## What an independent test found
+
+The campaign checks only the name of the cause, and plants only the causes that its author had thought of. A tester who read the sentences found these.
+
+| Finding | Why | Now |
+|---|---|---|
+| With `headroom = "5kB"`, the scheme had 100% of the drops, although `auto` drops nothing | Every overflow was traced to the fullest queue | A lossless drop at a port with less than `auto` is `headroom`, and so is the time spent resending |
+| Two jobs with one tag on the same uplinks gave `line_rate`, although the bound of 6.13 GB/s beat the 5 GB/s asked | Traffic is measured by tag, and the bound by job | What the links need beyond the job's own bound is `other_traffic`, here 41% |
+| A read that the scenario starts at 5 ms gave `unknown` for `last_delivery` | The critical path ended at a fixed start without accounting for it | `late_start`. Calling it `straggler` would have suggested a slow rank |
+| One flow hashed onto a host's 10 Gb/s link was said to share it | The opening words assumed a collision | They name the hash's choice, and the evidence gives both rates |
+| One link "took away 75%" when three were down | The share was of all faults, and the sentence of the longest | It says on how many links there were faults |
+| A bound of 817 µs had a reason that said 818 µs | Bounds gave up 0.1% for rounding | They give up what rounding can really take: 1 ps for each packet, and 1 ns |
+
+One of our own tests had asserted the second mistake, and was corrected. After these changes, seeds 30,000 to 30,450 give 352 right, 6 confirmed, none unknown
+and 1 wrong, which is of the kind described above: a scheme that stays slow after another load has gone. No bound was beaten. The campaign does not plant the two new causes.

@@ -29,6 +29,8 @@ pub enum Cause {
     Unknown,
     /// The links cannot carry that much in that time.
     LineRate,
+    /// The load itself starts some of its messages that late.
+    LateStart,
     /// Steps wait for round trips, and not for bandwidth.
     Latency,
     /// The scheme leaves a link idle, or lets queues grow.
@@ -45,6 +47,8 @@ pub enum Cause {
     SlowReceiver,
     /// A link or a node failed.
     Fault,
+    /// A switch has too little headroom for what arrives after it has sent XOFF.
+    Headroom,
 }
 
 /// The requirements that one run missed, each with the reason.
@@ -165,6 +169,8 @@ impl fmt::Display for Cause {
             Self::Straggler => "straggler",
             Self::SlowReceiver => "slow receiver",
             Self::Fault => "fault",
+            Self::LateStart => "late start",
+            Self::Headroom => "headroom",
         })
     }
 }

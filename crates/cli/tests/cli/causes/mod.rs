@@ -100,7 +100,10 @@ fn the_hash_is_not_blamed_when_there_is_only_one_path() {
     let rings = "[[training]]\njobs = 4\nranks = '0,8,1,9,2,10,3,11'\nbytes = '4MB'\n";
     let args =
         "--set topology.leaf_aggregation.rate=100Gbps --set requirements.bus_bandwidth=10GB/s";
-    assert_cause(&verdict(&[TWO_LEAVES, rings].concat(), "", args), "line_rate");
+    // Each ring alone could meet the requirement, but not one that is faster than the uplink.
+    let scenario = [TWO_LEAVES, rings].concat();
+    assert_cause(&verdict(&scenario, "", args), "other_traffic");
+    assert_cause(&verdict(&scenario, "", &args.replace("10GB/s", "40GB/s")), "line_rate");
 }
 
 #[test]
@@ -255,4 +258,87 @@ fn causes_are_the_same_when_the_tables_are_streamed() {
         [usize::MAX, 200_000].map(|it| Comparison::within(&runs, it).unwrap().verdict);
     assert_eq!(held.failures().count(), 7);
     assert_eq!(held, streamed);
+}
+
+fn evidence(failed: &Value) -> &str {
+    failed["evidence"].as_str().unwrap()
+}
+
+#[test]
+fn drops_for_want_of_headroom_and_the_time_that_they_cost_are_not_put_down_to_the_scheme() {
+    let scenario = "topology = { kind = 'star', hosts = 33 }\n\
+                    switch = { buffer = '4MB', headroom = '5kB' }\n\
+                    requirements = { overflow = 'none', read_p99 = 'under 4ms' }\n\
+                    [[reads]]\nservers = 32\nclients = 1\nbytes = '1MB'\n";
+    let failed = assert_cause(&verdict(scenario, "", "--scheme pfc-only"), "headroom");
+    assert!(evidence(&failed).contains("only 5 kB"), "{failed}");
+
+    let enough = verdict(scenario, "", "--scheme pfc-only --set switch.headroom=auto");
+    assert!(!enough["standings"].to_string().contains("\"cause\""), "{enough}");
+}
+
+/// One read to a host that has a link of 10 Gb/s and one of 100 Gb/s. The seed decides which it takes.
+fn read_over_unequal_links(seed: u64) -> Value {
+    let test_dir = TestDir::with_scenario(
+        "topology = { kind = 'file', file = 'links.txt' }\nrequirements = { read_p99 = '10us' }\n\
+         [[reads]]\nservers = '1-1'\nclients = '0-0'\nbytes = '10MB'\n",
+    );
+    let links = "3 1 3\n2\n0 2 10Gbps 1us 0\n0 2 100Gbps 1us 0\n1 2 100Gbps 1us 0\n";
+    test_dir.write("links.txt", links);
+    test_dir.call(&format!("run scenario.toml --scheme dcqcn --seed {seed} --out out"));
+    json_in(&test_dir, "out/verdict.json")
+}
+
+#[test]
+fn a_lone_flow_that_is_hashed_onto_a_slow_link_is_not_said_to_share_it() {
+    let failed = assert_cause(&read_over_unequal_links(3), "path_collisions");
+    assert!(evidence(&failed).contains("runs at 10 Gb/s"), "{failed}");
+    assert!(!evidence(&failed).contains("share"), "{failed}");
+}
+
+#[test]
+fn a_bound_agrees_with_its_reason_and_the_evidence_names_the_slowest_link() {
+    let verdict = read_over_unequal_links(1);
+    let failed = assert_cause(&verdict, "line_rate");
+    assert!(evidence(&failed).contains("link out of host 1"), "{failed}");
+    let note = verdict["notes"][0].as_str().unwrap();
+    assert!(note.contains("possible is 818 µs") && note.contains("needs 818 µs"), "{note}");
+}
+
+#[test]
+fn a_second_job_on_the_same_uplinks_is_other_traffic_although_it_has_the_same_tag() {
+    // One ring alone can reach 12 GB/s over the uplink, and two together half of that.
+    let ring = |ranks| format!("[[training]]\nranks = '{ranks}'\nbytes = '4MB'\n");
+    let scenario = [TWO_LEAVES, &ring("0,1,8,9"), &ring("2,3,10,11")].concat();
+    let args =
+        "--set topology.leaf_aggregation.rate=100Gbps --set requirements.bus_bandwidth=10GB/s";
+    let failed = assert_cause(&verdict(&scenario, "", args), "other_traffic");
+    assert!(evidence(&failed).contains("the other jobs of `training`"), "{failed}");
+}
+
+#[test]
+fn the_capacity_that_several_faults_take_away_is_not_put_down_to_one() {
+    let fabric = "topology = { kind = 'clos', leaves = 2, hosts_per_leaf = 4, aggregation = 4 }\n\
+                  nic = { connections = 16 }\nrequirements = { bus_bandwidth = '7GB/s' }\n\
+                  [[training]]\nranks = '0,4,1,5,2,6,3,7'\nbytes = '8MiB'\nstart = '3ms'\n";
+    let down = |b| format!("[[faults]]\nkind = 'link_down'\na = 8\nb = {b}\nat = '0us'\n");
+    let scenario = fabric.to_owned() + &[10, 11, 12].map(down).concat();
+    let failed = assert_cause(&verdict(&scenario, "", "--scheme pfc-only"), "fault");
+    assert!(evidence(&failed).contains("on 3 links in all, that took away 75%"), "{failed}");
+}
+
+#[test]
+fn a_load_that_starts_after_the_deadline_is_a_late_start() {
+    let loads = [
+        "[[reads]]\nservers = 2\nclients = 1\nbytes = '10kB'\nstart = '5ms'\n",
+        "[[training]]\nranks = 4\nbytes = '10kB'\nstart = '5ms'\n",
+        "[[flows]]\nfile = 'flows.csv'\n",
+    ];
+    for load in loads {
+        let flows = "src,dst,bytes,start_ns\n0,1,1000,5000000\n";
+        let asked = "--set requirements.last_delivery=2ms";
+        let failed =
+            assert_cause(&verdict(&[TWO_LEAVES, load].concat(), flows, asked), "late_start");
+        assert!(evidence(&failed).contains("only at 5 ms"), "{failed}");
+    }
 }

@@ -30,7 +30,9 @@ impl Pair {
             Cause::Pauses => pair.plant_pauses(rng),
             Cause::CongestionControl => pair.plant_poor_scheme(rng),
             Cause::Fault => pair.plant_fault(rng),
-            Cause::Unknown => unreachable!("nobody can plant an unknown cause"),
+            Cause::Unknown | Cause::LateStart | Cause::Headroom => {
+                unreachable!("the campaign does not plant {cause}")
+            }
         }
         if pair.with.work == Work::Permutation && cause == Cause::Straggler {
             pair.metric = Metric::LastDelivery;

@@ -156,12 +156,7 @@ impl<'a> Inspection<'a> {
                 false => busy_ns * loss.share / (1.0 - loss.share),
             };
             costs.add(Cause::Fault, extra_ns - costs.amount(Cause::Fault), || {
-                format!(
-                    "{} That took away {} of the capacity of {}.",
-                    describe(loss.fault),
-                    percent(loss.share),
-                    cx.cuts.name(cut)
-                )
+                loss.describe(cx, cut)
             });
         }
         costs
@@ -314,9 +309,20 @@ impl<'a> Inspection<'a> {
     }
 
     fn collision(&self, link: &Occupancy, cut: &Occupancy) -> String {
+        let links = match cut.resource {
+            Resource::Cut(cut) => self.cx.cuts.links(cut).map(Resource::Link).collect(),
+            Resource::Link(_) => Vec::new(),
+        };
+        let fastest = links.into_iter().map(|it| self.cx.bytes_per_ns(it)).fold(0.0, f64::max);
+        let slowness = if link.bytes_per_ns < fastest {
+            let [own, fastest] = [link.bytes_per_ns, fastest].map(|it| GigabitsPerSecond(8.0 * it));
+            format!(" That link runs at {own}, and the fastest of them at {fastest}.")
+        } else {
+            String::new()
+        };
         format!(
             "The hash put {} on {}, which was busy for {} of the time, while {} were busy for {} \
-             on average.",
+             on average.{slowness}",
             counted(link.usage.total().connections + 1, "connection"),
             self.cx.name(link.resource),
             self.share_of_time(link.busy_ns),

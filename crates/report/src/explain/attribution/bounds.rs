@@ -19,10 +19,13 @@ use crate::phrases::counted;
 use crate::samples::nearest_rank;
 use crate::units::{Bytes, GigabitsPerSecond, Nanos};
 
-/// The model rounds each packet's time to a picosecond, and the records round times to a
-/// nanosecond. A bound gives up this share of its time, and this many nanoseconds, to stay true.
-const ROUNDING_SHARE: f64 = 0.001;
+/// The records round times to a nanosecond, so a bound gives up this much to stay true.
 const ROUNDING_NS: f64 = 1.0;
+
+/// The bound that follows from an exact time. A reason shows this, so that it agrees with the figure.
+fn at_least(time_ns: f64) -> Nanos {
+    Nanos((time_ns - ROUNDING_NS).max(0.0))
+}
 
 /// The least time that something can take.
 #[derive(Clone, Default)]
@@ -38,7 +41,7 @@ pub(super) struct MinTime {
 
 impl MinTime {
     pub fn time_ns(&self) -> f64 {
-        (self.time_ns * (1.0 - ROUNDING_SHARE) - ROUNDING_NS).max(0.0)
+        at_least(self.time_ns).0
     }
 
     fn raise(&mut self, time_ns: f64, reason: impl FnOnce() -> String) {
@@ -64,12 +67,12 @@ impl MinTime {
             format!(
                 "{} must carry {size} with headers, which takes {} at {}.",
                 cx.cuts.name(cut),
-                Nanos(bytes / rate),
+                at_least(bytes / rate),
                 GigabitsPerSecond(8.0 * rate)
             )
         });
         if let Some((host, rate)) = cx.cuts.host_of(cut).zip(cx.cuts.slow_intake(cut)) {
-            let (time, intake) = (Nanos(bytes / rate), GigabitsPerSecond(8.0 * rate));
+            let (time, intake) = (at_least(bytes / rate), GigabitsPerSecond(8.0 * rate));
             self.raise(bytes / rate, || {
                 format!("host {host} must take in {size}, which takes {time} at its {intake}.")
             });
@@ -87,7 +90,7 @@ impl MinTime {
                 message.src,
                 message.dst,
                 start.unwrap_or_default(),
-                Nanos(time_ns)
+                at_least(time_ns)
             )
         });
     }
@@ -167,9 +170,17 @@ pub(super) fn iteration(
     Ok(least)
 }
 
-/// The time that the cuts which `load` crosses need for one iteration of every job with its tag, at
-/// each job's largest size. It is no bound, because the jobs need not run at the same time.
-pub(super) fn iteration_among_jobs_ns(cx: &Context, load: &Load) -> Result<f64, Error> {
+/// The time that a cut needs for the traffic of several jobs.
+pub(super) struct SharedCut {
+    pub time_ns: f64,
+    /// A sentence that says how much of the traffic is the other jobs'.
+    pub reason: String,
+}
+
+/// Of the cuts that `load` shares with other jobs of its tag, the one that needs longest for one
+/// iteration of each, at each job's largest size. That time is no bound, because the jobs need not
+/// run at the same time.
+pub(super) fn iteration_among_jobs(cx: &Context, load: &Load) -> Result<Option<SharedCut>, Error> {
     let size = |it: &Load| match it.kind {
         LoadKind::Collective { bytes, .. } => Some(bytes),
         _ => None,
@@ -182,7 +193,7 @@ pub(super) fn iteration_among_jobs_ns(cx: &Context, load: &Load) -> Result<f64, 
         .max_by_key(|_, it| size(it));
     let others = FxHashSet::from_iter(largest.into_values().map(|it| it.first_id));
     if others.is_empty() {
-        return Ok(0.0);
+        return Ok(None);
     }
     let loads = Loads::of(cx.scene.summary);
     let (mut own, mut shared) = (Demand::default(), Demand::default());
@@ -191,11 +202,24 @@ pub(super) fn iteration_among_jobs_ns(cx: &Context, load: &Load) -> Result<f64, 
         Some((owner, 0)) if others.contains(&owner.first_id) => shared.add(cx, message),
         _ => {}
     })?;
-    let (own, shared) = (own.0, shared.0);
-    let time_ns = |(&cut, bytes): (&Cut, &f64)| {
-        (bytes + shared.get(&cut).unwrap_or(&0.0)) / cx.cuts.bytes_per_ns(cut)
-    };
-    Ok(own.iter().map(time_ns).fold(0.0, f64::max))
+    let cuts = own.0.iter().filter_map(|(&cut, &own_bytes)| {
+        let other_bytes = *shared.0.get(&cut)?;
+        Some(((own_bytes + other_bytes) / cx.cuts.bytes_per_ns(cut), cut, own_bytes, other_bytes))
+    });
+    let fullest = cuts.max_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
+    Ok(fullest.map(|(time_ns, cut, own_bytes, other_bytes)| SharedCut {
+        time_ns,
+        reason: format!(
+            "In each iteration, this job puts {} on {} and the other jobs of `{}` put {} there, \
+             which together takes {} at {}.",
+            Bytes(own_bytes),
+            cx.cuts.name(cut),
+            load.tag,
+            Bytes(other_bytes),
+            Nanos(time_ns),
+            GigabitsPerSecond(8.0 * cx.cuts.bytes_per_ns(cut))
+        ),
+    }))
 }
 
 /// How many messages each chain has, if every message is in one such chain.
@@ -223,6 +247,10 @@ impl Read {
         let mut least = MinTime::default();
         self.inbound.iter().for_each(|&(cut, bytes)| least.raise_by_cut(cx, cut, bytes));
         if let Some((_, message)) = &self.longest {
+            // The server's own links may be slower than the client's.
+            for cut in cx.cuts.between(message.src, message.dst) {
+                least.raise_by_cut(cx, cut, cx.cuts.wire_bytes(message.bytes));
+            }
             least.raise_by_message(cx, message, 0);
         }
         least
@@ -274,12 +302,12 @@ pub(super) fn reads(cx: &Context, load: &Load, percent: f64) -> Result<MinTime, 
             format!(
                 "{} must carry {backlog}, and even at line rate the slowest takes {}.",
                 cx.cuts.name(cut),
-                Nanos(time_ns)
+                at_least(time_ns)
             )
         });
         if let Some((host, rate)) = cx.cuts.host_of(cut).zip(cx.cuts.slow_intake(cut)) {
             let (time_ns, backlog) = longest_in_turn(&arrivals, rate);
-            let (time, intake) = (Nanos(time_ns), GigabitsPerSecond(8.0 * rate));
+            let (time, intake) = (at_least(time_ns), GigabitsPerSecond(8.0 * rate));
             least.raise(time_ns, || {
                 format!(
                     "host {host} must take in {backlog}, and at its {intake} the slowest takes \
@@ -351,6 +379,5 @@ pub(super) fn connection_rate(
     })?;
     let [payload, line] = [highest.0, highest.1].map(GigabitsPerSecond);
     let reason = format!("a connection has {line} at most, of which headers leave {payload}.");
-    Ok((payload.0 > 0.0 && payload.0.is_finite())
-        .then(|| (payload.0 / (1.0 - ROUNDING_SHARE), reason)))
+    Ok((payload.0 > 0.0 && payload.0.is_finite()).then_some((payload.0, reason)))
 }

@@ -1,8 +1,8 @@
 //! Attributes the metrics of the fabric itself: pauses, queues, drops and deadlocks.
 //!
-//! Each of them leads back to a fault, a slow receiver or an overloaded port. An overloaded port is
-//! put down to a fault or to the hash if the links beside it show that, and otherwise to the scheme,
-//! whose task it is to keep queues short.
+//! Each of them leads back to a fault, a slow receiver, too little headroom or an overloaded port.
+//! An overloaded port is put down to a fault or to the hash if the links beside it show that, and
+//! otherwise to the scheme, whose task it is to keep queues short.
 
 use std::collections::BTreeMap;
 
@@ -11,6 +11,7 @@ use fabric_records::{DropCause, DropRow, Error, Tier};
 
 use super::costs::{Costs, sample_by_weight};
 use super::failures::{describe, latest_fault};
+use super::headroom::headroom_shortfall;
 use super::pause_origins::{Origin, paused_by, slow_receiver};
 use super::usage::{self, Query, Resource, Usage};
 use super::{Context, Miss};
@@ -194,6 +195,10 @@ impl Findings {
 
     fn add_drop(&mut self, cx: &Context, drop: &DropRow) -> Result<(), Error> {
         let DropRow { at_ns, node, port, priority, cause, .. } = *drop;
+        if let Some(shortfall) = headroom_shortfall(cx, drop) {
+            self.costs.add(Cause::Headroom, 1.0, || shortfall.to_string());
+            return Ok(());
+        }
         match (cause, slow_receiver(cx, node)) {
             (DropCause::LinkError, _) => self.costs.add(Cause::Fault, 1.0, || {
                 format!("The link at node {node} port {port} corrupts packets.")
@@ -261,12 +266,8 @@ impl Overload {
             if let Some(loss) = cx.capacity_lost(cut, span).filter(|loss| loss.is_lasting) {
                 // The fault matters if the links that are left are about full.
                 let is_full = mean_load > MAX_MEAN_LOAD * (1.0 - loss.share);
-                let example = format!(
-                    "{} That took away {} of the capacity of {name}, and the queue at {port} grew \
-                     to {peak}.",
-                    describe(loss.fault),
-                    percent(loss.share)
-                );
+                let example =
+                    format!("{} The queue at {port} grew to {peak}.", loss.describe(cx, cut));
                 return (if is_full { Cause::Fault } else { Cause::Unknown }, example);
             }
             let links = cx.cuts.bytes_per_ns(cut) / cx.bytes_per_ns(Resource::Link(end));

@@ -6,12 +6,13 @@ use fabric_model::workload::{Collective, Load, LoadKind};
 use fabric_records::FaultRow;
 
 use super::cuts::{Cut, Cuts};
-use super::failures::Outages;
+use super::failures::{Outages, describe, span_of};
 use super::usage::Resource;
 use crate::explain::Inquiry;
 use crate::explain::archive::Archive;
 use crate::explain::blame::Blame;
 use crate::explain::scene::{Pause, Scene, Span};
+use crate::phrases::{counted, percent};
 
 pub(super) struct Context<'a> {
     pub scene: &'a Scene<'a>,
@@ -33,6 +34,25 @@ pub(super) struct CapacityLoss<'a> {
     pub is_lasting: bool,
     /// The fault that lasted longest.
     pub fault: &'a FaultRow,
+    /// Whether that fault took all of the share alone.
+    is_one_fault: bool,
+    /// How many of the cut's links were out of service at some time.
+    links: usize,
+}
+
+impl CapacityLoss<'_> {
+    /// Sentences that say what failed, and how much that took from `cut`.
+    pub fn describe(&self, cx: &Context, cut: Cut) -> String {
+        let (fault, share, name) = (describe(self.fault), percent(self.share), cx.cuts.name(cut));
+        if self.is_one_fault {
+            return format!("{fault} That took away {share} of the capacity of {name}.");
+        }
+        format!(
+            "{fault} With other faults, on {} in all, that took away {share} of the capacity of \
+             {name}.",
+            counted(self.links as u64, "link"),
+        )
+    }
 }
 
 impl<'a> Context<'a> {
@@ -100,6 +120,10 @@ impl<'a> Context<'a> {
             is_total: outages.len() == self.cuts.links(cut).len(),
             is_lasting: longest_ns > span.length_ns() / 2,
             fault,
+            is_one_fault: outages.iter().all(|&(_, (time_ns, longest))| {
+                std::ptr::eq(longest, fault) && time_ns == span_of(fault).overlap_ns(span)
+            }),
+            links: outages.len(),
         })
     }
 

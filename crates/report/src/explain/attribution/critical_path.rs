@@ -253,7 +253,9 @@ impl<'a> Walk<'a> {
         {
             return Cursor::Transfer(trigger.clone());
         }
-        let Some(iteration) = iteration.checked_sub(iterations_back) else { return Cursor::Done };
+        let Some(iteration) = iteration.checked_sub(iterations_back) else {
+            return self.started_by_load(message.src, job.start.as_nanos());
+        };
         let at_ns = at_ns.saturating_sub(self.wait_for_rank(load, job, message.src, iteration));
         Cursor::RankReady { message, at_ns, iterations_back: iterations_back + 1 }
     }
@@ -264,12 +266,28 @@ impl<'a> Walk<'a> {
         if self.cx.job_of(message.id).is_some() {
             Cursor::RankReady { message, at_ns, iterations_back: 0 }
         } else if !self.cx.is_listed(message.id) {
-            Cursor::Done
+            self.started_by_load(host, at_ns)
         } else if self.cx.fabric.has_dependencies {
             Cursor::Dependency { host, start_ns: at_ns, at_ns }
         } else {
-            self.scheduled(host, at_ns)
+            self.scheduled(host, at_ns);
+            self.started_by_load(host, at_ns)
         }
+    }
+
+    /// Ends the walk at a message whose start the scenario fixes. The time before that start counts
+    /// only for a metric that is measured from the beginning of the run.
+    fn started_by_load(&mut self, host: u32, start_ns: u64) -> Cursor {
+        if self.subject.extent == Extent::Run {
+            self.spend(Cause::LateStart, start_ns as f64, || {
+                format!(
+                    "The run ends with traffic that the scenario starts only at {}, from host \
+                     {host}.",
+                    Nanos::from(start_ns)
+                )
+            });
+        }
+        Cursor::Done
     }
 
     /// The records do not say what a message of a flow file waited for. It is taken to be the last

@@ -48,9 +48,9 @@ pub(super) struct Cuts<'a> {
 impl<'a> Cuts<'a> {
     pub fn of(fabric: &'a Fabric) -> Self {
         let Fabric { topology, settings, .. } = fabric;
-        // A coarse clock rounds the time of each packet down, by up to one tick.
+        // The time of each packet is rounded by up to one tick, which is normally a picosecond.
         let fastest_bps = topology.cables().map(|cable| cable.rate.as_bps()).fold(0.0, f64::max);
-        let tick_ps = settings.packet.clock_tick.map_or(0, |tick| tick.as_picos());
+        let tick_ps = settings.packet.clock_tick.map_or(1, |tick| tick.as_picos());
         let rounding_bytes = tick_ps as f64 * fastest_bps / 8e12;
         let mut cuts = Self {
             fabric,

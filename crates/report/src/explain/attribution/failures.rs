@@ -4,6 +4,7 @@ use fabric_records::{DropCause, Error, FaultKind, FaultRow};
 use rustc_hash::FxHashMap;
 
 use super::Context;
+use super::headroom::{HeadroomShortfall, headroom_shortfall};
 use crate::explain::scene::{End, Scene, Span};
 use crate::units::Nanos;
 
@@ -45,7 +46,7 @@ impl<'a> Outages<'a> {
     }
 }
 
-fn span_of(fault: &FaultRow) -> Span {
+pub(super) fn span_of(fault: &FaultRow) -> Span {
     Span { from_ns: fault.from_ns, until_ns: fault.until_ns.unwrap_or(u64::MAX) }
 }
 
@@ -74,7 +75,11 @@ pub(super) fn latest_fault<'a>(scene: &Scene<'a>, at_ns: u64) -> Option<&'a Faul
 pub(super) struct Losses {
     /// On a link or node that had failed, in a loop that followed, or by corruption.
     pub to_faults: u64,
-    /// For want of room in a buffer.
+    /// For want of headroom.
+    pub to_headroom: u64,
+    /// The shortfall behind the first of those.
+    pub shortfall: Option<HeadroomShortfall>,
+    /// For any other want of room in a buffer.
     pub to_overflow: u64,
     /// By a watchdog, from a queue that stayed paused.
     pub to_watchdog: u64,
@@ -96,6 +101,11 @@ pub(super) fn losses(cx: &Context, questions: &[((u32, u32), Span)]) -> Result<V
             if questions[number].1.touches(Span::at(drop.at_ns)) {
                 let losses = &mut all[number];
                 losses.first.get_or_insert((drop.at_ns, drop.node, drop.cause));
+                if let Some(shortfall) = headroom_shortfall(cx, drop) {
+                    losses.to_headroom += 1;
+                    losses.shortfall.get_or_insert(shortfall);
+                    continue;
+                }
                 match drop.cause {
                     DropCause::CrashedOrCut | DropCause::Ttl | DropCause::LinkError => {
                         losses.to_faults += 1

@@ -74,7 +74,7 @@ fn add_blocked_acks(inspection: &Inspection, idle_ns: f64, costs: &mut Costs) {
 fn add_recovery(inspection: &Inspection, losses: Losses, idle_ns: f64, costs: &mut Costs) {
     let Inspection { cx, transfer, .. } = *inspection;
     let Some((at_ns, node, first_cause)) = losses.first else { return };
-    let count = losses.to_faults + losses.to_overflow + losses.to_watchdog;
+    let count = losses.to_faults + losses.to_headroom + losses.to_overflow + losses.to_watchdog;
     let timeout_ns = cx.fabric.settings.nic.rto.as_nanos();
     let has_timed_out =
         transfer.span.length_ns() >= timeout_ns || delivered_ns(&transfer.message).is_none();
@@ -99,6 +99,11 @@ fn add_recovery(inspection: &Inspection, losses: Losses, idle_ns: f64, costs: &m
         }
         _ => lost(losses.to_faults, "to errors on a link"),
     });
+    if let Some(shortfall) = losses.shortfall {
+        costs.add(Cause::Headroom, share(losses.to_headroom), || {
+            format!("{} {shortfall}", lost(losses.to_headroom, "of a lossless priority"))
+        });
+    }
     match slow_receiver(cx, node) {
         Some(slowness) => costs.add(Cause::SlowReceiver, share(losses.to_overflow), || {
             format!("{slowness} {}", lost(losses.to_overflow, "at its full buffer"))

@@ -19,6 +19,7 @@ mod costs;
 mod critical_path;
 mod cuts;
 mod failures;
+mod headroom;
 mod idle;
 mod pause_origins;
 mod subjects;
@@ -140,12 +141,14 @@ fn lead_in(cause: Cause) -> &'static str {
         Cause::LineRate => "Sending at line rate accounts for",
         Cause::Latency => "Latency accounts for",
         Cause::CongestionControl => "The scheme accounts for",
-        Cause::PathCollisions => "Flows that share a link while others are free account for",
+        Cause::PathCollisions => "The hash's choice of paths accounts for",
         Cause::OtherTraffic => "Other traffic on the same bottleneck accounts for",
         Cause::Pauses => "Pauses that began elsewhere account for",
         Cause::Straggler => "Waiting for a late sender accounts for",
         Cause::SlowReceiver => "A slow receiver accounts for",
         Cause::Fault => "A failure accounts for",
+        Cause::LateStart => "Waiting for the load to start accounts for",
+        Cause::Headroom => "Too little PFC headroom accounts for",
     }
 }
 
@@ -245,8 +248,16 @@ fn of_operations(cx: &Context, miss: &Miss) -> Result<Analysis, Error> {
     let has_surplus =
         costs.amount(Cause::LineRate) > least.line_rate_ns / mean_time_ns(&subjects) + MIN_SURPLUS;
     if load.kind != LoadKind::Reads && has_surplus {
-        let needed_ns = bounds::iteration_among_jobs_ns(cx, load)?.max(least.line_rate_ns);
-        discount_knock_on(&mut costs, needed_ns / mean_time_ns(&subjects), Cause::Latency);
+        let shared = bounds::iteration_among_jobs(cx, load)?;
+        let needed_ns = shared.as_ref().map_or(0.0, |it| it.time_ns).max(least.line_rate_ns);
+        let [own, needed] = [least.line_rate_ns, needed_ns].map(|it| it / mean_time_ns(&subjects));
+        discount_knock_on(&mut costs, needed, Cause::Latency);
+        // Jobs with one tag are measured as one load, but each is other traffic to the rest.
+        if let Some(shared) = shared {
+            let surplus = costs.amount(Cause::LineRate).min(needed) - own;
+            let of_other_jobs = costs.take(Cause::LineRate, surplus);
+            costs.add(Cause::OtherTraffic, of_other_jobs, || shared.reason);
+        }
     } else {
         discount_knock_on(&mut costs, least.line_rate_ns / mean_time_ns(&subjects), Cause::Pauses);
     }
