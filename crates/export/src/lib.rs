@@ -9,7 +9,7 @@ use std::ops::Range;
 pub use pcap::Capture;
 pub use timeline::Timeline;
 
-/// A stretch of simulated time, in nanoseconds.
+/// A span of simulated time, in nanoseconds.
 pub type Span = Range<u64>;
 
 /// Why nothing was exported.

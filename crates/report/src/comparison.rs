@@ -88,7 +88,7 @@ impl Comparison {
         let largest = runs.iter().map(|run| run.summary.messages.total).max().unwrap_or(0);
         let at_once = (MESSAGES_AT_ONCE / largest.max(1)).max(1) as usize;
         let mut variants: Vec<Variant> = Vec::new();
-        let featured = timeline::featured(runs);
+        let featured = timeline::runs_to_plot(runs);
         let measure = |run: &Run| {
             let timelines = featured.iter().any(|it| it.dir == run.dir).then_some(featured.len());
             AnalysedRun::of(run, timelines, setup_of, read)

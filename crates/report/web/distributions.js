@@ -5,9 +5,9 @@ data.schemes.forEach((scheme, place) => Object.assign(scheme, { place, name: pla
 const shownSchemes = () => data.schemes.filter((scheme) => isShown(scheme.place));
 const counted = (count, noun) => `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
 
-// Registers a painter for one element, unless the page has left that out.
-function paint(id, painter) {
-  if (byId(id)) painters.push(() => painter(byId(id)));
+// Registers a plot builder for one element, unless the page has left that out.
+function registerPlot(id, plotBuilder) {
+  if (byId(id)) plotBuilders.push(() => plotBuilder(byId(id)));
 }
 
 // A dashed line across a plot, at one value of "x" or of "y".
@@ -23,7 +23,7 @@ const ruleLabel = (text, textposition, more) => ({ label: { text, textposition, 
 const FEW_READS = 60;
 const SYMBOLS = ["circle-open", "x-thin-open", "square-open", "cross-thin-open", "diamond-open", "triangle-up-open"];
 
-paint("read-times", (plot) => {
+registerPlot("read-times", (plot) => {
   const schemes = shownSchemes().filter((scheme) => scheme.reads.count > 0);
   const times = [...schemes.flatMap((scheme) => scheme.reads.steps.map(([time]) => time)), ...data.read_limits.map(([, time]) => time)];
   const scale = scaleFor("nanoseconds", times);
@@ -58,18 +58,18 @@ function boxes({ name, place }, spreads, positions, { unit, noun, width, ceiling
     ...["least", "p25", "p50", "p75", count < 100 ? "p99 (the maximum)" : "p99", "most"].map((label, i) => `${label} ${show(unit, number(percentiles[i]))}`),
   ].join("<br>"));
   const common = { x: positions, name, legendgroup: name, line: { color: colour(place), width: 1.5 } };
-  const marks = (y, marker) => ({ ...common, y, hovertext, hoverinfo: "text", mode: "markers", showlegend: false, marker });
+  const markers = (y, marker) => ({ ...common, y, hovertext, hoverinfo: "text", mode: "markers", showlegend: false, marker });
   const symbol = spreads.map(({ never }) => (never > 0 ? "x" : "circle-open"));
   return [
     { ...common, type: "box", lowerfence, q1, median, q3, upperfence, width, fillcolor: faint(place), hoverinfo: "skip" },
-    marks(worst, { color: colour(place), size: 8, symbol }),
-    marks(median, { color: colour(place), size: 5 }),
+    markers(worst, { color: colour(place), size: 8, symbol }),
+    markers(median, { color: colour(place), size: 5 }),
   ];
 }
 
 const categories = (labels) => ({ tickvals: [...labels.keys()], ticktext: labels, range: [-0.5, labels.length - 0.5], showgrid: false });
 
-paint("slowdown", (plot) => {
+registerPlot("slowdown", (plot) => {
   const schemes = shownSchemes().filter((scheme) => scheme.slowdown.length > 0);
   const classes = data.size_classes.filter((label) => schemes.some((scheme) => scheme.slowdown.some(([it]) => it === label)));
   const figures = schemes.flatMap((scheme) => scheme.slowdown.flatMap(([, spread]) => spread.percentiles.map(number)));
@@ -121,7 +121,7 @@ function bandwidthBySize(results) {
   return [traces, { xaxis: axis("buffer size", { type: "log", tickvals, ticktext: tickvals.map(bufferSize) }) }];
 }
 
-paint("bandwidth", (grid) => {
+registerPlot("bandwidth", (grid) => {
   const names = [...new Set(data.schemes.flatMap((scheme) => scheme.collectives.map(([name]) => name)))];
   return panels(grid, names.map((name) => [name])).map((plot, i) => {
     const results = shownSchemes().flatMap((scheme) =>

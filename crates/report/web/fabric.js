@@ -17,15 +17,15 @@ class Player {
       };
     }
     this.load(this.choice.value);
-    this.showFrame(this.mostTellingFrame());
+    this.showFrame(this.initialFrame());
   }
 
-  load(place) {
-    this.choice.value = place;
-    this.timeline = data.schemes[place].timeline;
-    this.cuts = this.timeline.film.cuts_ns;
+  load(schemeIndex) {
+    this.choice.value = schemeIndex;
+    this.timeline = data.schemes[schemeIndex].timeline;
+    this.boundaries = this.timeline.film.cuts_ns;
     this.picture = new FabricPicture(byId("picture"), this.timeline);
-    this.slider.max = this.cuts.length - 2;
+    this.slider.max = this.boundaries.length - 2;
     const link = ({ kind, from_ns, text }) =>
       element("button", { title: text, onclick: () => this.seek(from_ns) }, `${kind} at ${show("nanoseconds", from_ns)}`);
     byId("incidents").replaceChildren(...this.timeline.incidents.map(link));
@@ -33,21 +33,21 @@ class Player {
   }
 
   // The first deadlock, or else the frame in which pauses have spread the furthest.
-  mostTellingFrame() {
+  initialFrame() {
     const deadlock = this.timeline.incidents.find((incident) => incident.kind === "deadlock");
     if (deadlock) return this.frameAt(deadlock.from_ns);
     const { pauses, depths } = this.timeline.film;
-    const tracks = pauses.length > 0 ? pauses.map(([, , track]) => track) : depths;
-    const totals = this.cuts.slice(1).map((_, frame) => tracks.reduce((sum, track) => sum + levelAt(track, frame), 0));
+    const levelSeries = pauses.length > 0 ? pauses.map(([, , levels]) => levels) : depths;
+    const totals = this.boundaries.slice(1).map((_, frame) => levelSeries.reduce((sum, levels) => sum + levelAt(levels, frame), 0));
     return totals.indexOf(most(totals));
   }
 
   frameAt(time) {
-    return Math.max(0, Math.min(this.cuts.length - 2, this.cuts.findLastIndex((cut) => cut <= time)));
+    return Math.max(0, Math.min(this.boundaries.length - 2, this.boundaries.findLastIndex((boundary) => boundary <= time)));
   }
 
-  jump(place, time) {
-    this.load(place);
+  jump(schemeIndex, time) {
+    this.load(schemeIndex);
     this.seek(time);
   }
 
@@ -57,7 +57,7 @@ class Player {
   }
 
   showFrame(frame) {
-    const [from, until] = this.cuts.slice(frame);
+    const [from, until] = this.boundaries.slice(frame);
     [this.slider.value, this.time] = [frame, from];
     const scale = scaleFor("nanoseconds", [until]);
     const digits = Math.max(0, 1 - Math.floor(Math.log10(scale.of(until - from))));
@@ -84,7 +84,7 @@ class Player {
   drawPlot() {
     const { paused_ports: tiers, start_ns, end_ns } = this.timeline;
     const { time, xaxis } = timeAxis([start_ns, end_ns], tiers.map(([, series]) => series));
-    const place = this.choice.value;
+    const schemeIndex = this.choice.value;
     const layout = { xaxis, yaxis: { visible: false }, showlegend: false, hovermode: "x", margin: { ...LAYOUT.margin, l: 120, t: 20 } };
     const label = (text, y, more) => ({ text, y, x: 0, xshift: -120, xref: "paper", yref: "paper", xanchor: "left", showarrow: false, ...more });
     layout.annotations = [tiers.length > 0 ? label("paused (ports)", 1, { yanchor: "bottom", font: { color: SOFT } }) : remark("No port was ever paused.")];
@@ -93,7 +93,7 @@ class Player {
       const top = Math.max(1, most(values));
       layout[`yaxis${number}`] = axis("", { domain, range: [0, top], tickvals: [top], tickfont: { size: 10 }, fixedrange: true });
       layout.annotations.push(label(name, (row + 0.4) / tiers.length, { yanchor: "middle" }));
-      const look = { mode: "lines", line: { color: colour(place), shape: "hv", width: 1 }, fill: "tozeroy", fillcolor: faint(place) };
+      const look = { mode: "lines", line: { color: colour(schemeIndex), shape: "hv", width: 1 }, fill: "tozeroy", fillcolor: faint(schemeIndex) };
       return { name, x: at_ns.map(time.of), y: values, yaxis: `y${number}`, hovertemplate: hoverOf(time, "ports"), ...look };
     });
     this.scale = time;

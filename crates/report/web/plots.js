@@ -99,15 +99,15 @@ const CONFIG = {
 };
 
 // Each returns the plots of one part of the page: a list of [element, traces, layout].
-const painters = [];
+const plotBuilders = [];
 let latestDrawing = 0;
 
 // Draws one plot at a time, so that the page can be read and scrolled meanwhile.
 async function drawAll() {
   const drawing = ++latestDrawing;
   document.body.ariaBusy = "true";
-  for (const painter of painters) {
-    for (const [target, traces, layout] of painter()) {
+  for (const plotBuilder of plotBuilders) {
+    for (const [target, traces, layout] of plotBuilder()) {
       await Plotly.react(target, traces, structuredClone({ ...LAYOUT, ...layout }), CONFIG);
       await new Promise((resume) => setTimeout(resume));
       if (drawing !== latestDrawing) return;

@@ -53,4 +53,4 @@ function showRuns(changes) {
 byId("only-best").onchange = () => showRuns({ page: 0 });
 byId("previous").onclick = () => showRuns({ page: view.page - 1 });
 byId("next").onclick = () => showRuns({ page: view.page + 1 });
-painters.unshift(() => (showRuns({ page: 0 }), []));
+plotBuilders.unshift(() => (showRuns({ page: 0 }), []));

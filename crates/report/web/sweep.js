@@ -109,7 +109,7 @@ const BEST_LISTED = 10;
 const STAR = { symbol: "star", size: 14, line: { color: INK, width: 1 } };
 const bestMarker = (isMiss) => (isMiss ? { ...STAR, symbol: "diamond" } : STAR);
 
-function marks(some, x, y, metrics, marker) {
+function markers(some, x, y, metrics, marker) {
   return {
     x: some.map(x),
     y: some.map(y),
@@ -123,7 +123,7 @@ function marks(some, x, y, metrics, marker) {
 
 const byScheme = (some) => [...Map.groupBy(some, (point) => point.scheme)];
 
-painters.push(function tradeOffs() {
+plotBuilders.push(function tradeOffs() {
   if (data.metrics.length === 0) return [];
   const { chosen, metrics, front, isMiss } = selection();
   const [x, y] = metrics.map((metric) => metricAxis(metric, chosen));
@@ -135,7 +135,7 @@ painters.push(function tradeOffs() {
     const [label, ...facts] = describe(point, metrics);
     return element("li", {}, isMiss ? "Nearest miss: " : "", schemeLabel(point.scheme, label), ` · ${facts.join(" · ")}`);
   }), ...(front.size > BEST_LISTED ? [element("li", {}, "The table of runs has the rest.")] : []));
-  const draw = (some, marker) => marks(some, x.of, y.of, metrics, marker);
+  const draw = (some, marker) => markers(some, x.of, y.of, metrics, marker);
   const size = chosen.length > 500 ? 4 : 9;
   const clouds = byScheme(chosen.filter((point) => point.isWhole)).map(([scheme, some]) => ({
     ...draw(some, { color: colour(scheme), size, opacity: 0.7, symbol: some.map((point) => (point.meets ? "circle" : "circle-open")) }),
@@ -156,20 +156,20 @@ function trend(scheme, some, setting, metric, scale) {
   const sorted = groups.map(([, group]) => Float64Array.from(group, (point) => point.figures[metric]).sort());
   const medians = sorted.map((figures) => figures[figures.length >> 1]);
   const reach = (end) => sorted.map((figures, i) => scale.of(Math.abs(figures.at(end) - medians[i])));
-  const told = ([value], i) => [data.schemes[scheme], `${key} = ${values[value]}`, show(data.metrics[metric].unit, medians[i])];
+  const hoverLines = ([value], i) => [data.schemes[scheme], `${key} = ${values[value]}`, show(data.metrics[metric].unit, medians[i])];
   const isCrowded = groups.length > 60;
   return {
     x: groups.map(([value]) => value),
     y: medians.map(scale.of),
     error_y: { visible: !isCrowded, symmetric: false, array: reach(-1), arrayminus: reach(0), thickness: 1, width: 2 },
-    hovertext: groups.map((group, i) => told(group, i).map(plain).join("<br>")),
+    hovertext: groups.map((group, i) => hoverLines(group, i).map(plain).join("<br>")),
     hoverinfo: "text",
     mode: isCrowded ? "lines" : "lines+markers",
     line: { color: colour(scheme), width: isCrowded ? 1 : 2 },
   };
 }
 
-painters.push(function* metricsAgainstSettings() {
+plotBuilders.push(function* metricsAgainstSettings() {
   if (data.settings.length === 0) return;
   const { chosen, front, isMiss } = selection();
   const setting = Number(byId("against").value);
@@ -180,7 +180,7 @@ painters.push(function* metricsAgainstSettings() {
   const plots = panels(byId("metric-plots"), varying.map(heading));
   for (const [i, metric] of varying.entries()) {
     const { scale, of, lines, range } = metricAxis(metric, chosen);
-    const draw = (some, marker) => marks(some, (point) => point.values[setting], of, [metric], marker);
+    const draw = (some, marker) => markers(some, (point) => point.values[setting], of, [metric], marker);
     const trends = byScheme(chosen).map(([scheme, some]) => trend(scheme, some, setting, metric, scale));
     const crosses = draw(chosen.filter((point) => !point.isWhole), { symbol: "x" });
     const layout = { showlegend: false, xaxis: axis(plain(key), ticks), yaxis: axis(plain(`${titles[metric]} (${scale.name})`), range), shapes: lines("y", "x") };

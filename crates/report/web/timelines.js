@@ -1,7 +1,7 @@
 // The plots of one run of each scheme over time: queues, the incast, and bystanders.
 "use strict";
 
-const timed = () => shownSchemes().filter((scheme) => scheme.timeline);
+const withTimeline = () => shownSchemes().filter((scheme) => scheme.timeline);
 const startOf = (schemes) => least(schemes.map((scheme) => scheme.timeline.start_ns));
 
 // It spans these times. But if nearly all of the area under `series` is in its first quarter, it
@@ -36,8 +36,8 @@ function sharedAxis(title, values) {
   return axis(title, top > 0 ? { range: [-0.03 * top, 1.1 * top] } : { range: [0, 1] });
 }
 
-paint("queues", (grid) => {
-  const schemes = timed();
+registerPlot("queues", (grid) => {
+  const schemes = withTimeline();
   const all = schemes.map((scheme) => scheme.timeline.queues);
   const depths = all.flatMap(({ hottest }) => hottest.map(({ depth }) => depth));
   const ends = depths.flatMap((depth) => depth.at_ns.slice(-1));
@@ -85,7 +85,7 @@ function thresholds({ ecn_bytes, limit_bytes }, bytes, top) {
   }));
 }
 
-const metered = () => timed().filter((scheme) => scheme.timeline.incast);
+const withIncast = () => withTimeline().filter((scheme) => scheme.timeline.incast);
 const windowsOf = (scheme) => scheme.timeline.incast.windows;
 const busyTimes = (schemes) => schemes.flatMap(windowsOf).filter((it) => it.senders > 0).flatMap((it) => [it.from_ns, it.until_ns]);
 const TOO_BRIEF = "The incast was over too soon to be measured.";
@@ -118,8 +118,8 @@ function rateTraces(scheme, time) {
   ];
 }
 
-paint("rates", (grid) => {
-  const schemes = metered();
+registerPlot("rates", (grid) => {
+  const schemes = withIncast();
   const { time, xaxis } = timeAxis(busyTimes(schemes));
   // The last few senders have the link to themselves, and would flatten the rest. Zoom out for them.
   const crowded = schemes.flatMap((scheme) => {
@@ -134,8 +134,8 @@ paint("rates", (grid) => {
   });
 });
 
-paint("fairness", (plot) => {
-  const schemes = metered();
+registerPlot("fairness", (plot) => {
+  const schemes = withIncast();
   const { time, xaxis } = timeAxis(busyTimes(schemes));
   const traces = schemes.map((scheme) => ({
     ...stairs(windowsOf(scheme), time, (it) => it.fairness),
@@ -148,27 +148,27 @@ paint("fairness", (plot) => {
   return [[plot, traces, { xaxis, yaxis: axis("fairness (Jain's index)", { range: [0, 1.05] }), annotations }]];
 });
 
-// A mark for each message, or else the median of each stretch in a band from slowest to fastest.
-function throughputTraces({ tag, per_stretch, stretches, undelivered, undelivered_count }, rank, color, time) {
+// A marker for each message, or else the median of each bucket in a band from slowest to fastest.
+function throughputTraces({ tag, per_stretch: perBucket, stretches: buckets, undelivered, undelivered_count }, rank, color, time) {
   const name = plain(tag || "untagged");
-  const common = { name, legendgroup: name, x: stretches.map(([at]) => time.of(at)), hovertemplate: hoverOf(time, "Gb/s") };
-  const [low, median, high] = [0, 1, 2].map((i) => stretches.map(([, rates]) => rates[i]));
+  const common = { name, legendgroup: name, x: buckets.map(([at]) => time.of(at)), hovertemplate: hoverOf(time, "Gb/s") };
+  const [low, median, high] = [0, 1, 2].map((i) => buckets.map(([, rates]) => rates[i]));
   const edge = { ...common, mode: "lines", line: { color, width: 0 }, showlegend: false };
-  const marks = [{ ...common, y: median, mode: "markers", marker: { size: 5, color, symbol: ["circle", "circle-open", "triangle-up-open"][rank] } }];
+  const markers = [{ ...common, y: median, mode: "markers", marker: { size: 5, color, symbol: ["circle", "circle-open", "triangle-up-open"][rank] } }];
   const band = [
     { ...edge, y: low },
     { ...edge, y: high, fill: "tonexty", fillcolor: `${color}25` },
-    { ...common, name: `${name}, median of ${per_stretch}`, y: median, mode: "lines", line: { color, dash: rank < 2 ? "solid" : "dot" } },
+    { ...common, name: `${name}, median of ${perBucket}`, y: median, mode: "lines", line: { color, dash: rank < 2 ? "solid" : "dot" } },
   ];
   const lost = { name: `${name}, ${undelivered_count} undelivered`, x: undelivered.at_ns.map(time.of), y: undelivered.values };
-  return [...(per_stretch > 1 ? band : marks), { ...lost, mode: "markers", marker: { symbol: "x", color: BAD }, hoverinfo: "name+x" }];
+  return [...(perBucket > 1 ? band : markers), { ...lost, mode: "markers", marker: { symbol: "x", color: BAD }, hoverinfo: "name+x" }];
 }
 
-paint("bystanders", (grid) => {
-  const schemes = timed();
-  const stretches = schemes.flatMap((scheme) => scheme.timeline.bystanders).flatMap((tag) => tag.stretches);
-  const { time, xaxis } = timeAxis([startOf(schemes), ...stretches.map(([at]) => at)]);
-  const yaxis = sharedAxis("throughput (Gb/s)", stretches.map(([, rates]) => rates[2]));
+registerPlot("bystanders", (grid) => {
+  const schemes = withTimeline();
+  const buckets = schemes.flatMap((scheme) => scheme.timeline.bystanders).flatMap((tag) => tag.stretches);
+  const { time, xaxis } = timeAxis([startOf(schemes), ...buckets.map(([at]) => at)]);
+  const yaxis = sharedAxis("throughput (Gb/s)", buckets.map(([, rates]) => rates[2]));
   const note = ({ victim_share }) => (victim_share === null ? "" : `victims' share: ${show("share", victim_share)}`);
   return panelsOf(grid, schemes, note).map((plot, i) => {
     const { place, timeline } = schemes[i];

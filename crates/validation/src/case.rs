@@ -1,4 +1,4 @@
-//! A case: a folder with a topology, flows, and the peer's results for some schemes.
+//! A case: a folder with a topology, flows, and the reference simulator's results for some schemes.
 
 use std::path::{Path, PathBuf};
 
@@ -47,8 +47,8 @@ impl Case {
             schemes,
             profile: Some(PROFILE.to_owned()),
             sets: plan.sets.clone(),
-            topology: Some(plain_or_packed(&dir, "topology.txt")),
-            flows: Some(plain_or_packed(&dir, "flows.txt")),
+            topology: Some(plain_or_gzipped(&dir, "topology.txt")),
+            flows: Some(plain_or_gzipped(&dir, "flows.txt")),
             ..Request::default()
         })?;
         let whole_path = dir.canonicalize().map_err(|error| Error::about(&dir, error))?;
@@ -58,7 +58,7 @@ impl Case {
 }
 
 /// The file called `name`, or its gzipped form if there is only that.
-pub(crate) fn plain_or_packed(dir: &Path, name: &str) -> PathBuf {
+pub(crate) fn plain_or_gzipped(dir: &Path, name: &str) -> PathBuf {
     let (plain, packed) = (dir.join(name), dir.join(format!("{name}.gz")));
     if !plain.exists() && packed.exists() { packed } else { plain }
 }
@@ -66,7 +66,7 @@ pub(crate) fn plain_or_packed(dir: &Path, name: &str) -> PathBuf {
 /// The schemes that have completion times in `dir`, or a summary beside a topology. One that has
 /// only half its files is thus reported, not passed over.
 fn schemes_in(dir: &Path) -> Result<Vec<String>, Error> {
-    let has_topology = plain_or_packed(dir, "topology.txt").exists();
+    let has_topology = plain_or_gzipped(dir, "topology.txt").exists();
     let scheme_of = |path: &PathBuf| {
         let name = path.file_name()?.to_str()?.trim_end_matches(".gz");
         let summarised = name.strip_suffix(".json").filter(|_| has_topology);

@@ -1,4 +1,4 @@
-//! A run as the text files that the peer writes, for the scripts that read those.
+//! A run as the text files that the reference simulator writes, for the scripts that read those.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
@@ -13,7 +13,7 @@ use fabric_scenario::{Loader, Request};
 
 use crate::Error;
 
-/// One of the peer's output files.
+/// One of the reference simulator's output files.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Export {
     /// `<src ip> <dst ip> <src port> <dst port> <bytes> <start ns> <fct ns> <ideal fct ns>` for
@@ -85,7 +85,8 @@ fn source_ports(messages: &[MessageRow]) -> BTreeMap<(u32, u32, Option<u64>), u1
     numbered.map(|(earlier, &connection)| (connection, source_port(earlier as u16))).collect()
 }
 
-/// The peer's yardstick: a round trip of one payload, and all frames at the slowest link's rate.
+/// The reference simulator's ideal completion time: a round trip of one payload, and all frames at
+/// the slowest link's rate.
 fn ideal_ns(path: &[Cable], bytes: Bytes, sizes: &PacketSettings) -> u64 {
     let nanos = |cable: &Cable, bytes| cable.rate.byte_time().times(bytes).as_nanos();
     let hops = path.iter().map(|cable| 2 * cable.delay.as_nanos() + nanos(cable, sizes.payload));

@@ -1,19 +1,20 @@
-//! Agreement with the ns-3 simulator that was published with the HPCC paper, here called the peer.
+//! Agreement with the ns-3 simulator that was published with the HPCC paper (the reference
+//! simulator).
 //!
-//! [`validate`] finds each `case` in a folder, reads the peer's `reference` results, runs the same
-//! inputs under the `hpcc-ns3` profile (`simulate`), and `judge`s the two. [`render`] shows the
-//! outcome. [`Export`] writes any run in the peer's text formats.
+//! [`validate`] finds each `case` in a folder, reads its `reference` results, runs the same inputs
+//! under the `hpcc-ns3` profile (`simulate`), and measures the `agreement` of the two. [`render`]
+//! shows the outcome. [`Export`] writes any run in the reference simulator's text formats.
 
+mod agreement;
 mod case;
 mod error;
 mod export;
-mod judge;
-mod outcome;
 mod reference;
 pub mod render;
+mod results;
 mod simulate;
 
+pub use agreement::{Agreement, Check, Statistic};
 pub use error::Error;
 pub use export::Export;
-pub use judge::{Agreement, Check, Figure};
 pub use simulate::{Plan, validate};

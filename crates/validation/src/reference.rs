@@ -1,4 +1,5 @@
-//! The peer's results for one scheme on one case: `<scheme>.json` and `<scheme>.fct.csv`.
+//! The reference simulator's results for one scheme on one case: `<scheme>.json` and
+//! `<scheme>.fct.csv`.
 
 use std::io::Read;
 use std::num::NonZeroU64;
@@ -9,18 +10,18 @@ use flate2::read::MultiGzDecoder;
 use serde::Deserialize;
 
 use crate::Error;
-use crate::case::plain_or_packed;
-use crate::outcome::{Completion, Outcome};
+use crate::case::plain_or_gzipped;
+use crate::results::{Completion, RunResults};
 
 /// Keeps a gzip bomb from filling the memory. What is cut off here is reported as missing.
 const MAX_BYTES: u64 = 1 << 30;
 
 pub(crate) struct Reference {
-    pub outcome: Outcome,
+    pub results: RunResults,
     pub noise: Noise,
 }
 
-/// The furthest that any of the peer's reruns moved each figure, in percent.
+/// The furthest that any of the reference simulator's reruns moved each figure, in percent.
 #[derive(Debug, Clone, Copy, Default, Deserialize)]
 pub(crate) struct Noise {
     pub mean: Option<f64>,
@@ -65,12 +66,12 @@ struct FlowRow {
 impl Reference {
     /// Reads the results in `dir`, which must be for these `flows`.
     pub fn read(dir: &Path, scheme: &str, flows: &[Flow]) -> Result<Self, Error> {
-        let path = plain_or_packed(dir, &format!("{scheme}.json"));
+        let path = plain_or_gzipped(dir, &format!("{scheme}.json"));
         let summary: SummaryFile = serde_json::from_slice(&contents(&path)?)
             .map_err(|error| Error::at_line(&path, error.line(), error))?;
-        let flows = completions(&plain_or_packed(dir, &format!("{scheme}.fct.csv")), flows)?;
+        let flows = completions(&plain_or_gzipped(dir, &format!("{scheme}.fct.csv")), flows)?;
         Ok(Self {
-            outcome: Outcome { flows, paused_ns: summary.results.pfc.paused_ns_total as f64 },
+            results: RunResults { flows, paused_ns: summary.results.pfc.paused_ns_total as f64 },
             noise: summary.noise.map(|reruns| reruns.max_deviation_percent).unwrap_or_default(),
         })
     }

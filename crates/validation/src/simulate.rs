@@ -8,11 +8,12 @@ use fabric_records::{MessageRow, Run, RunWriter};
 use rayon::iter::{ParallelBridge, ParallelIterator};
 
 use crate::case::Case;
-use crate::outcome::{Completion, Outcome};
 use crate::reference::Reference;
+use crate::results::{Completion, RunResults};
 use crate::{Agreement, Error};
 
-/// A scheme that marks at random is run this often, as the peer was. It is odd, to have a median.
+/// A scheme that marks at random is run this often, as the reference simulator was. It is odd, to
+/// have a median.
 const SEEDS_IF_RANDOM: u64 = 5;
 
 /// What to compare.
@@ -29,7 +30,7 @@ pub struct Plan {
 }
 
 /// One scheme on one case.
-struct Trial<'a> {
+struct PreparedCase<'a> {
     case: &'a Case,
     scheme: &'a str,
     reference: Reference,
@@ -40,22 +41,22 @@ struct Trial<'a> {
 /// Reads and checks every input, then runs them all. It tells `on_progress` the share that is done.
 pub fn validate(plan: &Plan, on_progress: &(dyn Fn(f64) + Sync)) -> Result<Vec<Agreement>, Error> {
     let cases = Case::find(plan)?;
-    let trials = cases.iter().flat_map(|case| {
-        case.scenario.labels().iter().map(move |scheme| Trial::prepare(case, scheme))
+    let prepared_cases = cases.iter().flat_map(|case| {
+        case.scenario.labels().iter().map(move |scheme| PreparedCase::prepare(case, scheme))
     });
-    let trials = trials.collect::<Result<Vec<_>, _>>()?;
+    let prepared_cases = prepared_cases.collect::<Result<Vec<_>, _>>()?;
 
     let mut jobs = Vec::new();
-    for (position, trial) in trials.iter().enumerate() {
-        jobs.extend((1..=trial.seeds).map(|seed| (position, seed)));
+    for (position, prepared) in prepared_cases.iter().enumerate() {
+        jobs.extend((1..=prepared.seeds).map(|seed| (position, seed)));
     }
     // The longest go first, so that no core is left with one at the end.
-    jobs.sort_by(|a, b| trials[b.0].payload.total_cmp(&trials[a.0].payload));
+    jobs.sort_by(|a, b| prepared_cases[b.0].payload.total_cmp(&prepared_cases[a.0].payload));
     let done = AtomicUsize::new(0);
     let run = |&job @ (position, seed): &(usize, u64)| {
-        let outcome = trials[position].run(seed)?;
+        let results = prepared_cases[position].run(seed)?;
         on_progress((done.fetch_add(1, Ordering::Relaxed) + 1) as f64 / jobs.len() as f64);
-        Ok((job, outcome))
+        Ok((job, results))
     };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(plan.threads.min(jobs.len())).build();
     let pool = pool.expect("threads can be started");
@@ -63,15 +64,15 @@ pub fn validate(plan: &Plan, on_progress: &(dyn Fn(f64) + Sync)) -> Result<Vec<A
         pool.install(|| jobs.iter().par_bridge().map(run).collect::<Result<Vec<_>, Error>>())?;
     ran.sort_by_key(|&(job, _)| job);
 
-    let mut outcomes = ran.into_iter().map(|(_, outcome)| outcome);
-    let judge = |trial: &Trial<'_>| {
-        let runs: Vec<_> = outcomes.by_ref().take(trial.seeds as usize).collect();
-        Agreement::new(&trial.case.name, trial.scheme, &runs, &trial.reference)
+    let mut all_results = ran.into_iter().map(|(_, results)| results);
+    let agreement = |prepared: &PreparedCase<'_>| {
+        let runs: Vec<_> = all_results.by_ref().take(prepared.seeds as usize).collect();
+        Agreement::new(&prepared.case.name, prepared.scheme, &runs, &prepared.reference)
     };
-    Ok(trials.iter().map(judge).collect())
+    Ok(prepared_cases.iter().map(agreement).collect())
 }
 
-impl<'a> Trial<'a> {
+impl<'a> PreparedCase<'a> {
     fn prepare(case: &'a Case, scheme: &'a str) -> Result<Self, Error> {
         let experiment = case.scenario.build(scheme, 1)?;
         let reference = Reference::read(&case.dir, scheme, &experiment.flows)?;
@@ -81,7 +82,7 @@ impl<'a> Trial<'a> {
     }
 
     /// An ordinary run, into a folder that is then thrown away.
-    fn run(&self, seed: u64) -> Result<Outcome, Error> {
+    fn run(&self, seed: u64) -> Result<RunResults, Error> {
         let scratch =
             tempfile::tempdir().map_err(|error| Error::Write(std::env::temp_dir(), error))?;
         let dir = scratch.path().join("run");
@@ -99,7 +100,7 @@ impl<'a> Trial<'a> {
 
         let run = Run::open(&dir)?;
         let unfinished = |theirs: &Completion| Completion { took_ns: f64::INFINITY, ..*theirs };
-        let mut flows: Vec<_> = self.reference.outcome.flows.iter().map(unfinished).collect();
+        let mut flows: Vec<_> = self.reference.results.flows.iter().map(unfinished).collect();
         for message in run.rows::<MessageRow>()? {
             if let MessageRow { id, start_ns: Some(start), acked_ns: Some(acked), .. } = message?
                 && let Some(flow) = flows.get_mut(id as usize)
@@ -107,6 +108,6 @@ impl<'a> Trial<'a> {
                 flow.took_ns = (acked - start) as f64;
             }
         }
-        Ok(Outcome { flows, paused_ns: run.summary.pause.total_ns as f64 })
+        Ok(RunResults { flows, paused_ns: run.summary.pause.total_ns as f64 })
     }
 }

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use fabric_validation::{Agreement, Figure, Plan, validate};
+use fabric_validation::{Agreement, Plan, Statistic, validate};
 
 fn compare(case: &str, schemes: &[&str]) -> Vec<Agreement> {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../validation").join(case);
@@ -52,5 +52,5 @@ fn flows_that_join_one_by_one_agree() {
 #[test]
 fn under_hpcc_they_miss_only_the_median() {
     let misses = Vec::from_iter(compare("fair-4", &["hpcc"])[0].misses().map(|miss| miss.figure));
-    assert_eq!(misses, [Figure::P50]);
+    assert_eq!(misses, [Statistic::P50]);
 }

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use fabric_records::{PortRow, Records, Run};
-use fabric_report::explain::{Cause, Episode, Explanation, Inaction, Journey, Work};
+use fabric_report::explain::{
+    Episode, Explanation, Inaction, MessageTrace, PauseTrigger, TrafficKind,
+};
 use fabric_report::measure::Traffic;
 use fabric_report::{Comparison, Setup};
 use serde_json::Value;
@@ -55,7 +57,7 @@ fn the_victim_scenario_is_traced_to_host_0_and_only_victims_are_named() {
     test_dir.write("victim.csv", include_str!("../../../../scenarios/victim.csv"));
     let explanation = explained(&test_dir, "--scheme pfc-only");
     let episode = main_episode(&explanation);
-    assert_eq!((episode.cause, episode.origin.peer), (Cause::Overload, 0));
+    assert_eq!((episode.cause, episode.origin.peer), (PauseTrigger::Overload, 0));
     let [culprit] = &episode.culprits[..] else { panic!("{:?}", episode.culprits) };
     assert!(culprit.senders.iter().copied().eq(512..960));
     assert_eq!(episode.ports_by_tier().len(), 4);
@@ -63,11 +65,11 @@ fn the_victim_scenario_is_traced_to_host_0_and_only_victims_are_named() {
     assert_eq!(explanation.inaction, Some(Inaction::NoBackoff));
 
     // Each victim is followed by its control.
-    let victim = explanation.slowest[&Work::Other].message.id;
+    let victim = explanation.slowest[&TrafficKind::Other].message.id;
     let args = format!("explain out --message {victim}");
     test_dir.call(&args).exits(0).prints("`victim`").prints("mostly because of leaf 2048 port");
     let run = &Run::find(&test_dir.path("out")).unwrap()[0];
-    let control = Journey::of_message(run, victim + 1).unwrap().unwrap();
+    let control = MessageTrace::of_message(run, victim + 1).unwrap().unwrap();
     assert_eq!(Vec::from_iter(control.hops.iter().map(|hop| hop.paused_ns)), [0; 6]);
 }
 
@@ -102,7 +104,7 @@ fn a_narrow_uplink_is_blamed_although_no_receiver_is_overloaded() {
 fn a_slow_receiver_and_a_storm_are_not_blamed_on_the_senders() {
     let slow = "[[nic.slow_receivers]]\nhosts = \"0\"\nrate = \"10Gbps\"\n";
     let storm = "[[faults]]\nkind = \"pause_storm\"\na = 0\nat = \"1us\"\nfor = \"2ms\"\n";
-    for (planted, cause) in [(slow, Cause::SlowReceiver), (storm, Cause::Storm)] {
+    for (planted, cause) in [(slow, PauseTrigger::SlowReceiver), (storm, PauseTrigger::Storm)] {
         let test_dir = TestDir::with_scenario(&[CLOS, planted, &read("16-17", 0, "read")].concat());
         let explanation = explained(&test_dir, "--set reads.bytes=4MB");
         let episode = main_episode(&explanation);
@@ -115,7 +117,7 @@ fn the_pause_storm_scenario_is_traced_to_the_hung_nic_and_names_the_bystanders()
     let test_dir = TestDir::with_scenario(include_str!("../../../../scenarios/pause-storm.toml"));
     let explanation = explained(&test_dir, "--scheme dcqcn");
     let episode = main_episode(&explanation);
-    assert_eq!((episode.cause, episode.origin.peer), (Cause::Storm, 0));
+    assert_eq!((episode.cause, episode.origin.peer), (PauseTrigger::Storm, 0));
     assert_eq!(&*episode.victims[0].tag, "bystander");
     test_dir.call("explain out").exits(0).prints("left 16 messages undelivered");
 }
@@ -126,8 +128,10 @@ fn a_deadlock_is_blamed_on_its_cycle_and_the_cut_link_and_fails_the_scheme() {
         let test_dir = TestDir::with_scenario(include_str!("../../../../scenarios/deadlock.toml"));
         let explanation = explained(&test_dir, &format!("--set watchdog.action={action}"));
         // The reads are incasts too, but only the deadlock may be said to last.
-        let (deadlocks, others): (Vec<_>, Vec<_>) =
-            explanation.episodes.iter().partition(|episode| episode.cause == Cause::Deadlock);
+        let (deadlocks, others): (Vec<_>, Vec<_>) = explanation
+            .episodes
+            .iter()
+            .partition(|episode| episode.cause == PauseTrigger::Deadlock);
         assert!(others.iter().all(|episode| !episode.is_unended));
         let episode = deadlocks[0];
         assert!([episode.origin.node, episode.origin.peer].contains(&2080), "{}", episode.origin);
@@ -165,7 +169,7 @@ fn recomputed_paths_account_for_every_data_packet_on_every_link() {
         let records = Records::read(&run).unwrap();
         let mut traced = BTreeMap::<_, u64>::new();
         for message in records.messages.held().unwrap() {
-            for hop in Journey::of_message(&run, message.id).unwrap().unwrap().hops {
+            for hop in MessageTrace::of_message(&run, message.id).unwrap().unwrap().hops {
                 *traced.entry((hop.port.node, hop.port.port)).or_default() += message.bytes / 1_000;
             }
         }

@@ -34,7 +34,7 @@ pub struct Capture {
 }
 
 /// One end of a link.
-type End = (NodeId, PortId);
+type PortKey = (NodeId, PortId);
 
 impl Capture {
     /// Writes what the port sent and received. If the replay then turns out not to be the same run,
@@ -45,18 +45,18 @@ impl Capture {
         let near = self.find_port(&experiment.fabric)?;
         experiment.fabric.tap = Some(near);
 
-        let mut scribe = Scribe::new(self, run, &experiment.fabric, near, &mut out)?;
+        let mut writer = FrameWriter::new(self, run, &experiment.fabric, near, &mut out)?;
         let threads = self.threads.min(fabric_engine::useful_threads(&experiment.fabric.topology));
         let end = Time::ZERO + Duration::from_nanos(run.summary.simulated_time_ns);
-        let replayed = fabric_engine::replay(&experiment, threads, end, |at, node, sighting| {
-            scribe.note(at, node, sighting)
+        let replayed = fabric_engine::replay(&experiment, threads, end, |at, node, captured| {
+            writer.add_frame(at, node, captured)
         })?;
-        scribe.write_until(Time::NEVER)?;
+        writer.write_until(Time::NEVER)?;
         compare(recorded, replayed)?;
         Ok(out.flush()?)
     }
 
-    fn find_port(&self, fabric: &Fabric) -> Result<End, Error> {
+    fn find_port(&self, fabric: &Fabric) -> Result<PortKey, Error> {
         let (node, nodes) = (NodeId(self.node), fabric.topology.node_count());
         if node.index() >= nodes {
             let problem = format!("there is no node {node}; use 0 to {}", nodes - 1);
@@ -93,25 +93,25 @@ fn compare(mut recorded: Vec<PortRow>, mut replayed: Vec<PortRow>) -> Result<(),
 }
 
 /// Writes frames in the order in which their last bits passed the near end.
-struct Scribe<'a, W: Write> {
+struct FrameWriter<'a, W: Write> {
     capture: &'a Capture,
     fabric: &'a Fabric,
     numbering: Numbering,
-    near: End,
-    far: End,
+    near: PortKey,
+    far: PortKey,
     delay: Duration,
-    /// A frame that is sent is sighted only at the far end, after others that passed here later.
+    /// A frame that is sent is captured only at the far end, after others that passed here later.
     /// The key says when it passed, and whether it was sent.
     waiting: BTreeMap<(Time, bool), CapturedFrame>,
     file: PcapWriter<W>,
 }
 
-impl<'a, W: Write> Scribe<'a, W> {
+impl<'a, W: Write> FrameWriter<'a, W> {
     fn new(
         capture: &'a Capture,
         run: &Run,
         fabric: &'a Fabric,
-        near: End,
+        near: PortKey,
         out: W,
     ) -> Result<Self, Error> {
         let link = fabric.topology.ports(near.0)[near.1.index()];
@@ -129,24 +129,29 @@ impl<'a, W: Write> Scribe<'a, W> {
             far: (link.peer, link.peer_port),
             delay: fabric.latency().fixed(link.cable),
             waiting: BTreeMap::new(),
-            file: PcapWriter::with_header(out, header).map_err(unwritten)?,
+            file: PcapWriter::with_header(out, header).map_err(output_error)?,
         })
     }
 
-    fn note(&mut self, arrived: Time, at: NodeId, sighting: CapturedFrame) -> Result<(), Error> {
+    fn add_frame(
+        &mut self,
+        arrived: Time,
+        at: NodeId,
+        captured: CapturedFrame,
+    ) -> Result<(), Error> {
         let (left, is_sent) = (Time::ZERO + (arrived.elapsed() - self.delay), at != self.near.0);
         let passed = if is_sent { left } else { arrived };
         if self.capture.span.contains(&passed.as_nanos()) {
-            self.waiting.insert((passed, is_sent), sighting);
+            self.waiting.insert((passed, is_sent), captured);
         }
         self.write_until(left)
     }
 
     fn write_until(&mut self, limit: Time) -> Result<(), Error> {
         while let Some(first) = self.waiting.first_entry().filter(|first| first.key().0 < limit) {
-            let ((at, is_sent), sighting) = first.remove_entry();
+            let ((at, is_sent), captured) = first.remove_entry();
             let (from, to) = if is_sent { (self.near, self.far) } else { (self.far, self.near) };
-            let frame = wire::encode(sighting, (from, to), self.fabric, &self.numbering)?;
+            let frame = wire::encode(captured, (from, to), self.fabric, &self.numbering)?;
             let kept = &frame[..frame.len().min(self.capture.snap_length as usize)];
             let at = std::time::Duration::from_nanos(at.as_nanos());
             // The library's other way to write refuses a frame that has been cut short.
@@ -157,13 +162,13 @@ impl<'a, W: Write> Scribe<'a, W> {
                 orig_len: frame.len() as u32,
                 data: kept.into(),
             };
-            self.file.write_raw_packet(&packet).map_err(unwritten)?;
+            self.file.write_raw_packet(&packet).map_err(output_error)?;
         }
         Ok(())
     }
 }
 
-fn unwritten(error: PcapError) -> Error {
+fn output_error(error: PcapError) -> Error {
     Error::Output(match error {
         PcapError::IoError(error) => error,
         other => io::Error::other(other),

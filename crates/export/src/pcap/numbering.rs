@@ -1,5 +1,5 @@
-//! RoCE's numbers for the model's. Packets carry a place in their connection's stream of bytes, and
-//! the run's `messages` table says how that stream was cut into messages and packets.
+//! RoCE's numbers for the model's. Packets carry a position in their queue pair's stream of bytes,
+//! and the run's `messages` table says how that stream was cut into messages and packets.
 
 use std::collections::BTreeMap;
 
@@ -14,12 +14,12 @@ use crate::Error;
 const FIRST_QUEUE_PAIR: u32 = 0x100;
 
 pub(super) struct Numbering {
-    connections: BTreeMap<u64, Connection>,
+    streams: BTreeMap<u64, QpStream>,
     /// What a full packet takes of a stream.
     full_span: Bytes,
 }
 
-struct Connection {
+struct QpStream {
     queue_pair: u32,
     /// Where each message begins, and last where the stream ends.
     boundaries: Vec<Boundary>,
@@ -31,8 +31,8 @@ struct Boundary {
     packets_before: u64,
 }
 
-/// A place in a connection's stream. The counts have not been cut to RoCE's 24 bits.
-pub(super) struct Place {
+/// A position in a queue pair's stream. The counts have not been cut to RoCE's 24 bits.
+pub(super) struct StreamPosition {
     pub queue_pair: u32,
     pub packets_before: u64,
     pub messages_before: u64,
@@ -50,7 +50,7 @@ impl Numbering {
             }
         }
         let full_span = fabric.stream_span(fabric.settings.packet.payload);
-        let connection = |((number, mut messages), queue_pair): ((u64, Vec<_>), u32)| {
+        let stream = |((number, mut messages), queue_pair): ((u64, Vec<_>), u32)| {
             messages.sort_unstable();
             let mut boundaries = vec![Boundary::default()];
             for (_, size) in messages {
@@ -58,21 +58,21 @@ impl Numbering {
                 let packets_before = last.packets_before + span.0.div_ceil(full_span.0);
                 boundaries.push(Boundary { offset: last.offset + span, packets_before });
             }
-            (number, Connection { queue_pair, boundaries })
+            (number, QpStream { queue_pair, boundaries })
         };
-        let connections = sizes.into_iter().zip(FIRST_QUEUE_PAIR..).map(connection).collect();
-        Ok(Self { connections, full_span })
+        let streams = sizes.into_iter().zip(FIRST_QUEUE_PAIR..).map(stream).collect();
+        Ok(Self { streams, full_span })
     }
 
-    pub fn place_of(&self, packet: &Headers) -> Result<Place, Error> {
+    pub fn position_of(&self, packet: &Headers) -> Result<StreamPosition, Error> {
         let unknown = || Error::Diverged(format!("it has a connection {}", packet.qp));
-        let Connection { queue_pair, boundaries } =
-            self.connections.get(&packet.qp).ok_or_else(unknown)?;
+        let QpStream { queue_pair, boundaries } =
+            self.streams.get(&packet.qp).ok_or_else(unknown)?;
         let message = boundaries.partition_point(|begin| begin.offset <= packet.offset) - 1;
         let (begin, end) = (boundaries[message], boundaries.get(message + 1));
         let packets_within = (packet.offset - begin.offset).0 / self.full_span.0;
         let packets_before = begin.packets_before + packets_within;
-        Ok(Place {
+        Ok(StreamPosition {
             queue_pair: *queue_pair,
             packets_before,
             messages_before: message as u64,

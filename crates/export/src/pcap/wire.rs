@@ -8,8 +8,8 @@ use fabric_model::packet::Kind;
 use fabric_model::tap::{CapturedFrame, Headers};
 use fabric_model::units::Bytes;
 
-use super::End;
-use super::numbering::{Numbering, Place};
+use super::PortKey;
+use super::numbering::{Numbering, StreamPosition};
 use crate::Error;
 
 const CHECK_SEQUENCE_LEN: usize = 4;
@@ -38,20 +38,21 @@ mod opcode {
     pub const CREDIT_GRANT: u8 = 0xc1;
 }
 
-/// The syndromes of an acknowledgement: all is well and credits are not used, or a packet is missing.
+/// The syndromes of an acknowledgement: all is well and credits are not used, or a packet is
+/// missing.
 const ACK_WITHOUT_CREDITS: u8 = 0x1f;
 const NAK_SEQUENCE_ERROR: u8 = 0x60;
 
 pub(super) fn encode(
-    sighting: CapturedFrame,
-    (from, to): (End, End),
+    captured: CapturedFrame,
+    (from, to): (PortKey, PortKey),
     fabric: &Fabric,
     numbering: &Numbering,
 ) -> Result<Vec<u8>, Error> {
     let settings = &fabric.settings;
-    let (destination, ether_type, body, size) = match sighting {
+    let (destination, ether_type, body, size) = match captured {
         CapturedFrame::Packet(packet) => {
-            let body = roce(&packet, &numbering.place_of(&packet)?);
+            let body = roce(&packet, &numbering.position_of(&packet)?);
             (mac(to), EtherType::IPV4, body, packet.frame)
         }
         CapturedFrame::Pfc { pause, resume } => {
@@ -72,7 +73,7 @@ fn pad(bytes: &mut Vec<u8>, frame: Bytes, others: usize) {
 }
 
 /// 02, the node in three bytes, and the port's number in two.
-fn mac((node, port): End) -> [u8; 6] {
+fn mac((node, port): PortKey) -> [u8; 6] {
     let ([_, a, b, c], [d, e]) = (node.0.to_be_bytes(), port.number().to_be_bytes());
     [0x02, a, b, c, d, e]
 }
@@ -91,9 +92,9 @@ fn pfc(pause: PrioritySet, resume: PrioritySet, quanta: u16) -> Vec<u8> {
 }
 
 /// From the IP header to the invariant CRC.
-fn roce(packet: &Headers, place: &Place) -> Vec<u8> {
+fn roce(packet: &Headers, position: &StreamPosition) -> Vec<u8> {
     const AROUND_UDP: usize = Ethernet2Header::LEN + Ipv4Header::MIN_LEN + CHECK_SEQUENCE_LEN;
-    let mut transport = transport_headers(packet, place);
+    let mut transport = transport_headers(packet, position);
     pad(&mut transport, packet.frame, AROUND_UDP + UdpHeader::LEN + ICRC_LEN);
     let length = (UdpHeader::LEN + transport.len() + ICRC_LEN) as u16;
     let udp = UdpHeader {
@@ -118,12 +119,12 @@ fn roce(packet: &Headers, place: &Place) -> Vec<u8> {
 }
 
 /// The base transport header, and an acknowledgement's extended one.
-fn transport_headers(packet: &Headers, place: &Place) -> Vec<u8> {
-    let psn = place.packets_before;
+fn transport_headers(packet: &Headers, position: &StreamPosition) -> Vec<u8> {
+    let psn = position.packets_before;
     let (opcode, psn, syndrome) = match packet.kind {
-        Kind::Data if place.is_first && place.is_last => (opcode::SEND_ONLY, psn, None),
-        Kind::Data if place.is_first => (opcode::SEND_FIRST, psn, None),
-        Kind::Data if place.is_last => (opcode::SEND_LAST, psn, None),
+        Kind::Data if position.is_first && position.is_last => (opcode::SEND_ONLY, psn, None),
+        Kind::Data if position.is_first => (opcode::SEND_FIRST, psn, None),
+        Kind::Data if position.is_last => (opcode::SEND_LAST, psn, None),
         Kind::Data => (opcode::SEND_MIDDLE, psn, None),
         // An ACK names the last packet that arrived in order, and a NAK the first that did not.
         Kind::Ack => (opcode::ACKNOWLEDGE, psn.wrapping_sub(1), Some(ACK_WITHOUT_CREDITS)),
@@ -135,9 +136,9 @@ fn transport_headers(packet: &Headers, place: &Place) -> Vec<u8> {
     let is_data = packet.kind == Kind::Data;
     let congestion = if packet.is_marked && !is_data { BECN } else { 0 };
     let mut headers = [[opcode, 0], DEFAULT_PARTITION].concat();
-    headers.extend(word(congestion, place.queue_pair.into()));
+    headers.extend(word(congestion, position.queue_pair.into()));
     headers.extend(word(if is_data { ACK_REQUEST } else { 0 }, psn));
-    headers.extend(syndrome.into_iter().flat_map(|it| word(it, place.messages_before)));
+    headers.extend(syndrome.into_iter().flat_map(|it| word(it, position.messages_before)));
     headers
 }
 

@@ -12,7 +12,7 @@ use fabric_records::{
 };
 
 use crate::{Error, Span};
-use trace::{Label, Step, Trace};
+use trace::{Label, PathSegment, TraceWriter};
 
 /// What to put in a trace.
 #[derive(Debug, Clone)]
@@ -30,7 +30,7 @@ impl Timeline {
         if let Some(node) = self.nodes.iter().find(|node| !names.tiers.contains_key(node)) {
             return Err(Error::Refused(format!("there is no node {node}")));
         }
-        let mut trace = Trace::new(out, self.span.clone());
+        let mut trace = TraceWriter::new(out, self.span.clone());
         write_outline(run, &mut trace)?;
         write_operations(run, &mut trace)?;
         write_faults(run, &names, &mut trace)?;
@@ -59,11 +59,11 @@ fn all<R: Row>(run: &Run) -> Result<Vec<R>, Error> {
 }
 
 /// The path of a track that concerns the whole run.
-fn overview(rank: u32, name: &str) -> [Step; 2] {
+fn overview(rank: u32, name: &str) -> [PathSegment; 2] {
     [(0, "Overview".to_owned()), (rank, name.to_owned())]
 }
 
-fn write_outline(run: &Run, trace: &mut Trace<impl Write>) -> Result<(), Error> {
+fn write_outline(run: &Run, trace: &mut TraceWriter<impl Write>) -> Result<(), Error> {
     let summary = &run.summary;
     let end = summary.reason.as_ref().map_or("finished".into(), |why| format!("incomplete: {why}"));
     let name = format!("{}, {}, seed {} ({end})", summary.scenario, summary.scheme, summary.seed);
@@ -72,7 +72,7 @@ fn write_outline(run: &Run, trace: &mut Trace<impl Write>) -> Result<(), Error> 
 }
 
 /// Each lasts from its first start to its last delivery, or else to the end of the run.
-fn write_operations(run: &Run, trace: &mut Trace<impl Write>) -> Result<(), Error> {
+fn write_operations(run: &Run, trace: &mut TraceWriter<impl Write>) -> Result<(), Error> {
     let loads = &run.summary.loads;
     let mut times = BTreeMap::new();
     for message in run.rows::<MessageRow>()? {
@@ -88,19 +88,20 @@ fn write_operations(run: &Run, trace: &mut Trace<impl Write>) -> Result<(), Erro
     let begun = times.into_iter().filter_map(|(it, (first, last))| Some((first?, last, it)));
     let mut operations: Vec<_> = begun.collect();
     operations.sort_unstable();
-    for (first, last, (place, number)) in operations {
-        let load = &loads[place];
+    for (first, last, (position, number)) in operations {
+        let load = &loads[position];
         let (category, track) = match &load.kind {
             LoadKind::Collective { name, ranks, bytes, .. } => {
-                let track = format!("{} {place}: {name} of {bytes} B on {ranks} ranks", load.tag);
+                let track =
+                    format!("{} {position}: {name} of {bytes} B on {ranks} ranks", load.tag);
                 ("iteration", track)
             }
-            _ => ("read", format!("{} {place}: reads", load.tag)),
+            _ => ("read", format!("{} {position}: reads", load.tag)),
         };
         let name = format!("{category} {number}{}", last.map_or(" (never completed)", |_| ""));
         let during = first..last.unwrap_or(run.summary.simulated_time_ns);
         trace.slice(
-            &overview(3 + place as u32, &track),
+            &overview(3 + position as u32, &track),
             during,
             Label { category, name: &name },
         )?;
@@ -108,7 +109,11 @@ fn write_operations(run: &Run, trace: &mut Trace<impl Write>) -> Result<(), Erro
     Ok(())
 }
 
-fn write_faults(run: &Run, names: &Names, trace: &mut Trace<impl Write>) -> Result<(), Error> {
+fn write_faults(
+    run: &Run,
+    names: &Names,
+    trace: &mut TraceWriter<impl Write>,
+) -> Result<(), Error> {
     let (mut faults, end_ns) = (all::<FaultRow>(run)?, run.summary.simulated_time_ns);
     faults.sort_by_key(|fault| fault.from_ns);
     for fault in faults.iter().filter(|fault| fault.from_ns < end_ns) {
@@ -120,7 +125,11 @@ fn write_faults(run: &Run, names: &Names, trace: &mut Trace<impl Write>) -> Resu
     Ok(())
 }
 
-fn write_watchdog(run: &Run, names: &Names, trace: &mut Trace<impl Write>) -> Result<(), Error> {
+fn write_watchdog(
+    run: &Run,
+    names: &Names,
+    trace: &mut TraceWriter<impl Write>,
+) -> Result<(), Error> {
     let mut rows = all::<WatchdogRow>(run)?;
     rows.sort_by_key(|row| row.report);
     for report in rows.chunk_by(|a, b| a.report == b.report) {
@@ -155,7 +164,7 @@ impl Names {
     }
 
     /// The path of the track that shows `what` of one port and priority.
-    fn queue(&self, (node, port, priority): (u32, u16, u8), what: &str) -> [Step; 3] {
+    fn queue(&self, (node, port, priority): (u32, u16, u8), what: &str) -> [PathSegment; 3] {
         let peer = self.peers.get(&(node, port)).map(|&peer| format!(" to {}", self.node(peer)));
         let class = match priority {
             ESCAPE_PRIORITY => "escape class".to_owned(),

@@ -8,41 +8,46 @@ use prost::Message;
 use super::proto::{self, CounterDescriptor, TracePacket, TrackDescriptor, TrackEvent};
 use crate::Span;
 
-/// A track's name, and its place among those that share its parent.
-pub(super) type Step = (u32, String);
+/// A track's name, and its position among those that share its parent.
+pub(super) type PathSegment = (u32, String);
 
-pub(super) struct Trace<W> {
+pub(super) struct TraceWriter<W> {
     out: W,
     /// All else is left out, and slices are cut to fit.
     span: Span,
-    /// By parent, name and lane. Perfetto shows lanes as one track.
+    /// By parent, name and row. Perfetto shows rows as one track.
     tracks: HashMap<(Option<u64>, String, usize), u64>,
-    /// For each track of slices, when the last one ends in each of its lanes.
-    lane_ends: HashMap<u64, Vec<u64>>,
+    /// For each track of slices, when the last one ends in each of its rows.
+    row_ends: HashMap<u64, Vec<u64>>,
 }
 
-impl<W: Write> Trace<W> {
+impl<W: Write> TraceWriter<W> {
     pub fn new(out: W, span: Span) -> Self {
-        Self { out, span, tracks: HashMap::new(), lane_ends: HashMap::new() }
+        Self { out, span, tracks: HashMap::new(), row_ends: HashMap::new() }
     }
 
-    /// Slices on one track may overlap. They take the fewest lanes if they come in order of start.
-    pub fn slice(&mut self, path: &[Step], during: Span, label: Label<'_>) -> io::Result<()> {
+    /// Slices on one track may overlap. They take the fewest rows if they come in order of start.
+    pub fn slice(
+        &mut self,
+        path: &[PathSegment],
+        during: Span,
+        label: Label<'_>,
+    ) -> io::Result<()> {
         let (from, until) = (during.start.max(self.span.start), during.end.min(self.span.end));
         if from >= until && !self.span.contains(&during.start) {
             return Ok(());
         }
-        let first_lane = self.track(path, 0, false)?;
-        let ends = self.lane_ends.entry(first_lane).or_default();
-        let lane = ends.iter().position(|&end| end <= from).unwrap_or(ends.len());
-        ends.resize(ends.len().max(lane + 1), 0);
-        ends[lane] = until;
-        let track = self.track(path, lane, false)?;
+        let first_row = self.track(path, 0, false)?;
+        let ends = self.row_ends.entry(first_row).or_default();
+        let row = ends.iter().position(|&end| end <= from).unwrap_or(ends.len());
+        ends.resize(ends.len().max(row + 1), 0);
+        ends[row] = until;
+        let track = self.track(path, row, false)?;
         self.event(from, track, label.event(proto::TYPE_SLICE_BEGIN))?;
         self.event(until, track, TrackEvent { r#type: proto::TYPE_SLICE_END, ..<_>::default() })
     }
 
-    pub fn instant(&mut self, path: &[Step], at: u64, label: Label<'_>) -> io::Result<()> {
+    pub fn instant(&mut self, path: &[PathSegment], at: u64, label: Label<'_>) -> io::Result<()> {
         if !self.span.contains(&at) {
             return Ok(());
         }
@@ -50,7 +55,7 @@ impl<W: Write> Trace<W> {
         self.event(at, track, label.event(proto::TYPE_INSTANT))
     }
 
-    pub fn bytes(&mut self, path: &[Step], at: u64, bytes: u64) -> io::Result<()> {
+    pub fn bytes(&mut self, path: &[PathSegment], at: u64, bytes: u64) -> io::Result<()> {
         if !self.span.contains(&at) {
             return Ok(());
         }
@@ -64,11 +69,11 @@ impl<W: Write> Trace<W> {
     }
 
     /// The id of the track at the end of `path`, which is described on first use.
-    fn track(&mut self, path: &[Step], lane: usize, is_counter: bool) -> io::Result<u64> {
+    fn track(&mut self, path: &[PathSegment], row: usize, is_counter: bool) -> io::Result<u64> {
         let ((rank, name), above) = path.split_last().expect("a path has a step");
         let parent_uuid = (!above.is_empty()).then(|| self.track(above, 0, false)).transpose()?;
         let fresh = self.tracks.len() as u64 + 1;
-        let uuid = *self.tracks.entry((parent_uuid, name.clone(), lane)).or_insert(fresh);
+        let uuid = *self.tracks.entry((parent_uuid, name.clone(), row)).or_insert(fresh);
         if uuid == fresh {
             let track_descriptor = Some(TrackDescriptor {
                 uuid,

@@ -9,7 +9,7 @@ use std::{fs, io};
 use fabric_export::Timeline;
 use fabric_records::{Run, Summary};
 use fabric_report::Comparison;
-use fabric_report::explain::Journey;
+use fabric_report::explain::MessageTrace;
 use fabric_validation::Export;
 
 use super::{EDGES, trial};
@@ -60,7 +60,8 @@ pub fn read_every_way(dir: &Path) {
     _ = Comparison::of(runs).inspect(trial::report);
     // Long tables are streamed, by other code.
     _ = Comparison::within(runs, 1 << 10).inspect(trial::report);
-    _ = Journey::of_message(&run, 25).map(|found| found.map(|journey| journey.text("run")));
+    _ = MessageTrace::of_message(&run, 25)
+        .map(|found| found.map(|message_trace| message_trace.text("run")));
     _ = Timeline { span: 0..u64::MAX, nodes: Vec::new() }.write(&run, io::sink());
     _ = [Export::Completions, Export::Pauses].map(|text| text.write(&run, io::sink()));
 }

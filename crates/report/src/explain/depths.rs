@@ -4,13 +4,13 @@ use fabric_records::{QueueRow, Table};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
-use super::scene::{End, Lane, Span};
+use super::run_index::{EgressQueue, PortKey, Span};
 
 /// Each thread takes some of the switches, but reads all the rows, so more would gain little.
 const MAX_THREADS: u32 = 8;
 
 pub(super) struct Depths<'a> {
-    samples: FxHashMap<Lane, Vec<Sample>>,
+    samples: FxHashMap<EgressQueue, Vec<Sample>>,
     /// For each switch and priority, the deepest queue at each sample.
     deepest: FxHashMap<(u32, u8), Vec<&'a QueueRow>>,
     interval_ns: u64,
@@ -28,21 +28,21 @@ impl<'a> Depths<'a> {
         let of_share = |share| rows.iter().filter(move |row| row.node % shares == share);
         let shares = || (0..shares).into_par_iter().map(of_share);
         let (samples, deepest) = rayon::join(
-            || shares().flat_map_iter(by_lane).collect(),
+            || shares().flat_map_iter(by_queue).collect(),
             || shares().flat_map_iter(by_switch).collect(),
         );
         Self { samples, deepest, interval_ns }
     }
 
     /// The greatest depth in the samples that cover `span`. Zero if it was too shallow to sample.
-    pub fn depth(&self, lane: Lane, span: Span) -> u64 {
-        let samples = self.samples.get(&lane).map_or(&[][..], Vec::as_slice);
+    pub fn depth(&self, egress: EgressQueue, span: Span) -> u64 {
+        let samples = self.samples.get(&egress).map_or(&[][..], Vec::as_slice);
         let covering = span.among(samples, |sample| self.covered_by(sample.at_ns));
         covering.iter().map(|sample| sample.peak_bytes).max().unwrap_or(0)
     }
 
     /// The deepest queue of a switch, and its depth.
-    pub fn deepest(&self, node: u32, priority: u8, span: Span) -> Option<(End, u64)> {
+    pub fn deepest(&self, node: u32, priority: u8, span: Span) -> Option<(PortKey, u64)> {
         let covering =
             span.among(self.deepest.get(&(node, priority))?, |it| self.covered_by(it.at_ns));
         let row = covering.iter().max_by_key(|row| row.peak_bytes)?;
@@ -54,14 +54,17 @@ impl<'a> Depths<'a> {
     }
 }
 
-fn by_lane<'a>(rows: impl Iterator<Item = &'a QueueRow>) -> FxHashMap<Lane, Vec<Sample>> {
-    let mut lanes = FxHashMap::<_, Vec<_>>::default();
+fn by_queue<'a>(rows: impl Iterator<Item = &'a QueueRow>) -> FxHashMap<EgressQueue, Vec<Sample>> {
+    let mut egress_queues = FxHashMap::<_, Vec<_>>::default();
     for &QueueRow { at_ns, node, port, priority, peak_bytes, .. } in rows {
-        lanes.entry(((node, port), priority)).or_default().push(Sample { at_ns, peak_bytes });
+        egress_queues
+            .entry(((node, port), priority))
+            .or_default()
+            .push(Sample { at_ns, peak_bytes });
     }
     // Rows come in order of time, unless some tool has rewritten the table.
-    lanes.values_mut().for_each(|samples| samples.sort_by_key(|it| it.at_ns));
-    lanes
+    egress_queues.values_mut().for_each(|samples| samples.sort_by_key(|it| it.at_ns));
+    egress_queues
 }
 
 fn by_switch<'a>(

@@ -10,11 +10,11 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 use smallvec::SmallVec;
 
-use super::Inquiry;
-use super::archive::Evidence;
-use super::blame::{Outbreak, Source};
-use super::flows::{Carried, Flow, Flows};
-use super::scene::{End, Port, Scene, Span};
+use super::Analysis;
+use super::pause_trees::{PauseRoot, PauseTree};
+use super::qps::{PostedMessage, QpTraffic, Qps};
+use super::row_source::IndexedRows;
+use super::run_index::{Port, PortKey, RunIndex, Span};
 use crate::Figure;
 use crate::measure::slowdown;
 use crate::samples::Sampler;
@@ -23,7 +23,7 @@ use crate::units::Slowdown;
 /// A flow file may have a tag for every message.
 const TAGS_KEPT: usize = 3;
 
-/// The pauses that began at one port, in one stretch of time.
+/// The pauses that began at one port, in one span of time.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Episode {
     /// The port that could not send on what it was given. In a deadlock, the first of a cycle to be
@@ -32,7 +32,7 @@ pub struct Episode {
     /// The priority.
     pub priority: u8,
     /// Why it could not.
-    pub cause: Cause,
+    pub cause: PauseTrigger,
     /// When the first pause took effect.
     pub from_ns: u64,
     /// When the last one ended.
@@ -47,7 +47,7 @@ pub struct Episode {
     /// The traffic for the origin, by tag, most bytes first. For a deadlock that follows a fault,
     /// the traffic whose paths the fault cut.
     pub culprits: Vec<Culprit>,
-    /// How many connections were sending through the origin when the first pause came. Zero if the
+    /// How many QPs were sending through the origin when the first pause came. Zero if the
     /// cause is one that no sender can prevent.
     pub connections_at_start: u64,
     /// How many of those had backed off by then, during the message that they were sending.
@@ -68,7 +68,7 @@ pub struct Episode {
 /// Why an episode's origin could not send on what it was given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Cause {
+pub enum PauseTrigger {
     /// More came for it than its link carries.
     Overload,
     /// It was in a cycle of paused ports, each waiting for the next.
@@ -120,46 +120,49 @@ pub struct Victim {
     pub slowdown: Figure,
 }
 
-/// The traffic that had a part in an outbreak, gathered a chapter at a time.
+/// The traffic that had a part in a pause tree, gathered a chunk at a time.
 #[derive(Default)]
-struct Cast {
+struct Participants {
     culprits: BTreeMap<Arc<str>, Culprit>,
     /// By tag, the slowdown of each message.
     victims: BTreeMap<Arc<str>, Sampler<Slowdown>>,
 }
 
 impl Episode {
-    pub(super) fn of(outbreak: &Outbreak, inquiry: &Inquiry) -> Result<Self, Error> {
-        let Inquiry { scene, archive, .. } = inquiry;
-        let Outbreak { origin: lane, span, paused_ns, .. } = *outbreak;
-        let origin = scene.link(lane.0).expect("blame follows only known links").port;
-        let cause = cause(outbreak, origin, inquiry);
-        let after_fault = fault_before(origin, cause, span.from_ns, scene);
-        let blamed = match after_fault.filter(|_| cause == Cause::Deadlock) {
-            Some(fault) => cut_by(fault, scene),
-            None => FxHashSet::from_iter([lane.0]),
+    pub(super) fn of(tree: &PauseTree, analysis: &Analysis) -> Result<Self, Error> {
+        let Analysis { run_index, row_source, .. } = analysis;
+        let PauseTree { origin: egress, span, paused_ns, .. } = *tree;
+        let origin =
+            run_index.link(egress.0).expect("pauses are traced only over known links").port;
+        let cause = cause(tree, origin, analysis);
+        let after_fault = fault_before(origin, cause, span.from_ns, run_index);
+        let culprit_ports = match after_fault.filter(|_| cause == PauseTrigger::Deadlock) {
+            Some(fault) => links_disabled_by(fault, run_index),
+            None => FxHashSet::from_iter([egress.0]),
         };
-        let is_blamed = |flow: &&Flow| {
-            flow.priority == lane.1 && flow.path.iter().any(|end| blamed.contains(end))
+        let is_culprit = |qp: &&QpTraffic| {
+            qp.priority == egress.1
+                && qp.path.iter().any(|port_key| culprit_ports.contains(port_key))
         };
-        let ports = paused_ports(outbreak, inquiry);
+        let ports = paused_ports(tree, analysis);
         let paused = FxHashSet::from_iter(ports.iter().map(|it| (it.port.node, it.port.port)));
-        let (mut cast, mut sending, mut peak_queue_bytes) = (Cast::default(), None, 0);
+        let (mut participants, mut sending, mut peak_queue_bytes) =
+            (Participants::default(), None, 0);
         let mut are_paths_certain = false;
-        for part in archive.by_chapter(span) {
-            archive.during(part, |Evidence { flows, depths }| {
-                cast.add(outbreak, part, is_blamed, &paused, inquiry, flows);
-                sending.get_or_insert_with(|| sending_at_start(outbreak, flows));
-                peak_queue_bytes = peak_queue_bytes.max(depths.depth(lane, part));
-                are_paths_certain = flows.are_certain_at(span.until_ns);
+        for part in row_source.chunks_of(span) {
+            row_source.during(part, |IndexedRows { qps, depths }| {
+                participants.add(tree, part, is_culprit, &paused, analysis, qps);
+                sending.get_or_insert_with(|| sending_at_start(tree, qps));
+                peak_queue_bytes = peak_queue_bytes.max(depths.depth(egress, part));
+                are_paths_certain = qps.are_certain_at(span.until_ns);
             })?;
         }
-        let is_preventable = matches!(cause, Cause::Overload | Cause::SlowReceiver);
+        let is_preventable = matches!(cause, PauseTrigger::Overload | PauseTrigger::SlowReceiver);
         let sending = sending.filter(|_| is_preventable).unwrap_or_default();
-        let (culprits, victims) = cast.finish();
+        let (culprits, victims) = participants.finish();
         Ok(Self {
             origin,
-            priority: lane.1,
+            priority: egress.1,
             cause,
             from_ns: span.from_ns,
             until_ns: span.until_ns,
@@ -168,12 +171,12 @@ impl Episode {
             after_fault: after_fault.cloned(),
             culprits,
             connections_at_start: sending.len() as u64,
-            backed_off_at_start: backed_off(&sending, span.from_ns, scene)?,
+            backed_off_at_start: backed_off(&sending, span.from_ns, run_index)?,
             ports,
             victims,
-            cycle: cycle(outbreak, inquiry),
-            is_unended: scene.summary.reason.is_some()
-                && outbreak.source_until_ns >= scene.summary.simulated_time_ns,
+            cycle: cycle(tree, analysis),
+            is_unended: run_index.summary.reason.is_some()
+                && tree.root_until_ns >= run_index.summary.simulated_time_ns,
             are_paths_certain,
         })
     }
@@ -186,40 +189,40 @@ impl Episode {
     }
 }
 
-fn cause(outbreak: &Outbreak, origin: Port, Inquiry { scene, .. }: &Inquiry) -> Cause {
-    match scene.hang_of(origin.peer, outbreak.span).map(|fault| fault.kind) {
-        _ if outbreak.source == Source::Cycle => Cause::Deadlock,
-        _ if matches!(outbreak.source, Source::Queue(_)) => Cause::Overload,
-        Some(FaultKind::PauseStorm) => Cause::Storm,
-        Some(_) => Cause::Freeze,
-        None if scene.slow_receivers.contains(&origin.peer) => Cause::SlowReceiver,
-        None => Cause::Host,
+fn cause(tree: &PauseTree, origin: Port, Analysis { run_index, .. }: &Analysis) -> PauseTrigger {
+    match run_index.hang_of(origin.peer, tree.span).map(|fault| fault.kind) {
+        _ if tree.root == PauseRoot::Cycle => PauseTrigger::Deadlock,
+        _ if matches!(tree.root, PauseRoot::Queue(_)) => PauseTrigger::Overload,
+        Some(FaultKind::PauseStorm) => PauseTrigger::Storm,
+        Some(_) => PauseTrigger::Freeze,
+        None if run_index.slow_receivers.contains(&origin.peer) => PauseTrigger::SlowReceiver,
+        None => PauseTrigger::Host,
     }
 }
 
 fn fault_before<'a>(
     origin: Port,
-    cause: Cause,
+    cause: PauseTrigger,
     at_ns: u64,
-    scene: &Scene<'a>,
+    run_index: &RunIndex<'a>,
 ) -> Option<&'a FaultRow> {
     let strikes = |fault: &FaultRow, node| fault.a == node || fault.b == Some(node);
     let is_related = |fault: &&FaultRow| match cause {
         _ if fault.kind == FaultKind::PauseStorm => false,
-        Cause::Deadlock => true,
-        Cause::Overload => {
+        PauseTrigger::Deadlock => true,
+        PauseTrigger::Overload => {
             fault.until_ns.is_none_or(|until_ns| until_ns >= at_ns)
                 && (strikes(fault, origin.node) || strikes(fault, origin.peer))
         }
         _ => false,
     };
-    let begun = scene.faults_during(Span { from_ns: 0, until_ns: at_ns });
+    let begun = run_index.faults_during(Span { from_ns: 0, until_ns: at_ns });
     begun.filter(is_related).max_by_key(|fault| fault.from_ns)
 }
 
 /// Both ends of each link that a fault disabled.
-fn cut_by(fault: &FaultRow, scene: &Scene) -> FxHashSet<End> {
-    let cut = scene.records.ports.iter().filter(|link| {
+fn links_disabled_by(fault: &FaultRow, run_index: &RunIndex) -> FxHashSet<PortKey> {
+    let cut = run_index.records.ports.iter().filter(|link| {
         link.node == fault.a
             && fault.b.is_none_or(|peer| peer == link.peer)
             && fault.port.is_none_or(|port| port == link.port)
@@ -227,17 +230,21 @@ fn cut_by(fault: &FaultRow, scene: &Scene) -> FxHashSet<End> {
     cut.flat_map(|link| [(link.node, link.port), (link.peer, link.peer_port)]).collect()
 }
 
-/// The connections that were sending through the origin as it began, and since when.
-fn sending_at_start(outbreak: &Outbreak, flows: &Flows) -> FxHashMap<u64, u64> {
-    let start = Span::at(outbreak.span.from_ns);
-    let since = |flow: &Flow| Some((flow.number, flow.during(start).first()?.span.from_ns));
-    flows.all().par_iter().filter(|flow| flow.takes(outbreak.origin)).filter_map(since).collect()
+/// The QPs that were sending through the origin as it began, and since when.
+fn sending_at_start(tree: &PauseTree, qps: &Qps) -> FxHashMap<u64, u64> {
+    let start = Span::at(tree.span.from_ns);
+    let since = |qp: &QpTraffic| Some((qp.number, qp.during(start).first()?.span.from_ns));
+    qps.all().par_iter().filter(|qp| qp.takes(tree.origin)).filter_map(since).collect()
 }
 
 /// How many of those that were `sending` had backed off by then.
-fn backed_off(sending: &FxHashMap<u64, u64>, by_ns: u64, scene: &Scene) -> Result<u64, Error> {
+fn backed_off(
+    sending: &FxHashMap<u64, u64>,
+    by_ns: u64,
+    run_index: &RunIndex,
+) -> Result<u64, Error> {
     let mut backed_off = FxHashSet::default();
-    scene.records.backoffs.for_each(|it| {
+    run_index.records.backoffs.for_each(|it| {
         if it.at_ns <= by_ns && sending.get(&it.connection).is_some_and(|&since| since <= it.at_ns)
         {
             backed_off.insert(it.connection);
@@ -246,12 +253,15 @@ fn backed_off(sending: &FxHashMap<u64, u64>, by_ns: u64, scene: &Scene) -> Resul
     Ok(backed_off.len() as u64)
 }
 
-fn paused_ports(outbreak: &Outbreak, Inquiry { scene, blame, .. }: &Inquiry) -> Vec<PausedPort> {
-    let (mut ports, mut places) = (Vec::new(), FxHashMap::default());
-    for (pause, hops) in blame.pauses_of(outbreak, scene) {
-        let Some(link) = scene.link(pause.lane.0) else { continue };
-        let known = *places.entry(pause.lane).or_insert_with(|| {
-            let from_ns = pause.span.from_ns.max(outbreak.span.from_ns);
+fn paused_ports(
+    tree: &PauseTree,
+    Analysis { run_index, pause_trees, .. }: &Analysis,
+) -> Vec<PausedPort> {
+    let (mut ports, mut positions) = (Vec::new(), FxHashMap::default());
+    for (pause, hops) in pause_trees.pauses_of(tree, run_index) {
+        let Some(link) = run_index.link(pause.egress.0) else { continue };
+        let known = *positions.entry(pause.egress).or_insert_with(|| {
+            let from_ns = pause.span.from_ns.max(tree.span.from_ns);
             ports.push(PausedPort { port: link.port, hops, from_ns, paused_ns: 0 });
             ports.len() - 1
         });
@@ -261,35 +271,34 @@ fn paused_ports(outbreak: &Outbreak, Inquiry { scene, blame, .. }: &Inquiry) -> 
     ports
 }
 
-impl Cast {
-    /// Adds the messages that first had to do with the outbreak in this `part` of it, which
+impl Participants {
+    /// Adds the messages that first had to do with the pause tree in this `part` of it, which
     /// `paused` these ports.
     fn add(
         &mut self,
-        outbreak: &Outbreak,
+        tree: &PauseTree,
         part: Span,
-        is_blamed: impl Fn(&&Flow) -> bool + Sync,
-        paused: &FxHashSet<End>,
-        Inquiry { scene, blame, .. }: &Inquiry,
-        flows: &Flows,
+        is_culprit: impl Fn(&&QpTraffic) -> bool + Sync,
+        paused: &FxHashSet<PortKey>,
+        Analysis { run_index, pause_trees, .. }: &Analysis,
+        qps: &Qps,
     ) {
-        let is_new = |it: &&Carried| it.span.from_ns.max(outbreak.span.from_ns) >= part.from_ns;
-        for flow in flows.all().par_iter().filter(&is_blamed).collect::<Vec<_>>() {
-            flow.during(part).iter().filter(is_new).for_each(|it| self.add_culprit(it.row));
+        let is_new = |it: &&PostedMessage| it.span.from_ns.max(tree.span.from_ns) >= part.from_ns;
+        for qp in qps.all().par_iter().filter(&is_culprit).collect::<Vec<_>>() {
+            qp.during(part).iter().filter(is_new).for_each(|it| self.add_culprit(it.row));
         }
-        let meets_pauses = |flow: &Flow| {
+        let meets_pauses = |qp: &QpTraffic| {
             let met: SmallVec<[_; 6]> =
-                flow.path.iter().copied().filter(|end| paused.contains(end)).collect();
-            move |it: &&Carried| {
-                let during = |&end| scene.pauses_during((end, outbreak.origin.1), it.span);
-                met.iter().any(|end| blame.has_any(outbreak, during(end)))
+                qp.path.iter().copied().filter(|port_key| paused.contains(port_key)).collect();
+            move |it: &&PostedMessage| {
+                let during =
+                    |&port_key| run_index.pauses_during((port_key, tree.origin.1), it.span);
+                met.iter().any(|port_key| pause_trees.has_any(tree, during(port_key)))
             }
         };
-        let others = flows
-            .during(part)
-            .filter(|flow| flow.priority == outbreak.origin.1 && !is_blamed(flow));
-        let hit = others.flat_map_iter(|flow| {
-            let hit = flow.during(part).iter().filter(is_new).filter(meets_pauses(flow));
+        let others = qps.during(part).filter(|qp| qp.priority == tree.origin.1 && !is_culprit(qp));
+        let hit = others.flat_map_iter(|qp| {
+            let hit = qp.during(part).iter().filter(is_new).filter(meets_pauses(qp));
             hit.map(|message| (&message.row.tag, slowdown(message.row)))
         });
         for alike in hit.collect::<Vec<_>>().chunk_by(|a, b| a.0 == b.0) {
@@ -324,13 +333,14 @@ impl Cast {
     }
 }
 
-fn cycle(outbreak: &Outbreak, Inquiry { scene, blame, .. }: &Inquiry) -> Vec<Port> {
-    let deadlocks = || scene.records.watchdog.iter().filter(|it| it.incident == Incident::Deadlock);
+fn cycle(tree: &PauseTree, Analysis { run_index, pause_trees, .. }: &Analysis) -> Vec<Port> {
+    let deadlocks =
+        || run_index.records.watchdog.iter().filter(|it| it.incident == Incident::Deadlock);
     let is_ours = |row: &&WatchdogRow| {
-        let lane = ((row.node, row.port), row.priority);
-        blame.has_any(outbreak, scene.pauses_during(lane, Span::at(row.paused_since_ns)))
+        let egress = ((row.node, row.port), row.priority);
+        pause_trees.has_any(tree, run_index.pauses_during(egress, Span::at(row.paused_since_ns)))
     };
     let first = deadlocks().filter(is_ours).map(|row| row.report).min();
     let rows = deadlocks().filter(|row| Some(row.report) == first);
-    rows.filter_map(|row| Some(scene.link((row.node, row.port))?.port)).collect()
+    rows.filter_map(|row| Some(run_index.link((row.node, row.port))?.port)).collect()
 }

@@ -1,4 +1,5 @@
-//! For each incast, whether its own senders backed off before it filled its queue or caused a pause.
+//! For each incast, whether its own senders backed off before it filled its queue or caused a
+//! pause.
 //!
 //! An incast is a read, or other messages that start at the same instant (`measure/incast.rs`) or
 //! nearly so (`staggered_incasts`). Back-offs are matched to it by message id, so those of other
@@ -11,10 +12,10 @@ use itertools::Itertools;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
-use super::Inquiry;
+use super::Analysis;
 use super::incast_pauses::IncastPauses;
 use super::incast_share::note_minor;
-use super::scene::{Scene, Span};
+use super::run_index::{RunIndex, Span};
 use super::staggered_incasts::StaggeredIncasts;
 use crate::measure::{Loads, delivered_ns, for_each_listed_incast};
 
@@ -52,7 +53,7 @@ pub struct Incast {
     /// [deadline](Self::deadline_after_ns), so that most of that queue was other traffic.
     pub is_minor: bool,
     /// How many senders were already held to about half their line rate or less as they started,
-    /// because their connections had been slowed during earlier messages.
+    /// because their QPs had been slowed during earlier messages.
     pub already_slow: u64,
     /// How many had backed off before [`Self::deadline_after_ns`], including those that were
     /// already slow. `None` if there was no such deadline.
@@ -73,11 +74,13 @@ pub struct Incast {
 pub enum Timeliness {
     /// It did not fill its queue, and caused no pause or drop.
     NoPauseNeeded,
-    /// Its queue was already causing pauses when it started, so no sender could have prevented them.
+    /// Its queue was already causing pauses when it started, so no sender could have prevented
+    /// them.
     AlreadyPaused,
     /// Its queue filled, paused or dropped while it was under way, but mostly held other traffic.
     OtherTraffic,
-    /// It filled its queue or caused a pause or a drop, although at least half of its senders had backed off by then.
+    /// It filled its queue or caused a pause or a drop, although at least half of its senders had
+    /// backed off by then.
     NotEnough,
     /// That happened before half of its senders had backed off.
     TooLate,
@@ -126,27 +129,28 @@ impl Incast {
     }
 }
 
-/// A run's incasts in order of their start, and the time for which ports were paused because of them.
-pub(super) fn incasts(inquiry: &Inquiry, loads: &Loads) -> Result<(Vec<Incast>, u64), Error> {
-    let scene = inquiry.scene;
-    let (mut incasts, backoffs) = find(scene, loads)?;
+/// A run's incasts in order of their start, and the time for which ports were paused because of
+/// them.
+pub(super) fn incasts(analysis: &Analysis, loads: &Loads) -> Result<(Vec<Incast>, u64), Error> {
+    let run_index = analysis.run_index;
+    let (mut incasts, backoffs) = find(run_index, loads)?;
     if incasts.is_empty() {
         return Ok((incasts, 0));
     }
     let by_receiver = by_receiver(&incasts);
     note_overlaps(&mut incasts, &by_receiver);
-    note_full_queues(&mut incasts, &by_receiver, scene.records);
-    note_drops(&mut incasts, &by_receiver, scene.records)?;
-    let pauses = IncastPauses::of(&incasts, &by_receiver, inquiry)?;
+    note_full_queues(&mut incasts, &by_receiver, run_index.records);
+    note_drops(&mut incasts, &by_receiver, run_index.records)?;
+    let pauses = IncastPauses::of(&incasts, &by_receiver, analysis)?;
     for (incast, first) in incasts.iter_mut().zip(&pauses.first) {
         incast.first_pause_after_ns = first.map(|(at_ns, _)| at_ns - incast.start_ns);
     }
-    note_minor(&mut incasts, &by_receiver, &pauses, inquiry)?;
-    let paused_ns = pauses.paused_ns(&incasts, inquiry);
+    note_minor(&mut incasts, &by_receiver, &pauses, analysis)?;
+    let paused_ns = pauses.paused_ns(&incasts, analysis);
 
     let mut backoffs = backoffs.iter().peekable();
-    for (place, incast) in (0..).zip(&mut incasts) {
-        let own = backoffs.peeking_take_while(|&[of, ..]| of == place);
+    for (position, incast) in (0..).zip(&mut incasts) {
+        let own = backoffs.peeking_take_while(|&[of, ..]| of == position);
         let first_of_each_sender = own.dedup_by(|[_, one, _], [_, other, _]| one == other);
         let start_ns = incast.start_ns;
         let after_ns = first_of_each_sender.map(|[.., at_ns]| at_ns.saturating_sub(start_ns));
@@ -157,11 +161,11 @@ pub(super) fn incasts(inquiry: &Inquiry, loads: &Loads) -> Result<(Vec<Incast>, 
     Ok((incasts, paused_ns))
 }
 
-/// The places of the incasts to each host, in order of their start.
+/// The positions of the incasts to each host, in order of their start.
 pub(super) type ByReceiver = FxHashMap<u32, Vec<usize>>;
 
-/// Back-offs, each as the place of its incast, its sender and its time. The time is zero if the
-/// message started on a connection that was already slow.
+/// Back-offs, each as the position of its incast, its sender and its time. The time is zero if the
+/// message started on a QP that was already slow.
 type Backoffs = fabric_records::Sorted<3>;
 
 /// What tells one incast's messages from another's.
@@ -173,12 +177,12 @@ enum Key {
 
 /// Finds the incasts and their back-offs. A long run's messages do not fit in memory, so they are
 /// joined with the back-offs by sorting both by message id.
-fn find(scene: &Scene, loads: &Loads) -> Result<(Vec<Incast>, Backoffs), Error> {
+fn find(run_index: &RunIndex, loads: &Loads) -> Result<(Vec<Incast>, Backoffs), Error> {
     const MESSAGE: u64 = 0;
     const BACKOFF: u64 = 1;
-    let Records { messages, backoffs, .. } = scene.records;
+    let Records { messages, backoffs, .. } = run_index.records;
     let end_of =
-        |delivered_ns: Option<u64>| delivered_ns.unwrap_or(scene.summary.simulated_time_ns);
+        |delivered_ns: Option<u64>| delivered_ns.unwrap_or(run_index.summary.simulated_time_ns);
     let (mut incasts, mut by_id) = (Vec::<Incast>::new(), messages.sorter());
 
     // Every listed message with an incast's receiver and start belongs to it.
@@ -189,15 +193,15 @@ fn find(scene: &Scene, loads: &Loads) -> Result<(Vec<Incast>, Backoffs), Error> 
     })?;
     let simultaneous_senders =
         |message: &MessageRow| simultaneous.get(&(message.dst, message.start_ns?)).copied();
-    let staggered = StaggeredIncasts::of(scene.records, |message| {
+    let staggered = StaggeredIncasts::of(run_index.records, |message| {
         is_listed(message) && simultaneous_senders(message).is_none()
     })?;
-    let has_reads = scene.summary.loads.iter().any(|load| load.kind == LoadKind::Reads);
+    let has_reads = run_index.summary.loads.iter().any(|load| load.kind == LoadKind::Reads);
     if simultaneous.is_empty() && staggered.is_empty() && !has_reads {
         return Ok((incasts, backoffs.sorter().sort()));
     }
 
-    let mut places = FxHashMap::default();
+    let mut positions = FxHashMap::default();
     let (mut first_id, mut last_id) = (u64::MAX, 0);
     messages.for_each(|message| {
         let Some(start_ns) = message.start_ns else { return };
@@ -216,13 +220,13 @@ fn find(scene: &Scene, loads: &Loads) -> Result<(Vec<Incast>, Backoffs), Error> 
                 (Key::Listed { receiver: message.dst, start_ns }, Some(found.senders))
             }
         };
-        let place = *places.entry(key).or_insert_with(|| {
+        let position = *positions.entry(key).or_insert_with(|| {
             let MessageRow { dst: receiver, priority, ref tag, .. } = *message;
             let tag = tag.clone();
             incasts.push(Incast { tag, receiver, priority, start_ns, ..Incast::default() });
             incasts.len() - 1
         });
-        let incast = &mut incasts[place];
+        let incast = &mut incasts[position];
         let until_ns = incast.span().until_ns.max(end_of(delivered_ns(message)));
         let last_start_ns = start_ns.max(incast.start_ns + incast.last_start_after_ns);
         incast.start_ns = incast.start_ns.min(start_ns);
@@ -231,7 +235,7 @@ fn find(scene: &Scene, loads: &Loads) -> Result<(Vec<Incast>, Backoffs), Error> 
         incast.bytes = incast.bytes.saturating_add(message.bytes);
         incast.senders = listed_senders.unwrap_or(incast.senders + 1);
         (first_id, last_id) = (first_id.min(message.id), last_id.max(message.id));
-        by_id.push([message.id, MESSAGE, place as u64, start_ns]);
+        by_id.push([message.id, MESSAGE, position as u64, start_ns]);
     })?;
     backoffs.for_each(|backoff| {
         if (first_id..=last_id).contains(&backoff.id) {
@@ -241,11 +245,11 @@ fn find(scene: &Scene, loads: &Loads) -> Result<(Vec<Incast>, Backoffs), Error> 
 
     let mut joined = backoffs.sorter();
     for (message, backoff) in by_id.sort().iter().tuple_windows() {
-        if let ([id, MESSAGE, place, start_ns], [same_id, BACKOFF, at_ns, sender]) =
+        if let ([id, MESSAGE, position, start_ns], [same_id, BACKOFF, at_ns, sender]) =
             (message, backoff)
             && id == same_id
         {
-            joined.push([place, sender, if at_ns > start_ns { at_ns } else { 0 }]);
+            joined.push([position, sender, if at_ns > start_ns { at_ns } else { 0 }]);
         }
     }
     Ok((incasts, joined.sort()))
@@ -254,18 +258,18 @@ fn find(scene: &Scene, loads: &Loads) -> Result<(Vec<Incast>, Backoffs), Error> 
 /// Leaves out reads from a single server, which are no incasts.
 fn by_receiver(incasts: &[Incast]) -> ByReceiver {
     let mut by_receiver = ByReceiver::default();
-    let places = (0..incasts.len()).filter(|&place| incasts[place].senders > 1);
-    for place in places.sorted_by_key(|&place| incasts[place].start_ns) {
-        by_receiver.entry(incasts[place].receiver).or_default().push(place);
+    let positions = (0..incasts.len()).filter(|&position| incasts[position].senders > 1);
+    for position in positions.sorted_by_key(|&position| incasts[position].start_ns) {
+        by_receiver.entry(incasts[position].receiver).or_default().push(position);
     }
     by_receiver
 }
 
 fn note_overlaps(incasts: &mut [Incast], by_receiver: &ByReceiver) {
-    for places in by_receiver.values() {
+    for positions in by_receiver.values() {
         let mut busy_until_ns = 0;
-        for &place in places {
-            let incast = &mut incasts[place];
+        for &position in positions {
+            let incast = &mut incasts[position];
             incast.overlaps_earlier = incast.start_ns < busy_until_ns;
             busy_until_ns = busy_until_ns.max(incast.span().until_ns);
         }
@@ -274,11 +278,12 @@ fn note_overlaps(incasts: &mut [Incast], by_receiver: &ByReceiver) {
 
 fn note_full_queues(incasts: &mut [Incast], by_receiver: &ByReceiver, records: &Records) {
     for port in &records.ports {
-        let Some((at_ns, places)) = port.limit_reached_ns.zip(by_receiver.get(&port.peer)) else {
+        let Some((at_ns, positions)) = port.limit_reached_ns.zip(by_receiver.get(&port.peer))
+        else {
             continue;
         };
-        for &place in places {
-            let incast = &mut incasts[place];
+        for &position in positions {
+            let incast = &mut incasts[position];
             let times = incast.queue_full_after_ns.into_iter().chain(incast.offset_of(at_ns));
             incast.queue_full_after_ns = times.min();
         }
@@ -294,22 +299,22 @@ fn note_drops(
     let mut first_drops = FxHashMap::<_, u64>::default();
     records.drops.for_each(|drop| {
         if matches!(drop.cause, DropCause::Overflow | DropCause::Lossy)
-            && let Some(places) = by_receiver.get(&drop.dst)
-            && let started = places.partition_point(|&it| incasts[it].start_ns <= drop.at_ns)
-            && let Some(&latest) = places[..started].last()
+            && let Some(positions) = by_receiver.get(&drop.dst)
+            && let started = positions.partition_point(|&it| incasts[it].start_ns <= drop.at_ns)
+            && let Some(&latest) = positions[..started].last()
         {
             let first_ns = first_drops.entry((latest, drop.priority)).or_insert(drop.at_ns);
             *first_ns = drop.at_ns.min(*first_ns);
         }
     })?;
-    for places in by_receiver.values() {
-        for (index, &place) in places.iter().enumerate() {
-            let incast = &incasts[place];
-            let later = places[index..].iter();
+    for positions in by_receiver.values() {
+        for (index, &position) in positions.iter().enumerate() {
+            let incast = &incasts[position];
+            let later = positions[index..].iter();
             let mut overlapping =
                 later.take_while(|&&it| incast.offset_of(incasts[it].start_ns).is_some());
             let first_ns = overlapping.find_map(|&it| first_drops.get(&(it, incast.priority)));
-            incasts[place].first_drop_after_ns = first_ns.and_then(|&it| incast.offset_of(it));
+            incasts[position].first_drop_after_ns = first_ns.and_then(|&it| incast.offset_of(it));
         }
     }
     Ok(())

@@ -1,40 +1,40 @@
 //! Which pauses are an incast's own.
 //!
-//! `blame` has traced every pause to the queue where it began. An incast owns those that began at
-//! the port in front of its receiver. It also owns those that began further upstream, if two or more
-//! of its connections pass there and most of the connections in use there belong to incasts.
-//! An incast that made only a minor part of the queue (`incast_share`) owns none.
+//! `pause_trees` has traced every pause to the queue where it began. An incast owns those that
+//! began at the port in front of its receiver. It also owns those that began further upstream, if
+//! two or more of its QPs pass there and most of the QPs in use there belong to incasts. An incast
+//! that made only a minor part of the queue (`incast_share`) owns none.
 
 use fabric_records::{Error, MessageRow};
 use itertools::Itertools;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::Inquiry;
-use super::blame::{Outbreak, Source};
-use super::flows::{Flow, Flows};
+use super::Analysis;
 use super::incast::{ByReceiver, Incast};
-use super::scene::{Lane, Pause, Span};
+use super::pause_trees::{PauseRoot, PauseTree};
+use super::qps::{QpTraffic, Qps};
+use super::run_index::{EgressQueue, Pause, Span};
 
 pub(super) struct IncastPauses {
     /// For each incast, the first moment while it was under way at which one of its own pauses was
     /// in force, and the queue at which that pause began.
-    pub first: Vec<Option<(u64, Lane)>>,
+    pub first: Vec<Option<(u64, EgressQueue)>>,
     claims: Vec<Claim>,
 }
 
-/// An outbreak's pauses are an incast's own, from this time.
+/// A pause tree's pauses are an incast's own, from this time.
 struct Claim {
     incast: usize,
-    outbreak: u32,
+    tree: u32,
     at_ns: u64,
 }
 
-/// The incasts, and when each outbreak's origin was pausing its neighbours.
+/// The incasts, and when each pause tree's origin was pausing its neighbours.
 struct Matcher<'a> {
     incasts: &'a [Incast],
     by_receiver: &'a ByReceiver,
-    /// By [`Outbreak::number`], in order and without overlaps.
+    /// By [`PauseTree::number`], in order and without overlaps.
     pausing: Vec<Vec<Span>>,
 }
 
@@ -42,38 +42,39 @@ impl IncastPauses {
     pub fn of(
         incasts: &[Incast],
         by_receiver: &ByReceiver,
-        Inquiry { scene, archive, blame }: &Inquiry,
+        Analysis { run_index, row_source, pause_trees }: &Analysis,
     ) -> Result<Self, Error> {
-        let matcher = Matcher { incasts, by_receiver, pausing: blame.first_hop_spans(scene) };
+        let matcher =
+            Matcher { incasts, by_receiver, pausing: pause_trees.first_hop_spans(run_index) };
         let (mut claims, mut upstream) = (Vec::new(), Vec::new());
-        for outbreak in &blame.outbreaks {
-            let Some(link) = scene.link(outbreak.origin.0) else { continue };
+        for tree in &pause_trees.trees {
+            let Some(link) = run_index.link(tree.origin.0) else { continue };
             // No sender could have prevented a deadlock, a pause storm or a frozen node.
-            let is_fault = scene.hang_of(link.port.peer, outbreak.span).is_some();
-            match (outbreak.source, by_receiver.get(&link.port.peer)) {
-                (Source::Cycle, _) => {}
-                (Source::Peer(_), _) if is_fault => {}
-                (_, Some(places)) => {
-                    claims.extend(places.iter().filter_map(|&it| matcher.claim(it, outbreak)));
+            let is_fault = run_index.hang_of(link.port.peer, tree.span).is_some();
+            match (tree.root, by_receiver.get(&link.port.peer)) {
+                (PauseRoot::Cycle, _) => {}
+                (PauseRoot::Peer(_), _) if is_fault => {}
+                (_, Some(positions)) => {
+                    claims.extend(positions.iter().filter_map(|&it| matcher.claim(it, tree)));
                 }
-                (Source::Queue(_), None) => upstream.push(outbreak),
-                (Source::Peer(_), None) => {}
+                (PauseRoot::Queue(_), None) => upstream.push(tree),
+                (PauseRoot::Peer(_), None) => {}
             }
         }
 
-        let whole = upstream.iter().map(|outbreak| outbreak.span).reduce(Span::hull);
-        for part in whole.into_iter().flat_map(|whole| archive.by_chapter(whole)) {
-            let open = upstream.iter().copied().filter(|outbreak| outbreak.span.touches(part));
+        let whole = upstream.iter().map(|tree| tree.span).reduce(Span::hull);
+        for part in whole.into_iter().flat_map(|whole| row_source.chunks_of(whole)) {
+            let open = upstream.iter().copied().filter(|tree| tree.span.touches(part));
             let open = Vec::from_iter(open);
             if !open.is_empty() {
-                let found = archive.during(part, |it| matcher.upstream(&open, part, &it.flows))?;
+                let found = row_source.during(part, |it| matcher.upstream(&open, part, &it.qps))?;
                 claims.extend(found);
             }
         }
 
         let mut first = vec![None; incasts.len()];
         for claim in &claims {
-            let found = (claim.at_ns, blame.outbreaks[claim.outbreak as usize].origin);
+            let found = (claim.at_ns, pause_trees.trees[claim.tree as usize].origin);
             let earliest = first[claim.incast].get_or_insert(found);
             *earliest = found.min(*earliest);
         }
@@ -82,77 +83,82 @@ impl IncastPauses {
 
     /// The total length of the pauses that were in force while an incast that owns them was under
     /// way. Other traffic may overload the same queue before and after.
-    pub fn paused_ns(&self, incasts: &[Incast], Inquiry { scene, blame, .. }: &Inquiry) -> u64 {
-        let mut owned = vec![Vec::<Span>::new(); blame.outbreaks.len()];
+    pub fn paused_ns(
+        &self,
+        incasts: &[Incast],
+        Analysis { run_index, pause_trees, .. }: &Analysis,
+    ) -> u64 {
+        let mut owned = vec![Vec::<Span>::new(); pause_trees.trees.len()];
         let claims = self.claims.iter().filter(|claim| !incasts[claim.incast].is_minor);
         for claim in claims.sorted_by_key(|claim| incasts[claim.incast].start_ns) {
             let span = incasts[claim.incast].span();
-            let spans = &mut owned[claim.outbreak as usize];
+            let spans = &mut owned[claim.tree as usize];
             match spans.last_mut().filter(|last| last.touches(span)) {
                 Some(last) => *last = last.hull(span),
                 None => spans.push(span),
             }
         }
-        let owned_ns = |(place, pause): (_, &Pause)| {
-            let spans = &owned[blame.outbreak_of(place)?.number as usize];
+        let owned_ns = |(position, pause): (_, &Pause)| {
+            let spans = &owned[pause_trees.tree_of(position)?.number as usize];
             let is_owned = !pause.span.among(spans, |&span| span).is_empty();
             is_owned.then(|| pause.span.length_ns())
         };
-        (0..).zip(&scene.pauses).filter_map(owned_ns).sum()
+        (0..).zip(&run_index.pauses).filter_map(owned_ns).sum()
     }
 }
 
 impl Matcher<'_> {
-    /// `None` unless the outbreak's origin was pausing the incast's priority while it was under way.
-    fn claim(&self, place: usize, outbreak: &Outbreak) -> Option<Claim> {
-        let incast = Some(&self.incasts[place]).filter(|it| it.priority == outbreak.origin.1)?;
-        let pausing = &self.pausing[outbreak.number as usize];
+    /// `None` unless the pause tree's origin was pausing the incast's priority while it was under
+    /// way.
+    fn claim(&self, position: usize, tree: &PauseTree) -> Option<Claim> {
+        let incast = Some(&self.incasts[position]).filter(|it| it.priority == tree.origin.1)?;
+        let pausing = &self.pausing[tree.number as usize];
         let first = incast.span().among(pausing, |&span| span).first()?;
         let at_ns = first.from_ns.max(incast.start_ns);
-        Some(Claim { incast: place, outbreak: outbreak.number, at_ns })
+        Some(Claim { incast: position, tree: tree.number, at_ns })
     }
 
-    /// The claims on `outbreaks` that began inside the fabric, for times within `part`.
-    fn upstream(&self, outbreaks: &[&Outbreak], part: Span, flows: &Flows) -> Vec<Claim> {
-        let origins = FxHashSet::from_iter(outbreaks.iter().map(|outbreak| outbreak.origin));
-        let passages = flows.all().par_iter().flat_map_iter(|flow| {
-            let lanes = flow.path.iter().map(|&end| (end, flow.priority));
-            lanes.filter(|lane| origins.contains(lane)).map(move |lane| (lane, flow))
+    /// The claims on `trees` that began inside the fabric, for times within `part`.
+    fn upstream(&self, trees: &[&PauseTree], part: Span, qps: &Qps) -> Vec<Claim> {
+        let origins = FxHashSet::from_iter(trees.iter().map(|tree| tree.origin));
+        let traversals = qps.all().par_iter().flat_map_iter(|qp| {
+            let egress_queues = qp.path.iter().map(|&port_key| (port_key, qp.priority));
+            egress_queues.filter(|egress| origins.contains(egress)).map(move |egress| (egress, qp))
         });
-        let mut passing = FxHashMap::<Lane, Vec<&Flow>>::default();
-        for (lane, flow) in passages.collect::<Vec<_>>() {
-            passing.entry(lane).or_default().push(flow);
+        let mut passing = FxHashMap::<EgressQueue, Vec<&QpTraffic>>::default();
+        for (egress, qp) in traversals.collect::<Vec<_>>() {
+            passing.entry(egress).or_default().push(qp);
         }
-        let claims_on = |outbreak: &&Outbreak| {
-            let flows = passing.get(&outbreak.origin).map_or(&[][..], Vec::as_slice);
+        let claims_on = |tree: &&PauseTree| {
+            let qps = passing.get(&tree.origin).map_or(&[][..], Vec::as_slice);
             let during = Span {
-                from_ns: outbreak.span.from_ns.max(part.from_ns),
-                until_ns: outbreak.span.until_ns.min(part.until_ns),
+                from_ns: tree.span.from_ns.max(part.from_ns),
+                until_ns: tree.span.until_ns.min(part.until_ns),
             };
-            let incasts = flows.iter().flat_map(|flow| self.incasts_on(flow, during));
-            let claims = incasts.duplicates().filter_map(|place| self.claim(place, outbreak));
+            let incasts = qps.iter().flat_map(|qp| self.incasts_on(qp, during));
+            let claims = incasts.duplicates().filter_map(|position| self.claim(position, tree));
             let in_part = claims.filter(|claim| part.touches(Span::at(claim.at_ns)));
-            Vec::from_iter(in_part.filter(|claim| self.are_mostly_incasts(flows, claim.at_ns)))
+            Vec::from_iter(in_part.filter(|claim| self.are_mostly_incasts(qps, claim.at_ns)))
         };
-        outbreaks.par_iter().flat_map_iter(claims_on).collect()
+        trees.par_iter().flat_map_iter(claims_on).collect()
     }
 
-    /// Whether more than half of the `flows` that have a message under way at `at_ns` carry incasts.
-    fn are_mostly_incasts(&self, flows: &[&Flow], at_ns: u64) -> bool {
+    /// Whether more than half of the `qps` that have a message under way at `at_ns` carry incasts.
+    fn are_mostly_incasts(&self, qps: &[&QpTraffic], at_ns: u64) -> bool {
         let now = Span::at(at_ns);
-        let in_use = flows.iter().filter(|flow| !flow.during(now).is_empty());
-        let of_incasts = flows.iter().filter(|flow| self.incasts_on(flow, now).next().is_some());
+        let in_use = qps.iter().filter(|qp| !qp.during(now).is_empty());
+        let of_incasts = qps.iter().filter(|qp| self.incasts_on(qp, now).next().is_some());
         2 * of_incasts.count() > in_use.count()
     }
 
-    /// The places of the incasts that `flow` carries messages of during `span`, each once.
-    fn incasts_on(&self, flow: &Flow, span: Span) -> impl Iterator<Item = usize> {
-        let places = self.by_receiver.get(&flow.messages[0].row.dst);
-        let messages = places.map_or(&[][..], |_| flow.during(span));
+    /// The positions of the incasts that `qp` carries messages of during `span`, each once.
+    fn incasts_on(&self, qp: &QpTraffic, span: Span) -> impl Iterator<Item = usize> {
+        let positions = self.by_receiver.get(&qp.messages[0].row.dst);
+        let messages = positions.map_or(&[][..], |_| qp.during(span));
         let incast_of = move |message: &MessageRow| {
-            let (places, start_ns) = (places?, message.start_ns?);
-            let started = places.partition_point(|&it| self.incasts[it].start_ns <= start_ns);
-            let latest = *places[..started].last()?;
+            let (positions, start_ns) = (positions?, message.start_ns?);
+            let started = positions.partition_point(|&it| self.incasts[it].start_ns <= start_ns);
+            let latest = *positions[..started].last()?;
             let incast = &self.incasts[latest];
             (start_ns - incast.start_ns <= incast.last_start_after_ns).then_some(latest)
         };

@@ -6,11 +6,11 @@
 
 use fabric_records::Error;
 
-use super::Inquiry;
-use super::archive::Evidence;
+use super::Analysis;
 use super::incast::{ByReceiver, Incast};
 use super::incast_pauses::IncastPauses;
-use super::scene::{Scene, Span};
+use super::row_source::IndexedRows;
+use super::run_index::{RunIndex, Span};
 
 /// An incast shares the responsibility of those that are at most this many times as large.
 const MAX_SIZE_RATIO: u64 = 2;
@@ -20,28 +20,28 @@ pub(super) fn note_minor(
     incasts: &mut [Incast],
     by_receiver: &ByReceiver,
     pauses: &IncastPauses,
-    Inquiry { scene, archive, .. }: &Inquiry,
+    Analysis { run_index, row_source, .. }: &Analysis,
 ) -> Result<(), Error> {
     let deadline = |(index, incast): (usize, &Incast)| {
         Some((incast.start_ns + incast.deadline_after_ns()?, index))
     };
     let mut deadlines = Vec::from_iter(incasts.iter().enumerate().filter_map(deadline));
     deadlines.sort_unstable();
-    for nearby in deadlines.chunk_by(|a, b| archive.chapter_at(a.0) == archive.chapter_at(b.0)) {
+    for nearby in deadlines.chunk_by(|a, b| row_source.chunk_at(a.0) == row_source.chunk_at(b.0)) {
         let span = Span { from_ns: nearby[0].0, until_ns: nearby[nearby.len() - 1].0 };
-        archive.during(span, |Evidence { depths, .. }| {
+        row_source.during(span, |IndexedRows { depths, .. }| {
             for &(at_ns, index) in nearby {
                 let incast = &incasts[index];
-                let last_hops = (scene.links_of(incast.receiver))
+                let last_hops = (run_index.links_of(incast.receiver))
                     .map(|link| ((link.row.peer, link.row.peer_port), incast.priority));
                 let origin = pauses.first[index].filter(|&(first_ns, _)| first_ns == at_ns);
                 let queues = last_hops.chain(origin.map(|(_, queue)| queue));
                 let sampled = queues.map(|queue| depths.depth(queue, Span::at(at_ns))).max();
                 // A sample also covers the time after the deadline, when headroom was filling.
-                let limit = scene.summary.queue_limit_bytes.unwrap_or(u64::MAX);
+                let limit = run_index.summary.queue_limit_bytes.unwrap_or(u64::MAX);
                 let depth = sampled.unwrap_or(0).min(limit);
                 let others = by_receiver[&incast.receiver].iter().map(|&it| &incasts[it]);
-                incasts[index].is_minor = !could_build(depth / 2, at_ns, incast, others, scene);
+                incasts[index].is_minor = !could_build(depth / 2, at_ns, incast, others, run_index);
             }
         })?;
     }
@@ -55,10 +55,11 @@ fn could_build<'a>(
     at_ns: u64,
     incast: &'a Incast,
     to_same_host: impl Iterator<Item = &'a Incast>,
-    scene: &Scene,
+    run_index: &RunIndex,
 ) -> bool {
     // A whole frame for each sender allows for the headers of very small messages.
-    let size = |it: &Incast| it.bytes.saturating_add(it.senders * scene.summary.full_frame_bytes);
+    let size =
+        |it: &Incast| it.bytes.saturating_add(it.senders * run_index.summary.full_frame_bytes);
     let similar = to_same_host.filter(|it| {
         it.priority == incast.priority
             && it.span().touches(Span::at(at_ns))

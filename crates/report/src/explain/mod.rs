@@ -1,22 +1,22 @@
 //! Why a run went as it did: where its pauses began, whom they hurt, and what its slowest messages
 //! met. `docs/verdict.md` says how far this can be trusted.
 //!
-//! `scene` indexes the records by port, and `flows` adds the path of each connection. `blame` then
+//! `run_index` indexes the records by port, and `qps` adds the path of each QP. `pause_trees` then
 //! follows every pause downstream to the queue that it began at, which groups the pauses into
-//! [`Episode`]s. `archive` keeps a long run from needing all its rows in memory at once.
+//! [`Episode`]s. `row_source` keeps a long run from needing all its rows in memory at once.
 //! `attribution` uses all of these to find why a requirement was missed.
 
-mod archive;
 mod attribution;
-mod blame;
 mod depths;
 mod episode;
-mod flows;
 mod incast;
 mod incast_pauses;
 mod incast_share;
-mod journey;
-mod scene;
+mod message_trace;
+mod pause_trees;
+mod qps;
+mod row_source;
+mod run_index;
 mod staggered_incasts;
 
 use std::collections::BTreeMap;
@@ -29,20 +29,20 @@ use crate::measure::Loads;
 use crate::metrics::Measures;
 use crate::verdict::Diagnoses;
 use crate::{Metrics, Provenances, Setup};
-use archive::Archive;
 use attribution::Miss;
-use blame::{Blame, Source};
-use scene::Scene;
+use pause_trees::{PauseRoot, PauseTrees};
+use row_source::RowSource;
+use run_index::RunIndex;
 
-pub use episode::{Cause, Culprit, Episode, PausedPort, Victim};
+pub use episode::{Culprit, Episode, PauseTrigger, PausedPort, Victim};
 pub use incast::{Incast, Timeliness};
-pub use journey::{Hop, Journey};
-pub use scene::Port;
+pub use message_trace::{Hop, MessageTrace};
+pub use run_index::Port;
 
-/// How many episodes are told in full, besides a deadlock.
-const EPISODES_TOLD: usize = 5;
-/// Nor is one told that is this many times smaller than the worst.
-const TOO_SMALL: u64 = 100;
+/// How many episodes are reported in full, besides a deadlock.
+const MAX_EPISODES_REPORTED: usize = 5;
+/// An episode that is this many times smaller than the worst is not reported.
+const MAX_RATIO_TO_WORST: u64 = 100;
 
 /// Why one run went as it did.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
@@ -62,7 +62,7 @@ pub struct Explanation {
     /// Why the scheme did little or nothing, if it did.
     pub inaction: Option<Inaction>,
     /// The slowest message of each kind of traffic.
-    pub slowest: BTreeMap<Work, Journey>,
+    pub slowest: BTreeMap<TrafficKind, MessageTrace>,
 }
 
 /// A sign that the run says little about its scheme.
@@ -80,7 +80,7 @@ pub enum Inaction {
 /// A kind of traffic.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Work {
+pub enum TrafficKind {
     /// Storage reads.
     Reads,
     /// Collectives.
@@ -90,30 +90,30 @@ pub enum Work {
 }
 
 /// A run, indexed for questions.
-struct Inquiry<'a> {
-    scene: &'a Scene<'a>,
-    archive: &'a Archive<'a>,
-    blame: &'a Blame,
+struct Analysis<'a> {
+    run_index: &'a RunIndex<'a>,
+    row_source: &'a RowSource<'a>,
+    pause_trees: &'a PauseTrees,
 }
 
 /// What one pass over all the messages shows.
-struct Overview {
+struct MessageSummary {
     /// For each kind of traffic, the message that took longest.
-    slowest: BTreeMap<Work, MessageRow>,
-    /// Whether any connection carried more than one.
+    slowest: BTreeMap<TrafficKind, MessageRow>,
+    /// Whether any QP carried more than one.
     is_any_reused: bool,
     /// Whether each can be sent before the first word of it comes back.
     are_all_short: bool,
 }
 
-impl Inquiry<'_> {
+impl Analysis<'_> {
     fn with<T: Send>(
         summary: &Summary,
         records: &Records,
         fabric: Option<&Fabric>,
-        ask: impl FnOnce(&Inquiry) -> Result<T, Error> + Send,
+        ask: impl FnOnce(&Analysis) -> Result<T, Error> + Send,
     ) -> Result<T, Error> {
-        Archive::inquire(summary, records, fabric, ask, || (), |_, answer, ()| Ok(answer))
+        RowSource::analyse(summary, records, fabric, ask, || (), |_, answer, ()| Ok(answer))
     }
 }
 
@@ -130,8 +130,8 @@ pub fn diagnose(
     if misses.is_empty() {
         return Ok(Diagnoses::new());
     }
-    let ask = |inquiry: &Inquiry| attribution::diagnose(inquiry, setup, &misses);
-    Inquiry::with(summary, records, Some(&setup.fabric), ask)
+    let ask = |analysis: &Analysis| attribution::diagnose(analysis, setup, &misses);
+    Analysis::with(summary, records, Some(&setup.fabric), ask)
 }
 
 impl Explanation {
@@ -141,7 +141,7 @@ impl Explanation {
         records: &Records,
         fabric: Option<&Fabric>,
     ) -> Result<Self, Error> {
-        Inquiry::with(summary, records, fabric, |inquiry| Self::from_inquiry(inquiry, fabric))
+        Analysis::with(summary, records, fabric, |analysis| Self::from_analysis(analysis, fabric))
     }
 
     /// Also measures and diagnoses the run, and indexes its records only once for all three.
@@ -152,18 +152,18 @@ impl Explanation {
     ) -> Result<(Self, Measures, Diagnoses), Error> {
         let fabric = setup.map(|setup| &setup.fabric);
         let measure = || Measures::of(summary, records, setup);
-        let explain = |inquiry: &Inquiry| Self::from_inquiry(inquiry, fabric);
-        Archive::inquire(
+        let explain = |analysis: &Analysis| Self::from_analysis(analysis, fabric);
+        RowSource::analyse(
             summary,
             records,
             fabric,
             explain,
             measure,
-            |inquiry, explanation, measures| {
+            |analysis, explanation, measures| {
                 let measures = measures?;
                 let diagnose = |setup| {
                     let misses = Miss::all(setup, &measures.metrics, &measures.sources);
-                    attribution::diagnose(inquiry, setup, &misses)
+                    attribution::diagnose(analysis, setup, &misses)
                 };
                 let diagnoses = setup.map(diagnose).transpose()?.unwrap_or_default();
                 Ok((explanation, measures, diagnoses))
@@ -171,30 +171,33 @@ impl Explanation {
         )
     }
 
-    fn from_inquiry(inquiry: &Inquiry, fabric: Option<&Fabric>) -> Result<Self, Error> {
-        let (scene, archive) = (inquiry.scene, inquiry.archive);
-        let Scene { summary, records, .. } = scene;
+    fn from_analysis(analysis: &Analysis, fabric: Option<&Fabric>) -> Result<Self, Error> {
+        let (run_index, row_source) = (analysis.run_index, analysis.row_source);
+        let RunIndex { summary, records, .. } = run_index;
         let loads = &Loads::of(summary);
-        let mut worst = Vec::from_iter(&inquiry.blame.outbreaks);
-        worst.sort_by_key(|outbreak| std::cmp::Reverse(outbreak.paused_ns));
-        let traced_ns: u64 = worst.iter().map(|outbreak| outbreak.paused_ns).sum();
-        let deadlock = worst.iter().position(|outbreak| outbreak.source == Source::Cycle);
-        let told = Vec::from_iter(worst.iter().enumerate().filter(|&(place, outbreak)| {
-            let is_large = outbreak.paused_ns >= worst[0].paused_ns / TOO_SMALL;
-            (place < EPISODES_TOLD && is_large) || Some(place) == deadlock
+        let mut worst = Vec::from_iter(&analysis.pause_trees.trees);
+        worst.sort_by_key(|tree| std::cmp::Reverse(tree.paused_ns));
+        let traced_ns: u64 = worst.iter().map(|tree| tree.paused_ns).sum();
+        let deadlock = worst.iter().position(|tree| tree.root == PauseRoot::Cycle);
+        let reported = Vec::from_iter(worst.iter().enumerate().filter(|&(position, tree)| {
+            let is_large = tree.paused_ns >= worst[0].paused_ns / MAX_RATIO_TO_WORST;
+            (position < MAX_EPISODES_REPORTED && is_large) || Some(position) == deadlock
         }));
-        let episodes = || archive.each(&told, |(_, it)| Episode::of(it, inquiry));
+        let episodes = || row_source.each(&reported, |(_, it)| Episode::of(it, analysis));
         let slowest = || {
-            let overview = Overview::of(scene, loads)?;
-            let journey = |&(&work, message): &_| Ok((work, Journey::of(message, inquiry)?));
-            let journeys = archive.each(&Vec::from_iter(&overview.slowest), journey)?;
-            Ok::<_, Error>((overview, journeys))
+            let message_summary = MessageSummary::of(run_index, loads)?;
+            let message_trace = |&(&traffic_kind, message): &_| {
+                Ok((traffic_kind, MessageTrace::of(message, analysis)?))
+            };
+            let message_traces =
+                row_source.each(&Vec::from_iter(&message_summary.slowest), message_trace)?;
+            Ok::<_, Error>((message_summary, message_traces))
         };
-        let incasts = || incast::incasts(inquiry, loads);
+        let incasts = || incast::incasts(analysis, loads);
         let ((episodes, slowest), incasts) =
-            archive.both(|| archive.both(episodes, slowest), incasts);
+            row_source.both(|| row_source.both(episodes, slowest), incasts);
         let (incasts, incast_paused_ns) = incasts?;
-        let (overview, slowest) = slowest?;
+        let (message_summary, slowest) = slowest?;
         Ok(Self {
             episodes: episodes?,
             episode_count: worst.len() as u64,
@@ -202,13 +205,13 @@ impl Explanation {
             untraced_ns: summary.pause.total_ns.saturating_sub(traced_ns),
             incasts,
             incast_paused_ns,
-            inaction: Inaction::of(&overview, records, fabric),
+            inaction: Inaction::of(&message_summary, records, fabric),
             slowest: slowest.into_iter().collect(),
         })
     }
 }
 
-impl Journey {
+impl MessageTrace {
     /// What became of one message, if the run has it.
     pub fn of_message(run: &Run, id: u64) -> Result<Option<Self>, Error> {
         let (records, setup) = rayon::join(|| Records::read(run), || Setup::of(run).ok());
@@ -221,22 +224,26 @@ impl Journey {
         })?;
         found
             .map(|it| {
-                Inquiry::with(&run.summary, &records, fabric, |inquiry| Self::of(&it, inquiry))
+                Analysis::with(&run.summary, &records, fabric, |analysis| Self::of(&it, analysis))
             })
             .transpose()
     }
 }
 
 impl Inaction {
-    fn of(overview: &Overview, records: &Records, fabric: Option<&Fabric>) -> Option<Self> {
+    fn of(
+        message_summary: &MessageSummary,
+        records: &Records,
+        fabric: Option<&Fabric>,
+    ) -> Option<Self> {
         let needs = fabric.map(|fabric| fabric.needs);
         let has_backed_off = !records.backoffs.is_empty();
         let is_granted = needs.is_some_and(|needs| needs.granting.is_some());
-        // A connection keeps its rate, so what one short message learns can slow the next.
-        let can_learn = overview.is_any_reused || is_granted;
+        // A QP keeps its rate, so what one short message learns can slow the next.
+        let can_learn = message_summary.is_any_reused || is_granted;
         if records.messages.is_empty() || (has_backed_off && can_learn) {
             None
-        } else if !is_granted && overview.are_all_short {
+        } else if !is_granted && message_summary.are_all_short {
             Some(Self::ShortMessages)
         } else if has_backed_off {
             None
@@ -250,12 +257,12 @@ impl Inaction {
     }
 }
 
-impl Overview {
-    fn of(scene: &Scene, loads: &Loads) -> Result<Self, Error> {
-        let work_of = |id| match loads.owner(id).map(|(load, _)| &load.kind) {
-            Some(LoadKind::Reads) => Work::Reads,
-            Some(LoadKind::Collective { .. }) => Work::Collectives,
-            _ => Work::Other,
+impl MessageSummary {
+    fn of(run_index: &RunIndex, loads: &Loads) -> Result<Self, Error> {
+        let kind_of = |id| match loads.owner(id).map(|(load, _)| &load.kind) {
+            Some(LoadKind::Reads) => TrafficKind::Reads,
+            Some(LoadKind::Collective { .. }) => TrafficKind::Collectives,
+            _ => TrafficKind::Other,
         };
         // One that was never delivered is slower than any that was, and of those the first to start
         // is the one that the others waited for.
@@ -265,12 +272,12 @@ impl Overview {
         };
         let is_short = |message: &MessageRow| {
             let sending_ns =
-                scene.links_of(message.src).map(|link| link.time_for(message.bytes)).min();
+                run_index.links_of(message.src).map(|link| link.time_for(message.bytes)).min();
             sending_ns.is_some_and(|sending_ns| 2 * sending_ns <= message.ideal_ns)
         };
         let mut all = Self { slowest: BTreeMap::new(), is_any_reused: false, are_all_short: true };
-        scene.records.messages.for_each(|message| {
-            let kept = all.slowest.entry(work_of(message.id)).or_insert_with(|| message.clone());
+        run_index.records.messages.for_each(|message| {
+            let kept = all.slowest.entry(kind_of(message.id)).or_insert_with(|| message.clone());
             if time(message) > time(kept) {
                 kept.clone_from(message);
             }

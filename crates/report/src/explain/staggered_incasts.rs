@@ -11,7 +11,7 @@ use fabric_records::{Error, MessageRow, Records};
 use itertools::Itertools;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::scene::Span;
+use super::run_index::Span;
 use crate::measure::MIN_INCAST_SOURCES;
 
 /// About one round trip. Senders that start within it have had no feedback about each other.

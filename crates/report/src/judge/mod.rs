@@ -4,7 +4,7 @@ mod assumptions;
 
 use fabric_scenario::{Metric, MetricKey};
 
-use crate::explain::{Cause, Explanation, Work};
+use crate::explain::{Explanation, PauseTrigger, TrafficKind};
 use crate::verdict::{Lead, RunIncast, SchemeResult};
 use crate::{AnalysedRun, RunResult, Variant, Verdict};
 use assumptions::assumptions;
@@ -52,7 +52,7 @@ fn run_result(seed: &AnalysedRun) -> RunResult {
 enum Evidence {
     WorstEpisode,
     Deadlock,
-    Slowest(Work),
+    Slowest(TrafficKind),
 }
 
 /// For each kind of metric that a scheme fails or is behind on, what its worst seed shows.
@@ -77,8 +77,8 @@ fn causes(result: &SchemeResult, variant: &Variant) -> Vec<String> {
         };
         // The slowest message of another load says nothing about this figure.
         let load = key.load.as_ref().or_else(|| sources.get(&key)?.load.as_ref());
-        if let (Evidence::Slowest(work), Some(tag)) = (evidence, load)
-            && explanation.slowest.get(&work).is_some_and(|it| *it.message.tag != **tag)
+        if let (Evidence::Slowest(traffic_kind), Some(tag)) = (evidence, load)
+            && explanation.slowest.get(&traffic_kind).is_some_and(|it| *it.message.tag != **tag)
         {
             continue;
         }
@@ -99,8 +99,10 @@ fn causes(result: &SchemeResult, variant: &Variant) -> Vec<String> {
 fn evidence_for(metric: Metric, explanation: &Explanation) -> Option<Evidence> {
     use Metric::*;
     Some(match metric {
-        ReadP50 | ReadP99 | ReadMax => Evidence::Slowest(Work::Reads),
-        CollectiveTime | BusBandwidth | BusBandwidthMin => Evidence::Slowest(Work::Collectives),
+        ReadP50 | ReadP99 | ReadMax => Evidence::Slowest(TrafficKind::Reads),
+        CollectiveTime | BusBandwidth | BusBandwidthMin => {
+            Evidence::Slowest(TrafficKind::Collectives)
+        }
         SlowdownP50 | SlowdownP99 | LastDelivery | Throughput => {
             Evidence::Slowest(*explanation.slowest.keys().last()?)
         }
@@ -118,9 +120,12 @@ fn evidence_for(metric: Metric, explanation: &Explanation) -> Option<Evidence> {
 
 fn describe_evidence(evidence: Evidence, explanation: &Explanation) -> Option<String> {
     Some(match evidence {
-        Evidence::Slowest(work) => explanation.slowest.get(&work)?.brief(work),
+        Evidence::Slowest(traffic_kind) => {
+            explanation.slowest.get(&traffic_kind)?.brief(traffic_kind)
+        }
         Evidence::Deadlock => {
-            let deadlock = explanation.episodes.iter().find(|it| it.cause == Cause::Deadlock)?;
+            let deadlock =
+                explanation.episodes.iter().find(|it| it.cause == PauseTrigger::Deadlock)?;
             format!("An episode {}.", deadlock.brief())
         }
         Evidence::WorstEpisode => {

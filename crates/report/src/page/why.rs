@@ -44,7 +44,8 @@ fn explanation(place: usize, variant: &Variant, said: &[String], is_unfolded: bo
     let on_seed =
         if variant.seeds.len() > 1 { format!("Seed {}: ", run.seed) } else { String::new() };
     let is_news = |sentence: &String| !said.iter().any(|it| it.contains(sentence));
-    let slowest = why.slowest.iter().map(|(&work, journey)| journey.brief(work));
+    let slowest =
+        why.slowest.iter().map(|(&traffic_kind, message_trace)| message_trace.brief(traffic_kind));
     let slowest = Vec::from_iter(slowest.filter(is_news));
     html! {
         @if let Some(inaction) = why.inaction.map(|it| it.to_string()).filter(is_news) { aside { (on_seed) (inaction) } }
@@ -62,7 +63,7 @@ fn explanation(place: usize, variant: &Variant, said: &[String], is_unfolded: bo
         @if !slowest.is_empty() {
             details.episode {
                 summary { (on_seed) "What the slowest messages met" }
-                ul { @for journey in &slowest { li { (prose(journey)) } } }
+                ul { @for message_trace in &slowest { li { (prose(message_trace)) } } }
             }
         }
     }

@@ -6,7 +6,7 @@ use std::fmt::{self, Display, Formatter};
 use fabric_records::{FaultKind, FaultRow, Tier};
 
 use super::terminal::bullets;
-use crate::explain::{Cause, Culprit, Episode, Explanation, Inaction, Port, Victim};
+use crate::explain::{Culprit, Episode, Explanation, Inaction, PauseTrigger, Port, Victim};
 use crate::phrases::{counted, listed};
 use crate::units::{Bytes, Nanos, Slowdown, Timestamp};
 use crate::{Unit, show};
@@ -63,7 +63,10 @@ impl Explanation {
             let heading = format!("Episode {number}, {when}: {share} of all time paused");
             parts.extend(bullets(&heading, &episode.sentences()));
         }
-        let slowest = self.slowest.iter().map(|(&work, journey)| journey.brief(work));
+        let slowest = self
+            .slowest
+            .iter()
+            .map(|(&traffic_kind, message_trace)| message_trace.brief(traffic_kind));
         parts.extend(bullets("The slowest messages (see --message ID)", &Vec::from_iter(slowest)));
         parts.join("\n\n")
     }
@@ -93,7 +96,7 @@ impl Episode {
 
     /// The same in one sentence, without its beginning: "began at ...".
     pub(crate) fn brief(&self) -> String {
-        let culprit = self.culprits.first().filter(|_| self.cause == Cause::Overload);
+        let culprit = self.culprits.first().filter(|_| self.cause == PauseTrigger::Overload);
         let culprit = culprit.map(|it| format!(" (chiefly {})", describe_culprit(it)));
         let ports = counted(self.ports.len() as u64, "port");
         format!("began at {}{}, and paused {ports}", self.beginning(), culprit.unwrap_or_default())
@@ -102,14 +105,14 @@ impl Episode {
     fn beginning(&self) -> String {
         let Port { peer, peer_tier, .. } = self.origin;
         let why = match self.cause {
-            Cause::Overload => "which was given more than it can carry".to_owned(),
-            Cause::Deadlock => {
+            PauseTrigger::Overload => "which was given more than it can carry".to_owned(),
+            PauseTrigger::Deadlock => {
                 "in a deadlock of paused ports that waited for each other".to_owned()
             }
-            Cause::Storm => format!("where {peer_tier} {peer} sent a storm of pause frames"),
-            Cause::Freeze => format!("where {peer_tier} {peer} had frozen"),
-            Cause::SlowReceiver => format!("where host {peer} is a slow receiver"),
-            Cause::Host => format!("which host {peer} paused"),
+            PauseTrigger::Storm => format!("where {peer_tier} {peer} sent a storm of pause frames"),
+            PauseTrigger::Freeze => format!("where {peer_tier} {peer} had frozen"),
+            PauseTrigger::SlowReceiver => format!("where host {peer} is a slow receiver"),
+            PauseTrigger::Host => format!("which host {peer} paused"),
         };
         let after = self.after_fault.as_ref().map(|fault| {
             let since = Nanos::from(self.from_ns.saturating_sub(fault.from_ns));
@@ -122,7 +125,9 @@ impl Episode {
         let queue = Bytes::from(self.peak_queue_bytes);
         let queue = (queue.0 > 0.0).then(|| format!("Its queue reached {queue}. "));
         let traffic = match listed(self.culprits.iter().map(describe_culprit)) {
-            Some(culprits) if self.cause == Cause::Deadlock && self.after_fault.is_some() => {
+            Some(culprits)
+                if self.cause == PauseTrigger::Deadlock && self.after_fault.is_some() =>
+            {
                 format!("The traffic that had lost its path was {culprits}.")
             }
             Some(culprits) => format!("The traffic for it was {culprits}."),

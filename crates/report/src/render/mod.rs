@@ -4,7 +4,7 @@
 pub mod answers;
 pub mod backoffs;
 mod explanation;
-mod journey;
+mod message_trace;
 mod nccl_tests;
 pub mod scorecard;
 mod terminal;

@@ -11,23 +11,23 @@ use crate::Samples;
 use crate::measure::JainSums;
 use crate::units::GigabitsPerSecond;
 
-/// In a window too short for each sender to get this many packets through, rates would be noise.
+/// In an interval too short for each sender to get this many packets through, rates would be noise.
 const MIN_PACKETS_PER_SENDER: f64 = 4.0;
-const MAX_WINDOWS: usize = 240;
+const MAX_INTERVALS: usize = 240;
 const SENDERS_SHOWN: usize = 8;
 
 #[derive(Clone, Debug, Serialize)]
-pub struct Incast {
+pub struct IncastRates {
     host: u32,
     senders: usize,
     /// The senders whose own rates are given.
     shown: Vec<u32>,
-    windows: Vec<Window>,
+    windows: Vec<RateInterval>,
 }
 
 /// Rates in Gb/s, among the senders that had something outstanding for all of a time.
 #[derive(Clone, Debug, Serialize)]
-struct Window {
+struct RateInterval {
     from_ns: u64,
     until_ns: u64,
     senders: usize,
@@ -39,11 +39,11 @@ struct Window {
     shown: Vec<Option<f32>>,
 }
 
-/// For each sender, the spans in which it had a message outstanding: apart, and in order. Only those
-/// are kept that reach an edge of a window, since no others are asked about.
+/// For each sender, the spans in which it had a message outstanding: apart, and in order. Only
+/// those are kept that reach an edge of an interval, since no others are asked about.
 type Busy = BTreeMap<u32, Vec<(u64, u64)>>;
 
-impl Incast {
+impl IncastRates {
     pub fn of(summary: &Summary, records: &Records) -> Result<Option<Self>, Error> {
         let first = records.incast.start().next_if(|_| true)?.map(|row| row.host);
         let Some(host) = first else { return Ok(None) };
@@ -52,28 +52,28 @@ impl Incast {
         let edges = edges(summary, records)?;
         let busy = busy(host, &edges, summary, records)?;
         let packet_ns = 8.0 * summary.full_frame_bytes as f64 / line_gbps;
-        let cuts = cuts(&edges, &busy, packet_ns);
-        let mut arrived = vec![BTreeMap::<u32, u64>::new(); cuts.len()];
+        let boundaries = boundaries(&edges, &busy, packet_ns);
+        let mut arrived = vec![BTreeMap::<u32, u64>::new(); boundaries.len()];
         records.incast.for_each(|row| {
-            let window = cuts.partition_point(|&cut| cut <= row.from_ns) - 1;
-            *arrived[window].entry(row.src).or_default() += row.bytes;
+            let interval = boundaries.partition_point(|&boundary| boundary <= row.from_ns) - 1;
+            *arrived[interval].entry(row.src).or_default() += row.bytes;
         })?;
         let shown =
             Vec::from_iter(busy.keys().copied().step_by(busy.len().div_ceil(SENDERS_SHOWN).max(1)));
-        let window = |(span, arrived): (&[u64], BTreeMap<u32, u64>)| {
+        let interval = |(span, arrived): (&[u64], BTreeMap<u32, u64>)| {
             let (from_ns, until_ns) = (span[0], span[1]);
             let rate = |src| {
                 8.0 * arrived.get(&src).copied().unwrap_or(0) as f64 / (until_ns - from_ns) as f64
             };
             let rates = busy_throughout(&busy, from_ns, until_ns).map(|src| (src, rate(src)));
-            Window::of((from_ns, until_ns), &rates.collect(), &shown, line_gbps)
+            RateInterval::of((from_ns, until_ns), &rates.collect(), &shown, line_gbps)
         };
-        let windows = cuts.windows(2).zip(arrived).map(window).collect();
+        let windows = boundaries.windows(2).zip(arrived).map(interval).collect();
         Ok(Some(Self { host, senders: busy.len(), shown, windows }))
     }
 }
 
-impl Window {
+impl RateInterval {
     fn of(
         (from_ns, until_ns): (u64, u64),
         rates: &BTreeMap<u32, f64>,
@@ -95,7 +95,7 @@ impl Window {
     }
 }
 
-/// Where windows may meet: 0, and then readings, so that no bytes are split between windows.
+/// Where intervals may meet: 0, and then readings, so that no bytes are split between intervals.
 fn edges(summary: &Summary, records: &Records) -> Result<Vec<u64>, Error> {
     let (mut readings, mut last) = (records.incast.sorter(), None);
     readings.push([summary.simulated_time_ns]);
@@ -108,7 +108,7 @@ fn edges(summary: &Summary, records: &Records) -> Result<Vec<u64>, Error> {
     let distinct = || readings.iter().dedup().map(|[at_ns]| at_ns);
     Ok([0]
         .into_iter()
-        .chain(distinct().step_by(distinct().count().div_ceil(MAX_WINDOWS)))
+        .chain(distinct().step_by(distinct().count().div_ceil(MAX_INTERVALS)))
         .collect())
 }
 
@@ -143,16 +143,16 @@ fn busy_throughout(busy: &Busy, from_ns: u64, until_ns: u64) -> impl Iterator<It
     })
 }
 
-/// Those of the `edges` that leave each window long enough.
-fn cuts(edges: &[u64], busy: &Busy, packet_ns: f64) -> Vec<u64> {
-    let mut cuts = vec![0];
+/// Those of the `edges` that leave each interval long enough.
+fn boundaries(edges: &[u64], busy: &Busy, packet_ns: f64) -> Vec<u64> {
+    let mut boundaries = vec![0];
     let mut from_ns = 0;
     for &at_ns in edges {
         let senders = busy_throughout(busy, from_ns, from_ns).count() as f64;
         if (at_ns - from_ns) as f64 > MIN_PACKETS_PER_SENDER * senders * packet_ns {
             from_ns = at_ns;
-            cuts.push(at_ns);
+            boundaries.push(at_ns);
         }
     }
-    cuts
+    boundaries
 }

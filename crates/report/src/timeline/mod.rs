@@ -1,10 +1,10 @@
 //! One run over time, cut down to what a page can hold. `docs/report.md` says what each series is.
 
+mod animation;
+mod annotations;
 mod bystanders;
-mod film;
 mod incast;
-mod incidents;
-mod map;
+mod layout;
 mod pauses;
 mod queues;
 mod series;
@@ -15,54 +15,58 @@ use std::collections::BTreeSet;
 use fabric_records::{Error, Records, Run, Summary};
 use serde::Serialize;
 
+use animation::Animation;
+use annotations::Annotation;
 use bystanders::Bystanders;
-use film::Film;
-use incast::Incast;
-use incidents::Incident;
-use map::Map;
+use incast::IncastRates;
+use layout::FabricLayout;
 use queues::Queues;
 pub(crate) use series::{Series, rounded};
 
-/// What the films of all schemes may take of a page, which is to stay under 10 MB.
-const MAX_FILMS_BYTES: usize = 2_400_000;
+/// What the animations of all schemes may take of a page, which is to stay under 10 MB.
+const MAX_ANIMATION_BYTES: usize = 2_400_000;
 
 #[derive(Clone, Debug, Serialize)]
 pub(crate) struct Timeline {
     start_ns: u64,
     end_ns: u64,
-    map: Map,
-    film: Film,
-    incidents: Vec<Incident>,
+    #[serde(rename = "map")]
+    layout: FabricLayout,
+    #[serde(rename = "film")]
+    animation: Animation,
+    #[serde(rename = "incidents")]
+    annotations: Vec<Annotation>,
     /// How many ports are paused, for each tier that has any.
     paused_ports: Vec<(&'static str, Series)>,
     queues: Queues,
-    pub incast: Option<Incast>,
+    pub incast: Option<IncastRates>,
     pub bystanders: Vec<Bystanders>,
 }
 
 impl Timeline {
     /// One of `schemes` timelines that share a page.
     pub fn of(summary: &Summary, records: &Records, schemes: usize) -> Result<Self, Error> {
-        let map = Map::of(records);
-        let incidents = incidents::of(summary, records, &map)?;
+        let layout = FabricLayout::of(records);
+        let annotations = annotations::of(summary, records, &layout)?;
         let (start_ns, end_ns) =
-            (start_ns(summary, records, &incidents)?, summary.simulated_time_ns);
-        let max_bytes = MAX_FILMS_BYTES / schemes;
-        let shoot = || Film::of(summary, records, &map, &incidents, start_ns, max_bytes);
-        let queues = || Queues::of(summary, records, &map);
-        let fabric = || rayon::join(|| pauses::by_tier(records, &map), queues);
-        let incast = || Incast::of(summary, records);
+            (start_ns(summary, records, &annotations)?, summary.simulated_time_ns);
+        let max_bytes = MAX_ANIMATION_BYTES / schemes;
+        let animate =
+            || Animation::of(summary, records, &layout, &annotations, start_ns, max_bytes);
+        let queues = || Queues::of(summary, records, &layout);
+        let fabric = || rayon::join(|| pauses::by_tier(records, &layout), queues);
+        let incast = || IncastRates::of(summary, records);
         let traffic = || rayon::join(incast, || bystanders::of(summary, records));
-        let (film, ((paused_ports, queues), (incast, bystanders))) =
-            rayon::join(shoot, || rayon::join(fabric, traffic));
-        let (film, queues, incast, bystanders) = (film?, queues?, incast?, bystanders?);
+        let (animation, ((paused_ports, queues), (incast, bystanders))) =
+            rayon::join(animate, || rayon::join(fabric, traffic));
+        let (animation, queues, incast, bystanders) = (animation?, queues?, incast?, bystanders?);
         let paused_ports = paused_ports?;
         Ok(Self {
             start_ns,
             end_ns,
-            map,
-            film,
-            incidents,
+            layout,
+            animation,
+            annotations,
             paused_ports,
             queues,
             incast,
@@ -72,16 +76,21 @@ impl Timeline {
 }
 
 /// Where plots begin: at 0, unless nothing happens for most of the run, as with HPCC's flow files.
-fn start_ns(summary: &Summary, records: &Records, incidents: &[Incident]) -> Result<u64, Error> {
+fn start_ns(
+    summary: &Summary,
+    records: &Records,
+    annotations: &[Annotation],
+) -> Result<u64, Error> {
     let end_ns = summary.simulated_time_ns;
-    let mut first_ns = incidents.iter().map(|incident| incident.from_ns).fold(end_ns, u64::min);
+    let mut first_ns =
+        annotations.iter().map(|annotation| annotation.from_ns).fold(end_ns, u64::min);
     records.messages.for_each(|it| first_ns = first_ns.min(it.start_ns.unwrap_or(end_ns)))?;
     Ok(if (end_ns / 2..end_ns).contains(&first_ns) { first_ns } else { 0 })
 }
 
 /// For each scheme, the run that is shown over time. They share a seed where they can, so that they
 /// carry the same load. It is the seed with the most deadlocks, and then the most time paused.
-pub(crate) fn featured(runs: &[Run]) -> Vec<&Run> {
+pub(crate) fn runs_to_plot(runs: &[Run]) -> Vec<&Run> {
     let is_whole = |run: &&Run| run.summary.reason.as_deref() != Some(Summary::INTERRUPTED);
     let whole: Vec<_> = runs.iter().filter(is_whole).collect();
     let interest = |seed| {

@@ -6,7 +6,7 @@ use fabric_records::{Error, ExternalSorter, PauseRow, PortRow, Records, Summary,
 use itertools::Itertools;
 use serde::Serialize;
 
-use super::map::Map;
+use super::layout::FabricLayout;
 use super::{Series, pauses};
 
 const QUEUES_SHOWN: usize = 3;
@@ -32,9 +32,10 @@ struct Queue {
 }
 
 impl Queues {
-    pub fn of(summary: &Summary, records: &Records, map: &Map) -> Result<Self, Error> {
-        let is_used =
-            |port: &&PortRow| port.peak_queue_bytes > 0 && map.tier(port.node) != Some(Tier::Host);
+    pub fn of(summary: &Summary, records: &Records, layout: &FabricLayout) -> Result<Self, Error> {
+        let is_used = |port: &&PortRow| {
+            port.peak_queue_bytes > 0 && layout.tier(port.node) != Some(Tier::Host)
+        };
         let mut ports: Vec<_> = records.ports.iter().filter(is_used).collect();
         ports.sort_unstable_by_key(|port| (Reverse(port.peak_queue_bytes), port.node, port.port));
         ports.truncate(QUEUES_SHOWN);
@@ -47,20 +48,25 @@ impl Queues {
             }
         })?;
         let queue = |(port, samples): (&&PortRow, _)| Queue {
-            name: format!("{} port {} → {}", map.name(port.node), port.port, map.name(port.peer)),
+            name: format!(
+                "{} port {} → {}",
+                layout.name(port.node),
+                port.port,
+                layout.name(port.peer)
+            ),
             peak_bytes: port.peak_queue_bytes,
             depth: depth(samples, summary),
         };
         let deepest = ports.first();
         let ecn = deepest.and_then(|port| summary.ecn_at(port.rate_bps));
         let is_by_deepest =
-            |row: &PauseRow| map.peer(row.node, row.port) == deepest.map(|port| port.node);
+            |row: &PauseRow| layout.peer(row.node, row.port) == deepest.map(|port| port.node);
         Ok(Self {
             hottest: ports.iter().zip(samples).map(queue).collect(),
             ecn_bytes: ecn.map(|(kmin, kmax)| [kmin as f64, kmax as f64]),
             limit_bytes: summary.queue_limit_bytes,
             floor_bytes: summary.queue_floor_bytes,
-            pausing: pauses::holding(records, is_by_deepest, MAX_POINTS / 2)?,
+            pausing: pauses::paused_count(records, is_by_deepest, MAX_POINTS / 2)?,
         })
     }
 }
@@ -70,7 +76,8 @@ fn depth(samples: ExternalSorter<2>, summary: &Summary) -> Series {
     let Summary { queue_interval_ns, simulated_time_ns, .. } = *summary;
     let samples = samples.sort();
     let points = || {
-        // A queue under the floor has no samples. Without these zeros a line would bridge that time.
+        // A queue under the floor has no samples. Without these zeros a line would bridge that
+        // time.
         let before = samples.iter().map(|[at_ns, _]| at_ns.saturating_sub(queue_interval_ns));
         let after = samples.iter().map(|[at_ns, _]| at_ns + queue_interval_ns);
         // The run ends before the sample that is due at its last instant.

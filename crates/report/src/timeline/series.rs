@@ -12,23 +12,25 @@ pub struct Series {
 }
 
 impl Series {
-    /// Of points in order of time, keeps the first, last, lowest and highest of each stretch: about
-    /// `count_max` at most. A stretch is short in time, so that no value is held across a lull, and
+    /// Of points in order of time, keeps the first, last, lowest and highest of each bucket: about
+    /// `max_count` at most. A bucket is short in time, so that no value is held across a lull, and
     /// has few points, so that a burst can be zoomed into.
     ///
     /// It goes through the `points` twice, and holds none but those that it keeps.
-    pub fn keeping_peaks<I>(points: impl Fn() -> I, count_max: usize) -> Self
+    pub fn keeping_peaks<I>(points: impl Fn() -> I, max_count: usize) -> Self
     where
         I: Iterator<Item = (u64, f64)>,
     {
-        let (mut series, stretches) = (Self::default(), count_max / 8);
-        let Some((last_place, (last_ns, _))) = points().enumerate().last() else { return series };
+        let (mut series, buckets) = (Self::default(), max_count / 8);
+        let Some((last_position, (last_ns, _))) = points().enumerate().last() else {
+            return series;
+        };
         let mut points = points().enumerate().peekable();
         let span_ns = points.peek().map_or(0, |(_, (first_ns, _))| last_ns - first_ns);
-        let (most_ns, most_points) = (span_ns / stretches as u64, (last_place + 1) / stretches);
-        while let Some(first @ (first_place, (from_ns, _))) = points.next() {
-            let is_within = |&(place, (at_ns, _)): &(usize, (u64, f64))| {
-                place - first_place <= most_points && at_ns - from_ns <= most_ns
+        let (max_ns, max_points) = (span_ns / buckets as u64, (last_position + 1) / buckets);
+        while let Some(first @ (first_position, (from_ns, _))) = points.next() {
+            let is_within = |&(position, (at_ns, _)): &(usize, (u64, f64))| {
+                position - first_position <= max_points && at_ns - from_ns <= max_ns
             };
             let (mut last, mut lowest, mut highest) = (first, first, first);
             let by_value =

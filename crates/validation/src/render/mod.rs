@@ -7,7 +7,7 @@ use comfy_table::{CellAlignment, Table, presets};
 
 pub use page::write_page;
 
-use crate::{Agreement, Check, Figure};
+use crate::{Agreement, Check, Statistic};
 
 /// A row for each figure, and a count of the misses.
 pub fn table(agreements: &[Agreement]) -> String {
@@ -44,24 +44,24 @@ fn tally(agreements: &[Agreement]) -> String {
     text
 }
 
-fn heading(figure: Figure) -> &'static str {
+fn heading(figure: Statistic) -> &'static str {
     match figure {
-        Figure::LoneFlow => "lone flow (µs)",
-        Figure::Mean => "mean slowdown",
-        Figure::P50 => "p50 slowdown",
-        Figure::P95 => "p95 slowdown",
-        Figure::P99 => "p99 slowdown",
-        Figure::LastFinish => "last finish (ms)",
-        Figure::Paused => "paused (ms)",
+        Statistic::LoneFlow => "lone flow (µs)",
+        Statistic::Mean => "mean slowdown",
+        Statistic::P50 => "p50 slowdown",
+        Statistic::P95 => "p95 slowdown",
+        Statistic::P99 => "p99 slowdown",
+        Statistic::LastFinish => "last finish (ms)",
+        Statistic::Paused => "paused (ms)",
     }
 }
 
-fn value(figure: Figure, value: f64) -> String {
+fn value(figure: Statistic, value: f64) -> String {
     match figure {
-        Figure::Paused if value == 0.0 => "0".to_owned(),
-        Figure::LoneFlow => format!("{:.3}", value / 1e3),
-        Figure::LastFinish | Figure::Paused => format!("{:.3}", value / 1e6),
-        Figure::Mean | Figure::P50 | Figure::P95 | Figure::P99 => format!("{value:.2}"),
+        Statistic::Paused if value == 0.0 => "0".to_owned(),
+        Statistic::LoneFlow => format!("{:.3}", value / 1e3),
+        Statistic::LastFinish | Statistic::Paused => format!("{:.3}", value / 1e6),
+        Statistic::Mean | Statistic::P50 | Statistic::P95 | Statistic::P99 => format!("{value:.2}"),
     }
 }
 

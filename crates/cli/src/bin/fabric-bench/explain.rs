@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use fabric_bench::find_runs;
 use fabric_records::{Run, run_dir};
-use fabric_report::explain::Journey;
+use fabric_report::explain::MessageTrace;
 use fabric_report::{Comparison, comparable_groups, measure};
 
 use crate::exit::{Exit, Failure, Outcome, print_line};
@@ -54,10 +54,11 @@ fn follow(id: u64, runs: &[Run]) -> Outcome {
     let mut is_found = false;
     for run in runs {
         if measure::has_records(run).map_err(Failure::bad_input)?
-            && let Some(journey) = Journey::of_message(run, id).map_err(Failure::bad_input)?
+            && let Some(message_trace) =
+                MessageTrace::of_message(run, id).map_err(Failure::bad_input)?
         {
             is_found = true;
-            print_line(journey.text(&run.dir.display().to_string()) + "\n")?;
+            print_line(message_trace.text(&run.dir.display().to_string()) + "\n")?;
         }
     }
     let remedy = "`fabric-bench export RUN messages` lists the ids";

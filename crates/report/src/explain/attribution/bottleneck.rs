@@ -8,11 +8,11 @@ use super::Context;
 use super::costs::Costs;
 use super::cuts::Cut;
 use super::failures::describe;
+use super::intervals::IntervalKind;
 use super::pause_origins::{of_transfer, slow_receiver};
-use super::subjects::Extent;
 use super::transfer::Transfer;
 use super::usage::{Resource, Usage};
-use crate::explain::scene::{End, Port};
+use crate::explain::run_index::{Port, PortKey};
 use crate::phrases::{counted, percent};
 use crate::units::{Bytes, GigabitsPerSecond, Nanos};
 use crate::verdict::Cause;
@@ -30,20 +30,20 @@ pub(super) struct Occupancy<'a> {
     /// For all traffic.
     busy_ns: f64,
     /// What pauses, faults and a slow receiver added to that.
-    hindrances: Costs,
+    stalls: Costs,
 }
 
 impl Occupancy<'_> {
     pub fn total_ns(&self) -> f64 {
-        self.busy_ns + self.hindrances.total()
+        self.busy_ns + self.stalls.total()
     }
 }
 
 /// A transfer, with what is known of its links.
-pub(super) struct Inspection<'a> {
+pub(super) struct BottleneckAnalysis<'a> {
     pub cx: &'a Context<'a>,
     pub transfer: &'a Transfer,
-    pub extent: Extent,
+    pub interval_kind: IntervalKind,
     /// The cuts that it crosses, and then the links of its path.
     pub occupancies: Vec<Occupancy<'a>>,
 }
@@ -55,34 +55,34 @@ pub(super) fn resources(cx: &Context, transfer: &Transfer) -> Vec<Resource> {
     cuts.chain(transfer.path.iter().copied().map(Resource::Link)).collect()
 }
 
-impl<'a> Inspection<'a> {
+impl<'a> BottleneckAnalysis<'a> {
     /// `usages` are those of the transfer's [`resources`].
     pub fn new(
         cx: &'a Context<'a>,
         transfer: &'a Transfer,
-        extent: Extent,
+        interval_kind: IntervalKind,
         usages: &'a [Usage],
     ) -> Self {
-        let mut inspection = Self { cx, transfer, extent, occupancies: Vec::new() };
+        let mut analysis = Self { cx, transfer, interval_kind, occupancies: Vec::new() };
         for (resource, usage) in resources(cx, transfer).into_iter().zip(usages) {
             let bytes_per_ns = cx.bytes_per_ns(resource);
             let own_bytes = if transfer.is_ack { 0.0 } else { transfer.delivered_bytes(cx) };
             let same_load_ns = (own_bytes + usage.same_load.bytes as f64) / bytes_per_ns;
             let busy_ns = same_load_ns + usage.other_loads.bytes as f64 / bytes_per_ns;
-            let hindrances = match resource {
-                Resource::Cut(cut) => inspection.hindrances_of_cut(cut, busy_ns),
-                Resource::Link(end) => inspection.hindrances_of_link(end),
+            let stalls = match resource {
+                Resource::Cut(cut) => analysis.stalls_of_cut(cut, busy_ns),
+                Resource::Link(port_key) => analysis.stalls_of_link(port_key),
             };
-            inspection.occupancies.push(Occupancy {
+            analysis.occupancies.push(Occupancy {
                 resource,
                 usage,
                 bytes_per_ns,
                 same_load_ns,
                 busy_ns,
-                hindrances,
+                stalls,
             });
         }
-        inspection
+        analysis
     }
 
     pub fn length_ns(&self) -> f64 {
@@ -106,16 +106,16 @@ impl<'a> Inspection<'a> {
         }
     }
 
-    fn hindrances_of_link(&self, end: End) -> Costs {
+    fn stalls_of_link(&self, port_key: PortKey) -> Costs {
         let (cx, transfer) = (self.cx, self.transfer);
-        let mut costs = of_transfer(cx, transfer, end, |port| self.is_on_the_way(port));
-        if let Some((time_ns, fault)) = cx.outages.during(end, transfer.span) {
+        let mut costs = of_transfer(cx, transfer, port_key, |port| self.is_on_the_way(port));
+        if let Some((time_ns, fault)) = cx.outages.during(port_key, transfer.span) {
             // If there is another way, routes move to it soon after the fault begins.
             let (src, dst) = transfer.hosts();
             let rerouted_ns =
                 fault.from_ns.saturating_add(cx.fabric.settings.routing.reconvergence.as_nanos());
             let until_rerouted_ns = rerouted_ns.saturating_sub(transfer.span.from_ns);
-            let time_ns = if cx.cuts.has_alternative(src, dst, end) {
+            let time_ns = if cx.cuts.has_alternative(src, dst, port_key) {
                 time_ns.min(until_rerouted_ns)
             } else {
                 time_ns
@@ -127,7 +127,7 @@ impl<'a> Inspection<'a> {
         costs
     }
 
-    fn hindrances_of_cut(&self, cut: Cut, busy_ns: f64) -> Costs {
+    fn stalls_of_cut(&self, cut: Cut, busy_ns: f64) -> Costs {
         let (cx, transfer) = (self.cx, self.transfer);
         let mut costs = Costs::default();
         if transfer.path.is_empty() {
@@ -135,15 +135,16 @@ impl<'a> Inspection<'a> {
             let step = links.len().div_ceil(MAX_LINKS_EXAMINED).max(1);
             let examined = links.step_by(step);
             let share = 1.0 / examined.len() as f64;
-            for end in examined {
+            for port_key in examined {
                 costs.add_scaled(
-                    &of_transfer(cx, transfer, end, |port| self.is_on_the_way(port)),
+                    &of_transfer(cx, transfer, port_key, |port| self.is_on_the_way(port)),
                     share,
                 );
             }
         }
-        if let Some((host, intake)) = cx.cuts.host_of(cut).zip(cx.cuts.slow_intake(cut)) {
-            let extra_ns = busy_ns * (cx.cuts.bytes_per_ns(cut) / intake - 1.0);
+        if let Some((host, receive_rate)) = cx.cuts.host_of(cut).zip(cx.cuts.slow_receive_rate(cut))
+        {
+            let extra_ns = busy_ns * (cx.cuts.bytes_per_ns(cut) / receive_rate - 1.0);
             let uncounted_ns = extra_ns - costs.amount(Cause::SlowReceiver);
             costs.add(Cause::SlowReceiver, uncounted_ns, || {
                 slow_receiver(cx, host).unwrap_or_default()
@@ -163,8 +164,8 @@ impl<'a> Inspection<'a> {
     }
 
     /// The cut that a link of the path is part of, and which has other links.
-    fn cut_around(&self, end: End) -> Option<&Occupancy<'a>> {
-        let port = self.cx.scene.link(end)?.port;
+    fn cut_around(&self, port_key: PortKey) -> Option<&Occupancy<'a>> {
+        let port = self.cx.run_index.link(port_key)?.port;
         let cuts = &self.cx.cuts;
         self.occupancies.iter().find(|it| match it.resource {
             Resource::Cut(cut) => {
@@ -179,8 +180,8 @@ impl<'a> Inspection<'a> {
     /// their number limits what their bytes suggest.
     fn evenly_spread_ns(&self, cut: &Occupancy) -> f64 {
         let in_cut = |link: &&Occupancy| match link.resource {
-            Resource::Link(end) => {
-                self.cut_around(end).is_some_and(|it| it.resource == cut.resource)
+            Resource::Link(port_key) => {
+                self.cut_around(port_key).is_some_and(|it| it.resource == cut.resource)
             }
             Resource::Cut(_) => false,
         };
@@ -206,9 +207,9 @@ impl<'a> Inspection<'a> {
 
         let (src, dst) = self.transfer.hosts();
         let siblings = match bottleneck.resource {
-            Resource::Link(end) if bottleneck.busy_ns > counted_ns => {
-                self.cut_around(end).filter(|_| self.cx.cuts.has_alternative(src, dst, end))
-            }
+            Resource::Link(port_key) if bottleneck.busy_ns > counted_ns => self
+                .cut_around(port_key)
+                .filter(|_| self.cx.cuts.has_alternative(src, dst, port_key)),
             _ => None,
         };
         let same_load_ns = (bottleneck.same_load_ns - counted_ns).max(0.0);
@@ -242,25 +243,25 @@ impl<'a> Inspection<'a> {
         });
         self.separate_queueing(&mut costs, bottleneck);
 
-        // The bottleneck's hindrances cost nothing while the fullest cut had work to do anyway.
-        let hindered_ns = bottleneck.hindrances.total();
-        let visible_ns = (bottleneck.total_ns() - counted_ns).clamp(0.0, hindered_ns);
-        costs.add_scaled(&bottleneck.hindrances, visible_ns / hindered_ns);
+        // The bottleneck's stalls cost nothing while the fullest cut had work to do anyway.
+        let stalled_ns = bottleneck.stalls.total();
+        let visible_ns = (bottleneck.total_ns() - counted_ns).clamp(0.0, stalled_ns);
+        costs.add_scaled(&bottleneck.stalls, visible_ns / stalled_ns);
 
         let mut fitted = Costs::default();
         fitted.add_scaled(&costs, (self.transfer.excess_ns() / costs.total()).min(1.0));
         fitted
     }
 
-    /// Adds time for which the transfer waited for the rest of its own load at `place`.
-    fn add_own_load(&self, costs: &mut Costs, time_ns: f64, place: &Occupancy) {
+    /// Adds time for which the transfer waited for the rest of its own load at `occupancy`.
+    fn add_own_load(&self, costs: &mut Costs, time_ns: f64, occupancy: &Occupancy) {
         let (name, connections) =
-            (|| self.cx.name(place.resource), place.usage.same_load.connections + 1);
-        let is_receiver = match place.resource {
+            (|| self.cx.name(occupancy.resource), occupancy.usage.same_load.connections + 1);
+        let is_receiver = match occupancy.resource {
             Resource::Cut(cut) => cut.is_inbound && self.cx.cuts.host_of(cut).is_some(),
             Resource::Link(_) => false,
         };
-        if self.extent == Extent::IncastMember && is_receiver {
+        if self.interval_kind == IntervalKind::IncastMember && is_receiver {
             // All messages of an incast cross this link, so the scheme decides their shares of it.
             return costs.add(Cause::CongestionControl, time_ns, || {
                 format!(
@@ -273,22 +274,24 @@ impl<'a> Inspection<'a> {
             format!(
                 "In {}, this load put {} from {} on {}, which at {} took {} of that time.",
                 Nanos(self.length_ns()),
-                Bytes(place.same_load_ns * place.bytes_per_ns),
+                Bytes(occupancy.same_load_ns * occupancy.bytes_per_ns),
                 counted(connections, "connection"),
                 name(),
-                GigabitsPerSecond(8.0 * place.bytes_per_ns),
-                self.share_of_time(place.same_load_ns)
+                GigabitsPerSecond(8.0 * occupancy.bytes_per_ns),
+                self.share_of_time(occupancy.same_load_ns)
             )
         });
     }
 
     /// With equal shares of the bottleneck, a message would wait for as many bytes of each other
-    /// connection as it has itself. If a short one waited longer in a standing queue, the scheme
+    /// QP as it has itself. If a short one waited longer in a standing queue, the scheme
     /// let that queue grow. This applies only to metrics of single messages, because a read or an
     /// iteration needs all of its messages anyway.
     fn separate_queueing(&self, costs: &mut Costs, bottleneck: &Occupancy) {
         let transfer = self.transfer;
-        if self.extent != Extent::Acknowledged || transfer.serialisation_ns > transfer.latency_ns {
+        if self.interval_kind != IntervalKind::Acknowledged
+            || transfer.serialisation_ns > transfer.latency_ns
+        {
             return;
         }
         let Some((port, depth, queueing_ns)) = transfer.deepest_queue else { return };

@@ -2,7 +2,8 @@
 //!
 //! Each bound rests on one of three facts: data must cross the [cuts](super::cuts) between its two
 //! hosts, a slow receiver takes it in no faster than its rate, and a step cannot begin before the
-//! data that it passes on has arrived. Nothing here depends on the scheme, the buffers or the routes.
+//! data that it passes on has arrived. Nothing here depends on the scheme, the buffers or the
+//! routes.
 
 use std::collections::BTreeMap;
 
@@ -22,7 +23,8 @@ use crate::units::{Bytes, GigabitsPerSecond, Nanos};
 /// The records round times to a nanosecond, so a bound gives up this much to stay true.
 const ROUNDING_NS: f64 = 1.0;
 
-/// The bound that follows from an exact time. A reason shows this, so that it agrees with the figure.
+/// The bound that follows from an exact time. A reason shows this, so that it agrees with the
+/// figure.
 fn at_least(time_ns: f64) -> Nanos {
     Nanos((time_ns - ROUNDING_NS).max(0.0))
 }
@@ -71,10 +73,12 @@ impl MinTime {
                 GigabitsPerSecond(8.0 * rate)
             )
         });
-        if let Some((host, rate)) = cx.cuts.host_of(cut).zip(cx.cuts.slow_intake(cut)) {
-            let (time, intake) = (at_least(bytes / rate), GigabitsPerSecond(8.0 * rate));
+        if let Some((host, rate)) = cx.cuts.host_of(cut).zip(cx.cuts.slow_receive_rate(cut)) {
+            let (time, receive_rate) = (at_least(bytes / rate), GigabitsPerSecond(8.0 * rate));
             self.raise(bytes / rate, || {
-                format!("host {host} must take in {size}, which takes {time} at its {intake}.")
+                format!(
+                    "host {host} must take in {size}, which takes {time} at its {receive_rate}."
+                )
             });
         }
     }
@@ -134,7 +138,7 @@ pub(super) fn iteration(
 ) -> Result<MinTime, Error> {
     let mut demand = Demand::default();
     let (mut count, mut sum_ns) = (0.0, 0.0);
-    cx.scene.records.messages.for_each(|message| {
+    cx.run_index.records.messages.for_each(|message| {
         if load.operation_of(message.id) == Some(0) {
             demand.add(cx, message);
             count += 1.0;
@@ -186,7 +190,7 @@ pub(super) fn iteration_among_jobs(cx: &Context, load: &Load) -> Result<Option<S
         _ => None,
     };
     let others =
-        cx.scene.summary.loads.iter().filter(|it| it.tag == load.tag && it.job != load.job);
+        cx.run_index.summary.loads.iter().filter(|it| it.tag == load.tag && it.job != load.job);
     let largest = others
         .filter(|it| size(it).is_some())
         .into_grouping_map_by(|it| it.job)
@@ -195,9 +199,9 @@ pub(super) fn iteration_among_jobs(cx: &Context, load: &Load) -> Result<Option<S
     if others.is_empty() {
         return Ok(None);
     }
-    let loads = Loads::of(cx.scene.summary);
+    let loads = Loads::of(cx.run_index.summary);
     let (mut own, mut shared) = (Demand::default(), Demand::default());
-    cx.scene.records.messages.for_each(|message| match loads.owner(message.id) {
+    cx.run_index.records.messages.for_each(|message| match loads.owner(message.id) {
         Some((owner, 0)) if owner.first_id == load.first_id => own.add(cx, message),
         Some((owner, 0)) if others.contains(&owner.first_id) => shared.add(cx, message),
         _ => {}
@@ -260,7 +264,7 @@ impl Read {
 /// For a percentile of the reads of `load`.
 pub(super) fn reads(cx: &Context, load: &Load, percent: f64) -> Result<MinTime, Error> {
     let mut reads = BTreeMap::<_, Read>::new();
-    cx.scene.records.messages.for_each(|message| {
+    cx.run_index.records.messages.for_each(|message| {
         let Some(number) = load.operation_of(message.id) else { return };
         let read = reads.entry(number).or_default();
         read.start_ns = read.start_ns.or(message.start_ns);
@@ -305,12 +309,12 @@ pub(super) fn reads(cx: &Context, load: &Load, percent: f64) -> Result<MinTime, 
                 at_least(time_ns)
             )
         });
-        if let Some((host, rate)) = cx.cuts.host_of(cut).zip(cx.cuts.slow_intake(cut)) {
+        if let Some((host, rate)) = cx.cuts.host_of(cut).zip(cx.cuts.slow_receive_rate(cut)) {
             let (time_ns, backlog) = longest_in_turn(&arrivals, rate);
-            let (time, intake) = (at_least(time_ns), GigabitsPerSecond(8.0 * rate));
+            let (time, receive_rate) = (at_least(time_ns), GigabitsPerSecond(8.0 * rate));
             least.raise(time_ns, || {
                 format!(
-                    "host {host} must take in {backlog}, and at its {intake} the slowest takes \
+                    "host {host} must take in {backlog}, and at its {receive_rate} the slowest takes \
                      {time}."
                 )
             });
@@ -344,7 +348,7 @@ fn longest_in_turn(arrivals: &[(u64, f64)], bytes_per_ns: f64) -> (f64, String) 
 /// For the last delivery of the messages with this `tag`, or of all.
 pub(super) fn last_delivery(cx: &Context, tag: Option<&str>) -> Result<MinTime, Error> {
     let (mut demand, mut least) = (Demand::default(), MinTime::default());
-    cx.scene.records.messages.for_each(|message| {
+    cx.run_index.records.messages.for_each(|message| {
         if tag.is_some_and(|tag| *message.tag != *tag) {
             return;
         }
@@ -361,14 +365,14 @@ pub(super) fn last_delivery(cx: &Context, tag: Option<&str>) -> Result<MinTime, 
     Ok(least)
 }
 
-/// The highest throughput, in Gb/s, of any connection of the messages with this `tag`, and what
+/// The highest throughput, in Gb/s, of any QP of the messages with this `tag`, and what
 /// sets it.
 pub(super) fn connection_rate(
     cx: &Context,
     tag: Option<&str>,
 ) -> Result<Option<(f64, String)>, Error> {
     let mut highest = (0.0, 0.0);
-    cx.scene.records.messages.for_each(|message| {
+    cx.run_index.records.messages.for_each(|message| {
         if tag.is_none_or(|tag| *message.tag == *tag) {
             let line_gbps = 8.0 * max_bytes_per_ns(cx, message.src, message.dst);
             let payload_gbps = line_gbps * message.bytes as f64 / cx.cuts.wire_bytes(message.bytes);

@@ -12,12 +12,12 @@ use fabric_records::{DropCause, DropRow, Error, Tier};
 use super::costs::{Costs, sample_by_weight};
 use super::failures::{describe, latest_fault};
 use super::headroom::headroom_shortfall;
-use super::pause_origins::{Origin, paused_by, slow_receiver};
+use super::pause_origins::{RootKind, paused_by, slow_receiver};
 use super::usage::{self, Query, Resource, Usage};
 use super::{Context, Miss};
 use crate::Metric;
-use crate::explain::blame::{Outbreak, Source};
-use crate::explain::scene::{End, Port, Span};
+use crate::explain::pause_trees::{PauseRoot, PauseTree};
+use crate::explain::run_index::{Port, PortKey, Span};
 use crate::phrases::{counted, percent};
 use crate::units::{Bytes, Nanos};
 use crate::verdict::Cause;
@@ -52,8 +52,8 @@ pub(super) fn costs(cx: &Context, miss: &Miss) -> Result<Costs, Error> {
         Metric::PeakQueue | Metric::PeakBuffer => findings.add_peak(cx, miss.requirement.metric)?,
         Metric::Overflow | Metric::Drops => findings.add_drops(cx, miss.requirement.metric)?,
         Metric::Deadlocks => {
-            for outbreak in cx.blame.outbreaks.iter().filter(|it| it.source == Source::Cycle) {
-                findings.add_pauses(cx, Some(outbreak), 1.0);
+            for tree in cx.pause_trees.trees.iter().filter(|it| it.root == PauseRoot::Cycle) {
+                findings.add_pauses(cx, Some(tree), 1.0);
             }
         }
         _ => findings.add_time_paused(cx, miss),
@@ -75,55 +75,61 @@ pub(super) fn costs(cx: &Context, miss: &Miss) -> Result<Costs, Error> {
 }
 
 impl Findings {
-    fn add_pauses(&mut self, cx: &Context, outbreak: Option<&Outbreak>, weight: f64) {
+    fn add_pauses(&mut self, cx: &Context, tree: Option<&PauseTree>, weight: f64) {
         let untraced = || "The pauses could not be traced to an origin.".to_owned();
-        let Some(outbreak) = outbreak else {
+        let Some(tree) = tree else {
             return self.costs.add(Cause::Unknown, weight, untraced);
         };
-        let (port, slowness) = match Origin::of(cx, outbreak) {
-            Origin::Other(cause, example) => return self.costs.add(cause, weight, || example),
-            Origin::Overload(port) => (Some(port), None),
-            Origin::SlowReceiver(_, slowness) => {
-                (cx.scene.link(outbreak.origin.0).map(|it| it.port), Some(slowness))
+        let (port, slowness) = match RootKind::of(cx, tree) {
+            RootKind::Other(cause, example) => return self.costs.add(cause, weight, || example),
+            RootKind::Overload(port) => (Some(port), None),
+            RootKind::SlowReceiver(_, slowness) => {
+                (cx.run_index.link(tree.origin.0).map(|it| it.port), Some(slowness))
             }
         };
-        let span = Span { until_ns: outbreak.source_until_ns, ..outbreak.span };
+        let span = Span { until_ns: tree.root_until_ns, ..tree.span };
         self.overloads.extend(port.map(|port| (Overload { port, span, slowness }, weight)));
     }
 
     fn add_time_paused(&mut self, cx: &Context, miss: &Miss) {
         let metric = miss.requirement.metric;
-        let mut by_outbreak = BTreeMap::new();
-        for (place, pause) in (0..).zip(&cx.scene.pauses) {
+        let mut by_tree = BTreeMap::new();
+        for (position, pause) in (0..).zip(&cx.run_index.pauses) {
             let length_ns = pause.span.length_ns() as f64;
             let weight = match metric {
                 Metric::LongestPause if length_ns < miss.figure => continue,
                 Metric::PauseFrames => cx.frames_in_pause(pause),
-                _ if miss.port.is_some_and(|port| port != pause.lane.0) => continue,
+                _ if miss.port.is_some_and(|port| port != pause.egress.0) => continue,
                 _ => length_ns,
             };
-            let outbreak = cx.blame.outbreak_of(place);
-            by_outbreak.entry(outbreak.map(|it| it.number)).or_insert((outbreak, 0.0)).1 += weight;
+            let tree = cx.pause_trees.tree_of(position);
+            by_tree.entry(tree.map(|it| it.number)).or_insert((tree, 0.0)).1 += weight;
         }
-        for (outbreak, weight) in by_outbreak.into_values() {
-            self.add_pauses(cx, outbreak, weight);
+        for (tree, weight) in by_tree.into_values() {
+            self.add_pauses(cx, tree, weight);
         }
     }
 
-    /// Adds the queue of `end` as it was at `at_ns`.
-    fn add_queue(&mut self, cx: &Context, (end, priority): (End, u8), at_ns: u64, weight: f64) {
-        let Some(link) = cx.scene.link(end) else { return };
+    /// Adds the queue of `port_key` as it was at `at_ns`.
+    fn add_queue(
+        &mut self,
+        cx: &Context,
+        (port_key, priority): (PortKey, u8),
+        at_ns: u64,
+        weight: f64,
+    ) {
+        let Some(link) = cx.run_index.link(port_key) else { return };
         // What is in the queue arrived within the time that the queue takes to drain.
         let interval_ns = cx.fabric.settings.records.queue_interval.as_nanos();
         let span =
             Span::at(at_ns).with_lead(link.time_for(link.row.peak_queue_bytes).max(interval_ns));
-        let pauses = paused_by(cx, (end, priority), span);
+        let pauses = paused_by(cx, (port_key, priority), span);
         let paused_ns = pauses.iter().map(|&(_, time_ns)| time_ns).sum::<u64>() as f64;
         if paused_ns > MIN_PAUSED_SHARE * span.length_ns() as f64 {
-            for (outbreak, time_ns) in pauses {
-                self.add_pauses(cx, outbreak, weight * time_ns as f64 / paused_ns);
+            for (tree, time_ns) in pauses {
+                self.add_pauses(cx, tree, weight * time_ns as f64 / paused_ns);
             }
-        } else if let Some((_, fault)) = cx.outages.during(end, span) {
+        } else if let Some((_, fault)) = cx.outages.during(port_key, span) {
             self.costs.add(Cause::Fault, weight, || describe(fault));
         } else {
             self.overloads.push((Overload { port: link.port, span, slowness: None }, weight));
@@ -131,7 +137,7 @@ impl Findings {
     }
 
     fn add_peak(&mut self, cx: &Context, metric: Metric) -> Result<(), Error> {
-        let records = cx.scene.records;
+        let records = cx.run_index.records;
         let is_switch =
             |node| records.nodes.iter().any(|it| it.node == node && it.tier != Tier::Host);
         let switches = records.nodes.iter().filter(|it| it.tier != Tier::Host);
@@ -153,14 +159,15 @@ impl Findings {
             }
         })?;
         for row in ports {
-            let (end, weight) = ((row.node, row.port), row.peak_queue_bytes as f64);
-            match (peaks[&end], cx.scene.link(end)) {
+            let (port_key, weight) = ((row.node, row.port), row.peak_queue_bytes as f64);
+            match (peaks[&port_key], cx.run_index.link(port_key)) {
                 (Some((_, at_ns, priority)), _) => {
-                    self.add_queue(cx, (end, priority), at_ns, weight)
+                    self.add_queue(cx, (port_key, priority), at_ns, weight)
                 }
                 // A queue that was too shallow to be sampled has no time, so the whole run is used.
                 (None, Some(link)) => {
-                    let span = Span { from_ns: 0, until_ns: cx.scene.summary.simulated_time_ns };
+                    let span =
+                        Span { from_ns: 0, until_ns: cx.run_index.summary.simulated_time_ns };
                     let slowness = slow_receiver(cx, row.peer).filter(|_| row.paused_ns > 0);
                     self.overloads.push((Overload { port: link.port, span, slowness }, weight));
                 }
@@ -171,7 +178,7 @@ impl Findings {
     }
 
     fn add_drops(&mut self, cx: &Context, metric: Metric) -> Result<(), Error> {
-        let drops = &cx.scene.summary.drops;
+        let drops = &cx.run_index.summary.drops;
         let counts = |cause| {
             metric == Metric::Drops || matches!(cause, DropCause::Overflow | DropCause::Lossy)
         };
@@ -179,7 +186,7 @@ impl Findings {
         let total = causes.map(|&cause| drops.of(cause)).fold(0, u64::saturating_add);
         let step = total.div_ceil(MAX_EXAMINED as u64).max(1);
         let (mut seen, mut sample) = (0, Vec::new());
-        cx.scene.records.drops.for_each(|drop| {
+        cx.run_index.records.drops.for_each(|drop| {
             if counts(drop.cause) {
                 if seen % step == step / 2 && sample.len() <= MAX_EXAMINED {
                     sample.push(drop.clone());
@@ -205,7 +212,7 @@ impl Findings {
             }),
             (DropCause::CrashedOrCut | DropCause::Ttl, _) => {
                 let at_port = cx.outages.during((node, port), Span::at(at_ns + 1).with_lead(2));
-                match at_port.map(|(_, fault)| fault).or(latest_fault(cx.scene, at_ns)) {
+                match at_port.map(|(_, fault)| fault).or(latest_fault(cx.run_index, at_ns)) {
                     Some(fault) => self.costs.add(Cause::Fault, 1.0, || describe(fault)),
                     None => self.costs.add(Cause::Unknown, 1.0, || {
                         "Packets ran out of hops, with no fault to explain it.".into()
@@ -214,20 +221,22 @@ impl Findings {
             }
             (DropCause::Watchdog, _) => self.add_queue(cx, ((node, port), priority), at_ns, 1.0),
             (DropCause::Overflow | DropCause::Lossy, slowness) => {
-                match (cx.scene.hang_of(node, Span::at(at_ns)), slowness) {
+                match (cx.run_index.hang_of(node, Span::at(at_ns)), slowness) {
                     (Some(fault), _) => self.costs.add(Cause::Fault, 1.0, || describe(fault)),
                     (None, Some(slowness)) => self.costs.add(Cause::SlowReceiver, 1.0, || slowness),
                     (None, None) => {
                         // The record may name the ingress port, and not the full one.
                         let when = Span::at(at_ns);
                         let deepest = cx
-                            .archive
+                            .row_source
                             .during(when, |it| it.depths.deepest(node, priority, when))?;
-                        let ports = cx.scene.records.ports.iter().filter(|it| it.node == node);
+                        let ports = cx.run_index.records.ports.iter().filter(|it| it.node == node);
                         let fullest =
                             || ports.max_by_key(|it| it.peak_queue_bytes).map(|it| (node, it.port));
-                        if let Some(end) = deepest.map(|(end, _)| end).or_else(fullest) {
-                            self.add_queue(cx, (end, priority), at_ns, 1.0);
+                        if let Some(port_key) =
+                            deepest.map(|(port_key, _)| port_key).or_else(fullest)
+                        {
+                            self.add_queue(cx, (port_key, priority), at_ns, 1.0);
                         }
                     }
                 }
@@ -241,7 +250,7 @@ impl Overload {
     /// `usages` are those of the port's link and then of the cut around it, if there is one.
     fn explain(&self, cx: &Context, usages: &[Usage]) -> (Cause, String) {
         let Self { port, span, .. } = *self;
-        let (end, link) = ((port.node, port.port), &usages[0]);
+        let (port_key, link) = ((port.node, port.port), &usages[0]);
         let total = link.total();
         if let Some((_, tag)) = &link.largest_other
             && (link.same_load.bytes as f64) < MIN_SHARE_OF_OVERLOAD * total.bytes as f64
@@ -256,7 +265,8 @@ impl Overload {
         if let Some(slowness) = &self.slowness {
             return (Cause::SlowReceiver, slowness.clone());
         }
-        let peak = Bytes(cx.scene.link(end).map_or(0, |it| it.row.peak_queue_bytes) as f64);
+        let peak =
+            Bytes(cx.run_index.link(port_key).map_or(0, |it| it.row.peak_queue_bytes) as f64);
         let cut = cx.cuts.around(port.node, port.peer).filter(|&cut| cx.cuts.links(cut).len() > 1);
         if let Some((cut, around)) = cut.zip(usages.get(1)) {
             let name = cx.cuts.name(cut);
@@ -270,14 +280,14 @@ impl Overload {
                     format!("{} The queue at {port} grew to {peak}.", loss.describe(cx, cut));
                 return (if is_full { Cause::Fault } else { Cause::Unknown }, example);
             }
-            let links = cx.cuts.bytes_per_ns(cut) / cx.bytes_per_ns(Resource::Link(end));
+            let links = cx.cuts.bytes_per_ns(cut) / cx.bytes_per_ns(Resource::Link(port_key));
             let mean_connections = around.total().connections as f64 / links;
             let is_uneven = match link.largest {
                 Some((_, src, dst)) => {
                     (mean_load <= MAX_MEAN_LOAD
                         || mean_connections <= MAX_MEAN_LOAD * total.connections as f64)
                         && total.connections > 1
-                        && cx.cuts.has_alternative(src, dst, end)
+                        && cx.cuts.has_alternative(src, dst, port_key)
                 }
                 None => {
                     mean_load <= MAX_MEAN_LOAD

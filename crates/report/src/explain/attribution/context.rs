@@ -8,16 +8,16 @@ use fabric_records::FaultRow;
 use super::cuts::{Cut, Cuts};
 use super::failures::{Outages, describe, span_of};
 use super::usage::Resource;
-use crate::explain::Inquiry;
-use crate::explain::archive::Archive;
-use crate::explain::blame::Blame;
-use crate::explain::scene::{Pause, Scene, Span};
+use crate::explain::Analysis;
+use crate::explain::pause_trees::PauseTrees;
+use crate::explain::row_source::RowSource;
+use crate::explain::run_index::{Pause, RunIndex, Span};
 use crate::phrases::{counted, percent};
 
 pub(super) struct Context<'a> {
-    pub scene: &'a Scene<'a>,
-    pub archive: &'a Archive<'a>,
-    pub blame: &'a Blame,
+    pub run_index: &'a RunIndex<'a>,
+    pub row_source: &'a RowSource<'a>,
+    pub pause_trees: &'a PauseTrees,
     pub fabric: &'a Fabric,
     pub cuts: Cuts<'a>,
     pub paths: Paths<'a>,
@@ -56,15 +56,15 @@ impl CapacityLoss<'_> {
 }
 
 impl<'a> Context<'a> {
-    pub fn new(inquiry: &'a Inquiry<'a>, fabric: &'a Fabric) -> Self {
+    pub fn new(analysis: &'a Analysis<'a>, fabric: &'a Fabric) -> Self {
         Self {
-            scene: inquiry.scene,
-            archive: inquiry.archive,
-            blame: inquiry.blame,
+            run_index: analysis.run_index,
+            row_source: analysis.row_source,
+            pause_trees: analysis.pause_trees,
             fabric,
             cuts: Cuts::of(fabric),
             paths: Paths::new(&fabric.topology),
-            outages: Outages::of(inquiry.scene),
+            outages: Outages::of(analysis.run_index),
         }
     }
 
@@ -88,9 +88,10 @@ impl<'a> Context<'a> {
     pub fn bytes_per_ns(&self, resource: Resource) -> f64 {
         match resource {
             Resource::Cut(cut) => self.cuts.bytes_per_ns(cut),
-            Resource::Link(end) => {
-                self.scene.link(end).map_or(f64::INFINITY, |it| it.row.rate_bps as f64 / 8e9)
-            }
+            Resource::Link(port_key) => self
+                .run_index
+                .link(port_key)
+                .map_or(f64::INFINITY, |it| it.row.rate_bps as f64 / 8e9),
         }
     }
 
@@ -98,8 +99,8 @@ impl<'a> Context<'a> {
     pub fn name(&self, resource: Resource) -> String {
         match resource {
             Resource::Cut(cut) => self.cuts.name(cut),
-            Resource::Link(end) => {
-                self.scene.link(end).map(|it| it.port.to_string()).unwrap_or_default()
+            Resource::Link(port_key) => {
+                self.run_index.link(port_key).map(|it| it.port.to_string()).unwrap_or_default()
             }
         }
     }
@@ -108,13 +109,15 @@ impl<'a> Context<'a> {
         if self.outages.is_empty() {
             return None;
         }
-        let outages =
-            self.cuts.links(cut).filter_map(|end| Some((end, self.outages.during(end, span)?)));
+        let outages = self
+            .cuts
+            .links(cut)
+            .filter_map(|port_key| Some((port_key, self.outages.during(port_key, span)?)));
         let outages = Vec::from_iter(outages);
         let &(_, (longest_ns, fault)) = outages.iter().max_by_key(|(_, (time_ns, _))| time_ns)?;
-        let lost = outages
-            .iter()
-            .map(|&(end, (time_ns, _))| time_ns as f64 * self.bytes_per_ns(Resource::Link(end)));
+        let lost = outages.iter().map(|&(port_key, (time_ns, _))| {
+            time_ns as f64 * self.bytes_per_ns(Resource::Link(port_key))
+        });
         Some(CapacityLoss {
             share: lost.sum::<f64>() / (self.cuts.bytes_per_ns(cut) * span.length_ns() as f64),
             is_total: outages.len() == self.cuts.links(cut).len(),
@@ -131,7 +134,7 @@ impl<'a> Context<'a> {
     pub fn frames_in_pause(&self, pause: &Pause) -> f64 {
         let pfc = &self.fabric.settings.pfc;
         let hold_ns =
-            f64::from(pfc.quanta) * 64.0 / self.bytes_per_ns(Resource::Link(pause.lane.0));
+            f64::from(pfc.quanta) * 64.0 / self.bytes_per_ns(Resource::Link(pause.egress.0));
         let repeats =
             if pfc.expires { pause.span.length_ns() as f64 / (hold_ns / 2.0) } else { 0.0 };
         1.0 + repeats.floor()

@@ -1,6 +1,6 @@
 //! Follows the critical path of an operation backwards from its last message.
 //!
-//! A message was delivered when it was because it waited behind an earlier one on its connection,
+//! A message was delivered when it was because it waited behind an earlier one on its QP,
 //! or because it started when it did. It started then because another message arrived, or because
 //! its rank was late. Following these links cuts the operation's time into transfers. Each transfer
 //! needs some time for serialisation and some for latency, and whatever is left is a wait.
@@ -13,10 +13,10 @@ use rustc_hash::FxHashMap;
 
 use super::Context;
 use super::costs::{Costs, sample_by_weight};
-use super::subjects::{Extent, Subject};
+use super::intervals::{IntervalKind, MeasuredInterval};
 use super::transfer::Transfer;
-use crate::explain::flows::{Flow, Flows};
-use crate::explain::scene::Span;
+use crate::explain::qps::{QpTraffic, Qps};
+use crate::explain::run_index::Span;
 use crate::measure::delivered_ns;
 use crate::units::{self, GigabitsPerSecond, Nanos};
 use crate::verdict::Cause;
@@ -26,7 +26,7 @@ const ROUNDING_NS: u64 = 2;
 /// A path with more waits than this is thinned to half as many, which bounds its memory.
 const MAX_WAITS_HELD: usize = 2048;
 
-/// The time of one subject, in nanoseconds.
+/// The time of one interval, in nanoseconds.
 #[derive(Default)]
 pub(super) struct CriticalPath {
     /// The time whose cause is plain without looking at any link.
@@ -55,34 +55,37 @@ enum Cursor {
     Done,
 }
 
-struct Walk<'a> {
+struct PathWalk<'a> {
     cx: &'a Context<'a>,
-    subject: &'a Subject,
+    interval: &'a MeasuredInterval,
     cursor: Cursor,
     remaining_ns: f64,
     path: CriticalPath,
 }
 
-/// The connections of one chapter, under both of their hosts.
-type ByHost<'a> = FxHashMap<u32, Vec<&'a Flow<'a>>>;
+/// The QPs of one chunk, under both of their hosts.
+type ByHost<'a> = FxHashMap<u32, Vec<&'a QpTraffic<'a>>>;
 
-/// The critical path of each of the `subjects`.
-pub(super) fn follow(cx: &Context, subjects: &[Subject]) -> Result<Vec<CriticalPath>, Error> {
-    let mut walks = Vec::from_iter(subjects.iter().map(|subject| Walk::new(cx, subject)));
-    let run = Span { from_ns: 0, until_ns: cx.scene.summary.simulated_time_ns };
-    for part in Vec::from_iter(cx.archive.by_chapter(run)).into_iter().rev() {
+/// The critical path of each of the `intervals`.
+pub(super) fn follow(
+    cx: &Context,
+    intervals: &[MeasuredInterval],
+) -> Result<Vec<CriticalPath>, Error> {
+    let mut walks = Vec::from_iter(intervals.iter().map(|interval| PathWalk::new(cx, interval)));
+    let run = Span { from_ns: 0, until_ns: cx.run_index.summary.simulated_time_ns };
+    for part in Vec::from_iter(cx.row_source.chunks_of(run)).into_iter().rev() {
         if !walks.iter().any(|walk| walk.is_due_in(part)) {
             continue;
         }
-        cx.archive.during(part, |evidence| {
-            let by_host = LazyCell::new(|| by_host(&evidence.flows));
+        cx.row_source.during(part, |indexed| {
+            let by_host = LazyCell::new(|| by_host(&indexed.qps));
             for walk in &mut walks {
-                // Every step goes back in time or along a connection. Damaged records may not.
-                let mut steps_left = 4 * cx.scene.records.messages.len() + 16;
+                // Every step goes back in time or along a QP. Damaged records may not.
+                let mut steps_left = 4 * cx.run_index.records.messages.len() + 16;
                 while walk.is_due_in(part) && steps_left > 0 {
                     steps_left -= 1;
                     walk.cursor = match std::mem::replace(&mut walk.cursor, Cursor::Done) {
-                        Cursor::Transfer(message) => walk.transfer(message, &evidence.flows),
+                        Cursor::Transfer(message) => walk.transfer(message, &indexed.qps),
                         Cursor::RankReady { message, at_ns, iterations_back } => {
                             walk.rank_ready(message, at_ns, iterations_back, &by_host)
                         }
@@ -98,49 +101,49 @@ pub(super) fn follow(cx: &Context, subjects: &[Subject]) -> Result<Vec<CriticalP
             }
         })?;
     }
-    Ok(walks.into_iter().map(Walk::finish).collect())
+    Ok(walks.into_iter().map(PathWalk::finish).collect())
 }
 
-fn by_host<'a>(flows: &'a Flows) -> ByHost<'a> {
+fn by_host<'a>(qps: &'a Qps) -> ByHost<'a> {
     let mut by_host = ByHost::default();
-    for flow in flows.all() {
-        for host in [flow.src, flow.messages[0].row.dst] {
-            by_host.entry(host).or_default().push(flow);
+    for qp in qps.all() {
+        for host in [qp.src, qp.messages[0].row.dst] {
+            by_host.entry(host).or_default().push(qp);
         }
     }
     by_host
 }
 
-/// The last message that `is_wanted` which these connections delivered within `span`, and when.
+/// The last message that `is_wanted` which these QPs delivered within `span`, and when.
 fn last_delivery<'a>(
-    flows: impl Iterator<Item = &'a Flow<'a>>,
+    qps: impl Iterator<Item = &'a QpTraffic<'a>>,
     span: Span,
     is_wanted: impl Fn(&MessageRow) -> bool,
 ) -> Option<(u64, &'a MessageRow)> {
-    let of_flow = |flow: &'a Flow| {
-        let open = flow.during(span);
+    let of_qp = |qp: &'a QpTraffic| {
+        let open = qp.during(span);
         let count =
             open.partition_point(|it| it.row.delivered_ns.is_some_and(|at| at <= span.until_ns));
         let row = open[..count].iter().rfind(|it| is_wanted(it.row))?.row;
         Some((delivered_ns(row).filter(|&at_ns| at_ns >= span.from_ns)?, row))
     };
-    flows.filter_map(of_flow).max_by_key(|&(at_ns, row)| (at_ns, row.id))
+    qps.filter_map(of_qp).max_by_key(|&(at_ns, row)| (at_ns, row.id))
 }
 
-impl<'a> Walk<'a> {
-    fn new(cx: &'a Context, subject: &'a Subject) -> Self {
+impl<'a> PathWalk<'a> {
+    fn new(cx: &'a Context, interval: &'a MeasuredInterval) -> Self {
         let mut walk = Self {
             cx,
-            subject,
-            cursor: Cursor::Transfer(subject.last.clone()),
-            remaining_ns: subject.time_ns,
+            interval,
+            cursor: Cursor::Transfer(interval.last.clone()),
+            remaining_ns: interval.time_ns,
             path: CriticalPath::default(),
         };
-        if subject.extent == Extent::Acknowledged
+        if interval.interval_kind == IntervalKind::Acknowledged
             && let Some((from_ns, until_ns)) =
-                delivered_ns(&subject.last).zip(subject.last.acked_ns)
+                delivered_ns(&interval.last).zip(interval.last.acked_ns)
         {
-            let mut ack = Transfer::of(cx, &subject.last, Span { from_ns, until_ns });
+            let mut ack = Transfer::of(cx, &interval.last, Span { from_ns, until_ns });
             ack.is_ack = true;
             ack.serialisation_ns = 0.0;
             ack.latency_ns = ack.round_trip_ns - ack.latency_ns;
@@ -172,24 +175,24 @@ impl<'a> Walk<'a> {
         self.path.costs.add(cause, time_ns, example);
     }
 
-    fn transfer(&mut self, message: MessageRow, flows: &Flows) -> Cursor {
-        let flow = message.connection.and_then(|number| flows.numbered(number));
-        let Some((flow, start_ns)) = flow.zip(message.start_ns) else { return Cursor::Done };
+    fn transfer(&mut self, message: MessageRow, qps: &Qps) -> Cursor {
+        let qp = message.connection.and_then(|number| qps.numbered(number));
+        let Some((qp, start_ns)) = qp.zip(message.start_ns) else { return Cursor::Done };
         let until_ns =
-            delivered_ns(&message).unwrap_or(start_ns.saturating_add(self.subject.time_ns as u64));
+            delivered_ns(&message).unwrap_or(start_ns.saturating_add(self.interval.time_ns as u64));
         let mut wait = Transfer::of(self.cx, &message, Span { from_ns: start_ns, until_ns });
-        if flows.certain_until_ns.is_some() {
-            wait.path.clone_from(&flow.path);
+        if qps.certain_until_ns.is_some() {
+            wait.path.clone_from(&qp.path);
         }
-        let place = flow.messages.partition_point(|it| it.row.sequence < message.sequence);
-        let before = flow.messages[..place].last().map(|it| it.row);
-        let unhindered_ns = start_ns + wait.latency_ns as u64;
+        let position = qp.messages.partition_point(|it| it.row.sequence < message.sequence);
+        let before = qp.messages[..position].last().map(|it| it.row);
+        let unqueued_ns = start_ns + wait.latency_ns as u64;
         // A message of another load has no critical path that leads to this one's start. Waiting
         // behind it is part of this transfer, and its bytes are found on the links.
         let before =
-            before.filter(|row| self.subject.tag.as_ref().is_none_or(|own| *own == row.tag));
+            before.filter(|row| self.interval.tag.as_ref().is_none_or(|own| *own == row.tag));
         let blocker = before.and_then(|row| Some((row, delivered_ns(row)?)));
-        match blocker.filter(|&(_, at_ns)| at_ns > unhindered_ns && at_ns <= until_ns) {
+        match blocker.filter(|&(_, at_ns)| at_ns > unqueued_ns && at_ns <= until_ns) {
             Some((blocker, at_ns)) => {
                 wait.span.from_ns = at_ns;
                 wait.latency_ns = 0.0;
@@ -205,7 +208,7 @@ impl<'a> Walk<'a> {
 
     fn add_transfer(&mut self, wait: Transfer) {
         let length_ns = wait.span.length_ns() as f64;
-        // The walk may end partway through a transfer that began before the subject did.
+        // The walk may end partway through a transfer that began before the interval did.
         let part = (self.remaining_ns / length_ns).min(1.0);
         let MessageRow { src, dst, bytes, .. } = wait.message;
         let size = units::Bytes(bytes as f64);
@@ -246,10 +249,10 @@ impl<'a> Walk<'a> {
         let Some((load, job, iteration)) = self.cx.job_of(message.id) else { return Cursor::Done };
         let around =
             Span { from_ns: at_ns.saturating_sub(ROUNDING_NS), until_ns: at_ns + ROUNDING_NS };
-        let is_arrival = |flow: &&Flow| flow.src != message.src;
-        let flows = by_host.get(&message.src).into_iter().flatten().copied().filter(is_arrival);
+        let is_arrival = |qp: &&QpTraffic| qp.src != message.src;
+        let qps = by_host.get(&message.src).into_iter().flatten().copied().filter(is_arrival);
         if let Some((_, trigger)) =
-            last_delivery(flows, around, |row| self.cx.job_of(row.id).is_some())
+            last_delivery(qps, around, |row| self.cx.job_of(row.id).is_some())
         {
             return Cursor::Transfer(trigger.clone());
         }
@@ -260,7 +263,7 @@ impl<'a> Walk<'a> {
         Cursor::RankReady { message, at_ns, iterations_back: iterations_back + 1 }
     }
 
-    /// What follows the start of a message that waited behind no other on its connection.
+    /// What follows the start of a message that waited behind no other on its QP.
     fn started(&mut self, message: MessageRow, at_ns: u64) -> Cursor {
         let host = message.src;
         if self.cx.job_of(message.id).is_some() {
@@ -278,7 +281,7 @@ impl<'a> Walk<'a> {
     /// Ends the walk at a message whose start the scenario fixes. The time before that start counts
     /// only for a metric that is measured from the beginning of the run.
     fn started_by_load(&mut self, host: u32, start_ns: u64) -> Cursor {
-        if self.subject.extent == Extent::Run {
+        if self.interval.interval_kind == IntervalKind::Run {
             self.spend(Cause::LateStart, start_ns as f64, || {
                 format!(
                     "The run ends with traffic that the scenario starts only at {}, from host \
@@ -293,9 +296,9 @@ impl<'a> Walk<'a> {
     /// The records do not say what a message of a flow file waited for. It is taken to be the last
     /// delivery to or from its sender, and any long gap after that is left unexplained.
     fn dependency(&mut self, host: u32, start_ns: u64, searched: Span, by_host: &ByHost) -> Cursor {
-        let flows = by_host.get(&host).into_iter().flatten().copied();
+        let qps = by_host.get(&host).into_iter().flatten().copied();
         let is_listed = |row: &MessageRow| self.cx.is_listed(row.id);
-        let Some((at_ns, trigger)) = last_delivery(flows, searched, is_listed) else {
+        let Some((at_ns, trigger)) = last_delivery(qps, searched, is_listed) else {
             return match searched.from_ns.checked_sub(1) {
                 Some(at_ns) => Cursor::Dependency { host, start_ns, at_ns },
                 None => self.scheduled(host, start_ns),
@@ -308,7 +311,7 @@ impl<'a> Walk<'a> {
             self.spend(Cause::Latency, gap_ns as f64, || {
                 format!("Host {host} waits {gap} to learn that a message was delivered.")
             });
-        } else if self.subject.late_starts.contains(&(host, start_ns)) {
+        } else if self.interval.late_starts.contains(&(host, start_ns)) {
             return self.scheduled(host, start_ns);
         } else {
             self.spend(Cause::Unknown, gap_ns as f64, || {
@@ -322,7 +325,7 @@ impl<'a> Walk<'a> {
 
     /// Ends the walk at a message that started when its file said.
     fn scheduled(&mut self, host: u32, start_ns: u64) -> Cursor {
-        if self.subject.late_starts.contains(&(host, start_ns)) {
+        if self.interval.late_starts.contains(&(host, start_ns)) {
             self.spend(Cause::Straggler, start_ns as f64, || {
                 format!(
                     "Host {host} first sends at {}, long after most others.",
@@ -343,7 +346,7 @@ impl<'a> Walk<'a> {
         });
         // All ranks compute for as long, so that is no part of an iteration's time.
         let compute_ns = if iteration > 0 { job.compute.as_nanos() } else { 0 };
-        if self.subject.extent == Extent::Run {
+        if self.interval.interval_kind == IntervalKind::Run {
             self.spend(Cause::Unknown, compute_ns as f64, || {
                 format!("Ranks compute for {} between iterations.", Nanos::from(compute_ns))
             });

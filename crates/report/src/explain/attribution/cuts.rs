@@ -11,7 +11,7 @@ use fabric_model::ids::NodeId;
 use fabric_model::topology::{Tier, Topology};
 use smallvec::SmallVec;
 
-use crate::explain::scene::End;
+use crate::explain::run_index::PortKey;
 
 /// Hosts, leaves and pods.
 const LEVELS: usize = 3;
@@ -28,7 +28,7 @@ struct Zone {
     /// Its host or its first switch.
     node: u32,
     /// The links at its edge: the end inside the zone, and the end outside.
-    edge: Vec<(End, End)>,
+    edge: Vec<(PortKey, PortKey)>,
     bytes_per_ns: f64,
     min_delay_ns: f64,
 }
@@ -62,8 +62,9 @@ impl<'a> Cuts<'a> {
         };
         for level in 0..LEVELS {
             for node in topology.nodes() {
-                let founder = if level == 0 { Tier::Host } else { Tier::Leaf };
-                if topology.tier(node) == founder && cuts.zones_of[node.index()][level].is_none() {
+                let first_node = if level == 0 { Tier::Host } else { Tier::Leaf };
+                if topology.tier(node) == first_node && cuts.zones_of[node.index()][level].is_none()
+                {
                     cuts.add_zone(node, level);
                 }
             }
@@ -71,8 +72,8 @@ impl<'a> Cuts<'a> {
         cuts
     }
 
-    /// Grows a zone outwards from `founder`, and notes the links at which it ends.
-    fn add_zone(&mut self, founder: NodeId, level: usize) {
+    /// Grows a zone outwards from `first_node`, and notes the links at which it ends.
+    fn add_zone(&mut self, first_node: NodeId, level: usize) {
         let topology = &self.fabric.topology;
         let belongs = |node| match topology.tier(node) {
             Tier::Host => level > 0 && topology.ports(node).len() == 1,
@@ -82,13 +83,13 @@ impl<'a> Cuts<'a> {
         let number = Some(self.zones.len() as u32);
         let mut zone = Zone {
             level,
-            node: founder.0,
+            node: first_node.0,
             edge: Vec::new(),
             bytes_per_ns: 0.0,
             min_delay_ns: f64::INFINITY,
         };
-        self.zones_of[founder.index()][level] = number;
-        let mut pending = vec![founder];
+        self.zones_of[first_node.index()][level] = number;
+        let mut pending = vec![first_node];
         while let Some(node) = pending.pop() {
             for (port, link) in (1..).zip(topology.ports(node)) {
                 let peer_zone = &mut self.zones_of[link.peer.index()][level];
@@ -135,7 +136,7 @@ impl<'a> Cuts<'a> {
     }
 
     /// The ports by which traffic crosses the cut.
-    pub fn links(&self, cut: Cut) -> impl ExactSizeIterator<Item = End> {
+    pub fn links(&self, cut: Cut) -> impl ExactSizeIterator<Item = PortKey> {
         let edge = self.zones[cut.zone as usize].edge.iter();
         edge.map(move |&(inside, outside)| if cut.is_inbound { outside } else { inside })
     }
@@ -157,10 +158,10 @@ impl<'a> Cuts<'a> {
     }
 
     /// How fast the host behind the cut takes data in, if that is slower than its links.
-    pub fn slow_intake(&self, cut: Cut) -> Option<f64> {
+    pub fn slow_receive_rate(&self, cut: Cut) -> Option<f64> {
         let host = self.host_of(cut).filter(|_| cut.is_inbound)?;
         let rate = self.fabric.settings.nic.receive_rate(NodeId(host))?;
-        Some(rate.as_bps() / 8e9).filter(|&intake| intake < self.bytes_per_ns(cut))
+        Some(rate.as_bps() / 8e9).filter(|&receive_rate| receive_rate < self.bytes_per_ns(cut))
     }
 
     /// "the link into host 3", "the 16 links out of leaf 130".
@@ -169,8 +170,8 @@ impl<'a> Cuts<'a> {
         let links =
             if edge.len() == 1 { "link".to_owned() } else { format!("{} links", edge.len()) };
         let direction = if cut.is_inbound { "into" } else { "out of" };
-        let place = ["host", "leaf", "the pod of leaf"][*level];
-        format!("the {links} {direction} {place} {node}")
+        let position = ["host", "leaf", "the pod of leaf"][*level];
+        format!("the {links} {direction} {position} {node}")
     }
 
     /// The least that a message of this size takes of a link, with its packets' headers.
@@ -192,14 +193,14 @@ impl<'a> Cuts<'a> {
 
     /// Whether routing could have taken traffic from `src` to `dst` past `link`, by a path that is
     /// no longer.
-    pub fn has_alternative(&self, src: u32, dst: u32, link: End) -> bool {
+    pub fn has_alternative(&self, src: u32, dst: u32, link: PortKey) -> bool {
         let topology = &self.fabric.topology;
         let shortest = hop_count(topology, src, dst, None);
         shortest.is_some() && hop_count(topology, src, dst, Some(link)) == shortest
     }
 }
 
-fn hop_count(topology: &Topology, src: u32, dst: u32, avoided: Option<End>) -> Option<u32> {
+fn hop_count(topology: &Topology, src: u32, dst: u32, avoided: Option<PortKey>) -> Option<u32> {
     let mut is_seen = vec![false; topology.node_count()];
     *is_seen.get_mut(src as usize)? = true;
     let mut pending = VecDeque::from([(NodeId(src), 1)]);

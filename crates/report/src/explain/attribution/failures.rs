@@ -5,21 +5,21 @@ use rustc_hash::FxHashMap;
 
 use super::Context;
 use super::headroom::{HeadroomShortfall, headroom_shortfall};
-use crate::explain::scene::{End, Scene, Span};
+use crate::explain::run_index::{PortKey, RunIndex, Span};
 use crate::units::Nanos;
 
 /// The faults that stop each port from sending.
-pub(super) struct Outages<'a>(FxHashMap<End, Vec<&'a FaultRow>>);
+pub(super) struct Outages<'a>(FxHashMap<PortKey, Vec<&'a FaultRow>>);
 
 impl<'a> Outages<'a> {
-    pub fn of(scene: &Scene<'a>) -> Self {
+    pub fn of(run_index: &RunIndex<'a>) -> Self {
         let mut by_node = FxHashMap::<_, Vec<_>>::default();
         // A storm is seen in the pauses that it causes.
-        for fault in scene.records.faults.iter().filter(|it| it.kind != FaultKind::PauseStorm) {
+        for fault in run_index.records.faults.iter().filter(|it| it.kind != FaultKind::PauseStorm) {
             by_node.entry(fault.a).or_default().push(fault);
         }
         let mut by_port = FxHashMap::<_, Vec<_>>::default();
-        for link in &scene.records.ports {
+        for link in &run_index.records.ports {
             for &fault in by_node.get(&link.node).into_iter().flatten() {
                 if fault.b.is_none_or(|it| it == link.peer)
                     && fault.port.is_none_or(|it| it == link.port)
@@ -33,9 +33,9 @@ impl<'a> Outages<'a> {
     }
 
     /// For how much of `span` a port was out of service, and the fault that did most of that.
-    pub fn during(&self, end: End, span: Span) -> Option<(u64, &'a FaultRow)> {
+    pub fn during(&self, port_key: PortKey, span: Span) -> Option<(u64, &'a FaultRow)> {
         let overlaps =
-            self.0.get(&end)?.iter().map(|&fault| (span_of(fault).overlap_ns(span), fault));
+            self.0.get(&port_key)?.iter().map(|&fault| (span_of(fault).overlap_ns(span), fault));
         let total_ns = overlaps.clone().map(|(time_ns, _)| time_ns).fold(0, u64::saturating_add);
         let (_, fault) = overlaps.max_by_key(|&(time_ns, _)| time_ns)?;
         (total_ns > 0).then_some((total_ns.min(span.length_ns()), fault))
@@ -66,8 +66,8 @@ pub(super) fn describe(fault: &FaultRow) -> String {
 }
 
 /// The last fault to begin by `at_ns`.
-pub(super) fn latest_fault<'a>(scene: &Scene<'a>, at_ns: u64) -> Option<&'a FaultRow> {
-    scene.faults_during(Span { from_ns: 0, until_ns: at_ns }).max_by_key(|fault| fault.from_ns)
+pub(super) fn latest_fault<'a>(run_index: &RunIndex<'a>, at_ns: u64) -> Option<&'a FaultRow> {
+    run_index.faults_during(Span { from_ns: 0, until_ns: at_ns }).max_by_key(|fault| fault.from_ns)
 }
 
 /// The packets between two hosts that were dropped during some interval.
@@ -89,14 +89,16 @@ pub(super) struct Losses {
 
 /// The losses, in both directions, between each of these pairs of hosts during its interval.
 pub(super) fn losses(cx: &Context, questions: &[((u32, u32), Span)]) -> Result<Vec<Losses>, Error> {
-    let mut askers = FxHashMap::<_, Vec<_>>::default();
+    let mut queries_by_key = FxHashMap::<_, Vec<_>>::default();
     for (number, &((a, b), _)) in questions.iter().enumerate() {
-        askers.entry((a.min(b), a.max(b))).or_default().push(number);
+        queries_by_key.entry((a.min(b), a.max(b))).or_default().push(number);
     }
     let mut all = vec![Losses::default(); questions.len()];
-    cx.scene.records.drops.for_each(|drop| {
-        for &number in
-            askers.get(&(drop.src.min(drop.dst), drop.src.max(drop.dst))).into_iter().flatten()
+    cx.run_index.records.drops.for_each(|drop| {
+        for &number in queries_by_key
+            .get(&(drop.src.min(drop.dst), drop.src.max(drop.dst)))
+            .into_iter()
+            .flatten()
         {
             if questions[number].1.touches(Span::at(drop.at_ns)) {
                 let losses = &mut all[number];

@@ -10,7 +10,7 @@ use fabric_model::settings::Headroom;
 use fabric_records::{DropCause, DropRow, Tier};
 
 use super::Context;
-use crate::explain::scene::{Port, Span};
+use crate::explain::run_index::{Port, Span};
 use crate::units::Bytes;
 
 /// An ingress port whose headroom is less than what can arrive after it has sent XOFF.
@@ -27,12 +27,12 @@ pub(super) fn headroom_shortfall(cx: &Context, drop: &DropRow) -> Option<Headroo
     let (settings, topology) = (&cx.fabric.settings, &cx.fabric.topology);
     if drop.cause != DropCause::Overflow
         || settings.switch.headroom == Headroom::Auto
-        || cx.scene.hang_of(drop.node, Span::at(drop.at_ns)).is_some()
+        || cx.run_index.hang_of(drop.node, Span::at(drop.at_ns)).is_some()
         || drop.node as usize >= topology.node_count()
     {
         return None;
     }
-    let port = cx.scene.link((drop.node, drop.port))?.port;
+    let port = cx.run_index.link((drop.node, drop.port))?.port;
     let cable =
         topology.ports(NodeId(drop.node)).get(usize::from(drop.port).checked_sub(1)?)?.cable;
     let [given_bytes, needed_bytes] = [settings.switch.headroom, Headroom::Auto]

@@ -8,13 +8,13 @@ use fabric_model::schemes::AnyScheme;
 use fabric_model::settings::Balance;
 use fabric_records::DropCause;
 
-use super::bottleneck::Inspection;
+use super::bottleneck::BottleneckAnalysis;
 use super::costs::Costs;
 use super::failures::{Losses, describe, latest_fault};
 use super::pause_origins::{of_transfer, slow_receiver};
 use super::transfer::Transfer;
 use super::usage::Resource;
-use crate::explain::scene::Port;
+use crate::explain::run_index::Port;
 use crate::measure::delivered_ns;
 use crate::phrases::counted;
 use crate::units::{Bytes, Nanos};
@@ -27,14 +27,14 @@ const ROUND_TRIPS_PER_LOSS: f64 = 2.0;
 const MIN_PAUSED_SHARE: f64 = 1.0 / 3.0;
 
 /// Adds the idle time to the `costs` that the bottleneck explains.
-pub(super) fn add(inspection: &Inspection, losses: Losses, costs: &mut Costs) {
-    let Inspection { cx, transfer, .. } = *inspection;
+pub(super) fn add(analysis: &BottleneckAnalysis, losses: Losses, costs: &mut Costs) {
+    let BottleneckAnalysis { cx, transfer, .. } = *analysis;
     let idle_ns = |costs: &Costs| transfer.excess_ns() - costs.total();
-    add_recovery(inspection, losses, idle_ns(costs), costs);
+    add_recovery(analysis, losses, idle_ns(costs), costs);
 
     let (src, dst) = transfer.hosts();
     if !transfer.is_ack {
-        add_blocked_acks(inspection, idle_ns(costs), costs);
+        add_blocked_acks(analysis, idle_ns(costs), costs);
     }
     if cx.fabric.needs.granting.is_some() && transfer.latency_ns > 0.0 && !transfer.is_ack {
         let round_trip_ns = transfer.round_trip_ns;
@@ -48,31 +48,31 @@ pub(super) fn add(inspection: &Inspection, losses: Losses, costs: &mut Costs) {
 
     let idle_ns = idle_ns(costs);
     let by_amount = |a: &Cause, b: &Cause| costs.amount(*a).total_cmp(&costs.amount(*b));
-    let hindrance = [Cause::Pauses, Cause::SlowReceiver].into_iter().max_by(by_amount);
-    if let Some(cause) = hindrance.filter(|&it| costs.amount(it) >= idle_ns * MIN_PAUSED_SHARE) {
+    let stall = [Cause::Pauses, Cause::SlowReceiver].into_iter().max_by(by_amount);
+    if let Some(cause) = stall.filter(|&it| costs.amount(it) >= idle_ns * MIN_PAUSED_SHARE) {
         let example = costs.example(cause).to_owned();
         return costs.add(cause, idle_ns, || example);
     }
-    let (cause, example) = blame_for_idle_links(inspection);
+    let (cause, example) = cause_of_idle_links(analysis);
     costs.add(cause, idle_ns, || example);
 }
 
 /// A sender with a window stops when a storm or a frozen node pauses the last link of its ACKs.
-fn add_blocked_acks(inspection: &Inspection, idle_ns: f64, costs: &mut Costs) {
-    let Inspection { cx, transfer, .. } = *inspection;
+fn add_blocked_acks(analysis: &BottleneckAnalysis, idle_ns: f64, costs: &mut Costs) {
+    let BottleneckAnalysis { cx, transfer, .. } = *analysis;
     let (src, dst) = transfer.hosts();
     let acks = Transfer { is_ack: true, ..transfer.clone() };
     let into_sender = cx.cuts.between(dst, src).into_iter().find(|cut| cut.is_inbound);
-    if let Some(end) = into_sender.and_then(|cut| cx.cuts.links(cut).next()) {
-        let paused = of_transfer(cx, &acks, end, |_| true);
+    if let Some(port_key) = into_sender.and_then(|cut| cx.cuts.links(cut).next()) {
+        let paused = of_transfer(cx, &acks, port_key, |_| true);
         costs.add(Cause::Fault, paused.amount(Cause::Fault).min(idle_ns), || {
             format!("ACKs could not reach host {src}. {}", paused.example(Cause::Fault))
         });
     }
 }
 
-fn add_recovery(inspection: &Inspection, losses: Losses, idle_ns: f64, costs: &mut Costs) {
-    let Inspection { cx, transfer, .. } = *inspection;
+fn add_recovery(analysis: &BottleneckAnalysis, losses: Losses, idle_ns: f64, costs: &mut Costs) {
+    let BottleneckAnalysis { cx, transfer, .. } = *analysis;
     let Some((at_ns, node, first_cause)) = losses.first else { return };
     let count = losses.to_faults + losses.to_headroom + losses.to_overflow + losses.to_watchdog;
     let timeout_ns = cx.fabric.settings.nic.rto.as_nanos();
@@ -93,7 +93,7 @@ fn add_recovery(inspection: &Inspection, losses: Losses, idle_ns: f64, costs: &m
         )
     };
     let share = |packets| recovery_ns * packets as f64 / count as f64;
-    costs.add(Cause::Fault, share(losses.to_faults), || match latest_fault(cx.scene, at_ns) {
+    costs.add(Cause::Fault, share(losses.to_faults), || match latest_fault(cx.run_index, at_ns) {
         Some(fault) if first_cause != DropCause::LinkError => {
             format!("{} {}", describe(fault), lost(losses.to_faults, "on failed links or nodes"))
         }
@@ -134,21 +134,21 @@ fn unexplained(transfer: &Transfer, why: &str) -> (Cause, String) {
     (Cause::Unknown, example)
 }
 
-/// After a fault, and with flowlets, the records do not show which links a connection took. A deep
+/// After a fault, and with flowlets, the records do not show which links a QP took. A deep
 /// queue on one link of a cut then shows that the links were not all free. Returns `None` if there
 /// is no such doubt.
-fn blame_for_unseen_links(inspection: &Inspection) -> Option<(Cause, String)> {
-    let Inspection { cx, transfer, .. } = *inspection;
+fn cause_on_unseen_links(analysis: &BottleneckAnalysis) -> Option<(Cause, String)> {
+    let BottleneckAnalysis { cx, transfer, .. } = *analysis;
     let unknown = |why| unexplained(transfer, why);
-    for occupancy in &inspection.occupancies {
+    for occupancy in &analysis.occupancies {
         let Resource::Cut(cut) = occupancy.resource else { continue };
         if cx.cuts.links(cut).len() < 2 {
             continue;
         }
         let queue = transfer.queues_in_cuts.iter().find(|(known, ..)| *known == cut);
         let is_paused = |port: Port| {
-            let lane = ((port.node, port.port), transfer.message.priority);
-            !cx.scene.pauses_during(lane, transfer.span).is_empty()
+            let egress = ((port.node, port.port), transfer.message.priority);
+            !cx.run_index.pauses_during(egress, transfer.span).is_empty()
         };
         let is_flowlet = cx.fabric.settings.routing.balance == Balance::Flowlet;
         if is_flowlet && queue.is_some_and(|&(_, port, _)| is_paused(port)) {
@@ -167,8 +167,8 @@ fn blame_for_unseen_links(inspection: &Inspection) -> Option<(Cause, String)> {
                 return Some(unknown("and a fault has changed its path"));
             }
             (_, Some(queue)) if is_flowlet => {
-                let mean = inspection.share_of_time(occupancy.total_ns());
-                let cause = if occupancy.total_ns() < inspection.length_ns() / 2.0 {
+                let mean = analysis.share_of_time(occupancy.total_ns());
+                let cause = if occupancy.total_ns() < analysis.length_ns() / 2.0 {
                     Cause::PathCollisions
                 } else {
                     Cause::Unknown
@@ -188,14 +188,14 @@ fn blame_for_unseen_links(inspection: &Inspection) -> Option<(Cause, String)> {
     None
 }
 
-fn blame_for_idle_links(inspection: &Inspection) -> (Cause, String) {
-    let Inspection { cx, transfer, .. } = *inspection;
+fn cause_of_idle_links(analysis: &BottleneckAnalysis) -> (Cause, String) {
+    let BottleneckAnalysis { cx, transfer, .. } = *analysis;
     let (src, dst) = transfer.hosts();
     let unknown = |why| unexplained(transfer, why);
-    if let Some(blame) = blame_for_unseen_links(inspection) {
-        return blame;
+    if let Some(found) = cause_on_unseen_links(analysis) {
+        return found;
     }
-    let Some(bottleneck) = inspection.bottleneck() else {
+    let Some(bottleneck) = analysis.bottleneck() else {
         return unknown("and its path is not known");
     };
     if transfer.is_ack || delivered_ns(&transfer.message).is_none() {
@@ -207,9 +207,9 @@ fn blame_for_idle_links(inspection: &Inspection) -> (Cause, String) {
     let example = format!(
         "Host {src} had data for host {dst} for {}, but the scheme held it back: even the fullest \
          part of its path, {}, was in use for only {} of that time.",
-        Nanos(inspection.length_ns()),
+        Nanos(analysis.length_ns()),
         cx.name(bottleneck.resource),
-        inspection.share_of_time(bottleneck.total_ns())
+        analysis.share_of_time(bottleneck.total_ns())
     );
     (Cause::CongestionControl, example)
 }

@@ -2,7 +2,7 @@
 //!
 //! For a metric of time or bandwidth:
 //!
-//! 1. `subjects` chooses the reads, iterations or messages that decide the metric.
+//! 1. `intervals` chooses the reads, iterations or messages that decide the metric.
 //! 2. `critical_path` cuts their time into transfers and the waits for late ranks.
 //! 3. `usage` measures the traffic that each transfer met, on its links and on its `cuts`.
 //! 4. `bottleneck` and `idle` divide what each transfer waited among the causes.
@@ -21,30 +21,30 @@ mod cuts;
 mod failures;
 mod headroom;
 mod idle;
+mod intervals;
 mod pause_origins;
-mod subjects;
 mod transfer;
 mod usage;
 
 use fabric_records::{Error, LoadKind};
 
-use super::Inquiry;
-use super::scene::{End, Span};
+use super::Analysis;
+use super::run_index::{PortKey, Span};
 use crate::phrases::{capitalised, percent};
 use crate::units::Nanos;
 use crate::verdict::{Bound, Cause, Diagnoses, Diagnosis, allowed_share};
 use crate::{Figure, Metric, Metrics, Provenances, Requirement, Setup};
-use bottleneck::Inspection;
+use bottleneck::BottleneckAnalysis;
 use bounds::MinTime;
 use context::Context;
 use costs::{Costs, sample_by_weight};
-use subjects::Subject;
+use intervals::MeasuredInterval;
 use usage::Query;
 
 /// The most transfers whose links are examined for one requirement.
 const MAX_TRANSFERS: usize = 64;
 /// A packet of a transfer may be dropped this many round trips before the transfer reaches the head
-/// of its connection, because packets are still in flight then.
+/// of its QP, because packets are still in flight then.
 const ROUND_TRIPS_IN_FLIGHT: f64 = 16.0;
 
 /// Line rate may exceed what the bound proves by this share of the time without being corrected.
@@ -60,7 +60,7 @@ pub(crate) struct Miss<'a> {
     /// The tag of the load that has the figure.
     tag: Option<&'a str>,
     /// The port that has the figure.
-    port: Option<End>,
+    port: Option<PortKey>,
     /// The group of hosts that has the figure, if the flows with that tag form several.
     host_group: Option<u32>,
 }
@@ -86,7 +86,7 @@ impl<'a> Miss<'a> {
 }
 
 /// What was measured for one missed requirement.
-struct Analysis {
+struct Breakdown {
     costs: Costs,
     /// What the costs are parts of, as in "the time of the iterations that fall short".
     whole: String,
@@ -96,16 +96,16 @@ struct Analysis {
 
 /// Diagnoses each of the `misses`.
 pub(super) fn diagnose(
-    inquiry: &Inquiry,
+    analysis: &Analysis,
     setup: &Setup,
     misses: &[Miss],
 ) -> Result<Diagnoses, Error> {
     if misses.is_empty() {
         return Ok(Diagnoses::new());
     }
-    let cx = &Context::new(inquiry, &setup.fabric);
-    inquiry.archive.each(misses, |miss| {
-        let Analysis { costs, whole, bound } = analyse(cx, miss)?;
+    let cx = &Context::new(analysis, &setup.fabric);
+    analysis.row_source.each(misses, |miss| {
+        let Breakdown { costs, whole, bound } = analyse(cx, miss)?;
         let cause_shares = costs.shares();
         let cause = Cause::main(&cause_shares, miss.requirement, miss.figure);
         let allowed = allowed_share(miss.requirement, miss.figure);
@@ -128,7 +128,7 @@ pub(super) fn diagnose(
             ),
             None => "The records show nothing that explains it.".to_owned(),
         };
-        let seed = cx.scene.summary.seed;
+        let seed = cx.run_index.summary.seed;
         let best_possible =
             bound.map(|(figure, reason)| Bound { figure: Figure(figure), seed, reason });
         Ok((miss.requirement.clone(), Diagnosis { cause, evidence, cause_shares, best_possible }))
@@ -152,43 +152,43 @@ fn lead_in(cause: Cause) -> &'static str {
     }
 }
 
-fn analyse(cx: &Context, miss: &Miss) -> Result<Analysis, Error> {
+fn analyse(cx: &Context, miss: &Miss) -> Result<Breakdown, Error> {
     use Metric::*;
-    let unbounded = |costs, whole: &str| Analysis { costs, whole: whole.to_owned(), bound: None };
+    let unbounded = |costs, whole: &str| Breakdown { costs, whole: whole.to_owned(), bound: None };
     let of_fabric = |whole| Ok(unbounded(congestion::costs(cx, miss)?, whole));
     match miss.requirement.metric {
         ReadP50 | ReadP99 | ReadMax | CollectiveTime | BusBandwidth | BusBandwidthMin => {
             of_operations(cx, miss)
         }
         LastDelivery => {
-            let subjects = subjects::whole_run(cx, miss)?;
+            let intervals = intervals::whole_run(cx, miss)?;
             let least = bounds::last_delivery(cx, miss.requirement.load.as_deref())?;
-            let costs = with_line_rate(time_shares(cx, &subjects)?, &least, miss.figure);
-            let whole = time_of(&subjects, "the run");
-            Ok(Analysis { costs, whole, bound: Some((least.time_ns(), least.reason)) })
+            let costs = with_line_rate(time_shares(cx, &intervals)?, &least, miss.figure);
+            let whole = time_of(&intervals, "the run");
+            Ok(Breakdown { costs, whole, bound: Some((least.time_ns(), least.reason)) })
         }
         SlowdownP50 | SlowdownP99 => {
-            let subjects = subjects::near_slowdown(cx, miss)?;
-            let mut costs = message_time_shares(cx, &subjects)?;
+            let intervals = intervals::near_slowdown(cx, miss)?;
+            let mut costs = message_time_shares(cx, &intervals)?;
             // A slowdown is relative to the time alone, which already includes the latency.
-            let included = miss.figure.recip() - serialisation_share(cx, &subjects);
+            let included = miss.figure.recip() - serialisation_share(cx, &intervals);
             let latency = costs.take(Cause::Latency, included);
             costs.add(Cause::LineRate, latency, || {
                 "Even alone, a message has a slowdown of 1.".to_owned()
             });
-            Ok(unbounded(costs, &time_of(&subjects, "a message with about that slowdown")))
+            Ok(unbounded(costs, &time_of(&intervals, "a message with about that slowdown")))
         }
-        Throughput => Ok(Analysis {
-            costs: message_time_shares(cx, &subjects::busy_time(cx, miss.tag, miss.host_group)?)?,
+        Throughput => Ok(Breakdown {
+            costs: message_time_shares(cx, &intervals::busy_time(cx, miss.tag, miss.host_group)?)?,
             whole: "the time for which its connections had data to send".to_owned(),
             bound: bounds::connection_rate(cx, miss.tag)?,
         }),
         VictimShare => {
-            let costs = message_time_shares(cx, &subjects::busy_time(cx, Some("victim"), None)?)?;
+            let costs = message_time_shares(cx, &intervals::busy_time(cx, Some("victim"), None)?)?;
             Ok(unbounded(costs, "the time for which the victims had data to send"))
         }
         Undelivered => {
-            let costs = time_shares(cx, &subjects::undelivered(cx, miss)?)?;
+            let costs = time_shares(cx, &intervals::undelivered(cx, miss)?)?;
             Ok(unbounded(costs, "the time for which undelivered messages were held up"))
         }
         Fairness | FairnessMin => of_fairness(cx, miss),
@@ -202,39 +202,39 @@ fn analyse(cx: &Context, miss: &Miss) -> Result<Analysis, Error> {
     }
 }
 
-/// [`time_shares`] for subjects that are single messages.
-fn message_time_shares(cx: &Context, subjects: &[Subject]) -> Result<Costs, Error> {
-    let mut shares = time_shares(cx, subjects)?;
+/// [`time_shares`] for intervals that are single messages.
+fn message_time_shares(cx: &Context, intervals: &[MeasuredInterval]) -> Result<Costs, Error> {
+    let mut shares = time_shares(cx, intervals)?;
     // Messages that share a link which is mostly idle overlap only because they are slow.
     let is_mostly_idle = shares.amount(Cause::CongestionControl) > MOSTLY_IDLE;
     let least = if is_mostly_idle { Cause::CongestionControl } else { Cause::Pauses };
-    discount_knock_on(&mut shares, serialisation_share(cx, subjects), least);
+    discount_knock_on(&mut shares, serialisation_share(cx, intervals), least);
     Ok(shares)
 }
 
 /// The share of the time of single messages that sending their own bytes takes.
-fn serialisation_share(cx: &Context, subjects: &[Subject]) -> f64 {
-    let weighted = |it: &Subject| {
+fn serialisation_share(cx: &Context, intervals: &[MeasuredInterval]) -> f64 {
+    let weighted = |it: &MeasuredInterval| {
         let alone = transfer::Transfer::of(cx, &it.last, Span::at(0));
         it.weight * alone.serialisation_ns / it.time_ns.max(1.0)
     };
-    let total_weight: f64 = subjects.iter().map(|it| it.weight).sum();
-    subjects.iter().map(weighted).sum::<f64>() / total_weight
+    let total_weight: f64 = intervals.iter().map(|it| it.weight).sum();
+    intervals.iter().map(weighted).sum::<f64>() / total_weight
 }
 
-fn of_operations(cx: &Context, miss: &Miss) -> Result<Analysis, Error> {
+fn of_operations(cx: &Context, miss: &Miss) -> Result<Breakdown, Error> {
     let metric = miss.requirement.metric;
-    let Some((load, subjects)) = subjects::operations(cx, miss)? else {
-        return Ok(Analysis { costs: Costs::default(), whole: String::new(), bound: None });
+    let Some((load, intervals)) = intervals::operations(cx, miss)? else {
+        return Ok(Breakdown { costs: Costs::default(), whole: String::new(), bound: None });
     };
-    let bound = || match subjects::read_percentile(metric) {
+    let bound = || match intervals::read_percentile(metric) {
         Some(percent) => bounds::reads(cx, load, percent),
         None => {
             let needs_first_alone = load.operations == 1 || metric == Metric::BusBandwidthMin;
             bounds::iteration(cx, load, needs_first_alone)
         }
     };
-    let (least, costs) = cx.archive.both(bound, || time_shares(cx, &subjects));
+    let (least, costs) = cx.row_source.both(bound, || time_shares(cx, &intervals));
     let (least, mut costs) = (least?, costs?);
     let noun = if load.kind == LoadKind::Reads { "such a read" } else { "an iteration" };
     // A bus bandwidth and a time are inversely proportional, so one function converts both ways.
@@ -246,11 +246,11 @@ fn of_operations(cx: &Context, miss: &Miss) -> Result<Analysis, Error> {
     };
     // Only a surplus over the job's own bound is worth another pass over the messages.
     let has_surplus =
-        costs.amount(Cause::LineRate) > least.line_rate_ns / mean_time_ns(&subjects) + MIN_SURPLUS;
+        costs.amount(Cause::LineRate) > least.line_rate_ns / mean_time_ns(&intervals) + MIN_SURPLUS;
     if load.kind != LoadKind::Reads && has_surplus {
         let shared = bounds::iteration_among_jobs(cx, load)?;
         let needed_ns = shared.as_ref().map_or(0.0, |it| it.time_ns).max(least.line_rate_ns);
-        let [own, needed] = [least.line_rate_ns, needed_ns].map(|it| it / mean_time_ns(&subjects));
+        let [own, needed] = [least.line_rate_ns, needed_ns].map(|it| it / mean_time_ns(&intervals));
         discount_knock_on(&mut costs, needed, Cause::Latency);
         // Jobs with one tag are measured as one load, but each is other traffic to the rest.
         if let Some(shared) = shared {
@@ -259,7 +259,7 @@ fn of_operations(cx: &Context, miss: &Miss) -> Result<Analysis, Error> {
             costs.add(Cause::OtherTraffic, of_other_jobs, || shared.reason);
         }
     } else {
-        discount_knock_on(&mut costs, least.line_rate_ns / mean_time_ns(&subjects), Cause::Pauses);
+        discount_knock_on(&mut costs, least.line_rate_ns / mean_time_ns(&intervals), Cause::Pauses);
     }
     let costs = with_line_rate(costs, &least, convert(miss.figure));
     let bound = (least.time_ns() > 1.0).then(|| (convert(least.time_ns()), least.reason));
@@ -267,14 +267,14 @@ fn of_operations(cx: &Context, miss: &Miss) -> Result<Analysis, Error> {
         LoadKind::Reads if miss.figure.is_finite() => {
             format!("the {} that {noun} takes", Nanos(miss.figure))
         }
-        _ => time_of(&subjects, noun),
+        _ => time_of(&intervals, noun),
     };
-    Ok(Analysis { costs, whole, bound })
+    Ok(Breakdown { costs, whole, bound })
 }
 
 /// Unfairness is what the slowest messages of an incast lose and the fastest do not.
-fn of_fairness(cx: &Context, miss: &Miss) -> Result<Analysis, Error> {
-    let [slow, fast] = subjects::unfair_incast(cx, miss)?;
+fn of_fairness(cx: &Context, miss: &Miss) -> Result<Breakdown, Error> {
+    let [slow, fast] = intervals::unfair_incast(cx, miss)?;
     let whole =
         "the time by which the slowest senders of the least fair incast lag the fastest".to_owned();
     let sizes = || slow.iter().chain(&fast).map(|it| it.last.bytes);
@@ -289,20 +289,20 @@ fn of_fairness(cx: &Context, miss: &Miss) -> Result<Analysis, Error> {
             costs.take(cause, share * mean_time_ns(&fast));
         }
     }
-    Ok(Analysis { costs, whole, bound: None })
+    Ok(Breakdown { costs, whole, bound: None })
 }
 
-fn mean_time_ns(subjects: &[Subject]) -> f64 {
-    let weight: f64 = subjects.iter().map(|it| it.weight).sum();
-    subjects.iter().map(|it| it.time_ns * (it.weight / weight)).sum()
+fn mean_time_ns(intervals: &[MeasuredInterval]) -> f64 {
+    let weight: f64 = intervals.iter().map(|it| it.weight).sum();
+    intervals.iter().map(|it| it.time_ns * (it.weight / weight)).sum()
 }
 
 /// "the 57 ms that an iteration takes".
-fn time_of(subjects: &[Subject], noun: &str) -> String {
-    if subjects.iter().any(|it| crate::measure::delivered_ns(&it.last).is_none()) {
+fn time_of(intervals: &[MeasuredInterval], noun: &str) -> String {
+    if intervals.iter().any(|it| crate::measure::delivered_ns(&it.last).is_none()) {
         return "the time for which messages that were never delivered were held up".to_owned();
     }
-    format!("the {} that {noun} takes", Nanos(mean_time_ns(subjects)))
+    format!("the {} that {noun} takes", Nanos(mean_time_ns(intervals)))
 }
 
 /// A hold-up lets work pile up, and transfers that would have overlapped then follow each other, so
@@ -334,27 +334,27 @@ fn with_line_rate(mut shares: Costs, least: &MinTime, time_ns: f64) -> Costs {
     raised
 }
 
-/// How the time of the `subjects` divides among the causes, out of 1.
-fn time_shares(cx: &Context, subjects: &[Subject]) -> Result<Costs, Error> {
-    let total_weight: f64 = subjects.iter().map(|it| it.weight).sum();
+/// How the time of the `intervals` divides among the causes, out of 1.
+fn time_shares(cx: &Context, intervals: &[MeasuredInterval]) -> Result<Costs, Error> {
+    let total_weight: f64 = intervals.iter().map(|it| it.weight).sum();
     let mut shares = Costs::default();
     let mut waits = Vec::new();
-    for (subject, path) in subjects.iter().zip(critical_path::follow(cx, subjects)?) {
-        let share_per_ns = subject.weight / total_weight / subject.time_ns.max(1.0);
+    for (interval, path) in intervals.iter().zip(critical_path::follow(cx, intervals)?) {
+        let share_per_ns = interval.weight / total_weight / interval.time_ns.max(1.0);
         shares.add_scaled(&path.costs, share_per_ns);
         waits.extend(
-            path.waits.into_iter().map(|(it, time_ns)| ((subject, it), time_ns * share_per_ns)),
+            path.waits.into_iter().map(|(it, time_ns)| ((interval, it), time_ns * share_per_ns)),
         );
     }
     let mut waits = sample_by_weight(waits, MAX_TRANSFERS);
     transfer::find_queues(cx, waits.iter_mut().map(|((_, transfer), _)| transfer).collect())?;
 
     let (mut queries, mut pairs) = (Vec::new(), Vec::new());
-    for ((subject, transfer), _) in &waits {
+    for ((interval, transfer), _) in &waits {
         queries.push(Query {
             span: transfer.span,
             resources: bottleneck::resources(cx, transfer),
-            tag: subject.tag.as_deref(),
+            tag: interval.tag.as_deref(),
             except: Some(&transfer.message),
         });
         let lead_ns = (ROUND_TRIPS_IN_FLIGHT * transfer.round_trip_ns) as u64;
@@ -364,10 +364,10 @@ fn time_shares(cx: &Context, subjects: &[Subject]) -> Result<Costs, Error> {
     }
     let usages = usage::measure(cx, &queries)?;
     let losses = failures::losses(cx, &pairs)?;
-    for ((((subject, transfer), share), usages), losses) in waits.iter().zip(&usages).zip(losses) {
-        let inspection = Inspection::new(cx, transfer, subject.extent, usages);
-        let mut costs = inspection.costs();
-        idle::add(&inspection, losses, &mut costs);
+    for ((((interval, transfer), share), usages), losses) in waits.iter().zip(&usages).zip(losses) {
+        let analysis = BottleneckAnalysis::new(cx, transfer, interval.interval_kind, usages);
+        let mut costs = analysis.costs();
+        idle::add(&analysis, losses, &mut costs);
         shares.add_scaled(&costs, share / costs.total());
     }
     Ok(shares)

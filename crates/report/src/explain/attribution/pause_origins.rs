@@ -8,13 +8,13 @@ use super::Context;
 use super::costs::Costs;
 use super::failures::{describe, latest_fault};
 use super::transfer::Transfer;
-use crate::explain::blame::{Outbreak, Source};
-use crate::explain::scene::{End, Lane, Port, Span};
+use crate::explain::pause_trees::{PauseRoot, PauseTree};
+use crate::explain::run_index::{EgressQueue, Port, PortKey, Span};
 use crate::units::{GigabitsPerSecond, Nanos};
 use crate::verdict::Cause;
 
 /// What an episode of pauses began with.
-pub(super) enum Origin {
+pub(super) enum RootKind {
     /// More came for this port than its link carries.
     Overload(Port),
     /// This host takes data in slowly. The sentence says how slowly.
@@ -23,28 +23,28 @@ pub(super) enum Origin {
     Other(Cause, String),
 }
 
-impl Origin {
-    pub fn of(cx: &Context, outbreak: &Outbreak) -> Self {
+impl RootKind {
+    pub fn of(cx: &Context, tree: &PauseTree) -> Self {
         let untraced =
             || Self::Other(Cause::Unknown, "The pauses could not be traced to an origin.".into());
-        let Some(port) = cx.scene.link(outbreak.origin.0).map(|link| link.port) else {
+        let Some(port) = cx.run_index.link(tree.origin.0).map(|link| link.port) else {
             return untraced();
         };
-        match outbreak.source {
-            Source::Queue(_) => Self::Overload(port),
-            Source::Cycle => {
-                let at = Nanos::from(outbreak.span.from_ns);
+        match tree.root {
+            PauseRoot::Queue(_) => Self::Overload(port),
+            PauseRoot::Cycle => {
+                let at = Nanos::from(tree.span.from_ns);
                 let deadlock = format!(
                     "At {at}, paused ports began to wait for each other in a cycle through {port}."
                 );
-                match latest_fault(cx.scene, outbreak.span.from_ns) {
+                match latest_fault(cx.run_index, tree.span.from_ns) {
                     Some(fault) => {
                         Self::Other(Cause::Fault, format!("{} {deadlock}", describe(fault)))
                     }
                     None => Self::Other(Cause::Pauses, deadlock),
                 }
             }
-            Source::Peer(_) => match cx.scene.hang_of(port.peer, outbreak.span) {
+            PauseRoot::Peer(_) => match cx.run_index.hang_of(port.peer, tree.span) {
                 Some(fault) => Self::Other(Cause::Fault, describe(fault)),
                 None if port.peer_tier == Tier::Host => slow_receiver(cx, port.peer)
                     .map_or_else(untraced, |it| Self::SlowReceiver(port.peer, it)),
@@ -60,37 +60,39 @@ pub(super) fn slow_receiver(cx: &Context, host: u32) -> Option<String> {
     Some(format!("Host {host} takes data in at only {}.", GigabitsPerSecond(rate.as_bps() / 1e9)))
 }
 
-/// For how long `lane` was paused during `span` by each episode. `None` stands for the pauses that
-/// could not be traced.
+/// For how long `egress` was paused during `span` by each episode. `None` stands for the pauses
+/// that could not be traced.
 pub(super) fn paused_by<'a>(
     cx: &Context<'a>,
-    lane: Lane,
+    egress: EgressQueue,
     span: Span,
-) -> Vec<(Option<&'a Outbreak>, u64)> {
-    let mut by_outbreak = BTreeMap::new();
-    for &place in cx.scene.pauses_during(lane, span) {
-        let outbreak = cx.blame.outbreak_of(place);
-        let (_, time_ns) = by_outbreak.entry(outbreak.map(|it| it.number)).or_insert((outbreak, 0));
-        *time_ns += cx.scene.pause(place).span.overlap_ns(span);
+) -> Vec<(Option<&'a PauseTree>, u64)> {
+    let mut by_tree = BTreeMap::new();
+    for &position in cx.run_index.pauses_during(egress, span) {
+        let tree = cx.pause_trees.tree_of(position);
+        let (_, time_ns) = by_tree.entry(tree.map(|it| it.number)).or_insert((tree, 0));
+        *time_ns += cx.run_index.pause(position).span.overlap_ns(span);
     }
-    by_outbreak.into_values().collect()
+    by_tree.into_values().collect()
 }
 
-/// The time for which `end` was paused during a transfer. Pauses that began at a port for which
-/// `is_own` holds are left out: they only move the queue of the transfer's own bottleneck upstream.
+/// The time for which `port_key` was paused during a transfer. Pauses that began at a port for
+/// which `is_own` holds are left out: they only move the queue of the transfer's own bottleneck
+/// upstream.
 pub(super) fn of_transfer(
     cx: &Context,
     transfer: &Transfer,
-    end: End,
+    port_key: PortKey,
     is_own: impl Fn(Port) -> bool,
 ) -> Costs {
     let message = &transfer.message;
     let ack_priority = cx.fabric.settings.nic.ack_priority.filter(|_| transfer.is_ack);
     let priority = ack_priority.map_or(message.priority, u8::from);
     let mut costs = Costs::default();
-    for (outbreak, time_ns) in paused_by(cx, (end, priority), transfer.span) {
+    for (tree, time_ns) in paused_by(cx, (port_key, priority), transfer.span) {
         let held_up = |origin: String| {
-            let port = cx.scene.link(end).map(|link| link.port.to_string()).unwrap_or_default();
+            let port =
+                cx.run_index.link(port_key).map(|link| link.port.to_string()).unwrap_or_default();
             format!(
                 "On the way from host {} to host {}, {port} was paused for {} out of {}. {origin}",
                 message.src,
@@ -100,12 +102,12 @@ pub(super) fn of_transfer(
             )
         };
         let time_ns = time_ns as f64;
-        match outbreak.map(|outbreak| Origin::of(cx, outbreak)) {
-            Some(Origin::Overload(port)) if is_own(port) => {}
-            Some(Origin::Overload(port)) => costs.add(Cause::Pauses, time_ns, || {
+        match tree.map(|tree| RootKind::of(cx, tree)) {
+            Some(RootKind::Overload(port)) if is_own(port) => {}
+            Some(RootKind::Overload(port)) => costs.add(Cause::Pauses, time_ns, || {
                 held_up(format!("The pauses began at {port}, which this traffic does not cross."))
             }),
-            Some(Origin::SlowReceiver(host, slowness)) => {
+            Some(RootKind::SlowReceiver(host, slowness)) => {
                 let job = cx.job_of(message.id);
                 if [message.src, message.dst].contains(&host)
                     || job.is_some_and(|(load, ..)| load.hosts.iter().any(|it| it.0 == host))
@@ -119,7 +121,7 @@ pub(super) fn of_transfer(
                     });
                 }
             }
-            Some(Origin::Other(cause, origin)) => costs.add(cause, time_ns, || held_up(origin)),
+            Some(RootKind::Other(cause, origin)) => costs.add(cause, time_ns, || held_up(origin)),
             None => costs.add(Cause::Unknown, time_ns, || {
                 held_up("The pauses could not be traced to an origin.".into())
             }),

@@ -8,17 +8,17 @@ use smallvec::SmallVec;
 use super::Context;
 use super::cuts::Cut;
 use crate::explain::depths::Depths;
-use crate::explain::scene::{End, Port, Span};
+use crate::explain::run_index::{Port, PortKey, Span};
 use crate::measure::delivered_ns;
 
 /// The time for which one message was on a critical path.
 #[derive(Clone)]
 pub(super) struct Transfer {
     pub message: MessageRow,
-    /// From when the message reached the head of its connection until it was delivered.
+    /// From when the message reached the head of its QP until it was delivered.
     pub span: Span,
     /// The ports that it left by. Empty if switches choose paths at random.
-    pub path: SmallVec<[End; 6]>,
+    pub path: SmallVec<[PortKey; 6]>,
     pub serialisation_ns: f64,
     /// Zero if it followed straight behind another message.
     pub latency_ns: f64,
@@ -92,8 +92,9 @@ impl Transfer {
     fn note_queues(&mut self, cx: &Context, depths: &Depths, part: Span) {
         let (src, dst) = self.hosts();
         let priority = self.message.priority;
-        let queue_at = |end| {
-            let (link, depth) = (cx.scene.link(end)?, depths.depth((end, priority), part));
+        let queue_at = |port_key| {
+            let (link, depth) =
+                (cx.run_index.link(port_key)?, depths.depth((port_key, priority), part));
             (depth > 0).then(|| (link.port, depth, link.time_for(depth) as f64))
         };
         let mut on_the_way = Vec::from_iter(self.path.iter().copied().filter_map(queue_at));
@@ -125,15 +126,15 @@ impl Transfer {
 /// Fills in the queues that each of the `transfers` met.
 pub(super) fn find_queues(cx: &Context, mut transfers: Vec<&mut Transfer>) -> Result<(), Error> {
     let Some(all) = transfers.iter().map(|it| it.span).reduce(Span::hull) else { return Ok(()) };
-    for part in cx.archive.by_chapter(all) {
+    for part in cx.row_source.chunks_of(all) {
         if !transfers.iter().any(|it| it.span.touches(part)) {
             continue;
         }
-        cx.archive.during(part, |evidence| {
+        cx.row_source.during(part, |indexed| {
             for transfer in transfers.iter_mut().filter(|it| it.span.touches(part)) {
                 let from_ns = part.from_ns.max(transfer.span.from_ns);
                 let until_ns = part.until_ns.min(transfer.span.until_ns);
-                transfer.note_queues(cx, &evidence.depths, Span { from_ns, until_ns });
+                transfer.note_queues(cx, &indexed.depths, Span { from_ns, until_ns });
             }
         })?;
     }

@@ -1,7 +1,7 @@
 //! How much traffic crossed some links during some intervals.
 //!
 //! The records have no packets, so a message is taken to move at an even pace from when it reaches
-//! the head of its connection until it is delivered. Sums are whole numbers, so the result does not
+//! the head of its QP until it is delivered. Sums are whole numbers, so the result does not
 //! depend on the order of the work, or on whether the tables are streamed.
 
 use std::sync::Arc;
@@ -13,8 +13,8 @@ use smallvec::SmallVec;
 
 use super::Context;
 use super::cuts::Cut;
-use crate::explain::flows::Flow;
-use crate::explain::scene::{End, Span};
+use crate::explain::qps::QpTraffic;
+use crate::explain::run_index::{PortKey, Span};
 use crate::measure::delivered_ns;
 
 /// Each task has sums of its own, so their number is limited.
@@ -23,7 +23,7 @@ const MAX_TASKS: usize = 64;
 /// Something with a capacity that traffic shares.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Resource {
-    Link(End),
+    Link(PortKey),
     Cut(Cut),
 }
 
@@ -33,7 +33,7 @@ pub(super) struct Query<'a> {
     pub resources: Vec<Resource>,
     /// The tag of the load that is asked about. `None` counts all traffic as one load.
     pub tag: Option<&'a str>,
-    /// A message to leave out, because the caller knows exactly what it sent. Its connection is not
+    /// A message to leave out, because the caller knows exactly what it sent. Its QP is not
     /// counted either.
     pub except: Option<&'a MessageRow>,
 }
@@ -88,10 +88,10 @@ pub(super) fn measure(cx: &Context, queries: &[Query]) -> Result<Vec<Vec<Usage>>
         sums.iter_mut().flatten().zip(more.iter().flatten()).for_each(|(sum, more)| sum.add(more));
         sums
     };
-    let mut askers = FxHashMap::<Resource, Vec<(usize, usize)>>::default();
+    let mut queries_by_key = FxHashMap::<Resource, Vec<(usize, usize)>>::default();
     for (number, query) in queries.iter().enumerate() {
         for (slot, &resource) in query.resources.iter().enumerate() {
-            askers.entry(resource).or_default().push((number, slot));
+            queries_by_key.entry(resource).or_default().push((number, slot));
         }
     }
     let mut sums = empty();
@@ -99,53 +99,55 @@ pub(super) fn measure(cx: &Context, queries: &[Query]) -> Result<Vec<Vec<Usage>>
         return Ok(sums);
     };
 
-    // For each connection, the last delivery among the messages of earlier chapters.
+    // For each QP, the last delivery among the messages of earlier chunks.
     let mut earlier_ns = Vec::new();
-    for part in cx.archive.by_chapter(Span { from_ns: 0, until_ns }) {
-        // Each message is counted in the chapter in which it ends.
+    for part in cx.row_source.chunks_of(Span { from_ns: 0, until_ns }) {
+        // Each message is counted in the chunk in which it ends.
         let ends = Span {
             until_ns: if part.until_ns == until_ns { u64::MAX } else { part.until_ns },
             ..part
         };
-        let more = cx.archive.during(part, |evidence| {
-            let flows = evidence.flows.all();
-            earlier_ns.resize(flows.len(), 0);
-            let add_flow = |mut sums: Vec<Vec<Usage>>, (flow, earlier_ns): (&Flow, &mut u64)| {
-                let cuts = cx.cuts.between(flow.src, flow.messages[0].row.dst);
-                let links = flow.path.iter().copied().map(Resource::Link);
+        let more = cx.row_source.during(part, |indexed| {
+            let qps = indexed.qps.all();
+            earlier_ns.resize(qps.len(), 0);
+            let add_qp = |mut sums: Vec<Vec<Usage>>, (qp, earlier_ns): (&QpTraffic, &mut u64)| {
+                let cuts = cx.cuts.between(qp.src, qp.messages[0].row.dst);
+                let links = qp.path.iter().copied().map(Resource::Link);
                 let resources = links.chain(cuts.into_iter().map(Resource::Cut));
-                let asked = resources.filter_map(|resource| askers.get(&resource)).flatten();
+                let asked =
+                    resources.filter_map(|resource| queries_by_key.get(&resource)).flatten();
                 let is_relevant =
-                    |&(number, _): &(usize, usize)| queries[number].span.touches(flow.life());
+                    |&(number, _): &(usize, usize)| queries[number].span.touches(qp.life());
                 let mut asked: SmallVec<[_; 16]> = asked.copied().filter(is_relevant).collect();
                 asked.sort_unstable();
                 for slots in asked.chunk_by(|a, b| a.0 == b.0) {
-                    let usage = usage_of(cx, flow, &queries[slots[0].0], ends, *earlier_ns);
+                    let usage = usage_of(cx, qp, &queries[slots[0].0], ends, *earlier_ns);
                     slots.iter().for_each(|&(number, slot)| sums[number][slot].add(&usage));
                 }
-                let ended = flow.messages.partition_point(|it| it.span.until_ns <= ends.until_ns);
-                let last_ns = flow.messages[..ended].last().and_then(|it| delivered_ns(it.row));
+                let ended = qp.messages.partition_point(|it| it.span.until_ns <= ends.until_ns);
+                let last_ns = qp.messages[..ended].last().and_then(|it| delivered_ns(it.row));
                 *earlier_ns = last_ns.unwrap_or(0).max(*earlier_ns);
                 sums
             };
-            let flows_per_task = flows.len().div_ceil(MAX_TASKS).max(1);
-            let work = flows.par_iter().zip(&mut earlier_ns).with_min_len(flows_per_task);
-            work.fold(empty, add_flow).reduce(empty, merge)
+            let qps_per_task = qps.len().div_ceil(MAX_TASKS).max(1);
+            let work = qps.par_iter().zip(&mut earlier_ns).with_min_len(qps_per_task);
+            work.fold(empty, add_qp).reduce(empty, merge)
         })?;
         sums = merge(sums, more);
     }
     Ok(sums)
 }
 
-/// What one connection sent during the query's interval, in the messages that end within `ends`.
-fn usage_of(cx: &Context, flow: &Flow, query: &Query, ends: Span, earlier_ns: u64) -> Usage {
+/// What one QP sent during the query's interval, in the messages that end within `ends`.
+fn usage_of(cx: &Context, qp: &QpTraffic, query: &Query, ends: Span, earlier_ns: u64) -> Usage {
     let mut usage = Usage::default();
     let from_ns = query.span.from_ns.max(ends.from_ns);
-    let first = flow.messages.partition_point(|it| it.span.until_ns < from_ns);
-    let is_counted = query.except.is_none_or(|it| it.connection != Some(flow.number));
+    let first = qp.messages.partition_point(|it| it.span.until_ns < from_ns);
+    let is_counted = query.except.is_none_or(|it| it.connection != Some(qp.number));
     let mut largest_other: Option<(u64, &MessageRow)> = None;
-    for (place, message) in flow.messages.iter().enumerate().skip(first) {
-        let before = place.checked_sub(1).and_then(|place| delivered_ns(flow.messages[place].row));
+    for (position, message) in qp.messages.iter().enumerate().skip(first) {
+        let before =
+            position.checked_sub(1).and_then(|position| delivered_ns(qp.messages[position].row));
         let before_ns = before.unwrap_or(0).max(earlier_ns);
         let head_ns = message.span.from_ns.max(before_ns);
         if head_ns >= query.span.until_ns || message.span.until_ns > ends.until_ns {
@@ -164,7 +166,7 @@ fn usage_of(cx: &Context, flow: &Flow, query: &Query, ends: Span, earlier_ns: u6
             length_ns => service.overlap_ns(query.span) as f64 / length_ns as f64,
         };
         let bytes = (cx.cuts.wire_bytes(row.bytes) * share) as u64;
-        // A connection is counted with its first message in the interval.
+        // A QP is counted with its first message in the interval.
         let volume =
             Volume { bytes, connections: u64::from(is_counted && before_ns <= query.span.from_ns) };
         usage.largest = usage.largest.max(Some((bytes, row.src, row.dst)));

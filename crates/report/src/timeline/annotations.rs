@@ -3,19 +3,20 @@
 use fabric_records::{self as rows, Error, FaultKind, FaultRow, Records, Summary, WatchdogRow};
 use serde::Serialize;
 
-use super::map::Map;
+use super::layout::FabricLayout;
 use crate::units::Timestamp;
 
 /// Of faults, and again of watchdogs' reports, only the first are drawn.
 const MAX_SHOWN: usize = 24;
 
 #[derive(Clone, Debug, Serialize)]
-pub struct Incident {
+pub struct Annotation {
     kind: Kind,
     pub from_ns: u64,
     pub until_ns: u64,
     /// In a cycle, each waits for the next.
-    places: Vec<usize>,
+    #[serde(rename = "places")]
+    groups: Vec<usize>,
     text: String,
 }
 
@@ -28,33 +29,37 @@ enum Kind {
 }
 
 /// In order of their beginnings.
-pub fn of(summary: &Summary, records: &Records, map: &Map) -> Result<Vec<Incident>, Error> {
+pub fn of(
+    summary: &Summary,
+    records: &Records,
+    layout: &FabricLayout,
+) -> Result<Vec<Annotation>, Error> {
     let end_ns = summary.simulated_time_ns;
     let begun = records.faults.iter().filter(|fault| fault.from_ns < end_ns);
-    let faults = begun.map(|row| fault(row, end_ns, map)).take(MAX_SHOWN);
+    let faults = begun.map(|row| fault(row, end_ns, layout)).take(MAX_SHOWN);
     let mut rows = Vec::from_iter(records.watchdog.iter().filter(|row| row.incident.is_finding()));
     rows.sort_by_key(|row| row.report);
-    let reports = rows.chunk_by(|a, b| a.report == b.report).map(|ports| report(ports, map));
-    let frozen = last_deadlock(summary, records, map)?;
-    let mut incidents = Vec::from_iter(faults.chain(reports.take(MAX_SHOWN)).chain(frozen));
-    incidents.sort_by_key(|incident| incident.from_ns);
-    Ok(incidents)
+    let reports = rows.chunk_by(|a, b| a.report == b.report).map(|ports| report(ports, layout));
+    let frozen = last_deadlock(summary, records, layout)?;
+    let mut annotations = Vec::from_iter(faults.chain(reports.take(MAX_SHOWN)).chain(frozen));
+    annotations.sort_by_key(|annotation| annotation.from_ns);
+    Ok(annotations)
 }
 
-fn incident(
+fn annotation(
     kind: Kind,
     (from_ns, until_ns): (u64, u64),
     nodes: &[u32],
     text: String,
-    map: &Map,
-) -> Incident {
-    let places = nodes.iter().filter_map(|&node| map.place(node)).collect();
-    Incident { kind, from_ns, until_ns, places, text }
+    layout: &FabricLayout,
+) -> Annotation {
+    let groups = nodes.iter().filter_map(|&node| layout.group(node)).collect();
+    Annotation { kind, from_ns, until_ns, groups, text }
 }
 
-fn fault(row: &FaultRow, end_ns: u64, map: &Map) -> Incident {
-    let a = map.name(row.a);
-    let what = match (row.kind, row.b.map(|b| map.name(b))) {
+fn fault(row: &FaultRow, end_ns: u64, layout: &FabricLayout) -> Annotation {
+    let a = layout.name(row.a);
+    let what = match (row.kind, row.b.map(|b| layout.name(b))) {
         (FaultKind::LinkDown, Some(b)) if row.port.is_some() => {
             format!("a link from {a} to {b} is cut")
         }
@@ -66,28 +71,29 @@ fn fault(row: &FaultRow, end_ns: u64, map: &Map) -> Incident {
     };
     let nodes = Vec::from_iter([row.a].into_iter().chain(row.b));
     let span = (row.from_ns, row.until_ns.unwrap_or(end_ns));
-    incident(Kind::Fault, span, &nodes, format!("Fault: {what}."), map)
+    annotation(Kind::Fault, span, &nodes, format!("Fault: {what}."), layout)
 }
 
-fn report(ports: &[&WatchdogRow], map: &Map) -> Incident {
+fn report(ports: &[&WatchdogRow], layout: &FabricLayout) -> Annotation {
     let WatchdogRow { at_ns, node, peer, .. } = *ports[0];
     let span = (ports.iter().map(|port| port.paused_since_ns).max().unwrap_or(at_ns), at_ns);
     let at = Timestamp::from(at_ns);
     if ports[0].incident == rows::Incident::Storm {
-        let text = format!("Storm: {} gives up on {} at {at}.", map.name(node), map.name(peer));
-        return incident(Kind::Storm, span, &[peer], text, map);
+        let text =
+            format!("Storm: {} gives up on {} at {at}.", layout.name(node), layout.name(peer));
+        return annotation(Kind::Storm, span, &[peer], text, layout);
     }
     let nodes: Vec<_> = ports.iter().map(|port| port.node).collect();
-    let text = format!("Deadlock: {}. The watchdog reports it at {at}.", cycle(&nodes, map));
-    incident(Kind::Deadlock, span, &nodes, text, map)
+    let text = format!("Deadlock: {}. The watchdog reports it at {at}.", cycle(&nodes, layout));
+    annotation(Kind::Deadlock, span, &nodes, text, layout)
 }
 
 /// The cycle that ended the run, from when each of its switches was paused by the next for good.
 fn last_deadlock(
     summary: &Summary,
     records: &Records,
-    map: &Map,
-) -> Result<Option<Incident>, Error> {
+    layout: &FabricLayout,
+) -> Result<Option<Annotation>, Error> {
     let (nodes, end_ns) = (&summary.cycle, summary.simulated_time_ns);
     let mut lasting = Vec::new();
     if !nodes.is_empty() {
@@ -97,15 +103,15 @@ fn last_deadlock(
     }
     let since = |(&node, &next): (&u32, &u32)| {
         let own = lasting.iter().filter(|row| row.node == node);
-        own.filter(|row| map.peer(node, row.port) == Some(next)).map(|row| row.from_ns).min()
+        own.filter(|row| layout.peer(node, row.port) == Some(next)).map(|row| row.from_ns).min()
     };
     let from_ns = nodes.iter().zip(nodes.iter().cycle().skip(1)).filter_map(since).max();
     Ok(from_ns.map(|from_ns| {
-        let text = format!("Deadlock: {}. Nothing ever breaks it.", cycle(nodes, map));
-        incident(Kind::Deadlock, (from_ns, end_ns), nodes, text, map)
+        let text = format!("Deadlock: {}. Nothing ever breaks it.", cycle(nodes, layout));
+        annotation(Kind::Deadlock, (from_ns, end_ns), nodes, text, layout)
     }))
 }
 
-fn cycle(nodes: &[u32], map: &Map) -> String {
-    Vec::from_iter(nodes.iter().chain(nodes.first()).map(|&node| map.name(node))).join(" → ")
+fn cycle(nodes: &[u32], layout: &FabricLayout) -> String {
+    Vec::from_iter(nodes.iter().chain(nodes.first()).map(|&node| layout.name(node))).join(" → ")
 }

@@ -28,12 +28,12 @@ const MIN_INCAST_MESSAGES: usize = 8;
 const MIN_HOSTS_FOR_LATENESS: usize = 4;
 
 /// Something whose time counts towards a metric.
-pub(super) struct Subject {
+pub(super) struct MeasuredInterval {
     /// The message that ended it, or the first that failed.
     pub last: MessageRow,
-    pub extent: Extent,
+    pub interval_kind: IntervalKind,
     pub time_ns: f64,
-    /// How much it counts, relative to the other subjects.
+    /// How much it counts, relative to the other intervals.
     pub weight: f64,
     /// The tag of its own load. `None` if the metric covers all traffic together.
     pub tag: Option<Arc<str>>,
@@ -41,9 +41,9 @@ pub(super) struct Subject {
     pub late_starts: Vec<(u32, u64)>,
 }
 
-/// What a [`Subject`] is.
+/// What a [`MeasuredInterval`] is.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Extent {
+pub(super) enum IntervalKind {
     /// A read or an iteration.
     Operation,
     /// Everything from the start of the run.
@@ -54,18 +54,26 @@ pub(super) enum Extent {
     IncastMember,
 }
 
-impl Subject {
-    /// If the message was not delivered, the subject is its attempt up to when its sender gave up.
-    fn new(cx: &Context, last: &MessageRow, extent: Extent, time_ns: u64, weight: f64) -> Self {
+impl MeasuredInterval {
+    /// If the message was not delivered, the interval is its attempt up to when its sender gave up.
+    fn new(
+        cx: &Context,
+        last: &MessageRow,
+        interval_kind: IntervalKind,
+        time_ns: u64,
+        weight: f64,
+    ) -> Self {
         let time_ns = match (delivered_ns(last), last.start_ns) {
-            (None, Some(start_ns)) => (cx.scene.summary.simulated_time_ns.saturating_sub(start_ns))
-                .min(cx.fabric.settings.nic.give_up_after.as_nanos()),
+            (None, Some(start_ns)) => {
+                (cx.run_index.summary.simulated_time_ns.saturating_sub(start_ns))
+                    .min(cx.fabric.settings.nic.give_up_after.as_nanos())
+            }
             _ => time_ns,
         };
         let tag = Some(last.tag.clone());
         Self {
             last: last.clone(),
-            extent,
+            interval_kind,
             time_ns: time_ns as f64,
             weight,
             tag,
@@ -115,9 +123,9 @@ impl Group {
 pub(super) fn operations<'a>(
     cx: &Context<'a>,
     miss: &Miss,
-) -> Result<Option<(&'a Load, Vec<Subject>)>, Error> {
+) -> Result<Option<(&'a Load, Vec<MeasuredInterval>)>, Error> {
     let metric = miss.requirement.metric;
-    let loads = Loads::of(cx.scene.summary);
+    let loads = Loads::of(cx.run_index.summary);
     let wants_reads = read_percentile(metric).is_some();
     let add = |groups: &mut FxHashMap<_, Group>, message: &MessageRow| {
         if let Some((load, number)) = loads.owner(message.id)
@@ -127,8 +135,8 @@ pub(super) fn operations<'a>(
             groups.entry((load.first_id, number)).or_default().add(message);
         }
     };
-    let messages = &cx.scene.records.messages;
-    let parts = cx.archive.each(&Vec::from_iter(0..messages.group_count()), |&part| {
+    let messages = &cx.run_index.records.messages;
+    let parts = cx.row_source.each(&Vec::from_iter(0..messages.group_count()), |&part| {
         let mut groups = FxHashMap::default();
         messages.group(part)?.iter().for_each(|message| add(&mut groups, message));
         Ok(groups)
@@ -188,18 +196,18 @@ pub(super) fn operations<'a>(
         (counts && shortfall >= 0.0 && has_started)
             .then_some((group, weight.max(f64::MIN_POSITIVE)))
     });
-    let subjects = sample_by_weight(weighted.collect(), MAX_OPERATIONS).into_iter().filter_map(
+    let intervals = sample_by_weight(weighted.collect(), MAX_OPERATIONS).into_iter().filter_map(
         |(group, weight)| {
-            Some(Subject::new(
+            Some(MeasuredInterval::new(
                 cx,
                 group.last.as_ref()?,
-                Extent::Operation,
+                IntervalKind::Operation,
                 group.time_ns() as u64,
                 weight,
             ))
         },
     );
-    Ok(Some((load, subjects.collect())))
+    Ok(Some((load, intervals.collect())))
 }
 
 pub(super) fn read_percentile(metric: Metric) -> Option<f64> {
@@ -217,12 +225,12 @@ fn is_near(figure: f64, percentile: f64) -> bool {
 }
 
 /// The run up to its last delivery, or the first message that was never delivered.
-pub(super) fn whole_run(cx: &Context, miss: &Miss) -> Result<Vec<Subject>, Error> {
+pub(super) fn whole_run(cx: &Context, miss: &Miss) -> Result<Vec<MeasuredInterval>, Error> {
     // With no tag in the requirement every load counts, whichever of them happens to end last.
     let tag = miss.requirement.load.as_deref();
     let mut all = Group::default();
     let mut first_starts = FxHashMap::default();
-    cx.scene.records.messages.for_each(|message| {
+    cx.run_index.records.messages.for_each(|message| {
         if tag.is_none_or(|tag| *message.tag == *tag) {
             all.add(message);
             let first_ns = first_starts.entry(message.src).or_insert(u64::MAX);
@@ -237,8 +245,9 @@ pub(super) fn whole_run(cx: &Context, miss: &Miss) -> Result<Vec<Subject>, Error
         .into_iter()
         .filter(|&(_, at_ns)| starts.len() >= MIN_HOSTS_FOR_LATENESS && at_ns / 10 > usual_ns)
         .collect();
-    let subject = Subject::new(cx, &last, Extent::Run, delivered_ns(&last).unwrap_or(0), 1.0);
-    Ok(vec![Subject { tag: tag.map(Arc::from), late_starts, ..subject }])
+    let interval =
+        MeasuredInterval::new(cx, &last, IntervalKind::Run, delivered_ns(&last).unwrap_or(0), 1.0);
+    Ok(vec![MeasuredInterval { tag: tag.map(Arc::from), late_starts, ..interval }])
 }
 
 /// Keeps a sample of messages, in which each one's chance follows its weight (priority sampling,
@@ -276,10 +285,10 @@ impl Reservoir {
 }
 
 /// Messages whose slowdown is near the percentile, from the size class that has it.
-pub(super) fn near_slowdown(cx: &Context, miss: &Miss) -> Result<Vec<Subject>, Error> {
+pub(super) fn near_slowdown(cx: &Context, miss: &Miss) -> Result<Vec<MeasuredInterval>, Error> {
     let mut class = None;
     let mut by_class = BTreeMap::<_, Reservoir>::new();
-    cx.scene.records.messages.for_each(|message| {
+    cx.run_index.records.messages.for_each(|message| {
         let figure = slowdown(message).0;
         let counts = is_near(figure, miss.figure) && !miss.requirement.is_met_by(figure);
         if counts && message.start_ns.is_some() && miss.covers(&message.tag) {
@@ -290,48 +299,49 @@ pub(super) fn near_slowdown(cx: &Context, miss: &Miss) -> Result<Vec<Subject>, E
         }
     })?;
     let sample = class.and_then(|class| by_class.remove(&class)).unwrap_or_default().finish();
-    let subject = |(row, ..): (MessageRow, _, _)| {
+    let interval = |(row, ..): (MessageRow, _, _)| {
         let time_ns =
             row.acked_ns.zip(row.start_ns).map_or(0, |(end, start)| end.saturating_sub(start));
-        Subject::new(cx, &row, Extent::Acknowledged, time_ns, 1.0)
+        MeasuredInterval::new(cx, &row, IntervalKind::Acknowledged, time_ns, 1.0)
     };
-    Ok(sample.map(subject).collect())
+    Ok(sample.map(interval).collect())
 }
 
-/// A sample of the time for which the connections of the load with this `tag` were busy. If a
+/// A sample of the time for which the QPs of the load with this `tag` were busy. If a
 /// `host_group` is given, only the flows between its hosts count.
 pub(super) fn busy_time(
     cx: &Context,
     tag: Option<&str>,
     host_group: Option<u32>,
-) -> Result<Vec<Subject>, Error> {
-    let loads = Loads::of(cx.scene.summary);
+) -> Result<Vec<MeasuredInterval>, Error> {
+    let loads = Loads::of(cx.run_index.summary);
     let backgrounds = Backgrounds::of(Some(cx.fabric));
-    let host_groups = HostGroups::of(cx.scene.summary, &cx.scene.records.messages, &backgrounds)?;
+    let host_groups =
+        HostGroups::of(cx.run_index.summary, &cx.run_index.records.messages, &backgrounds)?;
     let mut busy_until = FxHashMap::default();
     let mut reservoir = Reservoir::default();
-    cx.scene.records.messages.for_each(|message| {
+    cx.run_index.records.messages.for_each(|message| {
         if let Some(start_ns) = message.start_ns
             && tag.is_none_or(|tag| *message.tag == *tag)
             && loads.owner(message.id).is_none()
             && (host_group.is_none() || host_groups.group_of(tag, message.src) == host_group)
         {
-            let end_ns = message.acked_ns.unwrap_or(cx.scene.summary.simulated_time_ns);
+            let end_ns = message.acked_ns.unwrap_or(cx.run_index.summary.simulated_time_ns);
             let until_ns = busy_until.entry(message.connection).or_insert(0);
             reservoir.offer(message, end_ns.saturating_sub(start_ns.max(*until_ns)) as f64);
             *until_ns = end_ns.max(*until_ns);
         }
     })?;
-    let subject = |(row, time_ns, weight)| {
-        Subject::new(cx, &row, Extent::Acknowledged, time_ns as u64, weight)
+    let interval = |(row, time_ns, weight)| {
+        MeasuredInterval::new(cx, &row, IntervalKind::Acknowledged, time_ns as u64, weight)
     };
-    Ok(reservoir.finish().map(subject).collect())
+    Ok(reservoir.finish().map(interval).collect())
 }
 
 /// A sample of the messages that started and were never delivered.
-pub(super) fn undelivered(cx: &Context, miss: &Miss) -> Result<Vec<Subject>, Error> {
+pub(super) fn undelivered(cx: &Context, miss: &Miss) -> Result<Vec<MeasuredInterval>, Error> {
     let mut reservoir = Reservoir::default();
-    cx.scene.records.messages.for_each(|message| {
+    cx.run_index.records.messages.for_each(|message| {
         if delivered_ns(message).is_none()
             && message.start_ns.is_some()
             && miss.covers(&message.tag)
@@ -341,13 +351,16 @@ pub(super) fn undelivered(cx: &Context, miss: &Miss) -> Result<Vec<Subject>, Err
     })?;
     Ok(reservoir
         .finish()
-        .map(|(row, ..)| Subject::new(cx, &row, Extent::Operation, 0, 1.0))
+        .map(|(row, ..)| MeasuredInterval::new(cx, &row, IntervalKind::Operation, 0, 1.0))
         .collect())
 }
 
 /// Of the least fair incast, some of the slowest quarter of its messages and some of the fastest.
-pub(super) fn unfair_incast(cx: &Context, miss: &Miss) -> Result<[Vec<Subject>; 2], Error> {
-    let (loads, messages) = (Loads::of(cx.scene.summary), &cx.scene.records.messages);
+pub(super) fn unfair_incast(
+    cx: &Context,
+    miss: &Miss,
+) -> Result<[Vec<MeasuredInterval>; 2], Error> {
+    let (loads, messages) = (Loads::of(cx.run_index.summary), &cx.run_index.records.messages);
     let mut members = messages.sorter();
     messages.for_each(|message| {
         let incast = match (loads.owner(message.id), message.start_ns) {
@@ -381,14 +394,20 @@ pub(super) fn unfair_incast(cx: &Context, miss: &Miss) -> Result<[Vec<Subject>; 
     let quarter = ids.len().div_ceil(4);
     let wanted = [&ids[..quarter], &ids[ids.len() - quarter..]]
         .map(|ids| Vec::from_iter(ids.iter().step_by(quarter.div_ceil(MAX_OPERATIONS).max(1))));
-    let mut subjects = [Vec::new(), Vec::new()];
+    let mut intervals = [Vec::new(), Vec::new()];
     messages.for_each(|row| {
         if let Some(side) = wanted.iter().position(|ids| ids.contains(&&row.id)) {
             let time_ns = delivered_ns(row)
                 .zip(row.start_ns)
                 .map_or(0, |(end, start)| end.saturating_sub(start));
-            subjects[side].push(Subject::new(cx, row, Extent::IncastMember, time_ns, 1.0));
+            intervals[side].push(MeasuredInterval::new(
+                cx,
+                row,
+                IntervalKind::IncastMember,
+                time_ns,
+                1.0,
+            ));
         }
     })?;
-    Ok(subjects)
+    Ok(intervals)
 }

@@ -7,14 +7,14 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 /// A node and one of its ports.
-pub(super) type End = (u32, u16);
+pub(super) type PortKey = (u32, u16);
 
 /// One priority of a port: what has a queue, and can be paused.
-pub(super) type Lane = (End, u8);
+pub(super) type EgressQueue = (PortKey, u8);
 
-/// A pause's place in [`Scene::pauses`]. All of a run's pauses are in memory, so what is kept for
-/// each is small.
-pub(super) type Place = u32;
+/// A pause's position in [`RunIndex::pauses`]. All of a run's pauses are in memory, so what is kept
+/// for each is small.
+pub(super) type PauseId = u32;
 
 /// A port, with enough to name it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -31,7 +31,7 @@ pub struct Port {
     pub peer_tier: Tier,
 }
 
-/// A stretch of simulated time.
+/// A span of simulated time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Span {
     pub from_ns: u64,
@@ -86,23 +86,23 @@ impl Link<'_> {
 
 #[derive(Clone, Copy)]
 pub(super) struct Pause {
-    pub lane: Lane,
+    pub egress: EgressQueue,
     pub span: Span,
 }
 
-pub(super) struct Scene<'a> {
+pub(super) struct RunIndex<'a> {
     pub summary: &'a Summary,
     pub records: &'a Records,
     /// In order of their start.
     pub pauses: Vec<Pause>,
     /// The hosts that take in less than their links carry.
     pub slow_receivers: Vec<u32>,
-    links: FxHashMap<End, Link<'a>>,
-    /// Each lane's places in `pauses`.
-    pauses_by_lane: FxHashMap<Lane, Vec<Place>>,
+    links: FxHashMap<PortKey, Link<'a>>,
+    /// Each egress queue's positions in `pauses`.
+    pauses_by_queue: FxHashMap<EgressQueue, Vec<PauseId>>,
 }
 
-impl<'a> Scene<'a> {
+impl<'a> RunIndex<'a> {
     pub fn of(
         summary: &'a Summary,
         records: &'a Records,
@@ -116,14 +116,15 @@ impl<'a> Scene<'a> {
         });
         let mut pauses = Vec::with_capacity(records.pauses.len());
         records.pauses.for_each(|&PauseRow { node, port, priority, from_ns, until_ns }| {
-            pauses.push(Pause { lane: ((node, port), priority), span: Span { from_ns, until_ns } });
+            pauses
+                .push(Pause { egress: ((node, port), priority), span: Span { from_ns, until_ns } });
         })?;
-        pauses.par_sort_unstable_by_key(|pause| (pause.span.from_ns, pause.lane));
-        let mut pauses_by_lane = FxHashMap::<_, Vec<_>>::default();
-        for (place, pause) in (0..).zip(&pauses) {
-            pauses_by_lane.entry(pause.lane).or_default().push(place);
+        pauses.par_sort_unstable_by_key(|pause| (pause.span.from_ns, pause.egress));
+        let mut pauses_by_queue = FxHashMap::<_, Vec<_>>::default();
+        for (position, pause) in (0..).zip(&pauses) {
+            pauses_by_queue.entry(pause.egress).or_default().push(position);
         }
-        pauses_by_lane.values_mut().for_each(Vec::shrink_to_fit);
+        pauses_by_queue.values_mut().for_each(Vec::shrink_to_fit);
         let slow = fabric.iter().flat_map(|fabric| &fabric.settings.nic.slow_receivers);
         Ok(Self {
             summary,
@@ -131,12 +132,12 @@ impl<'a> Scene<'a> {
             pauses,
             slow_receivers: slow.flat_map(|slow| slow.hosts.iter()).map(|host| host.0).collect(),
             links: links.collect(),
-            pauses_by_lane,
+            pauses_by_queue,
         })
     }
 
-    pub fn link(&self, end: End) -> Option<&Link<'a>> {
-        self.links.get(&end)
+    pub fn link(&self, port_key: PortKey) -> Option<&Link<'a>> {
+        self.links.get(&port_key)
     }
 
     /// The links of `node`, whose ports are numbered from 1.
@@ -144,14 +145,14 @@ impl<'a> Scene<'a> {
         (1..=u16::MAX).map_while(move |port| self.link((node, port)))
     }
 
-    pub fn pause(&self, place: Place) -> &Pause {
-        &self.pauses[place as usize]
+    pub fn pause(&self, position: PauseId) -> &Pause {
+        &self.pauses[position as usize]
     }
 
-    /// The places in [`Self::pauses`] of a lane's pauses that touch `span`.
-    pub fn pauses_during(&self, lane: Lane, span: Span) -> &[Place] {
-        let places = self.pauses_by_lane.get(&lane).map_or(&[][..], Vec::as_slice);
-        span.among(places, |&place| self.pause(place).span)
+    /// The positions in [`Self::pauses`] of an egress queue's pauses that touch `span`.
+    pub fn pauses_during(&self, egress: EgressQueue, span: Span) -> &[PauseId] {
+        let positions = self.pauses_by_queue.get(&egress).map_or(&[][..], Vec::as_slice);
+        span.among(positions, |&position| self.pause(position).span)
     }
 
     /// The faults that are in force at some time in `span`.

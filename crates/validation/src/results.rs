@@ -5,7 +5,7 @@ use fabric_report::Samples;
 const SECOND_NS: f64 = 1e9;
 
 #[derive(Debug, Clone)]
-pub(crate) struct Outcome {
+pub(crate) struct RunResults {
     /// In the order of the flow file.
     pub flows: Vec<Completion>,
     /// Summed over ports.
@@ -17,7 +17,7 @@ pub(crate) struct Completion {
     pub start_ns: f64,
     /// Until the sender has the last ACK. Infinite if it never does.
     pub took_ns: f64,
-    /// The peer's yardstick, for both simulators.
+    /// The reference simulator's ideal completion time, for both simulators.
     pub ideal_ns: f64,
 }
 
@@ -27,12 +27,13 @@ impl Completion {
     }
 }
 
-impl Outcome {
+impl RunResults {
     pub fn slowdowns(&self) -> Samples<f64> {
         self.flows.iter().map(|flow| flow.took_ns / flow.ideal_ns).collect()
     }
 
-    /// Counted from the whole second in which traffic begins, which by the peer's habit is 2 s.
+    /// Counted from the whole second in which traffic begins, which by the reference simulator's
+    /// habit is 2 s.
     pub fn last_finish_ns(&self) -> f64 {
         let first = self.flows.iter().map(|flow| flow.start_ns).fold(f64::INFINITY, f64::min);
         let last = self.flows.iter().map(Completion::end_ns).fold(0.0, f64::max);

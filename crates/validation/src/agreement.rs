@@ -2,12 +2,12 @@
 
 use fabric_report::Samples;
 
-use crate::outcome::Outcome;
 use crate::reference::{Noise, Reference};
+use crate::results::RunResults;
 
 /// Something that is compared.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Figure {
+pub enum Statistic {
     /// The completion time of a flow that had the fabric to itself; of several, the one most off.
     LoneFlow,
     /// The mean slowdown.
@@ -24,12 +24,12 @@ pub enum Figure {
     Paused,
 }
 
-impl Figure {
+impl Statistic {
     /// Those that every case has.
     pub(crate) const OF_RUNS: [Self; 6] =
         [Self::Mean, Self::P50, Self::P95, Self::P99, Self::LastFinish, Self::Paused];
 
-    /// As a share of the peer's figure.
+    /// As a share of the reference simulator's figure.
     fn tolerance(self, noise: &Noise) -> f64 {
         let (least, noise) = match self {
             Self::LoneFlow => (0.5, None),
@@ -44,21 +44,22 @@ impl Figure {
     }
 }
 
-/// Our figure beside the peer's. Times are in nanoseconds.
+/// Our figure beside the reference simulator's. Times are in nanoseconds.
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub struct Check {
     /// Which figure.
-    pub figure: Figure,
+    pub figure: Statistic,
     /// Ours: the median over our runs.
     pub ours: f64,
-    /// The peer's.
+    /// The reference simulator's.
     pub theirs: f64,
-    /// How far off ours may be, as a share of the peer's.
+    /// How far off ours may be, as a share of the reference simulator's.
     pub tolerance: f64,
 }
 
 impl Check {
-    /// How far ours is above the peer's, as a share of that. Nothing but zero is near zero.
+    /// How far ours is above the reference simulator's, as a share of that. Nothing but zero is
+    /// near zero.
     pub fn deviation(&self) -> f64 {
         if self.ours == self.theirs { 0.0 } else { self.ours / self.theirs - 1.0 }
     }
@@ -69,7 +70,7 @@ impl Check {
     }
 }
 
-/// How one scheme on one case compares with the peer.
+/// How one scheme on one case compares with the reference simulator.
 #[derive(Debug, Clone)]
 pub struct Agreement {
     /// The case's folder name.
@@ -78,7 +79,8 @@ pub struct Agreement {
     pub scheme: String,
     /// Each figure.
     pub checks: Vec<Check>,
-    /// The share of flows that took the same time as the peer's, to the nanosecond, on seed 1.
+    /// The share of flows that took the same time as the reference simulator's, to the nanosecond,
+    /// on seed 1.
     pub identical_share: f64,
     /// One for each seed.
     pub(crate) our_slowdowns: Vec<Samples<f64>>,
@@ -87,22 +89,27 @@ pub struct Agreement {
 
 impl Agreement {
     /// Compares `runs`, of which there is at least one, with the `reference`.
-    pub(crate) fn new(case: &str, scheme: &str, runs: &[Outcome], reference: &Reference) -> Self {
-        let theirs = &reference.outcome;
-        let check = |figure: Figure, ours: Samples<f64>, theirs| Check {
+    pub(crate) fn new(
+        case: &str,
+        scheme: &str,
+        runs: &[RunResults],
+        reference: &Reference,
+    ) -> Self {
+        let theirs = &reference.results;
+        let check = |figure: Statistic, ours: Samples<f64>, theirs| Check {
             figure,
             ours: ours.percentile(50.0).expect("there is a run"),
             theirs,
             tolerance: figure.tolerance(&reference.noise),
         };
         let lone_flows = theirs.lone_flows().into_iter().map(|position| {
-            let took = |run: &Outcome| run.flows[position].took_ns;
-            check(Figure::LoneFlow, runs.iter().map(took).collect(), took(theirs))
+            let took = |run: &RunResults| run.flows[position].took_ns;
+            check(Statistic::LoneFlow, runs.iter().map(took).collect(), took(theirs))
         });
         let worst = lone_flows.max_by(|a, b| a.deviation().abs().total_cmp(&b.deviation().abs()));
         let (our_figures, their_figures) =
             (Vec::from_iter(runs.iter().map(figures)), figures(theirs));
-        let others = Figure::OF_RUNS.into_iter().enumerate().map(|(column, figure)| {
+        let others = Statistic::OF_RUNS.into_iter().enumerate().map(|(column, figure)| {
             check(
                 figure,
                 our_figures.iter().map(|run| run[column]).collect(),
@@ -116,7 +123,7 @@ impl Agreement {
             scheme: scheme.to_owned(),
             checks: worst.into_iter().chain(others).collect(),
             identical_share: identical as f64 / theirs.flows.len() as f64,
-            our_slowdowns: runs.iter().map(Outcome::slowdowns).collect(),
+            our_slowdowns: runs.iter().map(RunResults::slowdowns).collect(),
             their_slowdowns: theirs.slowdowns(),
         }
     }
@@ -132,8 +139,8 @@ impl Agreement {
     }
 }
 
-/// In the order of [`Figure::OF_RUNS`].
-fn figures(run: &Outcome) -> [f64; 6] {
+/// In the order of [`Statistic::OF_RUNS`].
+fn figures(run: &RunResults) -> [f64; 6] {
     let slowdowns = run.slowdowns();
     let [p50, p95, p99] = [50.0, 95.0, 99.0].map(|percent| slowdowns.percentile(percent));
     [slowdowns.mean(), p50, p95, p99, Some(run.last_finish_ns()), Some(run.paused_ns)]
@@ -143,20 +150,20 @@ fn figures(run: &Outcome) -> [f64; 6] {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::outcome::Completion;
+    use crate::results::Completion;
 
     /// Flows of these starts and durations after 2 s, each of which would ideally take 100 ns.
-    fn outcome(flows: &[(f64, f64)], paused_ns: f64) -> Outcome {
+    fn results(flows: &[(f64, f64)], paused_ns: f64) -> RunResults {
         let flow = |&(at, took_ns)| Completion { start_ns: 2e9 + at, took_ns, ideal_ns: 100.0 };
-        Outcome { flows: flows.iter().map(flow).collect(), paused_ns }
+        RunResults { flows: flows.iter().map(flow).collect(), paused_ns }
     }
 
-    fn together(took_ns: f64, paused_ns: f64) -> Outcome {
-        outcome(&[(0.0, took_ns); 2], paused_ns)
+    fn together(took_ns: f64, paused_ns: f64) -> RunResults {
+        results(&[(0.0, took_ns); 2], paused_ns)
     }
 
-    fn misses(ours: &[Outcome], outcome: Outcome, noise: Noise) -> Vec<Figure> {
-        let agreement = Agreement::new("", "", ours, &Reference { outcome, noise });
+    fn misses(ours: &[RunResults], results: RunResults, noise: Noise) -> Vec<Statistic> {
+        let agreement = Agreement::new("", "", ours, &Reference { results, noise });
         agreement.misses().map(|check| check.figure).collect()
     }
 
@@ -165,9 +172,9 @@ mod tests {
         let noise = Noise { mean: Some(3.0), p50: Some(2.0), p99: Some(2.6), ..Noise::default() };
         let off = |took_ns| misses(&[together(took_ns, 0.0)], together(1000.0, 0.0), noise);
         assert_eq!(off(951.0), []);
-        assert_eq!(off(949.0), [Figure::P50, Figure::P95, Figure::LastFinish]);
-        assert_eq!(off(1061.0), Figure::OF_RUNS[..5]);
-        assert_eq!(off(f64::INFINITY), Figure::OF_RUNS[..5]);
+        assert_eq!(off(949.0), [Statistic::P50, Statistic::P95, Statistic::LastFinish]);
+        assert_eq!(off(1061.0), Statistic::OF_RUNS[..5]);
+        assert_eq!(off(f64::INFINITY), Statistic::OF_RUNS[..5]);
     }
 
     #[test]
@@ -175,15 +182,15 @@ mod tests {
         let paused =
             |ours, theirs| misses(&[together(1.0, ours)], together(1.0, theirs), Noise::default());
         assert_eq!([paused(124.0, 100.0), paused(0.0, 0.0)], [[]; 2]);
-        assert_eq!([paused(126.0, 100.0), paused(1.0, 0.0)], [[Figure::Paused]; 2]);
+        assert_eq!([paused(126.0, 100.0), paused(1.0, 0.0)], [[Statistic::Paused]; 2]);
     }
 
     #[test]
     fn only_a_flow_that_overlaps_no_other_is_held_to_half_a_percent() {
-        let run = |long, lone| outcome(&[(0.0, long), (1.0, 1.0), (5e3, 1.0), (2e4, lone)], 0.0);
+        let run = |long, lone| results(&[(0.0, long), (1.0, 1.0), (5e3, 1.0), (2e4, lone)], 0.0);
         let off = |long, lone| misses(&[run(long, lone)], run(1e4, 1000.0), Noise::default());
         assert_eq!(off(1.01e4, 1004.0), []);
-        assert_eq!(off(1e4, 1006.0), [Figure::LoneFlow]);
+        assert_eq!(off(1e4, 1006.0), [Statistic::LoneFlow]);
     }
 
     #[test]
@@ -192,6 +199,6 @@ mod tests {
             misses(&runs.map(|took| together(took, 0.0)), together(100.0, 0.0), Noise::default())
         };
         assert_eq!(off([50.0, 300.0, 101.0]), []);
-        assert_eq!(off([100.0, 110.0, 120.0]), Figure::OF_RUNS[..5]);
+        assert_eq!(off([100.0, 110.0, 120.0]), Statistic::OF_RUNS[..5]);
     }
 }

@@ -1,10 +1,10 @@
-//! One message's journey in plain words.
+//! One message's trace in plain words.
 
 use comfy_table::CellAlignment;
 
 use super::explanation::name_tag;
 use super::terminal::{bullets, printable, table_of};
-use crate::explain::{Hop, Journey, Work};
+use crate::explain::{Hop, MessageTrace, TrafficKind};
 use crate::measure::{delivered_ns, slowdown};
 use crate::phrases::counted;
 use crate::units::{Bytes, Nanos, Timestamp};
@@ -12,7 +12,7 @@ use crate::units::{Bytes, Nanos, Timestamp};
 /// A share of a message's time, or of a link, that is too small to be given as a reason.
 const SLIGHT: f64 = 0.1;
 
-impl Journey {
+impl MessageTrace {
     /// All of it for a terminal, with no final newline.
     pub fn text(&self, heading: &str) -> String {
         let message = &self.message;
@@ -36,11 +36,11 @@ impl Journey {
     }
 
     /// What it met, in a sentence, as the slowest of its kind.
-    pub fn brief(&self, work: Work) -> String {
-        let kind = match work {
-            Work::Reads => "of a read",
-            Work::Collectives => "of a collective",
-            Work::Other => "outside reads and collectives",
+    pub fn brief(&self, traffic_kind: TrafficKind) -> String {
+        let kind = match traffic_kind {
+            TrafficKind::Reads => "of a read",
+            TrafficKind::Collectives => "of a collective",
+            TrafficKind::Other => "outside reads and collectives",
         };
         let obstacles = self.obstacles().join("; ");
         let colon = if obstacles.is_empty() { "" } else { ": " };

@@ -7,8 +7,8 @@ use fabric_records::{Error, PauseRow, PausesByQueue, Records, Sorted, Summary};
 use itertools::Itertools;
 use serde::Serialize;
 
-use super::incidents::Incident;
-use super::map::Map;
+use super::annotations::Annotation;
+use super::layout::FabricLayout;
 
 /// Frames of equal length over the whole run, and again if most pauses fall in a small part of it.
 const EVEN_FRAMES: u64 = 50;
@@ -19,60 +19,68 @@ const MIN_FRAMES: usize = 16;
 const TOP_LEVEL: u64 = 9;
 
 #[derive(Clone, Debug, Serialize)]
-pub struct Film {
-    /// Frame `k` lasts from cut `k` to cut `k + 1`.
-    cuts_ns: Vec<u64>,
+pub struct Animation {
+    /// Frame `k` lasts from boundary `k` to boundary `k + 1`.
+    #[serde(rename = "cuts_ns")]
+    boundaries_ns: Vec<u64>,
     /// For each link, from the end that had to stop: the share of each frame for which the most
     /// paused of its ports was paused.
-    pauses: Vec<(usize, usize, Track)>,
-    /// For each switch's place: its deepest queue in each frame, as a share of `full_bytes`.
-    depths: Vec<Track>,
+    pauses: Vec<(usize, usize, FrameLevels)>,
+    /// For each switch's group: its deepest queue in each frame, as a share of `full_bytes`.
+    depths: Vec<FrameLevels>,
     full_bytes: u64,
 }
 
 /// The first frame that is not 0, and a digit for each from there to the last such.
 #[derive(Clone, Debug, Serialize)]
-struct Track(usize, String);
+struct FrameLevels(usize, String);
 
-/// When the link from one place to another was first paused.
+/// When the link from one group to another was first paused.
 type Links = BTreeMap<(usize, usize), u64>;
 
-impl Film {
+impl Animation {
     pub fn of(
         summary: &Summary,
         records: &Records,
-        map: &Map,
-        incidents: &[Incident],
+        layout: &FabricLayout,
+        annotations: &[Annotation],
         start_ns: u64,
         max_bytes: usize,
     ) -> Result<Self, Error> {
         let pauses = records.pauses.by_queue()?;
-        let (links, spans) = survey(&pauses, records, map);
-        let frames_max = (max_bytes / links.len().max(1)).max(MIN_FRAMES);
+        let (links, spans) = paused_links(&pauses, records, layout);
+        let max_frames = (max_bytes / links.len().max(1)).max(MIN_FRAMES);
         let shown_ns = start_ns..summary.simulated_time_ns;
-        let cuts = Cuts::choose(shown_ns, &links, &spans, map, incidents, frames_max);
-        let of_switches =
-            records.ports.iter().filter(|port| map.place(port.node) < Some(map.switch_places()));
+        let boundaries =
+            FrameBoundaries::choose(shown_ns, &links, &spans, layout, annotations, max_frames);
+        let of_switches = records
+            .ports
+            .iter()
+            .filter(|port| layout.group(port.node) < Some(layout.switch_groups()));
         let deepest = || of_switches.map(|port| port.peak_queue_bytes).max();
         let full_bytes = summary.queue_limit_bytes.or_else(deepest).unwrap_or(0).max(1);
-        let pauses = || cuts.paused(&pauses, map);
+        let pauses = || boundaries.paused(&pauses, layout);
         let (pauses, depths) =
-            rayon::join(pauses, || cuts.depths(summary, records, map, full_bytes));
-        Ok(Self { cuts_ns: cuts.0, pauses, depths: depths?, full_bytes })
+            rayon::join(pauses, || boundaries.depths(summary, records, layout, full_bytes));
+        Ok(Self { boundaries_ns: boundaries.0, pauses, depths: depths?, full_bytes })
     }
 }
 
-/// The places at the two ends of a port's link.
-fn ends(node: u32, port: u16, map: &Map) -> Option<(usize, usize)> {
-    map.place(node).zip(map.place(map.peer(node, port)?))
+/// The groups at the two ends of a port's link.
+fn ends(node: u32, port: u16, layout: &FabricLayout) -> Option<(usize, usize)> {
+    layout.group(node).zip(layout.group(layout.peer(node, port)?))
 }
 
 /// The links that were paused, and the end and the start of each of their pauses.
-fn survey(pauses: &PausesByQueue, records: &Records, map: &Map) -> (Links, Sorted<2>) {
+fn paused_links(
+    pauses: &PausesByQueue,
+    records: &Records,
+    layout: &FabricLayout,
+) -> (Links, Sorted<2>) {
     let mut links = Links::new();
     let mut spans = records.pauses.sorter().with_room_for(records.pauses.len());
     for ((node, port), pauses) in &pauses.iter().chunk_by(|row| (row.node, row.port)) {
-        let Some(ends) = ends(node, port, map) else { continue };
+        let Some(ends) = ends(node, port, layout) else { continue };
         let first_ns = links.entry(ends).or_insert(u64::MAX);
         for PauseRow { from_ns, until_ns, .. } in pauses {
             *first_ns = from_ns.min(*first_ns);
@@ -95,39 +103,41 @@ fn bulk_of_pauses(links: &Links, spans: &Sorted<2>) -> Option<(u64, u64)> {
 }
 
 /// Ascending times, of which there are at least two.
-struct Cuts(Vec<u64>);
+struct FrameBoundaries(Vec<u64>);
 
-impl Cuts {
+impl FrameBoundaries {
     fn choose(
         shown_ns: Range<u64>,
         links: &Links,
         spans: &Sorted<2>,
-        map: &Map,
-        incidents: &[Incident],
-        frames_max: usize,
+        layout: &FabricLayout,
+        annotations: &[Annotation],
+        max_frames: usize,
     ) -> Self {
         let (start_ns, end_ns) = (shown_ns.start, shown_ns.end.max(1));
         let evenly = |from: u64, until: u64| {
             (0..=EVEN_FRAMES).map(move |k| from + until.saturating_sub(from) / EVEN_FRAMES * k)
         };
-        let mut cuts =
+        let mut boundaries =
             BTreeSet::from_iter(evenly(start_ns, end_ns).take(EVEN_FRAMES as usize).chain([0]));
         let bulk = bulk_of_pauses(links, spans)
             .filter(|(from, until)| until - from < (end_ns - start_ns) / 2);
-        cuts.extend(bulk.into_iter().flat_map(|(from, until)| evenly(from, until)));
+        boundaries.extend(bulk.into_iter().flat_map(|(from, until)| evenly(from, until)));
         let mut steps = BTreeMap::<_, Vec<u64>>::new();
         for (&(from, to), &first_ns) in links {
-            let step = steps.entry((map.tier_at(from), map.tier_at(to))).or_default();
+            let step = steps.entry((layout.tier_at(from), layout.tier_at(to))).or_default();
             step.push(first_ns);
         }
         for onsets in steps.values_mut() {
             onsets.sort_unstable();
-            cuts.extend(onsets.iter().step_by(onsets.len().div_ceil(FRAMES_PER_STEP)));
+            boundaries.extend(onsets.iter().step_by(onsets.len().div_ceil(FRAMES_PER_STEP)));
         }
-        let stride = cuts.len().div_ceil(frames_max);
-        let mut cuts: BTreeSet<_> = cuts.into_iter().step_by(stride).collect();
-        cuts.extend(incidents.iter().flat_map(|incident| [incident.from_ns, incident.until_ns]));
-        Self(cuts.into_iter().filter(|&cut| cut < end_ns).chain([end_ns]).collect())
+        let stride = boundaries.len().div_ceil(max_frames);
+        let mut boundaries: BTreeSet<_> = boundaries.into_iter().step_by(stride).collect();
+        boundaries.extend(
+            annotations.iter().flat_map(|annotation| [annotation.from_ns, annotation.until_ns]),
+        );
+        Self(boundaries.into_iter().filter(|&boundary| boundary < end_ns).chain([end_ns]).collect())
     }
 
     fn frame_count(&self) -> usize {
@@ -136,16 +146,20 @@ impl Cuts {
 
     /// The frames that share some time with this span.
     fn frames(&self, from_ns: u64, until_ns: u64) -> Range<usize> {
-        let first = self.0.partition_point(|&cut| cut <= from_ns) - 1;
-        first..self.0.partition_point(|&cut| cut < until_ns).min(self.frame_count())
+        let first = self.0.partition_point(|&boundary| boundary <= from_ns) - 1;
+        first..self.0.partition_point(|&boundary| boundary < until_ns).min(self.frame_count())
     }
 
-    fn paused(&self, pauses: &PausesByQueue, map: &Map) -> Vec<(usize, usize, Track)> {
+    fn paused(
+        &self,
+        pauses: &PausesByQueue,
+        layout: &FabricLayout,
+    ) -> Vec<(usize, usize, FrameLevels)> {
         let mut links = BTreeMap::new();
         for ((node, port, _), queue) in
             &pauses.iter().chunk_by(|it| (it.node, it.port, it.priority))
         {
-            let Some(ends) = ends(node, port, map) else { continue };
+            let Some(ends) = ends(node, port, layout) else { continue };
             let levels = links.entry(ends).or_insert_with(|| vec![0; self.frame_count()]);
             let mut paused_ns = vec![0; self.frame_count()];
             for pause in queue {
@@ -157,35 +171,35 @@ impl Cuts {
                 }
             }
         }
-        links.into_iter().map(|((from, to), levels)| (from, to, Track::of(&levels))).collect()
+        links.into_iter().map(|((from, to), levels)| (from, to, FrameLevels::of(&levels))).collect()
     }
 
     fn depths(
         &self,
         summary: &Summary,
         records: &Records,
-        map: &Map,
+        layout: &FabricLayout,
         full_bytes: u64,
-    ) -> Result<Vec<Track>, Error> {
-        let mut peaks = vec![vec![0; self.frame_count()]; map.switch_places()];
+    ) -> Result<Vec<FrameLevels>, Error> {
+        let mut peaks = vec![vec![0; self.frame_count()]; layout.switch_groups()];
         // A switch writes all its samples of one instant together.
         let (mut last_seen, mut target) = (None, None);
         records.queues.for_each(|sample| {
             if last_seen.replace((sample.at_ns, sample.node)) != Some((sample.at_ns, sample.node)) {
                 let since_ns = sample.at_ns.saturating_sub(summary.queue_interval_ns.max(1));
-                let place = map.place(sample.node).filter(|&place| place < peaks.len());
-                target = place.map(|place| (place, self.frames(since_ns, sample.at_ns)));
+                let group = layout.group(sample.node).filter(|&group| group < peaks.len());
+                target = group.map(|group| (group, self.frames(since_ns, sample.at_ns)));
             }
-            if let Some((place, frames)) = target.clone() {
+            if let Some((group, frames)) = target.clone() {
                 frames.for_each(|frame| {
-                    peaks[place][frame] = sample.peak_bytes.max(peaks[place][frame])
+                    peaks[group][frame] = sample.peak_bytes.max(peaks[group][frame])
                 });
             }
         })?;
-        let track = |peaks: &Vec<u64>| {
-            Track::of(&Vec::from_iter(peaks.iter().map(|&peak| level(peak, full_bytes))))
+        let frame_levels = |peaks: &Vec<u64>| {
+            FrameLevels::of(&Vec::from_iter(peaks.iter().map(|&peak| level(peak, full_bytes))))
         };
-        Ok(peaks.iter().map(track).collect())
+        Ok(peaks.iter().map(frame_levels).collect())
     }
 }
 
@@ -193,7 +207,7 @@ fn level(part: u64, whole: u64) -> u8 {
     part.saturating_mul(TOP_LEVEL).div_ceil(whole).min(TOP_LEVEL) as u8
 }
 
-impl Track {
+impl FrameLevels {
     fn of(levels: &[u8]) -> Self {
         let digits: String = levels.iter().map(|level| char::from(b'0' + level)).collect();
         let first = levels.iter().position(|&level| level > 0).unwrap_or(0);

@@ -1,0 +1,139 @@
+//! What one message met on its way.
+
+use fabric_records::{Error, MessageRow};
+use rayon::prelude::*;
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+
+use super::Analysis;
+use super::pause_trees::{PauseRoot, PauseTree};
+use super::qps::{QpTraffic, span_of};
+use super::row_source::IndexedRows;
+use super::run_index::{EgressQueue, Port, Span};
+use crate::measure::delivered_ns;
+
+/// What one message met between its start and its acknowledgement, or the end of the run.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct MessageTrace {
+    /// The message.
+    pub message: MessageRow,
+    /// The ports that it left by. Empty if it never started.
+    pub hops: Vec<Hop>,
+    /// Whether those are all of them. If switches choose at random, only the ends are known.
+    pub is_path_whole: bool,
+    /// Whether no fault or drop can have moved it to another path.
+    pub is_path_certain: bool,
+    /// How long after its start the message before it on its QP was still undelivered.
+    pub behind_earlier_ns: u64,
+    /// When its QP backed off meanwhile: once at most for each message on it.
+    pub backoffs_ns: Vec<u64>,
+    /// Packets between its two hosts that were dropped meanwhile, either way.
+    pub drops: u64,
+}
+
+/// One port on a message's path, while the message was under way.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Hop {
+    /// The port.
+    pub port: Port,
+    /// Its deepest queue. Zero if it was too shallow to be sampled.
+    pub peak_queue_bytes: u64,
+    /// For how long it was paused.
+    pub paused_ns: u64,
+    /// The port at which most of that began.
+    pub paused_from: Option<Port>,
+    /// Whether it began as a deadlock.
+    pub is_deadlocked: bool,
+    /// How many other QPs used it.
+    pub other_connections: u64,
+    /// Roughly what share of its capacity their payload took.
+    pub others_share: f64,
+}
+
+impl MessageTrace {
+    pub(super) fn of(message: &MessageRow, analysis: &Analysis) -> Result<Self, Error> {
+        let span = span_of(message, analysis.run_index.summary).unwrap_or(Span::at(0));
+        analysis.row_source.during(span, |indexed| Self::within(message, analysis, indexed))?
+    }
+
+    fn within(
+        message: &MessageRow,
+        analysis: &Analysis,
+        indexed: &IndexedRows,
+    ) -> Result<Self, Error> {
+        let (run_index, qps) = (analysis.run_index, &indexed.qps);
+        let mut message_trace = Self {
+            message: message.clone(),
+            hops: Vec::new(),
+            is_path_whole: qps.certain_until_ns.is_some(),
+            is_path_certain: false,
+            behind_earlier_ns: 0,
+            backoffs_ns: Vec::new(),
+            drops: 0,
+        };
+        let qp = message.connection.and_then(|number| qps.numbered(number));
+        let position = qp.and_then(|it| it.messages.iter().position(|it| it.row.id == message.id));
+        let (Some(qp), Some(position)) = (qp, position) else { return Ok(message_trace) };
+        let span = qp.messages[position].span;
+        let is_within = |at_ns| (span.from_ns..=span.until_ns).contains(&at_ns);
+
+        let egress_queues = || qp.path.iter().map(|&port_key| (port_key, message.priority));
+        let is_competing = |it: &&QpTraffic| {
+            it.number != qp.number && egress_queues().any(|egress| it.takes(egress))
+        };
+        let competing: Vec<_> = qps.during(span).filter(is_competing).collect();
+        let hop = |egress| Hop::of(egress, &competing, span, analysis, indexed);
+        message_trace.hops = egress_queues().filter_map(hop).collect();
+        message_trace.is_path_certain = qps.are_certain_at(span.until_ns);
+        if let Some(earlier) = qp.messages[..position].last() {
+            let end_ns = delivered_ns(earlier.row).unwrap_or(earlier.span.until_ns);
+            message_trace.behind_earlier_ns = end_ns.saturating_sub(span.from_ns);
+        }
+        run_index.records.backoffs.for_each(|backoff| {
+            if backoff.connection == qp.number && is_within(backoff.at_ns) {
+                message_trace.backoffs_ns.push(backoff.at_ns);
+            }
+        })?;
+        message_trace.backoffs_ns.sort_unstable();
+        message_trace.backoffs_ns.dedup();
+        let hosts = [(message.src, message.dst), (message.dst, message.src)];
+        run_index.records.drops.for_each(|drop| {
+            message_trace.drops +=
+                u64::from(hosts.contains(&(drop.src, drop.dst)) && is_within(drop.at_ns));
+        })?;
+        Ok(message_trace)
+    }
+}
+
+impl Hop {
+    /// `competing` has the other QPs that share any of the path during `span`.
+    fn of(
+        egress: EgressQueue,
+        competing: &[&QpTraffic],
+        span: Span,
+        Analysis { run_index, pause_trees, .. }: &Analysis,
+        IndexedRows { depths, .. }: &IndexedRows,
+    ) -> Option<Self> {
+        let link = run_index.link(egress.0)?;
+        let (mut paused_ns, mut by_origin) = (0, FxHashMap::<_, u64>::default());
+        for &position in run_index.pauses_during(egress, span) {
+            let overlap_ns = run_index.pause(position).span.overlap_ns(span);
+            paused_ns += overlap_ns;
+            if let Some(&PauseTree { origin, root, .. }) = pause_trees.tree_of(position) {
+                *by_origin.entry((origin.0, root == PauseRoot::Cycle)).or_default() += overlap_ns;
+            }
+        }
+        let origin = by_origin.into_iter().max_by_key(|&(origin, paused_ns)| (paused_ns, origin));
+        let others: Vec<_> = competing.iter().filter(|it| it.takes(egress)).collect();
+        let others_ns = link.time_for(others.iter().map(|it| it.bytes_during(span) as u64).sum());
+        Some(Self {
+            port: link.port,
+            peak_queue_bytes: depths.depth(egress, span),
+            paused_ns,
+            paused_from: origin.and_then(|((port_key, _), _)| Some(run_index.link(port_key)?.port)),
+            is_deadlocked: origin.is_some_and(|((_, is_cycle), _)| is_cycle),
+            other_connections: others.len() as u64,
+            others_share: (others_ns as f64 / span.length_ns().max(1) as f64).min(1.0),
+        })
+    }
+}
