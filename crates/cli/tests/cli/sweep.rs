@@ -84,6 +84,17 @@ fn a_larger_sample_from_a_file_reuses_the_runs_of_a_smaller_one() {
 }
 
 #[test]
+fn two_names_for_one_key_are_one_axis() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.write("plan.toml", "scenario = 'scenario.toml'\nvary.nic.connections = [1, 2, 3]");
+    let sweep = "sweep --plan plan.toml --scheme dcqcn --out out --threads 2 --vary nic.qps=4";
+
+    test_dir.call(sweep).exits(0).prints("1 of 1 runs done.");
+    assert_eq!(column(&test_dir, "nic.qps"), ["4"]);
+    test_dir.call(&format!("{sweep} --vary nic.connections=2")).exits(2).complains("varied twice");
+}
+
+#[test]
 fn each_point_can_have_a_verdict_against_its_own_requirements() {
     let test_dir = TestDir::with_scenario(INCAST);
     test_dir.call(
