@@ -77,8 +77,8 @@ fn every_output_shows_the_thresholds_in_force_for_each_port_speed() {
     );
     let resolved: toml::Table = text(&test_dir, "o/dcqcn/seed-1/scenario.toml").parse().unwrap();
     let by_rate = &resolved["switch"]["ecn"]["by_rate"];
-    assert_eq!(by_rate["100Gbps"]["min"].as_str(), Some("400kB"));
-    assert_eq!(by_rate["400Gbps"]["max"].as_str(), Some("6.4MB"));
+    assert_eq!(by_rate["100Gbps"]["kmin"].as_str(), Some("400kB"));
+    assert_eq!(by_rate["400Gbps"]["kmax"].as_str(), Some("6.4MB"));
 
     test_dir.call("run o/dcqcn/seed-1/scenario.toml --out again").exits(0);
     test_dir.run_folder("again", "dcqcn", 1).assert_same_result_as(&run);
