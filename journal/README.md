@@ -65,3 +65,4 @@ One file for each design decision: the problem, the options with their numbers, 
 - [PowerTCP: the first ACK, and a record that its authors never initialise](061-powertcp-first-ack.md)
 - [`credit` is our own, and the study that recommended it is withdrawn](062-credit-is-our-own.md)
 - [The model does not know about the live fabric](064-model-without-the-live-fabric.md)
+- [Renaming settings without breaking a scenario: aliases are resolved in each layer](066-aliases-for-settings.md)
