@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use fabric_cluster::api::{MAX_GUESTS, Manner};
+use fabric_cluster::api::{JobOptions, MAX_FOLLOWERS};
 use fabric_cluster::{Hash, Remote};
 use fabric_records::Run;
 use fabric_study::{
@@ -31,9 +31,9 @@ impl Backend {
     pub fn open(options: &Options) -> Result<Self> {
         let interval = options.checkpoint_interval();
         if let Some(file) = &options.cluster {
-            let guests = cluster_followers(options.processes)?;
+            let followers = cluster_followers(options.processes)?;
             let mut remote = Remote::open(file)?;
-            remote.client.manner = Manner { guests, checkpoint_every: interval };
+            remote.client.job_options = JobOptions { followers, checkpoint_every: interval };
             return Ok(Self::Cluster(Box::new(remote)));
         }
         let subprocesses = options.processes.zip(options.node_program.clone());
@@ -112,10 +112,12 @@ fn run_and_fetch(
 fn cluster_followers(processes: Option<Processes>) -> Result<usize> {
     match processes {
         None => Ok(0),
-        Some(Processes::Count(workers)) if workers.get() - 1 <= MAX_GUESTS => Ok(workers.get() - 1),
+        Some(Processes::Count(workers)) if workers.get() - 1 <= MAX_FOLLOWERS => {
+            Ok(workers.get() - 1)
+        }
         Some(_) => Err(Error::InvalidInput(format!(
             "with --cluster, --processes is a number of workers, from 1 to {}",
-            MAX_GUESTS + 1
+            MAX_FOLLOWERS + 1
         ))),
     }
 }

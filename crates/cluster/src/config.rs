@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{At, Kind, Result};
 
-const SHORTEST_TOKEN: usize = 16;
+const MIN_TOKEN_LENGTH: usize = 16;
 
 /// `cluster.toml`: how to reach a cluster. It holds the token, so it is a secret.
 #[derive(Clone, Serialize, Deserialize)]
@@ -98,8 +98,8 @@ impl ClusterFile {
         if self.servers.is_empty() {
             return Err("`servers` is empty".into());
         }
-        if self.token.len() < SHORTEST_TOKEN {
-            return Err(format!("the token needs at least {SHORTEST_TOKEN} characters"));
+        if self.token.len() < MIN_TOKEN_LENGTH {
+            return Err(format!("the token needs at least {MIN_TOKEN_LENGTH} characters"));
         }
         self.servers.iter().try_for_each(|url| check_url(url, self.authority.is_some()))
     }

@@ -34,7 +34,8 @@ pub enum Kind {
     /// The caller is of another build.
     OtherBuild,
     /// The lease has run out, the attempt has ended, or the sweep was cancelled.
-    Over,
+    #[serde(rename = "over")]
+    Gone,
     /// No server that answers has a good copy of a file.
     MissingFile,
     /// Another server, or a later try, may do better.
@@ -51,12 +52,12 @@ impl Kind {
     }
 
     /// Whether the caller must change something before asking again.
-    pub fn is_callers_fault(self) -> bool {
+    pub fn is_client_error(self) -> bool {
         use Kind::{Invalid, NotFound, OtherBuild, TooLarge, Unauthorized};
         matches!(self, Invalid | Unauthorized | NotFound | TooLarge | OtherBuild)
     }
 
-    pub(crate) fn is_passing(self) -> bool {
+    pub(crate) fn is_transient(self) -> bool {
         matches!(self, Self::Unavailable | Self::DiskFull)
     }
 
@@ -67,7 +68,7 @@ impl Kind {
             Self::NotFound => StatusCode::NOT_FOUND,
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::OtherBuild => StatusCode::CONFLICT,
-            Self::Over => StatusCode::GONE,
+            Self::Gone => StatusCode::GONE,
             Self::MissingFile => StatusCode::FAILED_DEPENDENCY,
             Self::Unavailable | Self::Local => StatusCode::SERVICE_UNAVAILABLE,
             Self::DiskFull => StatusCode::INSUFFICIENT_STORAGE,

@@ -14,7 +14,7 @@ use serde_with::{DeserializeFromStr, SerializeDisplay};
 pub struct Hash([u8; blake3::OUT_LEN]);
 
 impl Hash {
-    pub(crate) const LEAST: Self = Self([0; blake3::OUT_LEN]);
+    pub(crate) const MIN: Self = Self([0; blake3::OUT_LEN]);
 
     /// The hash of some bytes.
     pub fn of(bytes: &[u8]) -> Self {

@@ -11,14 +11,13 @@
 //! | `record` | the rules of a run's life, without I/O |
 //! | `ledger`, over `etcd` | runs, sweeps and leases, changed in transactions |
 //! | `store`, `bundle` | a server's files, and a run folder packed as one |
-//! | [`door`], `link` | the two ends of a request: TLS, the token and deadlines |
+//! | [`listener`], `server_client` | the two ends of a request: TLS, the token and deadlines |
 //! | `gang` | the workers that share one split run |
 
 pub mod api;
 mod bundle;
 mod client;
 mod config;
-pub mod door;
 mod error;
 mod etcd;
 #[doc(hidden)]
@@ -26,21 +25,24 @@ pub mod fuzzing;
 mod gang;
 mod hash;
 mod ledger;
-mod link;
+pub mod listener;
 pub mod local;
 mod machine;
 pub mod process;
 mod record;
 pub mod server;
+mod server_client;
 pub mod setup;
 pub mod slurm;
 mod store;
-mod strangers;
 mod transfer;
+mod unauthenticated;
 pub mod worker;
 
 pub use client::{Client, Remote};
 pub use config::{ClusterFile, ServerFile};
 pub use error::{Error, Kind};
 pub use hash::Hash;
-pub use record::{Attempt, AttemptId, Cause, Ending, RunRecord, RunResult, State, Want, WorkerId};
+pub use record::{
+    Attempt, AttemptId, Cause, Ending, RunRecord, RunResult, State, SweepRequest, WorkerId,
+};

@@ -16,8 +16,8 @@ use rustix::process::{Pid, Signal, kill_process};
 use crate::api::{ClusterStatus, GetStatus, ServerStatus, WorkerStatus};
 use crate::config::server_name;
 use crate::error::{At, Kind, Result};
-use crate::link::Link;
-use crate::process::{itself, light_runtime};
+use crate::process::{own_command, single_threaded_runtime};
+use crate::server_client::ServerClient;
 use crate::setup::{DEFAULT_PORT, Setup, cluster_file, server_file};
 use crate::slurm::{Array, Task};
 use crate::{Client, ClusterFile, ServerFile};
@@ -25,7 +25,7 @@ use crate::{Client, ClusterFile, ServerFile};
 /// Generous, since a thousand workers may be starting on a busy machine.
 const TIME_TO_START: Duration = Duration::from_secs(120);
 const TIME_TO_STOP: Duration = Duration::from_secs(5);
-const LOOK_AGAIN: Duration = Duration::from_millis(50);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const SERVER: &str = "server-";
 const WORKER: &str = "worker-";
 
@@ -33,7 +33,7 @@ const WORKER: &str = "worker-";
 pub struct Folder(PathBuf);
 
 /// What `up` is to start.
-pub struct Wanted {
+pub struct UpOptions {
     /// How many servers (default: as before, or 3).
     pub servers: Option<usize>,
     /// How many workers.
@@ -61,24 +61,27 @@ impl Folder {
     }
 
     /// Starts whatever is not running, and waits until all of it answers.
-    pub fn up(&self, wanted: &Wanted) -> Result<ClusterStatus> {
+    pub fn up(&self, options: &UpOptions) -> Result<ClusterStatus> {
         crate::server::check_installed()?;
-        let first = self.set_up(wanted)?;
+        let first = self.set_up(options)?;
         let servers = (0..first.cluster.servers.len()).map(|index| {
-            let (name, mut command) = (server_name(index), itself("server"));
+            let (name, mut command) = (server_name(index), own_command("server"));
             command.arg(server_file(&self.0, index)).arg("--dir").arg(self.0.join(&name));
             (name, command)
         });
-        let (runtime, links) = (light_runtime()?, Link::to_each(&first.cluster)?);
-        self.start_all(servers, || links.iter().try_for_each(|it| runtime.block_on(it.probe())))?;
+        let (runtime, server_clients) =
+            (single_threaded_runtime()?, ServerClient::to_each(&first.cluster)?);
+        self.start_all(servers, || {
+            server_clients.iter().try_for_each(|it| runtime.block_on(it.probe()))
+        })?;
 
         let names: Vec<_> =
-            (1..=wanted.workers).map(|number| format!("{WORKER}{number}")).collect();
+            (1..=options.workers).map(|number| format!("{WORKER}{number}")).collect();
         let workers = names.iter().map(|name| {
-            let mut command = itself("worker");
+            let mut command = own_command("worker");
             command.arg("--cluster").arg(self.cluster_file());
             command.arg("--scratch").arg(self.0.join(name));
-            command.args(["--name", name, "--threads", &wanted.threads.to_string()]);
+            command.args(["--name", name, "--threads", &options.threads.to_string()]);
             command.args(first.machine.iter().flat_map(|_| ["--machine", name]));
             (name.clone(), command)
         });
@@ -97,17 +100,17 @@ impl Folder {
     /// not wait for them. Servers that were set up elsewhere stay there, unless `is_local`.
     pub fn up_with_slurm(
         &self,
-        wanted: &Wanted,
+        options: &UpOptions,
         is_local: bool,
         flags: &[String],
     ) -> Result<ClusterStatus> {
         let are_machines = if is_local || !self.has_servers_elsewhere() {
-            self.up(&Wanted { workers: 0, ..*wanted })?;
+            self.up(&UpOptions { workers: 0, ..*options })?;
             ServerFile::read(&server_file(&self.0, 0))?.machine.is_some()
         } else {
             false
         };
-        Array::of(&self.0)?.fill(wanted.workers, wanted.threads, are_machines, flags)?;
+        Array::of(&self.0)?.fill(options.workers, options.threads, are_machines, flags)?;
         self.status()
     }
 
@@ -115,8 +118,8 @@ impl Folder {
     /// then the workers that Slurm has started and that have joined.
     pub fn status(&self) -> Result<ClusterStatus> {
         let client = Client::new(&ClusterFile::read(&self.cluster_file())?)?;
-        let client = client.with_patience(Duration::ZERO);
-        let known = light_runtime()?.block_on(client.call(&GetStatus {}));
+        let client = client.with_retry_timeout(Duration::ZERO);
+        let known = single_threaded_runtime()?.block_on(client.call(&GetStatus {}));
         let mut known = known.unwrap_or_else(|error| ClusterStatus {
             warnings: vec![error.message],
             ..ClusterStatus::default()
@@ -156,7 +159,7 @@ impl Folder {
                 });
                 let signalled = Instant::now();
                 while !self.running(role).is_empty() && signalled.elapsed() < TIME_TO_STOP {
-                    std::thread::sleep(LOOK_AGAIN);
+                    std::thread::sleep(POLL_INTERVAL);
                 }
             }
         }
@@ -172,21 +175,21 @@ impl Folder {
     }
 
     /// Makes the cluster's files if they are not there, and gives the first server's.
-    fn set_up(&self, wanted: &Wanted) -> Result<ServerFile> {
+    fn set_up(&self, options: &UpOptions) -> Result<ServerFile> {
         if !self.cluster_file().exists() {
-            let hosts = (0..wanted.servers.unwrap_or(3)).map(|_| own_loopback().to_string());
+            let hosts = (0..options.servers.unwrap_or(3)).map(|_| own_loopback().to_string());
             let setup = Setup {
                 hosts: hosts.collect(),
                 port: DEFAULT_PORT,
                 has_tls: false,
-                as_separate_machines: wanted.as_separate_machines,
+                as_separate_machines: options.as_separate_machines,
                 team_etcd: None,
             };
             setup.write(&self.0)?;
         }
         let first = ServerFile::read(&server_file(&self.0, 0))?;
-        if wanted.servers.is_some_and(|count| count != first.cluster.servers.len())
-            || wanted.as_separate_machines && first.machine.is_none()
+        if options.servers.is_some_and(|count| count != first.cluster.servers.len())
+            || options.as_separate_machines && first.machine.is_none()
         {
             let problem = format!("{} has a cluster of another shape", self.0.display());
             return Err(Kind::Invalid.because(problem));
@@ -197,16 +200,16 @@ impl Folder {
     /// Says whether it had to be started.
     fn start(&self, name: &str, command: &mut Command) -> Result<bool> {
         let (pid_path, log) = (self.file(name, "pid"), self.file(name, "log"));
-        let mut options = File::options();
+        let mut open_options = File::options();
         let mut pid_file =
-            options.read(true).append(true).create(true).open(&pid_path).at(&pid_path)?;
+            open_options.read(true).append(true).create(true).open(&pid_path).at(&pid_path)?;
         if pid_file.try_lock().is_err() {
             return Ok(false);
         }
         if name.starts_with(WORKER) {
             _ = fs::remove_dir_all(self.0.join(name));
         }
-        let log = options.open(&log).at(&log)?;
+        let log = open_options.open(&log).at(&log)?;
         let mut start = || {
             pid_file.set_len(0)?;
             command.stdin(pid_file.try_clone()?).stdout(log.try_clone()?).stderr(log.try_clone()?);
@@ -240,7 +243,7 @@ impl Folder {
                 }
             }
             match ask() {
-                Err(_) if began.elapsed() < TIME_TO_START => std::thread::sleep(LOOK_AGAIN),
+                Err(_) if began.elapsed() < TIME_TO_START => std::thread::sleep(POLL_INTERVAL),
                 answer => return answer,
             }
         }

@@ -14,7 +14,7 @@ use crate::error::{Error, Kind, Result};
 const NAME: &str = "fabric-bench";
 
 /// `fabric-bench cluster <role>`, of this very build even if an upgrade has replaced its file.
-pub(crate) fn itself(role: &str) -> Command {
+pub(crate) fn own_command(role: &str) -> Command {
     let running = Some(PathBuf::from("/proc/self/exe")).filter(|path| path.exists());
     let program = running.or_else(|| std::env::current_exe().ok()).unwrap_or(NAME.into());
     let mut command = Command::new(program);
@@ -24,13 +24,13 @@ pub(crate) fn itself(role: &str) -> Command {
 }
 
 /// Lets `top` show the program's name rather than `exe`.
-pub(crate) fn take_own_name() {
+pub(crate) fn set_process_name() {
     _ = std::fs::write("/proc/self/comm", NAME);
 }
 
 /// A command that the kernel kills when this thread ends, however it ends.
 pub(crate) fn tied_to_this_thread(program: &str) -> Command {
-    let mut command = itself("tied");
+    let mut command = own_command("tied");
     command.arg(std::process::id().to_string()).args(["--", program]);
     command
 }
@@ -51,13 +51,13 @@ pub fn become_tied(parent: u32, program: &OsString, args: &[OsString]) -> Error 
 }
 
 /// A server has two connections from each worker, and the usual limit is 1,024 files.
-pub(crate) fn allow_many_files() {
+pub(crate) fn raise_open_file_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }
 
 /// Waits for SIGTERM or SIGINT.
-pub(crate) async fn told_to_stop() -> Result<()> {
+pub(crate) async fn shutdown_signal() -> Result<()> {
     let mut terminate = signal(SignalKind::terminate()).map_err(local)?;
     tokio::select! {
         _ = terminate.recv() => Ok(()),
@@ -66,12 +66,12 @@ pub(crate) async fn told_to_stop() -> Result<()> {
 }
 
 /// A runtime that has no thread of its own, except while it waits for a file.
-pub(crate) fn light_runtime() -> Result<tokio::runtime::Runtime> {
+pub(crate) fn single_threaded_runtime() -> Result<tokio::runtime::Runtime> {
     tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(local)
 }
 
 /// Does work that waits for a disk, away from the threads that answer requests.
-pub(crate) async fn off_thread<T: Send + 'static>(
+pub(crate) async fn run_blocking<T: Send + 'static>(
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
     tokio::task::spawn_blocking(work).await.map_err(|error| Kind::Local.because(error))?

@@ -11,7 +11,7 @@ use futures_util::{Stream, TryStreamExt};
 
 use crate::Hash;
 use crate::error::{At, Error, Kind, Result};
-use crate::process::off_thread;
+use crate::process::run_blocking;
 use crate::transfer::{check_size, receive};
 
 /// What is left for etcd, unless the disk is small or the operator says otherwise.
@@ -34,9 +34,9 @@ impl Store {
         Ok(store)
     }
 
-    /// Also mends a store that was removed under a running server.
+    /// Also repairs a store that was removed under a running server.
     pub fn make_folders(&self) -> Result<()> {
-        let mut folders = self.shelves().chain([self.incoming()]);
+        let mut folders = self.subdirectories().chain([self.incoming()]);
         folders.try_for_each(|dir| fs::create_dir_all(&dir).at(&dir))?;
         self.dir.ancestors().take(2).try_for_each(sync)
     }
@@ -68,7 +68,7 @@ impl Store {
         let admit = async {
             let staged = tempfile::NamedTempFile::new_in(self.incoming()).at(&self.dir)?;
             receive(chunks.and_then(fits), hash, staged.path()).await?;
-            off_thread(move || sync(staged.path()).and_then(|()| staged.persist(&path).at(&path)))
+            run_blocking(move || sync(staged.path()).and_then(|()| staged.persist(&path).at(&path)))
                 .await
         };
         match admit.await {
@@ -99,7 +99,7 @@ impl Store {
     }
 
     /// Reads it through.
-    pub fn is_sound(&self, hash: Hash) -> bool {
+    pub fn is_intact(&self, hash: Hash) -> bool {
         Hash::of_file(&self.path(hash)).is_ok_and(|found| found == hash)
     }
 
@@ -108,7 +108,7 @@ impl Store {
     }
 
     pub fn list(&self) -> Vec<Hash> {
-        let entries = self.shelves().flat_map(|dir| fs::read_dir(dir).into_iter().flatten());
+        let entries = self.subdirectories().flat_map(|dir| fs::read_dir(dir).into_iter().flatten());
         entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok()).collect()
     }
 
@@ -116,7 +116,7 @@ impl Store {
         fs::metadata(self.path(hash)).ok()?.modified().ok()?.elapsed().ok()
     }
 
-    fn shelves(&self) -> impl Iterator<Item = PathBuf> {
+    fn subdirectories(&self) -> impl Iterator<Item = PathBuf> {
         (0..=u8::MAX).map(|byte| self.dir.join(format!("{byte:02x}")))
     }
 

@@ -12,8 +12,8 @@ use fabric_study::sweep::Table;
 use tokio::runtime::Handle;
 
 use crate::source::{
-    Error, Keeping, PAGE, Page, Query, Result, RunDetails, RunEntry, Source, Standing, SweepEntry,
-    Tally,
+    Durability, Error, PAGE, Page, Query, Result, RunDetails, RunEntry, Source, StateCounts,
+    SweepEntry, SweepState,
 };
 
 /// A full report needs every run's tables, so more runs than this get a sweep's page instead.
@@ -28,7 +28,7 @@ pub struct Cluster(Client);
 impl Cluster {
     /// A page says at once that the cluster is down, and does not wait for it.
     pub fn new(file: &ClusterFile) -> std::result::Result<Self, fabric_cluster::Error> {
-        Ok(Self(Client::new(file)?.with_patience(Duration::ZERO)))
+        Ok(Self(Client::new(file)?.with_retry_timeout(Duration::ZERO)))
     }
 
     fn call<C: Call>(&self, call: &C) -> Result<C::Reply> {
@@ -53,7 +53,10 @@ impl Cluster {
                 state: record.state,
                 reason: record.reason.clone(),
                 percent: own.map(|(_, tenths)| tenths.saturating_mul(10)).max().unwrap_or(0),
-                keeping: record.result.as_ref().and_then(|it| Keeping::of(&it.measured.summary)),
+                durability: record
+                    .result
+                    .as_ref()
+                    .and_then(|it| Durability::of(&it.measured.summary)),
             }
         };
         Ok(records.iter().map(entry).collect())
@@ -119,10 +122,10 @@ impl Source for Cluster {
 
     fn sweeps(&self) -> Result<Vec<SweepEntry>> {
         let entry = |SweepStatus { sweep, queued, running }| SweepEntry {
-            standing: match queued + running {
-                0 if sweep.is_cancelled => Standing::CutShort,
-                0 => Standing::Ended,
-                _ => Standing::UnderWay,
+            state: match queued + running {
+                0 if sweep.is_cancelled => SweepState::CutShort,
+                0 => SweepState::Ended,
+                _ => SweepState::UnderWay,
             },
             id: sweep.id.to_string(),
             name: sweep.name,
@@ -136,16 +139,16 @@ impl Source for Cluster {
         Ok(self.call(&ListSweeps { limit: usize::MAX })?.into_iter().map(entry).collect())
     }
 
-    fn tally(&self, sweep: &SweepEntry) -> Result<Option<Tally>> {
+    fn tally(&self, sweep: &SweepEntry) -> Result<Option<StateCounts>> {
         if sweep.total > MAX_RUNS_TO_COUNT {
             return Ok(None);
         }
-        let news = self.call(&Follow { sweep: parse(&sweep.id, "sweep")?, since: 0 })?;
-        let mut tally = Tally::new();
-        news.changed.into_iter().for_each(|(_, state)| *tally.entry(state).or_default() += 1);
+        let update = self.call(&Follow { sweep: parse(&sweep.id, "sweep")?, since: 0 })?;
+        let mut tally = StateCounts::new();
+        update.changed.into_iter().for_each(|(_, state)| *tally.entry(state).or_default() += 1);
         // The ledger's list of a sweep's runs does not tell those under way from those that wait.
         let pending = tally.remove(&State::Queued).unwrap_or(0);
-        let running = news.status.running.min(pending);
+        let running = update.status.running.min(pending);
         tally.extend([(State::Queued, pending - running), (State::Running, running)]);
         Ok(Some(tally))
     }

@@ -2,7 +2,7 @@
 //!
 //! `routes` asks a [`Source`], which is a [`Folder`] or a [`Cluster`], and `pages` lays out the
 //! answer. The pages only read. Whoever serves them must ask for the token first, as
-//! [`fabric_cluster::door`] does.
+//! [`fabric_cluster::listener`] does.
 
 mod cluster;
 mod folder;

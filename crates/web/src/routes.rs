@@ -12,7 +12,7 @@ use axum::routing::{MethodRouter, get};
 use tokio::sync::Semaphore;
 
 use crate::pages::{self, Content, Tab};
-use crate::source::{Error, PAGE, Page, Query, Result, Source, Standing, SweepEntry};
+use crate::source::{Error, PAGE, Page, Query, Result, Source, SweepEntry, SweepState};
 
 /// Our pages run only our own script, whatever a label may hold.
 const PAGE_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src data:; \
@@ -59,7 +59,7 @@ fn page(tab: Tab, make: fn(&dyn Source, &Query) -> Result<Content>) -> Handler {
     get(move |State(site): State<Arc<Site>>, Parsed(query): Parsed<Query>| async move {
         match site.ask(move |source| make(source, &query)).await {
             Ok(content) => site.frame(tab, &content).into_response(),
-            Err(error) => site.apologise(tab, &error),
+            Err(error) => site.error_response(tab, &error),
         }
     })
 }
@@ -72,7 +72,7 @@ fn run(source: &dyn Source, query: &Query) -> Result<Content> {
 fn sweeps(source: &dyn Source, query: &Query) -> Result<Content> {
     let (mut all, is_wanted) = (source.sweeps()?, query.searcher());
     all.retain(|it| is_wanted(&format!("{} {}", it.name, it.origin).to_lowercase()));
-    all.sort_by_key(|it| Reverse((it.standing == Standing::UnderWay, it.when)));
+    all.sort_by_key(|it| Reverse((it.state == SweepState::UnderWay, it.when)));
     let first = query.after.as_ref().and_then(|after| after.parse().ok()).unwrap_or(0);
     let next = (all.len().saturating_sub(first) > PAGE).then(|| (first + PAGE).to_string());
     Ok(pages::sweeps(query, &Page { rows: all.into_iter().skip(first).take(PAGE).collect(), next }))
@@ -98,7 +98,7 @@ async fn report(State(site): State<Arc<Site>>, Parsed(query): Parsed<Query>) -> 
         Ok(html) => {
             ([(header::CONTENT_SECURITY_POLICY, REPORT_POLICY)], Html(html)).into_response()
         }
-        Err(error) => site.apologise(Tab::Sweeps, &error),
+        Err(error) => site.error_response(Tab::Sweeps, &error),
     }
 }
 
@@ -128,11 +128,11 @@ impl Site {
         Html(pages::frame(&*self.source, tab, content).into_string())
     }
 
-    fn apologise(&self, tab: Tab, error: &Error) -> Response {
+    fn error_response(&self, tab: Tab, error: &Error) -> Response {
         let status = match error {
             Error::NotFound(_) => StatusCode::NOT_FOUND,
             Error::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
         };
-        (status, self.frame(tab, &pages::trouble(error))).into_response()
+        (status, self.frame(tab, &pages::error_page(error))).into_response()
     }
 }

@@ -31,12 +31,12 @@ pub trait Source: Send + Sync + 'static {
     /// Every sweep, in no order.
     fn sweeps(&self) -> Result<Vec<SweepEntry>>;
     /// How many of a sweep's runs are in each state, unless they are too many to count.
-    fn tally(&self, sweep: &SweepEntry) -> Result<Option<Tally>>;
+    fn tally(&self, sweep: &SweepEntry) -> Result<Option<StateCounts>>;
     /// A sweep's report, as HTML.
     fn sweep_report(&self, id: &str) -> Result<String>;
 }
 
-pub type Tally = BTreeMap<State, usize>;
+pub type StateCounts = BTreeMap<State, usize>;
 
 pub type Result<T> = std::result::Result<T, Error>;
 
@@ -109,17 +109,17 @@ pub struct RunEntry {
     /// How far it has come, while it is running.
     pub percent: u8,
     /// Absent unless it has a result. An interrupted run has none.
-    pub keeping: Option<Keeping>,
+    pub durability: Option<Durability>,
 }
 
 /// How safe a result is.
 #[derive(Clone, Copy)]
-pub struct Keeping {
+pub struct Durability {
     pub is_saved: bool,
     pub copies: u32,
 }
 
-impl Keeping {
+impl Durability {
     pub fn of(summary: &Summary) -> Option<Self> {
         summary.digest.is_some().then_some(Self { is_saved: summary.saved, copies: summary.copies })
     }
@@ -143,7 +143,7 @@ pub struct SweepEntry {
     /// Its owner, or its folder.
     pub origin: String,
     pub when: Timestamp,
-    pub standing: Standing,
+    pub state: SweepState,
     pub total: usize,
     /// Runs of which no more is to come, whether or not they finished.
     pub ended: usize,
@@ -152,7 +152,7 @@ pub struct SweepEntry {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Standing {
+pub enum SweepState {
     UnderWay,
     /// Every run has ended, though not all need have finished.
     Ended,

@@ -23,7 +23,7 @@ fn a_reader_goes_from_a_folders_sweeps_to_its_runs_and_reports() {
         .exits(0);
     test_dir.call("run scenario.toml --out results/a&b").exits(0);
     let site = Site::serve(&test_dir, "");
-    let browser = site.visit();
+    let browser = site.open_in_browser();
     assert_eq!(browser.texts("#sweeps td:nth-child(2)"), ["ended 2 runs", "ended 4 runs"]);
     assert_shows_hostile_name_as_text(&browser, "#sweeps a");
 
@@ -52,7 +52,7 @@ fn a_sweeps_runs_show_their_values_and_are_found_by_them() {
     let test_dir = test_dir();
     test_dir.call("sweep scenario.toml --vary switch.buffer=8MB,16MB --out results/s").exits(0);
     let site = Site::serve(&test_dir, "");
-    let browser = site.visit();
+    let browser = site.open_in_browser();
     follow(&browser, "#sweeps a");
 
     search(&browser, "buffer=16mb", "finished");
@@ -64,7 +64,7 @@ fn progress_arrives_by_itself_and_a_killed_run_never_looks_finished() {
     let test_dir = test_dir();
     fs::create_dir(test_dir.path("results")).unwrap();
     let site = Site::serve(&test_dir, "");
-    let browser = site.visit();
+    let browser = site.open_in_browser();
     let long = "--vary switch.buffer=8MB,16MB --scheme dcqcn --out results/s";
     let sweep = test_dir.start(&format!("sweep scenario.toml {long} {ENDLESS}"));
     wait_for_text(&browser, "#sweeps", "0 of 2 ended, 1 running");
@@ -111,7 +111,7 @@ fn many_runs_are_paged_and_searched_and_a_deadlock_is_incomplete() {
     }
     test_dir.write("results/batch-1/hpcc/seed-1/summary.json", r#"{"status": "finished""#);
     let site = Site::serve(&test_dir, "");
-    let browser = site.visit();
+    let browser = site.open_in_browser();
     follow(&browser, "nav a[href='/runs']");
 
     let mut pages = vec![browser.texts(".seed")];
@@ -152,7 +152,7 @@ fn nothing_is_served_without_the_token_or_from_outside_the_folder() {
         for headers in ["", "Host: rebound.example\r\n", "Authorization: Bearer \r\n"] {
             assert_status(&site.ask(&format!("GET {path}"), headers), 401);
         }
-        assert_status(&site.ask(&format!("POST {path}"), &site.pass()), 405);
+        assert_status(&site.ask(&format!("POST {path}"), &site.authorization_header()), 405);
     }
     let absolute = test_dir.path("secret").display().to_string();
     for outside in ["../secret", "in/../../secret", "%2e%2e%2fsecret", "link", "page", &absolute] {

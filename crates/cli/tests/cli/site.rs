@@ -44,7 +44,7 @@ impl Site {
         rest.trim_end_matches('/').split_once('@').unwrap()
     }
 
-    pub fn visit(&self) -> Browser {
+    pub fn open_in_browser(&self) -> Browser {
         let browser = Browser::start();
         browser.open(&self.address);
         browser.wait_until("!document.URL.includes('@') && document.readyState == 'complete'");
@@ -61,12 +61,12 @@ impl Site {
         String::from_utf8_lossy(&answer).into_owned()
     }
 
-    pub fn pass(&self) -> String {
+    pub fn authorization_header(&self) -> String {
         format!("Authorization: Bearer {}\r\n", self.token_and_host().0)
     }
 
     pub fn get(&self, path: &str) -> String {
-        self.ask(&format!("GET {path}"), &self.pass())
+        self.ask(&format!("GET {path}"), &self.authorization_header())
     }
 }
 

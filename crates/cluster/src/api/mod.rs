@@ -33,9 +33,9 @@ pub(crate) const FILES: &str = "/api/files";
 pub(crate) const OWN_FILES: &str = "/api/peer/files";
 
 /// For requests that touch only the ledger.
-const BRIEF: Duration = Duration::from_secs(20);
-/// For requests that copy files. A server that stops is noticed long before: see `Link::watched`.
-pub(crate) const LENGTHY: Duration = Duration::from_secs(3600);
+const SHORT_DEADLINE: Duration = Duration::from_secs(20);
+/// For requests that copy files. A server that stops is noticed long before: see `ServerClient::with_health_checks`.
+pub(crate) const LONG_DEADLINE: Duration = Duration::from_secs(3600);
 
 /// A request. Making one twice does no harm, so a caller that gets no answer asks another server.
 pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -58,35 +58,35 @@ macro_rules! calls {
 }
 
 calls! {
-    "status" GetStatus => ClusterStatus, BRIEF;
-    "sweeps/open" OpenSweep => (), LENGTHY;
-    "sweeps/submit" Submit => Submitted, LENGTHY;
-    "sweeps/follow" Follow => SweepNews, BRIEF;
-    "sweeps/list" ListSweeps => Vec<SweepStatus>, BRIEF;
-    "sweeps/find" FindSweep => Sweep, BRIEF;
-    "sweeps/cancel" CancelSweep => (), LENGTHY;
-    "sweeps/forget" ForgetSweep => (), BRIEF;
-    "runs/list" ListRuns => RunPage, BRIEF;
-    "runs/find" FindRun => crate::RunRecord, BRIEF;
-    "runs/read" ReadRuns => Vec<Option<crate::RunRecord>>, BRIEF;
-    "runs/verify" VerifyRun => crate::RunRecord, LENGTHY;
-    "runs/save" SaveRun => crate::RunRecord, LENGTHY;
-    "runs/delete" DeleteRuns => usize, BRIEF;
-    "workers/join" Join => crate::WorkerId, BRIEF;
+    "status" GetStatus => ClusterStatus, SHORT_DEADLINE;
+    "sweeps/open" OpenSweep => (), LONG_DEADLINE;
+    "sweeps/submit" Submit => Submitted, LONG_DEADLINE;
+    "sweeps/follow" Follow => SweepUpdate, SHORT_DEADLINE;
+    "sweeps/list" ListSweeps => Vec<SweepStatus>, SHORT_DEADLINE;
+    "sweeps/find" FindSweep => Sweep, SHORT_DEADLINE;
+    "sweeps/cancel" CancelSweep => (), LONG_DEADLINE;
+    "sweeps/forget" ForgetSweep => (), SHORT_DEADLINE;
+    "runs/list" ListRuns => RunPage, SHORT_DEADLINE;
+    "runs/find" FindRun => crate::RunRecord, SHORT_DEADLINE;
+    "runs/read" ReadRuns => Vec<Option<crate::RunRecord>>, SHORT_DEADLINE;
+    "runs/verify" VerifyRun => crate::RunRecord, LONG_DEADLINE;
+    "runs/save" SaveRun => crate::RunRecord, LONG_DEADLINE;
+    "runs/delete" DeleteRuns => usize, SHORT_DEADLINE;
+    "workers/join" Join => crate::WorkerId, SHORT_DEADLINE;
     // Two servers can fail to answer, and the third still be in time for the lease.
     "workers/heartbeat" Heartbeat => Vec<crate::AttemptId>, Duration::from_millis(2500);
-    "workers/claim" Claim => Option<Assignment>, BRIEF;
-    "workers/commit" Commit => (), LENGTHY;
-    "workers/interrupt" Interrupt => (), BRIEF;
-    "workers/leave" Leave => (), BRIEF;
+    "workers/claim" Claim => Option<Assignment>, SHORT_DEADLINE;
+    "workers/commit" Commit => (), LONG_DEADLINE;
+    "workers/interrupt" Interrupt => (), SHORT_DEADLINE;
+    "workers/leave" Leave => (), SHORT_DEADLINE;
     "musters/invite" Invite => usize, Duration::from_millis(2500);
-    "musters/close" CloseMuster => (), Duration::from_secs(1);
-    "checkpoints/put" PutPiece => (), Duration::from_secs(120);
-    "checkpoints/get" GetPiece => Piece, Duration::from_secs(120);
-    "checkpoints/publish" PublishCheckpoints => Vec<crate::Hash>, BRIEF;
-    "checkpoints/list" ListCheckpoints => Vec<crate::Hash>, BRIEF;
-    "peer/hold" Hold => Holder, LENGTHY;
-    "peer/collect" Collect => (), BRIEF;
-    "peer/standing" GetStanding => Standing, Duration::from_secs(1);
-    "peer/log" GetLog => Log, BRIEF;
+    "musters/close" CloseRendezvous => (), Duration::from_secs(1);
+    "checkpoints/put" PutBlob => (), Duration::from_secs(120);
+    "checkpoints/get" GetBlob => Blob, Duration::from_secs(120);
+    "checkpoints/publish" PublishCheckpoints => Vec<crate::Hash>, SHORT_DEADLINE;
+    "checkpoints/list" ListCheckpoints => Vec<crate::Hash>, SHORT_DEADLINE;
+    "peer/hold" StoreCopies => CopyLocation, LONG_DEADLINE;
+    "peer/collect" CollectGarbage => (), SHORT_DEADLINE;
+    "peer/standing" GetPeerStatus => PeerStatus, Duration::from_secs(1);
+    "peer/log" GetLog => Log, SHORT_DEADLINE;
 }

@@ -8,39 +8,40 @@ use crate::Hash;
 
 /// Have a good, durable copy of each of these files.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Hold {
+pub(crate) struct StoreCopies {
     pub files: BTreeSet<Hash>,
     /// The index of a server that has them.
     pub source: usize,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Holder {
+pub(crate) struct CopyLocation {
     pub machine: String,
 }
 
 /// Remove those of these files that the ledger does not name.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Collect {
+pub(crate) struct CollectGarbage {
     pub files: BTreeSet<Hash>,
 }
 
 /// A server answers this even before it has caught up.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct GetStanding {}
+pub(crate) struct GetPeerStatus {}
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Standing {
+pub(crate) struct PeerStatus {
     /// Its etcd, if that is running.
     pub etcd_pid: Option<u32>,
     pub is_leader: bool,
     /// Why it has not started etcd.
     pub waiting_because: Option<String>,
     /// How far each server's log is known to have reached, by the server's index.
-    pub marks: BTreeMap<usize, u64>,
+    #[serde(rename = "marks")]
+    pub high_water_marks: BTreeMap<usize, u64>,
 }
 
-/// As [`GetStanding`], but it takes a read of the disk.
+/// As [`GetPeerStatus`], but it takes a read of the disk.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetLog {}
 

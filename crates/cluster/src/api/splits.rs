@@ -11,13 +11,14 @@ use crate::config::KeyPair;
 use crate::{AttemptId, Hash};
 
 /// The most workers that can join the one that takes a run. Each is connected to every other.
-pub const MAX_GUESTS: usize = 63;
+pub const MAX_FOLLOWERS: usize = 63;
 
 /// How a job is to be run. It changes no result, so it is no part of the job's key.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Manner {
+pub struct JobOptions {
     /// How many more workers should share it with the one that takes it.
-    pub guests: usize,
+    #[serde(rename = "guests")]
+    pub followers: usize,
     /// The wall time between checkpoints, whatever they cost.
     pub checkpoint_every: Option<Duration>,
 }
@@ -30,13 +31,14 @@ pub enum Role {
     /// Others have tried or are trying, and may have left checkpoints.
     Successor,
     /// It runs some of the nodes of another worker's attempt.
-    Guest(Invitation),
+    #[serde(rename = "Guest")]
+    Follower(Invitation),
 }
 
-/// How guests reach the worker that hosts a split run.
+/// How followers reach the worker that leads a split run.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Invitation {
-    /// Where the host listens.
+    /// Where the leader listens.
     pub address: SocketAddr,
     /// Made for this attempt. Its workers all show it, and trust no other.
     pub keys: KeyPair,
@@ -50,50 +52,53 @@ impl std::fmt::Debug for Invitation {
 
 /// A split run that is gathering its workers. A cluster has one at a time.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Muster {
-    /// The host's attempt.
+pub struct Rendezvous {
+    /// The leader's attempt.
     pub attempt: AttemptId,
-    /// How many guests it wants.
-    pub guests: usize,
-    /// Absent until the host is listening.
+    /// How many followers it wants.
+    #[serde(rename = "guests")]
+    pub followers: usize,
+    /// Absent until the leader is listening.
     pub invitation: Option<Invitation>,
 }
 
-/// Keep a muster open for a few more seconds. The answer is how many workers the cluster has.
+/// Keep a rendezvous open for a few more seconds. The answer is how many workers the cluster has.
 #[derive(Serialize, Deserialize)]
-pub struct Invite(pub Muster);
+pub struct Invite(pub Rendezvous);
 
-/// The host has its guests, or will wait no longer.
+/// The leader has its followers, or will wait no longer.
 #[derive(Serialize, Deserialize)]
-pub struct CloseMuster {
-    /// The host's attempt.
+pub struct CloseRendezvous {
+    /// The leader's attempt.
     pub attempt: AttemptId,
 }
 
 /// One blob of a checkpoint.
 #[serde_as]
 #[derive(Serialize, Deserialize)]
-pub struct Piece(#[serde_as(as = "Base64")] pub Vec<u8>);
+pub struct Blob(#[serde_as(as = "Base64")] pub Vec<u8>);
 
-/// Keep a piece on this server.
+/// Keep a blob on this server.
 #[derive(Serialize, Deserialize)]
-pub struct PutPiece {
+pub struct PutBlob {
     /// The run.
     pub run: Hash,
-    /// The piece.
-    pub piece: Piece,
+    /// The blob.
+    #[serde(rename = "piece")]
+    pub blob: Blob,
 }
 
-/// Read this server's copy of a piece.
+/// Read this server's copy of a blob.
 #[derive(Serialize, Deserialize)]
-pub struct GetPiece {
+pub struct GetBlob {
     /// The run.
     pub run: Hash,
-    /// The piece's hash.
-    pub piece: Hash,
+    /// The blob's hash.
+    #[serde(rename = "piece")]
+    pub blob: Hash,
 }
 
-/// Replace this server's list of a run's checkpoints. If the answer names pieces that the server
+/// Replace this server's list of a run's checkpoints. If the answer names blobs that the server
 /// lacks, nothing has changed.
 #[derive(Serialize, Deserialize)]
 pub struct PublishCheckpoints {
@@ -101,7 +106,7 @@ pub struct PublishCheckpoints {
     pub attempt: AttemptId,
     /// Newest first.
     pub checkpoints: Vec<Hash>,
-    /// All of their pieces.
+    /// All of their blobs.
     pub needed: Vec<Hash>,
 }
 

@@ -105,7 +105,8 @@ pub struct JobSpec {
     pub varied: String,
     /// How it is to be run.
     #[serde(default)]
-    pub manner: super::Manner,
+    #[serde(rename = "manner")]
+    pub job_options: super::JobOptions,
 }
 
 /// Add jobs to an open sweep.
@@ -140,7 +141,7 @@ pub struct Follow {
 
 /// The answer to [`Follow`].
 #[derive(Serialize, Deserialize)]
-pub struct SweepNews {
+pub struct SweepUpdate {
     /// The ledger's revision.
     pub revision: i64,
     /// The runs that were added or have ended since. One that is under way shows as `queued`.
@@ -230,7 +231,7 @@ pub struct ReadRuns {
     pub runs: Vec<Hash>,
 }
 
-/// Check and mend every copy of a result. The answer has `saved` and `copies` as they are now.
+/// Check and repair every copy of a result. The answer has `saved` and `copies` as they are now.
 #[derive(Serialize, Deserialize)]
 pub struct VerifyRun {
     /// The run.
@@ -271,7 +272,7 @@ impl From<&Job> for JobSpec {
             scenario,
             inputs: inputs.collect(),
             varied: String::new(),
-            manner: super::Manner::default(),
+            job_options: super::JobOptions::default(),
         }
     }
 }

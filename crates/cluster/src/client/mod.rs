@@ -11,66 +11,73 @@ pub use remote::Remote;
 pub(crate) use results::upload_again;
 
 use crate::ClusterFile;
-use crate::api::{Call, Manner};
+use crate::api::{Call, JobOptions};
 use crate::error::{Error, Kind, Result};
-use crate::link::Link;
+use crate::server_client::ServerClient;
 
 /// Work resumes within 15 s of a fault, so a cluster that is silent for longer needs a person.
-const PATIENCE: Duration = Duration::from_secs(20);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
 /// Shorter troubles are not worth a word.
-const MENTION_AFTER: Duration = Duration::from_secs(5);
+const WARN_AFTER: Duration = Duration::from_secs(5);
 
 /// A cluster's client. Clones share their connections, and their choice of server.
 #[derive(Clone)]
 pub struct Client {
-    links: Arc<[Link]>,
+    server_clients: Arc<[ServerClient]>,
     current: Arc<AtomicUsize>,
-    patience: Duration,
+    retry_timeout: Duration,
     /// How the jobs that it submits are to be run.
-    pub manner: Manner,
+    pub job_options: JobOptions,
 }
 
 impl Client {
     /// It connects when it is first used, to a server chosen at random.
     pub fn new(cluster: &ClusterFile) -> Result<Self> {
-        let links: Arc<[_]> = Link::to_each(cluster)?.into();
-        let current = Arc::new(fastrand::usize(..links.len()).into());
-        Ok(Self { links, current, patience: PATIENCE, manner: Manner::default() })
+        let server_clients: Arc<[_]> = ServerClient::to_each(cluster)?.into();
+        let current = Arc::new(fastrand::usize(..server_clients.len()).into());
+        Ok(Self {
+            server_clients,
+            current,
+            retry_timeout: RETRY_TIMEOUT,
+            job_options: JobOptions::default(),
+        })
     }
 
     /// One that goes on trying for this long. It always tries every server once.
-    pub fn with_patience(&self, patience: Duration) -> Self {
-        Self { patience, ..self.clone() }
+    pub fn with_retry_timeout(&self, retry_timeout: Duration) -> Self {
+        Self { retry_timeout, ..self.clone() }
     }
 
     /// Makes a call.
     pub async fn call<C: Call>(&self, call: &C) -> Result<C::Reply> {
-        self.on_any_server(|link| async move { link.call(call).await }).await
+        self.on_any_server(|server_client| async move { server_client.call(call).await }).await
     }
 
     /// Does `steps` on one server after another, until one carries them through or refuses for good.
     pub(crate) async fn on_any_server<T, F: Future<Output = Result<T>>>(
         &self,
-        steps: impl Fn(Link) -> F,
+        steps: impl Fn(ServerClient) -> F,
     ) -> Result<T> {
-        let (started, mut has_mentioned) = (Instant::now(), false);
+        let (started, mut has_warned) = (Instant::now(), false);
         loop {
-            let mut troubles = Vec::new();
+            let mut errors = Vec::new();
             let first = self.current.load(Relaxed);
-            for index in (first..first + self.links.len()).map(|index| index % self.links.len()) {
-                match steps(self.links[index].clone()).await {
-                    Err(error) if error.kind.is_passing() => troubles.push(error),
+            for index in (first..first + self.server_clients.len())
+                .map(|index| index % self.server_clients.len())
+            {
+                match steps(self.server_clients[index].clone()).await {
+                    Err(error) if error.kind.is_transient() => errors.push(error),
                     answer => return answer,
                 }
-                let next = (index + 1) % self.links.len();
+                let next = (index + 1) % self.server_clients.len();
                 _ = self.current.compare_exchange(index, next, Relaxed, Relaxed);
             }
-            let trouble = sum_up(&troubles);
-            if started.elapsed() >= self.patience {
-                return Err(trouble);
+            let last_error = combine_errors(&errors);
+            if started.elapsed() >= self.retry_timeout {
+                return Err(last_error);
             }
-            if started.elapsed() > MENTION_AFTER && !std::mem::replace(&mut has_mentioned, true) {
-                tracing::warn!("still trying: {trouble}");
+            if started.elapsed() > WARN_AFTER && !std::mem::replace(&mut has_warned, true) {
+                tracing::warn!("still trying: {last_error}");
             }
             // At random, so that a thousand workers do not all come back at once.
             tokio::time::sleep(Duration::from_millis(fastrand::u64(100..500))).await;
@@ -78,8 +85,8 @@ impl Client {
     }
 }
 
-fn sum_up(troubles: &[Error]) -> Error {
-    let full = troubles.iter().find(|trouble| trouble.kind == Kind::DiskFull).cloned();
-    let each: Vec<_> = troubles.iter().map(|trouble| &*trouble.message).collect();
+fn combine_errors(errors: &[Error]) -> Error {
+    let full = errors.iter().find(|last_error| last_error.kind == Kind::DiskFull).cloned();
+    let each: Vec<_> = errors.iter().map(|last_error| &*last_error.message).collect();
     full.unwrap_or(Kind::Unavailable.because(format!("no server can answer: {}", each.join("; "))))
 }

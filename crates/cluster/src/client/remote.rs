@@ -17,12 +17,12 @@ use crate::api::{
     Sweep,
 };
 use crate::error::{At, Kind, Result};
-use crate::process::{light_runtime, local};
+use crate::process::{local, single_threaded_runtime};
 use crate::{ClusterFile, Hash, RunRecord, State};
 
 const JOBS_IN_A_REQUEST: usize = 200;
 const REQUESTS_AT_ONCE: usize = 4;
-const SHORTEST_POLL: Duration = Duration::from_millis(100);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A [`Client`], with the runtime that drives it.
 pub struct Remote {
@@ -41,7 +41,7 @@ impl Remote {
         Ok(Self {
             client: Client::new(&ClusterFile::read(path)?)?,
             owner: owner.unwrap_or_else(|| format!("uid-{}", rustix::process::getuid().as_raw())),
-            runtime: light_runtime()?,
+            runtime: single_threaded_runtime()?,
         })
     }
 
@@ -93,7 +93,7 @@ impl Runner for Remote {
 
 impl From<crate::Error> for fabric_study::Error {
     fn from(error: crate::Error) -> Self {
-        if error.kind.is_callers_fault() {
+        if error.kind.is_client_error() {
             Self::Refused(error.message)
         } else {
             Self::Runner(error.into())
@@ -170,7 +170,7 @@ impl Client {
         let files = files.map(|file| (file.hash().into(), file.contents())).collect();
         let spec = |(job, values): &(Job, Vec<String>)| JobSpec {
             varied: batch.describe(values),
-            manner: self.manner,
+            job_options: self.job_options,
             ..job.into()
         };
         let jobs = jobs.iter().copied().map(spec).collect();
@@ -184,15 +184,15 @@ impl Client {
         call: &C,
         files: &BTreeMap<Hash, &[u8]>,
     ) -> Result<C::Reply> {
-        self.on_any_server(|link| async move {
-            match link.call(call).await {
+        self.on_any_server(|server_client| async move {
+            match server_client.call(call).await {
                 Err(error) if error.kind == Kind::MissingFile => {}
                 answer => return answer,
             }
             for (&hash, contents) in files {
-                link.upload(hash, contents.to_vec().into()).await?;
+                server_client.upload(hash, contents.to_vec().into()).await?;
             }
-            link.call(call).await.map_err(upload_again)
+            server_client.call(call).await.map_err(upload_again)
         })
         .await
     }
@@ -205,38 +205,38 @@ impl Client {
         reused: usize,
         watch: &BatchControl<'_>,
     ) -> Result<Vec<Outcome>> {
-        let (patient, mut ended) = (self.with_patience(Duration::MAX), HashMap::new());
+        let (retrying, mut ended) = (self.with_retry_timeout(Duration::MAX), HashMap::new());
         let follow = async {
             let (mut since, mut pending, mut said) = (0, HashSet::new(), Vec::new());
             loop {
                 let asked = Instant::now();
-                let news = patient.call(&Follow { sweep, since }).await?;
-                let rest = SHORTEST_POLL.max(asked.elapsed().min(SHORTEST_POLL * 2) * 4);
+                let update = retrying.call(&Follow { sweep, since }).await?;
+                let rest = MIN_POLL_INTERVAL.max(asked.elapsed().min(MIN_POLL_INTERVAL * 2) * 4);
                 // A ledger that is rebuilt from an older disk uses its revisions again. If it has
                 // passed ours since, the only sign is that nothing is left of what we wait for.
-                let is_idle = news.status.queued + news.status.running == 0;
-                if news.revision < since || (is_idle && news.changed.is_empty() && since > 0) {
+                let is_idle = update.status.queued + update.status.running == 0;
+                if update.revision < since || (is_idle && update.changed.is_empty() && since > 0) {
                     (since, pending, ended) = Default::default();
                     continue;
                 }
                 let (waiting, settled): (Vec<_>, Vec<_>) =
-                    news.changed.into_iter().partition(|(_, state)| state.is_pending());
+                    update.changed.into_iter().partition(|(_, state)| state.is_pending());
                 pending.extend(waiting.into_iter().map(|(run, _)| run));
                 let runs: Vec<_> = settled.iter().map(|&(run, _)| run).collect();
-                for ((run, state), record) in settled.into_iter().zip(patient.read(&runs).await?) {
+                for ((run, state), record) in settled.into_iter().zip(retrying.read(&runs).await?) {
                     pending.remove(&run);
                     ended.insert(run, outcome(state, record));
                 }
-                let running = news.status.running;
+                let running = update.status.running;
                 (watch.on_progress)(
                     &RunCounts { reused, running, ..tally(outline, &ended) }.into(),
                 );
                 if pending.is_empty() {
                     return Ok(());
                 }
-                let fresh = news.warnings.iter().filter(|warning| !said.contains(*warning));
+                let fresh = update.warnings.iter().filter(|warning| !said.contains(*warning));
                 fresh.for_each(|warning| tracing::warn!("{warning}"));
-                (since, said) = (news.revision, news.warnings);
+                (since, said) = (update.revision, update.warnings);
                 sleep(rest).await;
             }
         };
@@ -277,6 +277,6 @@ fn tally(outline: &BatchManifest, ended: &HashMap<Hash, Outcome>) -> RunCounts {
 
 async fn stopped(watch: &BatchControl<'_>) {
     while !watch.should_stop.load(Relaxed) {
-        sleep(SHORTEST_POLL).await;
+        sleep(MIN_POLL_INTERVAL).await;
     }
 }

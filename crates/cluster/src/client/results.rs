@@ -11,14 +11,14 @@ use super::Client;
 use crate::api::{ListRuns, RunPage, SaveRun, VerifyRun};
 use crate::bundle::{self, is_plain_name};
 use crate::error::{At, Error, Kind, Result};
-use crate::process::{local, off_thread};
+use crate::process::{local, run_blocking};
 use crate::{Hash, RunRecord, RunResult};
 
 const FETCHES_AT_ONCE: usize = 8;
 
 impl Client {
     /// Puts a run's folder at `dir`, which must not exist, whole or not at all. Its summary says on
-    /// how many machines the result has just been found sound.
+    /// how many machines the result has just been found intact.
     pub async fn fetch(&self, run: Hash, dir: &Path) -> Result<Run> {
         if dir.symlink_metadata().is_ok() {
             return Err(Kind::Invalid.because(fabric_records::Error::Exists(dir.to_owned())));
@@ -35,7 +35,7 @@ impl Client {
             self.download(file, &folder.join(name)).await?;
         }
         let (summary, dir) = (result.measured.summary, dir.to_owned());
-        off_thread(move || {
+        run_blocking(move || {
             bundle::unpack(&packed, &folder)?;
             let run = Run { dir: folder, summary };
             run.write_summary()?;
@@ -77,9 +77,9 @@ impl Client {
         let bundle = bundle::pack(run, |_| false, &packed)?;
         let save = SaveRun { owner: owner.to_owned(), result: RunResult { bundle, measured } };
         let (save, packed) = (&save, &packed);
-        let saved = self.on_any_server(|link| async move {
-            link.upload_file(bundle, packed).await?;
-            link.call(save).await.map_err(upload_again)
+        let saved = self.on_any_server(|server_client| async move {
+            server_client.upload_file(bundle, packed).await?;
+            server_client.call(save).await.map_err(upload_again)
         });
         let (record, mut run) = (saved.await?, run.clone());
         if let Some(RunResult { measured, .. }) = &record.result {
@@ -92,7 +92,8 @@ impl Client {
 
     /// Writes a stored file to `path`, and checks it.
     pub async fn download(&self, file: Hash, path: &Path) -> Result<()> {
-        self.on_any_server(|link| async move { link.download(file, path).await }).await
+        self.on_any_server(|server_client| async move { server_client.download(file, path).await })
+            .await
     }
 }
 

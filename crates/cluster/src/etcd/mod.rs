@@ -140,7 +140,7 @@ impl Etcd {
         let answer = answer.unwrap_or_else(|_| Err(Kind::Unavailable.because("no answer in time")));
         answer.map_err(|error| {
             _ = self.current.compare_exchange(used, used + 1, Relaxed, Relaxed);
-            trouble(error)
+            etcd_error(error)
         })
     }
 }
@@ -155,17 +155,17 @@ impl Watch<'_> {
             }
             searched = self.unread.len();
             let chunk = self.etcd.in_time(async { Ok(self.response.chunk().await?) }).await?;
-            self.unread.extend(chunk.ok_or_else(|| trouble("the watch ended"))?);
+            self.unread.extend(chunk.ok_or_else(|| etcd_error("the watch ended"))?);
         };
         let line: Vec<u8> = self.unread.drain(..=end).collect();
         let changes: wire::Streamed<wire::Changes> =
-            serde_json::from_slice(&line).map_err(|_| trouble("the watch broke"))?;
+            serde_json::from_slice(&line).map_err(|_| etcd_error("the watch broke"))?;
         let wire::Changes { mut events, canceled } = changes.result;
         events.iter_mut().for_each(|event| event.entry.strip(&self.etcd.prefix));
         Ok((!canceled).then_some(events))
     }
 }
 
-fn trouble(problem: impl std::fmt::Display) -> Error {
+fn etcd_error(problem: impl std::fmt::Display) -> Error {
     Kind::Unavailable.because(format!("etcd: {problem}"))
 }

@@ -1,10 +1,10 @@
-//! The workers that share one attempt at a run: a host, whose attempt it is, and its guests.
+//! The workers that share one attempt at a run: a leader, whose attempt it is, and its followers.
 //!
-//! The host has the servers send it guests, tells those that came who the others are, and then all
+//! The leader has the servers send it followers, tells those that came who the others are, and then all
 //! call each other. It waits only so long, and starts with whoever has come, because every
 //! placement gives the same result. So nothing here can deadlock.
 
-mod door;
+mod endpoint;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -14,14 +14,14 @@ use std::time::{Duration, Instant};
 use fabric_engine::{Mesh, PeerConnection};
 use serde::{Deserialize, Serialize};
 
-use crate::api::{CloseMuster, Invitation, Invite, Muster, Role};
-use crate::process::light_runtime;
+use crate::api::{CloseRendezvous, Invitation, Invite, Rendezvous, Role};
+use crate::process::single_threaded_runtime;
 use crate::{AttemptId, Client, ClusterFile};
-use door::{Answered, Door};
+use endpoint::{Endpoint, IncomingStream};
 
 /// Time for busy workers to come free.
 const FIRST_WAIT: Duration = Duration::from_secs(30);
-/// After a loss the guests are free already, and the lost one's lease may not have run out yet.
+/// After a loss the followers are free already, and the lost one's lease may not have run out yet.
 const LATER_WAIT: Duration = Duration::from_secs(5);
 const INVITE_EVERY: Duration = Duration::from_secs(1);
 
@@ -40,98 +40,101 @@ struct Member {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Greeting {
-    /// A guest asks the host for a place. It is answered with its number and every [`Member`].
+enum Hello {
+    /// A follower asks the leader for a place. It is answered with its number and every [`Member`].
     Joining(Member),
     /// The member with this number will send its share of the run on this connection.
     Sending(usize),
 }
 
 impl Gang<'_> {
-    /// Gathers up to `guests` guests.
-    pub fn host(&self, guests: usize, role: &Role) -> io::Result<Mesh> {
-        let keys = door::make_keys()?;
-        let door = Door::open(self.cluster, self.attempt, &keys)?;
-        let invitation = Some(Invitation { address: door.address()?, keys });
-        let patience = if matches!(role, Role::First) { FIRST_WAIT } else { LATER_WAIT };
-        let muster = Muster { attempt: self.attempt, guests, invitation };
-        let (guests, streams): (Vec<_>, Vec<_>) =
-            self.gather(&door, muster, patience)?.into_iter().unzip();
+    /// Gathers up to `followers` followers.
+    pub fn lead(&self, followers: usize, role: &Role) -> io::Result<Mesh> {
+        let keys = endpoint::make_keys()?;
+        let endpoint = Endpoint::open(self.cluster, self.attempt, &keys)?;
+        let invitation = Some(Invitation { address: endpoint.address()?, keys });
+        let max_wait = if matches!(role, Role::First) { FIRST_WAIT } else { LATER_WAIT };
+        let rendezvous = Rendezvous { attempt: self.attempt, followers, invitation };
+        let (followers, streams): (Vec<_>, Vec<_>) =
+            self.gather(&endpoint, rendezvous, max_wait)?.into_iter().unzip();
 
-        let members: Vec<_> = [self.member(&door)?].into_iter().chain(guests).collect();
-        for (part, mut stream) in (1_usize..).zip(streams) {
-            door::send(&mut stream, &(part, &members))?;
+        let members: Vec<_> = [self.member(&endpoint)?].into_iter().chain(followers).collect();
+        for (rank, mut stream) in (1_usize..).zip(streams) {
+            endpoint::send(&mut stream, &(rank, &members))?;
         }
-        connect(&door, 0, &members)
+        connect(&endpoint, 0, &members)
     }
 
-    /// It fails if the host has no use for another guest.
+    /// It fails if the leader has no use for another follower.
     pub fn join(&self, invitation: &Invitation) -> io::Result<Mesh> {
-        let door = Door::open(self.cluster, self.attempt, &invitation.keys)?;
-        let mut host = door.dialler()(invitation.address, &Greeting::Joining(self.member(&door)?))?;
-        host.sock.set_read_timeout(Some(2 * FIRST_WAIT))?;
-        let (part, members): (usize, Vec<Member>) = door::receive(&mut host)?;
-        connect(&door, part, &members)
+        let endpoint = Endpoint::open(self.cluster, self.attempt, &invitation.keys)?;
+        let mut leader =
+            endpoint.dialler()(invitation.address, &Hello::Joining(self.member(&endpoint)?))?;
+        leader.sock.set_read_timeout(Some(2 * FIRST_WAIT))?;
+        let (rank, members): (usize, Vec<Member>) = endpoint::receive(&mut leader)?;
+        connect(&endpoint, rank, &members)
     }
 
     fn gather(
         &self,
-        door: &Door<Greeting>,
-        muster: Muster,
-        patience: Duration,
-    ) -> io::Result<Vec<(Member, Answered)>> {
-        let runtime = light_runtime().map_err(io::Error::other)?;
+        endpoint: &Endpoint<Hello>,
+        rendezvous: Rendezvous,
+        max_wait: Duration,
+    ) -> io::Result<Vec<(Member, IncomingStream)>> {
+        let runtime = single_threaded_runtime().map_err(io::Error::other)?;
         let client = Client::new(self.cluster).map_err(io::Error::other)?;
-        let (mut wanted, mut guests, invite) = (muster.guests, Vec::new(), Invite(muster));
+        let (mut wanted, mut followers, invite) =
+            (rendezvous.followers, Vec::new(), Invite(rendezvous));
         let mut deadline = None;
-        while guests.len() < wanted && deadline.is_none_or(|deadline| Instant::now() < deadline) {
+        while followers.len() < wanted && deadline.is_none_or(|deadline| Instant::now() < deadline)
+        {
             let workers = runtime.block_on(client.call(&invite)).map_err(io::Error::other)?;
-            wanted = invite.0.guests.min(workers.saturating_sub(1));
-            deadline.get_or_insert(Instant::now() + patience);
+            wanted = invite.0.followers.min(workers.saturating_sub(1));
+            deadline.get_or_insert(Instant::now() + max_wait);
             let next_invite = Instant::now() + INVITE_EVERY;
-            while guests.len() < wanted
-                && let Some((Greeting::Joining(guest), stream)) = door.answer(next_invite)
+            while followers.len() < wanted
+                && let Some((Hello::Joining(follower), stream)) = endpoint.accept(next_invite)
             {
-                guests.push((guest, stream));
+                followers.push((follower, stream));
             }
         }
-        let close = CloseMuster { attempt: self.attempt };
-        // If no server hears this, the muster's lease ends it.
-        _ = runtime.block_on(client.with_patience(Duration::ZERO).call(&close));
-        Ok(guests)
+        let close = CloseRendezvous { attempt: self.attempt };
+        // If no server hears this, the rendezvous's lease ends it.
+        _ = runtime.block_on(client.with_retry_timeout(Duration::ZERO).call(&close));
+        Ok(followers)
     }
 
-    fn member(&self, door: &Door<Greeting>) -> io::Result<Member> {
-        Ok(Member { name: self.name.to_owned(), address: door.address()? })
+    fn member(&self, endpoint: &Endpoint<Hello>) -> io::Result<Member> {
+        Ok(Member { name: self.name.to_owned(), address: endpoint.address()? })
     }
 }
 
 /// Calls every other member while it answers their calls.
-fn connect(door: &Door<Greeting>, own: usize, members: &[Member]) -> io::Result<Mesh> {
-    let others = || members.iter().enumerate().filter(|&(part, _)| part != own);
-    let (dial, deadline) = (door.dialler(), Instant::now() + PeerConnection::IDLE_TIMEOUT);
+fn connect(endpoint: &Endpoint<Hello>, own: usize, members: &[Member]) -> io::Result<Mesh> {
+    let others = || members.iter().enumerate().filter(|&(rank, _)| rank != own);
+    let (dial, deadline) = (endpoint.dialler(), Instant::now() + PeerConnection::IDLE_TIMEOUT);
     let mut incoming = BTreeMap::new();
     let outgoing = std::thread::scope(|scope| {
         let calls = scope.spawn(move || {
             let call = |(_, Member { name, address }): (_, &Member)| {
                 let failed = |error| io::Error::other(format!("cannot call {name}: {error}"));
-                dial(*address, &Greeting::Sending(own)).map_err(failed)
+                dial(*address, &Hello::Sending(own)).map_err(failed)
             };
             others().map(call).collect::<io::Result<Vec<_>>>()
         });
         while incoming.len() + 1 < members.len()
-            && let Some((greeting, stream)) = door.answer(deadline)
+            && let Some((hello, stream)) = endpoint.accept(deadline)
         {
-            if let Greeting::Sending(part) = greeting {
-                incoming.insert(part, stream);
+            if let Hello::Sending(rank) = hello {
+                incoming.insert(rank, stream);
             }
         }
         calls.join().expect("calling does not panic")
     })?;
-    let links = others().zip(outgoing).map(|((part, Member { name, .. }), outgoing)| {
+    let connections = others().zip(outgoing).map(|((rank, Member { name, .. }), outgoing)| {
         let silent = || io::Error::other(format!("{name} did not call"));
-        let incoming = Box::new(incoming.remove(&part).ok_or_else(silent)?);
+        let incoming = Box::new(incoming.remove(&rank).ok_or_else(silent)?);
         Ok(PeerConnection { name: name.clone(), incoming, outgoing: Box::new(outgoing) })
     });
-    Mesh::new(own, links.collect::<io::Result<_>>()?)
+    Mesh::new(own, connections.collect::<io::Result<_>>()?)
 }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use super::{Collection, Fence, Ledger, keys};
-use crate::api::{JobSpec, Muster, Role, WorkerStatus};
+use super::{Fence, GcRevision, Ledger, keys};
+use crate::api::{JobSpec, Rendezvous, Role, WorkerStatus};
 use crate::error::{Error, Kind, Result};
 use crate::etcd::{Guard, Op};
 use crate::{AttemptId, Cause, Hash, RunResult, WorkerId};
@@ -13,12 +13,12 @@ use crate::{AttemptId, Cause, Hash, RunResult, WorkerId};
 pub(crate) const LEASE: Duration = Duration::from_secs(8);
 
 impl Ledger {
-    pub async fn enrol(&self, status: &WorkerStatus) -> Result<WorkerId> {
+    pub async fn register_worker(&self, status: &WorkerStatus) -> Result<WorkerId> {
         let worker = WorkerId(self.etcd.grant_lease(LEASE).await?);
-        self.describe(worker, status).await.map(|()| worker)
+        self.put_worker_status(worker, status).await.map(|()| worker)
     }
 
-    pub async fn describe(&self, worker: WorkerId, status: &WorkerStatus) -> Result<()> {
+    pub async fn put_worker_status(&self, worker: WorkerId, status: &WorkerStatus) -> Result<()> {
         self.etcd.apply(&[Op::put_for(worker.0, keys::worker(worker), status)]).await
     }
 
@@ -35,29 +35,30 @@ impl Ledger {
         self.etcd.get(keys::job(run)).await?.map(|job| job.parse()).transpose()
     }
 
-    /// Opens an attempt, if the run may have one `beside` exactly so many others. A split run
-    /// opens a muster with it, and is never repeated.
+    /// Opens an attempt, if the run may have one `open_attempt_count` exactly so many others. A split run
+    /// opens a rendezvous with it, and is never repeated.
     pub async fn begin(
         &self,
         id: AttemptId,
         name: &str,
-        beside: usize,
+        open_attempt_count: usize,
     ) -> Result<Option<(JobSpec, Role)>> {
-        let _turn = self.workers_turns.acquire().await;
+        let _permit = self.worker_permits.acquire().await;
         let Some(job) = self.job(id.run).await? else { return Ok(None) };
-        let muster = Muster { attempt: id, guests: job.manner.guests, invitation: None };
-        let (fence, opening) = match (muster.guests, beside) {
+        let rendezvous =
+            Rendezvous { attempt: id, followers: job.job_options.followers, invitation: None };
+        let (fence, open_rendezvous) = match (rendezvous.followers, open_attempt_count) {
             (0, _) => (None, None),
-            (_, 0) => Some(self.opening(&muster).await?).unzip(),
+            (_, 0) => Some(self.open_rendezvous(&rendezvous).await?).unzip(),
             _ => return Ok(None),
         };
         let (runs, fences) =
             ([id.run], Vec::from_iter([leased(id.worker)].into_iter().chain(fence)));
         let begun = self.change(&runs, &fences, |records, ops| {
-            let free = records[0].as_mut().filter(|it| it.may_begin(beside));
+            let free = records[0].as_mut().filter(|it| it.may_begin(open_attempt_count));
             Ok(free.map(|record| {
                 record.begin(id, name);
-                ops.extend(opening.clone());
+                ops.extend(open_rendezvous.clone());
                 if record.attempts.len() == 1 { Role::First } else { Role::Successor }
             }))
         });
@@ -70,7 +71,7 @@ impl Ledger {
         self.change(&[id.run], &[], |records, _| {
             let record = records[0].as_mut().filter(|it| it.open_attempts().first() == Some(&id));
             let record =
-                record.ok_or(Kind::Over.because("the attempt has ended, or is a repeat"))?;
+                record.ok_or(Kind::Gone.because("the attempt has ended, or is a repeat"))?;
             record.attempts_forgiven = record.attempts.iter().take_while(|it| it.id != id).count();
             Ok(())
         })
@@ -88,10 +89,10 @@ impl Ledger {
 
     /// A lease is not a lock: its holder may stall at any point. So the transaction itself checks
     /// that the attempt is open and that the lease holds.
-    pub async fn commit(&self, id: AttemptId, result: &RunResult, at: Collection) -> Result<()> {
-        let _turn = self.workers_turns.acquire().await;
+    pub async fn commit(&self, id: AttemptId, result: &RunResult, at: GcRevision) -> Result<()> {
+        let _permit = self.worker_permits.acquire().await;
         self.change(&[id.run], &[leased(id.worker), at.into()], |records, _| {
-            let record = records[0].as_mut().ok_or(Kind::Over.because("the run was deleted"))?;
+            let record = records[0].as_mut().ok_or(Kind::Gone.because("the run was deleted"))?;
             record.commit(id, result.clone())
         })
         .await
@@ -103,5 +104,5 @@ fn leased(worker: WorkerId) -> Fence {
 }
 
 fn lease_ran_out() -> Error {
-    Kind::Over.because("the worker's lease ran out")
+    Kind::Gone.because("the worker's lease ran out")
 }

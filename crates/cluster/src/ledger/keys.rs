@@ -4,8 +4,8 @@ use crate::{Hash, RunRecord, WorkerId};
 
 /// Every server keeps a copy of what is below this in memory.
 pub const LIVE: &str = "live/";
-/// A `Ticket` for each run that is queued or running.
-pub const TICKETS: &str = "live/ticket/";
+/// A `PendingRun` for each run that is queued or running.
+pub const PENDING_RUNS: &str = "live/ticket/";
 /// A `WorkerStatus` for each worker, which goes with its lease.
 pub const WORKERS: &str = "live/worker/";
 /// A `ServerStatus` for each server, which goes with its lease.
@@ -13,9 +13,9 @@ pub const SERVERS: &str = "live/server/";
 /// The machine that each server was last on.
 pub const MACHINES: &str = "live/machine/";
 /// Written before any file is removed from any store.
-pub const COLLECTION: &str = "live/collection";
-/// The `Muster` of the split run that is gathering workers, if one is.
-pub const MUSTER: &str = "live/muster";
+pub const GC_REVISION: &str = "live/collection";
+/// The `Rendezvous` of the split run that is gathering workers, if one is.
+pub const RENDEZVOUS: &str = "live/muster";
 /// A `RunRecord` for each run. All else about a run is written with it, and follows from it.
 pub const RUNS: &str = "run/";
 /// A `Listing` for each run, newest first.
@@ -25,8 +25,8 @@ pub const SWEEPS: &str = "sweep/";
 /// `use/<file>/<run or sweep>` keeps a file in the stores.
 pub const USES: &str = "use/";
 
-pub fn ticket(run: Hash) -> String {
-    format!("{TICKETS}{run}")
+pub fn pending_run(run: Hash) -> String {
+    format!("{PENDING_RUNS}{run}")
 }
 
 pub fn worker(worker: WorkerId) -> String {
@@ -37,7 +37,7 @@ pub fn run(run: Hash) -> String {
     format!("{RUNS}{run}")
 }
 
-/// A `JobSpec`, for as long as its run has a ticket.
+/// A `JobSpec`, for as long as its run is pending.
 pub fn job(run: Hash) -> String {
     format!("job/{run}")
 }

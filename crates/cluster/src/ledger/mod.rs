@@ -6,7 +6,7 @@
 mod attempts;
 pub(crate) mod keys;
 mod listing;
-mod musters;
+mod rendezvous;
 mod sweeps;
 
 use std::collections::BTreeSet;
@@ -19,7 +19,7 @@ pub(crate) use attempts::LEASE;
 
 use crate::error::{Error, Kind, Result};
 use crate::etcd::{Entry, Etcd, Guard, Op, Range};
-use crate::{AttemptId, Hash, RunRecord, RunResult, Want, WorkerId};
+use crate::{AttemptId, Hash, RunRecord, RunResult, SweepRequest, WorkerId};
 use listing::Listing;
 
 /// With its fences, a change may have 64 guards.
@@ -30,15 +30,15 @@ const MAX_TRIES: usize = 20;
 pub(crate) struct Ledger {
     pub etcd: Etcd,
     /// A thousand workers wait here rather than inside etcd, where they would delay the leases,
-    /// the pulse and people's requests as well.
-    workers_turns: Semaphore,
+    /// the heartbeat and people's requests as well.
+    worker_permits: Semaphore,
 }
 
 /// As much of a pending run as it takes to hand it out.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Ticket {
-    pub wanted_by: Vec<Want>,
-    /// Oldest first. Any but the first is a repeat.
+pub(crate) struct PendingRun {
+    pub wanted_by: Vec<SweepRequest>,
+    /// Oldest first. Any but the first is a backup attempt.
     pub open: Vec<AttemptId>,
     #[serde(default)]
     pub crashed_on: Vec<WorkerId>,
@@ -50,15 +50,15 @@ pub(crate) struct Fence {
     broken: Error,
 }
 
-/// The revision of [`keys::COLLECTION`] from before some files were copied. If it is the same at a
+/// The revision of [`keys::GC_REVISION`] from before some files were copied. If it is the same at a
 /// commit, no store has removed anything in between.
 #[derive(Debug, Clone, Copy, Default)]
-pub(crate) struct Collection(pub i64);
+pub(crate) struct GcRevision(pub i64);
 
-impl From<Collection> for Fence {
-    fn from(collection: Collection) -> Self {
+impl From<GcRevision> for Fence {
+    fn from(gc_revision: GcRevision) -> Self {
         Self {
-            guard: Guard::Unchanged(keys::COLLECTION.into(), collection.0),
+            guard: Guard::Unchanged(keys::GC_REVISION.into(), gc_revision.0),
             broken: Kind::Unavailable.because("files were being removed meanwhile"),
         }
     }
@@ -66,7 +66,7 @@ impl From<Collection> for Fence {
 
 impl Ledger {
     pub fn new(etcd: Etcd) -> Self {
-        Self { etcd, workers_turns: Semaphore::new(WORKERS_AT_ONCE) }
+        Self { etcd, worker_permits: Semaphore::new(WORKERS_AT_ONCE) }
     }
 
     pub async fn read(&self, runs: &[Hash]) -> Result<Vec<Option<RunRecord>>> {
@@ -94,7 +94,7 @@ impl Ledger {
         &self,
         owner: &str,
         result: RunResult,
-        at: Collection,
+        at: GcRevision,
     ) -> Result<RunRecord> {
         let summary = &result.measured.summary;
         let mut fresh =
@@ -132,8 +132,8 @@ impl Ledger {
 
     /// Those of `files` that nothing uses. No commit that has already made its copies can come to
     /// use them after this.
-    pub async fn condemn(&self, files: &BTreeSet<Hash>) -> Result<Vec<Hash>> {
-        self.etcd.apply(&[Op::put(keys::COLLECTION.into(), &())]).await?;
+    pub async fn begin_garbage_collection(&self, files: &BTreeSet<Hash>) -> Result<Vec<Hash>> {
+        self.etcd.apply(&[Op::put(keys::GC_REVISION.into(), &())]).await?;
         let ranges = files.iter().map(|&file| Range::under(&keys::uses(file)).at_most(1));
         let uses = self.etcd.first_of_each(ranges.collect()).await?;
         Ok(files.iter().zip(uses).filter(|(_, used)| used.is_none()).map(|it| *it.0).collect())
@@ -198,19 +198,19 @@ fn write(before: Option<&RunRecord>, after: &RunRecord, ops: &mut Vec<Op>) {
     ops.extend((&after.files() - &in_use).iter().map(|&it| Op::put(keys::use_by(it, run), &())));
 
     if after.state.is_pending() {
-        let ticket = Ticket {
+        let pending_run = PendingRun {
             wanted_by: after.wanted_by.clone(),
             open: after.open_attempts(),
             crashed_on: after.crashed_on(),
         };
-        ops.push(Op::put(keys::ticket(run), &ticket));
+        ops.push(Op::put(keys::pending_run(run), &pending_run));
     } else {
-        ops.extend([Op::delete(keys::ticket(run)), Op::delete(keys::job(run))]);
+        ops.extend([Op::delete(keys::pending_run(run)), Op::delete(keys::job(run))]);
     }
     let for_leavers = if after.state.is_pending() { crate::State::Cancelled } else { after.state };
-    let wants = before.iter().flat_map(|before| &before.wanted_by);
-    let leavers = wants.filter(|want| !after.wanted_by.contains(want));
-    ops.extend(leavers.map(|want| Op::put(keys::member(want.sweep, run), &for_leavers)));
+    let requests = before.iter().flat_map(|before| &before.wanted_by);
+    let leavers = requests.filter(|request| !after.wanted_by.contains(request));
+    ops.extend(leavers.map(|request| Op::put(keys::member(request.sweep, run), &for_leavers)));
 }
 
 fn erase(record: &RunRecord, ops: &mut Vec<Op>) {

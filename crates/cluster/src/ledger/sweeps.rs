@@ -4,18 +4,18 @@ use std::collections::BTreeMap;
 
 use futures_util::future::try_join_all;
 
-use super::{Collection, Fence, Ledger, MAX_RUNS_IN_A_CHANGE, json_bytes, keys};
+use super::{Fence, GcRevision, Ledger, MAX_RUNS_IN_A_CHANGE, json_bytes, keys};
 use crate::api::{JobSpec, MAX_TEXT_BYTES, Sweep};
 use crate::error::{Kind, Result};
 use crate::etcd::{Guard, Op, Range};
-use crate::{Hash, RunRecord, State, Want};
+use crate::{Hash, RunRecord, State, SweepRequest};
 
 /// A value can be a whole table, and a listing has no use for that.
 const MAX_VARIED_CHARS: usize = 400;
 
 impl Ledger {
     /// A sweep that is there already keeps its owner, and its place in the queue.
-    pub async fn open_sweep(&self, fresh: &Sweep, at: Collection) -> Result<()> {
+    pub async fn open_sweep(&self, fresh: &Sweep, at: GcRevision) -> Result<()> {
         let key = keys::sweep(fresh.id);
         let known = self.etcd.get(key.clone()).await?.map(|it| it.parse::<Sweep>()).transpose()?;
         if known.as_ref().is_some_and(|sweep| !sweep.is_cancelled) {
@@ -41,9 +41,9 @@ impl Ledger {
         &self,
         id: Hash,
         jobs: &BTreeMap<Hash, (usize, &JobSpec)>,
-        at: Collection,
+        at: GcRevision,
     ) -> Result<usize> {
-        let cancelled = Kind::Over.because("the sweep was cancelled");
+        let cancelled = Kind::Gone.because("the sweep was cancelled");
         let entry = self.etcd.get(keys::sweep(id)).await?.ok_or(cancelled.clone())?;
         let sweep: Sweep = entry.parse()?;
         if sweep.is_cancelled {
@@ -84,7 +84,7 @@ impl Ledger {
         let sweep = Sweep { is_cancelled: true, ..self.sweep(id).await? };
         self.etcd.apply(&[Op::put(keys::sweep(id), &sweep)]).await?;
         let stop = |records: &mut [Option<RunRecord>], _: &mut Vec<Op>| {
-            records.iter_mut().flatten().for_each(|record| record.stop_wanting(id));
+            records.iter_mut().flatten().for_each(|record| record.withdraw_request(id));
             Ok(())
         };
         for wave in self.pending(id).await?.chunks(4 * MAX_RUNS_IN_A_CHANGE) {
@@ -127,7 +127,7 @@ fn add(
         varied: job.varied.chars().take(MAX_VARIED_CHARS).collect(),
         ..RunRecord::new(run, &sweep.name, &job.label, job.seed, &sweep.owner)
     });
-    record.want(Want { sweep: sweep.id, owner: sweep.owner.clone(), position });
+    record.request(SweepRequest { sweep: sweep.id, owner: sweep.owner.clone(), position });
     if record.state.is_pending() && !had_job {
         ops.push(Op::put(keys::job(run), job));
     }

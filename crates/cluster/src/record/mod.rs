@@ -16,7 +16,7 @@ const MAX_CRASHES: usize = 3;
 /// A worker that is unfit counts as lost once, however often it takes the run.
 const MAX_CRASHES_AND_LOSSES: usize = 6;
 /// A run that is too large for the disks of a few workers must not be tried for ever.
-const MAX_ATTEMPTS_BY_THE_UNFIT: usize = 50;
+const MAX_WORKER_FAULTS: usize = 50;
 
 /// One run.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -43,7 +43,7 @@ pub struct RunRecord {
     /// The files that its scenario names.
     pub inputs: BTreeMap<String, Hash>,
     /// The sweeps that wait for it.
-    pub wanted_by: Vec<Want>,
+    pub wanted_by: Vec<SweepRequest>,
     /// Every time that a worker took it.
     pub attempts: Vec<Attempt>,
     /// How many of those no longer count against it: it has since been asked for again, or got further.
@@ -72,7 +72,7 @@ pub enum State {
 
 /// A sweep's place in the queue for a run.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub struct Want {
+pub struct SweepRequest {
     /// The sweep.
     pub sweep: Hash,
     /// Who submitted it.
@@ -139,13 +139,15 @@ pub enum Cause {
     /// Its result became the run's.
     Committed,
     /// The scenario is wrong, and would be so on any worker.
-    Unsound,
+    #[serde(rename = "unsound")]
+    InvalidScenario,
     /// The run's process died.
     Crashed,
     /// Its worker's lease ran out.
     Lost,
     /// Its worker's own disk or system failed it. The run may also be too large for that disk.
-    Unfit,
+    #[serde(rename = "unfit")]
+    WorkerFault,
     /// It was stopped for a reason that says nothing against the run.
     Released,
 }
@@ -205,31 +207,31 @@ impl RunRecord {
     }
 
     /// Queues it for a sweep, unless it has a result. One that failed or was cancelled starts afresh.
-    pub(crate) fn want(&mut self, want: Want) {
-        if self.result.is_some() || self.wanted_by.iter().any(|it| it.sweep == want.sweep) {
+    pub(crate) fn request(&mut self, request: SweepRequest) {
+        if self.result.is_some() || self.wanted_by.iter().any(|it| it.sweep == request.sweep) {
             return;
         }
         if !self.state.is_pending() {
             (self.state, self.reason) = (State::Queued, None);
             self.attempts_forgiven = self.attempts.len();
         }
-        self.wanted_by.push(want);
+        self.wanted_by.push(request);
     }
 
     /// Cancels it, unless another sweep waits for it too.
-    pub(crate) fn stop_wanting(&mut self, sweep: Hash) {
-        self.wanted_by.retain(|want| want.sweep != sweep);
+    pub(crate) fn withdraw_request(&mut self, sweep: Hash) {
+        self.wanted_by.retain(|request| request.sweep != sweep);
         if self.state.is_pending() && self.wanted_by.is_empty() {
             self.settle(State::Cancelled, None, "the sweep was cancelled");
         }
     }
 
-    /// Whether an attempt may begin `beside` so many others. A hopeless run is given up only when its
-    /// last attempt ends, so repeats of it could otherwise take down one worker after another for ever.
-    pub(crate) fn may_begin(&self, beside: usize) -> bool {
+    /// Whether an attempt may begin `open_attempt_count` so many others. A hopeless run is given up only when its
+    /// last attempt ends, so backup attempts at it could otherwise take down one worker after another for ever.
+    pub(crate) fn may_begin(&self, open_attempt_count: usize) -> bool {
         self.state.is_pending()
-            && self.open_attempts().len() == beside
-            && self.strikes_if_hopeless().is_none()
+            && self.open_attempts().len() == open_attempt_count
+            && self.failures_if_over_limit().is_none()
     }
 
     pub(crate) fn begin(&mut self, id: AttemptId, worker: &str) {
@@ -243,12 +245,12 @@ impl RunRecord {
         if !self.end(id, Status::Incomplete, cause, Some(reason)) {
             return;
         }
-        if cause == Cause::Unsound {
+        if cause == Cause::InvalidScenario {
             self.settle(State::Failed, Some(reason.to_owned()), "the scenario is wrong");
         } else if !self.open_attempts().is_empty() {
             // Another worker may yet manage it.
-        } else if let Some(strikes) = self.strikes_if_hopeless() {
-            let reason = format!("given up on after {strikes} attempts; the last: {reason}");
+        } else if let Some(failures) = self.failures_if_over_limit() {
+            let reason = format!("given up on after {failures} attempts; the last: {reason}");
             self.settle(State::Failed, Some(reason), "");
         } else {
             self.state = State::Queued;
@@ -256,16 +258,17 @@ impl RunRecord {
     }
 
     /// How many attempts count against it, if that is too many.
-    fn strikes_if_hopeless(&self) -> Option<usize> {
+    fn failures_if_over_limit(&self) -> Option<usize> {
         let counted = &self.attempts[self.attempts_forgiven..];
         let count = |cause| counted.iter().filter(|it| it.cause() == Some(cause)).count();
-        let [crashes, losses, unfit] = [Cause::Crashed, Cause::Lost, Cause::Unfit].map(count);
-        let by_the_unfit = counted.iter().filter(|it| it.cause() == Some(Cause::Unfit));
-        let unfit_workers = BTreeSet::from_iter(by_the_unfit.map(|it| it.id.worker)).len();
-        let is_hopeless = crashes >= MAX_CRASHES
-            || crashes + losses + unfit_workers >= MAX_CRASHES_AND_LOSSES
-            || unfit >= MAX_ATTEMPTS_BY_THE_UNFIT;
-        is_hopeless.then_some(crashes + losses + unfit)
+        let [crashes, losses, worker_faults] =
+            [Cause::Crashed, Cause::Lost, Cause::WorkerFault].map(count);
+        let faulted_attempts = counted.iter().filter(|it| it.cause() == Some(Cause::WorkerFault));
+        let faulty_workers = BTreeSet::from_iter(faulted_attempts.map(|it| it.id.worker)).len();
+        let is_over_limit = crashes >= MAX_CRASHES
+            || crashes + losses + faulty_workers >= MAX_CRASHES_AND_LOSSES
+            || worker_faults >= MAX_WORKER_FAULTS;
+        is_over_limit.then_some(crashes + losses + worker_faults)
     }
 
     /// Takes the result of an attempt that is still open. Saying so twice changes nothing.
@@ -275,7 +278,7 @@ impl RunRecord {
         }
         let summary = &mut result.measured.summary;
         if !self.end(id, summary.status, Cause::Committed, summary.reason.as_deref()) {
-            return Err(Kind::Over.because("the attempt has ended"));
+            return Err(Kind::Gone.because("the attempt has ended"));
         }
         summary.attempts = self.attempts.len() as u32;
         self.keep(result);

@@ -2,13 +2,13 @@ use fabric_records::Summary;
 
 use super::*;
 
-fn want(sweep: &str) -> Want {
-    Want { sweep: Hash::of(sweep.as_bytes()), owner: "ann".into(), position: 0 }
+fn request(sweep: &str) -> SweepRequest {
+    SweepRequest { sweep: Hash::of(sweep.as_bytes()), owner: "ann".into(), position: 0 }
 }
 
 fn queued() -> RunRecord {
     let mut record = RunRecord::new(Hash::of(b"run"), "incast", "hpcc", 1, "ann");
-    record.want(want("first"));
+    record.request(request("first"));
     record
 }
 
@@ -65,14 +65,14 @@ fn repeats_do_not_keep_a_run_alive_that_has_lost_six_workers() {
 #[test]
 fn a_run_that_is_too_large_for_any_disk_is_given_up_on_in_the_end() {
     let mut record = queued();
-    let states = [Cause::Unfit; 6].map(|cause| end_an_attempt(&mut record, cause));
+    let states = [Cause::WorkerFault; 6].map(|cause| end_an_attempt(&mut record, cause));
     assert_eq!(states[4..], [State::Queued, State::Failed]);
 
     let mut record = queued();
     let fails_on_one_worker = |&claim: &u64| {
         let id = AttemptId { worker: WorkerId(1), claim, run: record.key };
         record.begin(id, "worker");
-        record.interrupt(id, Cause::Unfit, "no space left");
+        record.interrupt(id, Cause::WorkerFault, "no space left");
         record.state == State::Failed
     };
     assert_eq!((1..100).find(fails_on_one_worker), Some(50));
@@ -90,7 +90,7 @@ fn a_failed_run_that_is_asked_for_again_starts_afresh() {
     let states = [Cause::Crashed; 3].map(|cause| end_an_attempt(&mut record, cause));
     assert_eq!(states[2], State::Failed);
 
-    record.want(want("second"));
+    record.request(request("second"));
     assert_eq!(end_an_attempt(&mut record, Cause::Crashed), State::Queued);
 }
 
@@ -101,7 +101,7 @@ fn of_two_attempts_only_the_first_to_commit_counts() {
     record.commit(quick, result("quick")).unwrap();
     let committed = record.clone();
 
-    assert_eq!(record.commit(slow, result("slow")).unwrap_err().kind, Kind::Over);
+    assert_eq!(record.commit(slow, result("slow")).unwrap_err().kind, Kind::Gone);
     record.commit(quick, result("sent twice")).unwrap();
     record.interrupt(quick, Cause::Lost, "too late");
     assert_eq!(record, committed);
@@ -110,11 +110,11 @@ fn of_two_attempts_only_the_first_to_commit_counts() {
 #[test]
 fn a_run_goes_on_while_any_sweep_waits_for_it() {
     let mut record = queued();
-    record.want(want("second"));
+    record.request(request("second"));
     begin(&mut record);
 
-    record.stop_wanting(want("first").sweep);
+    record.withdraw_request(request("first").sweep);
     assert_eq!(record.state, State::Running);
-    record.stop_wanting(want("second").sweep);
+    record.withdraw_request(request("second").sweep);
     assert_eq!((record.state, record.open_attempts()), (State::Cancelled, vec![]));
 }

@@ -1,7 +1,7 @@
 //! The checkpoints of pending runs, in `pending/<run>/` beside the store.
 //!
 //! They promise nothing: one that is lost or damaged only costs time, and its reader checks it. So
-//! they are not in the ledger, nobody mends them, and a worker makes the copies itself.
+//! they are not in the ledger, nobody repairs them, and a worker makes the copies itself.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -11,29 +11,29 @@ use fabric_engine::{CheckpointFolder, CheckpointStore};
 
 use super::Server;
 use crate::Hash;
-use crate::api::{GetPiece, ListCheckpoints, Piece, PublishCheckpoints, PutPiece};
+use crate::api::{Blob, GetBlob, ListCheckpoints, PublishCheckpoints, PutBlob};
 use crate::error::{Kind, Result};
-use crate::process::{local, off_thread};
+use crate::process::{local, run_blocking};
 
 const CLEAR_EVERY: Duration = Duration::from_secs(2);
 
 impl Server {
-    pub(super) async fn put_piece(self: Arc<Self>, put: PutPiece) -> Result<()> {
-        let PutPiece { run, piece: Piece(bytes) } = put;
+    pub(super) async fn put_blob(self: Arc<Self>, put: PutBlob) -> Result<()> {
+        let PutBlob { run, blob: Blob(bytes) } = put;
         if !self.mirror().queue.has(run) {
-            return Err(Kind::Over.because("the run is not pending"));
+            return Err(Kind::Gone.because("the run is not pending"));
         }
         if self.store.room_bytes()? < bytes.len() as u64 {
             return Err(Kind::DiskFull.because("there is no room for a checkpoint"));
         }
         let folder = self.checkpoints_of(run);
-        off_thread(move || folder.put(blake3::hash(&bytes), &bytes).map_err(local)).await
+        run_blocking(move || folder.put(blake3::hash(&bytes), &bytes).map_err(local)).await
     }
 
-    pub(super) async fn get_piece(self: Arc<Self>, get: GetPiece) -> Result<Piece> {
+    pub(super) async fn get_blob(self: Arc<Self>, get: GetBlob) -> Result<Blob> {
         let folder = self.checkpoints_of(get.run);
         let missing = |error| Kind::MissingFile.because(error);
-        off_thread(move || folder.get(get.piece.into()).map(Piece).map_err(missing)).await
+        run_blocking(move || folder.get(get.blob.into()).map(Blob).map_err(missing)).await
     }
 
     pub(super) async fn publish_checkpoints(
@@ -42,7 +42,7 @@ impl Server {
     ) -> Result<Vec<Hash>> {
         self.ledger.note_progress(attempt).await?;
         let folder = self.checkpoints_of(attempt.run);
-        off_thread(move || {
+        run_blocking(move || {
             let lacking =
                 Vec::from_iter(needed.iter().copied().filter(|&it| !folder.has(it.into())));
             if lacking.is_empty() {
@@ -60,7 +60,7 @@ impl Server {
         list: ListCheckpoints,
     ) -> Result<Vec<Hash>> {
         let folder = self.checkpoints_of(list.run);
-        off_thread(move || Ok(folder.published().into_iter().map(Into::into).collect())).await
+        run_blocking(move || Ok(folder.published().into_iter().map(Into::into).collect())).await
     }
 
     /// Removes those of runs that have ended.

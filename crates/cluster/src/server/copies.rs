@@ -1,7 +1,7 @@
 //! Making copies, counting them, and removing them.
 //!
 //! Every server is meant to hold every file, so there is no placement to keep track of: a server
-//! mends itself by getting whatever the ledger names and it lacks.
+//! repairs itself by getting whatever the ledger names and it lacks.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,11 +12,11 @@ use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 
 use super::Server;
-use crate::api::{Collect, Hold, Holder};
+use crate::api::{CollectGarbage, CopyLocation, StoreCopies};
 use crate::error::{Kind, Result};
-use crate::ledger::Collection;
-use crate::link::Link;
-use crate::process::off_thread;
+use crate::ledger::GcRevision;
+use crate::process::run_blocking;
+use crate::server_client::ServerClient;
 use crate::{Hash, RunResult};
 
 /// Once there are enough copies, the other servers get this long to be counted.
@@ -30,8 +30,8 @@ pub(super) struct Copies {
     /// Each one's machine. The server that counts is among them, and was alive while the others
     /// answered, so one with another boot id is not this machine after a reboot.
     holders: Vec<String>,
-    pub made_after: Collection,
-    trouble: Option<crate::Error>,
+    pub made_after: GcRevision,
+    last_error: Option<crate::Error>,
 }
 
 impl Copies {
@@ -39,7 +39,7 @@ impl Copies {
         BTreeSet::from_iter(&self.holders).len()
     }
 
-    pub fn note_in(&self, result: &mut RunResult) {
+    pub fn record_in(&self, result: &mut RunResult) {
         let summary = &mut result.measured.summary;
         (summary.saved, summary.copies) = (self.machines() >= 2, self.machines() as u32);
     }
@@ -47,26 +47,33 @@ impl Copies {
 
 impl Server {
     /// Puts files on two machines, or fails. If all the servers are on one, two of them will do.
-    pub(super) async fn secure(&self, files: BTreeSet<Hash>) -> Result<Copies> {
-        let copies = self.spread(files).await?;
+    pub(super) async fn replicate(&self, files: BTreeSet<Hash>) -> Result<Copies> {
+        let copies = self.copy_to_all_servers(files).await?;
         if self.is_enough(&copies) {
             return Ok(copies);
         }
-        let trouble = copies.trouble.unwrap_or(Kind::Unavailable.because("no other one is up"));
-        let kind = if trouble.kind == Kind::DiskFull { Kind::DiskFull } else { Kind::Unavailable };
-        Err(kind.because(format!("no second machine takes a copy: {trouble}")))
+        let last_error =
+            copies.last_error.unwrap_or(Kind::Unavailable.because("no other one is up"));
+        let kind =
+            if last_error.kind == Kind::DiskFull { Kind::DiskFull } else { Kind::Unavailable };
+        Err(kind.because(format!("no second machine takes a copy: {last_error}")))
     }
 
-    /// As [`Self::secure`], for files that the caller can send. It need not wait to hear whether a
+    /// As [`Self::replicate`], for files that the caller can send. It need not wait to hear whether a
     /// server that is unwell has them.
-    pub(super) async fn secure_or_ask_for(&self, files: BTreeSet<Hash>) -> Result<Copies> {
+    pub(super) async fn replicate_or_request_upload(
+        &self,
+        files: BTreeSet<Hash>,
+    ) -> Result<Copies> {
         for &file in files.iter().filter(|&&file| !self.store.path(file).exists()) {
-            self.obtain(file, self.file.index()).await.map_err(|error| match error.kind {
-                Kind::Unavailable => Kind::MissingFile.because(error),
-                _ => error,
+            self.ensure_local_copy(file, self.file.index()).await.map_err(|error| {
+                match error.kind {
+                    Kind::Unavailable => Kind::MissingFile.because(error),
+                    _ => error,
+                }
             })?;
         }
-        self.secure(files).await
+        self.replicate(files).await
     }
 
     /// Counts the copies of files that have been saved. A stall in etcd ends the others' leases, and
@@ -74,7 +81,7 @@ impl Server {
     pub(super) async fn recount(&self, files: BTreeSet<Hash>) -> Result<Copies> {
         let began = Instant::now();
         loop {
-            let copies = self.spread(files.clone()).await?;
+            let copies = self.copy_to_all_servers(files.clone()).await?;
             if self.is_enough(&copies) || began.elapsed() >= WAIT_FOR_ANOTHER_COPY {
                 return Ok(copies);
             }
@@ -83,28 +90,35 @@ impl Server {
     }
 
     /// Has every server that is up hold the files.
-    async fn spread(&self, files: BTreeSet<Hash>) -> Result<Copies> {
-        let (made_after, source) = (self.mirror().collection, self.file.index());
-        self.keep(&files, source).await?;
-        let mut copies = Copies { holders: vec![self.machine.clone()], made_after, trouble: None };
+    async fn copy_to_all_servers(&self, files: BTreeSet<Hash>) -> Result<Copies> {
+        let (made_after, source) = (self.mirror().gc_revision, self.file.index());
+        self.ensure_durable(&files, source).await?;
+        let mut copies =
+            Copies { holders: vec![self.machine.clone()], made_after, last_error: None };
 
         // These are tasks, so that a slow server still gets its copy.
-        let hold = Hold { files, source };
-        let ask = |link: Link, hold: Hold| tokio::spawn(async move { link.call(&hold).await });
-        let mut answers: FuturesUnordered<_> =
-            self.peers().into_iter().map(|link| ask(link, hold.clone())).collect();
+        let request = StoreCopies { files, source };
+        let ask = |server_client: ServerClient, request: StoreCopies| {
+            tokio::spawn(async move { server_client.call(&request).await })
+        };
+        let mut answers: FuturesUnordered<_> = self
+            .peers()
+            .into_iter()
+            .map(|server_client| ask(server_client, request.clone()))
+            .collect();
         loop {
-            let patience = if self.is_enough(&copies) { WAIT_FOR_MORE } else { Duration::MAX };
-            match tokio::time::timeout(patience, answers.next()).await {
+            let timeout_duration =
+                if self.is_enough(&copies) { WAIT_FOR_MORE } else { Duration::MAX };
+            match tokio::time::timeout(timeout_duration, answers.next()).await {
                 Ok(Some(Ok(Ok(holder)))) => copies.holders.push(holder.machine),
-                Ok(Some(Ok(Err(error)))) => copies.trouble = Some(error),
+                Ok(Some(Ok(Err(error)))) => copies.last_error = Some(error),
                 _ => return Ok(copies),
             }
         }
     }
 
     fn is_enough(&self, copies: &Copies) -> bool {
-        let (mirror, servers) = (self.mirror(), self.links.len());
+        let (mirror, servers) = (self.mirror(), self.server_clients.len());
         let here = mirror.machines.values().filter(|&machine| *machine == self.machine).count();
         if here == servers {
             copies.holders.len() >= servers.min(2)
@@ -114,66 +128,75 @@ impl Server {
     }
 
     /// The other servers whose leases hold.
-    fn peers(&self) -> Vec<Link> {
+    fn peers(&self) -> Vec<ServerClient> {
         let mirror = self.mirror();
         let others = mirror.servers.keys().filter(|&&index| index != self.file.index());
-        others.filter_map(|&index| self.links.get(index).cloned()).collect()
+        others.filter_map(|&index| self.server_clients.get(index).cloned()).collect()
     }
 
-    pub(super) async fn hold(self: Arc<Self>, hold: Hold) -> Result<Holder> {
-        self.keep(&hold.files, hold.source).await?;
-        Ok(Holder { machine: self.machine.clone() })
+    pub(super) async fn store_copies(
+        self: Arc<Self>,
+        request: StoreCopies,
+    ) -> Result<CopyLocation> {
+        self.ensure_durable(&request.files, request.source).await?;
+        Ok(CopyLocation { machine: self.machine.clone() })
     }
 
-    async fn keep(&self, files: &BTreeSet<Hash>, source: usize) -> Result<()> {
+    async fn ensure_durable(&self, files: &BTreeSet<Hash>, source: usize) -> Result<()> {
         for &file in files {
-            self.obtain(file, source).await?;
+            self.ensure_local_copy(file, source).await?;
             // Either a collection has ended and this sees what it left, or its write to the ledger
             // is still to come and will fail the commit.
-            let (_no_collection, store) = (self.collecting.read().await, self.store.clone());
-            off_thread(move || store.confirm(file)).await?;
+            let (_no_gc, store) = (self.gc_lock.read().await, self.store.clone());
+            run_blocking(move || store.confirm(file)).await?;
         }
         Ok(())
     }
 
-    /// Sees to it that the copy here is sound, and says whether it had to be made.
-    pub(super) async fn obtain(&self, file: Hash, source: usize) -> Result<bool> {
+    /// Sees to it that the copy here is intact, and says whether it had to be made.
+    pub(super) async fn ensure_local_copy(&self, file: Hash, source: usize) -> Result<bool> {
         let store = self.store.clone();
-        if off_thread(move || Ok(store.is_sound(file))).await? {
+        if run_blocking(move || Ok(store.is_intact(file))).await? {
             return Ok(false);
         }
-        let likeliest = self.links.get(source).filter(|_| source != self.file.index()).cloned();
-        let mut trouble = Kind::MissingFile
+        let likeliest =
+            self.server_clients.get(source).filter(|_| source != self.file.index()).cloned();
+        let mut last_error = Kind::MissingFile
             .because(format!("no server that is up has a sound copy of file {}", file.short()));
-        for link in likeliest.into_iter().chain(self.peers()) {
-            match link.copy_to(&self.store, file).await {
+        for server_client in likeliest.into_iter().chain(self.peers()) {
+            match server_client.copy_to(&self.store, file).await {
                 Ok(()) => return Ok(true),
                 Err(error) if error.kind == Kind::DiskFull => return Err(error),
                 Err(error) if error.kind == Kind::MissingFile => {}
-                Err(error) => trouble = error,
+                Err(error) => last_error = error,
             }
         }
-        Err(trouble)
+        Err(last_error)
     }
 
-    pub(super) async fn collect(self: Arc<Self>, Collect { files }: Collect) -> Result<()> {
+    pub(super) async fn collect_garbage(
+        self: Arc<Self>,
+        CollectGarbage { files }: CollectGarbage,
+    ) -> Result<()> {
         // A task of its own holds the lock to the end, even if the caller hangs up.
-        let collection = tokio::spawn(async move {
-            let (_alone, store) = (self.collecting.write().await, self.store.clone());
-            let unused = self.ledger.condemn(&files).await?;
-            off_thread(move || {
+        let task = tokio::spawn(async move {
+            let (_alone, store) = (self.gc_lock.write().await, self.store.clone());
+            let unused = self.ledger.begin_garbage_collection(&files).await?;
+            run_blocking(move || {
                 unused.into_iter().for_each(|file| store.remove(file));
                 Ok(())
             })
             .await
         });
-        collection.await.map_err(|error| Kind::Local.because(error))?
+        task.await.map_err(|error| Kind::Local.because(error))?
     }
 
     /// A server that misses this finds the files unused when it next scrubs.
-    pub(super) async fn collect_everywhere(self: &Arc<Self>, files: BTreeSet<Hash>) {
-        let (peers, collect) = (self.peers(), Collect { files: files.clone() });
-        let others = join_all(peers.iter().map(|link| link.call(&collect)).collect::<Vec<_>>());
-        _ = tokio::join!(others, self.clone().collect(Collect { files }));
+    pub(super) async fn collect_garbage_everywhere(self: &Arc<Self>, files: BTreeSet<Hash>) {
+        let (peers, collect) = (self.peers(), CollectGarbage { files: files.clone() });
+        let others = join_all(
+            peers.iter().map(|server_client| server_client.call(&collect)).collect::<Vec<_>>(),
+        );
+        _ = tokio::join!(others, self.clone().collect_garbage(CollectGarbage { files }));
     }
 }

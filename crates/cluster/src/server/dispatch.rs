@@ -16,18 +16,18 @@ use crate::error::{Kind, Result};
 use crate::{AttemptId, Cause, Hash, WorkerId};
 
 const LONG_POLL: Duration = Duration::from_secs(5);
-const LOOK_AGAIN: Duration = Duration::from_millis(250);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A run is repeated only once it has taken this long, and by at most two more workers.
-const REPEAT_AFTER: Duration = Duration::from_secs(3);
+const BACKUP_ATTEMPT_AFTER: Duration = Duration::from_secs(3);
 const MAX_OPEN_ATTEMPTS: usize = 3;
 /// Machines differ threefold, so nobody can overtake a run that is this many tenths done.
 const TOO_FAR_TO_OVERTAKE: u8 = 7;
-/// Repeats give way once new runs have waited this long for a worker.
-const GIVE_WAY_AFTER: Duration = Duration::from_secs(1);
+/// Backup attempts give way once new runs have waited this long for a worker.
+const PREEMPT_BACKUPS_AFTER: Duration = Duration::from_secs(1);
 const MAX_REASON_CHARS: usize = 2_000;
 const MAX_THREADS: usize = 4096;
 /// It may hold a path.
-const LONGEST_TROUBLE: usize = 8 << 10;
+const MAX_TROUBLE_BYTES: usize = 8 << 10;
 
 impl Server {
     pub(super) async fn join(self: Arc<Self>, join: Join) -> Result<WorkerId> {
@@ -36,7 +36,7 @@ impl Server {
         check_name(name).and(check_name(machine))?;
         check_limit("threads", *threads, MAX_THREADS)?;
         check_report(progress, trouble.as_deref())?;
-        self.ledger.enrol(&join.status).await
+        self.ledger.register_worker(&join.status).await
     }
 
     pub(super) async fn claim(self: Arc<Self>, claim: Claim) -> Result<Option<Assignment>> {
@@ -48,17 +48,17 @@ impl Server {
             Some(status) => status,
             None => self.ledger.worker(worker).await?,
         };
-        while let Ok(seat) = timeout_at(deadline, self.wait_for_seat(worker)).await {
-            if let Some((attempt, invitation)) = seat
+        while let Ok(slot) = timeout_at(deadline, self.wait_for_rendezvous_slot(worker)).await {
+            if let Some((attempt, invitation)) = slot
                 && let Some(job) = self.ledger.job(attempt.run).await?
             {
-                let role = Role::Guest(invitation);
+                let role = Role::Follower(invitation);
                 return Ok(Some(Assignment { attempt, job, role, threads: 1 }));
             }
             let Ok(work) = timeout_at(deadline, self.wait_for_work(&status)).await else { break };
-            let Some((run, beside)) = work else { continue };
+            let Some((run, open_attempt_count)) = work else { continue };
             let attempt = AttemptId { worker, claim, run };
-            let begun = self.ledger.begin(attempt, &status.name, beside).await;
+            let begun = self.ledger.begin(attempt, &status.name, open_attempt_count).await;
             if let Some((job, role)) = begun.inspect_err(|_| self.mirror().queue.release(run))? {
                 let threads = self.mirror().cores_for_each_run();
                 return Ok(Some(Assignment { attempt, job, role, threads }));
@@ -67,24 +67,26 @@ impl Server {
         Ok(None)
     }
 
-    /// A run, now reserved, and how many attempts it has open; or `None` once a muster opens.
+    /// A run, now reserved, and how many attempts it has open; or `None` once a rendezvous opens.
     async fn wait_for_work(&self, worker: &WorkerStatus) -> Option<(Hash, usize)> {
-        let _first_in_line = self.idle_line.lock().await;
+        let _first_in_line = self.idle_workers.lock().await;
         loop {
             {
                 let mut mirror = self.mirror();
-                if mirror.seats.are_open() {
+                if mirror.rendezvous_slots.are_open() {
                     return None;
                 }
-                let suits = |run| mirror.suits(run, worker);
-                let fresh = mirror.queue.next(self.file.index(), self.links.len(), suits);
-                let work = fresh.map(|run| (run, 0)).or_else(|| mirror.run_to_repeat(worker));
-                if let Some((run, beside)) = work {
+                let is_eligible = |run| mirror.is_eligible(run, worker);
+                let fresh =
+                    mirror.queue.next(self.file.index(), self.server_clients.len(), is_eligible);
+                let work =
+                    fresh.map(|run| (run, 0)).or_else(|| mirror.run_for_backup_attempt(worker));
+                if let Some((run, open_attempt_count)) = work {
                     mirror.queue.reserve(run);
-                    return Some((run, beside));
+                    return Some((run, open_attempt_count));
                 }
             }
-            _ = timeout(LOOK_AGAIN, self.mirror_changed.notified()).await;
+            _ = timeout(POLL_INTERVAL, self.mirror_changed.notified()).await;
         }
     }
 
@@ -104,7 +106,9 @@ impl Server {
         let progress: Vec<_> = attempts.into_iter().filter(|&(_, tenths)| tenths > 0).collect();
         let status = self.mirror().workers.get(&worker).cloned();
         if let Some(status) = status.filter(|it| it.progress != progress || it.trouble != trouble) {
-            self.ledger.describe(worker, &WorkerStatus { progress, trouble, ..status }).await?;
+            self.ledger
+                .put_worker_status(worker, &WorkerStatus { progress, trouble, ..status })
+                .await?;
         }
         Ok(ended.chain(to_release.into_iter().map(|(id, _)| id)).collect())
     }
@@ -113,10 +117,10 @@ impl Server {
         let Commit { attempt, mut result } = commit;
         check_result(&result)?;
         let record = self.ledger.read(&[attempt.run]).await?.pop().flatten();
-        let mut files = record.ok_or(Kind::Over.because("the run was deleted"))?.files();
+        let mut files = record.ok_or(Kind::Gone.because("the run was deleted"))?.files();
         files.insert(result.bundle);
-        let copies = self.secure(files).await?;
-        copies.note_in(&mut result);
+        let copies = self.replicate(files).await?;
+        copies.record_in(&mut result);
         self.ledger.commit(attempt, &result, copies.made_after).await
     }
 
@@ -125,7 +129,7 @@ impl Server {
             return Err(Kind::Invalid.because("only a commit commits"));
         }
         let reason: String = interrupt.reason.chars().take(MAX_REASON_CHARS).collect();
-        self.ledger.close_muster(interrupt.attempt).await?;
+        self.ledger.close_rendezvous(interrupt.attempt).await?;
         self.ledger.interrupt(interrupt.attempt, interrupt.cause, &reason).await
     }
 
@@ -140,9 +144,9 @@ impl Server {
     }
 
     /// etcd decides that a worker is lost. Every server acts on it, and the first one counts.
-    pub(super) async fn notice_lost_workers(&self) {
+    pub(super) async fn detect_lost_workers(&self) {
         loop {
-            sleep(LOOK_AGAIN).await;
+            sleep(POLL_INTERVAL).await;
             let mut lost: Vec<_> = {
                 let mut mirror = self.mirror();
                 mirror.queue.release_forgotten();
@@ -164,7 +168,7 @@ impl Server {
 /// two attempts for each thread.
 fn check_report(attempts: &[(AttemptId, u8)], trouble: Option<&str>) -> Result<()> {
     check_limit("attempts", attempts.len(), 2 * MAX_THREADS)?;
-    check_limit("bytes in a complaint", trouble.map_or(0, str::len), LONGEST_TROUBLE)
+    check_limit("bytes in a complaint", trouble.map_or(0, str::len), MAX_TROUBLE_BYTES)
 }
 
 impl Mirror {
@@ -176,18 +180,18 @@ impl Mirror {
 
     /// A broken machine is always free, and would use up a sound run's tries in an instant. So a run
     /// goes back to a machine on which it crashed only when there is no other.
-    fn suits(&self, run: Hash, worker: &WorkerStatus) -> bool {
+    fn is_eligible(&self, run: Hash, worker: &WorkerStatus) -> bool {
         let crashes = || self.queue.crashed_on(run).iter().filter_map(|id| self.workers.get(id));
         let is_suspect = |it: &WorkerStatus| crashes().any(|crash| crash.machine == it.machine);
         !is_suspect(worker) || self.workers.values().all(is_suspect)
     }
 
     /// Of the runs on other machines with the fewest attempts, the one with the longest to go.
-    fn run_to_repeat(&self, idle: &WorkerStatus) -> Option<(Hash, usize)> {
+    fn run_for_backup_attempt(&self, idle: &WorkerStatus) -> Option<(Hash, usize)> {
         let candidates = self.queue.under_way().filter_map(|(open, taken)| {
-            if taken < REPEAT_AFTER
+            if taken < BACKUP_ATTEMPT_AFTER
                 || open.len() >= MAX_OPEN_ATTEMPTS
-                || !self.suits(open[0].run, idle)
+                || !self.is_eligible(open[0].run, idle)
             {
                 return None;
             }
@@ -203,7 +207,7 @@ impl Mirror {
             (tenths < TOO_FAR_TO_OVERTAKE)
                 .then(|| (open.len(), std::cmp::Reverse(left()), open[0].run))
         });
-        candidates.min().map(|(beside, _, run)| (run, beside))
+        candidates.min().map(|(open_attempt_count, _, run)| (run, open_attempt_count))
     }
 
     /// Sets what a worker holds against what the ledger gives it. Gives the attempts to end, with
@@ -215,10 +219,12 @@ impl Mirror {
         next_claim: u64,
     ) -> (Vec<(AttemptId, &'static str)>, Vec<AttemptId>) {
         let given: Vec<_> = self.queue.attempts_of(worker).collect();
-        let is_crowded = self.queue.backlog_age() > GIVE_WAY_AFTER;
+        let has_backlog = self.queue.backlog_age() > PREEMPT_BACKUPS_AFTER;
         let to_release = given.iter().filter_map(|&id| match held.contains(&id) {
             false if id.claim < next_claim => Some((id, "its worker never heard of it")),
-            true if is_crowded && self.queue.is_repeat(id) => Some((id, "a repeat gave way")),
+            true if has_backlog && self.queue.is_backup_attempt(id) => {
+                Some((id, "a repeat gave way"))
+            }
             _ => None,
         });
         (to_release.collect(), held.iter().copied().filter(|id| !given.contains(id)).collect())

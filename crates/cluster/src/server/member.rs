@@ -4,7 +4,7 @@
 //! restored cannot tell that it has. So whenever the others have a quorum, a member that starts
 //! does not trust its log at all: it is removed, added as a learner, and promoted once it has
 //! caught up. Only when they have none does it vote with its own log, and then every server's
-//! [`marks`] must agree, and it must have [`precedence`].
+//! [`high_water_marks`] must agree, and it must have [`election_gate`].
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -15,17 +15,17 @@ use std::time::{Duration, Instant};
 use futures_util::future::{join_all, try_join_all};
 use tokio::time::{sleep, timeout};
 
-use super::marks::{self, Marks, Verdict};
-use super::precedence;
+use super::election_gate;
+use super::high_water_marks::{self, HighWaterMarks, Verdict};
 use crate::ServerFile;
-use crate::api::{GetLog, GetStanding, Log, Standing};
+use crate::api::{GetLog, GetPeerStatus, Log, PeerStatus};
 use crate::config::{listening_address, server_name, write_private};
 use crate::error::{At, Kind, Result};
 use crate::etcd::{Etcd, commit_whole_log, log_end};
-use crate::link::Link;
-use crate::process::{off_thread, tied_to_this_thread};
+use crate::process::{run_blocking, tied_to_this_thread};
+use crate::server_client::ServerClient;
 
-const MARK_EVERY: Duration = Duration::from_millis(500);
+const HIGH_WATER_MARK_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const QUORUM_DEADLINE: Duration = Duration::from_secs(1);
 /// If enough of the others' members are running, they get this long to elect a leader.
@@ -34,7 +34,7 @@ const TIME_TO_ELECT: Duration = Duration::from_secs(5);
 const FAILURES_OF_A_BROKEN_DISK: u32 = 3;
 /// Such a disk is tried again after a second for each failure, up to this long. Whatever is wrong
 /// may pass, and work must then resume within 15 s.
-const LONGEST_REST: Duration = Duration::from_secs(10);
+const MAX_BACKOFF: Duration = Duration::from_secs(10);
 const KEEPS_FAILING: &str = "etcd keeps ending, and this server's log says why. If its data is \
     damaged, start the other servers: once they have a quorum, this one is made good. If they \
     cannot have one, see --last-survivor in docs/cluster.md";
@@ -56,10 +56,10 @@ pub(super) struct Member {
     file: ServerFile,
     /// The server's folder.
     dir: PathBuf,
-    links: Vec<Link>,
+    server_clients: Vec<ServerClient>,
     /// Each server's member, by index.
     members: Vec<Etcd>,
-    standing: Mutex<Standing>,
+    peer_status: Mutex<PeerStatus>,
     /// How often etcd has given up since it last answered.
     failures: AtomicU32,
 }
@@ -68,7 +68,7 @@ pub(super) struct Member {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Disk {
     /// Nothing: it may be old.
-    Doubted,
+    Unverified,
     /// It is not old, so a majority of servers is enough to go on.
     Trusted,
     /// The others are lost for good: go on from this one's log alone.
@@ -83,25 +83,25 @@ struct Start {
 }
 
 impl Member {
-    pub fn new(file: &ServerFile, dir: &Path, links: Vec<Link>) -> Result<Self> {
+    pub fn new(file: &ServerFile, dir: &Path, server_clients: Vec<ServerClient>) -> Result<Self> {
         let http = file.http_for_etcd()?;
         let member = |url: &String| Etcd::new(http.clone(), vec![url.clone()], &file.etcd.prefix);
         let members = file.etcd.endpoints.iter().map(member).collect();
         let (file, dir) = (file.clone(), dir.to_owned());
-        let (standing, failures) = Default::default();
-        let member = Self { file, dir, links, members, standing, failures };
-        member.lock().marks = member.marks_on_disk();
+        let (peer_status, failures) = Default::default();
+        let member = Self { file, dir, server_clients, members, peer_status, failures };
+        member.lock().high_water_marks = member.high_water_marks_on_disk();
         Ok(member)
     }
 
-    pub fn standing(&self) -> Standing {
+    pub fn peer_status(&self) -> PeerStatus {
         self.lock().clone()
     }
 
     pub async fn log(&self) -> Result<Log> {
         let (dir, is_joining) = (self.log_dir(), self.joining_path().exists());
-        let is_usable = self.has_log() && self.rest().is_none();
-        let end = off_thread(move || if is_usable { log_end(&dir).at(&dir) } else { Ok(None) });
+        let is_usable = self.has_log() && self.backoff().is_none();
+        let end = run_blocking(move || if is_usable { log_end(&dir).at(&dir) } else { Ok(None) });
         Ok(Log { end: end.await?, is_joining })
     }
 
@@ -124,7 +124,7 @@ impl Member {
                 tracing::warn!("{error}");
             }
             (self.lock().etcd_pid, is_first_try) = (None, false);
-            sleep(MARK_EVERY).await;
+            sleep(HIGH_WATER_MARK_INTERVAL).await;
         }
     }
 
@@ -133,16 +133,17 @@ impl Member {
         let is_trusted = match is_first_try {
             true => disk == Disk::Trusted,
             // Only etcd has ended, and this process remembers what the disk should say.
-            false => self.marks_on_disk() == self.standing().marks,
+            false => self.high_water_marks_on_disk() == self.peer_status().high_water_marks,
         };
-        let (mut could_elect_since, rests_until) =
-            (None, Instant::now() + self.rest().unwrap_or_default());
+        let (mut could_elect_since, backoff_until) =
+            (None, Instant::now() + self.backoff().unwrap_or_default());
         loop {
             let others = self.ask_others().await;
-            let own = self.has_log().then(|| self.marks_on_disk().remove(&index).unwrap_or(0));
-            let verdict = marks::judge(index, own, is_trusted, &others);
+            let own =
+                self.has_log().then(|| self.high_water_marks_on_disk().remove(&index).unwrap_or(0));
+            let verdict = high_water_marks::judge(index, own, is_trusted, &others);
             let running = others.iter().flatten().filter(|it| it.etcd_pid.is_some()).count();
-            let could_elect = 2 * running > self.links.len();
+            let could_elect = 2 * running > self.server_clients.len();
             could_elect_since = could_elect.then(|| could_elect_since.unwrap_or(Instant::now()));
             let is_electing = could_elect_since.is_some_and(|at| at.elapsed() < TIME_TO_ELECT);
             if verdict == Verdict::Found && is_first_try {
@@ -155,7 +156,7 @@ impl Member {
                 },
                 (None, Verdict::Wait(why)) => why,
                 (None, _) if is_electing => "the other servers are electing a leader".to_owned(),
-                (None, _) if Instant::now() < rests_until => KEEPS_FAILING.to_owned(),
+                (None, _) if Instant::now() < backoff_until => KEEPS_FAILING.to_owned(),
                 (None, _) if is_trusted => return self.with_first_members(),
                 (None, _) => match self.must_wait().await {
                     Ok(None) => return self.with_first_members(),
@@ -171,16 +172,22 @@ impl Member {
     }
 
     /// How long etcd is left alone, if its disk seems broken. A rejoin does not wait for that.
-    fn rest(&self) -> Option<Duration> {
+    fn backoff(&self) -> Option<Duration> {
         let failures = self.failures.load(Relaxed);
-        let rest = LONGEST_REST.min(Duration::from_secs(failures.into()));
-        (failures >= FAILURES_OF_A_BROKEN_DISK).then_some(rest)
+        let backoff = MAX_BACKOFF.min(Duration::from_secs(failures.into()));
+        (failures >= FAILURES_OF_A_BROKEN_DISK).then_some(backoff)
     }
 
     async fn must_wait(&self) -> Result<Option<String>> {
-        let logs = try_join_all(self.links.iter().map(|link| link.call(&GetLog {}))).await?;
-        let all = try_join_all(self.links.iter().map(|link| link.call(&GetStanding {}))).await?;
-        Ok(precedence::must_wait(self.file.index(), &all, &logs))
+        let logs = try_join_all(
+            self.server_clients.iter().map(|server_client| server_client.call(&GetLog {})),
+        )
+        .await?;
+        let all = try_join_all(
+            self.server_clients.iter().map(|server_client| server_client.call(&GetPeerStatus {})),
+        )
+        .await?;
+        Ok(election_gate::must_wait(self.file.index(), &all, &logs))
     }
 
     /// etcd ignores these flags if it has a log.
@@ -202,12 +209,12 @@ impl Member {
         Ok(start)
     }
 
-    async fn rejoin(&self, etcd: &Etcd, others: &[Option<Standing>]) -> Result<Start> {
+    async fn rejoin(&self, etcd: &Etcd, others: &[Option<PeerStatus>]) -> Result<Start> {
         let (peers, own_url) = (&self.file.etcd.peers, &self.file.etcd.peers[self.file.index()]);
         let running = self
             .others()
             .zip(others)
-            .filter(|(_, it)| matches!(it, Some(Standing { etcd_pid: Some(_), .. })));
+            .filter(|(_, it)| matches!(it, Some(PeerStatus { etcd_pid: Some(_), .. })));
         let running: Vec<_> = running.map(|(index, _)| &peers[index]).collect();
         save(self.joining_path(), Vec::new()).await?;
         for member in etcd.members().await? {
@@ -218,7 +225,7 @@ impl Member {
             }
         }
         // Only now: until it is removed, the others may yet need this log for a quorum.
-        self.record(|marks| _ = marks.remove(&self.file.index())).await?;
+        self.record(|high_water_marks| _ = high_water_marks.remove(&self.file.index())).await?;
         if self.data_dir().exists() {
             fs::remove_dir_all(self.data_dir()).at(&self.dir)?;
         }
@@ -245,27 +252,31 @@ impl Member {
         let mut etcd = tokio::process::Command::from(command);
         let mut etcd = etcd.kill_on_drop(true).spawn().at(Path::new("etcd"))?;
         self.lock().etcd_pid = etcd.id();
-        let tend = async {
+        let monitor = async {
             loop {
-                let is_voting = self.tend(start).await.unwrap_or(false);
-                sleep(if is_voting { MARK_EVERY } else { RETRY_AFTER }).await;
+                let is_voting = self.monitor(start).await.unwrap_or(false);
+                sleep(if is_voting { HIGH_WATER_MARK_INTERVAL } else { RETRY_AFTER }).await;
             }
         };
-        let ended = tokio::select! { ended = etcd.wait() => ended.at(Path::new("etcd"))?, never = tend => never };
+        let ended = tokio::select! { ended = etcd.wait() => ended.at(Path::new("etcd"))?, never = monitor => never };
         // Being killed says nothing of its disk.
         self.failures.fetch_add(ended.code().is_some().into(), Relaxed);
         Err(Kind::Local.because(format!("etcd ended: {ended}")))
     }
 
-    /// Keeps the marks, and promotes a learner that has caught up. Says whether it votes.
-    async fn tend(&self, start: &Start) -> Result<bool> {
+    /// Keeps the high-water marks, and promotes a learner that has caught up. Says whether it votes.
+    async fn monitor(&self, start: &Start) -> Result<bool> {
         let index = self.file.index();
         let (status, others) = tokio::join!(self.members[index].status(), self.ask_others());
         let status = status.ok().filter(|status| status.raft_index >= start.catch_up_to);
         self.lock().is_leader = status.as_ref().is_some_and(|status| status.is_leader());
-        self.record(|marks| {
-            others.iter().flatten().for_each(|other| marks::merge(marks, index, &other.marks));
-            status.iter().for_each(|status| marks::raise(marks, index, status.raft_index));
+        self.record(|high_water_marks| {
+            others.iter().flatten().for_each(|other| {
+                high_water_marks::merge(high_water_marks, index, &other.high_water_marks)
+            });
+            status.iter().for_each(|status| {
+                high_water_marks::raise(high_water_marks, index, status.raft_index)
+            });
         })
         .await?;
         let Some(status) = status else { return Ok(false) };
@@ -278,14 +289,18 @@ impl Member {
         Ok(!status.is_learner)
     }
 
-    /// Changes the marks on disk, and only then those that others are told.
-    async fn record(&self, change: impl FnOnce(&mut Marks)) -> Result<()> {
-        let mut marks = self.standing().marks;
-        change(&mut marks);
-        if marks != self.marks_on_disk() {
-            save(self.marks_path(), serde_json::to_vec(&marks).at(&self.dir)?).await?;
+    /// Changes the high-water marks on disk, and only then those that others are told.
+    async fn record(&self, change: impl FnOnce(&mut HighWaterMarks)) -> Result<()> {
+        let mut high_water_marks = self.peer_status().high_water_marks;
+        change(&mut high_water_marks);
+        if high_water_marks != self.high_water_marks_on_disk() {
+            save(
+                self.high_water_marks_path(),
+                serde_json::to_vec(&high_water_marks).at(&self.dir)?,
+            )
+            .await?;
         }
-        self.lock().marks = marks;
+        self.lock().high_water_marks = high_water_marks;
         Ok(())
     }
 
@@ -298,8 +313,10 @@ impl Member {
         Some(timeout(QUORUM_DEADLINE, first).await.ok()?.ok()?.0)
     }
 
-    async fn ask_others(&self) -> Vec<Option<Standing>> {
-        let ask = |index: usize| async move { self.links[index].call(&GetStanding {}).await.ok() };
+    async fn ask_others(&self) -> Vec<Option<PeerStatus>> {
+        let ask = |index: usize| async move {
+            self.server_clients[index].call(&GetPeerStatus {}).await.ok()
+        };
         join_all(self.others().map(ask)).await
     }
 
@@ -342,7 +359,7 @@ impl Member {
     }
 
     fn others(&self) -> impl Iterator<Item = usize> {
-        (0..self.links.len()).filter(|&index| index != self.file.index())
+        (0..self.server_clients.len()).filter(|&index| index != self.file.index())
     }
 
     fn data_dir(&self) -> PathBuf {
@@ -350,7 +367,7 @@ impl Member {
     }
 
     /// Beside the log, so that whatever rolls back one rolls back the other.
-    fn marks_path(&self) -> PathBuf {
+    fn high_water_marks_path(&self) -> PathBuf {
         self.dir.join("etcd/marks.json")
     }
 
@@ -367,18 +384,19 @@ impl Member {
         self.log_dir().exists()
     }
 
-    fn marks_on_disk(&self) -> Marks {
-        serde_json::from_slice(&fs::read(self.marks_path()).unwrap_or_default()).unwrap_or_default()
+    fn high_water_marks_on_disk(&self) -> HighWaterMarks {
+        serde_json::from_slice(&fs::read(self.high_water_marks_path()).unwrap_or_default())
+            .unwrap_or_default()
     }
 
-    fn lock(&self) -> MutexGuard<'_, Standing> {
-        self.standing.lock().expect("nothing panics while it is locked")
+    fn lock(&self) -> MutexGuard<'_, PeerStatus> {
+        self.peer_status.lock().expect("nothing panics while it is locked")
     }
 }
 
 /// Writes a file so that it outlasts a power loss.
 async fn save(path: PathBuf, bytes: Vec<u8>) -> Result<()> {
-    off_thread(move || {
+    run_blocking(move || {
         let dir = path.parent().expect("it is in etcd's folder");
         fs::create_dir_all(dir).at(dir)?;
         write_private(&path, &bytes).and_then(|()| crate::store::sync(dir))

@@ -10,42 +10,42 @@ use std::time::{Duration, Instant};
 use tokio::time::sleep;
 
 use super::Server;
-use super::musters::Seats;
 use super::queue::Queue;
+use super::rendezvous::RendezvousSlots;
 use crate::WorkerId;
 use crate::api::{ServerStatus, WorkerStatus};
 use crate::config::server_name;
 use crate::error::{Kind, Result};
 use crate::etcd::{Entry, Op, Range};
-use crate::ledger::{Collection, LEASE, keys};
+use crate::ledger::{GcRevision, LEASE, keys};
 
-const PULSE_EVERY: Duration = Duration::from_secs(1);
-/// A server that has not seen its own pulse come back for this long sends its callers elsewhere.
-const LONGEST_SILENCE: Duration = Duration::from_secs(5);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// A server that has not seen its own heartbeat come back for this long sends its callers elsewhere.
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Mirror {
     pub queue: Queue,
-    pub seats: Seats,
+    pub rendezvous_slots: RendezvousSlots,
     pub workers: HashMap<WorkerId, WorkerStatus>,
     /// By index.
     pub servers: BTreeMap<usize, ServerStatus>,
     pub machines: BTreeMap<usize, String>,
-    pub collection: Collection,
+    pub gc_revision: GcRevision,
     revision: i64,
-    own_pulse: Option<Instant>,
-    /// Why the last pulse failed.
-    trouble: Option<crate::Error>,
+    last_own_heartbeat: Option<Instant>,
+    /// Why the last heartbeat failed.
+    last_error: Option<crate::Error>,
 }
 
 impl Mirror {
     fn apply(&mut self, entry: &Entry, is_gone: bool) -> Result<()> {
         let is_in = |folder| entry.key.starts_with(folder);
         self.revision = entry.revision;
-        if is_in(keys::TICKETS) {
-            let ticket = (!is_gone).then(|| entry.parse()).transpose()?;
-            self.queue.set(entry.key_part(2)?, ticket);
+        if is_in(keys::PENDING_RUNS) {
+            let pending_run = (!is_gone).then(|| entry.parse()).transpose()?;
+            self.queue.set(entry.key_part(2)?, pending_run);
         } else if is_in(keys::WORKERS) && is_gone {
             self.workers.remove(&WorkerId(entry.key_part(2)?));
         } else if is_in(keys::WORKERS) {
@@ -56,41 +56,41 @@ impl Mirror {
             self.servers.insert(entry.key_part(2)?, entry.parse()?);
         } else if is_in(keys::MACHINES) {
             self.machines.insert(entry.key_part(2)?, entry.parse()?);
-        } else if is_in(keys::MUSTER) {
-            self.seats.set((!is_gone).then(|| entry.parse()).transpose()?);
-        } else if is_in(keys::COLLECTION) {
-            self.collection = Collection(entry.revision);
+        } else if is_in(keys::RENDEZVOUS) {
+            self.rendezvous_slots.set((!is_gone).then(|| entry.parse()).transpose()?);
+        } else if is_in(keys::GC_REVISION) {
+            self.gc_revision = GcRevision(entry.revision);
         }
         Ok(())
     }
 }
 
 impl Server {
-    /// A pulse that comes back shows that etcd has a quorum, takes writes, and that the mirror has
+    /// A heartbeat that comes back shows that etcd has a quorum, takes writes, and that the mirror has
     /// caught up with it.
     pub(super) fn check_health(&self) -> Result<()> {
         let mirror = self.mirror();
-        if mirror.own_pulse.is_some_and(|seen| seen.elapsed() < LONGEST_SILENCE) {
+        if mirror.last_own_heartbeat.is_some_and(|seen| seen.elapsed() < HEARTBEAT_TIMEOUT) {
             return Ok(());
         }
         let name = server_name(self.file.index());
-        let trouble = mirror.trouble.as_ref().map(|it| it.message.clone());
-        let why = self.member.standing().waiting_because.or(trouble);
+        let last_error = mirror.last_error.as_ref().map(|it| it.message.clone());
+        let why = self.member.peer_status().waiting_because.or(last_error);
         let why = why.map(|it| format!(" ({it})")).unwrap_or_default();
         Err(Kind::Unavailable.because(format!("{name} has no quorum, or is catching up{why}")))
     }
 
-    pub(super) async fn pulse(&self) {
+    pub(super) async fn send_heartbeats(&self) {
         let mut lease = None;
         loop {
-            let trouble = self.beat(&mut lease).await.err();
-            let is_well = trouble.is_none() && self.check_health().is_ok();
-            self.mirror().trouble = trouble;
-            sleep(if is_well { PULSE_EVERY } else { RETRY_AFTER }).await;
+            let last_error = self.send_heartbeat(&mut lease).await.err();
+            let is_healthy = last_error.is_none() && self.check_health().is_ok();
+            self.mirror().last_error = last_error;
+            sleep(if is_healthy { HEARTBEAT_INTERVAL } else { RETRY_AFTER }).await;
         }
     }
 
-    async fn beat(&self, lease: &mut Option<i64>) -> Result<()> {
+    async fn send_heartbeat(&self, lease: &mut Option<i64>) -> Result<()> {
         let (etcd, index) = (&self.ledger.etcd, self.file.index());
         let held = match *lease {
             Some(held) if etcd.renew_lease(held).await? => held,
@@ -99,14 +99,14 @@ impl Server {
         if self.check_health().is_err() {
             *self.lacking() = None;
         }
-        let standing = self.member.standing();
+        let peer_status = self.member.peer_status();
         let status = ServerStatus {
             name: server_name(index),
             url: self.url().to_owned(),
             machine: self.machine.clone(),
             pid: std::process::id(),
-            etcd_pid: standing.etcd_pid,
-            is_leader: standing.is_leader,
+            etcd_pid: peer_status.etcd_pid,
+            is_leader: peer_status.is_leader,
             room_bytes: self.store.room_bytes().unwrap_or(0),
             is_full: self.store.is_full(),
             repaired: self.repaired.load(Relaxed),
@@ -133,7 +133,11 @@ impl Server {
     async fn watch(&self) -> Result<()> {
         let (etcd, live, own_key) = (&self.ledger.etcd, Range::under(keys::LIVE), self.own_key());
         // Going on from where it was is cheaper, unless that means replaying a long absence.
-        if self.mirror().own_pulse.is_none_or(|seen| seen.elapsed() > 4 * LONGEST_SILENCE) {
+        if self
+            .mirror()
+            .last_own_heartbeat
+            .is_none_or(|seen| seen.elapsed() > 4 * HEARTBEAT_TIMEOUT)
+        {
             let (page, mut fresh) = (etcd.whole_range(live.clone()).await?, Mirror::default());
             page.entries.iter().try_for_each(|entry| fresh.apply(entry, false))?;
             *self.mirror() = Mirror { revision: page.revision(), ..fresh };
@@ -145,12 +149,12 @@ impl Server {
             for event in events {
                 mirror.apply(&event.entry, event.is_deletion())?;
                 if event.entry.key == own_key && !event.is_deletion() {
-                    mirror.own_pulse = Some(Instant::now());
+                    mirror.last_own_heartbeat = Some(Instant::now());
                 }
             }
             self.mirror_changed.notify_one();
         }
-        self.mirror().own_pulse = None;
+        self.mirror().last_own_heartbeat = None;
         Ok(())
     }
 }

@@ -4,12 +4,12 @@
 mod checkpoints;
 mod copies;
 mod dispatch;
-mod marks;
+mod election_gate;
+mod high_water_marks;
 mod member;
 mod mirror;
-mod musters;
-mod precedence;
 mod queue;
+mod rendezvous;
 mod routes;
 mod runs;
 mod scrub;
@@ -26,12 +26,12 @@ use tokio::sync::{Notify, RwLock};
 
 use crate::ServerFile;
 use crate::config::listening_address;
-use crate::door::Door;
 use crate::error::{At, Kind, Result};
 use crate::etcd::Etcd;
 use crate::ledger::Ledger;
-use crate::link::Link;
-use crate::process::{allow_many_files, local, take_own_name, told_to_stop};
+use crate::listener::HttpListener;
+use crate::process::{local, raise_open_file_limit, set_process_name, shutdown_signal};
+use crate::server_client::ServerClient;
 use crate::store::Store;
 pub use member::Disk;
 use member::Member;
@@ -45,7 +45,7 @@ pub(crate) struct Server {
     file: ServerFile,
     machine: String,
     /// To every server, this one included.
-    links: Vec<Link>,
+    server_clients: Vec<ServerClient>,
     ledger: Ledger,
     member: Member,
     store: Store,
@@ -54,9 +54,9 @@ pub(crate) struct Server {
     mirror: Mutex<Mirror>,
     mirror_changed: Notify,
     /// Idle workers wait here in turn, so that new work wakes one of them and not a thousand.
-    idle_line: tokio::sync::Mutex<()>,
+    idle_workers: tokio::sync::Mutex<()>,
     /// Held for writing while files are removed.
-    collecting: RwLock<()>,
+    gc_lock: RwLock<()>,
     repaired: AtomicU64,
     lacking: Mutex<Option<u64>>,
     unobtainable: AtomicU64,
@@ -76,8 +76,8 @@ pub struct Options<'a> {
 
 /// Serves until SIGTERM or SIGINT.
 pub fn serve(options: Options<'_>) -> Result<()> {
-    take_own_name();
-    allow_many_files();
+    set_process_name();
+    raise_open_file_limit();
     fs::create_dir_all(options.dir).at(options.dir)?;
     let dir = options.dir.canonicalize().at(options.dir)?;
     let lock = File::open(&dir).at(&dir)?;
@@ -91,8 +91,8 @@ pub fn serve(options: Options<'_>) -> Result<()> {
         tokio::select! {
             failed = listen(&server, options.pages) => failed,
             failed = server.member.supervise(options.disk) => failed,
-            _ = tokio::spawn(server.clone().do_chores()) => Err(Kind::Local.because("a chore broke")),
-            stopped = told_to_stop() => stopped,
+            _ = tokio::spawn(server.clone().run_background_tasks()) => Err(Kind::Local.because("a background task failed")),
+            stopped = shutdown_signal() => stopped,
         }
     });
     runtime.shutdown_background();
@@ -105,14 +105,14 @@ async fn listen(server: &Arc<Server>, pages: Router) -> Result<()> {
     let listener = tokio::net::TcpListener::bind(address).await.and_then(|it| it.into_std());
     let refuse = |error| Kind::Local.because(format!("cannot listen on {address}: {error}"));
     let (token, tls) = (server.file.cluster.token.clone(), server.file.tls.clone());
-    let door = Door { listener: listener.map_err(refuse)?, token, tls };
+    let http = HttpListener { listener: listener.map_err(refuse)?, token, tls };
     tracing::info!("listening on {}", server.url());
-    door.serve(routes::all(server, pages)).await
+    http.serve(routes::all(server, pages)).await
 }
 
 impl Server {
     pub(crate) fn new(file: ServerFile, dir: &Path) -> Result<Self> {
-        let (settings, links) = (&file.etcd, Link::to_each(&file.cluster)?);
+        let (settings, server_clients) = (&file.etcd, ServerClient::to_each(&file.cluster)?);
         let endpoints = match file.runs_etcd() {
             true => vec![settings.endpoints[file.index()].clone()],
             false => settings.endpoints.clone(),
@@ -120,7 +120,7 @@ impl Server {
         Ok(Self {
             machine: file.machine.clone().unwrap_or_else(crate::machine::identity),
             ledger: Ledger::new(Etcd::new(file.http_for_etcd()?, endpoints, &settings.prefix)),
-            member: Member::new(&file, dir, links.clone())?,
+            member: Member::new(&file, dir, server_clients.clone())?,
             store: Store::open(
                 dir.join("store"),
                 file.keep_free_mb.map(|it| it.saturating_mul(1 << 20)),
@@ -128,21 +128,21 @@ impl Server {
             pending_dir: dir.join("pending"),
             mirror: Mutex::default(),
             mirror_changed: Notify::new(),
-            idle_line: tokio::sync::Mutex::default(),
-            collecting: RwLock::default(),
+            idle_workers: tokio::sync::Mutex::default(),
+            gc_lock: RwLock::default(),
             repaired: AtomicU64::new(0),
             lacking: Mutex::default(),
             unobtainable: AtomicU64::new(0),
-            links,
+            server_clients,
             file,
         })
     }
 
-    async fn do_chores(self: Arc<Self>) {
+    async fn run_background_tasks(self: Arc<Self>) {
         tokio::join!(
-            self.pulse(),
+            self.send_heartbeats(),
             self.follow_ledger(),
-            self.notice_lost_workers(),
+            self.detect_lost_workers(),
             self.scrub(),
             self.clear_checkpoints()
         );

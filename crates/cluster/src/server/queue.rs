@@ -3,19 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::{Duration, Instant};
 
-use crate::ledger::Ticket;
+use crate::ledger::PendingRun;
 use crate::{AttemptId, Hash, WorkerId};
 
 /// Servers choose at the same time. Each looks this far into a sweep for a run that the others
 /// will leave to it.
 const LOOK_AHEAD: usize = 256;
 /// A reservation normally ends within milliseconds, when the ledger's change comes back.
-const LONGEST_RESERVATION: Duration = Duration::from_secs(3);
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Queue {
     entries: HashMap<Hash, Entry>,
-    lanes: BTreeMap<Hash, Lane>,
+    sweep_queues: BTreeMap<Hash, SweepQueue>,
     /// When this server first saw each open attempt.
     open: BTreeMap<AttemptId, Instant>,
     /// Runs that this server is handing out.
@@ -26,13 +26,13 @@ pub(super) struct Queue {
 }
 
 struct Entry {
-    ticket: Ticket,
+    pending_run: PendingRun,
     is_taken: bool,
 }
 
 /// One sweep's share of the queue.
 #[derive(Default)]
-struct Lane {
+struct SweepQueue {
     owner: String,
     /// By position.
     waiting: BTreeSet<(usize, Hash)>,
@@ -42,27 +42,43 @@ struct Lane {
 
 impl Queue {
     /// Takes in the ledger's word on a run.
-    pub fn set(&mut self, run: Hash, ticket: Option<Ticket>) {
+    pub fn set(&mut self, run: Hash, pending_run: Option<PendingRun>) {
         self.reserved.remove(&run);
-        let before = self.entries.get(&run).map(|it| it.ticket.open.clone()).unwrap_or_default();
-        let after = ticket.as_ref().map_or(&[][..], |ticket| &ticket.open);
+        let before =
+            self.entries.get(&run).map(|it| it.pending_run.open.clone()).unwrap_or_default();
+        let after = pending_run.as_ref().map_or(&[][..], |pending_run| &pending_run.open);
         before.iter().filter(|id| !after.contains(id)).for_each(|id| _ = self.open.remove(id));
         after.iter().for_each(|&id| _ = self.open.entry(id).or_insert_with(Instant::now));
-        self.replace(run, ticket.map(|ticket| Entry { is_taken: !ticket.open.is_empty(), ticket }));
+        self.replace(
+            run,
+            pending_run
+                .map(|pending_run| Entry { is_taken: !pending_run.open.is_empty(), pending_run }),
+        );
     }
 
-    /// The next run that `suits`, for server `index` of `count`. The owner with the fewest runs under
+    /// The next run that `is_eligible`, for server `index` of `count`. The owner with the fewest runs under
     /// way goes first, and then likewise among that owner's sweeps. Ties go to whoever has waited longest.
-    pub fn next(&self, index: usize, count: usize, suits: impl Fn(Hash) -> bool) -> Option<Hash> {
+    pub fn next(
+        &self,
+        index: usize,
+        count: usize,
+        is_eligible: impl Fn(Hash) -> bool,
+    ) -> Option<Hash> {
         let mut owners = BTreeMap::<&str, (usize, u64)>::new();
-        for lane in self.lanes.values() {
-            let (running, last_turn) = owners.entry(&lane.owner).or_default();
-            (*running, *last_turn) = (*running + lane.running, lane.last_turn.max(*last_turn));
+        for sweep_queue in self.sweep_queues.values() {
+            let (running, last_turn) = owners.entry(&sweep_queue.owner).or_default();
+            (*running, *last_turn) =
+                (*running + sweep_queue.running, sweep_queue.last_turn.max(*last_turn));
         }
-        let lanes =
-            self.lanes.values().filter(|lane| lane.waiting.iter().any(|&(_, run)| suits(run)));
-        let lane = lanes.min_by_key(|lane| (owners[&*lane.owner], lane.running, lane.last_turn))?;
-        let first = || lane.waiting.iter().filter(|&&(_, run)| suits(run)).take(LOOK_AHEAD);
+        let sweep_queues = self
+            .sweep_queues
+            .values()
+            .filter(|sweep_queue| sweep_queue.waiting.iter().any(|&(_, run)| is_eligible(run)));
+        let sweep_queue = sweep_queues.min_by_key(|sweep_queue| {
+            (owners[&*sweep_queue.owner], sweep_queue.running, sweep_queue.last_turn)
+        })?;
+        let first =
+            || sweep_queue.waiting.iter().filter(|&&(_, run)| is_eligible(run)).take(LOOK_AHEAD);
         let own = first().find(|(at, _)| at % count == index);
         // From the far end, where the server whose runs those are is not looking.
         own.or_else(|| first().last()).map(|&(_, run)| run)
@@ -71,18 +87,18 @@ impl Queue {
     /// Keeps a run from this server's other callers until the ledger says who has it.
     pub fn reserve(&mut self, run: Hash) {
         self.reserved.insert(run, Instant::now());
-        self.mark(run, true);
+        self.set_reserved(run, true);
     }
 
     pub fn release(&mut self, run: Hash) {
         if self.reserved.remove(&run).is_some() {
-            self.mark(run, false);
+            self.set_reserved(run, false);
         }
     }
 
     /// For callers that hung up half-way.
     pub fn release_forgotten(&mut self) {
-        let old = self.reserved.iter().filter(|(_, since)| since.elapsed() > LONGEST_RESERVATION);
+        let old = self.reserved.iter().filter(|(_, since)| since.elapsed() > RESERVATION_TIMEOUT);
         Vec::from_iter(old.map(|(&run, _)| run)).into_iter().for_each(|run| self.release(run));
     }
 
@@ -92,7 +108,7 @@ impl Queue {
     }
 
     pub fn crashed_on(&self, run: Hash) -> &[WorkerId] {
-        self.entries.get(&run).map_or(&[], |entry| &entry.ticket.crashed_on)
+        self.entries.get(&run).map_or(&[], |entry| &entry.pending_run.crashed_on)
     }
 
     pub fn attempts(&self) -> impl Iterator<Item = AttemptId> {
@@ -100,7 +116,7 @@ impl Queue {
     }
 
     pub fn attempts_of(&self, worker: WorkerId) -> impl Iterator<Item = AttemptId> {
-        let first = AttemptId { worker, claim: 0, run: Hash::LEAST };
+        let first = AttemptId { worker, claim: 0, run: Hash::MIN };
         self.open.range(first..).map(|(&id, _)| id).take_while(move |id| id.worker == worker)
     }
 
@@ -109,15 +125,15 @@ impl Queue {
     pub fn under_way(&self) -> impl Iterator<Item = (&[AttemptId], Duration)> {
         let free = self.open.iter().filter(|(id, _)| !self.reserved.contains_key(&id.run));
         free.filter_map(|(id, since)| {
-            let open = &self.entries.get(&id.run)?.ticket.open;
+            let open = &self.entries.get(&id.run)?.pending_run.open;
             (open[0] == *id).then(|| (&open[..], since.elapsed()))
         })
     }
 
-    pub fn is_repeat(&self, id: AttemptId) -> bool {
+    pub fn is_backup_attempt(&self, id: AttemptId) -> bool {
         self.entries
             .get(&id.run)
-            .is_some_and(|it| it.ticket.open.iter().skip(1).any(|&it| it == id))
+            .is_some_and(|it| it.pending_run.open.iter().skip(1).any(|&it| it == id))
     }
 
     /// For how long there has always been a run waiting.
@@ -131,41 +147,51 @@ impl Queue {
     }
 
     pub fn counts_of(&self, sweep: Hash) -> (usize, usize) {
-        self.lanes.get(&sweep).map_or((0, 0), |lane| (lane.waiting.len(), lane.running))
+        self.sweep_queues
+            .get(&sweep)
+            .map_or((0, 0), |sweep_queue| (sweep_queue.waiting.len(), sweep_queue.running))
     }
 
-    fn mark(&mut self, run: Hash, is_reserved: bool) {
-        let Some(ticket) = self.entries.get(&run).map(|entry| entry.ticket.clone()) else { return };
-        self.replace(run, Some(Entry { is_taken: is_reserved || !ticket.open.is_empty(), ticket }));
+    fn set_reserved(&mut self, run: Hash, is_reserved: bool) {
+        let Some(pending_run) = self.entries.get(&run).map(|entry| entry.pending_run.clone())
+        else {
+            return;
+        };
+        self.replace(
+            run,
+            Some(Entry { is_taken: is_reserved || !pending_run.open.is_empty(), pending_run }),
+        );
     }
 
     fn replace(&mut self, run: Hash, entry: Option<Entry>) {
         let old = self.entries.remove(&run);
-        let old_wants = old.as_ref().map_or(&[][..], |old| &old.ticket.wanted_by);
-        for want in old_wants {
-            let lane = self.lanes.get_mut(&want.sweep).expect("a wanted run is in its lane");
-            if !lane.waiting.remove(&(want.position, run)) {
-                lane.running -= 1;
+        let old_requests = old.as_ref().map_or(&[][..], |old| &old.pending_run.wanted_by);
+        for request in old_requests {
+            let sweep_queue =
+                self.sweep_queues.get_mut(&request.sweep).expect("a wanted run is in its lane");
+            if !sweep_queue.waiting.remove(&(request.position, run)) {
+                sweep_queue.running -= 1;
             }
         }
         self.waiting -= usize::from(old.as_ref().is_some_and(|old| !old.is_taken));
         if let Some(entry) = entry {
             self.turns += 1;
-            for want in &entry.ticket.wanted_by {
-                let lane = self.lanes.entry(want.sweep).or_default();
-                lane.owner.clone_from(&want.owner);
+            for request in &entry.pending_run.wanted_by {
+                let sweep_queue = self.sweep_queues.entry(request.sweep).or_default();
+                sweep_queue.owner.clone_from(&request.owner);
                 if entry.is_taken {
-                    (lane.running, lane.last_turn) = (lane.running + 1, self.turns);
+                    (sweep_queue.running, sweep_queue.last_turn) =
+                        (sweep_queue.running + 1, self.turns);
                 } else {
-                    lane.waiting.insert((want.position, run));
+                    sweep_queue.waiting.insert((request.position, run));
                 }
             }
             self.waiting += usize::from(!entry.is_taken);
             self.entries.insert(run, entry);
         }
-        for want in old_wants {
-            if self.counts_of(want.sweep) == (0, 0) {
-                self.lanes.remove(&want.sweep);
+        for request in old_requests {
+            if self.counts_of(request.sweep) == (0, 0) {
+                self.sweep_queues.remove(&request.sweep);
             }
         }
         self.waiting_since =
@@ -176,14 +202,15 @@ impl Queue {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Want;
+    use crate::SweepRequest;
 
     /// Queues a sweep, and gives its runs.
     fn submit(queue: &mut Queue, owner: &str, name: &str, runs: usize) -> Vec<Hash> {
         let add = |position| {
-            let want = Want { sweep: Hash::of(name.as_bytes()), owner: owner.into(), position };
+            let request =
+                SweepRequest { sweep: Hash::of(name.as_bytes()), owner: owner.into(), position };
             let run = Hash::of(format!("{name} {position}").as_bytes());
-            queue.set(run, Some(Ticket { wanted_by: vec![want], ..Ticket::default() }));
+            queue.set(run, Some(PendingRun { wanted_by: vec![request], ..PendingRun::default() }));
             run
         };
         (0..runs).map(add).collect()

@@ -12,7 +12,7 @@ use futures_util::TryStreamExt;
 
 use super::Server;
 use crate::Hash;
-use crate::api::{Call, FILES, GetLog, GetStanding, HEALTH, MAX_REQUEST_BYTES, OWN_FILES};
+use crate::api::{Call, FILES, GetLog, GetPeerStatus, HEALTH, MAX_REQUEST_BYTES, OWN_FILES};
 use crate::error::{Error, Kind, Result};
 use crate::transfer::chunks_of;
 
@@ -43,17 +43,17 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
         .answer(Server::interrupt)
         .answer(Server::leave)
         .answer(Server::invite)
-        .answer(Server::close_muster)
-        .answer(Server::put_piece)
-        .answer(Server::get_piece)
+        .answer(Server::close_rendezvous)
+        .answer(Server::put_blob)
+        .answer(Server::get_blob)
         .answer(Server::publish_checkpoints)
         .answer(Server::list_checkpoints)
-        .answer(Server::hold)
-        .answer(Server::collect)
+        .answer(Server::store_copies)
+        .answer(Server::collect_garbage)
         .route_layer(from_fn_with_state(server.clone(), require_quorum))
         // A server that is only slow must not cost its workers their leases. etcd decides on those.
         .answer(Server::heartbeat)
-        .answer(|server, _: GetStanding| async move { Ok(server.member.standing()) })
+        .answer(|server, _: GetPeerStatus| async move { Ok(server.member.peer_status()) })
         .answer(|server, _: GetLog| async move { server.member.log().await })
         .with_state(server.clone())
         .merge(pages)
@@ -97,7 +97,7 @@ async fn upload(State(server): Shared, Path(hash): Path<Hash>, body: Body) -> Re
 }
 
 async fn download(State(server): Shared, Path(hash): Path<Hash>) -> Result<Body> {
-    server.obtain(hash, server.file.index()).await?;
+    server.ensure_local_copy(hash, server.file.index()).await?;
     download_own(State(server), Path(hash)).await
 }
 

@@ -11,13 +11,13 @@ use crate::error::{Kind, Result};
 use crate::ledger::{json_bytes, keys};
 use crate::{RunRecord, RunResult};
 
-const LONGEST_NAME: usize = 200;
-const LONGEST_SEARCH: usize = 1000;
+const MAX_NAME_BYTES: usize = 200;
+const MAX_SEARCH_BYTES: usize = 1000;
 
 impl Server {
     pub(super) async fn list_runs(self: Arc<Self>, query: ListRuns) -> Result<RunPage> {
         check_name(query.after.as_deref().unwrap_or_default())?;
-        check_limit("bytes in a search", query.search.len(), LONGEST_SEARCH)?;
+        check_limit("bytes in a search", query.search.len(), MAX_SEARCH_BYTES)?;
         self.ledger.list(&query).await
     }
 
@@ -41,7 +41,7 @@ impl Server {
             let (run, state) = (record.key.short(), record.state);
             return Err(Kind::Invalid.because(format!("run {run} has no result: it is {state}")));
         };
-        self.recount(files).await?.note_in(result);
+        self.recount(files).await?.record_in(result);
         Ok(record)
     }
 
@@ -49,17 +49,17 @@ impl Server {
         let SaveRun { owner, mut result } = save;
         check_result(&result)?;
         check_name(&owner)?;
-        let copies = self.secure([result.bundle].into()).await?;
-        copies.note_in(&mut result);
+        let copies = self.replicate([result.bundle].into()).await?;
+        copies.record_in(&mut result);
         let mut record = self.ledger.import(&owner, result, copies.made_after).await?;
-        record.result.iter_mut().for_each(|result| copies.note_in(result));
+        record.result.iter_mut().for_each(|result| copies.record_in(result));
         Ok(record)
     }
 
     pub(super) async fn delete_runs(self: Arc<Self>, delete: DeleteRuns) -> Result<usize> {
         check_limit("runs", delete.runs.len(), MAX_RUNS)?;
         let deleted = self.ledger.delete(&delete.runs).await?;
-        self.collect_everywhere(deleted.iter().flat_map(RunRecord::files).collect()).await;
+        self.collect_garbage_everywhere(deleted.iter().flat_map(RunRecord::files).collect()).await;
         Ok(deleted.len())
     }
 }
@@ -80,7 +80,7 @@ pub(super) fn check_plain(name: &str) -> Result<()> {
 }
 
 pub(super) fn check_name(name: &str) -> Result<()> {
-    check_limit("bytes in a name", name.len(), LONGEST_NAME)
+    check_limit("bytes in a name", name.len(), MAX_NAME_BYTES)
 }
 
 pub(super) fn check_limit(what: &str, count: usize, most: usize) -> Result<()> {

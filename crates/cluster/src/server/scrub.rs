@@ -10,16 +10,16 @@ use tokio::time::sleep;
 
 use super::Server;
 use crate::Hash;
-use crate::api::Collect;
+use crate::api::CollectGarbage;
 use crate::error::Result;
-use crate::process::off_thread;
+use crate::process::run_blocking;
 
-const SHORTEST_REST: Duration = Duration::from_secs(5);
-const GLANCE: Duration = Duration::from_millis(200);
+const MIN_PASS_INTERVAL: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// It goes by count, since the time that comparing takes is mostly a wait for etcd.
-const REST_FOR_A_NAME: Duration = Duration::from_micros(200);
+const PAUSE_PER_FILE: Duration = Duration::from_micros(200);
 /// Reading is followed by a rest this many times as long, so a large store is not always busy.
-const REST_FACTOR: u32 = 20;
+const PAUSE_FACTOR: u32 = 20;
 /// An unused file that is younger may be about to be committed. Removing it would be safe, but
 /// would waste an upload.
 const KEEP_UNUSED_FOR: Duration = Duration::from_secs(600);
@@ -30,8 +30,8 @@ impl Server {
     pub(super) async fn scrub(self: &Arc<Self>) {
         let has_been_away = || self.lacking().is_none();
         tokio::join!(
-            self.repeat(|| self.compare_names(), has_been_away),
-            self.repeat(|| self.read_through(), || false)
+            self.repeat(|| self.compare_with_ledger(), has_been_away),
+            self.repeat(|| self.verify_checksums(), || false)
         );
     }
 
@@ -47,21 +47,22 @@ impl Server {
     ) {
         loop {
             while self.check_health().is_err() {
-                sleep(GLANCE).await;
+                sleep(POLL_INTERVAL).await;
             }
-            let rest = round().await.inspect_err(|error| tracing::warn!("cannot scrub: {error}"));
-            let due = Instant::now() + SHORTEST_REST.max(*rest.as_ref().unwrap_or(&Duration::ZERO));
-            while Instant::now() < due && !(rest.is_ok() && is_urgent()) {
-                sleep(GLANCE).await;
+            let pause = round().await.inspect_err(|error| tracing::warn!("cannot scrub: {error}"));
+            let due =
+                Instant::now() + MIN_PASS_INTERVAL.max(*pause.as_ref().unwrap_or(&Duration::ZERO));
+            while Instant::now() < due && !(pause.is_ok() && is_urgent()) {
+                sleep(POLL_INTERVAL).await;
             }
         }
     }
 
-    async fn compare_names(self: &Arc<Self>) -> Result<Duration> {
+    async fn compare_with_ledger(self: &Arc<Self>) -> Result<Duration> {
         let store = self.store.clone();
         let in_use = self.ledger.files_in_use().await?;
-        let rest = REST_FOR_A_NAME * in_use.len() as u32;
-        let (missing, unused) = off_thread(move || {
+        let pause = PAUSE_PER_FILE * in_use.len() as u32;
+        let (missing, unused) = run_blocking(move || {
             store.make_folders()?;
             let here = BTreeSet::from_iter(store.list());
             let mut unused = &here - &in_use;
@@ -71,7 +72,7 @@ impl Server {
         .await?;
         *self.lacking() = Some(missing.len() as u64);
         let repairs = stream::iter(missing).map(|file| async move {
-            let is_made = self.mend(file).await;
+            let is_made = self.repair(file).await;
             self.lacking().iter_mut().for_each(|lacking| *lacking -= u64::from(is_made));
             is_made
         });
@@ -79,27 +80,27 @@ impl Server {
             repairs.buffer_unordered(COPIES_AT_ONCE).filter(|&done| async move { !done });
         self.unobtainable.store(failures.count().await as u64, Relaxed);
         if !unused.is_empty() {
-            self.clone().collect(Collect { files: unused }).await?;
+            self.clone().collect_garbage(CollectGarbage { files: unused }).await?;
         }
-        Ok(rest)
+        Ok(pause)
     }
 
-    async fn read_through(&self) -> Result<Duration> {
+    async fn verify_checksums(&self) -> Result<Duration> {
         let (started, store) = (Instant::now(), self.store.clone());
-        let damaged = off_thread(move || {
-            Ok(Vec::from_iter(store.list().into_iter().filter(|&file| !store.is_sound(file))))
+        let damaged = run_blocking(move || {
+            Ok(Vec::from_iter(store.list().into_iter().filter(|&file| !store.is_intact(file))))
         });
         let (damaged, spent) = (damaged.await?, started.elapsed());
         // It stays until there is a better one: most of a result may be more than none.
         for file in damaged.into_iter().filter(|&file| self.store.path(file).exists()) {
             tracing::warn!("file {file} is damaged");
-            self.mend(file).await;
+            self.repair(file).await;
         }
-        Ok(spent * REST_FACTOR)
+        Ok(spent * PAUSE_FACTOR)
     }
 
-    async fn mend(&self, file: Hash) -> bool {
-        match self.obtain(file, self.file.index()).await {
+    async fn repair(&self, file: Hash) -> bool {
+        match self.ensure_local_copy(file, self.file.index()).await {
             Ok(was_made) => self.repaired.fetch_add(was_made.into(), Relaxed),
             Err(error) => {
                 tracing::warn!("cannot copy file {file}: {error}");

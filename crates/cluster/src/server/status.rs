@@ -8,10 +8,10 @@ use futures_util::future::join_all;
 use tokio::time::timeout;
 
 use super::Server;
-use crate::api::{ClusterStatus, GetStanding, GetStatus, ServerStatus};
+use crate::api::{ClusterStatus, GetPeerStatus, GetStatus, ServerStatus};
 use crate::config::server_name;
 use crate::error::Result;
-use crate::link::Link;
+use crate::server_client::ServerClient;
 
 const TIME_TO_ANSWER: Duration = Duration::from_secs(1);
 
@@ -19,9 +19,13 @@ impl Server {
     /// A lease outlasts its server by seconds, and a new leader starts it afresh. Operators wait for
     /// a server to show here before they restart the next, so each one is asked.
     pub(super) async fn status(self: Arc<Self>, _: GetStatus) -> Result<ClusterStatus> {
-        let ask =
-            |link: Link| async move { tokio::try_join!(link.probe(), link.call(&GetStanding {})) };
-        let questions = self.links.iter().map(|link| timeout(TIME_TO_ANSWER, ask(link.clone())));
+        let ask = |server_client: ServerClient| async move {
+            tokio::try_join!(server_client.probe(), server_client.call(&GetPeerStatus {}))
+        };
+        let questions = self
+            .server_clients
+            .iter()
+            .map(|server_client| timeout(TIME_TO_ANSWER, ask(server_client.clone())));
         let answers = join_all(questions.collect::<Vec<_>>()).await;
         let mut servers = self.mirror().servers.clone();
         // The mirror may still have what a server said before it was restarted.
@@ -43,7 +47,8 @@ impl Server {
 
     pub(super) fn warnings(&self, up: &BTreeMap<usize, ServerStatus>) -> Vec<String> {
         let mut warnings = Vec::new();
-        for (index, name) in (0..self.links.len()).map(|index| (index, server_name(index))) {
+        for (index, name) in (0..self.server_clients.len()).map(|index| (index, server_name(index)))
+        {
             let Some(server) = up.get(&index) else {
                 warnings.push(format!("{name} is down, or catching up"));
                 continue;
@@ -59,9 +64,10 @@ impl Server {
         if mirror.workers.is_empty() {
             warnings.push("the cluster has no workers".into());
         }
-        let unfit = mirror.workers.values().filter_map(|it| Some((&it.name, it.trouble.as_ref()?)));
-        if let Some((name, trouble)) = unfit.clone().min() {
-            let count = unfit.count();
+        let faulty =
+            mirror.workers.values().filter_map(|it| Some((&it.name, it.trouble.as_ref()?)));
+        if let Some((name, trouble)) = faulty.clone().min() {
+            let count = faulty.count();
             warnings.push(format!("{count} of the workers can take no runs; {name}: {trouble}"));
         }
         warnings

@@ -8,7 +8,7 @@ use super::runs::{check_limit, check_name, check_plain};
 use super::{Server, check_build};
 use crate::api::{
     CancelSweep, FindSweep, Follow, ForgetSweep, JobSpec, ListSweeps, MAX_INPUTS, MAX_RUNS,
-    MAX_TEXT_BYTES, OpenSweep, Submit, Submitted, Sweep, SweepNews, SweepStatus,
+    MAX_TEXT_BYTES, OpenSweep, Submit, Submitted, Sweep, SweepStatus, SweepUpdate,
 };
 use crate::error::Result;
 use crate::ledger::{json_bytes, keys};
@@ -17,7 +17,7 @@ impl Server {
     pub(super) async fn open_sweep(self: Arc<Self>, open: OpenSweep) -> Result<()> {
         check_build(&open.build)?;
         check_name(&open.sweep.name).and(check_name(&open.sweep.owner))?;
-        let copies = self.secure_or_ask_for([open.sweep.outline].into()).await?;
+        let copies = self.replicate_or_request_upload([open.sweep.outline].into()).await?;
         self.ledger.open_sweep(&open.sweep, copies.made_after).await
     }
 
@@ -31,17 +31,17 @@ impl Server {
             inputs.extend(job.inputs.values());
         }
         let made_after = match inputs.is_empty() {
-            true => self.mirror().collection,
-            false => self.secure_or_ask_for(inputs).await?.made_after,
+            true => self.mirror().gc_revision,
+            false => self.replicate_or_request_upload(inputs).await?.made_after,
         };
         Ok(Submitted { reused: self.ledger.submit(submit.sweep, &jobs, made_after).await? })
     }
 
-    pub(super) async fn follow(self: Arc<Self>, follow: Follow) -> Result<SweepNews> {
+    pub(super) async fn follow(self: Arc<Self>, follow: Follow) -> Result<SweepUpdate> {
         let status = self.sweep_status(self.ledger.sweep(follow.sweep).await?);
         let (changed, revision) = self.ledger.members(follow.sweep, follow.since).await?;
         let leased = self.mirror().servers.clone();
-        Ok(SweepNews { revision, changed, status, warnings: self.warnings(&leased) })
+        Ok(SweepUpdate { revision, changed, status, warnings: self.warnings(&leased) })
     }
 
     pub(super) async fn list_sweeps(self: Arc<Self>, list: ListSweeps) -> Result<Vec<SweepStatus>> {
@@ -63,7 +63,7 @@ impl Server {
 
     pub(super) async fn forget_sweep(self: Arc<Self>, forget: ForgetSweep) -> Result<()> {
         let outline = self.ledger.forget(forget.sweep).await?;
-        self.collect_everywhere([outline].into()).await;
+        self.collect_garbage_everywhere([outline].into()).await;
         Ok(())
     }
 
@@ -77,7 +77,7 @@ impl Server {
 fn check_job(job: &JobSpec) -> Result<()> {
     check_limit("bytes in a scenario, files aside", job.scenario.len(), MAX_TEXT_BYTES)?;
     check_limit("bytes in a job", json_bytes(job), 2 * MAX_TEXT_BYTES)?;
-    check_limit("more workers for one run", job.manner.guests, crate::api::MAX_GUESTS)?;
+    check_limit("more workers for one run", job.job_options.followers, crate::api::MAX_FOLLOWERS)?;
     check_limit("input files", job.inputs.len(), MAX_INPUTS)?;
     job.inputs.keys().chain([&job.label]).try_for_each(|name| check_plain(name))
 }

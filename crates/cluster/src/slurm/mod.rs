@@ -16,7 +16,7 @@ use crate::{ClusterFile, Hash};
 
 /// Slurm kills a task that is still there 30 s after it was cancelled.
 const TIME_TO_END: Duration = Duration::from_secs(45);
-const LOOK_AGAIN: Duration = Duration::from_millis(500);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The state of a task that Slurm is ending. Only that of one that is to come back is then pending.
 const ENDING: &str = "COMPLETING";
 
@@ -97,7 +97,7 @@ impl Array {
         let count = tasks.len();
         while !tasks.is_empty() {
             // More than once, in case one has requeued itself at the same moment.
-            if tasks.iter().any(|task| task.state != ENDING) || began.elapsed() < LOOK_AGAIN {
+            if tasks.iter().any(|task| task.state != ENDING) || began.elapsed() < POLL_INTERVAL {
                 let mut jobs: Vec<_> = tasks.iter().map(|task| task.job.to_string()).collect();
                 jobs.dedup();
                 call(Command::new("scancel").arg("--quiet").args(jobs))?;
@@ -108,7 +108,7 @@ impl Array {
                     Kind::Local.because(format!("Slurm has yet to end {left} tasks of {name}"))
                 );
             }
-            std::thread::sleep(LOOK_AGAIN);
+            std::thread::sleep(POLL_INTERVAL);
             tasks = self.tasks()?;
         }
         _ = fs::remove_file(self.script());

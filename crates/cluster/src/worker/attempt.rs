@@ -16,17 +16,17 @@ use super::task::{BUNDLE, Report, TASK, Task};
 use crate::api::{Assignment, Commit, Interrupt, JobSpec, Role};
 use crate::client::upload_again;
 use crate::error::{At, Error, Kind, Result};
-use crate::process::itself;
+use crate::process::own_command;
 use crate::{AttemptId, Cause, RunResult};
 
 /// Why an attempt has no result.
-struct Setback(Cause, String);
+struct AttemptFailure(Cause, String);
 
-impl From<Error> for Setback {
+impl From<Error> for AttemptFailure {
     fn from(error: Error) -> Self {
         let cause = match error.kind {
-            kind if kind.is_callers_fault() => Cause::Unsound,
-            Kind::DiskFull | Kind::Local => Cause::Unfit,
+            kind if kind.is_client_error() => Cause::InvalidScenario,
+            Kind::DiskFull | Kind::Local => Cause::WorkerFault,
             _ => Cause::Crashed,
         };
         Self(cause, error.message)
@@ -41,37 +41,40 @@ impl Worker {
         tenths: &AtomicU8,
     ) {
         let attempt = assignment.attempt;
-        if let Role::Guest(_) = assignment.role {
-            // The attempt is the host's, and so is saying how it ended.
+        if let Role::Follower(_) = assignment.role {
+            // The attempt is the leader's, and so is saying how it ended.
             return drop(self.run_task(assignment, cores, tenths).await);
         }
-        match self.carry_through(assignment, cores, tenths).await {
+        match self.run_and_commit(assignment, cores, tenths).await {
             Ok(()) => self.crashes_in_a_row.store(0, Relaxed),
-            Err(Setback(cause, reason)) => {
+            Err(AttemptFailure(cause, reason)) => {
                 tracing::warn!("run {}: {reason}", attempt.run.short());
-                let may_be_at_fault = matches!(cause, Cause::Crashed | Cause::Unfit);
+                let may_be_at_fault = matches!(cause, Cause::Crashed | Cause::WorkerFault);
                 self.crashes_in_a_row.fetch_add(may_be_at_fault.into(), Relaxed);
                 _ = self.client.call(&Interrupt { attempt, cause, reason }).await;
             }
         }
     }
 
-    async fn carry_through(
+    async fn run_and_commit(
         &self,
         assignment: Assignment,
         cores: Cores,
         tenths: &AtomicU8,
-    ) -> Result<(), Setback> {
+    ) -> Result<(), AttemptFailure> {
         let attempt = assignment.attempt;
         if assignment.job.key() != attempt.run {
-            return Err(Setback(Cause::Unsound, "it was submitted for another build".into()));
+            return Err(AttemptFailure(
+                Cause::InvalidScenario,
+                "it was submitted for another build".into(),
+            ));
         }
         // The disk may have filled while the worker waited for this run.
-        self.check_disk().map_err(|error| Setback(Cause::Released, error.message))?;
+        self.check_disk().map_err(|error| AttemptFailure(Cause::Released, error.message))?;
         self.get_inputs(&assignment.job).await?;
         let (result, dir) = self.run_task(assignment, cores, tenths).await?;
         match self.commit(attempt, result, &dir.path().join(BUNDLE)).await {
-            Err(error) if error.kind == Kind::Over => Ok(()),
+            Err(error) if error.kind == Kind::Gone => Ok(()),
             committed => Ok(committed?),
         }
     }
@@ -81,7 +84,7 @@ impl Worker {
         Assignment { attempt, job, role, .. }: Assignment,
         cores: Cores,
         tenths: &AtomicU8,
-    ) -> Result<(RunResult, TempDir), Setback> {
+    ) -> Result<(RunResult, TempDir), AttemptFailure> {
         let dir = tempfile::tempdir_in(&self.scratch).at(&self.scratch)?;
         let (worker, inputs) = (self.status.name.clone(), self.inputs_dir());
         let cluster = self.cluster.clone();
@@ -96,13 +99,14 @@ impl Worker {
     async fn commit(&self, attempt: AttemptId, result: RunResult, bundle: &Path) -> Result<()> {
         let (commit, tries) = (&Commit { attempt, result }, &AtomicU8::new(0));
         self.client
-            .on_any_server(|link| async move {
-                link.upload_file(commit.result.bundle, bundle).await?;
+            .on_any_server(|server_client| async move {
+                server_client.upload_file(commit.result.bundle, bundle).await?;
                 // If a file is still missing after a few uploads, it is an input that is lost.
                 let may_retry = |error: &Error| {
                     error.kind == Kind::MissingFile && tries.fetch_add(1, Relaxed) < 5
                 };
-                link.call(commit)
+                server_client
+                    .call(commit)
                     .await
                     .map_err(|it| if may_retry(&it) { upload_again(it) } else { it })
             })
@@ -139,13 +143,13 @@ async fn watch_process(
     dir: &Path,
     mut cores: Cores,
     tenths: &AtomicU8,
-) -> Result<RunResult, Setback> {
+) -> Result<RunResult, AttemptFailure> {
     let log = dir.join("stderr");
-    let mut command = tokio::process::Command::from(itself("attempt"));
+    let mut command = tokio::process::Command::from(own_command("attempt"));
     command.arg(dir).stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
     let mut process = command.stderr(fs::File::create(&log).at(&log)?).spawn().at(dir)?;
     // It ends when this closes, even if the worker is killed.
-    let _lifeline = process.stdin.take();
+    let _keep_alive = process.stdin.take();
     let mut lines = BufReader::new(process.stdout.take().expect("it is piped")).lines();
     let mut outcome = None;
     while let Ok(Some(line)) = lines.next_line().await {
@@ -156,7 +160,7 @@ async fn watch_process(
             Ok(Report::MostlyWaiting) => drop(cores.split(cores.num_permits())),
             Ok(Report::Tenths(done)) => tenths.store(done, Relaxed),
             Ok(Report::Done(result)) => outcome = Some(Ok(*result)),
-            Ok(Report::Failed(cause, reason)) => outcome = Some(Err(Setback(cause, reason))),
+            Ok(Report::Failed(cause, reason)) => outcome = Some(Err(AttemptFailure(cause, reason))),
             Err(_) => break,
         }
     }
@@ -165,6 +169,6 @@ async fn watch_process(
     outcome.unwrap_or_else(|| {
         let said = fs::read_to_string(&log).unwrap_or_default();
         let reason = format!("its process ended with {ended} {}", said.trim());
-        Err(Setback(Cause::Crashed, reason.trim().to_owned()))
+        Err(AttemptFailure(Cause::Crashed, reason.trim().to_owned()))
     })
 }

@@ -12,17 +12,17 @@ use tokio::time::timeout;
 
 use super::task::Task;
 use crate::Hash;
-use crate::api::{GetPiece, ListCheckpoints, Piece, PublishCheckpoints, PutPiece, Role};
+use crate::api::{Blob, GetBlob, ListCheckpoints, PublishCheckpoints, PutBlob, Role};
 use crate::error::{Error, Kind, Result};
-use crate::link::Link;
-use crate::process::{light_runtime, local};
+use crate::process::{local, single_threaded_runtime};
+use crate::server_client::ServerClient;
 
 const COPIES: usize = 2;
 /// A server that is stopped or cut off must not hold up a run's return.
 const TIME_TO_LIST: Duration = Duration::from_secs(2);
 /// A sweep has a run on every core, and they all share the servers' disks. This is about the best
 /// interval if a checkpoint costs 2 s and a worker lasts an hour: see the journal.
-const SHORTEST_INTERVAL_OF_A_WHOLE_RUN: Duration = Duration::from_secs(120);
+const MIN_INTERVAL_OF_AN_UNSPLIT_RUN: Duration = Duration::from_secs(120);
 
 pub(super) struct ServerCheckpoints<'a> {
     task: &'a Task,
@@ -30,13 +30,13 @@ pub(super) struct ServerCheckpoints<'a> {
     /// Most runs are over before they need this.
     connection: OnceLock<Result<Connection>>,
     /// Which servers had which checkpoints when the attempt began.
-    found: OnceLock<Vec<(Link, Vec<Hash>)>>,
+    found: OnceLock<Vec<(ServerClient, Vec<Hash>)>>,
 }
 
 struct Connection {
     runtime: Runtime,
     /// Each run has an order of its own, which spreads the runs over the servers.
-    servers: Vec<Link>,
+    servers: Vec<ServerClient>,
 }
 
 impl<'a> ServerCheckpoints<'a> {
@@ -51,15 +51,15 @@ impl<'a> ServerCheckpoints<'a> {
 
     fn connect(&self) -> io::Result<&Connection> {
         let connection = self.connection.get_or_init(|| {
-            let mut servers = Link::to_each(&self.task.cluster)?;
+            let mut servers = ServerClient::to_each(&self.task.cluster)?;
             let first = blake3::Hash::from(self.task.attempt.run).as_bytes()[0];
             servers.rotate_left(usize::from(first) % self.task.cluster.servers.len());
-            Ok(Connection { runtime: light_runtime()?, servers })
+            Ok(Connection { runtime: single_threaded_runtime()?, servers })
         });
         connection.as_ref().map_err(|error| io::Error::other(error.clone()))
     }
 
-    fn found(&self) -> &[(Link, Vec<Hash>)] {
+    fn found(&self) -> &[(ServerClient, Vec<Hash>)] {
         self.found.get_or_init(|| {
             let connection = (!matches!(self.task.role, Role::First)).then(|| self.connect());
             let Some(Ok(Connection { runtime, servers })) = connection else { return Vec::new() };
@@ -71,11 +71,11 @@ impl<'a> ServerCheckpoints<'a> {
         })
     }
 
-    async fn copy_to(&self, server: &Link, publish: &PublishCheckpoints) -> Result<()> {
+    async fn copy_to(&self, server: &ServerClient, publish: &PublishCheckpoints) -> Result<()> {
         let lacking = server.call(publish).await?;
         for &hash in &lacking {
-            let piece = Piece(self.here.get(hash.into()).map_err(local)?);
-            server.call(&PutPiece { run: self.task.attempt.run, piece }).await?;
+            let blob = Blob(self.here.get(hash.into()).map_err(local)?);
+            server.call(&PutBlob { run: self.task.attempt.run, blob }).await?;
         }
         let is_whole = lacking.is_empty() || server.call(publish).await?.is_empty();
         is_whole.then_some(()).ok_or(Kind::MissingFile.because("a piece has gone"))
@@ -91,10 +91,10 @@ impl CheckpointStore for ServerCheckpoints<'_> {
     fn get(&self, hash: blake3::Hash) -> io::Result<Vec<u8>> {
         self.here.get(hash).or_else(|missing| {
             let runtime = &self.connect()?.runtime;
-            let get = GetPiece { run: self.task.attempt.run, piece: hash.into() };
+            let get = GetBlob { run: self.task.attempt.run, blob: hash.into() };
             let copies = self.found().iter().map(|(server, _)| runtime.block_on(server.call(&get)));
-            let sound = copies.flatten().find(|Piece(bytes)| blake3::hash(bytes) == hash);
-            let Piece(bytes) = sound.ok_or(missing)?;
+            let sound = copies.flatten().find(|Blob(bytes)| blake3::hash(bytes) == hash);
+            let Blob(bytes) = sound.ok_or(missing)?;
             self.here.put(hash, &bytes).map(|()| bytes)
         })
     }
@@ -107,7 +107,7 @@ impl CheckpointStore for ServerCheckpoints<'_> {
             [checkpoints, needed].map(|hashes| hashes.iter().map(|&it| it.into()).collect());
         let publish = PublishCheckpoints { attempt: self.task.attempt, checkpoints, needed };
         let copies = servers.iter().map(|server| runtime.block_on(self.copy_to(server, &publish)));
-        let is_refused = |copy: &Result<()>| matches!(copy, Err(Error { kind: Kind::Over, .. }));
+        let is_refused = |copy: &Result<()>| matches!(copy, Err(Error { kind: Kind::Gone, .. }));
         copies.take_while(|copy| !is_refused(copy)).flatten().take(COPIES).for_each(drop);
         Ok(())
     }
@@ -117,7 +117,7 @@ impl CheckpointStore for ServerCheckpoints<'_> {
     }
 
     fn min_interval(&self) -> Duration {
-        let is_split = self.task.job.manner.guests > 0;
-        if is_split { self.here.min_interval() } else { SHORTEST_INTERVAL_OF_A_WHOLE_RUN }
+        let is_split = self.task.job.job_options.followers > 0;
+        if is_split { self.here.min_interval() } else { MIN_INTERVAL_OF_AN_UNSPLIT_RUN }
     }
 }

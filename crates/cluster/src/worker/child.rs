@@ -19,7 +19,7 @@ use crate::{Cause, RunResult, bundle};
 
 /// Does the run that a worker has prepared in `dir`.
 pub fn run_attempt(dir: &Path) -> Result<()> {
-    crate::process::take_own_name();
+    crate::process::set_process_name();
     // If memory runs out, it is the run that should go, and not its worker or etcd.
     _ = fs::write("/proc/self/oom_score_adj", "1000");
     fabric_records::treat_folders_as_scratch();
@@ -29,22 +29,22 @@ pub fn run_attempt(dir: &Path) -> Result<()> {
     });
     let task: Task = serde_json::from_slice(&fs::read(dir.join(TASK)).at(dir)?).at(dir)?;
     let gang = Gang { cluster: &task.cluster, attempt: task.attempt, name: &task.worker };
-    if let Role::Guest(invitation) = &task.role {
+    if let Role::Follower(invitation) = &task.role {
         let mesh = gang.join(invitation).map_err(local)?;
         report(&Report::MostlyWaiting);
         return serve_as_follower(&mesh).map_err(local);
     }
-    // This comes first, because the cluster hands out no run while a host gathers its guests.
-    let guests = task.job.manner.guests;
-    let mesh = match (guests > 0).then(|| gang.host(guests, &task.role)).transpose() {
+    // This comes first, because the cluster hands out no run while a leader gathers its followers.
+    let followers = task.job.job_options.followers;
+    let mesh = match (followers > 0).then(|| gang.lead(followers, &task.role)).transpose() {
         Ok(mesh) => mesh,
         Err(error) => {
             report(&Report::Failed(Cause::Lost, error.to_string()));
             return Ok(());
         }
     };
-    let outcome = task.carry_out(mesh, dir);
-    report(&outcome.unwrap_or_else(|error| Report::Failed(Cause::Unfit, error.message)));
+    let outcome = task.execute(mesh, dir);
+    report(&outcome.unwrap_or_else(|error| Report::Failed(Cause::WorkerFault, error.message)));
     Ok(())
 }
 
@@ -53,16 +53,16 @@ fn cause_of(error: &fabric_study::Error) -> Cause {
     use fabric_records::Error::Write;
     use fabric_study::Error::{Engine, Folder, Records, Scenario};
     match error {
-        Scenario(_) => Cause::Unsound,
+        Scenario(_) => Cause::InvalidScenario,
         Engine(MachineLost(_)) => Cause::Lost,
-        Folder(_) | Records(Write(..)) | Engine(EnginesRecords(Write(..))) => Cause::Unfit,
+        Folder(_) | Records(Write(..)) | Engine(EnginesRecords(Write(..))) => Cause::WorkerFault,
         _ => Cause::Crashed,
     }
 }
 
 impl Task {
     /// An error is one of the worker's own disk.
-    fn carry_out(&self, mesh: Option<Mesh>, dir: &Path) -> Result<Report> {
+    fn execute(&self, mesh: Option<Mesh>, dir: &Path) -> Result<Report> {
         let job = self.load()?;
         let (run, measured) = match self.run(&job, mesh, dir) {
             Ok(done) => done,
@@ -88,15 +88,15 @@ impl Task {
         let control =
             RunControl { on_progress: &on_progress, should_stop: &AtomicBool::new(false) };
         let (scenario, store) = (job.load()?, ServerCheckpoints::new(self, dir));
-        let interval = self.job.manner.checkpoint_every;
+        let interval = self.job.job_options.checkpoint_every;
         let recovery = Recovery { store: Some(&store), interval, may_resume: false };
-        let ready = PreparedRun::new(&scenario, &job.label, job.seed)?.with(recovery);
+        let prepared = PreparedRun::new(&scenario, &job.label, job.seed)?.with(recovery);
         let threads =
-            if mesh.is_some() { 1 } else { ready.useful_threads().clamp(1, self.threads) };
+            if mesh.is_some() { 1 } else { prepared.useful_threads().clamp(1, self.threads) };
         let is_split = mesh.as_ref().is_some_and(|mesh| mesh.size() > 1);
         report(&if is_split { Report::MostlyWaiting } else { Report::Threads(threads) });
         let placement = mesh.map_or(Placement::Threads(threads), Placement::Machines);
-        let run = ready.run(&dir.join("run"), &placement, &control)?;
+        let run = prepared.run(&dir.join("run"), &placement, &control)?;
         MeasuredRun::of(&run).map(|measured| (run, measured))
     }
 

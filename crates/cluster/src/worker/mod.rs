@@ -23,14 +23,14 @@ use tokio::time::{sleep, timeout};
 
 use crate::api::{Claim, Heartbeat, Join, Leave, WorkerStatus};
 use crate::error::{At, Kind, Result};
-use crate::process::{light_runtime, take_own_name, told_to_stop};
+use crate::process::{set_process_name, shutdown_signal, single_threaded_runtime};
 use crate::{AttemptId, Client, ClusterFile, WorkerId, machine};
 
 const HEARTBEAT_EVERY: Duration = Duration::from_secs(2);
 const TIME_TO_LEAVE: Duration = Duration::from_secs(2);
 /// A worker whose runs keep crashing may be at fault, and must not work through the whole queue.
-const FIRST_PAUSE: Duration = Duration::from_millis(100);
-const MAX_DOUBLINGS: u32 = 8;
+const INITIAL_BACKOFF: Duration = Duration::from_millis(100);
+const MAX_BACKOFF_DOUBLINGS: u32 = 8;
 /// Enough to begin a run. What one will need in all is not known.
 const MIN_ROOM_BYTES: u64 = 16 << 20;
 const CHECK_DISK_EVERY: Duration = Duration::from_millis(500);
@@ -58,20 +58,20 @@ struct Worker {
     scratch: PathBuf,
     cores: Arc<Semaphore>,
     /// Results wait for the cluster without a core, but not without limit.
-    room: Arc<Semaphore>,
-    attempts: Mutex<BTreeMap<AttemptId, Held>>,
+    attempt_slots: Arc<Semaphore>,
+    attempts: Mutex<BTreeMap<AttemptId, RunningAttempt>>,
     next_claim: AtomicU64,
     crashes_in_a_row: AtomicU32,
 }
 
-struct Held {
+struct RunningAttempt {
     task: AbortHandle,
     tenths: Arc<AtomicU8>,
 }
 
 /// Works until SIGTERM or SIGINT, or until the cluster refuses it. It outwaits any other trouble.
 pub fn work(options: Options) -> Result<()> {
-    take_own_name();
+    set_process_name();
     let Options { cluster, name, machine, threads, scratch } = options;
     std::fs::create_dir_all(&scratch).at(&scratch)?;
     let mut private = tempfile::Builder::new();
@@ -79,7 +79,7 @@ pub fn work(options: Options) -> Result<()> {
     let scratch = private.tempdir_in(&scratch).at(&scratch)?;
     let pid = std::process::id();
     let worker = Arc::new(Worker {
-        client: Client::new(&cluster)?.with_patience(Duration::MAX),
+        client: Client::new(&cluster)?.with_retry_timeout(Duration::MAX),
         cluster,
         status: WorkerStatus {
             name: name.unwrap_or_else(|| format!("{}-{pid}", machine::host_name())),
@@ -90,20 +90,20 @@ pub fn work(options: Options) -> Result<()> {
         },
         scratch: scratch.path().to_owned(),
         cores: Arc::new(Semaphore::new(threads)),
-        room: Arc::new(Semaphore::new(2 * threads)),
+        attempt_slots: Arc::new(Semaphore::new(2 * threads)),
         attempts: Mutex::default(),
         next_claim: AtomicU64::new(0),
         crashes_in_a_row: AtomicU32::new(0),
     });
-    light_runtime()?.block_on(async {
+    single_threaded_runtime()?.block_on(async {
         let mut lease = None;
         tokio::select! {
             refused = worker.serve(&mut lease) => return refused,
-            stopped = told_to_stop() => stopped?,
+            stopped = shutdown_signal() => stopped?,
         }
         worker.drop_attempts(|_| true);
         if let Some(id) = lease {
-            let client = worker.client.with_patience(Duration::ZERO);
+            let client = worker.client.with_retry_timeout(Duration::ZERO);
             _ = timeout(TIME_TO_LEAVE, client.call(&Leave { worker: id })).await;
         }
         Ok(())
@@ -119,7 +119,7 @@ impl Worker {
             let ended = tokio::try_join!(self.keep_lease(id), self.pull_runs(id));
             self.drop_attempts(|_| true);
             match ended {
-                Err(error) if error.kind == Kind::Over => tracing::warn!("joining again: {error}"),
+                Err(error) if error.kind == Kind::Gone => tracing::warn!("joining again: {error}"),
                 ended => return ended.map(drop),
             }
         }
@@ -128,12 +128,12 @@ impl Worker {
     async fn keep_lease(&self, worker: WorkerId) -> Result<()> {
         loop {
             sleep(HEARTBEAT_EVERY).await;
-            let to_drop = self.client.on_any_server(|link| async move {
-                let report = |(&id, held): (_, &Held)| (id, held.tenths.load(Relaxed));
+            let to_drop = self.client.on_any_server(|server_client| async move {
+                let report = |(&id, held): (_, &RunningAttempt)| (id, held.tenths.load(Relaxed));
                 let attempts = self.attempts().iter().map(report).collect();
                 let next_claim = self.next_claim.load(Relaxed);
                 let trouble = self.check_disk().err().map(|error| error.message);
-                link.call(&Heartbeat { worker, attempts, next_claim, trouble }).await
+                server_client.call(&Heartbeat { worker, attempts, next_claim, trouble }).await
             });
             let to_drop = to_drop.await?;
             self.drop_attempts(|id| to_drop.contains(id));
@@ -142,15 +142,17 @@ impl Worker {
 
     async fn pull_runs(self: &Arc<Self>, worker: WorkerId) -> Result<()> {
         loop {
-            let room = self.room.clone().acquire_owned().await.expect("it is never closed");
+            let attempt_slots =
+                self.attempt_slots.clone().acquire_owned().await.expect("it is never closed");
             let mut cores = self.cores.clone().acquire_owned().await.expect("it is never closed");
             if let Some(doublings) = self.crashes_in_a_row.load(Relaxed).checked_sub(1) {
-                sleep(FIRST_PAUSE * (1 << doublings.min(MAX_DOUBLINGS))).await;
+                sleep(INITIAL_BACKOFF * (1 << doublings.min(MAX_BACKOFF_DOUBLINGS))).await;
             }
             self.wait_for_disk().await;
-            let assignment = self.client.on_any_server(|link| async move {
+            let assignment = self.client.on_any_server(|server_client| async move {
                 let claim = self.next_claim.load(Relaxed);
-                let answer = link.call(&Claim { build: BUILD.into(), worker, claim }).await;
+                let answer =
+                    server_client.call(&Claim { build: BUILD.into(), worker, claim }).await;
                 // Nothing waits between here and holding the attempt, so no heartbeat disowns it.
                 self.next_claim.store(claim + 1, Relaxed);
                 answer
@@ -159,7 +161,7 @@ impl Worker {
                 self.clear_inputs_if_idle();
                 continue;
             };
-            // Two servers can each send it to be the same host's guest.
+            // Two servers can each send it to be the same host's follower.
             if self.attempts().contains_key(&assignment.attempt) {
                 continue;
             }
@@ -173,9 +175,9 @@ impl Worker {
             let task = tokio::spawn(async move {
                 this.make_attempt(assignment, cores, &progress).await;
                 this.attempts().remove(&id);
-                drop(room);
+                drop(attempt_slots);
             });
-            self.attempts().insert(id, Held { task: task.abort_handle(), tenths });
+            self.attempts().insert(id, RunningAttempt { task: task.abort_handle(), tenths });
         }
     }
 
@@ -189,7 +191,7 @@ impl Worker {
         tracing::info!("taking runs again");
     }
 
-    /// Also mends a folder that a cleaner of temporary files has removed.
+    /// Also repairs a folder that a cleaner of temporary files has removed.
     fn check_disk(&self) -> Result<()> {
         let dir = &self.scratch;
         DirBuilder::new().recursive(true).mode(SCRATCH_MODE).create(dir).at(dir)?;
@@ -206,7 +208,7 @@ impl Worker {
         self.attempts().extract_if(.., |id, _| is_over(id)).for_each(|(_, held)| held.task.abort());
     }
 
-    fn attempts(&self) -> MutexGuard<'_, BTreeMap<AttemptId, Held>> {
+    fn attempts(&self) -> MutexGuard<'_, BTreeMap<AttemptId, RunningAttempt>> {
         self.attempts.lock().expect("nothing panics while it is locked")
     }
 }

@@ -13,21 +13,21 @@ use fabric_study::{LocalRunner, MeasuredRun, ProgressFile, RunCounts};
 use jiff::Timestamp;
 use serde::Deserialize;
 
-use crate::source::{Keeping, RunEntry, Standing, SweepEntry};
+use crate::source::{Durability, RunEntry, SweepEntry, SweepState};
 
 pub const REPORT: &str = "report.html";
 const SUMMARY: &str = "summary.json";
 
 pub struct Index {
     /// Newest first.
-    pub runs: Vec<Arc<Found>>,
+    pub runs: Vec<Arc<IndexedRun>>,
     pub sweeps: Vec<(SweepEntry, PathBuf)>,
     pub made: Instant,
     pub took: Duration,
 }
 
 /// A run, as it was when the index was made.
-pub struct Found {
+pub struct IndexedRun {
     pub entry: RunEntry,
     /// Its summary, or all that a sweep has kept of it.
     pub file: PathBuf,
@@ -38,19 +38,19 @@ pub struct Found {
 }
 
 impl Index {
-    pub fn of(root: &Path, earlier: &[Arc<Found>]) -> Self {
+    pub fn of(root: &Path, earlier: &[Arc<IndexedRun>]) -> Self {
         let started = Instant::now();
         let known: HashMap<_, _> = earlier.iter().map(|it| (it.file.as_os_str(), it)).collect();
         let (files, sweep_dirs) = walk(root);
         let current = |(file, changed): (PathBuf, Timestamp)| match known.get(file.as_os_str()) {
             // A run without a result can die, or go on, with no change to its summary.
-            Some(&old) if old.entry.when == changed && old.entry.keeping.is_some() => {
+            Some(&old) if old.entry.when == changed && old.entry.durability.is_some() => {
                 Some(old.clone())
             }
-            _ => Found::read(root, file).map(Arc::new),
+            _ => IndexedRun::read(root, file).map(Arc::new),
         };
         let mut runs: Vec<_> = files.into_iter().filter_map(current).collect();
-        runs.sort_by(|a, b| b.place().cmp(&a.place()));
+        runs.sort_by(|a, b| b.sort_key().cmp(&a.sort_key()));
         let sweeps = sweeps(root, sweep_dirs, &runs);
         Self { runs, sweeps, made: Instant::now(), took: started.elapsed() }
     }
@@ -93,7 +93,7 @@ fn id_of(path: &Path, root: &Path) -> Option<String> {
     Some(if below.is_empty() { ".".into() } else { below.into_owned() })
 }
 
-impl Found {
+impl IndexedRun {
     /// `None` if the file has gone.
     pub fn read(root: &Path, file: PathBuf) -> Option<Self> {
         // First, so that a run that ends meanwhile is not taken for dead.
@@ -113,7 +113,7 @@ impl Found {
         let varied = LocalRunner::varied(home).unwrap_or_default();
         let text = format!("{} {varied} {} {id}", summary.scenario, summary.scheme).to_lowercase();
         let entry = RunEntry {
-            keeping: Keeping::of(&summary),
+            durability: Durability::of(&summary),
             name: summary.scenario,
             varied,
             scheme: summary.scheme,
@@ -129,7 +129,7 @@ impl Found {
     }
 
     /// Orders runs, and marks where a page ends.
-    pub fn place(&self) -> (Timestamp, &str) {
+    pub fn sort_key(&self) -> (Timestamp, &str) {
         (self.entry.when, &self.entry.id)
     }
 }
@@ -150,7 +150,7 @@ pub fn read_measured(file: &Path) -> std::io::Result<MeasuredRun> {
     Ok(serde_json::from_slice(&fs::read(file)?)?)
 }
 
-fn sweeps(root: &Path, dirs: Vec<PathBuf>, runs: &[Arc<Found>]) -> Vec<(SweepEntry, PathBuf)> {
+fn sweeps(root: &Path, dirs: Vec<PathBuf>, runs: &[Arc<IndexedRun>]) -> Vec<(SweepEntry, PathBuf)> {
     let mut members: BTreeMap<String, (PathBuf, Vec<&RunEntry>)> = BTreeMap::new();
     members
         .extend(dirs.into_iter().filter_map(|dir| Some((id_of(&dir, root)?, (dir, Vec::new())))));
@@ -174,17 +174,17 @@ fn sweep(id: String, dir: &Path, runs: &[&RunEntry]) -> SweepEntry {
     let published = published_at.and_then(|_| folder.state::<Published>().ok()??.progress);
     let progress = published.unwrap_or_else(|| RunCounts {
         total: runs.len(),
-        done: runs.iter().filter(|run| run.keeping.is_some()).count(),
+        done: runs.iter().filter(|run| run.durability.is_some()).count(),
         running: runs.iter().filter(|run| run.state == State::Running).count(),
         ..RunCounts::default()
     });
     let (ended, reported_at) = (progress.done + progress.failed, changed(&dir.join(REPORT)));
-    let standing = if is_driven || published.is_none() && progress.running > 0 {
-        Standing::UnderWay
+    let state = if is_driven || published.is_none() && progress.running > 0 {
+        SweepState::UnderWay
     } else if ended == progress.total {
-        Standing::Ended
+        SweepState::Ended
     } else {
-        Standing::CutShort
+        SweepState::CutShort
     };
     let newest = runs.first();
     SweepEntry {
@@ -192,10 +192,10 @@ fn sweep(id: String, dir: &Path, runs: &[&RunEntry]) -> SweepEntry {
         origin: id.clone(),
         when: newest.map(|run| run.when).max(published_at).max(reported_at).unwrap_or_default(),
         total: progress.total,
-        running: if standing == Standing::UnderWay { progress.running } else { 0 },
-        has_report: reported_at.is_some() && standing != Standing::UnderWay,
+        running: if state == SweepState::UnderWay { progress.running } else { 0 },
+        has_report: reported_at.is_some() && state != SweepState::UnderWay,
         id,
-        standing,
+        state,
         ended,
     }
 }

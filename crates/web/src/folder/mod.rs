@@ -13,14 +13,14 @@ use fabric_report::Comparison;
 use fabric_study::MeasuredRun;
 
 use crate::source::{
-    Error, PAGE, Page, Query, Result, RunDetails, RunEntry, Source, SweepEntry, Tally,
+    Error, PAGE, Page, Query, Result, RunDetails, RunEntry, Source, StateCounts, SweepEntry,
 };
-use index::{Found, Index, REPORT, changed, read_measured, run_folder};
+use index::{Index, IndexedRun, REPORT, changed, read_measured, run_folder};
 
 /// A page waits for a new index if the last took less than this.
-const BRIEF: Duration = Duration::from_millis(50);
+const MAX_BLOCKING_REFRESH: Duration = Duration::from_millis(50);
 /// Otherwise one is made behind its back, with rests this many times as long in between.
-const REST: u32 = 3;
+const REFRESH_PAUSE_FACTOR: u32 = 3;
 
 /// The pages of `serve`.
 #[derive(Clone)]
@@ -46,9 +46,9 @@ impl Folder {
     fn index(&self) -> Arc<Index> {
         let mut latest = self.latest();
         let old = latest.index.clone();
-        if old.took < BRIEF {
+        if old.took < MAX_BLOCKING_REFRESH {
             latest.index = Index::of(&self.root, &old.runs).into();
-        } else if old.made.elapsed() > old.took * REST && !latest.is_being_renewed {
+        } else if old.made.elapsed() > old.took * REFRESH_PAUSE_FACTOR && !latest.is_being_renewed {
             latest.is_being_renewed = true;
             let this = self.clone();
             std::thread::spawn(move || {
@@ -64,13 +64,13 @@ impl Folder {
     }
 
     /// What is shown is read afresh, so an old index can only leave a run out.
-    fn afresh(&self, run: &Found) -> Option<Found> {
-        Found::read(&self.root, run.file.clone())
+    fn reread(&self, run: &IndexedRun) -> Option<IndexedRun> {
+        IndexedRun::read(&self.root, run.file.clone())
     }
 
-    fn find(&self, id: &str) -> Result<Found> {
+    fn find(&self, id: &str) -> Result<IndexedRun> {
         let found = self.index().runs.iter().find(|run| run.entry.id == id).cloned();
-        found.and_then(|run| self.afresh(&run)).ok_or(Error::NotFound("run"))
+        found.and_then(|run| self.reread(&run)).ok_or(Error::NotFound("run"))
     }
 }
 
@@ -91,16 +91,16 @@ impl Source for Folder {
         let (index, state, has_words) = (self.index(), query.state(), query.searcher());
         let after = query.after.as_ref().and_then(|after| after.split_once(' '));
         let after = after.and_then(|(when, id)| Some((when.parse().ok()?, id)));
-        let first = index.runs.partition_point(|run| after.is_some_and(|it| run.place() >= it));
-        let is_wanted = |run: &Found| {
+        let first = index.runs.partition_point(|run| after.is_some_and(|it| run.sort_key() >= it));
+        let is_wanted = |run: &IndexedRun| {
             state.is_none_or(|state| state == run.entry.state)
                 && (query.sweep.is_none() || query.sweep == run.sweep)
                 && has_words(&run.text)
         };
         let mut wanted = index.runs[first..].iter().filter(|run| is_wanted(run));
         let page: Vec<_> = wanted.by_ref().take(PAGE).collect();
-        let next = wanted.next().and(page.last()).map(|last| last.place());
-        let rows = page.iter().filter_map(|run| self.afresh(run)).filter(is_wanted);
+        let next = wanted.next().and(page.last()).map(|last| last.sort_key());
+        let rows = page.iter().filter_map(|run| self.reread(run)).filter(is_wanted);
         Ok(Page {
             rows: rows.map(|run| run.entry).collect(),
             next: next.map(|(when, id)| format!("{when} {id}")),
@@ -108,8 +108,8 @@ impl Source for Folder {
     }
 
     fn run(&self, id: &str) -> Result<RunDetails> {
-        let Found { entry, file, .. } = self.find(id)?;
-        let measured = entry.keeping.map(|_| match run_folder(&file) {
+        let IndexedRun { entry, file, .. } = self.find(id)?;
+        let measured = entry.durability.map(|_| match run_folder(&file) {
             Some(dir) => MeasuredRun::of(&open(dir)?).map_err(Error::unavailable),
             None => read_measured(&file).map_err(Error::unavailable),
         });
@@ -120,8 +120,8 @@ impl Source for Folder {
     }
 
     fn run_report(&self, id: &str) -> Result<String> {
-        let Found { entry, file, .. } = self.find(id)?;
-        let dir = entry.keeping.and(run_folder(&file)).ok_or(Error::NotFound("report"))?;
+        let IndexedRun { entry, file, .. } = self.find(id)?;
+        let dir = entry.durability.and(run_folder(&file)).ok_or(Error::NotFound("report"))?;
         Ok(Comparison::of(&[open(dir)?]).map_err(Error::unavailable)?.html())
     }
 
@@ -129,8 +129,8 @@ impl Source for Folder {
         Ok(self.index().sweeps.iter().map(|(sweep, _)| sweep.clone()).collect())
     }
 
-    fn tally(&self, sweep: &SweepEntry) -> Result<Option<Tally>> {
-        let mut tally = Tally::new();
+    fn tally(&self, sweep: &SweepEntry) -> Result<Option<StateCounts>> {
+        let mut tally = StateCounts::new();
         for run in self.index().runs.iter().filter(|run| run.sweep.as_ref() == Some(&sweep.id)) {
             *tally.entry(run.entry.state).or_default() += 1;
         }

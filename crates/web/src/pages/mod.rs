@@ -70,7 +70,7 @@ pub fn frame(source: &dyn Source, open: Tab, content: &Content) -> Markup {
     }
 }
 
-pub fn trouble(error: &Error) -> Content {
+pub fn error_page(error: &Error) -> Content {
     Content { title: "Nothing to show".into(), body: html! { aside #trouble { (error) } } }
 }
 

@@ -7,7 +7,7 @@ use fabric_study::MeasuredRun;
 use maud::{Markup, html};
 
 use super::{Content, STATES, count, pager, run_address, search, table, time};
-use crate::source::{Keeping, Page, Query, RunDetails, RunEntry};
+use crate::source::{Durability, Page, Query, RunDetails, RunEntry};
 
 pub fn runs(query: &Query, page: &Page<RunEntry>) -> Content {
     Content { title: "Runs".into(), body: listing("/runs", query, page) }
@@ -30,7 +30,7 @@ pub(super) fn listing(path: &str, query: &Query, page: &Page<RunEntry>) -> Marku
             td.scheme { (run.scheme) }
             td.seed { (run.seed) }
             td { (state(run)) }
-            td { (keeping(run.keeping)) }
+            td { (durability(run.durability)) }
             td.soft { (run.origin) }
             td { (time(run.when)) }
         }
@@ -48,14 +48,14 @@ pub(super) fn listing(path: &str, query: &Query, page: &Page<RunEntry>) -> Marku
 pub fn run(RunDetails { entry, result, has_report, attempts, warning }: &RunDetails) -> Content {
     let body = html! {
         // Checking and measuring a result is too much work to do over and over.
-        div #run data-live[entry.keeping.is_none()] {
+        div #run data-live[entry.durability.is_none()] {
             @if let Some(warning) = warning { aside { (warning) } }
             dl {
                 @if !entry.varied.is_empty() { dt { "Varied" } dd { (entry.varied) } }
                 dt { "State" } dd { (state(entry)) }
                 dt { "Saved" } dd {
-                    (keeping(entry.keeping))
-                    @if entry.keeping.is_none() { "There is no result to save." }
+                    (durability(entry.durability))
+                    @if entry.durability.is_none() { "There is no result to save." }
                 }
                 dt { "From" } dd { (entry.origin) }
                 dt { "When" } dd { (time(entry.when)) }
@@ -87,10 +87,10 @@ fn state(run: &RunEntry) -> Markup {
     }
 }
 
-fn keeping(keeping: Option<Keeping>) -> Markup {
+fn durability(durability: Option<Durability>) -> Markup {
     html! {
-        @match keeping {
-            Some(Keeping { is_saved: true, copies }) => span.keeping { "on " (copies) " machines" },
+        @match durability {
+            Some(Durability { is_saved: true, copies }) => span.keeping { "on " (copies) " machines" },
             Some(_) => span.keeping.unsaved title="Saved means kept on two machines" { "not saved" },
             None => {}
         }

@@ -4,13 +4,13 @@ use fabric_cluster::State;
 use maud::{Markup, html};
 
 use super::{Content, STATES, address, count, pager, runs, search, sweep_address, table, time};
-use crate::source::{Page, Query, RunEntry, Standing, SweepEntry, Tally};
+use crate::source::{Page, Query, RunEntry, StateCounts, SweepEntry, SweepState};
 
 pub fn sweeps(query: &Query, page: &Page<SweepEntry>) -> Content {
     let row = |sweep: &SweepEntry| {
         html! {
             td { a href=(sweep_address("/sweep", &sweep.id)) { (sweep.name) } }
-            td { (standing(sweep)) }
+            td { (state(sweep)) }
             td { @if sweep.has_report { a.report href=(sweep_address("/report", &sweep.id)) { "Report" } } }
             td.soft { (sweep.origin) }
             td { (time(sweep.when)) }
@@ -29,7 +29,7 @@ pub fn sweeps(query: &Query, page: &Page<SweepEntry>) -> Content {
 pub fn sweep(
     query: &Query,
     sweep: &SweepEntry,
-    tally: &Option<Tally>,
+    tally: &Option<StateCounts>,
     page: &Page<RunEntry>,
 ) -> Content {
     let only = |state: State| {
@@ -39,7 +39,7 @@ pub fn sweep(
     let body = html! {
         div #sweep data-live {
             dl {
-                dt { "State" } dd { (standing(sweep)) }
+                dt { "State" } dd { (state(sweep)) }
                 dt { "Runs" } dd #tally {
                     @if tally.is_none() { "Too many to count. Search below by state." }
                     @for state in STATES {
@@ -59,17 +59,17 @@ pub fn sweep(
 }
 
 /// A sweep is never called finished, since runs that have ended may have failed or deadlocked.
-fn standing(sweep: &SweepEntry) -> Markup {
+fn state(sweep: &SweepEntry) -> Markup {
     let SweepEntry { total, ended, running, .. } = *sweep;
     let runs = format!("{} run{}", count(total), if total == 1 { "" } else { "s" });
     html! {
-        @match sweep.standing {
-            Standing::UnderWay => {
+        @match sweep.state {
+            SweepState::UnderWay => {
                 span.state.running { "under way" } " " progress max=(total) value=(ended) {}
                 " " (count(ended)) " of " (count(total)) " ended, " (count(running)) " running"
             }
-            Standing::Ended => { span.state { "ended" } " " (runs) }
-            Standing::CutShort => { span.state.incomplete { "cut short" } " " (runs) }
+            SweepState::Ended => { span.state { "ended" } " " (runs) }
+            SweepState::CutShort => { span.state.incomplete { "cut short" } " " (runs) }
         }
     }
 }

@@ -4,7 +4,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 
 use fabric_cluster::ClusterFile;
-use fabric_cluster::door::Door;
+use fabric_cluster::listener::HttpListener;
 use fabric_cluster::setup::{KeyPair, new_token};
 
 use crate::exit::{Exit, Failure, Outcome, eprint_line, print_line};
@@ -54,7 +54,7 @@ pub fn serve(args: &Args) -> Outcome {
         }
         None => format!("Open {scheme}://me:{token}@{address}/"),
     })?;
-    Door { listener, token, tls }.serve_until_stopped(fabric_web::routes(folder))?;
+    HttpListener { listener, token, tls }.serve_until_stopped(fabric_web::routes(folder))?;
     Ok(Exit::Done)
 }
 

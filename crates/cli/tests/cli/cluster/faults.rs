@@ -53,8 +53,8 @@ impl Cluster {
         self.roll_back("server-1");
     }
 
-    /// Leaves the disks as they are when everything happens between two marks.
-    fn forget_marks(&self) {
+    /// Leaves the disks as they are when everything happens between two high-water marks.
+    fn remove_high_water_marks(&self) {
         for server in SERVERS {
             _ = fs::remove_file(self.test_dir.path(&format!("c/{server}/etcd/marks.json")));
         }
@@ -71,11 +71,12 @@ impl Cluster {
     }
 
     /// How far `witness` has written down that server number `index + 1` has come.
-    fn mark(&self, witness: &str, index: usize) -> u64 {
-        let marks =
+    fn high_water_mark(&self, witness: &str, index: usize) -> u64 {
+        let high_water_marks =
             fs::read(self.test_dir.path(witness).join("etcd/marks.json")).unwrap_or_default();
-        let marks: serde_json::Value = serde_json::from_slice(&marks).unwrap_or_default();
-        marks[index.to_string()].as_u64().unwrap_or(0)
+        let high_water_marks: serde_json::Value =
+            serde_json::from_slice(&high_water_marks).unwrap_or_default();
+        high_water_marks[index.to_string()].as_u64().unwrap_or(0)
     }
 
     /// Nobody asks for the files, so it is the scrub that makes the copies.
@@ -184,7 +185,8 @@ fn an_old_disk_does_not_make_up_a_quorum_and_without_one_nothing_is_called_saved
     let cluster = Cluster::with_workers(1);
     cluster.snapshot("server-1");
     // Only servers 1 and 2 know of this run. Server 3 and the old disk could vote it away.
-    let is_witnessed = || cluster.mark("c/server-3", 0) > cluster.mark("snapshot", 0);
+    let is_witnessed =
+        || cluster.high_water_mark("c/server-3", 0) > cluster.high_water_mark("snapshot", 0);
     wait_for("server 3 to hear of server 1", || is_witnessed().then_some(()));
     cluster.kill_server("server-3");
     cluster.confirm_a_run_that_server_1_then_forgets();
@@ -208,8 +210,10 @@ fn an_old_disk_does_not_make_up_a_quorum_and_without_one_nothing_is_called_saved
 fn an_old_disk_does_not_make_up_a_quorum_with_a_server_that_was_away_when_it_was_copied() {
     let cluster = Cluster::with_workers(1);
     cluster.kill_server("server-3");
-    let left_at = cluster.mark("c/server-1", 0);
-    wait_for("time to pass", || (cluster.mark("c/server-1", 0) > left_at + 30).then_some(()));
+    let left_at = cluster.high_water_mark("c/server-1", 0);
+    wait_for("time to pass", || {
+        (cluster.high_water_mark("c/server-1", 0) > left_at + 30).then_some(())
+    });
     assert_a_result_outlives_a_copy_of_server_1_made_now(&cluster);
 }
 
@@ -236,12 +240,13 @@ fn assert_a_result_outlives_a_copy_of_server_1_made_now(cluster: &Cluster) {
 }
 
 #[test]
-fn an_old_disk_that_no_mark_exposes_does_not_outvote_a_slow_server_with_the_longest_log() {
+fn an_old_disk_that_no_high_water_mark_exposes_does_not_outvote_a_slow_server_with_the_longest_log()
+{
     let cluster = Cluster::with_workers(1);
     cluster.kill_server("server-3");
     cluster.snapshot("server-1");
     cluster.confirm_a_run_that_server_1_then_forgets();
-    cluster.forget_marks();
+    cluster.remove_high_water_marks();
 
     let _forgetful = ["server-1", "server-3"].map(|name| cluster.start_server(name));
     let _slow = cluster.start_slow_server("server-2");
@@ -258,7 +263,7 @@ fn a_longest_log_that_etcd_cannot_start_from_does_not_hold_up_the_others() {
     cluster.kill_server("server-3");
     cluster.snapshot("server-1");
     cluster.confirm_a_run_that_server_1_then_forgets();
-    cluster.forget_marks();
+    cluster.remove_high_water_marks();
     cluster.test_dir.write("c/server-2/etcd/data/member/snap/db", "rot".repeat(20_000));
 
     cluster.up(1);
@@ -274,7 +279,7 @@ fn a_server_whose_etcd_cannot_start_says_what_to_do_and_goes_on_once_it_can() {
     cluster.test_dir.write(database, "rot".repeat(20_000));
 
     let _server = cluster.start_server("server-1");
-    let impatient = cluster.remote.client.with_patience(Duration::ZERO);
+    let impatient = cluster.remote.client.with_retry_timeout(Duration::ZERO);
     let status = || cluster.remote.wait(impatient.call(&GetStatus {}));
     wait_for("advice", || status().err().filter(|it| it.message.contains("etcd keeps ending")));
 
@@ -327,11 +332,11 @@ fn a_waiting_server_lets_an_upload_end_and_then_says_whom_it_waits_for() {
 fn a_server_that_has_been_away_says_that_it_lacks_nothing_only_once_that_is_so() {
     let cluster = Cluster::with_workers(1);
     let away = cluster.server("server 3", |server| server.name == "server-3");
-    let marks = || cluster.mark("c/server-1", 0);
+    let high_water_marks = || cluster.high_water_mark("c/server-1", 0);
     signal(away.pid, Signal::STOP);
     // Once its lease has run out, it is asked to hold nothing.
-    let stopped_at = marks();
-    wait_for("its lease to run out", || (marks() > stopped_at + 30).then_some(()));
+    let stopped_at = high_water_marks();
+    wait_for("its lease to run out", || (high_water_marks() > stopped_at + 30).then_some(()));
     cluster.call("sweep scenario.toml --seeds 5").exits(0);
     signal(away.pid, Signal::CONT);
 
@@ -352,7 +357,7 @@ fn a_server_that_is_unwell_but_has_a_lease_does_not_hold_up_a_new_sweep() {
     cluster.kill_server(&follower.name);
 
     let sweep = Sweep { outline: Hash::of(b"not yet sent"), ..sweep };
-    let impatient = cluster.remote.client.with_patience(Duration::ZERO);
+    let impatient = cluster.remote.client.with_retry_timeout(Duration::ZERO);
     let answer = cluster.remote.wait(impatient.call(&OpenSweep { build: BUILD.into(), sweep }));
     assert_eq!(answer.unwrap_err().kind, Kind::MissingFile);
 }
@@ -376,8 +381,9 @@ fn an_operator_can_rebuild_a_cluster_from_its_last_server() {
     let cluster = Cluster::with_workers(1);
     cluster.call("run scenario.toml --out first").exits(0);
     cluster.wait_until_all_hold_everything();
-    let reached = cluster.mark("c/server-1", 0).max(cluster.mark("c/server-2", 1));
-    wait_for("its log", || (cluster.mark("c/server-3", 2) > reached + 20).then_some(()));
+    let reached =
+        cluster.high_water_mark("c/server-1", 0).max(cluster.high_water_mark("c/server-2", 1));
+    wait_for("its log", || (cluster.high_water_mark("c/server-3", 2) > reached + 20).then_some(()));
     SERVERS.iter().for_each(|server| cluster.kill_server(server));
     SERVERS[..2].iter().for_each(|server| cluster.wipe(server));
 

@@ -36,7 +36,7 @@ fn sweeps_outlive_a_worker_and_each_server_being_cut_off() {
     };
     // Off the bridge its link stays up, so packets vanish without a word.
     let cut = |host: usize| hub.ip(&format!("link set to{host} nomaster"));
-    let mend = |host: usize| hub.ip(&format!("link set to{host} master hub"));
+    let reconnect = |host: usize| hub.ip(&format!("link set to{host} master hub"));
 
     wait_until_whole(2);
     under_load(&test_dir, &user, |load| {
@@ -45,10 +45,10 @@ fn sweeps_outlive_a_worker_and_each_server_being_cut_off() {
         for server in (0..3).map(|turn| (leader + turn) % 3 + 1) {
             cut(server);
             load.goes_on();
-            mend(server);
+            reconnect(server);
             wait_until_whole(1);
         }
-        mend(4);
+        reconnect(4);
         wait_until_whole(2);
         load.goes_on();
     });

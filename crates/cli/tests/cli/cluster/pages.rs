@@ -15,11 +15,14 @@ fn a_clusters_server_shows_its_workers_saved_runs_and_reports_to_those_with_its_
     let site = Site::at(&file.servers[1], &file.token);
     assert_status(&site.ask("GET /runs", ""), 401);
     // All that another site can make a browser send, with the token that it remembers.
-    let form = format!("{}Content-Type: text/plain\r\nContent-Length: 2\r\n\r\n{{}}", site.pass());
+    let form = format!(
+        "{}Content-Type: text/plain\r\nContent-Length: 2\r\n\r\n{{}}",
+        site.authorization_header()
+    );
     assert_status(&site.ask("POST /api/status", &form), 415);
 
     cluster.call("run scenario.toml --out out").exits(0);
-    let browser = site.visit();
+    let browser = site.open_in_browser();
     follow(&browser, "#sweeps a");
     assert_eq!(browser.texts("#tally a"), ["2 finished"]);
     assert!(browser.texts(".keeping").iter().all(|it| it.ends_with(" machines")));

@@ -44,7 +44,7 @@ fn a_cluster_that_was_set_up_lets_nobody_in_without_tls_and_its_token() {
     let [ours, theirs] = ["c", "stranger"]
         .map(|dir| ClusterFile::read(&test_dir.path(dir).join("cluster.toml")).unwrap());
     let refusal = |file: ClusterFile| {
-        let client = Client::new(&file).unwrap().with_patience(Duration::ZERO);
+        let client = Client::new(&file).unwrap().with_retry_timeout(Duration::ZERO);
         remote.wait(client.call(&GetStatus {})).unwrap_err()
     };
 
@@ -94,7 +94,7 @@ fn hostile_requests_reach_no_file_and_other_builds_are_refused() {
         scenario: INCAST.into(),
         inputs: BTreeMap::new(),
         varied: String::new(),
-        manner: Default::default(),
+        job_options: Default::default(),
     };
     let submit = |build: &str, job| {
         cluster.remote.call(&Submit { build: build.into(), sweep, first: 0, jobs: vec![job] })

@@ -152,7 +152,7 @@ fn a_split_run_that_is_on_every_worker_does_not_stop_other_runs() {
 }
 
 #[test]
-fn a_split_run_goes_on_without_a_guest_that_is_killed() {
+fn a_split_run_goes_on_without_a_follower_that_is_killed() {
     let cluster = Cluster::with_workers(3);
     let run = cluster.begin_busy_run("--processes 3");
     signal(run.others[0], Signal::KILL);
@@ -160,15 +160,15 @@ fn a_split_run_goes_on_without_a_guest_that_is_killed() {
 }
 
 #[test]
-fn a_split_run_goes_on_without_a_guest_that_falls_silent() {
+fn a_split_run_goes_on_without_a_follower_that_falls_silent() {
     let cluster = Cluster::with_workers(3);
     let run = cluster.begin_busy_run("--processes 3");
-    let _guest = Silenced::machine_of(run.others[1]);
+    let _follower = Silenced::machine_of(run.others[1]);
     cluster.assert_resumed(run, "2 workers");
 }
 
 #[test]
-fn a_split_run_goes_on_without_its_host_and_one_of_the_servers_that_had_its_checkpoints() {
+fn a_split_run_goes_on_without_its_leader_and_one_of_the_servers_that_had_its_checkpoints() {
     let cluster = Cluster::with_workers(3);
     let run = cluster.begin_busy_run("--processes 3");
     let _host = Silenced::machine_of(run.host);
@@ -180,10 +180,10 @@ fn a_split_run_goes_on_without_its_host_and_one_of_the_servers_that_had_its_chec
 }
 
 #[test]
-fn a_host_whose_lease_has_run_out_cannot_keep_its_guests() {
+fn a_leader_whose_lease_has_run_out_cannot_keep_its_followers() {
     let cluster = Cluster::with_workers(3);
     let run = cluster.begin_busy_run("--processes 3 --set background.duration=1000s");
-    let guests = Vec::from_iter(run.others.iter().flat_map(|&worker| children(worker)));
+    let followers = Vec::from_iter(run.others.iter().flat_map(|&worker| children(worker)));
 
     // Only the worker is stopped. The process that does its run goes on.
     signal(run.host, Signal::STOP);
@@ -192,7 +192,7 @@ fn a_host_whose_lease_has_run_out_cannot_keep_its_guests() {
     cluster.run_where("another attempt", |run| run.attempts.len() == 2);
     cluster.wait_for_a_checkpoint();
     let now = Vec::from_iter(run.others.iter().flat_map(|&worker| children(worker)));
-    assert!(guests.len() == 2 && !now.iter().any(|pid| guests.contains(pid)));
+    assert!(followers.len() == 2 && !now.iter().any(|pid| followers.contains(pid)));
 }
 
 #[test]
@@ -202,8 +202,8 @@ fn a_whole_run_goes_on_from_its_checkpoint_even_if_one_copy_is_damaged() {
     signal(run.host, Signal::KILL);
     cluster.run_where("the loss", |run| run.attempts[0].ending.is_some());
     let folder = cluster.checkpoint_folders().remove(0);
-    for piece in names_in(&folder).iter().filter(|name| *name != "latest") {
-        fs::write(folder.join(piece), "damaged").unwrap();
+    for blob in names_in(&folder).iter().filter(|name| *name != "latest") {
+        fs::write(folder.join(blob), "damaged").unwrap();
     }
     cluster.up(1);
     cluster.assert_resumed(run, "1 thread");

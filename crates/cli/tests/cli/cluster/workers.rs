@@ -48,12 +48,12 @@ fn a_worker_that_wakes_after_its_lease_has_run_out_can_commit_nothing() {
 
     let lost = cluster.run_where("the lease to run out", |run| run.state == State::Queued);
     assert!(reasons(&lost)[0].contains("lease ran out"));
-    assert_eq!((wake(), cluster.runs()), (Kind::Over, vec![lost]));
+    assert_eq!((wake(), cluster.runs()), (Kind::Gone, vec![lost]));
 
     cluster.up(1);
     run.wait().exits(0);
     let finished = cluster.runs();
-    assert_eq!((wake(), cluster.runs()), (Kind::Over, finished));
+    assert_eq!((wake(), cluster.runs()), (Kind::Gone, finished));
 }
 
 #[test]

@@ -56,7 +56,7 @@ fn upload() -> String {
 }
 
 #[test]
-fn strangers_who_hold_connections_open_keep_nobody_out() {
+fn unauthenticated_callers_who_hold_connections_open_keep_nobody_out() {
     let test_dir = TestDir::new();
     let site =
         Site::of(test_dir.start_under("prlimit --nofile=64", "serve . --listen 127.0.0.1:0"));
@@ -73,23 +73,24 @@ fn strangers_who_hold_connections_open_keep_nobody_out() {
 }
 
 #[test]
-fn a_caller_that_is_refused_half_way_is_told_why_but_a_stranger_is_not_heard_for_ever() {
+fn a_caller_that_is_refused_half_way_is_told_why_but_an_unauthenticated_caller_is_not_heard_for_ever()
+ {
     let test_dir = TestDir::new();
     let _cluster = Finally(&test_dir, String::new(), "cluster down --dir c");
     test_dir.call("cluster up --local --servers 1 --workers 0 --dir c").exits(0);
-    let friend = Caller::of(&test_dir, "c");
-    let stranger = Caller(ClusterFile { token: "guess".into(), ..friend.0.clone() });
+    let authorized = Caller::of(&test_dir, "c");
+    let unauthorized = Caller(ClusterFile { token: "guess".into(), ..authorized.0.clone() });
 
     for is_chunked in [false, true] {
-        assert_eq!(friend.status_after("POST /api/runs/list", LARGE, is_chunked), "413");
-        assert_eq!(friend.status_after("PUT /api/files/nonsense", LARGE, is_chunked), "400");
+        assert_eq!(authorized.status_after("POST /api/runs/list", LARGE, is_chunked), "413");
+        assert_eq!(authorized.status_after("PUT /api/files/nonsense", LARGE, is_chunked), "400");
         let bytes = MAX_REQUEST_BYTES as u64 - 100;
-        assert_eq!(stranger.status_after(&upload(), bytes, is_chunked), "401");
+        assert_eq!(unauthorized.status_after(&upload(), bytes, is_chunked), "401");
     }
     let too_large = format!("Content-Length: {}", MAX_FILE_BYTES + 1);
-    assert_eq!(status(friend.begin(&upload(), &too_large)), "413");
+    assert_eq!(status(authorized.begin(&upload(), &too_large)), "413");
 
-    let mut endless = stranger.begin(&upload(), &too_large);
+    let mut endless = unauthorized.begin(&upload(), &too_large);
     assert!(io::copy(&mut io::repeat(0).take(LARGE), &mut endless).is_err());
 }
 
@@ -100,19 +101,20 @@ fn uploads_that_would_each_fit_do_not_together_take_the_room_that_etcd_needs() {
     let _cluster = Finally(&test_dir, disk.wrapper(), "cluster down --dir disk");
     let up = "cluster up --local --servers 1 --workers 0 --dir disk";
     test_dir.start_under(&disk.wrapper(), up).wait().exits(0);
-    let friend = Caller(ClusterFile::read(&disk.on_disk("cluster.toml")).unwrap());
+    let authorized = Caller(ClusterFile::read(&disk.on_disk("cluster.toml")).unwrap());
     let free_bytes = || {
         let disk = rustix::fs::statvfs(disk.on_disk("")).unwrap();
         disk.f_bavail * disk.f_frsize
     };
     let (reserve, each) = (40 << 20, free_bytes() / 2);
 
-    let mut uploads = [(); 3].map(|()| friend.begin(&upload(), &format!("Content-Length: {each}")));
+    let mut uploads =
+        [(); 3].map(|()| authorized.begin(&upload(), &format!("Content-Length: {each}")));
     for _ in 0..(each >> 20) - 1 {
         uploads.iter_mut().for_each(|socket| socket.write_all(&[0; 1 << 20]).unwrap());
         assert!(free_bytes() > reserve / 2);
     }
 
     drop(uploads);
-    assert_eq!(friend.status_after(&upload(), 400 << 20, true), "507");
+    assert_eq!(authorized.status_after(&upload(), 400 << 20, true), "507");
 }

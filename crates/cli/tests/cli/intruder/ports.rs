@@ -40,9 +40,9 @@ fn is_loopback(address: &str) -> bool {
 
 /// Each answer that is more than a refusal, with its port.
 fn let_in(from: &Namespace, tokens: &str, ports: &BTreeSet<String>) -> Vec<(String, String)> {
-    let mut knock = from.command("env");
-    knock.args([PYTHON, "-c", include_str!("knock.py"), tokens]);
-    let heard = knock.args(ports.iter().map(|it| it.replace("0.0.0.0", "192.0.2.1"))).output();
+    let mut probe = from.command("env");
+    probe.args([PYTHON, "-c", include_str!("probe_ports.py"), tokens]);
+    let heard = probe.args(ports.iter().map(|it| it.replace("0.0.0.0", "192.0.2.1"))).output();
     let heard = heard.unwrap();
     assert!(heard.status.success(), "{}", String::from_utf8_lossy(&heard.stderr));
     let heard = String::from_utf8(heard.stdout).unwrap();

@@ -11,7 +11,7 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use clap::Subcommand;
-use fabric_cluster::local::{Folder, Wanted};
+use fabric_cluster::local::{Folder, UpOptions};
 use fabric_cluster::{ClusterFile, Remote, ServerFile, process, server, worker};
 use fabric_report::counted;
 use fabric_study::usable_cores;
@@ -149,7 +149,7 @@ pub fn cluster(command: Command) -> Outcome {
                 disk: match (args.last_survivor, args.trust_this_disk) {
                     (true, _) => server::Disk::LastSurvivor,
                     (_, true) => server::Disk::Trusted,
-                    _ => server::Disk::Doubted,
+                    _ => server::Disk::Unverified,
                 },
             })
         }
@@ -174,7 +174,7 @@ pub fn cluster(command: Command) -> Outcome {
 fn up(args: &UpArgs) -> Outcome {
     let folder = Folder::new(&args.dir)?;
     let share = if args.slurm { 1 } else { (usable_cores(None) / args.workers.max(1)).max(1) };
-    let wanted = Wanted {
+    let wanted = UpOptions {
         servers: args.servers,
         workers: args.workers,
         threads: args.threads.map_or(share, usize::from),
@@ -243,6 +243,6 @@ fn local_time(time: jiff::Timestamp) -> String {
 
 impl From<fabric_cluster::Error> for Failure {
     fn from(error: fabric_cluster::Error) -> Self {
-        if error.kind.is_callers_fault() { Self::bad_input(error) } else { Self::incomplete(error) }
+        if error.kind.is_client_error() { Self::bad_input(error) } else { Self::incomplete(error) }
     }
 }

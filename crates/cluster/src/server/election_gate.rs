@@ -1,26 +1,30 @@
-//! Who may vote first, when there is no quorum and [marks](super::marks) show no fault in a disk.
+//! Who may vote first, when there is no quorum and [marks](super::high_water_marks) show no fault in a disk.
 //!
-//! Marks lag, so a disk that has lost only its last moments looks like one that was slow to get
+//! High-water marks lag, so a disk that has lost only its last moments looks like one that was slow to get
 //! them. Either way its log is *behind* the longest, and a member votes for no log that is behind
 //! its own. So fewer than a majority of those that are behind may start. Whoever is elected then
 //! has the longest log, and the rest rejoin.
 
 use std::cmp::Reverse;
 
-use super::marks::is_exposed;
-use crate::api::{Log, Standing};
+use super::high_water_marks::is_known_stale;
+use crate::api::{Log, PeerStatus};
 use crate::config::server_name;
 
 /// Why this server must leave the election to the others, if it must. It is given all, by index.
-pub(super) fn must_wait(index: usize, standings: &[Standing], logs: &[Log]) -> Option<String> {
+pub(super) fn must_wait(
+    index: usize,
+    peer_statuses: &[PeerStatus],
+    logs: &[Log],
+) -> Option<String> {
     let voters = (0..logs.len()).filter(|&server| !logs[server].is_joining);
     let minority = voters.clone().count() / 2;
-    let able = voters.filter(|&server| !is_exposed(server, standings));
+    let able = voters.filter(|&server| !is_known_stale(server, peer_statuses));
     let mut ends: Vec<_> = able.filter_map(|server| Some((logs[server].end?, server))).collect();
     let (longest, holder) = *ends.iter().max()?;
     ends.retain(|&(end, _)| end < longest);
     // One that is running has taken its place already.
-    ends.sort_by_key(|&(end, server)| (standings[server].etcd_pid.is_none(), Reverse(end)));
+    ends.sort_by_key(|&(end, server)| (peer_statuses[server].etcd_pid.is_none(), Reverse(end)));
     let place = ends.iter().position(|&(_, server)| server == index)?;
     let holder = server_name(holder);
     (place >= minority).then(|| format!("{holder} has a longer log, and must be in the quorum"))
@@ -32,13 +36,13 @@ mod tests {
     use crate::api::LogEnd;
 
     /// Servers whose logs end at these terms and indices.
-    fn servers(ends: &[(u64, u64)]) -> (Vec<Standing>, Vec<Log>) {
+    fn servers(ends: &[(u64, u64)]) -> (Vec<PeerStatus>, Vec<Log>) {
         let log = |&(term, index)| Log { end: Some(LogEnd { term, index }), is_joining: false };
-        (vec![Standing::default(); ends.len()], ends.iter().map(log).collect())
+        (vec![PeerStatus::default(); ends.len()], ends.iter().map(log).collect())
     }
 
-    fn waiting((standings, logs): &(Vec<Standing>, Vec<Log>)) -> Vec<usize> {
-        (0..logs.len()).filter(|&index| must_wait(index, standings, logs).is_some()).collect()
+    fn waiting((peer_statuses, logs): &(Vec<PeerStatus>, Vec<Log>)) -> Vec<usize> {
+        (0..logs.len()).filter(|&index| must_wait(index, peer_statuses, logs).is_some()).collect()
     }
 
     #[test]
@@ -63,7 +67,7 @@ mod tests {
             let [mut joining, mut broken, mut old] = [(); 3].map(|()| three.clone());
             joining.1[absent].is_joining = true;
             broken.1[absent].end = None;
-            old.0[2].marks.insert(absent, 35);
+            old.0[2].high_water_marks.insert(absent, 35);
             assert!([joining, broken, old].iter().all(|it| waiting(it).is_empty()));
         }
     }

@@ -8,7 +8,7 @@ use axum::body::Bytes;
 use futures_util::{Stream, TryStreamExt};
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 
-use crate::api::{Call, FILES, HEALTH, LENGTHY, OWN_FILES};
+use crate::api::{Call, FILES, HEALTH, LONG_DEADLINE, OWN_FILES};
 use crate::config::http;
 use crate::error::{Error, Kind, Result};
 use crate::store::Store;
@@ -19,32 +19,33 @@ const PROBE_EVERY: Duration = Duration::from_secs(2);
 const PROBE_DEADLINE: Duration = Duration::from_secs(3);
 
 #[derive(Clone)]
-pub(crate) struct Link {
+pub(crate) struct ServerClient {
     http: reqwest::Client,
     url: Arc<str>,
     token: Arc<str>,
 }
 
-impl Link {
+impl ServerClient {
     /// One for each server, in order.
     pub fn to_each(cluster: &ClusterFile) -> Result<Vec<Self>> {
         let http = http(cluster.authority.as_deref(), None)?;
-        let link = |url: &String| Self {
+        let server_client = |url: &String| Self {
             http: http.clone(),
             url: url.trim_end_matches('/').into(),
             token: cluster.token.as_str().into(),
         };
-        Ok(cluster.servers.iter().map(link).collect())
+        Ok(cluster.servers.iter().map(server_client).collect())
     }
 
     pub async fn call<C: Call>(&self, call: &C) -> Result<C::Reply> {
         let request = self.request(Method::POST, C::PATH, C::DEADLINE).json(call);
-        self.watched(async { Ok(send(request).await?.json().await?) }).await
+        self.with_health_checks(async { Ok(send(request).await?.json().await?) }).await
     }
 
     pub async fn upload(&self, hash: Hash, body: reqwest::Body) -> Result<()> {
-        let request = self.request(Method::PUT, &format!("{FILES}/{hash}"), LENGTHY).body(body);
-        self.watched(send(request)).await.map(drop)
+        let request =
+            self.request(Method::PUT, &format!("{FILES}/{hash}"), LONG_DEADLINE).body(body);
+        self.with_health_checks(send(request)).await.map(drop)
     }
 
     pub async fn upload_file(&self, hash: Hash, path: &Path) -> Result<()> {
@@ -57,16 +58,19 @@ impl Link {
         let own = |it: Error| if it.kind == Kind::DiskFull { Kind::Local.because(it) } else { it };
         let download =
             async { receive(self.open(FILES, hash).await?, hash, path).await.map_err(own) };
-        self.watched(download).await
+        self.with_health_checks(download).await
     }
 
     /// Puts that server's own copy of a file in this one's store.
     pub async fn copy_to(&self, store: &Store, hash: Hash) -> Result<()> {
-        self.watched(async { store.admit(hash, self.open(OWN_FILES, hash).await?).await }).await
+        self.with_health_checks(async {
+            store.admit(hash, self.open(OWN_FILES, hash).await?).await
+        })
+        .await
     }
 
     async fn open(&self, route: &str, hash: Hash) -> Result<impl Stream<Item = Result<Bytes>>> {
-        let request = self.request(Method::GET, &format!("{route}/{hash}"), LENGTHY);
+        let request = self.request(Method::GET, &format!("{route}/{hash}"), LONG_DEADLINE);
         Ok(send(request).await?.bytes_stream().map_err(Error::from))
     }
 
@@ -77,7 +81,7 @@ impl Link {
 
     /// A large file may rightly take minutes, so no deadline can tell a slow answer from a server
     /// that is stopped or cut off. Asking on the side can.
-    async fn watched<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
+    async fn with_health_checks<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
         let fell_silent = async {
             loop {
                 tokio::time::sleep(PROBE_EVERY).await;

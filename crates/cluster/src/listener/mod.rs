@@ -1,7 +1,7 @@
 //! The way in to a server, and to `serve`: TLS, and the token on every request.
 
+mod connection;
 mod token;
-mod visit;
 
 use std::net::TcpListener;
 use std::sync::Arc;
@@ -12,18 +12,18 @@ use hyper_util::service::TowerToHyperService;
 
 use crate::config::KeyPair;
 use crate::error::{Kind, Result};
-use crate::process::{allow_many_files, light_runtime, local, told_to_stop};
-use crate::strangers::Strangers;
+use crate::process::{local, raise_open_file_limit, shutdown_signal, single_threaded_runtime};
+use crate::unauthenticated::UnauthenticatedConnections;
+use connection::ListenerState;
 use token::Token;
-use visit::Host;
 
 /// Enough for a thousand workers that all come back at once.
-const MAX_STRANGERS: usize = 1024;
+const MAX_UNAUTHENTICATED: usize = 1024;
 /// A listener that fails is most likely out of descriptors, and some will be freed.
 const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 /// Where requests come in, and who may make them.
-pub struct Door {
+pub struct HttpListener {
     /// A socket that is listening.
     pub listener: TcpListener,
     /// What every request must give.
@@ -32,15 +32,15 @@ pub struct Door {
     pub tls: Option<KeyPair>,
 }
 
-impl Door {
+impl HttpListener {
     /// Answers with `routes` until SIGTERM or SIGINT.
     pub fn serve_until_stopped(self, routes: Router) -> Result<()> {
-        allow_many_files();
-        let runtime = light_runtime()?;
+        raise_open_file_limit();
+        let runtime = single_threaded_runtime()?;
         let served = runtime.block_on(async {
             tokio::select! {
                 failed = self.serve(routes) => failed,
-                stopped = told_to_stop() => stopped,
+                stopped = shutdown_signal() => stopped,
             }
         });
         runtime.shutdown_background();
@@ -51,17 +51,17 @@ impl Door {
         let tls = self.tls.as_ref().map(KeyPair::for_server).transpose();
         let tls =
             tls.map_err(|why| Kind::Invalid.because(format!("the certificate is wrong: {why}")))?;
-        let host = Arc::new(Host {
+        let state = Arc::new(ListenerState {
             tls: tls.map(|config| Arc::new(config).into()),
             token: Token::new(&self.token),
             routes: TowerToHyperService::new(routes.with_state(())),
-            strangers: Strangers::up_to(MAX_STRANGERS),
+            unauthenticated: UnauthenticatedConnections::with_limit(MAX_UNAUTHENTICATED),
         });
         self.listener.set_nonblocking(true).map_err(local)?;
         let listener = tokio::net::TcpListener::from_std(self.listener).map_err(local)?;
         loop {
             match listener.accept().await {
-                Ok((socket, from)) => host.clone().receive(socket, from.ip()),
+                Ok((socket, from)) => state.clone().spawn_connection(socket, from.ip()),
                 Err(_) => tokio::time::sleep(ACCEPT_AGAIN_AFTER).await,
             }
         }

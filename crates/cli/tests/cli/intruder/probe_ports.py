@@ -1,4 +1,4 @@
-"""Usage: knock.py TOKEN,TOKEN... ADDRESS:PORT...
+"""Usage: probe_ports.py TOKEN,TOKEN... ADDRESS:PORT...
 
 Speaks each of our protocols to each port, with and without TLS, and with each token. Prints the port
 and the first line of every different answer.
@@ -26,7 +26,7 @@ def greetings(token):
     yield f"hello 1 {token}\n\n"
 
 
-def knock(address, greeting, has_tls):
+def probe(address, greeting, has_tls):
     host, port = address.rsplit(":", 1)
     try:
         link = socket.create_connection((host, int(port)), timeout=60)
@@ -41,7 +41,7 @@ def knock(address, greeting, has_tls):
 def answers(address):
     tokens = sys.argv[1].split(",")
     all_greetings = {greeting for token in tokens for greeting in greetings(token)}
-    heard = {knock(address, it, has_tls) for it in all_greetings for has_tls in (False, True)}
+    heard = {probe(address, it, has_tls) for it in all_greetings for has_tls in (False, True)}
     return [f"{address} {answer}" for answer in heard if answer]
 
 

@@ -19,103 +19,108 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use super::token::{Token, refusal};
+use super::token::{Token, unauthorized};
 use crate::api::{MAX_FILE_BYTES, MAX_REQUEST_BYTES};
-use crate::strangers::{Place, Strangers};
+use crate::unauthenticated::{ConnectionSlot, UnauthenticatedConnections};
 
 /// Longer than our own clients keep a spare connection that they have never used.
-const TIME_TO_SHOW_TOKEN: Duration = Duration::from_secs(30);
+const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// A request's headers must fit in this.
 const BUFFER_BYTES: usize = 64 << 10;
 /// How long a caller that has been refused gets to read why.
 const LINGER: Duration = Duration::from_secs(5);
 
 /// What all connections share.
-pub(super) struct Host {
+pub(super) struct ListenerState {
     pub tls: Option<TlsAcceptor>,
     pub token: Token,
     pub routes: TowerToHyperService<Router>,
-    pub strangers: Strangers,
+    pub unauthenticated: UnauthenticatedConnections,
 }
 
-struct Visit {
-    host: Arc<Host>,
+struct Connection {
+    state: Arc<ListenerState>,
     /// Until it has shown the token.
-    place: Mutex<Option<Place>>,
+    slot: Mutex<Option<ConnectionSlot>>,
 }
 
-impl Host {
+impl ListenerState {
     /// Starts a task that serves a new connection.
-    pub fn receive(self: Arc<Self>, socket: TcpStream, from: IpAddr) {
-        let (hang_up, hung_up) = oneshot::channel();
-        let place = self.strangers.admit(from, || _ = hang_up.send(()));
-        let visit = Visit { host: self, place: Mutex::new(Some(place)) };
-        let outstayed = async {
-            let has_shown_token = matches!(timeout(TIME_TO_SHOW_TOKEN, hung_up).await, Ok(Err(_)));
+    pub fn spawn_connection(self: Arc<Self>, socket: TcpStream, from: IpAddr) {
+        let (evict, evicted) = oneshot::channel();
+        let slot = self.unauthenticated.admit(from, || _ = evict.send(()));
+        let connection = Connection { state: self, slot: Mutex::new(Some(slot)) };
+        let evicted_or_timed_out = async {
+            let has_shown_token =
+                matches!(timeout(AUTHENTICATION_TIMEOUT, evicted).await, Ok(Err(_)));
             if has_shown_token {
                 std::future::pending().await
             }
         };
         tokio::spawn(async move {
             tokio::select! {
-                () = visit.serve(socket) => {}
-                () = outstayed => {}
+                () = connection.serve(socket) => {}
+                () = evicted_or_timed_out => {}
             }
         });
     }
 }
 
-impl Visit {
+impl Connection {
     async fn serve(&self, mut socket: TcpStream) {
         _ = socket.set_nodelay(true);
-        match &self.host.tls {
-            None => self.converse(&mut socket).await,
+        match &self.state.tls {
+            None => self.serve_http(&mut socket).await,
             Some(tls) => match tls.accept(&mut socket).await {
-                Ok(stream) => self.converse(stream).await,
+                Ok(stream) => self.serve_http(stream).await,
                 Err(_) => return,
             },
         }
-        self.hear_out(socket).await;
+        self.drain_before_close(socket).await;
     }
 
-    async fn converse(&self, stream: impl AsyncRead + AsyncWrite + Unpin) {
+    async fn serve_http(&self, stream: impl AsyncRead + AsyncWrite + Unpin) {
         let (mut http, service) = (http1::Builder::new(), service_fn(|it| self.answer(it)));
         _ = http.max_buf_size(BUFFER_BYTES).serve_connection(TokioIo::new(stream), service).await;
     }
 
     async fn answer(&self, request: Request<Incoming>) -> Result<Response, axum::Error> {
-        if !self.host.token.is_in(request.headers()) {
-            return Ok(as_last(refusal()));
+        if !self.state.token.is_in(request.headers()) {
+            return Ok(with_connection_close(unauthorized()));
         }
-        *self.place() = None;
+        *self.slot() = None;
         // A short body is read first, so that the connection outlives a refusal.
         let (head, mut body) = request.map(Body::new).into_parts();
         let is_short = body.size_hint().upper().is_some_and(|bytes| bytes <= BUFFER_BYTES as u64);
         if is_short {
             body = to_bytes(body, BUFFER_BYTES).await?.into();
         }
-        let Ok(response) = self.host.routes.call(Request::from_parts(head, body)).await;
-        Ok(if is_short || response.status().is_success() { response } else { as_last(response) })
+        let Ok(response) = self.state.routes.call(Request::from_parts(head, body)).await;
+        Ok(if is_short || response.status().is_success() {
+            response
+        } else {
+            with_connection_close(response)
+        })
     }
 
     /// Closing a socket that has something unread resets it, and a caller that is still sending then
     /// sees a broken pipe and not the answer. Some read nothing until they have sent all.
-    async fn hear_out(&self, socket: TcpStream) {
-        let is_stranger = self.place().is_some();
-        let most_bytes = if is_stranger { MAX_REQUEST_BYTES as u64 } else { MAX_FILE_BYTES };
-        let (mut rest, mut unwanted) = (socket.take(most_bytes), vec![0; BUFFER_BYTES]);
+    async fn drain_before_close(&self, socket: TcpStream) {
+        let is_unauthenticated = self.slot().is_some();
+        let max_bytes = if is_unauthenticated { MAX_REQUEST_BYTES as u64 } else { MAX_FILE_BYTES };
+        let (mut rest, mut unwanted) = (socket.take(max_bytes), vec![0; BUFFER_BYTES]);
         while let Ok(Ok(1..)) = timeout(LINGER, rest.read(&mut unwanted)).await {}
         if rest.limit() == 0 {
             sleep(LINGER).await;
         }
     }
 
-    fn place(&self) -> std::sync::MutexGuard<'_, Option<Place>> {
-        self.place.lock().expect("nothing panics while it is locked")
+    fn slot(&self) -> std::sync::MutexGuard<'_, Option<ConnectionSlot>> {
+        self.slot.lock().expect("nothing panics while it is locked")
     }
 }
 
-fn as_last(mut response: Response) -> Response {
+fn with_connection_close(mut response: Response) -> Response {
     response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
     response
 }

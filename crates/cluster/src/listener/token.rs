@@ -20,18 +20,18 @@ impl Token {
     }
 
     pub fn is_in(self, headers: &HeaderMap) -> bool {
-        shown(headers).is_some_and(|token| blake3::hash(&token) == self.0)
+        presented_token(headers).is_some_and(|token| blake3::hash(&token) == self.0)
     }
 }
 
-/// All that a stranger is ever told.
-pub(super) fn refusal() -> Response {
-    let refusal = Kind::Unauthorized.because("the token is not this cluster's");
-    ([(header::WWW_AUTHENTICATE, "Basic realm=\"fabric-bench\"")], refusal).into_response()
+/// All that an unauthenticated caller is ever told.
+pub(super) fn unauthorized() -> Response {
+    let unauthorized = Kind::Unauthorized.because("the token is not this cluster's");
+    ([(header::WWW_AUTHENTICATE, "Basic realm=\"fabric-bench\"")], unauthorized).into_response()
 }
 
 /// A bearer token or, for browsers, the password of any user.
-fn shown(headers: &HeaderMap) -> Option<Vec<u8>> {
+fn presented_token(headers: &HeaderMap) -> Option<Vec<u8>> {
     match headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')? {
         ("Bearer", token) => Some(token.into()),
         ("Basic", encoded) => {

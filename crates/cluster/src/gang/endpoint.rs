@@ -1,4 +1,4 @@
-//! Connections between the workers of one attempt: TLS under the attempt's own key, then a greeting
+//! Connections between the workers of one attempt: TLS under the attempt's own key, then a hello
 //! that shows the cluster's token.
 
 use std::io::{self, Read, Write};
@@ -19,27 +19,27 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::config::KeyPair;
-use crate::strangers::Strangers;
+use crate::unauthenticated::UnauthenticatedConnections;
 use crate::{AttemptId, ClusterFile};
 
 /// The name in every attempt's certificate. The key is what counts.
 const NAME: &str = "fabric-bench-worker";
-const LOOK_AGAIN: Duration = Duration::from_millis(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Each ties up a thread.
-const MAX_STRANGERS: usize = 256;
+const MAX_UNAUTHENTICATED: usize = 256;
 
-pub(super) type Called = StreamOwned<ClientConnection, TcpStream>;
-pub(super) type Answered = StreamOwned<ServerConnection, TcpStream>;
+pub(super) type OutgoingStream = StreamOwned<ClientConnection, TcpStream>;
+pub(super) type IncomingStream = StreamOwned<ServerConnection, TcpStream>;
 
 /// One worker's listener, and its means of calling the others. It closes when it is dropped.
-pub(super) struct Door<Greeting> {
+pub(super) struct Endpoint<Hello> {
     listener: TcpListener,
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
     password: blake3::Hash,
-    strangers: Strangers,
-    let_in: Sender<(Greeting, Answered)>,
-    arrivals: Receiver<(Greeting, Answered)>,
+    unauthenticated: UnauthenticatedConnections,
+    authenticated_sender: Sender<(Hello, IncomingStream)>,
+    authenticated_receiver: Receiver<(Hello, IncomingStream)>,
 }
 
 pub(super) fn make_keys() -> io::Result<KeyPair> {
@@ -47,15 +47,24 @@ pub(super) fn make_keys() -> io::Result<KeyPair> {
     Ok(KeyPair { certificate: made.cert.pem(), key: made.signing_key.serialize_pem() })
 }
 
-impl<Greeting: Serialize + DeserializeOwned + Send + 'static> Door<Greeting> {
+impl<Hello: Serialize + DeserializeOwned + Send + 'static> Endpoint<Hello> {
     pub fn open(cluster: &ClusterFile, attempt: AttemptId, keys: &KeyPair) -> io::Result<Self> {
         let listener = TcpListener::bind((own_address(cluster)?, 0))?;
         listener.set_nonblocking(true)?;
         let (client, server) = configure(keys).map_err(io::Error::other)?;
         let password = blake3::hash(&serde_json::to_vec(&(&cluster.token, attempt))?);
-        let (client, server, (let_in, arrivals)) = (client.into(), server.into(), channel());
-        let strangers = Strangers::up_to(MAX_STRANGERS);
-        Ok(Self { listener, client, server, password, strangers, let_in, arrivals })
+        let (client, server, (authenticated_sender, authenticated_receiver)) =
+            (client.into(), server.into(), channel());
+        let unauthenticated = UnauthenticatedConnections::with_limit(MAX_UNAUTHENTICATED);
+        Ok(Self {
+            listener,
+            client,
+            server,
+            password,
+            unauthenticated,
+            authenticated_sender,
+            authenticated_receiver,
+        })
     }
 
     pub fn address(&self) -> io::Result<SocketAddr> {
@@ -65,49 +74,51 @@ impl<Greeting: Serialize + DeserializeOwned + Send + 'static> Door<Greeting> {
     /// It can be used from another thread, so that calls go out while others are answered.
     pub fn dialler(
         &self,
-    ) -> impl Fn(SocketAddr, &Greeting) -> io::Result<Called> + Send + use<Greeting> {
+    ) -> impl Fn(SocketAddr, &Hello) -> io::Result<OutgoingStream> + Send + use<Hello> {
         let (client, password) = (self.client.clone(), self.password);
-        move |address, greeting| {
+        move |address, hello| {
             let socket =
                 prepare(TcpStream::connect_timeout(&address, PeerConnection::IDLE_TIMEOUT)?)?;
             let name = NAME.try_into().expect("it is a valid name");
             let tls = ClientConnection::new(client.clone(), name).map_err(io::Error::other)?;
             let mut stream = StreamOwned::new(tls, socket);
             stream.write_all(password.as_bytes())?;
-            send(&mut stream, greeting).map(|()| stream)
+            send(&mut stream, hello).map(|()| stream)
         }
     }
 
     /// The next caller who has shown the token, unless none has by `deadline`.
-    pub fn answer(&self, deadline: Instant) -> Option<(Greeting, Answered)> {
+    pub fn accept(&self, deadline: Instant) -> Option<(Hello, IncomingStream)> {
         while Instant::now() < deadline {
-            let calls = std::iter::from_fn(|| self.listener.accept().ok()).take(MAX_STRANGERS);
-            calls.for_each(|(socket, from)| _ = self.start_greeting(socket, from.ip()));
-            if let Ok(arrival) = self.arrivals.recv_timeout(LOOK_AGAIN) {
+            let calls =
+                std::iter::from_fn(|| self.listener.accept().ok()).take(MAX_UNAUTHENTICATED);
+            calls.for_each(|(socket, from)| _ = self.start_handshake(socket, from.ip()));
+            if let Ok(arrival) = self.authenticated_receiver.recv_timeout(POLL_INTERVAL) {
                 return Some(arrival);
             }
         }
         None
     }
 
-    fn start_greeting(&self, socket: TcpStream, from: IpAddr) -> io::Result<()> {
+    fn start_handshake(&self, socket: TcpStream, from: IpAddr) -> io::Result<()> {
         let handle = socket.try_clone()?;
-        let place = self.strangers.admit(from, move || _ = handle.shutdown(Shutdown::Both));
-        let (server, password, let_in) = (self.server.clone(), self.password, self.let_in.clone());
-        let greet = move || {
-            let greeted = greet(socket, server, password);
-            drop(place);
-            greeted.map(|arrival| _ = let_in.send(arrival))
+        let slot = self.unauthenticated.admit(from, move || _ = handle.shutdown(Shutdown::Both));
+        let (server, password, authenticated_sender) =
+            (self.server.clone(), self.password, self.authenticated_sender.clone());
+        let handshake = move || {
+            let outcome = handshake(socket, server, password);
+            drop(slot);
+            outcome.map(|arrival| _ = authenticated_sender.send(arrival))
         };
-        thread::Builder::new().spawn(greet).map(drop)
+        thread::Builder::new().spawn(handshake).map(drop)
     }
 }
 
-fn greet<Greeting: DeserializeOwned>(
+fn handshake<Hello: DeserializeOwned>(
     socket: TcpStream,
     server: Arc<ServerConfig>,
     password: blake3::Hash,
-) -> io::Result<(Greeting, Answered)> {
+) -> io::Result<(Hello, IncomingStream)> {
     let tls = ServerConnection::new(server).map_err(io::Error::other)?;
     let (mut stream, mut shown) = (StreamOwned::new(tls, prepare(socket)?), [0; blake3::OUT_LEN]);
     stream.read_exact(&mut shown)?;
@@ -178,29 +189,34 @@ mod tests {
     use super::*;
     use crate::{Hash, WorkerId};
 
-    fn door(token: &str, keys: &KeyPair) -> Door<String> {
+    fn endpoint(token: &str, keys: &KeyPair) -> Endpoint<String> {
         let servers = vec!["http://127.0.0.1:1".into()];
         let attempt = AttemptId { worker: WorkerId(1), claim: 0, run: Hash::of(b"run") };
-        Door::open(&ClusterFile { servers, token: token.into(), authority: None }, attempt, keys)
-            .unwrap()
+        Endpoint::open(
+            &ClusterFile { servers, token: token.into(), authority: None },
+            attempt,
+            keys,
+        )
+        .unwrap()
     }
 
     #[test]
-    fn only_a_caller_with_the_token_is_let_in_and_only_the_attempts_key_is_trusted() {
+    fn only_a_caller_with_the_token_is_accepted_and_only_the_attempts_key_is_trusted() {
         let (keys, other_keys) = (make_keys().unwrap(), make_keys().unwrap());
-        let host = door("token", &keys);
-        let address = host.address().unwrap();
+        let leader = endpoint("token", &keys);
+        let address = leader.address().unwrap();
         assert!(address.ip().is_loopback());
         let callers = thread::spawn(move || {
-            let _silent = [(); MAX_STRANGERS + 1].map(|()| TcpStream::connect(address).unwrap());
+            let _silent =
+                [(); MAX_UNAUTHENTICATED + 1].map(|()| TcpStream::connect(address).unwrap());
             TcpStream::connect(address).unwrap().write_all(&[0xff; 1000]).unwrap();
-            assert!(door("token", &other_keys).dialler()(address, &"misled".into()).is_err());
-            let stranger = door("guess", &keys).dialler()(address, &"stranger".into());
-            assert!(stranger.and_then(|mut stream| stream.read_exact(&mut [0])).is_err());
-            door("token", &keys).dialler()(address, &"friend".into()).unwrap()
+            assert!(endpoint("token", &other_keys).dialler()(address, &"misled".into()).is_err());
+            let wrong_token = endpoint("guess", &keys).dialler()(address, &"stranger".into());
+            assert!(wrong_token.and_then(|mut stream| stream.read_exact(&mut [0])).is_err());
+            endpoint("token", &keys).dialler()(address, &"friend".into()).unwrap()
         });
 
-        let (first, _) = host.answer(Instant::now() + Duration::from_secs(300)).unwrap();
+        let (first, _) = leader.accept(Instant::now() + Duration::from_secs(300)).unwrap();
 
         assert_eq!(first, "friend");
         callers.join().unwrap();

@@ -1,17 +1,17 @@
 //! How a server tells that its disk is older than it should be, when there is no quorum to ask.
 //!
 //! Twice a second a server writes down how far its etcd log has come: its *mark*. It tells the
-//! others only after that, and they write it down too. A server whose own mark is below the one
+//! others only after that, and they write it down too. A server whose own high-water mark is below the one
 //! that another has for it has lost part of its disk's history. The one server that knows this
 //! may be any of them, so all must answer.
 
 use std::collections::BTreeMap;
 
-use crate::api::Standing;
+use crate::api::PeerStatus;
 use crate::config::server_name;
 
 /// By server index.
-pub(super) type Marks = BTreeMap<usize, u64>;
+pub(super) type HighWaterMarks = BTreeMap<usize, u64>;
 
 /// What a server may do with its disk when the others have no quorum without it.
 #[derive(Debug, PartialEq, Eq)]
@@ -30,16 +30,17 @@ pub(super) fn judge(
     index: usize,
     own: Option<u64>,
     is_trusted: bool,
-    others: &[Option<Standing>],
+    others: &[Option<PeerStatus>],
 ) -> Verdict {
-    let marks = others.iter().flatten().filter_map(|other| other.marks.get(&index));
-    let witnessed = marks.copied().max().unwrap_or(0);
+    let high_water_marks =
+        others.iter().flatten().filter_map(|other| other.high_water_marks.get(&index));
+    let highest_reported = high_water_marks.copied().max().unwrap_or(0);
     let answered = others.iter().flatten().count();
     let indices = (0..).filter(|&other| other != index).zip(others);
     let silent = indices.filter(|(_, other)| other.is_none()).map(|(other, _)| server_name(other));
     let silent = Vec::from_iter(silent).join(" and ");
     match own {
-        _ if own.unwrap_or(0) < witnessed => Verdict::Wait(
+        _ if own.unwrap_or(0) < highest_reported => Verdict::Wait(
             "this disk is empty or old, so the other servers must have a quorum".into(),
         ),
         None if silent.is_empty() => Verdict::Found,
@@ -56,27 +57,38 @@ pub(super) fn judge(
 }
 
 /// Whether a server's disk is known to be old, given every server's standing by index.
-pub(super) fn is_exposed(index: usize, all: &[Standing]) -> bool {
-    let mark = |standing: &Standing| standing.marks.get(&index).copied().unwrap_or(0);
-    all.iter().any(|witness| mark(witness) > mark(&all[index]))
+pub(super) fn is_known_stale(index: usize, all: &[PeerStatus]) -> bool {
+    let high_water_mark =
+        |peer_status: &PeerStatus| peer_status.high_water_marks.get(&index).copied().unwrap_or(0);
+    all.iter().any(|peer| high_water_mark(peer) > high_water_mark(&all[index]))
 }
 
-/// Takes in what another server has witnessed. A server's own mark comes only from its own log.
-pub(super) fn merge(marks: &mut Marks, own_index: usize, theirs: &Marks) {
-    theirs.iter().filter(|(index, _)| **index != own_index).for_each(|(&i, &m)| raise(marks, i, m));
+/// Takes in what another server has witnessed. A server's own high-water mark comes only from its own log.
+pub(super) fn merge(
+    high_water_marks: &mut HighWaterMarks,
+    own_index: usize,
+    theirs: &HighWaterMarks,
+) {
+    theirs
+        .iter()
+        .filter(|(index, _)| **index != own_index)
+        .for_each(|(&i, &m)| raise(high_water_marks, i, m));
 }
 
-pub(super) fn raise(marks: &mut Marks, index: usize, mark: u64) {
-    let known = marks.entry(index).or_default();
-    *known = mark.max(*known);
+pub(super) fn raise(high_water_marks: &mut HighWaterMarks, index: usize, high_water_mark: u64) {
+    let known = high_water_marks.entry(index).or_default();
+    *known = high_water_mark.max(*known);
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn has_seen(mark: u64) -> Option<Standing> {
-        Some(Standing { marks: [(0, mark)].into(), ..Standing::default() })
+    fn has_seen(high_water_mark: u64) -> Option<PeerStatus> {
+        Some(PeerStatus {
+            high_water_marks: [(0, high_water_mark)].into(),
+            ..PeerStatus::default()
+        })
     }
 
     #[test]
