@@ -14,7 +14,8 @@ pub struct ProgressDisplay(Arc<Mutex<Option<Layout>>>);
 enum Layout {
     /// Holds the bars of the runs under way, by their ids.
     BarPerRun(Bars, HashMap<usize, Bar>),
-    OneBar(BatchBar),
+    /// The bar is made at the first report, so that its estimate leaves out the time spent planning.
+    OneBar(Option<BatchBar>),
 }
 
 impl ProgressDisplay {
@@ -25,7 +26,7 @@ impl ProgressDisplay {
 
     /// One bar for all the runs.
     pub fn one_bar() -> Self {
-        Self::with(Layout::OneBar(BatchBar::new()))
+        Self::with(Layout::OneBar(None))
     }
 
     fn with(layout: Layout) -> Self {
@@ -55,7 +56,7 @@ impl Layout {
     fn show(&mut self, progress: &Progress<'_>) {
         match (self, progress.run) {
             (Self::OneBar(_), Some(RunProgress { stage: RunStage::Running(_), .. })) => {}
-            (Self::OneBar(bar), _) => bar.show(progress.counts),
+            (Self::OneBar(bar), _) => bar.get_or_insert_with(BatchBar::new).show(progress.counts),
             (Self::BarPerRun(..), None) => {}
             (Self::BarPerRun(bars, by_id), Some(run)) => match run.stage {
                 RunStage::Started => {
