@@ -108,7 +108,8 @@ fn no_xon_is_sent_until_the_credit_has_come_back_or_is_lost_with_its_link() {
 fn a_paused_port_sends_what_its_credit_allows_and_then_returns_it() {
     let mut switch = NodeHarness::switch(|_| {});
     switch.receive(2, pause()).at(1).receive_data(5, 0, 2).at(100).receive(2, credit(2)).at(200);
-    assert_eq!(switch.sent_summary(2), "100 data#0, 101 data#1, 102 return(0)");
+    // A port that is served by credit also probes, because it may be part of a cycle.
+    assert_eq!(switch.sent_summary(2), "100 data#0, 101 probe[4], 101 data#1, 102 return(0)");
     let ended = switch.recorded(|it| matches!(it, Event::PauseEnded { .. }).then_some(()));
     assert_eq!(ended, [(100, ())]);
 }
