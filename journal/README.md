@@ -64,5 +64,6 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Did senders back off in time? One answer for each incast](060-back-offs-for-each-incast.md)
 - [PowerTCP: the first ACK, and a record that its authors never initialise](061-powertcp-first-ack.md)
 - [`credit` is our own, and the study that recommended it is withdrawn](062-credit-is-our-own.md)
+- [Taking the inboxes out of the model: more instructions, and no more time](063-inboxes-outside-the-model.md)
 - [The model does not know about the live fabric](064-model-without-the-live-fabric.md)
 - [Renaming settings without breaking a scenario: aliases are resolved in each layer](066-aliases-for-settings.md)
