@@ -1,8 +1,9 @@
 //! A team's cluster. See `docs/cluster.md`.
 //!
 //! A [`server`] has an etcd member, a store of files named by their checksums, and the [`api`]. All
-//! that must be agreed on is in etcd, as the ledger; this crate has no consensus, membership or
-//! failure detector of its own. A [`worker`] pulls runs and keeps nothing. A [`Client`] asks
+//! that must be agreed on is in etcd, as the ledger. etcd provides consensus and the leases that
+//! detect failures. This crate manages etcd's membership, and decides whether a restarted member
+//! may vote with its own log. A [`worker`] pulls runs and keeps nothing. A [`Client`] asks
 //! whichever server answers, and [`Remote`] makes it a [`fabric_study::Runner`].
 //!
 //! | Part | Holds |

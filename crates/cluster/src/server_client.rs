@@ -1,4 +1,4 @@
-//! Requests to one server.
+//! The HTTP client for one server. [`crate::Client`] has one for each, and fails over between them.
 
 use std::path::Path;
 use std::sync::Arc;

@@ -95,7 +95,7 @@ impl Store {
         if !path.exists() {
             return Err(Kind::MissingFile.because(format!("file {} has gone", hash.short())));
         }
-        sync(path.parent().expect("a file is on a shelf"))
+        sync(path.parent().expect("a file is in a subdirectory"))
     }
 
     /// Reads it through.

@@ -1,5 +1,5 @@
-//! The callers on one port who have yet to show the token. Each holds a descriptor and some memory,
-//! so there is room for only so many.
+//! A limit on the connections to one port that have not yet authenticated. Each of them holds a
+//! file descriptor and some memory, so without a limit anyone could exhaust both.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
@@ -13,18 +13,19 @@ pub(crate) struct UnauthenticatedConnections(Arc<Mutex<Table>>);
 
 struct Table {
     capacity: usize,
-    /// In the order in which they came.
+    /// Each connection's source address and the means to close it, oldest first.
     connections: BTreeMap<u64, (IpAddr, Close)>,
     last_id: u64,
 }
 
 type Close = Box<dyn FnOnce() + Send>;
 
-/// A caller's place among them. It is dropped when the caller leaves, or turns out to be a friend.
+/// One connection's entry in the table. Drop it when the connection closes or authenticates.
 pub(crate) struct ConnectionSlot(UnauthenticatedConnections, u64);
 
 impl UnauthenticatedConnections {
-    /// With room for `limit`, or fewer if that would take much of what this process may open.
+    /// Allows `limit` connections, or a quarter of the process's limit on open files if that is
+    /// less.
     pub fn with_limit(limit: usize) -> Self {
         let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
         let table =
@@ -32,8 +33,9 @@ impl UnauthenticatedConnections {
         Self(Arc::new(Mutex::new(table)))
     }
 
-    /// A newcomer always gets in, since it may be a friend. If that makes one too many, it is the
-    /// oldest from the address that has the most, so a flood pushes out only its own.
+    /// Registers a new connection. It is always admitted, because it may have the token. If that
+    /// exceeds the limit, the oldest connection from the address that has the most is closed, so a
+    /// flood evicts only its own connections.
     pub fn admit(&self, from: IpAddr, close: impl FnOnce() + Send + 'static) -> ConnectionSlot {
         let table = &mut *self.table();
         table.last_id += 1;

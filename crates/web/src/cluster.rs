@@ -139,7 +139,7 @@ impl Source for Cluster {
         Ok(self.call(&ListSweeps { limit: usize::MAX })?.into_iter().map(entry).collect())
     }
 
-    fn tally(&self, sweep: &SweepEntry) -> Result<Option<StateCounts>> {
+    fn count_states(&self, sweep: &SweepEntry) -> Result<Option<StateCounts>> {
         if sweep.total > MAX_RUNS_TO_COUNT {
             return Ok(None);
         }

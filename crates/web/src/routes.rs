@@ -81,7 +81,7 @@ fn sweeps(source: &dyn Source, query: &Query) -> Result<Content> {
 fn sweep(source: &dyn Source, query: &Query) -> Result<Content> {
     let is_wanted = |sweep: &SweepEntry| Some(&sweep.id) == query.sweep.as_ref();
     let sweep = source.sweeps()?.into_iter().find(is_wanted).ok_or(Error::NotFound("sweep"))?;
-    Ok(pages::sweep(query, &sweep, &source.tally(&sweep)?, &source.runs(query)?))
+    Ok(pages::sweep(query, &sweep, &source.count_states(&sweep)?, &source.runs(query)?))
 }
 
 async fn report(State(site): State<Arc<Site>>, Parsed(query): Parsed<Query>) -> Response {

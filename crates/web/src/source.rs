@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 /// The rows of one page.
 pub const PAGE: usize = 50;
 
-/// Somewhere that keeps runs. Its methods may block. Ids come from strangers, and mean nothing
+/// Somewhere that keeps runs. Its methods may block. Ids come from the network, and mean nothing
 /// unless it gave them out itself.
 pub trait Source: Send + Sync + 'static {
     /// What heads every page.
@@ -31,7 +31,7 @@ pub trait Source: Send + Sync + 'static {
     /// Every sweep, in no order.
     fn sweeps(&self) -> Result<Vec<SweepEntry>>;
     /// How many of a sweep's runs are in each state, unless they are too many to count.
-    fn tally(&self, sweep: &SweepEntry) -> Result<Option<StateCounts>>;
+    fn count_states(&self, sweep: &SweepEntry) -> Result<Option<StateCounts>>;
     /// A sweep's report, as HTML.
     fn sweep_report(&self, id: &str) -> Result<String>;
 }
@@ -112,7 +112,7 @@ pub struct RunEntry {
     pub durability: Option<Durability>,
 }
 
-/// How safe a result is.
+/// Whether a result is saved, and on how many machines.
 #[derive(Clone, Copy)]
 pub struct Durability {
     pub is_saved: bool,
@@ -151,6 +151,7 @@ pub struct SweepEntry {
     pub has_report: bool,
 }
 
+/// Whether a sweep has runs left, and if not, why.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum SweepState {
     UnderWay,

@@ -59,7 +59,7 @@ fn diagnosis_in_every_placement(rate: &str) -> String {
     };
     let on_machines = |_: &Path| {
         let (near, far) = UnixStream::pair().unwrap();
-        // The guest ends when the leader hangs up.
+        // The follower ends when the leader hangs up.
         std::thread::spawn(|| fabric_engine::serve_as_follower(&Mesh::new(1, vec![link(far)])?));
         Placement::Machines(Mesh::new(0, vec![link(near)]).unwrap())
     };

@@ -34,7 +34,8 @@ pub(crate) const OWN_FILES: &str = "/api/peer/files";
 
 /// For requests that touch only the ledger.
 const SHORT_DEADLINE: Duration = Duration::from_secs(20);
-/// For requests that copy files. A server that stops is noticed long before: see `ServerClient::with_health_checks`.
+/// For requests that copy files. A server that stops is noticed long before: see
+/// `ServerClient::with_health_checks`.
 pub(crate) const LONG_DEADLINE: Duration = Duration::from_secs(3600);
 
 /// A request. Making one twice does no harm, so a caller that gets no answer asks another server.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Hash;
 
-/// Have a good, durable copy of each of these files.
+/// Asks a server to hold an intact, fsynced copy of each of these files.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct StoreCopies {
     pub files: BTreeSet<Hash>,
@@ -14,6 +14,7 @@ pub(crate) struct StoreCopies {
     pub source: usize,
 }
 
+/// The answer to [`StoreCopies`]: the machine that now holds the copies.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CopyLocation {
     pub machine: String,
@@ -29,10 +30,12 @@ pub(crate) struct CollectGarbage {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetPeerStatus {}
 
+/// What a server tells the other servers about its etcd member.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct PeerStatus {
     /// Its etcd, if that is running.
     pub etcd_pid: Option<u32>,
+    /// Whether its member is etcd's Raft leader.
     pub is_leader: bool,
     /// Why it has not started etcd.
     pub waiting_because: Option<String>,

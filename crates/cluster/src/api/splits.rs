@@ -13,10 +13,10 @@ use crate::{AttemptId, Hash};
 /// The most workers that can join the one that takes a run. Each is connected to every other.
 pub const MAX_FOLLOWERS: usize = 63;
 
-/// How a job is to be run. It changes no result, so it is no part of the job's key.
+/// How a job is to be run. These options change no result, so they are not part of the job's key.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobOptions {
-    /// How many more workers should share it with the one that takes it.
+    /// How many workers should join the leader. With 0, the run is not split.
     #[serde(rename = "guests")]
     pub followers: usize,
     /// The wall time between checkpoints, whatever they cost.
@@ -30,7 +30,7 @@ pub enum Role {
     First,
     /// Others have tried or are trying, and may have left checkpoints.
     Successor,
-    /// It runs some of the nodes of another worker's attempt.
+    /// The worker simulates some of the nodes of a split run that another worker leads.
     #[serde(rename = "Guest")]
     Follower(Invitation),
 }
@@ -50,7 +50,7 @@ impl std::fmt::Debug for Invitation {
     }
 }
 
-/// A split run that is gathering its workers. A cluster has one at a time.
+/// A split run whose leader is waiting for followers. A cluster has at most one at a time.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Rendezvous {
     /// The leader's attempt.

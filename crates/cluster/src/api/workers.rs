@@ -10,7 +10,7 @@ use crate::{AttemptId, Cause, RunResult, WorkerId};
 pub struct WorkerStatus {
     /// What people call it.
     pub name: String,
-    /// A run is repeated only on another machine.
+    /// Its machine. A backup attempt goes only to a machine that has no attempt at the run.
     pub machine: String,
     /// Its process.
     pub pid: u32,

@@ -17,7 +17,7 @@ use crate::server_client::ServerClient;
 
 /// Work resumes within 15 s of a fault, so a cluster that is silent for longer needs a person.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
-/// Shorter troubles are not worth a word.
+/// A warning is logged once a call has been failing for this long.
 const WARN_AFTER: Duration = Duration::from_secs(5);
 
 /// A cluster's client. Clones share their connections, and their choice of server.
@@ -43,7 +43,7 @@ impl Client {
         })
     }
 
-    /// One that goes on trying for this long. It always tries every server once.
+    /// Returns a client that retries for this long. It always tries every server at least once.
     pub fn with_retry_timeout(&self, retry_timeout: Duration) -> Self {
         Self { retry_timeout, ..self.clone() }
     }
@@ -86,7 +86,7 @@ impl Client {
 }
 
 fn combine_errors(errors: &[Error]) -> Error {
-    let full = errors.iter().find(|last_error| last_error.kind == Kind::DiskFull).cloned();
-    let each: Vec<_> = errors.iter().map(|last_error| &*last_error.message).collect();
+    let full = errors.iter().find(|error| error.kind == Kind::DiskFull).cloned();
+    let each: Vec<_> = errors.iter().map(|error| &*error.message).collect();
     full.unwrap_or(Kind::Unavailable.because(format!("no server can answer: {}", each.join("; "))))
 }

@@ -25,7 +25,7 @@ use crate::{AttemptId, ClusterFile};
 /// The name in every attempt's certificate. The key is what counts.
 const NAME: &str = "fabric-bench-worker";
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
-/// Each ties up a thread.
+/// The limit on handshakes in progress, each of which occupies a thread.
 const MAX_UNAUTHENTICATED: usize = 256;
 
 pub(super) type OutgoingStream = StreamOwned<ClientConnection, TcpStream>;
@@ -211,14 +211,14 @@ mod tests {
                 [(); MAX_UNAUTHENTICATED + 1].map(|()| TcpStream::connect(address).unwrap());
             TcpStream::connect(address).unwrap().write_all(&[0xff; 1000]).unwrap();
             assert!(endpoint("token", &other_keys).dialler()(address, &"misled".into()).is_err());
-            let wrong_token = endpoint("guess", &keys).dialler()(address, &"stranger".into());
+            let wrong_token = endpoint("guess", &keys).dialler()(address, &"wrong token".into());
             assert!(wrong_token.and_then(|mut stream| stream.read_exact(&mut [0])).is_err());
-            endpoint("token", &keys).dialler()(address, &"friend".into()).unwrap()
+            endpoint("token", &keys).dialler()(address, &"right token".into()).unwrap()
         });
 
         let (first, _) = leader.accept(Instant::now() + Duration::from_secs(300)).unwrap();
 
-        assert_eq!(first, "friend");
+        assert_eq!(first, "right token");
         callers.join().unwrap();
     }
 }

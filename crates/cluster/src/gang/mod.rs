@@ -1,8 +1,9 @@
-//! The workers that share one attempt at a run: a leader, whose attempt it is, and its followers.
+//! Gang scheduling: connects the workers that share one attempt at a split run. The worker that
+//! owns the attempt is the leader, and the others are its followers.
 //!
-//! The leader has the servers send it followers, tells those that came who the others are, and then all
-//! call each other. It waits only so long, and starts with whoever has come, because every
-//! placement gives the same result. So nothing here can deadlock.
+//! The leader has the servers send it followers, and tells those that arrive who the others are.
+//! Then every pair connects. Every placement gives the same result, so the leader waits only for a
+//! limited time and starts with whoever has arrived. The rendezvous therefore cannot deadlock.
 
 mod endpoint;
 
@@ -41,14 +42,15 @@ struct Member {
 
 #[derive(Serialize, Deserialize)]
 enum Hello {
-    /// A follower asks the leader for a place. It is answered with its number and every [`Member`].
+    /// A follower asks to join. The leader answers with the follower's rank and every [`Member`].
     Joining(Member),
-    /// The member with this number will send its share of the run on this connection.
+    /// The member of this rank will send its messages on this connection.
     Sending(usize),
 }
 
 impl Gang<'_> {
-    /// Gathers up to `followers` followers.
+    /// Leads the attempt: waits for at most `followers` workers, and connects them all to each
+    /// other.
     pub fn lead(&self, followers: usize, role: &Role) -> io::Result<Mesh> {
         let keys = endpoint::make_keys()?;
         let endpoint = Endpoint::open(self.cluster, self.attempt, &keys)?;
@@ -65,7 +67,7 @@ impl Gang<'_> {
         connect(&endpoint, 0, &members)
     }
 
-    /// It fails if the leader has no use for another follower.
+    /// Joins a leader's attempt. This fails if the leader needs no more followers.
     pub fn join(&self, invitation: &Invitation) -> io::Result<Mesh> {
         let endpoint = Endpoint::open(self.cluster, self.attempt, &invitation.keys)?;
         let mut leader =

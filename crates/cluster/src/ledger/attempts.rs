@@ -35,8 +35,8 @@ impl Ledger {
         self.etcd.get(keys::job(run)).await?.map(|job| job.parse()).transpose()
     }
 
-    /// Opens an attempt, if the run may have one `open_attempt_count` exactly so many others. A split run
-    /// opens a rendezvous with it, and is never repeated.
+    /// Opens an attempt, provided that the run has exactly `open_attempt_count` others open. A
+    /// split run opens its rendezvous in the same transaction, and never has a backup attempt.
     pub async fn begin(
         &self,
         id: AttemptId,
@@ -70,8 +70,8 @@ impl Ledger {
     pub async fn note_progress(&self, id: AttemptId) -> Result<()> {
         self.change(&[id.run], &[], |records, _| {
             let record = records[0].as_mut().filter(|it| it.open_attempts().first() == Some(&id));
-            let record =
-                record.ok_or(Kind::Gone.because("the attempt has ended, or is a repeat"))?;
+            let record = record
+                .ok_or(Kind::Gone.because("the attempt has ended, or is a backup attempt"))?;
             record.attempts_forgiven = record.attempts.iter().take_while(|it| it.id != id).count();
             Ok(())
         })

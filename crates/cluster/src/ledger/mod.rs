@@ -34,7 +34,7 @@ pub(crate) struct Ledger {
     worker_permits: Semaphore,
 }
 
-/// As much of a pending run as it takes to hand it out.
+/// The part of a pending run's record that a server needs in order to hand the run out.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct PendingRun {
     pub wanted_by: Vec<SweepRequest>,
@@ -130,8 +130,9 @@ impl Ledger {
         uses.entries.iter().map(|entry| entry.key_part(1)).collect()
     }
 
-    /// Those of `files` that nothing uses. No commit that has already made its copies can come to
-    /// use them after this.
+    /// Returns those of `files` that nothing uses. It first advances [`keys::GC_REVISION`], which
+    /// fails every commit that made its copies earlier, so that none can come to use a file that is
+    /// then removed.
     pub async fn begin_garbage_collection(&self, files: &BTreeSet<Hash>) -> Result<Vec<Hash>> {
         self.etcd.apply(&[Op::put(keys::GC_REVISION.into(), &())]).await?;
         let ranges = files.iter().map(|&file| Range::under(&keys::uses(file)).at_most(1));

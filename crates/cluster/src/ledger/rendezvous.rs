@@ -1,5 +1,5 @@
-//! The one split run that is gathering workers. Its key has a lease of its own, so a leader that
-//! dies or hangs meanwhile holds nobody up for long.
+//! The rendezvous of the one split run that is waiting for followers. Its key has a lease of its
+//! own, so a leader that dies or hangs meanwhile blocks the queue only until that lease expires.
 
 use super::{Fence, LEASE, Ledger, keys};
 use crate::AttemptId;

@@ -1,4 +1,4 @@
-//! One connection, from its first byte to its last.
+//! One HTTP connection: the TLS handshake, authentication of each request, and a lingering close.
 
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
@@ -23,7 +23,8 @@ use super::token::{Token, unauthorized};
 use crate::api::{MAX_FILE_BYTES, MAX_REQUEST_BYTES};
 use crate::unauthenticated::{ConnectionSlot, UnauthenticatedConnections};
 
-/// Longer than our own clients keep a spare connection that they have never used.
+/// A connection that has not authenticated within this time is closed. It is longer than our own
+/// clients keep an unused connection in their pool.
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// A request's headers must fit in this.
 const BUFFER_BYTES: usize = 64 << 10;
@@ -40,7 +41,8 @@ pub(super) struct ListenerState {
 
 struct Connection {
     state: Arc<ListenerState>,
-    /// Until it has shown the token.
+    /// This connection's slot among the unauthenticated ones, which is freed by its first valid
+    /// token.
     slot: Mutex<Option<ConnectionSlot>>,
 }
 

@@ -1,4 +1,5 @@
-//! The way in to a server, and to `serve`: TLS, and the token on every request.
+//! The HTTP listener of a cluster's server and of `serve`. It terminates TLS, and checks the token
+//! on every request before any route sees it.
 
 mod connection;
 mod token;
@@ -17,18 +18,19 @@ use crate::unauthenticated::UnauthenticatedConnections;
 use connection::ListenerState;
 use token::Token;
 
-/// Enough for a thousand workers that all come back at once.
+/// The limit on connections that have not yet authenticated. It is high enough for a thousand
+/// workers that all reconnect at once.
 const MAX_UNAUTHENTICATED: usize = 1024;
 /// A listener that fails is most likely out of descriptors, and some will be freed.
 const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
-/// Where requests come in, and who may make them.
+/// A listening socket, with the token and the certificate that protect it.
 pub struct HttpListener {
     /// A socket that is listening.
     pub listener: TcpListener,
     /// What every request must give.
     pub token: String,
-    /// Only loopback may do without.
+    /// The certificate for TLS. Only a listener on loopback may do without one.
     pub tls: Option<KeyPair>,
 }
 

@@ -26,8 +26,8 @@ impl Token {
 
 /// All that an unauthenticated caller is ever told.
 pub(super) fn unauthorized() -> Response {
-    let unauthorized = Kind::Unauthorized.because("the token is not this cluster's");
-    ([(header::WWW_AUTHENTICATE, "Basic realm=\"fabric-bench\"")], unauthorized).into_response()
+    let error = Kind::Unauthorized.because("the token is not this cluster's");
+    ([(header::WWW_AUTHENTICATE, "Basic realm=\"fabric-bench\"")], error).into_response()
 }
 
 /// A bearer token or, for browsers, the password of any user.

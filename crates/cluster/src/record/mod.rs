@@ -13,7 +13,7 @@ use crate::error::{Kind, Result};
 /// A run is given up on after this many crashes.
 const MAX_CRASHES: usize = 3;
 /// Or after this many crashes and lost workers. Most workers are lost through no fault of the run.
-/// A worker that is unfit counts as lost once, however often it takes the run.
+/// A worker with a fault of its own counts as lost once, however often it takes the run.
 const MAX_CRASHES_AND_LOSSES: usize = 6;
 /// A run that is too large for the disks of a few workers must not be tried for ever.
 const MAX_WORKER_FAULTS: usize = 50;
@@ -46,7 +46,8 @@ pub struct RunRecord {
     pub wanted_by: Vec<SweepRequest>,
     /// Every time that a worker took it.
     pub attempts: Vec<Attempt>,
-    /// How many of those no longer count against it: it has since been asked for again, or got further.
+    /// How many of those no longer count against it: it has since been asked for again, or got
+    /// further.
     pub attempts_forgiven: usize,
     /// Set once, by the commit.
     pub result: Option<RunResult>,
@@ -70,7 +71,7 @@ pub enum State {
     Cancelled,
 }
 
-/// A sweep's place in the queue for a run.
+/// A sweep's request for a run, which gives the run a position in that sweep's queue.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct SweepRequest {
     /// The sweep.
@@ -226,8 +227,9 @@ impl RunRecord {
         }
     }
 
-    /// Whether an attempt may begin `open_attempt_count` so many others. A hopeless run is given up only when its
-    /// last attempt ends, so backup attempts at it could otherwise take down one worker after another for ever.
+    /// Whether an attempt may begin while exactly `open_attempt_count` others are open. A run that
+    /// is over its limit of failures is given up only when its last attempt ends, so backup
+    /// attempts could otherwise take down one worker after another for ever.
     pub(crate) fn may_begin(&self, open_attempt_count: usize) -> bool {
         self.state.is_pending()
             && self.open_attempts().len() == open_attempt_count
@@ -257,7 +259,8 @@ impl RunRecord {
         }
     }
 
-    /// How many attempts count against it, if that is too many.
+    /// Returns the number of failed attempts that count against the run, if a limit has been
+    /// reached.
     fn failures_if_over_limit(&self) -> Option<usize> {
         let counted = &self.attempts[self.attempts_forgiven..];
         let count = |cause| counted.iter().filter(|it| it.cause() == Some(cause)).count();

@@ -49,12 +49,12 @@ fn a_run_that_takes_its_workers_with_it_is_given_up_on_at_the_sixth() {
 }
 
 #[test]
-fn repeats_do_not_keep_a_run_alive_that_has_lost_six_workers() {
+fn backup_attempts_do_not_keep_a_run_alive_that_has_lost_six_workers() {
     let mut record = queued();
     let mut doomed = begin(&mut record);
     while record.may_begin(1) && record.attempts.len() < 100 {
-        let repeat = begin(&mut record);
-        record.interrupt(std::mem::replace(&mut doomed, repeat), Cause::Lost, "it went");
+        let backup = begin(&mut record);
+        record.interrupt(std::mem::replace(&mut doomed, backup), Cause::Lost, "it went");
     }
     assert_eq!((record.attempts.len(), record.state), (7, State::Running));
 

@@ -60,7 +60,7 @@ impl Server {
     }
 
     /// As [`Self::replicate`], for files that the caller can send. It need not wait to hear whether a
-    /// server that is unwell has them.
+    /// server that is unhealthy has them.
     pub(super) async fn replicate_or_request_upload(
         &self,
         files: BTreeSet<Hash>,
@@ -153,7 +153,8 @@ impl Server {
         Ok(())
     }
 
-    /// Sees to it that the copy here is intact, and says whether it had to be made.
+    /// Makes sure that this server has an intact copy of `file`, and returns whether it had to
+    /// fetch one.
     pub(super) async fn ensure_local_copy(&self, file: Hash, source: usize) -> Result<bool> {
         let store = self.store.clone();
         if run_blocking(move || Ok(store.is_intact(file))).await? {

@@ -17,16 +17,18 @@ use crate::{AttemptId, Cause, Hash, WorkerId};
 
 const LONG_POLL: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// A run is repeated only once it has taken this long, and by at most two more workers.
+/// An idle worker may start a backup attempt (speculative execution) at a run that is under way
+/// elsewhere, but only once the run has taken this long.
 const BACKUP_ATTEMPT_AFTER: Duration = Duration::from_secs(3);
+/// The first attempt at a run, and at most two backup attempts.
 const MAX_OPEN_ATTEMPTS: usize = 3;
 /// Machines differ threefold, so nobody can overtake a run that is this many tenths done.
 const TOO_FAR_TO_OVERTAKE: u8 = 7;
-/// Backup attempts give way once new runs have waited this long for a worker.
+/// Backup attempts are pre-empted once new runs have waited this long for a worker.
 const PREEMPT_BACKUPS_AFTER: Duration = Duration::from_secs(1);
 const MAX_REASON_CHARS: usize = 2_000;
 const MAX_THREADS: usize = 4096;
-/// It may hold a path.
+/// The limit on a worker's reason for taking no runs, which may quote a path.
 const MAX_TROUBLE_BYTES: usize = 8 << 10;
 
 impl Server {
@@ -168,7 +170,11 @@ impl Server {
 /// two attempts for each thread.
 fn check_report(attempts: &[(AttemptId, u8)], trouble: Option<&str>) -> Result<()> {
     check_limit("attempts", attempts.len(), 2 * MAX_THREADS)?;
-    check_limit("bytes in a complaint", trouble.map_or(0, str::len), MAX_TROUBLE_BYTES)
+    check_limit(
+        "bytes in a reason for taking no runs",
+        trouble.map_or(0, str::len),
+        MAX_TROUBLE_BYTES,
+    )
 }
 
 impl Mirror {
@@ -223,7 +229,7 @@ impl Mirror {
         let to_release = given.iter().filter_map(|&id| match held.contains(&id) {
             false if id.claim < next_claim => Some((id, "its worker never heard of it")),
             true if has_backlog && self.queue.is_backup_attempt(id) => {
-                Some((id, "a repeat gave way"))
+                Some((id, "a backup attempt was pre-empted by new work"))
             }
             _ => None,
         });

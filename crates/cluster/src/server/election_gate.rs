@@ -1,9 +1,10 @@
-//! Who may vote first, when there is no quorum and [marks](super::high_water_marks) show no fault in a disk.
+//! Who may vote first, when there is no quorum and [high-water marks](super::high_water_marks) show
+//! no fault in a disk.
 //!
-//! High-water marks lag, so a disk that has lost only its last moments looks like one that was slow to get
-//! them. Either way its log is *behind* the longest, and a member votes for no log that is behind
-//! its own. So fewer than a majority of those that are behind may start. Whoever is elected then
-//! has the longest log, and the rest rejoin.
+//! High-water marks lag, so a disk that has lost only its last moments looks like one that was slow
+//! to get them. Either way its log is *behind* the longest, and a member votes for no log that is
+//! behind its own. So fewer than a majority of those that are behind may start. Whoever is elected
+//! then has the longest log, and the rest rejoin.
 
 use std::cmp::Reverse;
 

@@ -1,9 +1,9 @@
-//! How a server tells that its disk is older than it should be, when there is no quorum to ask.
+//! Detects that a server's disk was rolled back, when there is no quorum to ask.
 //!
-//! Twice a second a server writes down how far its etcd log has come: its *mark*. It tells the
-//! others only after that, and they write it down too. A server whose own high-water mark is below the one
-//! that another has for it has lost part of its disk's history. The one server that knows this
-//! may be any of them, so all must answer.
+//! Twice a second, a server saves the index that its etcd log has reached: its high-water mark.
+//! Only then does it tell the other servers, which save it too. A server whose own high-water mark
+//! is below the one that a peer holds for it has lost part of its disk's history. Any peer may be
+//! the only one that knows this, so all of them must answer.
 
 use std::collections::BTreeMap;
 
@@ -19,13 +19,14 @@ pub(super) enum Verdict {
     /// Vote with the log that it has.
     Resume,
     /// It has never been a member: start as one of the first.
-    Found,
+    Bootstrap,
     /// Neither is safe, for this reason.
     Wait(String),
 }
 
-/// `own` is the mark on a disk that has a log. `others` has `None` for each server that is silent.
-/// A disk that `is_trusted` is known by other means not to be old, and needs only a majority.
+/// `own` is the high-water mark on a disk that has a log. `others` has `None` for each server that
+/// is silent. A disk that `is_trusted` is known by other means not to be old, and needs only a
+/// majority.
 pub(super) fn judge(
     index: usize,
     own: Option<u64>,
@@ -43,7 +44,7 @@ pub(super) fn judge(
         _ if own.unwrap_or(0) < highest_reported => Verdict::Wait(
             "this disk is empty or old, so the other servers must have a quorum".into(),
         ),
-        None if silent.is_empty() => Verdict::Found,
+        None if silent.is_empty() => Verdict::Bootstrap,
         None => Verdict::Wait("a new cluster needs all of its servers once".into()),
         Some(_) if silent.is_empty() || is_trusted && 2 * answered >= others.len() => {
             Verdict::Resume
@@ -56,14 +57,15 @@ pub(super) fn judge(
     }
 }
 
-/// Whether a server's disk is known to be old, given every server's standing by index.
+/// Whether some peer has seen server `index` further on than its own disk says. `all` has every
+/// server's status, by index.
 pub(super) fn is_known_stale(index: usize, all: &[PeerStatus]) -> bool {
     let high_water_mark =
         |peer_status: &PeerStatus| peer_status.high_water_marks.get(&index).copied().unwrap_or(0);
     all.iter().any(|peer| high_water_mark(peer) > high_water_mark(&all[index]))
 }
 
-/// Takes in what another server has witnessed. A server's own high-water mark comes only from its own log.
+/// Merges the high-water marks that a peer reports. A server's own comes only from its own log.
 pub(super) fn merge(
     high_water_marks: &mut HighWaterMarks,
     own_index: usize,

@@ -4,7 +4,7 @@
 //! restored cannot tell that it has. So whenever the others have a quorum, a member that starts
 //! does not trust its log at all: it is removed, added as a learner, and promoted once it has
 //! caught up. Only when they have none does it vote with its own log, and then every server's
-//! [`high_water_marks`] must agree, and it must have [`election_gate`].
+//! [`high_water_marks`] must agree, and the [`election_gate`] must let it vote.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -146,7 +146,7 @@ impl Member {
             let could_elect = 2 * running > self.server_clients.len();
             could_elect_since = could_elect.then(|| could_elect_since.unwrap_or(Instant::now()));
             let is_electing = could_elect_since.is_some_and(|at| at.elapsed() < TIME_TO_ELECT);
-            if verdict == Verdict::Found && is_first_try {
+            if verdict == Verdict::Bootstrap && is_first_try {
                 return self.with_first_members();
             }
             let why = match (self.quorum_of_others().await, verdict) {

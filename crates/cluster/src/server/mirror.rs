@@ -20,7 +20,8 @@ use crate::etcd::{Entry, Op, Range};
 use crate::ledger::{GcRevision, LEASE, keys};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
-/// A server that has not seen its own heartbeat come back for this long sends its callers elsewhere.
+/// A server writes a heartbeat to etcd, and sees it again through its own watch. If it has seen
+/// none for this long, it sends its callers to another server.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 

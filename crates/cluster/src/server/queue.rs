@@ -30,7 +30,7 @@ struct Entry {
     is_taken: bool,
 }
 
-/// One sweep's share of the queue.
+/// The pending runs of one sweep. Workers are shared fairly between these queues.
 #[derive(Default)]
 struct SweepQueue {
     owner: String,
@@ -56,8 +56,9 @@ impl Queue {
         );
     }
 
-    /// The next run that `is_eligible`, for server `index` of `count`. The owner with the fewest runs under
-    /// way goes first, and then likewise among that owner's sweeps. Ties go to whoever has waited longest.
+    /// The next run that `is_eligible`, for server `index` of `count`. The owner with the fewest
+    /// runs under way goes first, and then likewise among that owner's sweeps. Ties go to whoever
+    /// has waited longest.
     pub fn next(
         &self,
         index: usize,
@@ -168,7 +169,7 @@ impl Queue {
         let old_requests = old.as_ref().map_or(&[][..], |old| &old.pending_run.wanted_by);
         for request in old_requests {
             let sweep_queue =
-                self.sweep_queues.get_mut(&request.sweep).expect("a wanted run is in its lane");
+                self.sweep_queues.get_mut(&request.sweep).expect("a requested run is in its queue");
             if !sweep_queue.waiting.remove(&(request.position, run)) {
                 sweep_queue.running -= 1;
             }

@@ -1,8 +1,9 @@
-//! Gathering the workers of a split run.
+//! Sends workers to the leader of a split run.
 //!
-//! The run takes its turn in the queue like any other, and the worker that gets it is its leader.
-//! Until the leader closes the rendezvous, every worker that comes free is sent to it and no run is handed
-//! out. So a stream of small runs cannot starve it, and two split runs never hold half each.
+//! A split run takes its turn in the queue like any other, and the worker that claims it becomes
+//! its leader. Until the leader closes the rendezvous, every worker that comes free is sent to it
+//! and no other run is handed out. So a stream of small runs cannot starve a split run, and two
+//! split runs never hold half of the workers each.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +18,7 @@ use crate::{AttemptId, WorkerId};
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A worker that is sent may never arrive, and the leader turns away any that it does not need.
 const OVERBOOKING: usize = 2;
-/// It holds a certificate and a key.
+/// An invitation holds a certificate and a key, and must fit in this many bytes.
 const MAX_INVITATION_BYTES: usize = 16 << 10;
 
 /// The open rendezvous, and the workers that this server has sent to it.
@@ -51,7 +52,7 @@ impl RendezvousSlots {
 }
 
 impl Server {
-    /// Waits until `worker` has a seat, or no rendezvous is open.
+    /// Waits until `worker` can be sent to the open rendezvous, or until none is open.
     pub(super) async fn wait_for_rendezvous_slot(
         &self,
         worker: WorkerId,

@@ -18,7 +18,8 @@ const MIN_PASS_INTERVAL: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// It goes by count, since the time that comparing takes is mostly a wait for etcd.
 const PAUSE_PER_FILE: Duration = Duration::from_micros(200);
-/// Reading is followed by a rest this many times as long, so a large store is not always busy.
+/// Verifying checksums is followed by a pause this many times as long, so that a large store is not
+/// always busy.
 const PAUSE_FACTOR: u32 = 20;
 /// An unused file that is younger may be about to be committed. Removing it would be safe, but
 /// would waste an upload.
@@ -30,8 +31,8 @@ impl Server {
     pub(super) async fn scrub(self: &Arc<Self>) {
         let has_been_away = || self.lacking().is_none();
         tokio::join!(
-            self.repeat(|| self.compare_with_ledger(), has_been_away),
-            self.repeat(|| self.verify_checksums(), || false)
+            self.run_periodically(|| self.compare_with_ledger(), has_been_away),
+            self.run_periodically(|| self.verify_checksums(), || false)
         );
     }
 
@@ -39,8 +40,9 @@ impl Server {
         self.lacking.lock().expect("nothing panics while it is locked")
     }
 
-    /// A round gives the rest that it has earned, which ends early if the next `is_urgent`.
-    async fn repeat<F: Future<Output = Result<Duration>>>(
+    /// Runs `round` again and again. Each round returns the pause to take after it, which ends
+    /// early once `is_urgent`.
+    async fn run_periodically<F: Future<Output = Result<Duration>>>(
         &self,
         round: impl Fn() -> F,
         is_urgent: impl Fn() -> bool,

@@ -41,7 +41,7 @@ const SCRATCH_MODE: u32 = 0o700;
 pub struct Options {
     /// The cluster.
     pub cluster: ClusterFile,
-    /// What to call it (default: the host's name and the process id).
+    /// What to call it (default: the machine's name and the process id).
     pub name: Option<String>,
     /// Counts it as a machine of this name, whatever the kernel says.
     pub machine: Option<String>,
@@ -161,11 +161,11 @@ impl Worker {
                 self.clear_inputs_if_idle();
                 continue;
             };
-            // Two servers can each send it to be the same host's follower.
+            // Two servers can each send it to be the same leader's follower.
             if self.attempts().contains_key(&assignment.attempt) {
                 continue;
             }
-            // A share of an earlier attempt would hold its memory until the next heartbeat.
+            // A partition of an earlier attempt would hold its memory until the next heartbeat.
             self.drop_attempts(|id| id.run == assignment.attempt.run);
             let more = assignment.threads.saturating_sub(1).min(self.cores.available_permits());
             let more = self.cores.clone().try_acquire_many_owned(more as u32);

@@ -30,7 +30,7 @@ pub(super) struct Task {
 pub(super) enum Report {
     /// It has use for only so many.
     Threads(usize),
-    /// It holds a share of a split run, which mostly waits for the other workers. If that counted
+    /// It holds a partition of a split run, which mostly waits for the other workers. If that counted
     /// as a busy core, one split run could stop all other work for as long as it took.
     MostlyWaiting,
     Tenths(u8),

@@ -1,6 +1,6 @@
 //! A real server with a real etcd, and the web pages of it and of a folder.
 //!
-//! Each input plays one story, which visits every route in an order that makes sense, and sends
+//! Each input plays one session, which visits every route in an order that makes sense, and sends
 //! distorted copies ahead of its requests. The server runs in this process, so its coverage guides the fuzzer.
 
 mod distortion;
@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 
 use crate::Target;
 use distortion::Distortions;
-use rig::{RIG, Rig};
+use rig::{RIG, TestServer};
 
 pub const TARGET: Target =
     Target { name: "api", run, seeds: || [0, 16, 128, 255].map(noise).into(), words: Vec::new };
@@ -22,22 +22,22 @@ fn noise(changes: u8) -> Vec<u8> {
     (0..changes).flat_map(|it| blake3::hash(&[changes, it]).as_bytes()[..8].to_vec()).collect()
 }
 
-struct Story<'a> {
-    rig: &'a Rig,
+struct Session<'a> {
+    rig: &'a TestServer,
     distortions: Distortions<'a>,
 }
 
 fn run(input: &[u8]) {
     let rig = &*RIG.lock().unwrap();
-    let mut story = Story { rig, distortions: Distortions::new(input) };
-    let (sweep, run) = story.submit();
-    let worker = story.work(&run);
-    story.browse(&sweep, &run);
-    story.tidy(&sweep, &run, &worker);
+    let mut session = Session { rig, distortions: Distortions::new(input) };
+    let (sweep, run) = session.submit();
+    let worker = session.work(&run);
+    session.browse(&sweep, &run);
+    session.clean_up(&sweep, &run, &worker);
     rig.wipe();
 }
 
-impl Story<'_> {
+impl Session<'_> {
     /// Gives the sweep's id, and the key of its run.
     fn submit(&mut self) -> (Value, Value) {
         let id = json!(Hash::of(b"sweep"));
@@ -135,7 +135,7 @@ impl Story<'_> {
         }
     }
 
-    fn tidy(&mut self, sweep: &Value, run: &Value, worker: &Value) {
+    fn clean_up(&mut self, sweep: &Value, run: &Value, worker: &Value) {
         self.call("workers/leave", json!({"worker": worker}));
         self.call("sweeps/cancel", json!({"sweep": sweep}));
         self.call("sweeps/forget", json!({"sweep": sweep}));

@@ -47,7 +47,7 @@ fn processes(input: &[u8]) {
     });
 }
 
-/// The leader's first message is the fabric and the state of the guest's nodes, which are trusted.
+/// The leader's first message is the fabric and the state of the follower's nodes, which are trusted.
 fn split(input: &[u8]) {
     let (choice, forgers) = forgers(input, 6);
     let is_honest = forgers.iter().all(Forger::is_honest);
@@ -55,7 +55,7 @@ fn split(input: &[u8]) {
     assert!(outcome.is_ok() || !is_honest, "{outcome:?}");
 }
 
-/// On three machines. The leader's first `spared` messages to each guest are not changed.
+/// On three machines. The leader's first `spared` messages to each follower are not changed.
 fn run_split(
     experiment: &Experiment,
     forgers: Vec<Forger>,

@@ -19,7 +19,7 @@ use index::{Index, IndexedRun, REPORT, changed, read_measured, run_folder};
 
 /// A page waits for a new index if the last took less than this.
 const MAX_BLOCKING_REFRESH: Duration = Duration::from_millis(50);
-/// Otherwise one is made behind its back, with rests this many times as long in between.
+/// A slower index is rebuilt in the background, with pauses this many times as long in between.
 const REFRESH_PAUSE_FACTOR: u32 = 3;
 
 /// The pages of `serve`.
@@ -129,7 +129,7 @@ impl Source for Folder {
         Ok(self.index().sweeps.iter().map(|(sweep, _)| sweep.clone()).collect())
     }
 
-    fn tally(&self, sweep: &SweepEntry) -> Result<Option<StateCounts>> {
+    fn count_states(&self, sweep: &SweepEntry) -> Result<Option<StateCounts>> {
         let mut tally = StateCounts::new();
         for run in self.index().runs.iter().filter(|run| run.sweep.as_ref() == Some(&sweep.id)) {
             *tally.entry(run.entry.state).or_default() += 1;

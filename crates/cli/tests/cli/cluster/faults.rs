@@ -240,8 +240,7 @@ fn assert_a_result_outlives_a_copy_of_server_1_made_now(cluster: &Cluster) {
 }
 
 #[test]
-fn an_old_disk_that_no_high_water_mark_exposes_does_not_outvote_a_slow_server_with_the_longest_log()
-{
+fn an_old_disk_that_goes_undetected_does_not_outvote_a_slow_server_with_the_longest_log() {
     let cluster = Cluster::with_workers(1);
     cluster.kill_server("server-3");
     cluster.snapshot("server-1");

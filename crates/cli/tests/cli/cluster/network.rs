@@ -11,16 +11,16 @@ use crate::namespace::Namespace;
 #[test]
 fn sweeps_outlive_a_worker_and_each_server_being_cut_off() {
     let Some(hub) = Namespace::hub() else { return };
-    let machines = [1, 2, 3, 4, 5].map(|host| hub.add_machine(host));
+    let machines = [1, 2, 3, 4, 5].map(|number| hub.add_machine(number));
     let (test_dir, user) = (TestDir::with_scenario(INCAST), hub.wrapper());
     test_dir
         .call(
             "cluster setup --servers 192.0.2.1,192.0.2.2,192.0.2.3 --dir c --as-separate-machines",
         )
         .exits(0);
-    let _processes = Vec::from_iter((1..).zip(&machines).map(|(host, machine)| {
-        let role = match host {
-            1..=3 => format!("server c/server-{host}.toml --dir c/{host}"),
+    let _processes = Vec::from_iter((1..).zip(&machines).map(|(number, machine)| {
+        let role = match number {
+            1..=3 => format!("server c/server-{number}.toml --dir c/{number}"),
             _ => format!("worker --threads 1 --scratch c {THERE}"),
         };
         test_dir.start_under(&machine.wrapper(), &format!("cluster {role}"))
@@ -35,8 +35,8 @@ fn sweeps_outlive_a_worker_and_each_server_being_cut_off() {
         })
     };
     // Off the bridge its link stays up, so packets vanish without a word.
-    let cut = |host: usize| hub.ip(&format!("link set to{host} nomaster"));
-    let reconnect = |host: usize| hub.ip(&format!("link set to{host} master hub"));
+    let cut = |number: usize| hub.ip(&format!("link set to{number} nomaster"));
+    let reconnect = |number: usize| hub.ip(&format!("link set to{number} master hub"));
 
     wait_until_whole(2);
     under_load(&test_dir, &user, |load| {
@@ -57,11 +57,11 @@ fn sweeps_outlive_a_worker_and_each_server_being_cut_off() {
 #[test]
 fn a_split_run_outlives_one_of_its_machines_being_cut_off() {
     let Some(hub) = Namespace::hub() else { return };
-    let machines = [1, 2, 3, 4].map(|host| hub.add_machine(host));
+    let machines = [1, 2, 3, 4].map(|number| hub.add_machine(number));
     let (test_dir, user) = (TestDir::with_scenario(BUSY), hub.wrapper());
     test_dir.call("cluster setup --servers 192.0.2.1 --dir c").exits(0);
-    let _processes = Vec::from_iter((1..).zip(&machines).map(|(host, machine)| {
-        let role = match host {
+    let _processes = Vec::from_iter((1..).zip(&machines).map(|(number, machine)| {
+        let role = match number {
             1 => "server c/server-1.toml --dir c/1".to_owned(),
             _ => format!("worker --threads 1 --scratch c {THERE}"),
         };

@@ -19,7 +19,7 @@ background = [{ hosts = "all", bytes = "40kB", load = 0.3, duration = "10ms" }]
 /// no faster than the servers keep them.
 struct UnderWay {
     command: Running,
-    host: u32,
+    leader: u32,
     others: Vec<u32>,
 }
 
@@ -29,10 +29,14 @@ impl Cluster {
         let command =
             self.start(&format!("run scenario.toml --out o --checkpoint-every 0s {flags}"));
         let run = self.run_where("an attempt", |run| !run.attempts.is_empty());
-        let (host, others): (Vec<_>, Vec<_>) =
+        let (leader, others): (Vec<_>, Vec<_>) =
             self.status().workers.into_iter().partition(|it| it.name == run.attempts[0].worker);
         self.wait_for_a_checkpoint();
-        UnderWay { command, host: host[0].pid, others: others.iter().map(|it| it.pid).collect() }
+        UnderWay {
+            command,
+            leader: leader[0].pid,
+            others: others.iter().map(|it| it.pid).collect(),
+        }
     }
 
     /// The folders of checkpoints, on all servers.
@@ -171,7 +175,7 @@ fn a_split_run_goes_on_without_a_follower_that_falls_silent() {
 fn a_split_run_goes_on_without_its_leader_and_one_of_the_servers_that_had_its_checkpoints() {
     let cluster = Cluster::with_workers(3);
     let run = cluster.begin_busy_run("--processes 3");
-    let _host = Silenced::machine_of(run.host);
+    let _leader = Silenced::machine_of(run.leader);
     let has_one = |server: &&str| cluster.test_dir.path(&format!("c/{server}/pending")).exists();
     let server = SERVERS.into_iter().find(has_one).unwrap();
     cluster.kill_server(server);
@@ -186,8 +190,8 @@ fn a_leader_whose_lease_has_run_out_cannot_keep_its_followers() {
     let followers = Vec::from_iter(run.others.iter().flat_map(|&worker| children(worker)));
 
     // Only the worker is stopped. The process that does its run goes on.
-    signal(run.host, Signal::STOP);
-    let _host = Silenced(vec![run.host]);
+    signal(run.leader, Signal::STOP);
+    let _leader = Silenced(vec![run.leader]);
 
     cluster.run_where("another attempt", |run| run.attempts.len() == 2);
     cluster.wait_for_a_checkpoint();
@@ -199,7 +203,7 @@ fn a_leader_whose_lease_has_run_out_cannot_keep_its_followers() {
 fn a_whole_run_goes_on_from_its_checkpoint_even_if_one_copy_is_damaged() {
     let cluster = Cluster::with_workers(1);
     let run = cluster.begin_busy_run("");
-    signal(run.host, Signal::KILL);
+    signal(run.leader, Signal::KILL);
     cluster.run_where("the loss", |run| run.attempts[0].ending.is_some());
     let folder = cluster.checkpoint_folders().remove(0);
     for blob in names_in(&folder).iter().filter(|name| *name != "latest") {

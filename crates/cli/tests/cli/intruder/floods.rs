@@ -73,8 +73,7 @@ fn unauthenticated_callers_who_hold_connections_open_keep_nobody_out() {
 }
 
 #[test]
-fn a_caller_that_is_refused_half_way_is_told_why_but_an_unauthenticated_caller_is_not_heard_for_ever()
- {
+fn a_caller_that_is_refused_half_way_is_told_why_but_is_cut_off_if_it_has_no_token() {
     let test_dir = TestDir::new();
     let _cluster = Finally(&test_dir, String::new(), "cluster down --dir c");
     test_dir.call("cluster up --local --servers 1 --workers 0 --dir c").exits(0);

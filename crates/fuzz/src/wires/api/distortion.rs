@@ -1,4 +1,4 @@
-//! Reads an input as changes to the requests of a story: to a value, a path, or the bytes of a body.
+//! Reads an input as changes to the requests of a session: to a value, a path, or the bytes of a body.
 
 use serde_json::{Value, json};
 
@@ -45,7 +45,7 @@ impl<'a> Distortions<'a> {
         self.edits.first().is_none_or(|edit| edit[0] & 0x40 != 0)
     }
 
-    /// For a file or a job, of which the story has only one.
+    /// For a file or a job, of which the session has only one.
     pub fn next_value(&mut self, value: &Value) -> Value {
         self.next_edits().iter().take(1).fold(value.clone(), distort)
     }

@@ -21,11 +21,11 @@ use crate::wires::{cluster_files, scratch, stage};
 
 const DEADLINE: Duration = Duration::from_secs(15);
 /// A claim that finds no run waits 5 s for one, which is not worth seeing every time.
-const CLAIM_PATIENCE: Duration = Duration::from_millis(60);
+const CLAIM_TIMEOUT: Duration = Duration::from_millis(60);
 
-pub static RIG: LazyLock<Mutex<Rig>> = LazyLock::new(|| Rig::start().into());
+pub static RIG: LazyLock<Mutex<TestServer>> = LazyLock::new(|| TestServer::start().into());
 
-pub struct Rig {
+pub struct TestServer {
     address: SocketAddr,
     token: String,
     etcd: (SocketAddr, String),
@@ -36,7 +36,7 @@ pub struct Rig {
     pub bundle: Vec<u8>,
 }
 
-impl Rig {
+impl TestServer {
     fn start() -> Self {
         let dir = scratch().keep();
         let [address, client, peer] = [(); 3]
@@ -99,7 +99,7 @@ impl Rig {
             bundle,
         };
         let began = Instant::now();
-        while !rig.is_well() {
+        while !rig.is_healthy() {
             assert!(began.elapsed() < 8 * DEADLINE, "no server; is etcd installed?");
             thread::sleep(Duration::from_millis(50));
         }
@@ -109,7 +109,7 @@ impl Rig {
     /// The answer's body. It must come in time, and must not say that the server broke.
     pub fn ask(&self, method: &str, path: &str, body: Vec<u8>) -> Vec<u8> {
         let is_claim = path.contains("claim");
-        let patience = if is_claim { CLAIM_PATIENCE } else { DEADLINE };
+        let patience = if is_claim { CLAIM_TIMEOUT } else { DEADLINE };
         let (status, answer) = match self.exchange(self.address, (method, path, &body), patience) {
             Ok(answer) => answer,
             // It may hang up on a request that is too large, but it may not fall silent.
@@ -132,7 +132,7 @@ impl Rig {
         answer
     }
 
-    /// Checks that the server is still well, and empties its ledger for the next story.
+    /// Checks that the server is still well, and empties its ledger for the next session.
     pub fn wipe(&self) {
         let (etcd, prefix) = &self.etcd;
         let delete = |(from, to): (&str, &str)| {
@@ -142,14 +142,14 @@ impl Rig {
         let all_but_servers =
             [("a", "live/"), ("live/muster", "live/n"), ("live/t", "z")].map(delete);
         let began = Instant::now();
-        while !self.is_well() {
+        while !self.is_healthy() {
             assert!(began.elapsed() < DEADLINE, "the server is unwell");
         }
         let body = json!({"success": all_but_servers}).to_string();
         self.exchange(*etcd, ("POST", "/v3/kv/txn", body.as_bytes()), DEADLINE).unwrap();
     }
 
-    fn is_well(&self) -> bool {
+    fn is_healthy(&self) -> bool {
         self.exchange(self.address, ("GET", "/api/health", b""), DEADLINE)
             .is_ok_and(|it| it.0 == 200)
     }
