@@ -62,3 +62,43 @@ instead of 1.76. A load that is slow by nature, such as a job with a tiny buffer
 but never the reverse, and the verdict names the load. It can also hide from the score how schemes differ on the other loads. For
 both reasons, a requirement can name one load by its tag, and schemes are then compared on that load as well.
 Within a flow file, messages of one tag and one size class are still pooled, because nothing says that they are unrelated.
+
+## What an independent test found afterwards
+
+The claim above, that the chosen figure cannot be diluted, was wrong, and so was the last sentence. Our test added only traffic that avoided the
+paused ports, or that was too light to matter. An independent test found three ways to turn a failure into a pass.
+
+**Traffic from the same hosts still diluted `paused_share`.** A port's time in use was a sum over all its messages, so later messages from the
+paused hosts, to other receivers, added to the denominator. A figure is only safe if no term of its maximum depends on other traffic. So the
+share is now taken for each pair of an operation (a read, an iteration or another message) and a port on its paths: the port's time paused
+during the operation, over the operation's duration. Added traffic then only adds candidates. All figures are in percent, on seed 1.
+
+| Scenario | The worst port, over its time in use | **The worst operation** |
+|---|--:|--:|
+| An 8-to-1 read of 0.7 ms | 47.5 | 30.5 |
+| The same, with later traffic from its servers (three kinds) | 0.2 to 0.5 | 30.5 |
+| The 16-to-1 read above, alone and with a trickle | 82.5 | 82.3 |
+| `incast`: `hpcc`, `dcqcn`, `pfc-only` | 26.0, 95.6, 96.7 | 11.6, 95.5, 96.6 |
+| Kestrel: `hpcc`, `nscc`, `dcqcn` | 71.4, 94.7, 98.0 | 96.2, 97.2, 100 |
+
+One brief pause can cover the whole life of a tiny message, which would then read 100%. So an operation that meets a pause is measured over at least
+1 ms from its start. We lengthen the interval and not just the denominator, because otherwise a port that is paused half the time under a stream
+of small messages would read nearly zero. The 1 ms is a judgement, and we measured no other value: with it, "under 1%" allows 10 µs of pauses around
+a small message. It is why the first row reads lower than before.
+
+The price is in the last row. On Kestrel, even HPCC holds up some operation for nearly all of its duration, so the four schemes that we ran (`powertcp` has
+96.4%) all lie within four points, and the figure hardly helps to rank them. It still tells them from a scheme that does not pause, and the table has the total
+time paused. We preferred a figure that cannot pass wrongly to one that ranks finely. `docs/kestrel.md` was not remade, because its 65 runs take too long, and it says which definition it has.
+
+Memory stays flat because operations and pauses are sorted on disk, and the pauses of only some ports are held at a time.
+
+**A job that died passed `bus_bandwidth`.** Two of its ten iterations never finished, and counted as zero, so the mean was still 9.36 GB/s. Medians,
+the p99 of many samples, throughput, fairness and `victim_share` had the same fault. Now anything that never finishes gives its part of the load the worst
+possible figure for each of them, and the verdict says how many never finished. The cost is that these metrics no longer tell a scheme that lost one message
+from one that lost all. `undelivered` does, and the ranking uses it whenever any scheme loses a message.
+
+**Untagged flows diluted each other.** HPCC's flow files have no tags. Flows between other hosts took `slowdown_p99` from 7.8 to 1.0, and `throughput` from 12 to
+90 Gb/s. Something does say that flows are unrelated, namely that they share no host. Each connected component of the hosts that communicate under one tag is now
+measured on its own, and both figures stay as they were. We did not join components that share a link, because easy flows that merely cross the same spine would
+then dilute again. A connected workload has one component, so its figures do not change. A permutation has one for each cycle, and now gets the figures of its worst cycle.
+Easy flows that have the same tag as congested ones and share hosts with them are still pooled with them.
