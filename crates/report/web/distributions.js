@@ -81,7 +81,7 @@ registerPlot("slowdown", (plot) => {
     return boxes(scheme, spreads, positions, { unit: "times", noun: "message", width: 0.7 * step, ceiling });
   });
   const shapes = figures.includes(Infinity) ? [rule("y", ceiling, BAD, ruleLabel("never finished", "start"))] : [];
-  const yaxis = axis("slowdown (× the time alone)", figures.some(Number.isFinite) ? logarithmic(figures.map((it) => Math.min(it, ceiling))) : { tickvals: [1], range: [0.9, 2.2] });
+  const yaxis = axis("FCT slowdown (× the unloaded FCT)", figures.some(Number.isFinite) ? logarithmic(figures.map((it) => Math.min(it, ceiling))) : { tickvals: [1], range: [0.9, 2.2] });
   return [[plot, traces, { shapes, xaxis: axis("message size", categories(classes)), yaxis }]];
 });
 

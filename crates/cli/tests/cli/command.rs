@@ -74,8 +74,8 @@ fn a_run_prints_a_column_for_each_scheme_and_a_plain_answer() {
 
     assert!(table.lines().any(|line| line.contains("dcqcn") && line.contains("hpcc")));
     let rows = "Read time, p50|Read time, p99|Read time, max|all-reduce time|bus bandwidth|\
-                Slowdown|Incast fairness|Throughput of background|Time paused, host|\
-                Longest pause|Peak queue|Peak buffer|Drops";
+                FCT slowdown|Incast fairness|Throughput of background|Time paused, host|\
+                Longest PFC pause|Peak queue|Peak buffer|Drops";
     rows.split('|').for_each(|row| assert!(table.contains(row), "no `{row}` in\n{table}"));
     assert_eq!(answer.matches("No queue overflowed.").count(), 2, "{answer}");
     assert!(test_dir.path("o/report.html").exists());

@@ -71,8 +71,8 @@ fn of_settings(fabric: &Fabric) -> Vec<String> {
         WatchdogAction::Off => "No watchdog runs, so a deadlock lasts for ever.".to_owned(),
     };
     let routing = match settings.routing.balance {
-        Balance::Ecmp => "A hash keeps each connection to one path (ECMP), so the seed matters.",
-        Balance::Flowlet => "Switches can move a connection to another path between flowlets.",
+        Balance::Ecmp => "A hash keeps each QP to one path (ECMP), so the seed matters.",
+        Balance::Flowlet => "Switches can move a QP to another path between flowlets.",
         Balance::Spray => "Switches can spray packets over all paths.",
     };
     let recovery = (settings.nic.recovery != Recovery::GoBackN)

@@ -103,7 +103,7 @@ fn groups(verdict: &Verdict, entries: &[Entry]) -> Vec<Group> {
     };
     let promises = Group {
         class: "promises",
-        title: "The four promises".into(),
+        title: "The four promises: correctness checks on every run".into(),
         rows: Promise::ALL
             .map(|it| row(it.title(), &|(_, variant, _)| promise(variant, it)))
             .into(),
@@ -120,7 +120,7 @@ fn scorecard(verdict: &Verdict, entries: &[Entry]) -> Markup {
         }
         @if entries.iter().any(|(.., result)| !result.gaps.is_empty()) {
             p.caption {
-                "Ahead and behind are against the first."
+                "Ahead and behind are relative to the scheme in first place."
                 @if verdict.seeds.len() > 1 {
                     " The intervals of those gaps all hold together with "
                     (show(Unit::Share, CONFIDENCE)) " confidence."

@@ -46,7 +46,7 @@ pub fn speed(comparison: &Comparison) -> Option<Section> {
                     arrived. Further left is better. A curve that ends under 100% has reads that never \
                     finished."))
             }
-            (plot("Slowdown by size", "slowdown",
+            (plot("FCT slowdown by size", "slowdown",
                 "Each message's time over its time alone on an empty fabric, on all seeds. A box spans \
                 p25 to p75, its whiskers reach the least and p99, and the ring is the most. With \
                 fewer than 100 messages, p99 is the maximum. Failed \
@@ -94,8 +94,8 @@ pub fn fabric(comparison: &Comparison) -> Option<Section> {
                 output #now {}
             }
             div.key {
-                span { i.climbing {} "paused from below: climbing" }
-                span { i.descending {} "paused from above or beside: on its way to the senders" }
+                span { i.climbing {} "PFC from the tier below, spreading upwards" }
+                span { i.descending {} "PFC from above or beside, spreading towards the senders" }
                 span { i.queue {} "a switch's deepest queue" }
             }
             div.scrolls { svg #picture role="img" aria-label="The fabric, with its paused links" {} }
@@ -165,7 +165,7 @@ pub fn bystanders(comparison: &Comparison) -> Option<Section> {
     let content = html! {
         div.panels #bystanders {}
         p.caption {
-            "A mark is one message: its bytes over the time from its start to its delivery. Where \
+            "A point is one message: its bytes over the time from its start to its delivery. Where \
             there are too many, a line gives the median of each stretch of them, in a band from the \
             slowest to the fastest. One that was not delivered counts as 0. At most three tags are \
             shown. A share in a heading is over all seeds."

@@ -156,7 +156,7 @@ fn without_incasts(
             "When the worst episode of pauses began, at {}, {} of the {} through {} had backed off.",
             Timestamp::from(episode.from_ns),
             episode.backed_off_at_start.separate_with_commas(),
-            counted(episode.connections_at_start, "connection"),
+            counted(episode.connections_at_start, "QP"),
             episode.origin,
         )),
         None => None,

@@ -134,7 +134,7 @@ impl Episode {
             None => "No message is known to have had its path through it.".to_owned(),
         };
         let backoffs = (self.connections_at_start > 0).then(|| {
-            let sending = counted(self.connections_at_start, "connection");
+            let sending = counted(self.connections_at_start, "QP");
             format!(
                 " At the first pause, {} of {sending} had backed off.",
                 self.backed_off_at_start
@@ -163,7 +163,7 @@ impl Episode {
         let describe = |Victim { tag, messages, slowdown }: &Victim| {
             let messages = counted(*messages, &format!("{} message", name_tag(tag)));
             match slowdown.0.is_finite() {
-                true => format!("{messages} (median slowdown {})", Slowdown(slowdown.0)),
+                true => format!("{messages} (median FCT slowdown {})", Slowdown(slowdown.0)),
                 false => format!("{messages} (most never delivered)"),
             }
         };

@@ -79,12 +79,12 @@ impl MessageTrace {
         });
         let busiest = self.hops.iter().max_by(|a, b| a.others_share.total_cmp(&b.others_share));
         let shared = busiest.filter(|hop| hop.others_share > SLIGHT).map(|hop| {
-            let others = counted(hop.other_connections, "other connection");
+            let others = counted(hop.other_connections, "other QP");
             format!("{others} took about {} of {}", percent(hop.others_share), hop.port)
         });
         let behind = matters(self.behind_earlier_ns).then(|| {
             let time = Nanos::from(self.behind_earlier_ns);
-            format!("it was behind earlier messages on its connection for {time}")
+            format!("it was behind earlier messages on its QP for {time}")
         });
         let backoff = self.backoffs_ns.first().map(|&at_ns| {
             let when = match self.message.start_ns {
@@ -115,7 +115,7 @@ impl MessageTrace {
             &self.hops
         {
             let or_dash = |count: u64, text: String| if count > 0 { text } else { "-".to_owned() };
-            let others = [counted(*other_connections, "connection"), percent(*others_share)];
+            let others = [counted(*other_connections, "QP"), percent(*others_share)];
             let cells = [
                 port.to_string(),
                 or_dash(*peak_queue_bytes, Bytes::from(*peak_queue_bytes).to_string()),

@@ -176,7 +176,7 @@ fn messages(section: &mut Section) {
     for class in section.keys(|variant| &variant.traffic.slowdown) {
         let samples = section.variants.iter().filter_map(|it| it.traffic.slowdown.get(class));
         let note = maximum_note(99.0, samples.map(|samples| samples.iter().len()));
-        section.row(format!("Slowdown {class}, p50 / p99{note}"), |variant| {
+        section.row(format!("FCT slowdown {class}, p50 / p99{note}"), |variant| {
             let slowdown = variant.traffic.slowdown.get(class)?;
             pair(slowdown.percentile(50.0), slowdown.percentile(99.0))
         });
@@ -203,7 +203,9 @@ fn messages(section: &mut Section) {
 }
 
 fn pauses(section: &mut Section) {
-    section.row("Time paused, all ports", |c| Some(Nanos::from(c.total(|run| run.pause.total_ns))));
+    section.row("Time paused, sum over all ports", |c| {
+        Some(Nanos::from(c.total(|run| run.pause.total_ns)))
+    });
     if section.variants.iter().any(|variant| variant.congestion.first_pause.is_some()) {
         for tier in section.keys(|variant| &variant.congestion.paused_by_tier) {
             let label = format!("Time paused, {tier} ports");
@@ -214,10 +216,11 @@ fn pauses(section: &mut Section) {
             Some(show(Metric::PausedShare.unit(), shares.reduce(f64::max)?))
         });
     }
-    section.total("Pause frames", |run| run.pause.frames);
-    section
-        .row("Longest pause", |c| c.congestion.first_pause.and(Some(c.congestion.longest_pause)));
-    section.row("First pause at", |variant| variant.congestion.first_pause.map(Timestamp));
+    section.total("PFC pause frames", |run| run.pause.frames);
+    section.row("Longest PFC pause", |c| {
+        c.congestion.first_pause.and(Some(c.congestion.longest_pause))
+    });
+    section.row("First PFC pause at", |variant| variant.congestion.first_pause.map(Timestamp));
     section.total_if_any("Deadlocks reported", |run| run.watchdog.deadlocks);
     section.total_if_any("Pause storms reported", |run| run.watchdog.storms);
     section.total_if_any("Releases by the watchdog", |run| run.watchdog.releases);
@@ -246,12 +249,12 @@ fn queues(section: &mut Section) {
     section.row("Peak buffer", |variant| {
         variant.congestion.peak_buffer.map(|buffer| format!("{} of {}", buffer.used, buffer.size))
     });
-    section.row("Ports reaching the queue limit", |variant| {
+    section.row("Ports with a full egress queue", |variant| {
         let has_limit = variant.measured().any(|(run, _)| run.queue_limit_bytes.is_some());
         has_limit.then(|| variant.congestion.ports_at_limit.separate_with_commas())
     });
-    section.row("Time to reach it, first port", |variant| variant.congestion.first_at_limit?.fill);
-    section.row("Time to reach it, fastest", |variant| variant.congestion.fastest_fill);
+    section.row("Queue fill time, first port", |variant| variant.congestion.first_at_limit?.fill);
+    section.row("Queue fill time, fastest", |variant| variant.congestion.fastest_fill);
 }
 
 fn losses(section: &mut Section) {
@@ -262,7 +265,8 @@ fn losses(section: &mut Section) {
             _ => section.total_if_any(label, |run| run.drops.of(cause)),
         }
     }
-    section.row("Resent packets", |c| Some(c.congestion.resent_packets.separate_with_commas()));
+    section
+        .row("Retransmitted packets", |c| Some(c.congestion.resent_packets.separate_with_commas()));
 }
 
 fn cost(section: &mut Section) {

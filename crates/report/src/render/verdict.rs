@@ -58,8 +58,8 @@ fn requirements(verdict: &Verdict) -> Option<String> {
 fn ranking(verdict: &Verdict) -> Option<String> {
     let leader = verdict.leader()?;
     let interval = match verdict.seeds.len() {
-        1 => "Against the first".to_owned(),
-        _ => format!("Against the first ({:.0}% interval)", 100.0 * CONFIDENCE),
+        1 => "Against first place".to_owned(),
+        _ => format!("Against first place ({:.0}% interval)", 100.0 * CONFIDENCE),
     };
     let mut table = table_of(["Compared on", "Scheme", "", &interval]);
     let compared = &verdict.schemes.get(1)?.gaps;
@@ -78,7 +78,7 @@ fn ranking(verdict: &Verdict) -> Option<String> {
 /// Where a rival stands against the leader.
 pub fn gap_word(gap: &Gap, verdict: &Verdict) -> &'static str {
     match (gap.lead, gap.is_sure || verdict.seeds.len() == 1) {
-        (Lead::Tied, _) => "level",
+        (Lead::Tied, _) => "tied",
         (_, false) => "too close",
         (Lead::Ahead, true) => "ahead",
         (Lead::Behind, true) => "behind",

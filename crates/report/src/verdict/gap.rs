@@ -11,7 +11,7 @@ use crate::{Figure, show, with_note};
 /// The chance that all of a verdict's intervals hold at once, if the leader were fixed beforehand.
 pub const CONFIDENCE: f64 = 0.95;
 
-/// Figures whose ratio is closer to 1 than this are level: nobody buys a fabric for that.
+/// Figures whose ratio is closer to 1 than this are tied: nobody buys a fabric for that.
 const TIE_TOLERANCE: f64 = 0.01;
 
 /// With few seeds Student's t is very large, and its exponential can reach any size. An interval that

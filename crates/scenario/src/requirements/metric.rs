@@ -90,8 +90,8 @@ metrics! {
     CollectiveTime: "collective_time", "collective time", Nanoseconds, Lower;
     BusBandwidth: "bus_bandwidth", "bus bandwidth", GigabytesPerSecond, Higher;
     BusBandwidthMin: "bus_bandwidth_min", "worst bus bandwidth", GigabytesPerSecond, Higher;
-    SlowdownP50: "slowdown_p50", "slowdown p50", Times, Lower;
-    SlowdownP99: "slowdown_p99", "slowdown p99", Times, Lower;
+    SlowdownP50: "slowdown_p50", "FCT slowdown p50", Times, Lower;
+    SlowdownP99: "slowdown_p99", "FCT slowdown p99", Times, Lower;
     LastDelivery: "last_delivery", "time to deliver everything", Nanoseconds, Lower;
     Throughput: "throughput", "throughput", GigabitsPerSecond, Higher;
     Fairness: "fairness", "incast fairness", Index, Higher;

@@ -62,7 +62,7 @@ impl TunedScheme {
         lines.extend(describe_ecn(&self.ecn).map(|ecn| format!("  It ran with ECN at {ecn}.")));
         lines.extend(confirmation.gaps.iter().map(|gap| {
             let side = match (gap.lead, gap.is_sure) {
-                (Lead::Tied, _) => "level",
+                (Lead::Tied, _) => "tied",
                 (_, false) => "too close to call",
                 (Lead::Ahead, true) => "better",
                 (Lead::Behind, true) => "worse",
