@@ -66,4 +66,5 @@ One file for each design decision: the problem, the options with their numbers, 
 - [`credit` is our own, and the study that recommended it is withdrawn](062-credit-is-our-own.md)
 - [Taking the inboxes out of the model: more instructions, and no more time](063-inboxes-outside-the-model.md)
 - [The model does not know about the live fabric](064-model-without-the-live-fabric.md)
+- [A library, and one scheduler for its runs](065-the-library-and-one-scheduler.md)
 - [Renaming settings without breaking a scenario: aliases are resolved in each layer](066-aliases-for-settings.md)
