@@ -119,14 +119,13 @@ impl Group {
     }
 }
 
-/// The load whose figure the metric reports, and those of its reads or iterations that decide it.
-pub(super) fn operations<'a>(
-    cx: &Context<'a>,
+/// The reads or iterations that the metric covers, by the first message id of their load.
+fn operations_by_load(
+    cx: &Context,
     miss: &Miss,
-) -> Result<Option<(&'a Load, Vec<MeasuredInterval>)>, Error> {
-    let metric = miss.requirement.metric;
-    let loads = Loads::of(cx.run_index.summary);
-    let wants_reads = read_percentile(metric).is_some();
+    loads: &Loads,
+) -> Result<BTreeMap<u64, Vec<Group>>, Error> {
+    let wants_reads = read_percentile(miss.requirement.metric).is_some();
     let add = |groups: &mut FxHashMap<_, Group>, message: &MessageRow| {
         if let Some((load, number)) = loads.owner(message.id)
             && (load.kind == LoadKind::Reads) == wants_reads
@@ -149,6 +148,17 @@ pub(super) fn operations<'a>(
     for ((first_id, _), group) in groups {
         by_load.entry(first_id).or_default().push(group);
     }
+    Ok(by_load)
+}
+
+/// The load whose figure the metric reports, and those of its reads or iterations that decide it.
+pub(super) fn operations<'a>(
+    cx: &Context<'a>,
+    miss: &Miss,
+) -> Result<Option<(&'a Load, Vec<MeasuredInterval>)>, Error> {
+    let metric = miss.requirement.metric;
+    let loads = Loads::of(cx.run_index.summary);
+    let by_load = operations_by_load(cx, miss, &loads)?;
 
     // Each load is measured alone, so the one that is meant is the one that has the figure.
     let figure_of = |load: &Load, group: &Group| match (metric, &load.kind) {
