@@ -77,7 +77,7 @@ registerPlot("queues", (grid) => {
 // Labels in the right margin, one for each threshold.
 function thresholds({ ecn_bytes, limit_bytes }, bytes, top) {
   const [min, max] = ecn_bytes ?? [null, null];
-  const ecn = max - min < top / 16 ? [["", min, SOFT], ["ECN", max, SOFT]] : [["ECN min", min, SOFT], ["ECN max", max, SOFT]];
+  const ecn = max - min < top / 16 ? [["", min, SOFT], ["ECN", max, SOFT]] : [["Kmin", min, SOFT], ["Kmax", max, SOFT]];
   const isCrowded = max !== null && Math.abs(limit_bytes - max) < top / 16;
   const pause = ["pause", limit_bytes, BAD, isCrowded ? (limit_bytes < max ? -8 : 8) : 0];
   return [...ecn, pause].filter(([, depth]) => depth !== null).map(([text, depth, color, yshift = 0]) => ({
