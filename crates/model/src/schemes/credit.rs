@@ -10,7 +10,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{SendLimits, GrantConfig, Needs, Path, Scheme, Tunable};
+use super::{GrantConfig, Needs, Path, Scheme, SendLimits, Tunable};
 use crate::invalid::{Invalid, require};
 use crate::units::{Bytes, Duration, Time};
 

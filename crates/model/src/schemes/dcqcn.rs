@@ -7,7 +7,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{Ack, SendLimits, EcnDefaults, Needs, Path, Scheme, Tunable};
+use super::{Ack, EcnDefaults, Needs, Path, Scheme, SendLimits, Tunable};
 use crate::invalid::{Invalid, require, require_fraction, require_positive};
 use crate::units::{Bytes, Duration, Rate, Time};
 
@@ -244,7 +244,10 @@ impl Scheme for Dcqcn {
     }
 
     fn send_limits(&self, state: &State, _: &Path) -> SendLimits {
-        SendLimits { next_tick: state.cut_at.min(state.increase_at), ..SendLimits::paced(state.rate) }
+        SendLimits {
+            next_tick: state.cut_at.min(state.increase_at),
+            ..SendLimits::paced(state.rate)
+        }
     }
 }
 

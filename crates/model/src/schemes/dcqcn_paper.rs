@@ -7,7 +7,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::dcqcn::{halfway, require_increase_period};
-use super::{SendLimits, EcnDefaults, Needs, Path, Scheme, Tunable};
+use super::{EcnDefaults, Needs, Path, Scheme, SendLimits, Tunable};
 use crate::invalid::{Invalid, require_fraction, require_positive};
 use crate::units::{Bytes, Duration, Rate, Time};
 
@@ -131,7 +131,8 @@ impl Scheme for DcqcnPaper {
 
     fn needs(&self, _: Duration) -> Needs {
         // Thresholds grow with a port's rate, so these are the paper's 5 and 200 kB at 40 Gb/s.
-        let marking = Some(EcnDefaults { min: Bytes(12_500), max: Bytes(500_000), probability: 0.01 });
+        let marking =
+            Some(EcnDefaults { min: Bytes(12_500), max: Bytes(500_000), probability: 0.01 });
         let cnp_interval = Some(self.cnp_interval);
         Needs { marking, cnp_interval, remembers_marks: true, ..Needs::default() }
     }

@@ -6,7 +6,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::dcqcn::{Dcqcn, State};
-use super::{Ack, SendLimits, Needs, Path, Scheme, Tunable};
+use super::{Ack, Needs, Path, Scheme, SendLimits, Tunable};
 use crate::invalid::Invalid;
 use crate::units::{Bytes, Duration, Time};
 

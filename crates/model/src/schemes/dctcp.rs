@@ -7,7 +7,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{Ack, SendLimits, EcnDefaults, Needs, Path, Scheme, Tunable};
+use super::{Ack, EcnDefaults, Needs, Path, Scheme, SendLimits, Tunable};
 use crate::invalid::{Invalid, require_fraction, require_positive};
 use crate::units::{Bytes, Duration, Rate, Time};
 

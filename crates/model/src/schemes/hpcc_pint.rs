@@ -7,7 +7,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::hpcc::{Hpcc, Window};
-use super::{Ack, SendLimits, Needs, Path, Scheme, Tunable};
+use super::{Ack, Needs, Path, Scheme, SendLimits, Tunable};
 use crate::invalid::{Invalid, require, require_positive};
 use crate::pint::PintEncoding;
 use crate::units::{Bytes, Duration, Rate, Time};
@@ -106,7 +106,7 @@ impl Scheme for HpccPint {
 mod tests {
     use super::super::{AnyScheme, harness::SchemeHarness, path_load::trace::ack_with};
     use super::*;
-    use crate::telemetry::{Telemetry};
+    use crate::telemetry::Telemetry;
 
     /// The rates after successive ACKs that all say U = 2¹⁰ / 512 = 2.
     fn expect_rates(ack_stride: u32, rates: &[f64]) {

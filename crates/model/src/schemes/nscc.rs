@@ -6,7 +6,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{Ack, SendLimits, EcnDefaults, Needs, Path, Scheme, Tunable};
+use super::{Ack, EcnDefaults, Needs, Path, Scheme, SendLimits, Tunable};
 use crate::invalid::{Invalid, require, require_fraction};
 use crate::units::{Bytes, Duration, Rate, Time};
 
@@ -288,7 +288,12 @@ mod tests {
     }
 
     /// Acknowledges `packets`, of a sender that has ten more in flight.
-    fn ack(flow: &mut SchemeHarness, packets: u64, is_marked: bool, delay_micros: u64) -> &SchemeHarness {
+    fn ack(
+        flow: &mut SchemeHarness,
+        packets: u64,
+        is_marked: bool,
+        delay_micros: u64,
+    ) -> &SchemeHarness {
         let (newly_acked, rtt) = (Bytes(1000 * packets), Duration::from_micros(10 + delay_micros));
         let sent = Bytes(10_000);
         flow.deliver(CcEvent::Ack(&Ack { newly_acked, sent, is_marked, rtt, ..Ack::default() }))

@@ -3,7 +3,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{SendLimits, Path, Scheme, Tunable};
+use super::{Path, Scheme, SendLimits, Tunable};
 
 /// No congestion control. It has no parameters.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, JsonSchema)]

@@ -8,9 +8,9 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::path_load::PathLoad;
-use super::{Ack, SendLimits, Needs, Path, Scheme, Tunable};
+use super::{Ack, Needs, Path, Scheme, SendLimits, Tunable};
 use crate::invalid::{Invalid, require_fraction, require_positive};
-use crate::telemetry::{Hop};
+use crate::telemetry::Hop;
 use crate::units::{Bytes, Duration, Rate, Time};
 
 /// PowerTCP's parameters. The defaults are those of the authors' simulator.

@@ -7,7 +7,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{Ack, SendLimits, Path, Scheme, Tunable};
+use super::{Ack, Path, Scheme, SendLimits, Tunable};
 use crate::invalid::{Invalid, require, require_fraction};
 use crate::units::{Duration, Rate, Time};
 

@@ -6,7 +6,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{Ack, SendLimits, Path, Scheme, Tunable};
+use super::{Ack, Path, Scheme, SendLimits, Tunable};
 use crate::invalid::{Invalid, require, require_fraction, require_positive};
 use crate::units::{Bytes, Duration, Rate, Time};
 
@@ -206,7 +206,8 @@ mod tests {
     #[test]
     fn updates_come_once_a_segment_or_once_a_round_trip() {
         for (segment, due) in [(Some(Bytes(16_000)), 17), (None, 102)] {
-            let mut flow = SchemeHarness::new(AnyScheme::Timely(Timely { segment, ..Timely::default() }));
+            let mut flow =
+                SchemeHarness::new(AnyScheme::Timely(Timely { segment, ..Timely::default() }));
             ack(&mut flow, 1, 1000);
             ack(&mut flow, due - 1, 1000).expect_gbps(100.0);
             ack(&mut flow, due, 1000).expect_gbps(60.0);
