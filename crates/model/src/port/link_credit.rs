@@ -19,7 +19,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::pfc::Action;
+use super::timer::Action;
 use super::{PfcTimer, Port};
 use crate::context::Context;
 use crate::control::Control;

@@ -7,6 +7,7 @@
 mod health;
 mod link_credit;
 mod pfc;
+mod timer;
 mod watchdog;
 mod wfq;
 
@@ -15,8 +16,7 @@ use std::num::NonZeroU16;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use pfc::PfcTimer;
-pub(crate) use watchdog::WatchdogRequest;
+pub(crate) use timer::{PfcTimer, WatchdogRequest};
 
 use crate::context::Context;
 use crate::control::Control;

@@ -7,9 +7,9 @@
 use serde::{Deserialize, Serialize};
 
 use super::Port;
-use super::watchdog::WatchdogRequest;
+use super::timer::{Action, PfcTimer, WatchdogRequest};
 use crate::context::Context;
-use crate::ids::{PortId, Priority, PrioritySet};
+use crate::ids::{Priority, PrioritySet};
 use crate::packet::{Frame, PfcFrame};
 use crate::record::Event;
 use crate::timer_queue::TimerQueue;
@@ -31,45 +31,6 @@ pub(super) struct State {
     pub xon_received_at: [Time; Priority::CLASSES],
     pub total_paused: Duration,
     pub pause_frames_sent: u64,
-}
-
-/// A timer of one port's PFC or watchdog. The port's device keeps it, and hands it back when it is
-/// due.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct PfcTimer {
-    pub port: PortId,
-    pub priority: Priority,
-    action: Action,
-    /// How often the link had gone down when the timer was set. If it has gone down again since,
-    /// the timer is ignored.
-    outages: u32,
-}
-
-/// What a [`PfcTimer`] does. Timers of one instant fire in the order of these variants. `Xoff`
-/// comes before `Expire`, so that a refresh which arrives at the last instant still extends the
-/// pause.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) enum Action {
-    Xoff,
-    Xon,
-    Expire,
-    Refresh,
-    /// See [`Port::check_pause`].
-    CheckPause,
-    /// See [`Port::check_pausing`].
-    CheckPausing,
-    /// See [`Port::release_peer_after_hang`].
-    ReleaseAfterHang,
-    /// See [`Port::check_keepalives`].
-    CheckKeepalives,
-    /// See [`Port::hold_xon_for`].
-    EndTimedXon,
-    /// See [`Port::check_credit`].
-    CheckCredit,
-    /// See [`Port::answer_request_later`].
-    AnswerRequest,
-    /// See [`Port::check_cycle`].
-    CheckCycle,
 }
 
 impl Port {
@@ -187,17 +148,6 @@ impl Port {
         None
     }
 
-    pub(super) fn set_timer(
-        &self,
-        at: Time,
-        priority: Priority,
-        action: Action,
-        timers: &mut TimerQueue<PfcTimer>,
-    ) {
-        let outages = self.cold.health.outages;
-        timers.add(at, PfcTimer { port: self.id, priority, action, outages });
-    }
-
     /// Stops `priority`, now that the reaction time has passed since the peer's XOFF arrived.
     fn obey_xoff(
         &mut self,
@@ -267,7 +217,7 @@ impl Port {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ids::{NodeId, PrioritySet};
+    use crate::ids::{NodeId, PortId};
     use crate::schemes::AnyScheme;
     use crate::topology::{Cable, Link, Topology};
     use crate::units::Rate;

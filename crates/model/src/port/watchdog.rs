@@ -9,7 +9,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::pfc::Action;
+use super::timer::{Action, WatchdogRequest};
 use super::{PfcTimer, Port};
 use crate::context::Context;
 use crate::control::{Control, PfcProbe};
@@ -19,22 +19,6 @@ use crate::record::{Event, Incident, PausedPort, WatchdogStep};
 use crate::settings::WatchdogAction;
 use crate::timer_queue::TimerQueue;
 use crate::units::{Duration, Time};
-
-/// What the watchdog of a port asks the port's device to do.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum WatchdogRequest {
-    /// The port has cut off its peer, so the device must drop what is queued for it and route
-    /// around it.
-    CutOff,
-    /// The port has begun to discard the timer's priority, so the device must flush that queue.
-    Flush,
-    /// The port has paused its peer for nearly the bound, so the device must find room to release
-    /// it.
-    ReleasePeer,
-    /// The peer has asked for a link credit and none of its packets is on the link, so the device
-    /// can see how much room there is.
-    AnswerCreditRequest,
-}
 
 /// The watchdog's state at one port.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
