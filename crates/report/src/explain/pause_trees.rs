@@ -147,6 +147,10 @@ impl PauseTrees {
             };
             let spans = &mut spans[tree_position.tree as usize];
             let mut span = caused_part(pause, tree_position.is_taken_over, run_index);
+            // Only a damaged table has a pause that ends before it begins, and `check` reports that.
+            if span.until_ns < span.from_ns {
+                continue;
+            }
             // The caused part of an earlier pause can begin after this one does.
             let earlier = spans.partition_point(|it| it.until_ns < span.from_ns);
             let touching = earlier..spans.partition_point(|it| it.from_ns <= span.until_ns);
