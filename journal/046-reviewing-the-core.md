@@ -42,7 +42,7 @@ With the writer's `Release` made `Relaxed`, Miri reports a data race, so those t
 - **Files with several ideas** were split: `node.rs`, `fabric.rs` and `tap.rs` in `model`, `conductor.rs`, `lib.rs` and `shard/mod.rs` in `engine`, `file.rs` and `layers.rs` in `scenario`.
   That broke the engine's circle of imports through the conductor, and cut the model's from 44 files to 11.
 - **Names that could not be guessed**: `dock`, `hold` and `petition` are now `unpacker`, `packer` and `requests`, and a `hand` is a `stepper`. `Shelf`, `Intake` and `Crew` each named two things.
-  The words that the journal already uses, such as foreman and band, stay, and [ARCHITECTURE.md](../ARCHITECTURE.md#words) has a glossary.
+  The words that the journal already uses, such as foreman and band, stay, and [ARCHITECTURE.md](../ARCHITECTURE.md) has a glossary.
 - **Said twice**: a team's timings, how sizes and durations are read, the limit on message ids, and whom a band hears from.
 - `placement` in a summary now counts the threads that a run took on.
 
