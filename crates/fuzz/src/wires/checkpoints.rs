@@ -47,7 +47,8 @@ static TAKEN: LazyLock<Vec<Taken>> = LazyLock::new(|| {
     EXPERIMENTS.iter().map(take).collect()
 });
 
-/// All but the nodes' own state. A lane each: the manifest, the log, the list of nodes, and damage.
+/// Corrupts everything in a checkpoint but the nodes' own state. The manifest, the log and the list
+/// of nodes each have a forger, and a fourth damages the bytes of the files.
 fn checkpoint(input: &[u8]) {
     let (choice, mut forgers) = forgers(input, 4);
     let taken = &TAKEN[choice % TAKEN.len()];

@@ -127,7 +127,8 @@ fn datagrams(input: &[u8]) {
     }
 }
 
-/// A lane each: the snapshot, the commits, and damage to the whole file.
+/// Corrupts a journal. The snapshot and the commits each have a forger, and a third damages the
+/// whole file.
 fn journal(input: &[u8]) {
     let (rounds, mut forgers) = forgers(input, 3);
     let mut pair = Pair::new(vec![Forger::default(); 2]);

@@ -16,7 +16,7 @@ pub struct Forger {
 
 #[derive(Clone, Copy)]
 struct Edit {
-    lane: usize,
+    stream: usize,
     /// The first message that it changes, and how many more.
     first: usize,
     repeats: usize,
@@ -25,12 +25,12 @@ struct Edit {
     value: u32,
 }
 
-/// The input's first byte, which picks a scenario, and a forger for each of so many `lanes`.
-pub fn forgers(input: &[u8], lanes: usize) -> (usize, Vec<Forger>) {
+/// Returns the input's first byte, which picks a scenario, and one forger for each stream.
+pub fn forgers(input: &[u8], streams: usize) -> (usize, Vec<Forger>) {
     let (&choice, edits) = input.split_first().unwrap_or((&0, &[]));
-    let mut forgers = vec![Forger::default(); lanes];
+    let mut forgers = vec![Forger::default(); streams];
     for edit in edits.as_chunks().0.iter().take(MAX_EDITS).map(Edit::read) {
-        forgers[edit.lane % lanes].edits.push(edit);
+        forgers[edit.stream % streams].edits.push(edit);
     }
     (choice.into(), forgers)
 }
@@ -64,10 +64,10 @@ impl Forger {
 
 impl Edit {
     fn read(
-        &[lane, first, shift, repeats, low, high, kind, _, value @ ..]: &[u8; EDIT_BYTES],
+        &[stream, first, shift, repeats, low, high, kind, _, value @ ..]: &[u8; EDIT_BYTES],
     ) -> Self {
         Self {
-            lane: lane.into(),
+            stream: stream.into(),
             first: usize::from(first) >> (shift % 8) << (shift / 128 * 2),
             repeats: [0, 0, 0, 0, 1, 4, 32, 1000][usize::from(repeats % 8)],
             word: u16::from_le_bytes([low, high]).into(),

@@ -157,8 +157,8 @@ fn live(dir: &Path, client_at: Option<Ipv4Addr>) {
     _ = gather(&folder, &plan);
 }
 
-/// A lane for damage to each file, and then one for each event log's pages with their checksums
-/// right.
+/// One forger damages each file. Another for each event log changes its pages and keeps their
+/// checksums right.
 fn files(input: &[u8]) {
     static INTACT: LazyLock<Vec<(PathBuf, Vec<u8>)>> = LazyLock::new(|| {
         let (dir, machine) = (scratch(), address());

@@ -1,4 +1,4 @@
-//! Small runs in which much happens: pauses, faults, losses and notices, under every scheme.
+//! Small runs in which much happens: pauses, faults, losses and dependencies, under every scheme.
 
 use std::cell::Cell;
 use std::path::Path;

@@ -91,7 +91,7 @@ impl<'a> Device<'a> {
         Ok(())
     }
 
-    /// Hands over the frames that it has sent. Notices have no cable, and go nowhere.
+    /// Hands over the frames that it has sent. Out-of-band events are discarded.
     pub fn send(&mut self, links: &mut Links<'_>) {
         for frame in self.out.arrivals.drain(..).filter(|it| it.port != PortId::OUT_OF_BAND) {
             if let Some(neighbour) = links.neighbour(frame.node) {

@@ -291,6 +291,6 @@ fn describe(frame: &Frame) -> String {
                 format!("lost{:?}", Vec::from_iter(it.lost.iter().map(|it| it.0)))
             }
         },
-        Frame::OutOfBand(_) => unreachable!("notices cross no link"),
+        Frame::OutOfBand(_) => unreachable!("out-of-band events cross no link"),
     }
 }

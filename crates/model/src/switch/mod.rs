@@ -311,7 +311,7 @@ impl Device for Switch {
                 self.ports[port.index()].link.receive_pfc(*frame, &mut self.pfc_timers, cx);
             }
             Frame::Control(control) => self.receive_control(port, *control, cx),
-            Frame::OutOfBand(_) => unreachable!("notices pass between hosts"),
+            Frame::OutOfBand(_) => unreachable!("out-of-band events pass only between hosts"),
         }
     }
 
