@@ -40,6 +40,8 @@ pub(super) struct Links<'a> {
     pub neighbours: Vec<Neighbour>,
     /// The latest time that any node is known to have reached.
     pub frontier: Time,
+    /// No link may come up before this time, because the node is leaping to it.
+    leap_target: Time,
     /// Wall time since the process started, less any for which it was stopped, so that its own
     /// pauses do not make a neighbour seem silent.
     pub uptime: WallTime,
@@ -64,6 +66,7 @@ impl<'a> Links<'a> {
             acceptor: Acceptor::open(address, node, key, callers)?,
             neighbours: peers.iter().map(|&id| Neighbour::new(&plan.fabric, node, id)).collect(),
             frontier: now,
+            leap_target: Time::ZERO,
             uptime: WallTime::ZERO,
             told: (now, WallTime::ZERO),
             events: Vec::new(),
@@ -153,6 +156,16 @@ impl<'a> Links<'a> {
             {
                 self.hang_up(place, &error);
             }
+        }
+    }
+
+    /// Moves this part of the fabric on to `time`, which the fabric reached before its clock was
+    /// rolled back. The links that hold the node back are dropped, and come up again at that time.
+    pub fn leap_to(&mut self, time: Time) {
+        if time > self.leap_target {
+            (self.leap_target, self.frontier) = (time, self.frontier.max(time));
+            let laggards = self.neighbours.iter_mut().filter(|it| it.safe_time() < time);
+            laggards.for_each(Neighbour::hang_up);
         }
     }
 
@@ -246,7 +259,7 @@ impl<'a> Links<'a> {
 
     /// No sooner than any joining that is agreed already, which we are about to leap to.
     fn earliest_join_time(&self, now: Time) -> Time {
-        self.join_times().fold(now, Time::max)
+        self.join_times().fold(now.max(self.leap_target), Time::max)
     }
 
     /// Clocks only ever stand at whole steps.

@@ -221,6 +221,12 @@ impl<'a> Process<'a> {
             log_records(&mut device.out, &mut self.event_log)?;
             device.send(&mut self.links);
         }
+        // A journal that came from a backup may be later than the clock. The NIC does not serve
+        // until the clock has passed it.
+        let journal_time = self.nic_adapter.as_ref().map(NicAdapter::latest_time);
+        if let Some(time) = journal_time.filter(|&time| time > self.now) {
+            self.links.leap_to(time.next_multiple(self.plan.timing.step));
+        }
         self.links.flush(self.now);
         self.write_status(false)
     }

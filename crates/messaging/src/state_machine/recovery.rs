@@ -110,9 +110,12 @@ impl StateMachine {
         if self.stage == Stage::Unused && (self.state.lsn > 0 || self.is_needed) {
             self.stage = Stage::AskingPeers;
         }
+        // A backup's copy may be from a later time than the clock of a fabric that has lost its
+        // disks. Serving before that time would record deliveries before their messages began.
+        let is_clock_behind = now_ns < self.state.latest_ns;
         // An old durable state must not get a new epoch, or it would outrank a later copy that is
         // put back.
-        if self.stage == Stage::AskingPeers && !self.awaits_peers {
+        if self.stage == Stage::AskingPeers && !self.awaits_peers && !is_clock_behind {
             self.stage = Stage::ReservingEpoch;
             self.record(Entry::ReserveEpoch(self.highest_epoch + 1));
         }

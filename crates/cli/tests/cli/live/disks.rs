@@ -107,6 +107,29 @@ fn a_delivered_message_outlives_old_disks_at_both_its_receiver_and_that_receiver
 }
 
 #[test]
+fn the_record_stays_in_order_when_both_ends_and_their_only_switch_forget_the_time() {
+    let live = Live::up(&star(6), "--pace 400us");
+    live.deliver((0, 2), 0..1);
+    let old = [2, 6].map(|id| (id, live.copy_disk(id)));
+    live.wait_for_simulated_time(live.node(0)["fabric_time_ns"].as_u64().unwrap() / 1000 + 600);
+    live.deliver((0, 2), 1..2);
+    // The other hosts keep their backups, but lose the files from which they would know the time.
+    let others = [1, 3, 4, 5];
+    [0, 2, 6].iter().chain(&others).for_each(|&id| live.kill(id));
+    live.replace_disk(0, &DiskImage::new());
+    old.iter().for_each(|(id, image)| live.replace_disk(*id, image));
+    for id in others {
+        ["pulse", "diary"].iter().for_each(|it| fs::remove_file(live.disk(id).join(it)).unwrap());
+    }
+    live.call("up").exits(0);
+
+    live.deliver((0, 2), 2..5);
+    live.deliver((2, 0), 0..3);
+    live.expect_unread(2, 0..5);
+    live.down_and_check();
+}
+
+#[test]
 fn a_receiver_and_a_sender_that_both_return_with_empty_disks_catch_up() {
     let live = Live::up(TWO_RACKS, "");
     live.deliver((0, 2), 0..4);
