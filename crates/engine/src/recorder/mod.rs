@@ -11,6 +11,7 @@ mod totals;
 
 use fabric_model::pause_bound::SafeBound;
 use fabric_model::record::Record;
+use fabric_model::settings::TimeoutAction;
 use fabric_model::units::Time;
 use fabric_model::{Experiment, ProgressCounters};
 use fabric_records::{Error, RunWriter, Status, Summary};
@@ -120,6 +121,14 @@ impl<'a> Recorder<'a> {
                 fabric.promised_bound
             ));
             lines.push(format!("set `watchdog.bound` to {bound} or more"));
+            let nic = &fabric.settings.nic;
+            if bound > nic.rto && nic.timeout_action == TimeoutAction::Resend {
+                lines.push(
+                    "pauses may then outlast `nic.rto`, and needless resends can make messages \
+                     fail; `nic.timeout_action = \"probe\"` avoids those resends"
+                        .to_owned(),
+                );
+            }
         }
         Summary {
             status: if reason.is_none() { Status::Finished } else { Status::Incomplete },
