@@ -7,6 +7,7 @@
 //! become free are offered to the runs that are still going.
 
 use std::num::NonZeroUsize;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Condvar, Mutex, MutexGuard};
 
@@ -66,7 +67,8 @@ impl Drop for CoreAllocation<'_> {
 }
 
 /// Does `work` for each task, in order, on `cores` in all. No task begins once `should_stop` is
-/// set, so the results may be fewer than the tasks. The first error sets it.
+/// set, so the results may be fewer than the tasks. The first error or panic sets it, and a panic
+/// is passed on to the caller once the other tasks have ended.
 pub fn run_on_cores<Task: Sync, Done: Send, Failure: Send>(
     tasks: &[Task],
     cores: usize,
@@ -89,8 +91,8 @@ pub fn run_on_cores<Task: Sync, Done: Send, Failure: Send>(
             *free -= allocation.cores;
             drop(free);
             scope.spawn(move || {
-                let result = work(task, &mut allocation);
-                should_stop.fetch_or(result.is_err(), Ordering::Relaxed);
+                let result = catch_unwind(AssertUnwindSafe(|| work(task, &mut allocation)));
+                should_stop.fetch_or(!matches!(result, Ok(Ok(_))), Ordering::Relaxed);
                 shared.lock().expect("pushing does not panic").push((position, result));
             });
         }
@@ -103,7 +105,9 @@ pub fn run_on_cores<Task: Sync, Done: Send, Failure: Send>(
     });
     let mut results = results.into_inner().expect("pushing does not panic");
     results.sort_by_key(|&(position, _)| position);
-    results.into_iter().map(|(_, result)| result).collect()
+    let unwrapped = results.into_iter().map(|(_, it)| it.unwrap_or_else(|it| resume_unwind(it)));
+    // All are unwrapped first, so that an earlier task's error cannot hide a panic.
+    Vec::from_iter(unwrapped).into_iter().collect()
 }
 
 /// How many of the `free` cores the task at `position` takes.
@@ -116,6 +120,18 @@ fn share(position: usize, tasks: usize, free: usize, cores: usize) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_panic_stops_the_later_tasks_and_reaches_the_caller_with_its_message() {
+        let should_stop = AtomicBool::new(false);
+        let work = |&task: &u32, _: &mut CoreAllocation<'_>| -> Result<(), ()> {
+            assert_eq!(task, 0, "a task began after the panic");
+            panic!("the first task");
+        };
+        let panic = catch_unwind(|| run_on_cores(&[0, 1], 1, &should_stop, work)).unwrap_err();
+        assert_eq!(panic.downcast_ref(), Some(&"the first task"));
+        assert!(should_stop.into_inner());
+    }
 
     #[test]
     fn the_runs_that_would_be_left_over_go_first_on_all_the_cores() {

@@ -127,7 +127,8 @@ impl Scheduler {
             let sent = Cell::new(0.0);
             let report = |stage| {
                 // The lock is held during the call, so that reports arrive in order.
-                let mut state = state.lock().expect("the progress callback does not panic");
+                // If the callback has panicked, the batch is stopping and it is not called again.
+                let Ok(mut state) = state.lock() else { return };
                 state.advance(stage, task.copies(), &sent);
                 let run = RunProgress { id, scheme: task.label(), seed: task.seed(), stage };
                 let progress = Progress::new(state.counts, state.partial_runs);
