@@ -129,7 +129,7 @@ impl Options {
 
     /// Lets a comparison find its own runs in [`Self::out`], and do only what is missing. Otherwise
     /// it refuses such a folder, since results are never overwritten. Sweeps and searches always
-    /// resume.
+    /// resume. Without [`Self::out`] the folder is new, so there is nothing to resume.
     pub fn resume(mut self, resume: bool) -> Self {
         self.resume = resume;
         self

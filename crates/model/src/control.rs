@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::ids::{NodeId, PortId, Priority};
 use crate::units::{Bytes, Time};
 
-/// A control frame between two neighbours.
+/// A frame that the two ends of a link exchange about the link, its pauses or the routes. It carries
+/// no message's data.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Control {
     /// Says that the link has come up at the sender's end. The two ends may not have noticed at the

@@ -174,7 +174,9 @@ impl Port {
         }
     }
 
-    /// Works out again which priorities may not be sent, and which may not even be queued.
+    /// The transmit path reads cached sets of the priorities that may not be sent, and of those
+    /// that may not even be queued. This recomputes them, so it must follow every change to the
+    /// link's state, to a pause or to the watchdog's state.
     pub(super) fn update_blocked(&mut self) {
         self.urgent = self.urgent_priorities();
         let super::ColdState { health, pfc, watchdog, credits, .. } = &*self.cold;

@@ -19,7 +19,7 @@ pub struct Dctcp {
     pub gain: f64,
     /// α on a new QP. RFC 8257 has 1, so that the first cut halves the window.
     pub initial_alpha: f64,
-    /// What a round trip without a cut adds to W / T. Unset, it adds one packet, as in TCP.
+    /// The rate gained in a round trip without a cut. Unset, the window gains a packet, as in TCP.
     pub additive_increase: Option<Rate>,
     /// Whether the window stops at what the line carries in T, as in HPCC's ns-3. Then a few
     /// senders cannot fill a queue to K.

@@ -326,8 +326,9 @@ impl IngressPg {
         self.headroom_size + self.borrowed + self.escape_exempt_bytes
     }
 
-    /// Whether the headroom can take `size` more. The watchdog's memory is looked up only when the
-    /// headroom is otherwise full, which is rare.
+    /// Whether the headroom can take `size` more. The lossless watchdog has extra buffer for the
+    /// frames that it lets through a pause. `watchdog_memory` returns the size of that buffer, and
+    /// is called only when the headroom is otherwise full, which is rare.
     #[inline(always)]
     fn has_headroom_for(&self, size: Bytes, watchdog_memory: impl FnOnce() -> Bytes) -> bool {
         let wanted = self.headroom_bytes + self.over_limit_bytes + size;
