@@ -145,14 +145,15 @@ fn find_free_ports(ip: IpAddr, count: usize) -> Result<u16> {
 
 #[cfg(test)]
 mod tests {
-    use fabric_model::topology::{Cable, Link};
+    use fabric_model::topology::{Link, LinkProperties};
     use fabric_model::units::{Duration, Rate};
 
     use super::*;
 
     /// Hosts 0 and 1 on leaf 4, and 2 and 3 on leaf 5.
     fn two_racks() -> Topology {
-        let cable = Cable { rate: Rate::REFERENCE, delay: Duration::from_micros(1), loss: 0.0 };
+        let cable =
+            LinkProperties { rate: Rate::REFERENCE, delay: Duration::from_micros(1), loss: 0.0 };
         let ends = [(0, 4), (1, 4), (2, 5), (3, 5), (4, 5)];
         let links = ends.map(|(a, b)| Link { a: NodeId(a), b: NodeId(b), cable });
         Topology::new(&[false, false, false, false, true, true], &links)

@@ -8,7 +8,7 @@ use crate::ids::{NodeId, PortId, QpId};
 use crate::latency::Latency;
 use crate::schemes::{AnyScheme, Needs};
 use crate::settings::{Settings, WindowCounts};
-use crate::topology::{Cable, Topology};
+use crate::topology::{LinkProperties, Topology};
 use crate::units::{Bytes, Duration, Time};
 use crate::workload::Load;
 
@@ -67,7 +67,7 @@ impl Fabric {
 
     /// Returns the least time that any frame takes to cross `cable`. This is the lookahead of
     /// parallel simulation: a node may safely run this far ahead of its neighbour.
-    pub fn lookahead(&self, cable: Cable) -> Duration {
+    pub fn lookahead(&self, cable: LinkProperties) -> Duration {
         self.latency().hop(cable, self.settings.packet.smallest_frame())
     }
 
@@ -92,7 +92,7 @@ impl Fabric {
         } else {
             Duration::ZERO
         };
-        let exchange = |cable: Cable| {
+        let exchange = |cable: LinkProperties| {
             let crossing = self.latency().hop(cable, self.largest_frame());
             crossing * 4 + pfc.hold_time(cable.rate.byte_time()).unwrap_or_default()
         };

@@ -9,7 +9,7 @@
 //! headroom in [`crate::settings`].
 
 use crate::settings::{BaseRttCounts, Settings};
-use crate::topology::{Cable, Paths, Topology};
+use crate::topology::{LinkProperties, Paths, Topology};
 use crate::units::{Bytes, Duration};
 
 /// Computes latencies without queueing. Switches store and forward, so every hop costs a frame's
@@ -26,17 +26,17 @@ impl<'a> Latency<'a> {
 
     /// The part of a hop's latency that does not depend on the frame: the time from when its last
     /// bit is put on `cable` until the node at the far end acts on it.
-    pub fn fixed(self, cable: Cable) -> Duration {
+    pub fn fixed(self, cable: LinkProperties) -> Duration {
         cable.delay
     }
 
     /// How long a frame of this size occupies `cable`, with its preamble and inter-frame gap.
-    pub fn serialisation(self, cable: Cable, frame: Bytes) -> Duration {
+    pub fn serialisation(self, cable: LinkProperties, frame: Bytes) -> Duration {
         self.settings.packet.time_on_link(frame, cable.rate.byte_time())
     }
 
     /// The time from when a port starts to send a frame until the node at the far end acts on it.
-    pub fn hop(self, cable: Cable, frame: Bytes) -> Duration {
+    pub fn hop(self, cable: LinkProperties, frame: Bytes) -> Duration {
         self.serialisation(cable, frame) + self.fixed(cable)
     }
 
@@ -49,7 +49,7 @@ impl<'a> Latency<'a> {
         ack_frame: Bytes,
     ) -> Duration {
         let Settings { packet, nic, .. } = self.settings;
-        let there_and_back = |cable: Cable| match nic.base_rtt_counts {
+        let there_and_back = |cable: LinkProperties| match nic.base_rtt_counts {
             BaseRttCounts::Frames => {
                 self.hop(cable, packet.payload + data_header) + self.hop(cable, ack_frame)
             }
@@ -63,7 +63,7 @@ impl<'a> Latency<'a> {
     /// The completion time of a message that has `path` to itself and is sent at line rate, from
     /// its first bit to the arrival of its last ACK. It is the same for all schemes, so it leaves
     /// out INT headers. It also leaves out `packet.timestamp` and `nic.reaction`.
-    pub fn ideal_completion_time(self, path: &[Cable], message: Bytes) -> Duration {
+    pub fn ideal_completion_time(self, path: &[LinkProperties], message: Bytes) -> Duration {
         let sizes = &self.settings.packet;
         let full_packets = message.0.saturating_sub(1) / sizes.payload.0;
         let last_frame = message - sizes.payload * full_packets + sizes.header;

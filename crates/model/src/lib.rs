@@ -21,12 +21,13 @@
 //! use fabric_model::ids::{MessageId, NodeId, Priority, TagId};
 //! use fabric_model::record::Event;
 //! use fabric_model::schemes::AnyScheme;
-//! use fabric_model::topology::{Cable, Link, Paths, Topology};
+//! use fabric_model::topology::{Link, LinkProperties, Paths, Topology};
 //! use fabric_model::units::{Bytes, Duration, Rate, Time};
 //! use fabric_model::workload::{Flow, FlowList, Message, Traffic};
 //! use fabric_model::{Experiment, Node, Outbox};
 //!
-//! let cable = Cable { rate: Rate::from_gbps(100.0), delay: Duration::from_micros(1), loss: 0.0 };
+//! let (rate, delay) = (Rate::from_gbps(100.0), Duration::from_micros(1));
+//! let cable = LinkProperties { rate, delay, loss: 0.0 };
 //! let (src, dst, switch) = (NodeId(0), NodeId(1), NodeId(2));
 //! let links = [src, dst].map(|host| Link { a: host, b: switch, cable });
 //! let topology = Topology::new(&[false, false, true], &links);

@@ -6,7 +6,7 @@ use std::io::{self, Write};
 use fabric_model::ecmp::{address, destination_port, source_port};
 use fabric_model::ids::NodeId;
 use fabric_model::settings::PacketSettings;
-use fabric_model::topology::{Cable, Paths};
+use fabric_model::topology::{LinkProperties, Paths};
 use fabric_model::units::Bytes;
 use fabric_records::{MessageRow, NodeRow, PauseRow, Run, Tier};
 use fabric_scenario::{Loader, Request};
@@ -87,8 +87,8 @@ fn source_ports(messages: &[MessageRow]) -> BTreeMap<(u32, u32, Option<u64>), u1
 
 /// The reference simulator's ideal completion time: a round trip of one payload, and all frames at
 /// the slowest link's rate.
-fn ideal_ns(path: &[Cable], bytes: Bytes, sizes: &PacketSettings) -> u64 {
-    let nanos = |cable: &Cable, bytes| cable.rate.byte_time().times(bytes).as_nanos();
+fn ideal_ns(path: &[LinkProperties], bytes: Bytes, sizes: &PacketSettings) -> u64 {
+    let nanos = |cable: &LinkProperties, bytes| cable.rate.byte_time().times(bytes).as_nanos();
     let hops = path.iter().map(|cable| 2 * cable.delay.as_nanos() + nanos(cable, sizes.payload));
     let on_wire = bytes + (sizes.header + sizes.gap) * bytes.0.div_ceil(sizes.payload.0);
     hops.sum::<u64>() + path.iter().map(|cable| nanos(cable, on_wire)).max().unwrap_or(0)

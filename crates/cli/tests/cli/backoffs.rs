@@ -2,7 +2,7 @@
 
 use fabric_records::Run;
 use fabric_report::Comparison;
-use fabric_report::explain::{Incast, Timeliness};
+use fabric_report::explain::{BackoffTiming, Incast};
 use serde_json::Value;
 
 use crate::harness::TestDir;
@@ -78,7 +78,7 @@ fn pauses_of_other_traffic_on_its_path_are_not_an_incasts_own() {
     let (incasts, answer) = run(&narrow, &(others + &small), "--scheme pfc-only");
 
     let [incast] = &incasts[..] else { panic!("{incasts:?}") };
-    assert_eq!((incast.senders, incast.timeliness()), (8, Timeliness::NoPauseNeeded));
+    assert_eq!((incast.senders, incast.timeliness()), (8, BackoffTiming::NoPauseNeeded));
     assert!(answer.contains("100% of that was not traced to an incast"), "{answer}");
 }
 
@@ -89,7 +89,7 @@ fn pauses_are_an_incasts_own_when_its_bottleneck_is_upstream_of_its_receiver() {
 
     assert_eq!(
         (incasts[0].queue_full_after_ns, incasts[0].timeliness()),
-        (None, Timeliness::TooLate)
+        (None, BackoffTiming::TooLate)
     );
     assert!(!answer.contains("not traced"), "{answer}");
 }
@@ -130,7 +130,7 @@ fn an_incast_that_starts_under_anothers_pauses_is_not_blamed_for_them() {
     let (incasts, answer) = run(CLOS, &rows, "--scheme pfc-only");
 
     let answers = Vec::from_iter(incasts.iter().map(Incast::timeliness));
-    assert_eq!(answers, [Timeliness::TooLate, Timeliness::AlreadyPaused]);
+    assert_eq!(answers, [BackoffTiming::TooLate, BackoffTiming::AlreadyPaused]);
     assert!(answer.contains("already causing pauses at the start of 1 of 2 incasts"), "{answer}");
 }
 
@@ -145,7 +145,7 @@ fn senders_that_start_a_little_apart_are_one_incast_but_a_stream_of_small_messag
     let [incast] = &incasts[..] else { panic!("{incasts:?}") };
     assert_eq!((incast.senders, incast.start_ns, incast.last_start_after_ns), (32, 5_000, 15_500));
     assert_eq!((incast.already_slow, incast.backed_off), (0, 32));
-    assert_eq!(incast.timeliness(), Timeliness::TooLate);
+    assert_eq!(incast.timeliness(), BackoffTiming::TooLate);
     assert_eq!(run(CLOS, &staggered(1_000), "--scheme hpcc").0, []);
 }
 
@@ -173,7 +173,7 @@ fn an_incast_on_a_lossy_priority_is_too_late_at_its_first_drop() {
 
     assert_eq!(
         (incasts[0].first_pause_after_ns, incasts[0].timeliness()),
-        (None, Timeliness::TooLate)
+        (None, BackoffTiming::TooLate)
     );
     assert!(answer.contains("before the first drop"), "{answer}");
 }
@@ -205,7 +205,7 @@ fn a_long_pause_that_began_elsewhere_does_not_make_a_new_incast_already_paused()
         let (incasts, _) = run(star, &(first + &second), args);
 
         let [_, second] = &incasts[..] else { panic!("{incasts:?}") };
-        assert_eq!(second.timeliness(), Timeliness::TooLate, "{second:?}");
+        assert_eq!(second.timeliness(), BackoffTiming::TooLate, "{second:?}");
         // No pause can answer its packets in less than a round trip of the link.
         assert!(second.first_pause_after_ns > Some(2_000), "{second:?}");
     }
@@ -217,7 +217,7 @@ fn a_small_incast_is_not_blamed_for_a_queue_that_other_traffic_fills() {
     let small = flows(1..9, 0, 1_000, 3_000, "small");
     let (incasts, answer) = run(CLOS, &(large + &small), "--scheme pfc-only");
 
-    assert_eq!(incasts[0].timeliness(), Timeliness::OtherTraffic);
+    assert_eq!(incasts[0].timeliness(), BackoffTiming::OtherTraffic);
     assert!(!answer.contains("did not back off"), "{answer}");
     assert!(answer.contains("100% of that was not traced to an incast"), "{answer}");
 }
@@ -227,7 +227,7 @@ fn small_incasts_that_fill_a_queue_together_are_all_too_late() {
     let incast = |k: u32| flows(16 + 8 * k..24 + 8 * k, 0, 12_000, k.into(), "small");
     let (incasts, _) = run(CLOS, &String::from_iter((0..6).map(incast)), "--scheme pfc-only");
 
-    assert_eq!(Vec::from_iter(incasts.iter().map(Incast::timeliness)), [Timeliness::TooLate; 6]);
+    assert_eq!(Vec::from_iter(incasts.iter().map(Incast::timeliness)), [BackoffTiming::TooLate; 6]);
 }
 
 #[test]
@@ -236,6 +236,6 @@ fn pauses_that_go_on_after_an_incast_has_ended_are_not_its_own() {
     let lasting = flows(9..13, 0, 4_000_000, 20_000, "lasting");
     let (incasts, answer) = run(CLOS, &(incast + &lasting), "--scheme pfc-only");
 
-    assert_eq!(incasts[0].timeliness(), Timeliness::TooLate);
+    assert_eq!(incasts[0].timeliness(), BackoffTiming::TooLate);
     assert!(answer.contains("of that was not traced to an incast"), "{answer}");
 }

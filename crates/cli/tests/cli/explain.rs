@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use fabric_records::{PortRow, Records, Run};
 use fabric_report::explain::{
-    Episode, Explanation, Inaction, MessageTrace, PauseTrigger, TrafficKind,
+    Episode, Explanation, InactivityReason, MessageTrace, PauseTrigger, TrafficKind,
 };
 use fabric_report::measure::Traffic;
 use fabric_report::{Comparison, Setup};
@@ -62,7 +62,7 @@ fn the_victim_scenario_is_traced_to_host_0_and_only_victims_are_named() {
     assert!(culprit.senders.iter().copied().eq(512..960));
     assert_eq!(episode.ports_by_tier().len(), 4);
     assert_eq!(Vec::from_iter(episode.victims.iter().map(|victim| &*victim.tag)), ["victim"]);
-    assert_eq!(explanation.inaction, Some(Inaction::NoBackoff));
+    assert_eq!(explanation.inaction, Some(InactivityReason::NoBackoff));
 
     // Each victim is followed by its control.
     let victim = explanation.slowest[&TrafficKind::Other].message.id;
@@ -246,10 +246,13 @@ fn a_message_that_failed_long_before_is_not_blamed_when_tables_are_streamed() {
 #[test]
 fn a_scheme_that_had_nothing_to_act_on_is_said_to() {
     let inaction = |args| explained(&TestDir::with_scenario(INCAST), args).inaction;
-    assert_eq!(inaction("--scheme hpcc --set reads.bytes=4kB"), Some(Inaction::ShortMessages));
+    assert_eq!(
+        inaction("--scheme hpcc --set reads.bytes=4kB"),
+        Some(InactivityReason::ShortMessages)
+    );
     // Pauses hold the queue under the depth at which marking starts.
     let unmarked = "--scheme dcqcn --set switch.ecn.min=5MB --set switch.ecn.max=6MB";
-    assert_eq!(inaction(unmarked), Some(Inaction::NoMarks));
+    assert_eq!(inaction(unmarked), Some(InactivityReason::NoMarks));
     assert_eq!(inaction("--scheme hpcc"), None);
 }
 
@@ -259,7 +262,7 @@ fn credit_is_said_to_act_once_a_receiver_shares_its_link() {
         let args = format!("--scheme credit --set reads.servers={servers}");
         explained(&TestDir::with_scenario(INCAST), &args).inaction
     };
-    assert_eq!([1, 2, 8].map(inaction), [Some(Inaction::NoBackoff), None, None]);
+    assert_eq!([1, 2, 8].map(inaction), [Some(InactivityReason::NoBackoff), None, None]);
 }
 
 #[test]

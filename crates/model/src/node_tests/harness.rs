@@ -14,7 +14,7 @@ use crate::packet::{Arrival, Frame, Kind, Packet, PfcFrame};
 use crate::record::{DropCause, Event, Incident};
 use crate::schemes::AnyScheme;
 use crate::settings::Settings;
-use crate::topology::{Cable, Link, Topology};
+use crate::topology::{Link, LinkProperties, Topology};
 use crate::units::{Bytes, Duration, Rate, Time};
 use crate::workload::{Flow, Message, Traffic};
 use crate::{CheckDepth, Experiment, Fabric, Node, Outbox};
@@ -25,8 +25,8 @@ pub const PAYLOAD: Bytes = Bytes(918);
 pub const FRAME: Bytes = Bytes(980);
 /// The size of a full packet on the wire, and in a QP's stream.
 pub const SPAN: Bytes = Bytes(1000);
-const CABLE: Cable =
-    Cable { rate: Rate::from_gbps(8.0), delay: Duration::from_micros(2), loss: 0.0 };
+const CABLE: LinkProperties =
+    LinkProperties { rate: Rate::from_gbps(8.0), delay: Duration::from_micros(2), loss: 0.0 };
 
 pub struct NodeHarness {
     pub fabric: Fabric,

@@ -6,7 +6,7 @@ use std::{fmt, str::FromStr};
 use serde::{Deserialize, Serialize};
 
 use super::Settings;
-use crate::topology::Cable;
+use crate::topology::LinkProperties;
 use crate::units::text::written_as_text;
 use crate::units::{Bytes, Duration, ParseError};
 
@@ -27,7 +27,7 @@ pub enum Headroom {
 impl Headroom {
     /// Returns the headroom for a port on `cable`, in a fabric whose frames are at most
     /// `largest_frame`.
-    pub fn on(self, cable: Cable, settings: &Settings, largest_frame: Bytes) -> Bytes {
+    pub fn on(self, cable: LinkProperties, settings: &Settings, largest_frame: Bytes) -> Bytes {
         let headroom = match self {
             Self::Auto => worst_case(cable, settings, largest_frame),
             Self::Percent(share) => {
@@ -42,7 +42,7 @@ impl Headroom {
 
 /// Returns the headroom that the worst case needs. The calculation follows IEEE 802.1Qbb Annex O,
 /// with only those delays that the model has.
-fn worst_case(cable: Cable, settings: &Settings, largest_frame: Bytes) -> Bytes {
+fn worst_case(cable: LinkProperties, settings: &Settings, largest_frame: Bytes) -> Bytes {
     let exposed = round_trip_of_pause(cable, settings, largest_frame);
     // The packet that crossed the XOFF threshold is stored in the headroom too.
     arrivals_within(exposed, cable, settings, largest_frame)
@@ -51,7 +51,7 @@ fn worst_case(cable: Cable, settings: &Settings, largest_frame: Bytes) -> Bytes 
 
 /// Returns how long packets can go on arriving after a port has decided to send XOFF.
 pub(crate) fn round_trip_of_pause(
-    cable: Cable,
+    cable: LinkProperties,
     settings: &Settings,
     largest_frame: Bytes,
 ) -> Duration {
@@ -65,7 +65,7 @@ pub(crate) fn round_trip_of_pause(
 /// `exposed`.
 pub(crate) fn arrivals_within(
     exposed: Duration,
-    cable: Cable,
+    cable: LinkProperties,
     settings: &Settings,
     largest_frame: Bytes,
 ) -> Bytes {
@@ -120,8 +120,8 @@ mod tests {
     use super::*;
     use crate::units::Rate;
 
-    const CABLE: Cable =
-        Cable { rate: Rate::from_gbps(100.0), delay: Duration::from_micros(1), loss: 0.0 };
+    const CABLE: LinkProperties =
+        LinkProperties { rate: Rate::from_gbps(100.0), delay: Duration::from_micros(1), loss: 0.0 };
 
     #[test]
     fn auto_adds_up_frames_cable_and_reaction() {

@@ -32,7 +32,7 @@ pub enum Tier {
 
 /// The properties of a link, which are the same in both directions.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct Cable {
+pub struct LinkProperties {
     /// The link rate, which is at least 1 kb/s.
     pub rate: Rate,
     /// The one-way propagation delay.
@@ -41,7 +41,7 @@ pub struct Cable {
     pub loss: f64,
 }
 
-impl Cable {
+impl LinkProperties {
     /// Returns a key that sorts the fastest cable first, and among equally fast ones the shortest.
     /// Port numbers depend on the order of a topology file's lines, so choices among parallel links
     /// use this key instead.
@@ -58,7 +58,7 @@ pub struct Link {
     /// The other end.
     pub b: NodeId,
     /// The link's rate, delay and loss.
-    pub cable: Cable,
+    pub cable: LinkProperties,
 }
 
 /// The link at one port of a node, as that node sees it.
@@ -69,7 +69,7 @@ pub struct Attachment {
     /// The port at the far end.
     pub peer_port: PortId,
     /// The link's rate, delay and loss.
-    pub cable: Cable,
+    pub cable: LinkProperties,
 }
 
 /// How to reach a node: follow the routes to a routing node, and from there take at most one more
@@ -177,7 +177,7 @@ impl Topology {
     }
 
     /// Iterates over the cable at every port, so that each link appears twice.
-    pub fn cables(&self) -> impl Iterator<Item = Cable> {
+    pub fn cables(&self) -> impl Iterator<Item = LinkProperties> {
         self.ports.iter().flatten().map(|port| port.cable)
     }
 

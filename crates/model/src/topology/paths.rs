@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::{Cable, Topology};
+use super::{LinkProperties, Topology};
 use crate::ids::{NodeId, PortId};
 use crate::units::Duration;
 
@@ -33,7 +33,7 @@ impl<'a> Paths<'a> {
 
     /// Returns the cables from host `src` to host `dst`, in order. The list is empty if the hosts
     /// are not connected.
-    pub fn between(&self, src: NodeId, dst: NodeId) -> SmallVec<[Cable; 8]> {
+    pub fn between(&self, src: NodeId, dst: NodeId) -> SmallVec<[LinkProperties; 8]> {
         let topology = self.topology;
         let (from, to) = (topology.route_target(src), topology.route_target(dst));
         let tree = self.trees[from.routing_node as usize]
@@ -53,7 +53,7 @@ impl<'a> Paths<'a> {
     }
 
     /// Returns the largest sum of `cost` over the cables of any shortest path between two hosts.
-    pub fn longest(&self, cost: impl Fn(Cable) -> Duration) -> Duration {
+    pub fn longest(&self, cost: impl Fn(LinkProperties) -> Duration) -> Duration {
         let topology = self.topology;
         // For each routing node, the costs of the last hops to its two furthest hosts, furthest
         // first.
@@ -115,7 +115,7 @@ impl<'a> Paths<'a> {
         tree
     }
 
-    fn cable(&self, routing_node: u32, port: PortId) -> Cable {
+    fn cable(&self, routing_node: u32, port: PortId) -> LinkProperties {
         self.topology.ports(self.topology.routing_nodes[routing_node as usize].node)[port.index()]
             .cable
     }

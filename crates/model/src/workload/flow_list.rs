@@ -7,7 +7,7 @@ use std::sync::OnceLock;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::incast::{Inflow, inflows};
+use super::incast::{IncomingTraffic, inflows};
 use super::{Flow, HostIndex, Message};
 use crate::ids::{MessageId, TagId};
 
@@ -32,7 +32,7 @@ pub struct FlowTotals {
     pub(crate) payload: f64,
     pub(crate) has_dependencies: bool,
     /// The flows to each host, indexed by node id.
-    pub(super) inflows: Vec<Inflow>,
+    pub(super) inflows: Vec<IncomingTraffic>,
     is_tag_used: Vec<bool>,
 }
 

@@ -9,19 +9,19 @@ use crate::ids::NodeId;
 /// The traffic towards one host. Values compare by the number of senders first, and then of
 /// messages.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Inflow {
+pub(super) struct IncomingTraffic {
     senders: usize,
     messages: usize,
 }
 
 /// Computes the inflow of each receiver, given the sources of all its messages.
-pub(super) fn inflows(sources: Vec<Vec<NodeId>>) -> Vec<Inflow> {
+pub(super) fn inflows(sources: Vec<Vec<NodeId>>) -> Vec<IncomingTraffic> {
     let nodes = sources.iter().flatten().max().map_or(0, |last| last.index() + 1);
     let mut last_receivers = vec![None; nodes];
     let inflow = |(receiver, sources): (usize, Vec<NodeId>)| {
         let is_new =
             |src: &&NodeId| last_receivers[src.index()].replace(receiver) != Some(receiver);
-        Inflow { senders: sources.iter().filter(is_new).count(), messages: sources.len() }
+        IncomingTraffic { senders: sources.iter().filter(is_new).count(), messages: sources.len() }
     };
     sources.into_iter().enumerate().map(inflow).collect()
 }
@@ -29,14 +29,18 @@ pub(super) fn inflows(sources: Vec<Vec<NodeId>>) -> Vec<Inflow> {
 /// Returns the host with the most senders, in one storage read or in the flow files, or `None` if
 /// no host has two. A tie goes to the host that receives the most messages.
 pub(crate) fn largest_incast(loads: &[Load], flows: &FlowList) -> Option<NodeId> {
-    let mut inflows = BTreeMap::<NodeId, Inflow>::new();
-    let mut add = |receiver, Inflow { senders, messages }| {
+    let mut inflows = BTreeMap::<NodeId, IncomingTraffic>::new();
+    let mut add = |receiver, IncomingTraffic { senders, messages }| {
         let all = inflows.entry(receiver).or_default();
-        *all = Inflow { senders: all.senders.max(senders), messages: all.messages + messages };
+        *all = IncomingTraffic {
+            senders: all.senders.max(senders),
+            messages: all.messages + messages,
+        };
     };
     for load in loads {
         if let LoadKind::Reads(plan) = &load.kind {
-            let each = Inflow { senders: plan.fan_in as usize, messages: plan.fan_in as usize };
+            let each =
+                IncomingTraffic { senders: plan.fan_in as usize, messages: plan.fan_in as usize };
             plan.reads.iter().for_each(|read| add(read.client, each));
         }
     }

@@ -46,7 +46,7 @@ pub struct Episode {
     pub after_fault: Option<FaultRow>,
     /// The traffic for the origin, by tag, most bytes first. For a deadlock that follows a fault,
     /// the traffic whose paths the fault cut.
-    pub culprits: Vec<Culprit>,
+    pub culprits: Vec<ContributingTraffic>,
     /// How many QPs were sending through the origin when the first pause came. Zero if the
     /// cause is one that no sender can prevent.
     pub connections_at_start: u64,
@@ -85,7 +85,7 @@ pub enum PauseTrigger {
 
 /// The traffic with one tag that was sent through an episode's origin.
 #[derive(Clone, Debug, PartialEq, Serialize)]
-pub struct Culprit {
+pub struct ContributingTraffic {
     /// The tag.
     pub tag: Arc<str>,
     /// The hosts that sent it.
@@ -123,7 +123,7 @@ pub struct Victim {
 /// The traffic that had a part in a pause tree, gathered a chunk at a time.
 #[derive(Default)]
 struct Participants {
-    culprits: BTreeMap<Arc<str>, Culprit>,
+    culprits: BTreeMap<Arc<str>, ContributingTraffic>,
     /// By tag, the slowdown of each message.
     victims: BTreeMap<Arc<str>, Sampler<Slowdown>>,
 }
@@ -310,14 +310,14 @@ impl Participants {
     fn add_culprit(&mut self, message: &MessageRow) {
         let culprit = self.culprits.entry(message.tag.clone()).or_insert_with(|| {
             let (senders, receivers) = Default::default();
-            Culprit { tag: message.tag.clone(), senders, receivers, bytes: 0 }
+            ContributingTraffic { tag: message.tag.clone(), senders, receivers, bytes: 0 }
         });
         culprit.senders.insert(message.src);
         culprit.receivers.insert(message.dst);
         culprit.bytes = culprit.bytes.saturating_add(message.bytes);
     }
 
-    fn finish(self) -> (Vec<Culprit>, Vec<Victim>) {
+    fn finish(self) -> (Vec<ContributingTraffic>, Vec<Victim>) {
         let mut culprits: Vec<_> = self.culprits.into_values().collect();
         culprits.sort_by_key(|culprit| Reverse(culprit.bytes));
         culprits.truncate(TAGS_KEPT);

@@ -71,7 +71,7 @@ pub struct Incast {
 /// Whether an incast's senders backed off in time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Timeliness {
+pub enum BackoffTiming {
     /// It did not fill its queue, and caused no pause or drop.
     NoPauseNeeded,
     /// Its queue was already causing pauses when it started, so no sender could have prevented
@@ -95,13 +95,13 @@ impl Incast {
     }
 
     /// The answer for this incast.
-    pub fn timeliness(&self) -> Timeliness {
+    pub fn timeliness(&self) -> BackoffTiming {
         match self.backed_off_in_time {
-            None => Timeliness::NoPauseNeeded,
-            Some(_) if self.first_pause_after_ns == Some(0) => Timeliness::AlreadyPaused,
-            Some(_) if self.is_minor => Timeliness::OtherTraffic,
-            Some(in_time) if 2 * in_time >= self.senders => Timeliness::NotEnough,
-            Some(_) => Timeliness::TooLate,
+            None => BackoffTiming::NoPauseNeeded,
+            Some(_) if self.first_pause_after_ns == Some(0) => BackoffTiming::AlreadyPaused,
+            Some(_) if self.is_minor => BackoffTiming::OtherTraffic,
+            Some(in_time) if 2 * in_time >= self.senders => BackoffTiming::NotEnough,
+            Some(_) => BackoffTiming::TooLate,
         }
     }
 

@@ -34,8 +34,8 @@ use pause_trees::{PauseRoot, PauseTrees};
 use row_source::RowSource;
 use run_index::RunIndex;
 
-pub use episode::{Culprit, Episode, PauseTrigger, PausedPort, Victim};
-pub use incast::{Incast, Timeliness};
+pub use episode::{ContributingTraffic, Episode, PauseTrigger, PausedPort, Victim};
+pub use incast::{BackoffTiming, Incast};
 pub use message_trace::{Hop, MessageTrace};
 pub use run_index::Port;
 
@@ -60,7 +60,7 @@ pub struct Explanation {
     /// How much of the time paused began at an incast's queues while it was under way.
     pub incast_paused_ns: u64,
     /// Why the scheme did little or nothing, if it did.
-    pub inaction: Option<Inaction>,
+    pub inaction: Option<InactivityReason>,
     /// The slowest message of each kind of traffic.
     pub slowest: BTreeMap<TrafficKind, MessageTrace>,
 }
@@ -68,7 +68,7 @@ pub struct Explanation {
 /// A sign that the run says little about its scheme.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Inaction {
+pub enum InactivityReason {
     /// Every message can be sent before the first word of it comes back.
     ShortMessages,
     /// The scheme listens to ECN, no packet was marked, and no sender backed off.
@@ -205,7 +205,7 @@ impl Explanation {
             untraced_ns: summary.pause.total_ns.saturating_sub(traced_ns),
             incasts,
             incast_paused_ns,
-            inaction: Inaction::of(&message_summary, records, fabric),
+            inaction: InactivityReason::of(&message_summary, records, fabric),
             slowest: slowest.into_iter().collect(),
         })
     }
@@ -230,7 +230,7 @@ impl MessageTrace {
     }
 }
 
-impl Inaction {
+impl InactivityReason {
     fn of(
         message_summary: &MessageSummary,
         records: &Records,

@@ -5,7 +5,7 @@ mod assumptions;
 use fabric_scenario::{Metric, MetricKey};
 
 use crate::explain::{Explanation, PauseTrigger, TrafficKind};
-use crate::verdict::{Lead, RunIncast, SchemeResult};
+use crate::verdict::{RelativeRank, RunIncast, SchemeResult};
 use crate::{AnalysedRun, RunResult, Variant, Verdict};
 use assumptions::assumptions;
 
@@ -58,7 +58,8 @@ enum Evidence {
 /// For each kind of metric that a scheme fails or is behind on, what its worst seed shows.
 fn causes(result: &SchemeResult, variant: &Variant) -> Vec<String> {
     let failed = result.shortfalls().map(|assessment| assessment.requirement.key());
-    let lost = result.gaps.iter().filter(|gap| gap.lead == Lead::Behind).map(|gap| gap.key());
+    let lost =
+        result.gaps.iter().filter(|gap| gap.lead == RelativeRank::Behind).map(|gap| gap.key());
     let has_deadlocked =
         variant.seeds.iter().any(|it| it.metrics.get(Metric::Deadlocks) > Some(0.0));
     let (mut causes, mut cited) = (Vec::new(), Vec::new());

@@ -10,7 +10,7 @@ use super::document::scheme;
 use super::why::prose;
 use crate::phrases::counted;
 use crate::render::{gap_word, why_incomplete};
-use crate::verdict::{CONFIDENCE, Grade, Lead, RequirementStatus, SchemeResult, typical};
+use crate::verdict::{CONFIDENCE, Grade, RelativeRank, RequirementStatus, SchemeResult, typical};
 use crate::{Comparison, Metric, MetricKey, Unit, Variant, Verdict, maximum_note, show, with_note};
 
 /// What the scorecard shows when there is no contest whose metrics it could show.
@@ -218,7 +218,7 @@ fn figure((_, variant, result): &Entry, key: &MetricKey, verdict: &Verdict) -> M
     let Some(gap) = gap else { return html! { b { (figure) } } };
     let is_surely = |lead| gap.is_sure && gap.lead == lead;
     html! {
-        small.good[is_surely(Lead::Ahead)].bad[is_surely(Lead::Behind)] { (gap_word(gap, verdict)) }
+        small.good[is_surely(RelativeRank::Ahead)].bad[is_surely(RelativeRank::Behind)] { (gap_word(gap, verdict)) }
         " " b { (figure) }
         @if gap.figure != gap.leader { small.interval { (gap.by()) } }
     }

@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 use fabric_records::Summary;
 use thousands::Separable;
 
-use crate::explain::{Explanation, Incast, Timeliness};
+use crate::explain::{BackoffTiming, Explanation, Incast};
 use crate::measure::Congestion;
 use crate::phrases::{counted, listed};
 use crate::units::{Nanos, Timestamp};
@@ -56,32 +56,32 @@ fn overview(incasts: &[Incast]) -> Vec<String> {
         };
         let deadline = deadline(&alike);
         Some(match timeliness {
-            Timeliness::TooLate => format!(
+            BackoffTiming::TooLate => format!(
                 "Senders did not back off in time in {which}: {senders} had backed off before \
                  {deadline}{already_slow}."
             ),
-            Timeliness::NotEnough => format!(
+            BackoffTiming::NotEnough => format!(
                 "Backing off was not enough in {which}, although {senders} had done so before \
                  {deadline}{already_slow}."
             ),
-            Timeliness::AlreadyPaused => {
+            BackoffTiming::AlreadyPaused => {
                 format!("Earlier traffic was already causing pauses at the start of {which}.")
             }
-            Timeliness::OtherTraffic => format!(
+            BackoffTiming::OtherTraffic => format!(
                 "Other traffic made up most of the queue in {which}, which had too few bytes to \
                  have built it."
             ),
-            Timeliness::NoPauseNeeded => {
+            BackoffTiming::NoPauseNeeded => {
                 format!("No pause was needed in {which}: {senders} backed off{already_slow}.")
             }
         })
     };
     let outcomes = [
-        Timeliness::TooLate,
-        Timeliness::NotEnough,
-        Timeliness::OtherTraffic,
-        Timeliness::AlreadyPaused,
-        Timeliness::NoPauseNeeded,
+        BackoffTiming::TooLate,
+        BackoffTiming::NotEnough,
+        BackoffTiming::OtherTraffic,
+        BackoffTiming::AlreadyPaused,
+        BackoffTiming::NoPauseNeeded,
     ];
     outcomes.into_iter().filter_map(sentence).collect()
 }
@@ -124,7 +124,7 @@ fn story(incast: &Incast, is_one_of_several: bool) -> Option<String> {
     let events = events.iter().map(|&(ns, what)| format!("{what} at {}", Nanos::from(ns)));
     let which = match (is_one_of_several, incast.timeliness()) {
         (false, _) => "its start",
-        (true, Timeliness::NoPauseNeeded) => "the start of the largest",
+        (true, BackoffTiming::NoPauseNeeded) => "the start of the largest",
         (true, _) => "the start of the worst",
     };
     Some(format!(
@@ -189,11 +189,11 @@ pub fn cells(incast: &Incast) -> [String; 12] {
     let count = |count: u64| count.separate_with_commas();
     let time = |ns: Option<u64>| ns.map_or("-".to_owned(), |ns| Nanos::from(ns).to_string());
     let answer = match incast.timeliness() {
-        Timeliness::NoPauseNeeded => "no pause",
-        Timeliness::AlreadyPaused => "already paused",
-        Timeliness::OtherTraffic => "other traffic",
-        Timeliness::NotEnough => "not enough",
-        Timeliness::TooLate => "too late",
+        BackoffTiming::NoPauseNeeded => "no pause",
+        BackoffTiming::AlreadyPaused => "already paused",
+        BackoffTiming::OtherTraffic => "other traffic",
+        BackoffTiming::NotEnough => "not enough",
+        BackoffTiming::TooLate => "too late",
     };
     let overlap = if incast.overlaps_earlier { "*" } else { "" };
     [

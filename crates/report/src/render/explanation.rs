@@ -6,7 +6,9 @@ use std::fmt::{self, Display, Formatter};
 use fabric_records::{FaultKind, FaultRow, Tier};
 
 use super::terminal::bullets;
-use crate::explain::{Culprit, Episode, Explanation, Inaction, PauseTrigger, Port, Victim};
+use crate::explain::{
+    ContributingTraffic, Episode, Explanation, InactivityReason, PauseTrigger, Port, Victim,
+};
 use crate::phrases::{counted, listed};
 use crate::units::{Bytes, Nanos, Slowdown, Timestamp};
 use crate::{Unit, show};
@@ -18,7 +20,7 @@ impl Display for Port {
     }
 }
 
-impl Display for Inaction {
+impl Display for InactivityReason {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
         out.write_str(match self {
             Self::ShortMessages => {
@@ -174,7 +176,9 @@ impl Episode {
     }
 }
 
-fn describe_culprit(Culprit { tag, senders, receivers, bytes }: &Culprit) -> String {
+fn describe_culprit(
+    ContributingTraffic { tag, senders, receivers, bytes }: &ContributingTraffic,
+) -> String {
     let hosts = |hosts: &BTreeSet<u32>| match hosts.first().filter(|_| hosts.len() == 1) {
         Some(only) => format!("host {only}"),
         None => counted(hosts.len() as u64, "host"),

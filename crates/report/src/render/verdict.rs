@@ -3,7 +3,8 @@
 use super::terminal::{bullets, paragraph, printable, table_of};
 use crate::show;
 use crate::verdict::{
-    Assessment, CONFIDENCE, Diagnosis, Gap, Grade, Lead, RequirementStatus, SchemeResult, Verdict,
+    Assessment, CONFIDENCE, Diagnosis, Gap, Grade, RelativeRank, RequirementStatus, SchemeResult,
+    Verdict,
 };
 
 impl Verdict {
@@ -78,9 +79,9 @@ fn ranking(verdict: &Verdict) -> Option<String> {
 /// Where a rival stands against the leader.
 pub fn gap_word(gap: &Gap, verdict: &Verdict) -> &'static str {
     match (gap.lead, gap.is_sure || verdict.seeds.len() == 1) {
-        (Lead::Tied, _) => "tied",
+        (RelativeRank::Tied, _) => "tied",
         (_, false) => "too close",
-        (Lead::Ahead, true) => "ahead",
-        (Lead::Behind, true) => "behind",
+        (RelativeRank::Ahead, true) => "ahead",
+        (RelativeRank::Behind, true) => "behind",
     }
 }

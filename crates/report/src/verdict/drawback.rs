@@ -4,7 +4,7 @@
 //! So a scheme can lead by being slightly nearer to one limit while it only just meets another.
 
 use super::ranking::log_utility;
-use super::{Gap, Lead, RequirementStatus, SchemeResult, Verdict};
+use super::{Gap, RelativeRank, RequirementStatus, SchemeResult, Verdict};
 use crate::{Figure, Unit, show};
 
 /// A loss by a smaller factor than this is not worth a sentence.
@@ -19,10 +19,10 @@ pub(super) fn sentence(verdict: &Verdict, leader: &SchemeResult) -> Option<Strin
     let drawbacks = verdict.schemes.iter().filter_map(|rival| {
         let largest = |lead| {
             let gaps = rival.gaps.iter().filter(|gap| gap.lead == lead);
-            let gaps = gaps.filter(|gap| lead == Lead::Behind || gap.is_sure || is_quick);
+            let gaps = gaps.filter(|gap| lead == RelativeRank::Behind || gap.is_sure || is_quick);
             gaps.max_by(|a, b| size(a).total_cmp(&size(b)))
         };
-        let (gain, loss) = (largest(Lead::Behind)?, largest(Lead::Ahead)?);
+        let (gain, loss) = (largest(RelativeRank::Behind)?, largest(RelativeRank::Ahead)?);
         (size(loss) > size(gain) && size(loss) >= MIN_LOSS_FACTOR.ln())
             .then_some((rival, gain, loss))
     });

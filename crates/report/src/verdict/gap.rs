@@ -36,7 +36,7 @@ pub struct Gap {
     /// figures that are infinite. Its upper end is infinite if the seeds are too few to set one.
     pub interval: Option<[Figure; 2]>,
     /// Where the scheme stands.
-    pub lead: Lead,
+    pub lead: RelativeRank,
     /// Whether it is ahead or behind by more than luck.
     pub is_sure: bool,
 }
@@ -44,7 +44,7 @@ pub struct Gap {
 /// Where one scheme stands against another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Lead {
+pub enum RelativeRank {
     /// It is better.
     Ahead,
     /// They are within 1%.
@@ -54,7 +54,7 @@ pub enum Lead {
     Behind,
 }
 
-impl Lead {
+impl RelativeRank {
     pub(super) fn of(metric: Metric, figure: f64, other: f64) -> Self {
         match metric.better().lead(log(metric, figure), log(metric, other)) {
             lead if lead > TIE_TOLERANCE => Self::Ahead,
@@ -70,7 +70,7 @@ impl Gap {
     pub fn paired(key: &MetricKey, figures: &[f64], leaders: &[f64], family: usize) -> Self {
         let MetricKey { metric, load } = key.clone();
         let (figure, leader) = (typical(metric, figures), typical(metric, leaders));
-        let lead = Lead::of(metric, figure, leader);
+        let lead = RelativeRank::of(metric, figure, leader);
         let pairs = figures.iter().zip(leaders);
         let ratios: Vec<_> = pairs.map(|(&a, &b)| log(metric, a) - log(metric, b)).collect();
         let (interval, is_one_sided) = match student_interval(&ratios, family) {
@@ -95,7 +95,7 @@ impl Gap {
                 (None, ratios.len() > 1 && ratios.iter().all(is_alike))
             }
         };
-        let is_sure = is_one_sided && lead != Lead::Tied;
+        let is_sure = is_one_sided && lead != RelativeRank::Tied;
         let (figure, leader) = (Figure(figure), Figure(leader));
         Self { metric, load, note: None, figure, leader, interval, lead, is_sure }
     }

@@ -17,7 +17,7 @@ use fabric_records::{Status, Summary};
 use fabric_scenario::{Metric, MetricKey, Requirement};
 use serde::Serialize;
 
-use crate::explain::{Incast, Timeliness};
+use crate::explain::{BackoffTiming, Incast};
 use crate::{Metrics, Provenances};
 use ranking::Criteria;
 
@@ -25,7 +25,7 @@ pub use assessment::{Assessment, RequirementStatus};
 pub(crate) use diagnosis::allowed_share;
 pub use diagnosis::{Bound, Cause, Diagnoses, Diagnosis};
 pub(crate) use gap::typical;
-pub use gap::{CONFIDENCE, Gap, Lead};
+pub use gap::{CONFIDENCE, Gap, RelativeRank};
 pub(crate) use ranking::miss_factor;
 pub use watchdog::WatchdogActions;
 
@@ -119,7 +119,7 @@ pub struct RunIncast {
     /// The seed.
     pub seed: u64,
     /// Whether its senders backed off in time.
-    pub answer: Timeliness,
+    pub answer: BackoffTiming,
     /// Its figures.
     #[serde(flatten)]
     pub incast: Incast,

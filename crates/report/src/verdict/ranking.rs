@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use fabric_scenario::{Metric, MetricKey};
 
 use super::gap::{log, typical};
-use super::{Assessment, Candidate, Certainty, Gap, Lead, RequirementStatus, SchemeResult};
+use super::{Assessment, Candidate, Certainty, Gap, RelativeRank, RequirementStatus, SchemeResult};
 use crate::{Better, Figure, maximum_note};
 
 /// The metrics that stand for fast, fair and free of pauses, with their weights.
@@ -51,7 +51,7 @@ impl Criteria {
             |(rivals, leaders)| match rivals.status {
                 RequirementStatus::Pass => false,
                 RequirementStatus::Fail => {
-                    gap(rivals.requirement.key()).is_some_and(is_surely(Lead::Behind))
+                    gap(rivals.requirement.key()).is_some_and(is_surely(RelativeRank::Behind))
                 }
                 RequirementStatus::Unmeasured => leaders.status == RequirementStatus::Pass,
             },
@@ -61,11 +61,12 @@ impl Criteria {
         }
         // A lead that may be luck counts against the leader, but not for it.
         let sure_points = self.0.iter().filter_map(|&(metric, weight)| {
-            let gap = gap(metric.into()).filter(|it| it.is_sure || it.lead == Lead::Ahead)?;
+            let gap =
+                gap(metric.into()).filter(|it| it.is_sure || it.lead == RelativeRank::Ahead)?;
             Some(weight * (log_utility(metric, gap.leader.0) - log_utility(metric, gap.figure.0)))
         });
         let any = |lead| rival.gaps.iter().any(is_surely(lead));
-        match (any(Lead::Behind), any(Lead::Ahead)) {
+        match (any(RelativeRank::Behind), any(RelativeRank::Ahead)) {
             (true, true) => Certainty::TradeOff,
             (true, false) if wins_on_requirement || sure_points.sum::<f64>() > 0.0 => {
                 Certainty::Clear

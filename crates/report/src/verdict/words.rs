@@ -4,8 +4,8 @@ use super::drawback;
 use super::ranking::misses_more_by_less;
 use super::watchdog;
 use super::{
-    Assessment, CONFIDENCE, Certainty, Grade, Lead, RequirementStatus, RunResult, SchemeResult,
-    Termination, Verdict,
+    Assessment, CONFIDENCE, Certainty, Grade, RelativeRank, RequirementStatus, RunResult,
+    SchemeResult, Termination, Verdict,
 };
 use crate::phrases::{counted, listed};
 use crate::{Figure, MetricKey, show};
@@ -63,7 +63,7 @@ fn who_leads(verdict: &Verdict, leader: &SchemeResult) -> String {
     let is_tied = |rival: &&SchemeResult| {
         (rival.rank, rival.grade) == (Some(2), Grade::Passes)
             && rival.broken_promises == leader.broken_promises
-            && rival.gaps.iter().all(|gap| gap.lead == Lead::Tied)
+            && rival.gaps.iter().all(|gap| gap.lead == RelativeRank::Tied)
     };
     let first = match verdict.schemes.iter().find(is_tied) {
         Some(rival) => format!("ties with {} for first", rival.scheme),
@@ -158,7 +158,7 @@ fn against(leader: &SchemeResult, rival: &SchemeResult, is_quick: bool) -> Strin
         listed(gaps.map(|gap| gap.key().title()))
     };
     let (one, other) = (&leader.scheme, &rival.scheme);
-    let figures = match (metrics(Lead::Behind), metrics(Lead::Ahead)) {
+    let figures = match (metrics(RelativeRank::Behind), metrics(RelativeRank::Ahead)) {
         (Some(won), Some(lost)) => {
             Some(format!("{one} beats {other} on {won}, but loses on {lost}"))
         }
@@ -199,7 +199,7 @@ fn why(result: &SchemeResult, leader: &str, runs: &[RunResult]) -> Vec<String> {
     }
     why.extend(listed(result.shortfalls().map(missed)).map(|it| format!("It fails {it}.")));
     why.extend(caveats(result).map(|caveats| format!("It {caveats}.")));
-    for (lead, side) in [(Lead::Behind, "behind"), (Lead::Ahead, "ahead of")] {
+    for (lead, side) in [(RelativeRank::Behind, "behind"), (RelativeRank::Ahead, "ahead of")] {
         let gaps = result.gaps.iter().filter(|gap| gap.lead == lead);
         let (sure, unsure): (Vec<_>, Vec<_>) = gaps.partition(|gap| gap.is_sure);
         for (gaps, verb) in [(sure, "is"), (unsure, "may be")] {

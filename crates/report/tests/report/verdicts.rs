@@ -1,7 +1,8 @@
 //! Verdicts on figures that are made up to tell one story each.
 
 use fabric_report::verdict::{
-    Certainty, Gap, Grade, Lead, RequirementStatus, SchemeResult, Termination, WatchdogActions,
+    Certainty, Gap, Grade, RelativeRank, RequirementStatus, SchemeResult, Termination,
+    WatchdogActions,
 };
 use fabric_report::{Figure, Metric, Provenances, Requirement, RunResult, Verdict};
 
@@ -273,7 +274,7 @@ fn a_first_place_that_costs_far_more_than_it_gains_says_so() {
 #[test]
 fn slowdowns_are_compared_by_their_ratio_and_no_interval_goes_under_one() {
     let gap = |figures: [f64; 2]| Gap::paired(&Metric::SlowdownP99.into(), &figures, &[1.25; 2], 1);
-    assert_eq!(gap([1.27, 1.27]).lead, Lead::Behind);
+    assert_eq!(gap([1.27, 1.27]).lead, RelativeRank::Behind);
     assert_eq!(gap([1.2, 1.5]).interval.unwrap()[0], Figure(-0.25));
 }
 

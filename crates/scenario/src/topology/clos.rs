@@ -2,7 +2,7 @@
 
 use fabric_model::ids::NodeId;
 use fabric_model::invalid::{Invalid, require, require_positive};
-use fabric_model::topology::{Cable, Link, Topology};
+use fabric_model::topology::{Link, LinkProperties, Topology};
 use fabric_model::units::{Duration, Rate};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -105,7 +105,7 @@ impl Clos {
     }
 
     /// From the lowest tier of links to the highest.
-    fn cables(&self) -> Result<[Cable; 3], Invalid> {
+    fn cables(&self) -> Result<[LinkProperties; 3], Invalid> {
         let usual = checked_cable(self.rate, self.delay, self.loss)?;
         self.host_leaf.check("host_leaf.")?;
         self.leaf_spine.check("leaf_spine.")?;
@@ -132,7 +132,7 @@ impl Clos {
         Ok((uplinks, planes))
     }
 
-    fn wire(&self, cables: [Cable; 3], uplinks: [u32; 2], planes: u32) -> Topology {
+    fn wire(&self, cables: [LinkProperties; 3], uplinks: [u32; 2], planes: u32) -> Topology {
         let [to_leaf, to_spine, to_core] = cables;
         let [leaf_uplinks, core_uplinks] = uplinks;
         let first_leaf = self.leaves * self.hosts_per_leaf;
@@ -163,7 +163,7 @@ impl Clos {
 }
 
 /// How many `up` links carry as much as `count` `down` links. It stops short of overflowing.
-fn non_blocking(count: u32, down: Cable, up: Cable) -> u32 {
+fn non_blocking(count: u32, down: LinkProperties, up: LinkProperties) -> u32 {
     let needed =
         (u128::from(count) * down.rate.as_bps() as u128).div_ceil(up.rate.as_bps() as u128);
     needed.min(i32::MAX as u128) as u32

@@ -6,7 +6,7 @@ pub(crate) mod reach;
 
 use fabric_model::ids::NodeId;
 use fabric_model::invalid::{Invalid, require};
-use fabric_model::topology::{Cable, Link, Topology};
+use fabric_model::topology::{Link, LinkProperties, Topology};
 use fabric_model::units::{Duration, Rate};
 use schemars::JsonSchema;
 use serde::de::Error as _;
@@ -133,8 +133,8 @@ impl LinkOverrides {
         require(is_probability, &format!("{prefix}loss"), "a probability, from 0 to 1")
     }
 
-    fn applied_to(self, cable: Cable) -> Cable {
-        Cable {
+    fn applied_to(self, cable: LinkProperties) -> LinkProperties {
+        LinkProperties {
             rate: self.rate.unwrap_or(cable.rate),
             delay: self.delay.unwrap_or(cable.delay),
             loss: self.loss.unwrap_or(cable.loss),
@@ -142,9 +142,9 @@ impl LinkOverrides {
     }
 }
 
-fn checked_cable(rate: Rate, delay: Duration, loss: f64) -> Result<Cable, Invalid> {
+fn checked_cable(rate: Rate, delay: Duration, loss: f64) -> Result<LinkProperties, Invalid> {
     LinkOverrides { rate: Some(rate), delay: Some(delay), loss: Some(loss) }.check("")?;
-    Ok(Cable { rate, delay, loss })
+    Ok(LinkProperties { rate, delay, loss })
 }
 
 /// Refuses a fabric that is too large to build, and blames `keys`.

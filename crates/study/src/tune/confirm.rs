@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use fabric_report::verdict::{Assessment, Gap, Lead, RequirementStatus};
+use fabric_report::verdict::{Assessment, Gap, RelativeRank, RequirementStatus};
 use fabric_report::{MetricKey, RunResult, Verdict, maximum_note};
 use serde::Serialize;
 
@@ -77,7 +77,8 @@ impl Confirmation {
                 .map(|it| it.requirement.key())
         };
         let is_sought = |gap: &Gap| missed().next().is_none() || missed().any(|it| it == gap.key());
-        let holds = gaps.iter().any(|gap| gap.is_sure && gap.lead == Lead::Ahead && is_sought(gap));
+        let holds =
+            gaps.iter().any(|gap| gap.is_sure && gap.lead == RelativeRank::Ahead && is_sought(gap));
         keeping(winner, if holds { Gain::Holds } else { Gain::Unsure }, gaps)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use fabric_report::verdict::{Lead, RequirementStatus};
+use fabric_report::verdict::{RelativeRank, RequirementStatus};
 
 use super::{Gain, Tuned, TunedScheme, scenario};
 use crate::text::describe_ecn;
@@ -62,10 +62,10 @@ impl TunedScheme {
         lines.extend(describe_ecn(&self.ecn).map(|ecn| format!("  It ran with ECN at {ecn}.")));
         lines.extend(confirmation.gaps.iter().map(|gap| {
             let side = match (gap.lead, gap.is_sure) {
-                (Lead::Tied, _) => "tied",
+                (RelativeRank::Tied, _) => "tied",
                 (_, false) => "too close to call",
-                (Lead::Ahead, true) => "better",
-                (Lead::Behind, true) => "worse",
+                (RelativeRank::Ahead, true) => "better",
+                (RelativeRank::Behind, true) => "worse",
             };
             format!("  {}: {}, {side}", gap.title(), gap.finding())
         }));
