@@ -100,10 +100,12 @@ fn the_hash_is_not_blamed_when_there_is_only_one_path() {
     let rings = "[[training]]\njobs = 4\nranks = '0,8,1,9,2,10,3,11'\nbytes = '4MB'\n";
     let args =
         "--set topology.leaf_aggregation.rate=100Gbps --set requirements.bus_bandwidth=10GB/s";
-    // Each ring alone could meet the requirement, but not one that is faster than the uplink.
+    // Each ring of two ranks could meet the requirement alone, but not one above its hosts' rate.
     let scenario = [TWO_LEAVES, rings].concat();
     assert_cause(&verdict(&scenario, "", args), "other_traffic");
     assert_cause(&verdict(&scenario, "", &args.replace("10GB/s", "40GB/s")), "line_rate");
+    // One ring of all eight ranks crosses the uplink four times each way, which is too slow.
+    assert_cause(&verdict(&scenario.replace("jobs = 4", "jobs = 1"), "", args), "line_rate");
 }
 
 #[test]
