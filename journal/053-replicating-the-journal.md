@@ -113,6 +113,12 @@ Asking the other hosts, as above, stops that NIC if the sender is up. Three faul
 
 These options were compared by reasoning. Each fault has a test with real processes.
 
+A second test, after those fixes, found that the clock could go back while the journals did not. If a sender, a receiver and their only switch all lost
+their disks, each NIC recovered a journal from a later time than the fabric's. A journal's times never decrease, so each NIC stamped new entries with its own
+last time, and the record had deliveries before their messages began. Clients lost nothing, but `check` reported promise 2 as broken, in 16 of 16 tries.
+Correcting the times in the record would have hidden the contradiction that `check` is there to find. So such a NIC now drops its link, rejoins at its
+journal's time, and serves only once its clock is there. None of the same 16 tries then failed.
+
 ## What remains
 
 A rollback stays undetected only if every node that ever knew of the lost changes was rolled back too, or never returns.

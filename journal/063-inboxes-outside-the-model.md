@@ -60,6 +60,7 @@ Runs on several threads or processes were also started together, but not on the 
 
 The model's `Outbox` is now a few plain lists, and `Inboxes` is private to the engine's scheduler. That costs 2.5% more instructions, and
 on one thread it takes 2 to 6% less time. On four threads we could not tell the builds apart.
+On 32 idle cores, the pinned benchmark took 8.78 s both before and after the whole restructuring, as medians of seven runs in turn (8.24 to 9.64 s, and 8.39 to 9.29 s).
 
 **I had guessed wrong.** I expected time to follow instructions, as it had in 038. A likely reason why it does not is that the writes to
 the inboxes, which often miss the cache, now come together in one short loop, where their misses can overlap. The machine has no hardware
