@@ -56,13 +56,13 @@ pub(crate) fn backups_of(fabric: &Fabric, homes: &[usize], host: NodeId) -> Vec<
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use fabric_scenario::Request;
 
     use super::*;
     use crate::{Folder, Options, Plan, Spread};
 
-    fn plan(topology: &str, machines: u8) -> Plan {
+    pub(crate) fn plan(topology: &str, machines: u8) -> Plan {
         let dir = tempfile::tempdir().unwrap();
         let scenario = dir.path().join("scenario.toml");
         std::fs::write(&scenario, format!("topology = {{ {topology} }}")).unwrap();

@@ -30,3 +30,18 @@ pub(super) fn work_request_for(datagram: Datagram, fabric: &Fabric) -> Result<Wo
 pub(super) fn datagram_id_of(id: MessageId) -> Option<u64> {
     id.0.checked_sub(MessageId::LIMIT)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wiring::tests::plan;
+
+    #[test]
+    fn a_clients_data_has_its_own_channel_and_backs_off_for_at_most_one_rto() {
+        let fabric = plan("kind = 'star', hosts = 2", 1).fabric;
+        let datagram = Datagram { datagram_id: 7, dst: 1, priority: 3, bytes: vec![1] };
+        let request = work_request_for(datagram, &fabric).unwrap();
+        assert_eq!(request.max_retry_backoff, Some(fabric.settings.nic.rto));
+        assert_eq!((request.channel, datagram_id_of(request.id)), (CLIENT_CHANNEL, Some(7)));
+    }
+}
