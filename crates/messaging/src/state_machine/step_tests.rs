@@ -40,9 +40,11 @@ impl TestEndpoint {
             give_up_after_ns: GIVE_UP_NS,
             token: None,
         };
+        // A NIC does not serve before its journal's time, so a real one starts its clock there.
+        let now_ns = disk.latest_ns;
         let mut state_machine = StateMachine::new(config, disk);
         state_machine.is_needed = true;
-        let mut endpoint = Self { state_machine, now_ns: 0, replies: Vec::new() };
+        let mut endpoint = Self { state_machine, now_ns, replies: Vec::new() };
         while !endpoint.state_machine.is_open() {
             endpoint
                 .state_machine
@@ -51,7 +53,7 @@ impl TestEndpoint {
                     is_current: true,
                 })
                 .unwrap();
-            endpoint.state_machine.decide(0).unwrap();
+            endpoint.state_machine.decide(now_ns).unwrap();
             endpoint.state_machine.count_copies();
         }
         endpoint
