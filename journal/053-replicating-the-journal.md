@@ -118,6 +118,8 @@ their disks, each NIC recovered a journal from a later time than the fabric's. A
 last time, and the record had deliveries before their messages began. Clients lost nothing, but `check` reported promise 2 as broken, in 16 of 16 tries.
 Correcting the times in the record would have hidden the contradiction that `check` is there to find. So such a NIC now drops its link, rejoins at its
 journal's time, and serves only once its clock is there. None of the same 16 tries then failed.
+A third test rolled the clock back by more than `nic.give_up_after`. Hosts with intact journals accepted messages at the old time, and the leap then failed about 45 of them
+at once. No message can move in skipped time, so a leap now restarts that timer, as a restart of the NIC already did.
 
 ## What remains
 

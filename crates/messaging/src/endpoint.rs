@@ -121,6 +121,11 @@ impl Endpoint {
         self.arrivals.push((src, bytes));
     }
 
+    /// The clock has skipped a long time, which must not count towards giving a message up.
+    pub fn handle_clock_leap(&mut self) {
+        self.state_machine.handle_clock_leap();
+    }
+
     /// The transport has got more of a datagram across, but not yet all.
     pub fn handle_send_progress(&mut self, datagram_id: u64) {
         self.state_machine.handle_send_progress(datagram_id);

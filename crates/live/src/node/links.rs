@@ -22,7 +22,7 @@ const REDIAL_AFTER: WallTime = WallTime::from_millis(200);
 const HEARTBEATS_PER_SILENCE: u32 = 8;
 /// A part of the fabric that is further behind than this drops its links and leaps, because the
 /// part that it joins must wait while it catches up.
-const MAX_CATCH_UP_LAG: WallTime = WallTime::from_secs(4);
+pub(super) const MAX_CATCH_UP_LAG: WallTime = WallTime::from_secs(4);
 
 /// Something that a neighbour has said which is not about frames or time.
 pub(super) enum LinkEvent {

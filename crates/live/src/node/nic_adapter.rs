@@ -128,6 +128,10 @@ impl NicAdapter {
         Ok(())
     }
 
+    pub fn handle_clock_leap(&mut self) {
+        self.endpoint.handle_clock_leap();
+    }
+
     /// Answers a restarted NIC. If the answer is lost, that NIC calls again.
     pub fn answer_peer(&mut self, peer: NodeId, mut socket: Socket, evidence: PeerEvidence) {
         self.endpoint.handle_peer_evidence(peer.0, evidence);

@@ -36,6 +36,11 @@ enum Contents {
 }
 
 impl StateMachine {
+    /// The clock has skipped a long time, which must not count towards giving a message up.
+    pub fn handle_clock_leap(&mut self) {
+        self.retransmitters.values_mut().for_each(|it| it.handle_clock_leap());
+    }
+
     /// A datagram has come from `src`. One that cannot be used is as good as lost.
     pub fn handle_datagram(&mut self, src: u32, bytes: &[u8], now_ns: u64) {
         if self.stage != Stage::Serving {

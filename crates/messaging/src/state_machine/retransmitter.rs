@@ -71,6 +71,11 @@ impl Retransmitter {
         }
     }
 
+    /// No message could move in the time that the clock skipped, so the wait begins afresh.
+    pub fn handle_clock_leap(&mut self) {
+        self.stuck_since_ns = None;
+    }
+
     /// How long an accepted message, the stream's oldest, has waited while the stream got nowhere.
     pub fn waited_ns(&mut self, oldest: &PendingMessage, now_ns: u64) -> u64 {
         now_ns.saturating_sub(oldest.at_ns.max(*self.stuck_since_ns.get_or_insert(now_ns)))

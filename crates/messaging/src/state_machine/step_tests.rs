@@ -266,6 +266,19 @@ fn a_sender_that_has_forgotten_giving_a_message_up_is_not_told_that_it_was_deliv
 }
 
 #[test]
+fn time_that_the_clock_skips_does_not_count_towards_giving_a_message_up() {
+    let mut sender = TestEndpoint::new(0);
+    sender.posts(&["a"], 0).at(0);
+    sender.at(1);
+    sender.state_machine.handle_clock_leap();
+    sender.at(5 * GIVE_UP_NS);
+    sender.at(6 * GIVE_UP_NS - 1);
+    assert_eq!(sender.outcomes(), []);
+    sender.at(6 * GIVE_UP_NS);
+    assert_eq!(sender.outcomes(), [Failed]);
+}
+
+#[test]
 fn a_receiver_that_has_forgotten_even_one_receipt_finds_out() {
     let mut sender = TestEndpoint::new(0);
     let receipt = TestEndpoint::new(1).gets(&sender.posts(&["a"], 0).at(0)).at(1);
