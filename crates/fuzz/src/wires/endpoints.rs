@@ -147,6 +147,8 @@ fn journal(input: &[u8]) {
     let opened = open_journal(&config(0, dir.path()));
     assert!(opened.is_ok() || !forgers.iter().all(Forger::is_honest), "a valid journal is refused");
     let Ok(state) = opened else { return };
+    // A NIC waits for its journal's time. The limit leaves the clock room to go on counting.
+    pair.now_ns = pair.now_ns.max(state.latest_ns.min(u64::MAX / 2));
     // The endpoint goes on as host 0 of the pair, whose client is still there.
     pair.state_machines[0] = StateMachine::new(config(0, dir.path()), state);
     (0..ROUNDS / 2).for_each(|_| drop(pair.chatter()));
