@@ -196,22 +196,29 @@ impl QueuePair {
                 ..PacketExt::default()
             })
         });
-        let packet = Packet {
+        let packet = Packet { ext, ..self.data_packet(segment.offset, frame, cx) };
+        cx.out.packet_pool.allocate(packet, cx.fabric.needs.telemetry)
+    }
+
+    /// Returns a packet of this QP that is sent now, at `offset` in its stream of bytes, with no
+    /// extension. Both data packets and probes are made from it.
+    #[inline(always)]
+    fn data_packet(&self, offset: Bytes, frame: Bytes, cx: &Context<'_>) -> Packet {
+        Packet {
             kind: Kind::Data,
             src: cx.node,
             dst: self.attrs.dst,
             qp: self.attrs.id,
             entropy: self.attrs.entropy,
-            offset: segment.offset,
+            offset,
             stamp: cx.now.as_nanos() as u32,
             frame_bytes: frame.0 as u16,
             priority: self.attrs.priority,
             ttl: Packet::INITIAL_TTL,
             is_marked: false,
             telemetry: None,
-            ext,
-        };
-        cx.out.packet_pool.allocate(packet, cx.fabric.needs.telemetry)
+            ext: None,
+        }
     }
 
     /// Processes an ACK, a NAK, a CNP or a grant, and adds the messages that it completes to `cq`.

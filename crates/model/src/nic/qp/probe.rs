@@ -14,7 +14,7 @@
 use super::QueuePair;
 use crate::context::Context;
 use crate::nic::tx_port::TxPort;
-use crate::packet::{Kind, Packet, PacketExt, QpProbe};
+use crate::packet::{Packet, PacketExt, QpProbe};
 use crate::settings::{Balance, TimeoutAction, WatchdogAction};
 use crate::units::{Bytes, Duration};
 
@@ -78,22 +78,12 @@ impl QueuePair {
 
     fn make_probe(&self, probe: QpProbe, cx: &mut Context<'_>) -> Box<Packet> {
         let packet = Packet {
-            kind: Kind::Data,
-            src: cx.node,
-            dst: self.attrs.dst,
-            qp: self.attrs.id,
-            entropy: self.attrs.entropy,
-            offset: self.send_queue.snd_nxt(),
-            stamp: cx.now.as_nanos() as u32,
-            frame_bytes: cx.fabric.data_header.0 as u16,
             priority: match probe {
                 QpProbe::Loss => self.attrs.priority,
                 QpProbe::Keepalive => cx.fabric.settings.nic.cnp_priority,
             },
-            ttl: Packet::INITIAL_TTL,
-            is_marked: false,
-            telemetry: None,
             ext: Some(Box::new(PacketExt { probe: Some(probe), ..PacketExt::default() })),
+            ..self.data_packet(self.send_queue.snd_nxt(), cx.fabric.data_header, cx)
         };
         cx.out.packet_pool.allocate(packet, cx.fabric.needs.telemetry)
     }
