@@ -164,9 +164,14 @@ impl<'a> Links<'a> {
     pub fn leap_to(&mut self, time: Time) {
         if time > self.leap_target {
             (self.leap_target, self.frontier) = (time, self.frontier.max(time));
-            let laggards = self.neighbours.iter_mut().filter(|it| it.safe_time() < time);
-            laggards.for_each(Neighbour::hang_up);
+            self.hang_up_on_neighbours_behind(time);
         }
+    }
+
+    /// Drops every link that would keep this node's clock from reaching `time`.
+    fn hang_up_on_neighbours_behind(&mut self, time: Time) {
+        let behind = self.neighbours.iter_mut().filter(|it| it.safe_time() < time);
+        behind.for_each(Neighbour::hang_up);
     }
 
     fn place_of(&self, id: NodeId) -> Option<usize> {
@@ -249,8 +254,7 @@ impl<'a> Links<'a> {
     fn join(&mut self, place: usize, socket: Socket, at: Time, now: Time) {
         let far_behind = at - self.plan.timing.in_simulated_time(MAX_CATCH_UP_LAG);
         if now < far_behind {
-            let laggards = self.neighbours.iter_mut().filter(|it| it.safe_time() < far_behind);
-            laggards.for_each(Neighbour::hang_up);
+            self.hang_up_on_neighbours_behind(far_behind);
         }
         self.frontier = self.frontier.max(at);
         self.neighbours[place].join(socket, at);
