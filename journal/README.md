@@ -115,3 +115,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The Kestrel study, from four searches](110-the-kestrel-study.md)
 - [Senders that time out together](111-senders-that-time-out-together.md)
 - [Searching the settings on each purchase](112-searching-each-purchase.md)
+
+## Bugs
+
+One file for each bug: how it showed, its cause, the fix, the test that shows it, and what the fix cost.
+
