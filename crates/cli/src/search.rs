@@ -15,9 +15,10 @@
 
 use std::path::Path;
 
+use fabric_durable::AtomicFile;
 use fabric_report::counted;
 use fabric_study::sweep::SweepFolder;
-use fabric_study::{AtomicFile, BatchControl, Retention, SearchRuns};
+use fabric_study::{BatchControl, Retention, SearchRuns};
 
 pub use fabric_model::units::Bytes;
 pub use fabric_report::advice;
@@ -76,7 +77,8 @@ pub fn rewrite_advice_report(dir: &Path) -> Result<advice::Advice> {
     let advice: advice::Advice = json
         .and_then(|json| serde_json::from_slice(&json).map_err(|error| error.to_string()))
         .map_err(|why| Error::InvalidInput(format!("cannot read {}: {why}", source.display())))?;
-    AtomicFile::write(&page, advice.html().as_bytes())
+    AtomicFile::create(&page)
+        .and_then(|file| file.with(advice.html().as_bytes())?.commit())
         .map_err(|error| Error::cannot_write(&page, &error))?;
     Ok(advice)
 }
@@ -124,7 +126,7 @@ impl<Answer> Search<Answer> {
         let Self { name, budget, options, strategy, write_answer } = self;
         let out = OutputDir::of(&options)?;
         let dir = out.path();
-        std::fs::create_dir_all(dir).map_err(|error| Error::cannot_write(dir, &error))?;
+        fabric_durable::create_dir_all(dir).map_err(|error| Error::cannot_write(dir, &error))?;
         let runner = Backend::open(&options)?.into_runner(dir, Retention::Metrics)?;
         // Between two batches no run is under way, so only this lock tells `serve` that more will come.
         let folder = SweepFolder(dir.to_owned());

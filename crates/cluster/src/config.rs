@@ -1,6 +1,5 @@
 //! The files that `cluster setup` writes: one for clients and workers, and one for each server.
 
-use std::io::Write;
 use std::net::IpAddr;
 use std::path::Path;
 use std::time::Duration;
@@ -12,7 +11,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::error::{At, Kind, Result};
+use crate::error::{Kind, Result};
 
 const MIN_TOKEN_LENGTH: usize = 16;
 
@@ -160,14 +159,6 @@ fn read<T: DeserializeOwned>(path: &Path, check: fn(&T) -> Result<(), String>) -
     let file = text.and_then(|text| toml::from_str(&text).map_err(|it| it.message().to_owned()));
     let file = file.and_then(|file| check(&file).map(|()| file));
     file.map_err(|problem| Kind::Invalid.because(format!("{}: {problem}", path.display())))
-}
-
-/// Writes a file that only its owner can read, whole or not at all.
-pub(crate) fn write_private(path: &Path, bytes: &[u8]) -> Result<()> {
-    let dir = path.parent().expect("a file is in a folder");
-    let mut file = tempfile::NamedTempFile::new_in(dir).at(path)?;
-    file.write_all(bytes).and_then(|()| file.as_file().sync_all()).at(path)?;
-    file.persist(path).map(drop).at(path)
 }
 
 fn check_url(text: &str, has_tls: bool) -> Result<(), String> {

@@ -10,7 +10,7 @@ use serde::Serialize;
 use uuid::Uuid;
 
 pub use crate::config::KeyPair;
-use crate::config::{ClusterFile, EtcdSettings, ServerFile, server_name, write_private};
+use crate::config::{ClusterFile, EtcdSettings, ServerFile, server_name};
 use crate::error::{At, Kind, Result};
 
 /// The API's port, unless another is chosen. etcd takes the next two.
@@ -137,7 +137,8 @@ impl KeyPair {
 
 fn write_toml(path: &Path, file: &impl Serialize) -> Result<()> {
     let text = toml::to_string(file).expect("the settings are plain");
-    write_private(path, format!("# Holds secrets. See docs/cluster.md.\n{text}").as_bytes())
+    let text = format!("# Holds secrets. See docs/cluster.md.\n{text}");
+    fabric_durable::write_private(path, text.as_bytes()).at(path)
 }
 
 /// An authority's certificate, and one for each host. The authority's key is thrown away, so nobody

@@ -1,6 +1,6 @@
 //! A server's files, each named by its checksum: `store/<two hex digits>/<hash>`.
 
-use std::fs::{self, File};
+use std::fs;
 use std::future::ready;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -125,6 +125,6 @@ impl Store {
     }
 }
 
-pub(crate) fn sync(path: &Path) -> Result<()> {
-    File::open(path).and_then(|file| file.sync_all()).at(path)
+fn sync(path: &Path) -> Result<()> {
+    fabric_durable::sync(path).at(path)
 }

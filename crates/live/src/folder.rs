@@ -1,7 +1,6 @@
 //! What a fabric keeps on one machine, and where.
 
 use std::fs::{self, File};
-use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -43,12 +42,8 @@ impl Folder {
     /// Writes a file that only its owner can read, whole or not at all, whatever the power does.
     pub(crate) fn write(&self, name: &str, bytes: &[u8]) -> Result<()> {
         let write = || {
-            fs::create_dir_all(&self.0)?;
-            let mut file = tempfile::NamedTempFile::new_in(&self.0)?;
-            file.write_all(bytes)?;
-            file.as_file().sync_all()?;
-            file.persist(self.path(name))?;
-            sync_names(&self.0)
+            fabric_durable::create_dir_all(&self.0)?;
+            fabric_durable::write_private(&self.path(name), bytes)
         };
         write().with_context(|| format!("cannot write {}", self.path(name).display()))
     }
@@ -84,9 +79,4 @@ impl Folder {
 pub(crate) fn open(path: &Path) -> Result<File> {
     let file = File::options().read(true).write(true).create(true).truncate(false).open(path);
     file.with_context(|| format!("cannot open {}", path.display()))
-}
-
-/// Makes the names in a folder durable.
-pub(crate) fn sync_names(dir: &Path) -> std::io::Result<()> {
-    File::open(dir)?.sync_all()
 }

@@ -29,7 +29,7 @@ mod writer;
 
 pub use cell::Real;
 pub use error::Error;
-pub use folder::{read_plain, run_dir, treat_folders_as_scratch};
+pub use folder::{read_plain, run_dir};
 pub use loaded::Table;
 pub use lock::FolderLock;
 pub use long::{LongTable, TableCursor};

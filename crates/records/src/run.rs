@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use crate::error::{Error, WithPath};
-use crate::folder::{SCENARIO, STAGING_PREFIX, SUMMARY, read_plain, table_path};
+use crate::folder::{SCENARIO, SUMMARY, read_plain, table_path};
 use crate::tables::open::export_by_name;
 use crate::{
     Load, LoadKind, OperationRow, PathRow, PortPriorityRow, QpTraceRow, Row, Rows, Summary,
@@ -60,7 +60,8 @@ impl Run {
 
     /// Whether `dir` is one that a command had not yet put in place. If it was killed, that stays.
     pub fn is_staged(dir: &Path) -> bool {
-        dir.file_name().is_some_and(|name| name.to_string_lossy().starts_with(STAGING_PREFIX))
+        dir.file_name()
+            .is_some_and(|name| name.to_string_lossy().starts_with(fabric_durable::STAGING_PREFIX))
     }
 
     fn place(&self) -> (Option<&Path>, u64, &Path) {

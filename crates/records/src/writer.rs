@@ -7,11 +7,10 @@ use std::path::{Path, PathBuf};
 use std::thread::{self, JoinHandle};
 
 use bytes::Bytes;
+use fabric_durable::{AtomicFile, STAGING_PREFIX, sync_together};
 
 use crate::error::{Error, WithPath};
-use crate::folder::{
-    SCENARIO, STAGING_PREFIX, SUMMARY, sync_together, table_path, write_after, write_atomically,
-};
+use crate::folder::{SCENARIO, SUMMARY, table_path};
 use crate::table::UNPOISONED;
 use crate::tables::open::Tables;
 use crate::{FolderLock, Row, Run, Status, Summary, TABLES};
@@ -54,8 +53,8 @@ impl RunWriter {
         if taken() {
             return Err(Error::Exists(dir.to_owned()));
         }
-        let parent = dir.parent().filter(|parent| *parent != "").unwrap_or(Path::new("."));
-        fs::create_dir_all(parent).writing(parent)?;
+        let parent = fabric_durable::folder_of(dir);
+        fabric_durable::create_dir_all(parent).writing(parent)?;
 
         // The folder is filled under another name, so that it is never seen without its summary.
         let mut staged =
@@ -64,7 +63,7 @@ impl RunWriter {
         let [summary_path, scenario_path] = [SUMMARY, SCENARIO].map(|it| staged.path().join(it));
         fs::write(&summary_path, json(dir, &interrupted(summary))?).writing(dir)?;
         fs::write(&scenario_path, scenario_toml).writing(dir)?;
-        sync_together(&[summary_path, scenario_path, staged.path().to_owned()])?;
+        sync_together(&[summary_path, scenario_path, staged.path().to_owned()]).writing(dir)?;
 
         // A rename never replaces a folder that holds anything, which settles a race.
         match fs::rename(staged.path(), dir) {
@@ -73,7 +72,7 @@ impl RunWriter {
         }
         staged.disable_cleanup(true);
         let (mut tasks, parent) = (BackgroundTasks::default(), parent.to_owned());
-        tasks.begin(|| sync_together(&[parent]));
+        tasks.begin(move || fabric_durable::sync(&parent).writing(&parent));
         Ok(Self { dir: dir.to_owned(), tables: Tables::create(dir)?, tasks, _lock: lock })
     }
 
@@ -126,8 +125,7 @@ impl RunWriter {
         if is_reserved || Path::new(name).file_name() != Some(name.as_ref()) {
             return Err("an attachment needs a plain file name of its own").writing(&path);
         }
-        let (dir, name) = (self.dir.clone(), name.to_owned());
-        self.tasks.begin(move || write_atomically(&dir, &name, &bytes));
+        self.tasks.begin(move || fabric_durable::write(&path, &bytes).writing(&path));
         Ok(())
     }
 
@@ -143,8 +141,12 @@ impl RunWriter {
         self.tables.close()?;
         self.tasks.wait()?;
         let tables = TABLES.iter().map(|table| table_path(&self.dir, table));
-        let earlier = tables.chain([self.dir.clone()]).collect();
-        write_after(earlier, &self.dir, SUMMARY, &json(&self.dir, summary)?)
+        let (path, json) = (self.dir.join(SUMMARY), json(&self.dir, summary)?);
+        let staged = AtomicFile::replacing(&path).and_then(|it| it.with(&json)).writing(&path)?;
+        // The summary is synced with the tables, so that committing it has little left to wait for.
+        let others = [self.dir.clone(), staged.staged_path().to_owned()];
+        sync_together(&Vec::from_iter(tables.chain(others))).writing(&self.dir)?;
+        staged.commit().writing(&path)
     }
 }
 
@@ -173,7 +175,8 @@ fn empty_tables(dir: &Path) -> Result<Tables, Error> {
 }
 
 pub(crate) fn write_summary(dir: &Path, summary: &Summary) -> Result<(), Error> {
-    write_atomically(dir, SUMMARY, &json(dir, summary)?)
+    let path = dir.join(SUMMARY);
+    fabric_durable::write(&path, &json(dir, summary)?).writing(&path)
 }
 
 fn json(dir: &Path, summary: &Summary) -> Result<Vec<u8>, Error> {

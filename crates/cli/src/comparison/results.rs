@@ -4,9 +4,9 @@ use std::collections::HashMap;
 use std::path::Path;
 use std::{fmt, io};
 
+use fabric_durable::AtomicFile;
 use fabric_records::{Row, Run, Summary};
 use fabric_report::{Comparison, Description, Metrics, Setup, SetupOf, Verdict};
-use fabric_study::AtomicFile;
 
 use super::find_runs;
 use super::selection::Selection;
@@ -144,7 +144,8 @@ impl Results {
         for (name, text) in [("report.html", self.html()), ("verdict.json", self.verdict().json())]
         {
             let path = dir.as_ref().join(name);
-            AtomicFile::write(&path, text.as_bytes())
+            AtomicFile::create(&path)
+                .and_then(|file| file.with(text.as_bytes())?.commit())
                 .map_err(|error| Error::cannot_write(&path, &error))?;
         }
         Ok(())

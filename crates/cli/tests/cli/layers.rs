@@ -38,10 +38,12 @@ fn each_crate_is_in_the_table_and_depends_only_on_those_below_it() {
 #[test]
 fn the_judge_of_the_promises_shares_no_code_with_what_it_judges() {
     assert_eq!(dependencies("check"), ["records"]);
-    assert_eq!(dependencies("records"), [""; 0]);
+    assert_eq!(dependencies("records"), ["durable"]);
+    assert_eq!(dependencies("durable"), [""; 0]);
 }
 
 #[test]
 fn exactly_once_messages_know_nothing_of_the_model() {
-    assert_eq!(dependencies("messaging"), [""; 0]);
+    assert_eq!(dependencies("messaging"), ["durable"]);
+    assert_eq!(dependencies("durable"), [""; 0]);
 }

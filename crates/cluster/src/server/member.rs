@@ -19,7 +19,7 @@ use super::election_gate;
 use super::high_water_marks::{self, HighWaterMarks, Verdict};
 use crate::ServerFile;
 use crate::api::{GetLog, GetPeerStatus, Log, PeerStatus};
-use crate::config::{listening_address, server_name, write_private};
+use crate::config::{listening_address, server_name};
 use crate::error::{At, Kind, Result};
 use crate::etcd::{Etcd, commit_whole_log, log_end};
 use crate::process::{run_blocking, tied_to_this_thread};
@@ -340,7 +340,7 @@ impl Member {
         let files = [("cert", &*pair.certificate), ("key", &pair.key), ("trusted-ca", authority)];
         for (what, pem) in files {
             let path = self.dir.join(format!("{what}.pem"));
-            write_private(&path, pem.as_bytes())?;
+            fabric_durable::write_private(&path, pem.as_bytes()).at(&path)?;
             flags.extend(
                 ["", "peer-"].map(|port| format!("--{port}{what}-file={}", path.display())),
             );
@@ -398,8 +398,8 @@ impl Member {
 async fn save(path: PathBuf, bytes: Vec<u8>) -> Result<()> {
     run_blocking(move || {
         let dir = path.parent().expect("it is in etcd's folder");
-        fs::create_dir_all(dir).at(dir)?;
-        write_private(&path, &bytes).and_then(|()| crate::store::sync(dir))
+        fabric_durable::create_dir_all(dir).at(dir)?;
+        fabric_durable::write_private(&path, &bytes).at(&path)
     })
     .await
 }

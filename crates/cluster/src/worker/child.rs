@@ -22,7 +22,7 @@ pub fn run_attempt(dir: &Path) -> Result<()> {
     crate::process::set_process_name();
     // If memory runs out, it is the run that should go, and not its worker or etcd.
     _ = fs::write("/proc/self/oom_score_adj", "1000");
-    fabric_records::treat_folders_as_scratch();
+    fabric_durable::treat_files_as_scratch();
     std::thread::spawn(|| {
         _ = io::copy(&mut io::stdin(), &mut io::sink());
         std::process::exit(1);

@@ -4,10 +4,11 @@
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use blake3::Hash;
+use fabric_durable::AtomicFile;
 
 use super::{BLOB_BYTES, CheckpointStore};
 
@@ -40,26 +41,13 @@ impl CheckpointFolder {
         File::open(self.0.join(name))?.take(BLOB_BYTES as u64).read_to_end(&mut bytes)?;
         Ok(bytes)
     }
-
-    /// Replaces the file `name` atomically, by writing a temporary file and renaming it.
-    fn write(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        fs::create_dir_all(&self.0)?;
-        let unfinished = self.0.join(name).with_extension("unfinished");
-        let mut file = File::create(&unfinished)?;
-        file.write_all(bytes)?;
-        file.sync_data()?;
-        fs::rename(unfinished, self.0.join(name))
-    }
-
-    /// Syncs the directory, which makes the renames in it durable.
-    fn sync_names(&self) -> io::Result<()> {
-        File::open(&self.0)?.sync_all()
-    }
 }
 
 impl CheckpointStore for CheckpointFolder {
     fn put(&self, hash: Hash, bytes: &[u8]) -> io::Result<()> {
-        self.write(&hash.to_hex(), bytes)
+        fabric_durable::create_dir_all(&self.0)?;
+        // Publishing syncs the folder once, for all the blobs of a checkpoint.
+        AtomicFile::replacing(&self.0.join(hash.to_string()))?.with(bytes)?.commit_contents()
     }
 
     fn get(&self, hash: Hash) -> io::Result<Vec<u8>> {
@@ -68,8 +56,8 @@ impl CheckpointStore for CheckpointFolder {
 
     fn publish(&self, checkpoints: &[Hash], needed: &[Hash]) -> io::Result<()> {
         let list: String = checkpoints.iter().map(|hash| format!("{hash}\n")).collect();
-        self.write(LIST, list.as_bytes())?;
-        self.sync_names()?;
+        fabric_durable::create_dir_all(&self.0)?;
+        fabric_durable::write(&self.0.join(LIST), list.as_bytes())?;
         let names = needed.iter().map(Hash::to_string).chain([LIST.to_owned()]);
         let names: BTreeSet<_> = names.map(OsString::from).collect();
         for entry in fs::read_dir(&self.0)?.flatten() {

@@ -32,7 +32,7 @@ fn run(input: &[u8]) {
     ] {
         fs::write(case.path().join(name), contents).unwrap();
     }
-    fabric_records::treat_folders_as_scratch();
+    fabric_durable::treat_files_as_scratch();
     let plan =
         Plan { folder: case.path().into(), schemes: Vec::new(), sets: Vec::new(), threads: 1 };
     if let Ok(agreements) = validate(&plan, &|_| {}) {

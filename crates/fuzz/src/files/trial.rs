@@ -70,7 +70,7 @@ pub fn run_if_small(scenario: &Scenario, then: impl FnOnce(Run)) {
 }
 
 pub fn run_for(scenario: &Scenario, dir: &Path, patience: WallTime) -> Run {
-    fabric_records::treat_folders_as_scratch();
+    fabric_durable::treat_files_as_scratch();
     let (began, should_stop) = (Instant::now(), &AtomicBool::new(false));
     let on_progress = &|_| should_stop.store(began.elapsed() > patience, Ordering::Relaxed);
     let ready = PreparedRun::new(scenario, &scenario.labels()[0], scenario.seed()).unwrap();

@@ -74,7 +74,7 @@ pub fn perform<T>(
     stops: usize,
     run: impl FnOnce(RunOutput, &RunControl<'_>) -> T,
 ) -> T {
-    fabric_records::treat_folders_as_scratch();
+    fabric_durable::treat_files_as_scratch();
     let (dir, outline) =
         (super::scratch(), fabric_engine::initial_summary(experiment, "fuzz", "fuzz"));
     let writer = RunWriter::create(&dir.path().join("run"), &outline, "").unwrap();

@@ -41,7 +41,7 @@ use fabric_model::units::Time;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::event_log::{Entry, EventLog};
-use crate::folder::{Folder, sync_names};
+use crate::folder::Folder;
 use crate::plan::Plan;
 use crate::status::StatusReport;
 use backups::Backups;
@@ -153,7 +153,7 @@ impl<'a> Process<'a> {
                 Instant::now(),
             ),
         };
-        [dir, folder.path("nodes")].iter().try_for_each(|dir| sync_names(dir))?;
+        [dir, folder.path("nodes")].iter().try_for_each(|dir| fabric_durable::sync(dir))?;
         Ok(process)
     }
 

@@ -5,13 +5,12 @@
 //! Once the NIC has reported that copy to its leaf, a later process could no longer tell that it
 //! was ever in doubt. So the doubt is kept in files in the NIC's folder.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use fabric_messaging::Freshness;
 
-use crate::folder::{WARNING_FILE, sync_names};
+use crate::folder::WARNING_FILE;
 
 /// Exists from when the NIC finds its journal missing or corrupt until it has caught up.
 const JOURNAL_LOST_FILE: &str = "journal-lost";
@@ -79,16 +78,10 @@ impl RollbackWarning {
     }
 
     fn write(&self, name: &str, text: &str) -> io::Result<()> {
-        let mut file = File::create(self.dir.join(name))?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        sync_names(&self.dir)
+        fabric_durable::write(&self.dir.join(name), text.as_bytes())
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        match fs::remove_file(self.dir.join(name)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            removed => removed.and_then(|()| sync_names(&self.dir)),
-        }
+        fabric_durable::remove_file(&self.dir.join(name))
     }
 }

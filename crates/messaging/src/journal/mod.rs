@@ -11,6 +11,7 @@ use std::io::{self, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::thread::{self, JoinHandle};
 
+use fabric_durable::sync_name;
 use serde::{Deserialize, Serialize};
 
 use crate::state::{DurableState, Entry};
@@ -113,8 +114,7 @@ impl Journal {
             self.file.seek(SeekFrom::Start(rewrite.tail_offset))?;
             io::copy(&mut self.file, &mut file)?;
             file.sync_data()?;
-            fs::rename(self.path.with_extension(NEXT), &self.path)?;
-            sync_name(&self.path)?;
+            fabric_durable::rename(&self.path.with_extension(NEXT), &self.path)?;
             self.file = file;
         }
         let length = self.file.stream_position()?;
@@ -146,11 +146,6 @@ pub fn read(path: &Path, owner: Owner) -> Result<(DurableState, usize), Error> {
         return Err(Error::Foreign { path: path.to_owned() });
     }
     replay(&bytes).map_err(|offset| Error::Corrupt { path: path.to_owned(), offset })
-}
-
-/// Makes the name of a file or folder durable, by syncing the folder that it is in.
-fn sync_name(path: &Path) -> io::Result<()> {
-    path.parent().map_or(Ok(()), |dir| File::open(dir)?.sync_all())
 }
 
 /// The lock and the journal, which is made if there is none.

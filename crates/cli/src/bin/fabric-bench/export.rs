@@ -5,12 +5,13 @@ use std::io::{self, BufWriter};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
+use fabric_durable::AtomicFile;
 use fabric_export::{Capture, Span, Timeline, find_nodes};
 use fabric_model::units::Duration;
 use fabric_records::{Error, PortPriorityRow, Records as Tables, Run};
 use fabric_report::Counters;
 use fabric_report::measure::Traffic;
-use fabric_study::{AtomicFile, usable_cores};
+use fabric_study::usable_cores;
 use fabric_validation::{Error::Records, Export};
 
 use crate::exit::{Exit, Failure, Outcome, print_line};

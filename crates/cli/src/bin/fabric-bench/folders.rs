@@ -22,13 +22,16 @@ pub fn fresh_folder(name: &str) -> Result<PathBuf, Failure> {
         let problem = format!("cannot write to results/: {error}; use --out");
         Failure::bad_input_or_full_disk(problem, Some(&error))
     };
-    std::fs::create_dir_all("results").map_err(refuse)?;
+    fabric_durable::create_dir_all(Path::new("results")).map_err(refuse)?;
     let mut number = 1;
     loop {
         let dir = PathBuf::from(format!("results/{name}-{number}"));
         match std::fs::create_dir(&dir) {
             Err(error) if error.kind() == std::io::ErrorKind::AlreadyExists => number += 1,
-            made => return made.map(|()| dir).map_err(refuse),
+            made => {
+                made.and_then(|()| fabric_durable::sync_name(&dir)).map_err(refuse)?;
+                return Ok(dir);
+            }
         }
     }
 }

@@ -4,8 +4,8 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
+use fabric_durable::AtomicFile;
 use fabric_scenario::Shipped;
-use fabric_study::AtomicFile;
 
 use crate::exit::{Failure, Outcome, print_line};
 
@@ -33,9 +33,10 @@ pub fn init(Args { file, from }: &Args) -> Outcome {
     let schema = crate::reference::schema_text();
     files.push((file.with_file_name(SCHEMA_FILE), schema.as_bytes()));
     for (path, contents) in &files {
-        let folder = path.parent().map_or(Ok(()), fs::create_dir_all);
+        let folder = fabric_durable::create_dir_all(fabric_durable::folder_of(path));
         folder.map_err(|error| Failure::cannot_write(path, &error))?;
-        AtomicFile::write(path, contents).map_err(|error| Failure::cannot_write(path, &error))?;
+        let written = AtomicFile::create(path).and_then(|file| file.with(contents)?.commit());
+        written.map_err(|error| Failure::cannot_write(path, &error))?;
     }
     let names: Vec<_> = files.iter().map(|(path, _)| path.to_string_lossy()).collect();
     print_line(format_args!("Wrote {}. Next:\n\n  fabric-bench run {}", names.join(", "), names[0]))

@@ -76,7 +76,7 @@ fn attach(remote: &Remote, id: &str, out: Option<&Path>) -> Outcome {
     drop(bar);
     let table = Table { manifest: &outline, outcomes: &outcomes };
     if let Some(out) = out {
-        std::fs::create_dir_all(out).map_err(|error| Failure::cannot_write(out, &error))?;
+        fabric_durable::create_dir_all(out).map_err(|error| Failure::cannot_write(out, &error))?;
         table.write(out)?;
     }
     let progress = RunCounts::of(&outcomes);

@@ -1,10 +1,9 @@
 //! `fabric-bench config import`: a scenario from the configuration of a real fabric.
 
-use std::io::Write;
 use std::path::PathBuf;
 
 use fabric_config::import::{self, InputFile, Note};
-use fabric_study::AtomicFile;
+use fabric_durable::AtomicFile;
 
 use crate::exit::{Failure, Outcome, print_line, print_warnings};
 
@@ -27,12 +26,8 @@ pub fn import(Args { files, out }: &Args) -> Outcome {
     let imported = import::import(&files, out).map_err(Failure::bad_input)?;
 
     let write = || {
-        if let Some(folder) = out.parent() {
-            std::fs::create_dir_all(folder)?;
-        }
-        let staged = AtomicFile::create(out)?;
-        staged.file().write_all(imported.toml.as_bytes())?;
-        staged.commit()
+        fabric_durable::create_dir_all(fabric_durable::folder_of(out))?;
+        AtomicFile::create(out)?.with(imported.toml.as_bytes())?.commit()
     };
     write().map_err(|error| Failure::cannot_write(out, &error))?;
 

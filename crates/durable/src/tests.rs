@@ -1,0 +1,119 @@
+//! A power loss keeps of each file and folder only what it held when it was last synced. These
+//! tests note that at every sync, and check separately that a sync reaches the kernel.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+
+use tempfile::TempDir;
+
+use crate::*;
+
+/// The path of everything that was synced, with the names or the text that it held.
+static SYNCS: Mutex<Vec<(PathBuf, String)>> = Mutex::new(Vec::new());
+
+pub(crate) fn note_sync(file: &File) {
+    let path = fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).unwrap();
+    let held = if path.is_dir() { names_in(&path) } else { fs::read_to_string(&path).unwrap() };
+    SYNCS.lock().unwrap().push((path, held));
+}
+
+fn names_in(dir: &Path) -> String {
+    let names = fs::read_dir(dir).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+    Vec::from_iter(BTreeSet::from_iter(names)).join(" ")
+}
+
+/// The syncs under `dir` in order, each as `/path: what it held`.
+fn syncs_under(dir: &TempDir) -> Vec<String> {
+    let dir = dir.path().canonicalize().unwrap();
+    let describe = |(path, held): &(PathBuf, String)| {
+        let name = path.strip_prefix(&dir).ok()?.to_str()?;
+        let name = if name.starts_with(STAGING_PREFIX) { STAGING_PREFIX } else { name };
+        Some(format!("/{name}: {held}"))
+    };
+    SYNCS.lock().unwrap().iter().filter_map(describe).collect()
+}
+
+#[test]
+fn a_sync_reaches_the_kernel() {
+    // The kernel refuses to sync these, so an error shows that it was asked.
+    for path in ["/dev/null", "/proc/sys"] {
+        assert_eq!(sync(Path::new(path)).unwrap_err().kind(), ErrorKind::InvalidInput);
+        assert_eq!(sync_together(&[path.into()]).unwrap_err().kind(), ErrorKind::InvalidInput);
+    }
+}
+
+#[test]
+fn a_file_is_synced_before_its_rename_and_its_folder_afterwards() {
+    for write in [write, write_private, write_new] {
+        let dir = TempDir::new().unwrap();
+        write(&dir.path().join("file"), b"text").unwrap();
+        assert_eq!(syncs_under(&dir), ["/.staging-: text", "/: file"]);
+    }
+}
+
+#[test]
+fn the_name_of_each_new_folder_is_synced() {
+    let dir = TempDir::new().unwrap();
+    for _ in 0..2 {
+        create_dir_all(&dir.path().join("a/b/c")).unwrap();
+        assert_eq!(syncs_under(&dir), ["/a/b: c", "/a: b", "/: a"]);
+    }
+}
+
+#[test]
+fn a_rename_and_a_removal_are_synced() {
+    let dir = TempDir::new().unwrap();
+    let [old, new] = ["old", "new"].map(|name| dir.path().join(name));
+    fs::write(&old, "").unwrap();
+    rename(&old, &new).unwrap();
+    remove_file(&new).unwrap();
+    remove_file(&new).unwrap();
+    assert_eq!(syncs_under(&dir), ["/: new", "/: "]);
+}
+
+#[test]
+fn any_number_of_files_can_be_synced_together() {
+    let dir = TempDir::new().unwrap();
+    let paths = Vec::from_iter((0..70).map(|index| dir.path().join(index.to_string())));
+    for path in &paths {
+        fs::write(path, "").unwrap();
+    }
+    sync_together(&paths).unwrap();
+    assert_eq!(BTreeSet::from_iter(syncs_under(&dir)).len(), paths.len());
+}
+
+#[test]
+fn a_link_is_never_followed() {
+    let dir = TempDir::new().unwrap();
+    let [target, link] = ["target", "link"].map(|name| dir.path().join(name));
+    symlink(&target, &link).unwrap();
+    assert!(AtomicFile::create(&link).is_err());
+    assert_eq!(write_new(&link, b"text").unwrap_err().kind(), ErrorKind::AlreadyExists);
+    write(&link, b"text").unwrap();
+    assert_eq!(names_in(dir.path()), "link");
+    assert!(!link.is_symlink());
+}
+
+#[test]
+fn a_file_that_is_not_committed_leaves_nothing_and_replaces_nothing() {
+    let dir = TempDir::new().unwrap();
+    let path = dir.path().join("file");
+    write(&path, b"first").unwrap();
+    drop(AtomicFile::create(&path).unwrap().with(b"second").unwrap());
+    assert_eq!(write_new(&path, b"third").unwrap_err().kind(), ErrorKind::AlreadyExists);
+    assert_eq!(names_in(dir.path()), "file");
+    assert_eq!(fs::read(&path).unwrap(), b"first");
+}
+
+#[test]
+fn only_its_owner_can_read_a_private_file() {
+    let dir = TempDir::new().unwrap();
+    let path = dir.path().join("file");
+    write_private(&path, b"secret").unwrap();
+    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+}
