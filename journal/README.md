@@ -120,3 +120,5 @@ One file for each design decision: the problem, the options with their numbers, 
 
 One file for each bug: how it showed, its cause, the fix, the test that shows it, and what the fix cost.
 
+- [Another payload under a known key was told `delivered`](bug-other-payload-under-known-key-called-delivered.md)
+- [Repeating a `send` of over 100,000 messages delivered them all twice](bug-repeated-send-delivers-everything-twice.md)

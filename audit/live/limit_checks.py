@@ -28,7 +28,7 @@ def _(history):
 
 @Check
 def limits_lose_nothing(history):
-    """What waited at a limit, or in a killed `send`, arrives once. The last 100,000 keys outlast a power loss."""
+    """What waited at a limit, or in a killed `send`, arrives once. All of 110,000 keys outlast a power loss."""
     for bulk in history["bulk"]:
         endings = Counter(bulk.endings.get(key) for key in bulk.sent)
         if set(endings) != {"delivered"} or sorted(bulk.received) != sorted(bulk.sent):

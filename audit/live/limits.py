@@ -78,14 +78,14 @@ def fill_an_inbox(stage):
 
 
 def outgrow_the_keys(stage):
-    """One stream ends in its order, so the last 100,000 to end are known. Sent again, they must not come again."""
+    """Every key is known, however many have ended since. Sent again, they must not come again."""
     writer, (reader,) = ends(stage, 9, [13], 110_000, 1)
     reader.begin()
     until(lambda: len(writer.endings) > 50_000, 180)
     black_out(stage, 9)
     writer.await_the_end()
     black_out(stage, 9)
-    again = Writer(address(stage, 9), [(key, 13) for key in writer.keys[-100_000:]], 1)
+    again = Writer(address(stage, 9), [(key, 13) for key in writer.keys], 1)
     again.await_the_end()
     stage.fabric.recorder.note(
         "sent_again", count=len(again.keys), delivered=list(again.endings.values()).count("delivered")

@@ -27,7 +27,7 @@ pub enum Error {
         offset: usize,
     },
     /// The journal is not this host's.
-    #[error("the journal {} belongs to another host, fabric or version. Move it away, and restart this node", path.display())]
+    #[error("the journal {} belongs to another host, fabric or version. If another version of this program made the fabric, carry on with that version. Otherwise move the file away, and restart this node", path.display())]
     Foreign {
         /// The journal's file.
         path: PathBuf,

@@ -12,8 +12,6 @@ pub const DATAGRAM_BYTES: usize = MESSAGE_BYTES + OVERHEAD_BYTES;
 pub const KEY_BYTES: usize = 64;
 /// The longest line of the protocol, with its end.
 pub const LINE_BYTES: usize = 1024;
-/// How many of the messages that ended last have their keys remembered.
-pub const ENDED_KEYS: usize = 100_000;
 /// How many clients a NIC serves at once.
 pub const CLIENTS: usize = 128;
 

@@ -66,7 +66,7 @@ impl fmt::Display for Outcome {
 /// What a NIC knows of a key.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum State {
-    /// It was never accepted, or ended long ago.
+    /// It was never accepted.
     Unknown,
     /// It is accepted and under way.
     Pending,

@@ -35,7 +35,18 @@ pub struct StreamId {
 /// A hash of a stream's history up to some message. If two endpoints have different ones for the
 /// same sequence number, the sender has used that number twice.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ChainHash(u32);
+pub struct ChainHash([u8; 8]);
+
+/// 16 bytes of the BLAKE3 hash of a key or a payload. Unlike a CRC, it can stand for those bytes:
+/// two that are equal come from equal bytes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Fingerprint([u8; 16]);
+
+impl Fingerprint {
+    pub fn of(bytes: impl AsRef<[u8]>) -> Self {
+        Self(*blake3::hash(bytes.as_ref()).as_bytes().first_chunk().expect("it has 32"))
+    }
+}
 
 /// A client's message, numbered.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -58,10 +69,11 @@ impl Message {
     }
 
     pub fn chain(&self) -> ChainHash {
-        let mut hasher = crc32fast::Hasher::new_with_initial(self.previous.0);
-        hasher.update(&self.checksum.to_le_bytes());
-        hasher.update(self.key.as_bytes());
-        ChainHash(hasher.finalize())
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&self.previous.0);
+        hasher.update(&Fingerprint::of(&self.key).0);
+        hasher.update(&self.payload);
+        ChainHash(*hasher.finalize().as_bytes().first_chunk().expect("it has 32"))
     }
 }
 

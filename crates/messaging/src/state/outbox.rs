@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{ChainHash, MAX_COUNTER, Message, Receipt, StreamId};
-use crate::limits::{self, ENDED_KEYS, KEY_BYTES, OUTBOX_BYTES, STREAM_BYTES};
+use super::{ChainHash, Fingerprint, MAX_COUNTER, Message, Receipt, StreamId};
+use crate::limits::{self, KEY_BYTES, OUTBOX_BYTES, STREAM_BYTES};
 use crate::protocol::Outcome;
 
 /// A message's id is its host's number above this many bits of that host's own count.
@@ -60,21 +60,21 @@ impl Stream {
     }
 }
 
-/// What is remembered under a client's key.
+/// What is remembered under a client's key. It is never forgotten, since a client that repeated a
+/// forgotten key would have its message delivered twice.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct KeyEntry {
     pub stream: StreamId,
     pub sequence: u64,
-    pub checksum: u32,
+    pub payload: Fingerprint,
     pub outcome: Option<Outcome>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Outbox {
     streams: BTreeMap<StreamId, Stream>,
-    key_entries: BTreeMap<String, KeyEntry>,
-    /// Oldest first, which is how they are forgotten.
-    ended_keys: VecDeque<String>,
+    /// By the fingerprint of the key, so that a long key takes no more room than a short one.
+    key_entries: BTreeMap<Fingerprint, KeyEntry>,
     submitted: u64,
     pending_weight: usize,
 }
@@ -85,7 +85,7 @@ impl Outbox {
             pending: VecDeque::new(),
             confirmed: 0,
             next: 0,
-            chain: ChainHash(0),
+            chain: ChainHash([0; 8]),
             weight: 0,
         };
         self.streams.get(&id).unwrap_or(&UNUSED)
@@ -96,7 +96,7 @@ impl Outbox {
     }
 
     pub fn key_entry(&self, key: &str) -> Option<KeyEntry> {
-        self.key_entries.get(key).copied()
+        self.key_entries.get(&Fingerprint::of(key)).copied()
     }
 
     pub fn weight(&self) -> usize {
@@ -123,23 +123,25 @@ impl Outbox {
 
     pub(super) fn is_valid(&self) -> bool {
         let streams = || self.streams.values();
-        let pending = streams().flat_map(|it| &it.pending).map(|pending| &pending.message.key);
-        let mut keys = Vec::from_iter(pending.chain(&self.ended_keys));
+        let pending = streams().flat_map(|it| &it.pending);
+        let mut keys = Vec::from_iter(pending.map(|it| Fingerprint::of(&it.message.key)));
         keys.sort_unstable();
+        let unended = self.key_entries.iter().filter(|(_, entry)| entry.outcome.is_none());
         self.submitted < MAX_COUNTER
             && streams().all(Stream::is_valid)
             && self.pending_weight == streams().map(|it| it.weight).sum()
-            && keys.into_iter().eq(self.key_entries.keys())
+            && keys.iter().eq(unended.map(|(key, _)| key))
     }
 
     pub(super) fn admits(&self, id: StreamId, message: &Message) -> bool {
-        message.sequence == self.stream(id).next && !self.key_entries.contains_key(&message.key)
+        message.sequence == self.stream(id).next && self.key_entry(&message.key).is_none()
     }
 
     pub(super) fn push(&mut self, id: StreamId, pending: PendingMessage) {
-        let Message { sequence, checksum, ref key, ref payload, .. } = pending.message;
-        self.key_entries
-            .insert(key.clone(), KeyEntry { stream: id, sequence, checksum, outcome: None });
+        let Message { sequence, ref key, ref payload, .. } = pending.message;
+        let entry =
+            KeyEntry { stream: id, sequence, payload: Fingerprint::of(payload), outcome: None };
+        self.key_entries.insert(Fingerprint::of(key), entry);
         self.submitted += 1;
         self.pending_weight += limits::weight(payload);
         let stream = self.streams.entry(id).or_default();
@@ -158,11 +160,7 @@ impl Outbox {
         }
         stream.weight -= limits::weight(&message.payload);
         self.pending_weight -= limits::weight(&message.payload);
-        self.key_entries.get_mut(&message.key).expect("a pending key is kept").outcome =
-            Some(outcome);
-        self.ended_keys.push_back(message.key);
-        if self.ended_keys.len() > ENDED_KEYS {
-            self.key_entries.remove(&self.ended_keys.pop_front().expect("there are too many"));
-        }
+        let entry = self.key_entries.get_mut(&Fingerprint::of(message.key));
+        entry.expect("every key is kept").outcome = Some(outcome);
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::{ClientId, Effect, StateMachine};
 use crate::limits::{CLIENT_BUFFER_BYTES, UNREAD_REPLIES};
 use crate::protocol::{Incoming, Outcome, Outgoing, Reply, Request, State};
-use crate::state::{Entry, Message, StreamId};
+use crate::state::{Entry, Fingerprint, Message, StreamId};
 
 #[derive(Debug, Default)]
 pub struct Session {
@@ -76,7 +76,8 @@ impl StateMachine {
                 (sequence, None)
             }
             (None, Some(key_entry))
-                if (key_entry.stream, key_entry.checksum) == (stream, outgoing.checksum()) =>
+                if key_entry.stream == stream
+                    && key_entry.payload == Fingerprint::of(&outgoing.payload) =>
             {
                 (key_entry.sequence, key_entry.outcome)
             }

@@ -243,6 +243,20 @@ fn a_sender_that_has_used_a_number_twice_gets_nothing_through_and_finds_out() {
 }
 
 #[test]
+fn a_sender_that_has_used_a_number_and_a_key_twice_finds_out_though_both_crc32s_are_equal() {
+    let send = |text: &[u8]| {
+        let payload = [text, &crc32fast::hash(text).to_le_bytes()].concat().into();
+        Request::Send(Outgoing { key: "a".to_owned(), dst: 1, priority: 7, payload })
+    };
+    let mut receiver = TestEndpoint::new(1);
+    receiver.gets(&TestEndpoint::new(0).asks(send(b"pay 10")).at(0)).at(1);
+
+    let mut forgetful = TestEndpoint::new(0);
+    let receipt = receiver.gets(&forgetful.asks(send(b"pay 99")).at(0)).at(1);
+    assert!(forgetful.gets(&receipt).finds_itself_behind());
+}
+
+#[test]
 fn a_sender_that_has_forgotten_giving_a_message_up_is_not_told_that_it_was_delivered() {
     for is_acked in [true, false] {
         let (mut sender, mut receiver) = (TestEndpoint::new(0), TestEndpoint::new(1));

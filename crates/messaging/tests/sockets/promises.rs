@@ -4,7 +4,7 @@ use std::process::Command;
 use std::thread;
 
 use fabric_messaging::client::{Ending, Receiver, Sender};
-use fabric_messaging::limits::{ENDED_KEYS, MESSAGE_BYTES};
+use fabric_messaging::limits::MESSAGE_BYTES;
 use fabric_messaging::protocol::{Outcome, Outgoing};
 use fabric_messaging::{HistoryEntry, Role};
 
@@ -56,6 +56,33 @@ fn a_key_names_one_message_even_after_a_restart() {
     sender.says("send b 0 3 0\n").hears("refused b host 0 cannot send to itself\n");
     sender.says("send b 1 8 0\n").hears("refused b there is no priority 8; use 0 to 7\n");
     sender.delivers("b", 1, 1);
+}
+
+#[test]
+fn another_payload_under_a_known_key_is_refused_though_it_has_the_same_crc32() {
+    // All records that end in their own CRC-32 have the same CRC-32.
+    let send = |text: &str| {
+        let line = format!("send a 1 3 {}\n{text}", text.len() + 4);
+        [line.as_bytes(), &crc32fast::hash(text.as_bytes()).to_le_bytes()].concat()
+    };
+    let testbed = Testbed::new(2, PATIENCE);
+    let mut sender = RawClient::greet(&testbed, 0);
+    sender.says(send("pay 10")).hears("accepted a 0\ndelivered a 0\n");
+    for other in ["pay 99", "pay 9999"] {
+        sender.says(send(other)).hears("refused a the key is another message's\n");
+    }
+    sender.says(send("pay 10")).hears("accepted a 0\ndelivered a 0\n");
+}
+
+#[test]
+fn each_send_of_a_pending_key_on_one_connection_gets_its_outcome() {
+    let testbed = Testbed::new(2, PATIENCE);
+    testbed.stop(1);
+    let mut sender = RawClient::greet(&testbed, 0);
+    sender.says("send a 1 3 0\n".repeat(3)).hears(&"accepted a 0\n".repeat(3));
+    testbed.restart(1);
+    sender.hears("delivered a 0\n").says("status a\n");
+    sender.hears("delivered a 0\ndelivered a 0\nstatus a delivered\n");
 }
 
 #[test]
@@ -117,18 +144,21 @@ fn an_incast_arrives_once_and_in_order_while_nics_restart() {
 }
 
 #[test]
-fn only_the_oldest_keys_are_forgotten() {
+fn no_key_is_forgotten_however_many_have_ended_since() {
+    const COUNT: u64 = 100_001;
     let testbed = Testbed::new(2, PATIENCE);
-    let message = |index: usize| Outgoing {
+    let message = |index: u64| Outgoing {
         key: index.to_string(),
         dst: 1,
         priority: 3,
-        payload: [][..].into(),
+        payload: "hi\n".into(),
     };
-    let sender = Sender::new(nic(&testbed, 0), (0..=ENDED_KEYS).map(message));
-    assert_eq!(sender.map(Result::unwrap).count(), ENDED_KEYS + 1);
+    let sender = Sender::new(nic(&testbed, 0), (0..COUNT).map(message));
+    assert_eq!(sender.map(Result::unwrap).count() as u64, COUNT);
+    testbed.restart(0);
     let mut client = RawClient::greet(&testbed, 0);
-    client.says("status 0\nstatus 1\n").hears("status 0 unknown\nstatus 1 delivered\n");
+    client.says("status 0\nstatus 1\n").hears("status 0 delivered\nstatus 1 delivered\n");
+    client.delivers("0", 1, 0).delivers("new", 1, COUNT);
 }
 
 #[test]
