@@ -9,8 +9,9 @@ use crate::state::{Entry, Fingerprint, Message, StreamId};
 
 #[derive(Debug, Default)]
 pub struct Session {
-    /// The keys whose outcome it waits for, each with the LSN that its `accepted` waits for.
-    awaited: BTreeMap<String, u64>,
+    /// The keys whose outcome it waits for. For each time that it has sent a key, this has the LSN
+    /// that the `accepted` waits for.
+    awaited: BTreeMap<String, Vec<u64>>,
     /// The last position that it was sent, if it is receiving.
     position: Option<u64>,
     /// Replies that have not reached its socket, and the bytes of their payloads.
@@ -64,6 +65,10 @@ impl StateMachine {
 
     fn submit(&mut self, client: ClientId, outgoing: &Outgoing, now_ns: u64) -> bool {
         let stream = StreamId { peer: outgoing.dst, priority: outgoing.priority };
+        // Every repeat is owed an outcome, so their number must have a bound.
+        if self.session(client).awaited.get(&outgoing.key).map_or(0, Vec::len) >= UNREAD_REPLIES {
+            return false;
+        }
         let (key, outbox) = (outgoing.key.clone(), &self.state.outbox);
         let (sequence, outcome) = match (self.problem_with(stream), outbox.key_entry(&key)) {
             (None, None) if !outbox.has_room(stream) => return false,
@@ -91,7 +96,7 @@ impl StateMachine {
         let lsn = self.state.lsn;
         match outcome {
             Some(outcome) => self.reply(client, Reply::Ended { key, sequence, outcome }),
-            None => _ = self.session(client).awaited.insert(key, lsn),
+            None => self.session(client).awaited.entry(key).or_default().push(lsn),
         }
         true
     }
@@ -100,6 +105,7 @@ impl StateMachine {
         let sessions = self.sessions.iter_mut();
         let waiting: Vec<_> = sessions
             .filter_map(|(&client, session)| Some((client, session.awaited.remove(&message.key)?)))
+            .flat_map(|(client, lsns)| lsns.into_iter().map(move |lsn| (client, lsn)))
             .collect();
         for (client, accepted_lsn) in waiting {
             // A `failed` reply promises nothing, so it need not wait for the leaf, which may be
