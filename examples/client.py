@@ -52,7 +52,8 @@ class Connection:
 
     def read(self):
         """The words of the next reply."""
-        line = self.reader.readline()
+        while (line := self.reader.readline()) == b"\n":
+            pass
         if not line.endswith(b"\n"):
             raise ConnectionError("the NIC has gone")
         words = line.decode().split()

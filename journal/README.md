@@ -123,3 +123,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [Another payload under a known key was told `delivered`](bug-other-payload-under-known-key-called-delivered.md)
 - [Repeating a `send` of over 100,000 messages delivered them all twice](bug-repeated-send-delivers-everything-twice.md)
 - [A `send` that repeated a pending key on its connection got no outcome](bug-repeated-key-on-one-connection-never-ends.md)
+- [Closed connections kept all 128 places of a NIC](bug-closed-connections-lock-clients-out.md)

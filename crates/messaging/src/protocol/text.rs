@@ -75,6 +75,10 @@ impl Request {
 
 impl Reply {
     pub(crate) fn read(from: &mut impl BufRead) -> io::Result<Self> {
+        // A NIC may write any number of blank lines, to learn whether its client is still there.
+        while from.fill_buf()?.starts_with(b"\n") {
+            from.consume(1);
+        }
         let line = read_line(from)?;
         let mut words = Words(&line);
         let reply = match words.next() {

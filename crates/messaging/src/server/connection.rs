@@ -6,14 +6,19 @@ use std::mem;
 use std::net::{Shutdown, TcpStream};
 use std::sync::Arc;
 use std::thread;
+use std::time::Duration;
 
 use constant_time_eq::constant_time_eq;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::{Shared, tune};
-use crate::limits::{self, CLIENT_BUFFER_BYTES, HELLO_TIMEOUT};
+use crate::limits::{self, CLIENT_BUFFER_BYTES, CLIENTS, HELLO_TIMEOUT};
 use crate::protocol::{Reply, Request};
 use crate::state_machine::{ClientId, StateMachine};
+
+/// How often a connection that reads nothing, for lack of room, checks that its client is still there.
+const CHECK_PERIOD: Duration = Duration::from_millis(250);
 
 pub struct Connection {
     socket: TcpStream,
@@ -30,6 +35,8 @@ struct Queues {
     written: usize,
     written_bytes: usize,
     is_authenticated: bool,
+    /// Whether to write a blank line, which a client ignores and a closed socket answers with a reset.
+    is_blank_line_due: bool,
     /// Nothing more is read. The replies already here are still written.
     is_closing: bool,
 }
@@ -126,7 +133,7 @@ impl Connection {
         Reply::Welcome { host: shared.host }.write(&mut welcome)?;
         (&self.socket).write_all(&welcome)?;
         shared.clients.lock().insert(id, self.clone());
-        while self.wait_for_room() {
+        while self.wait_for_room(shared) {
             let request = Request::read(&mut reader)?;
             let mut queues = self.queues.lock();
             queues.requests_weight += limits::weight(request.payload());
@@ -136,22 +143,47 @@ impl Connection {
     }
 
     /// Returns whether to read on.
-    fn wait_for_room(&self) -> bool {
+    fn wait_for_room(&self, shared: &Shared) -> bool {
+        let is_full = |it: &mut Queues| it.requests_weight >= CLIENT_BUFFER_BYTES && !it.is_closing;
         let mut queues = self.queues.lock();
-        self.changed.wait_while(&mut queues, |queues| {
-            queues.requests_weight >= CLIENT_BUFFER_BYTES && !queues.is_closing
-        });
+        while self.changed.wait_while_for(&mut queues, is_full, CHECK_PERIOD).timed_out() {
+            if self.has_hung_up() {
+                return false;
+            }
+            // The end of a connection may be stuck behind bytes that are not being read. Only a
+            // write can show it then, which is worth while once another client may need the place.
+            if MutexGuard::unlocked(&mut queues, || shared.clients.lock().len() >= CLIENTS) {
+                queues.is_blank_line_due = true;
+                self.changed.notify_all();
+            }
+        }
         !queues.is_closing
+    }
+
+    /// Whether the client's end or a reset has arrived, even if bytes before it are still unread.
+    fn has_hung_up(&self) -> bool {
+        #[cfg(target_os = "linux")]
+        let wanted = PollFlags::RDHUP;
+        #[cfg(not(target_os = "linux"))]
+        let wanted = PollFlags::HUP;
+        let mut socket = [PollFd::new(&self.socket, wanted)];
+        poll(&mut socket, Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
     }
 
     fn write_replies(&self) -> io::Result<()> {
         let mut writer = BufWriter::new(&self.socket);
         loop {
             let mut queues = self.queues.lock();
-            self.changed.wait_while(&mut queues, |it| it.replies.is_empty() && !it.is_closing);
+            self.changed.wait_while(&mut queues, |it| {
+                it.replies.is_empty() && !it.is_blank_line_due && !it.is_closing
+            });
+            let is_blank_line_due = mem::take(&mut queues.is_blank_line_due);
             let (replies, is_last) = (mem::take(&mut queues.replies), queues.is_closing);
             drop(queues);
             replies.iter().try_for_each(|reply| reply.write(&mut writer))?;
+            if is_blank_line_due {
+                writer.write_all(b"\n")?;
+            }
             writer.flush()?;
             if is_last {
                 return Ok(());

@@ -83,6 +83,32 @@ fn a_flood_for_a_dead_host_is_held_back_and_other_streams_flow() {
 }
 
 #[test]
+fn clients_that_have_gone_while_they_waited_for_room_keep_nobody_out() {
+    let testbed = Testbed::new(3, PATIENCE * 10);
+    testbed.stop(1);
+    let send =
+        |key, bytes| [format!("send {key} 1 3 {bytes}\n").into_bytes(), vec![0; bytes]].concat();
+    let mut patient = RawClient::greet(&testbed, 0);
+    patient.says(send("a", MESSAGE_BYTES)).hears("accepted a 0\n");
+    patient.says(send("b", MESSAGE_BYTES)).hears("accepted b 1\n");
+    let too_much = send("c", 1 << 20);
+    patient.says(&too_much);
+    let crowd = Vec::from_iter((1..CLIENTS).map(|_| RawClient::greet(&testbed, 0)));
+    for mut client in crowd {
+        // The end of the connection waits behind bytes that the NIC does not read.
+        client.says(&too_much).0.get_ref().set_nonblocking(true).unwrap();
+        client.says(&too_much);
+    }
+    let is_welcome =
+        |client: &mut RawClient| client.says(format!("hello 1 {TOKEN}\n")).line() == "welcome 0\n";
+    wait_until(|| is_welcome(&mut RawClient::connect(&testbed, 0)));
+
+    testbed.restart(1);
+    let replies = std::iter::repeat_with(|| patient.line()).filter(|line| line != "\n");
+    assert!(replies.take_while(|line| !line.is_empty()).any(|line| line == "delivered c 2\n"));
+}
+
+#[test]
 fn a_full_inbox_holds_senders_back_until_it_is_read() {
     let testbed = Testbed::new(2, PATIENCE);
     let first = Outgoing {
