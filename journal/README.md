@@ -124,3 +124,5 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [Repeating a `send` of over 100,000 messages delivered them all twice](bug-repeated-send-delivers-everything-twice.md)
 - [A `send` that repeated a pending key on its connection got no outcome](bug-repeated-key-on-one-connection-never-ends.md)
 - [Closed connections kept all 128 places of a NIC](bug-closed-connections-lock-clients-out.md)
+- [A message that had arrived was told `failed`, with no fault](bug-message-fails-in-a-healthy-fabric.md)
+- [With two queue pairs, a message failed once a later one overtook it](bug-crossing-message-fails-with-two-queue-pairs.md)

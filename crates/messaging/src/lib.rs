@@ -71,8 +71,22 @@ pub struct Datagram {
     pub datagram_id: u64,
     /// The host that it is for.
     pub dst: u32,
-    /// From 0 to 7.
-    pub priority: u8,
+    /// How it must travel.
+    pub kind: DatagramKind,
     /// At most [`limits::DATAGRAM_BYTES`].
     pub bytes: Vec<u8>,
+}
+
+/// What a [`Datagram`] holds, which decides how the fabric must carry it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum DatagramKind {
+    /// A client's message. Unless something fails, those for one host at one priority must arrive
+    /// in the order in which they were sent.
+    Data {
+        /// From 0 to 7.
+        priority: u8,
+    },
+    /// A receipt, a query or its answer. It is small, and must not wait behind anybody's data: a
+    /// message whose receipt is very late fails, although it has arrived.
+    Control,
 }

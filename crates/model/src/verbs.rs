@@ -24,6 +24,8 @@ pub struct WorkRequest {
     /// The priority of the message's packets.
     pub priority: Priority,
     /// Messages on different channels never share a queue pair, so they cannot block each other.
+    /// The requests of one channel, destination and priority keep to one queue pair, whatever
+    /// `nic.qps` says, and so arrive in order. The channel should be none that the workload uses.
     pub channel: u8,
     /// A queue pair that loses the same packet repeatedly waits for a random time, whose range
     /// doubles with each retry. If this is set, it limits that range while this message is the

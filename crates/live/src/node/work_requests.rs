@@ -1,7 +1,7 @@
 //! How the datagrams of the messaging layer become work requests for the model's NIC.
 
 use anyhow::Result;
-use fabric_messaging::Datagram;
+use fabric_messaging::{Datagram, DatagramKind};
 use fabric_model::Fabric;
 use fabric_model::ids::{MessageId, NodeId};
 use fabric_model::verbs::WorkRequest;
@@ -11,14 +11,21 @@ use crate::client_rows;
 /// A restarted host refuses the workload's older messages, which then block their queue pairs until
 /// they fail. Clients' data has a channel of its own, so that it never waits behind them.
 const CLIENT_CHANNEL: u8 = u8::MAX;
+/// Receipts and queries have another channel, so that they wait behind no data at their NIC. They
+/// travel at the priority of CNPs, so that they wait behind none at a switch either.
+const CONTROL_CHANNEL: u8 = u8::MAX - 1;
 
 /// Returns the work request that carries `datagram`. Its id lies above those of the workload.
 pub(super) fn work_request_for(datagram: Datagram, fabric: &Fabric) -> Result<WorkRequest> {
+    let (priority, channel) = match datagram.kind {
+        DatagramKind::Data { priority } => (client_rows::priority(priority)?, CLIENT_CHANNEL),
+        DatagramKind::Control => (fabric.settings.nic.cnp_priority, CONTROL_CHANNEL),
+    };
     Ok(WorkRequest {
         id: MessageId(MessageId::LIMIT + datagram.datagram_id),
         dst: NodeId(datagram.dst),
-        priority: client_rows::priority(datagram.priority)?,
-        channel: CLIENT_CHANNEL,
+        priority,
+        channel,
         // The NIC's own limit is hundreds of round trips, which is a minute of a client's wall
         // time.
         max_retry_backoff: Some(fabric.settings.nic.rto),
@@ -39,7 +46,8 @@ mod tests {
     #[test]
     fn a_clients_data_has_its_own_channel_and_backs_off_for_at_most_one_rto() {
         let fabric = plan("kind = 'star', hosts = 2", 1).fabric;
-        let datagram = Datagram { datagram_id: 7, dst: 1, priority: 3, bytes: vec![1] };
+        let kind = DatagramKind::Data { priority: 3 };
+        let datagram = Datagram { datagram_id: 7, dst: 1, kind, bytes: vec![1] };
         let request = work_request_for(datagram, &fabric).unwrap();
         assert_eq!(request.max_retry_backoff, Some(fabric.settings.nic.rto));
         assert_eq!((request.channel, datagram_id_of(request.id)), (CLIENT_CHANNEL, Some(7)));

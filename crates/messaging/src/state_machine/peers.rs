@@ -10,7 +10,7 @@ use super::{Effect, StateMachine};
 use crate::limits::{self, INBOX_BYTES};
 use crate::protocol::Outcome;
 use crate::state::{Entry, Message, Receipt, StreamId};
-use crate::{Datagram, frame};
+use crate::{Datagram, DatagramKind, frame};
 
 /// A datagram that was given up is tried again this much sooner than one whose receipt is late. It
 /// is not tried at once, since a transport without a link may give up at once.
@@ -188,7 +188,11 @@ impl StateMachine {
     fn send(&mut self, StreamId { peer: dst, priority }: StreamId, contents: &Contents) -> u64 {
         self.last_datagram_id += 1;
         let (datagram_id, bytes) = (self.last_datagram_id, frame::encode(&(priority, contents)));
-        self.hold(self.state.lsn, Effect::Datagram(Datagram { datagram_id, dst, priority, bytes }));
+        let kind = match contents {
+            Contents::Message { .. } => DatagramKind::Data { priority },
+            _ => DatagramKind::Control,
+        };
+        self.hold(self.state.lsn, Effect::Datagram(Datagram { datagram_id, dst, kind, bytes }));
         datagram_id
     }
 }

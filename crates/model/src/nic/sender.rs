@@ -147,7 +147,10 @@ impl Sender {
         tx_ports: &mut [TxPort],
         cx: &mut Context<'_>,
     ) {
-        let id = self.qp_for(&ready.message, ready.channel, cx);
+        let id = match work_request {
+            Some(_) => self.qp_for_work_request(&ready.message, ready.channel, cx),
+            None => self.qp_for(&ready.message, ready.channel, cx),
+        };
         let entry = self.entries[id.index_from(self.first_id)].as_mut().expect("the QP is open");
         self.busy_qps += usize::from(entry.qp.is_idle());
         entry.note_change(&mut self.unchecked);
@@ -281,7 +284,7 @@ impl Sender {
 
     /// Returns the QP that should carry `message`, and opens it if it is new.
     fn qp_for(&mut self, message: &Message, channel: u8, cx: &Context<'_>) -> QpId {
-        let id = QpId(self.first_id + self.entries.len() as u32);
+        let id = self.next_id();
         let dst = message.dst;
         let priority = message.priority;
         let mut identity = QpIdentity::Message(message.id);
@@ -304,6 +307,42 @@ impl Sender {
             }
             identity = QpIdentity::Pool { turn, priority, channel };
         }
+        self.open(message, channel, identity, cx)
+    }
+
+    /// Returns the QP that should carry the `message` of a work request, and opens it if it is new.
+    /// Only a single QP keeps messages in order, so a channel has one, whatever `nic.qps` says.
+    fn qp_for_work_request(&mut self, message: &Message, channel: u8, cx: &Context<'_>) -> QpId {
+        let pool_key = (message.dst, message.priority, channel);
+        let used = self.pools.get(&pool_key).and_then(|pool| pool.qps.first().copied());
+        // With a QP for each message, the channel's QP is closed whenever it falls idle.
+        if let Some(id) = used.filter(|&id| self.is_open(id)) {
+            return id;
+        }
+        let identity = match cx.fabric.settings.nic.qps {
+            QpCount::PerMessage => QpIdentity::Message(message.id),
+            QpCount::PerPair(_) => {
+                QpIdentity::Pool { turn: 0, priority: message.priority, channel }
+            }
+        };
+        let id = self.open(message, channel, identity, cx);
+        self.pools.insert(pool_key, QpPool { qps: SmallVec::from_slice(&[id]), messages: 0 });
+        id
+    }
+
+    fn next_id(&self) -> QpId {
+        QpId(self.first_id + self.entries.len() as u32)
+    }
+
+    /// Opens a QP to the destination of `message`, at its priority.
+    fn open(
+        &mut self,
+        message: &Message,
+        channel: u8,
+        identity: QpIdentity,
+        cx: &Context<'_>,
+    ) -> QpId {
+        let (id, dst, priority) = (self.next_id(), message.dst, message.priority);
         let path = match ChannelKind::of(channel) {
             ChannelKind::ClearToSend => self.entropy_picker.pick_apart(dst, identity, cx.fabric),
             _ => self.entropy_picker.pick(dst, identity, self.routes.as_deref(), cx.fabric),

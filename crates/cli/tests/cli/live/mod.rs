@@ -1,6 +1,7 @@
 //! A live fabric, with real processes, signals and clients.
 
 mod disks;
+mod healthy;
 mod incast;
 
 use std::io::{Read, Write};
@@ -201,7 +202,7 @@ fn every_scheme_carries_payloads_across_a_restart() {
 }
 
 #[test]
-fn a_rack_that_comes_back_far_behind_leaps_to_the_fabrics_time() {
+fn a_rack_that_comes_back_far_behind_catches_up_with_the_fabrics_time() {
     let live = Live::up(TWO_RACKS, "");
     let clock = |id| live.node(id)["fabric_time_ns"].as_u64().unwrap();
     live.wait_for_simulated_time(10);

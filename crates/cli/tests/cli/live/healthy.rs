@@ -1,0 +1,56 @@
+//! Nothing goes wrong among nodes that have not failed, whatever else the fabric does.
+
+use super::*;
+
+impl Live {
+    /// Hands `src` a message of so many bytes for each key, and waits until it has accepted them.
+    fn offer(&self, (src, dst): (u32, u32), messages: &[(&str, usize)]) -> Client {
+        let mut client = Client::connect(&self.nic(src)).unwrap();
+        for &(key, bytes) in messages {
+            let (key, payload) = (key.to_owned(), vec![0; bytes].into());
+            client.request(&Request::Send(Outgoing { key, dst, priority: 3, payload })).unwrap();
+        }
+        for _ in messages {
+            assert!(matches!(client.reply().unwrap(), Reply::Accepted { .. }));
+        }
+        client
+    }
+
+    fn clock_ns(&self, id: u32) -> u64 {
+        self.node(id)["fabric_time_ns"].as_u64().unwrap()
+    }
+}
+
+#[track_caller]
+fn assert_delivered(client: &mut Client) {
+    let reply = client.reply().unwrap();
+    assert!(matches!(reply, Reply::Ended { outcome: Outcome::Delivered, .. }), "{reply:?}");
+}
+
+#[test]
+fn a_receipt_does_not_wait_behind_the_data_that_goes_the_same_way() {
+    // At 100 Mb/s, 1 MB takes 80 ms. It waits in its NIC's send queue, and fills the switch's queue.
+    let scenario = "schemes = ['pfc-only']
+        topology = { kind = 'star', hosts = 3, rate = '100Mbps', delay = '20us' }
+        switch.buffer = '16MB'
+        nic.give_up_after = '20ms'";
+    let live = Live::up(scenario, "--pace 4ms");
+    let _large = [1, 2].map(|src| live.offer((src, 0), &[("large", 1_000_000)]));
+    live.wait_for_simulated_time(live.clock_ns(0) / 1000 + 30_000);
+    assert_delivered(&mut live.offer((0, 1), &[("small", 5)]));
+}
+
+#[test]
+fn a_message_that_is_crossing_is_not_overtaken_however_many_queue_pairs_there_are() {
+    for qps in ["2", "per-message"] {
+        // At 100 Mb/s, 400 kB take 32 ms.
+        let scenario = "schemes = ['pfc-only']
+            topology = { kind = 'star', hosts = 2, rate = '100Mbps', delay = '20us' }
+            nic.give_up_after = '20ms'";
+        let live = Live::up(scenario, &format!("--pace 4ms --set nic.qps={qps}"));
+        let mut client = live.offer((0, 1), &[("large", 400_000), ("small", 1)]);
+        assert_delivered(&mut client);
+        assert_delivered(&mut client);
+        assert_delivered(&mut live.offer((0, 1), &[("later", 1)]));
+    }
+}
