@@ -121,7 +121,8 @@ impl Endpoint {
         self.arrivals.push((src, bytes));
     }
 
-    /// The clock has skipped a long time, which must not count towards giving a message up.
+    /// The clock has skipped or hurried through time that the rest of the fabric had left behind,
+    /// which must not count towards giving a message up.
     pub fn handle_clock_leap(&mut self) {
         self.state_machine.handle_clock_leap();
     }

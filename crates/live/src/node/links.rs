@@ -20,9 +20,13 @@ use crate::wiring::neighbours;
 const REDIAL_AFTER: WallTime = WallTime::from_millis(200);
 /// How many heartbeats a neighbour must miss.
 const HEARTBEATS_PER_SILENCE: u32 = 8;
-/// A part of the fabric that is further behind than this drops its links and leaps, because the
-/// part that it joins must wait while it catches up.
-pub(super) const MAX_CATCH_UP_LAG: WallTime = WallTime::from_secs(4);
+/// A node that is further behind the rest of the fabric than this is catching up. The part that it
+/// has joined waits for it meanwhile.
+const MAX_CATCH_UP_LAG: WallTime = WallTime::from_secs(4);
+/// For this long after its process has started, a node is still finding its neighbours. If it learns
+/// of a much later time meanwhile, it may drop its links and leap to that time, which only makes its
+/// own outage longer.
+const TIME_TO_REJOIN: WallTime = WallTime::from_secs(2);
 
 /// Something that a neighbour has said which is not about frames or time.
 pub(super) enum LinkEvent {
@@ -86,6 +90,14 @@ impl<'a> Links<'a> {
 
     pub fn heartbeat(&self) -> WallTime {
         self.plan.timing.silence / HEARTBEATS_PER_SILENCE
+    }
+
+    /// Whether a node whose clock says `now` is hurrying or leaping through time that another part
+    /// of the fabric has left far behind. Connected nodes are never that far apart, since a node is
+    /// ahead of its neighbour by at most the delay of their link.
+    pub fn is_catching_up(&self, now: Time) -> bool {
+        let lag = self.plan.timing.in_simulated_time(MAX_CATCH_UP_LAG);
+        self.frontier > now + lag.max(self.plan.fabric.base_rtt * 2)
     }
 
     /// Waits up to `timeout` for any socket, and reads those that are ready.
@@ -160,7 +172,7 @@ impl<'a> Links<'a> {
     }
 
     /// Moves this part of the fabric on to `time`, which the fabric reached before its clock was
-    /// rolled back. The links that hold the node back are dropped, and come up again at that time.
+    /// rolled back. No link comes up before that time.
     pub fn leap_to(&mut self, time: Time) {
         if time > self.leap_target {
             (self.leap_target, self.frontier) = (time, self.frontier.max(time));
@@ -168,8 +180,13 @@ impl<'a> Links<'a> {
         }
     }
 
-    /// Drops every link that would keep this node's clock from reaching `time`.
+    /// Drops every link that would keep this node's clock from leaping to `time`, if the node has
+    /// only just started. Any other node is healthy, and would lose the packets on its links. It
+    /// keeps them up, and goes to that time step by step, as fast as it can.
     fn hang_up_on_neighbours_behind(&mut self, time: Time) {
+        if self.uptime > TIME_TO_REJOIN {
+            return;
+        }
         let behind = self.neighbours.iter_mut().filter(|it| it.safe_time() < time);
         behind.for_each(Neighbour::hang_up);
     }
@@ -261,7 +278,7 @@ impl<'a> Links<'a> {
         self.events.push((self.neighbours[place].id, LinkEvent::Joined));
     }
 
-    /// No sooner than any joining that is agreed already, which we are about to leap to.
+    /// No sooner than any joining that is agreed already, which we are about to catch up with.
     fn earliest_join_time(&self, now: Time) -> Time {
         self.join_times().fold(now.max(self.leap_target), Time::max)
     }

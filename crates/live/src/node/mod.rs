@@ -46,7 +46,7 @@ use crate::plan::Plan;
 use crate::status::StatusReport;
 use backups::Backups;
 use device::Device;
-use links::{LinkEvent, Links, MAX_CATCH_UP_LAG};
+use links::{LinkEvent, Links};
 use neighbour::Neighbour;
 use nic_adapter::NicAdapter;
 use pacer::Pacer;
@@ -209,15 +209,14 @@ impl<'a> Process<'a> {
             )?);
         }
         let until = self.next_stop();
-        let longest_step = self.plan.timing.in_simulated_time(MAX_CATCH_UP_LAG);
-        let is_leap = until > self.now + longest_step.max(self.plan.timing.step);
+        let is_catching_up = self.links.is_catching_up(self.now);
         if let Some(device) = &mut self.device {
             if until > self.now {
                 device.advance((self.now, until), &mut self.links, &mut self.event_log)?;
                 self.now = until;
             }
             if let Some(nic_adapter) = &mut self.nic_adapter {
-                if is_leap {
+                if is_catching_up {
                     nic_adapter.handle_clock_leap();
                 }
                 nic_adapter.check_with_peers(self.plan, device, &self.links);

@@ -36,7 +36,8 @@ enum Contents {
 }
 
 impl StateMachine {
-    /// The clock has skipped a long time, which must not count towards giving a message up.
+    /// The clock has skipped or hurried through time that the rest of the fabric had left behind,
+    /// which must not count towards giving a message up.
     pub fn handle_clock_leap(&mut self) {
         self.retransmitters.values_mut().for_each(|it| it.handle_clock_leap());
     }

@@ -71,7 +71,7 @@ impl Retransmitter {
         }
     }
 
-    /// No message could move in the time that the clock skipped, so the wait begins afresh.
+    /// The receiver could not be reached in the time that was caught up on, so the wait begins afresh.
     pub fn handle_clock_leap(&mut self) {
         self.stuck_since_ns = None;
     }

@@ -54,3 +54,36 @@ fn a_message_that_is_crossing_is_not_overtaken_however_many_queue_pairs_there_ar
         assert_delivered(&mut live.offer((0, 1), &[("later", 1)]));
     }
 }
+
+#[test]
+fn the_part_that_is_behind_when_two_parts_meet_keeps_its_links_and_drops_nothing() {
+    // Hosts 0 and 1 talk through switch 3. Switch 4 joins them to switch 5 and host 2.
+    let scenario = "schemes = ['pfc-only']
+        background = [{ hosts = '0-1', load = 0.6, bytes = '100kB', duration = '20ms' }]
+        [topology]
+        kind = 'cables'
+        devices = [
+            { role = 'host', names = ['h0', 'h1', 'h2'] },
+            { role = 'switch', names = ['main', 'bridge', 'edge'] },
+        ]
+        cables = [
+            { a = 'h0', b = 'main' }, { a = 'h1', b = 'main' }, { a = 'main', b = 'bridge' },
+            { a = 'bridge', b = 'edge' }, { a = 'h2', b = 'edge' },
+        ]";
+    let live = Live::up(scenario, "--pace 100us --silence 600s");
+    live.wait_for_simulated_time(300);
+    live.kill(4);
+    // The main part waits for a host that it does not give up, as it would on a busy machine.
+    live.signal(1, Signal::STOP);
+    wait_for("a lead", || (live.clock_ns(5) > live.clock_ns(3) + 700_000).then_some(()));
+    live.signal(1, Signal::CONT);
+    live.call("restart 4").exits(0);
+    live.wait_for_neighbours(4, 2);
+    live.wait_for_simulated_time(live.clock_ns(5) / 1000 + 50);
+    live.down_and_check();
+
+    for fault in live.rows("faults") {
+        assert!(fault.split(',').skip(3).take(2).any(|node| node == "4"), "{fault}");
+    }
+    assert_eq!(live.rows("drops"), [""; 0]);
+}

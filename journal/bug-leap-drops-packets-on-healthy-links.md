@@ -1,0 +1,26 @@
+# When a part that was cut off returned, the healthy rest dropped packets
+
+## How it showed
+
+A small part of a fabric was cut off, and got ahead of the busy main part. When it returned, the main part cut all of its own links, and dropped 20 to 40 lossless packets
+between healthy hosts. `check` excused them, since the record listed those links as down.
+
+## Cause
+
+A node that was over 4 s behind a new neighbour hung up on all its other neighbours, so that it could leap, and each of those did the same.
+A NIC whose recovered journal was later than the clock set off the same chain.
+
+## Fix
+
+Only a node in the first 2 s of its process hangs up to leap, which just makes its own outage longer. That keeps the common case quick: a leaf that was dead
+for long, and meets its hosts before its spines. Every other node keeps its links, and goes to the later time step by step, as fast as it can.
+
+A leap used to restart the timers of clients' messages, since their receivers could not be reached in the skipped time. The same now holds for as long as a node is far behind.
+
+## Test
+
+`the_part_that_is_behind_when_two_parts_meet_keeps_its_links_and_drops_nothing` in `crates/cli/tests/cli/live/healthy.rs` fails with the build from before the fix.
+
+## Cost
+
+The part that is ahead waits until the other has simulated all the time between them. That wait grows with the gap, where a leap took a moment.
