@@ -178,8 +178,10 @@ impl Plan {
 /// Ends every node of this machine.
 pub fn down(folder: &Folder, plan: &Plan) -> Result<()> {
     let nodes: Vec<_> = plan.local_nodes().collect();
-    // All are asked while none runs, so that none takes another's end for a fault.
-    end(folder, &nodes, &[Signal::STOP, Signal::TERM, Signal::CONT])
+    // Signals take effect at different times. A node that sees a neighbour end before its own
+    // signal has come must not take that for a fault.
+    let _announcement = folder.announce_shutdown().context("cannot lock the fabric's plan")?;
+    end(folder, &nodes, &[Signal::TERM, Signal::CONT])
         .or_else(|_| end(folder, &nodes, &[Signal::KILL]))
 }
 

@@ -8,6 +8,8 @@ use fabric_model::ids::NodeId;
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::process::{Flock, FlockType, Pid, fcntl_getlk};
 
+use crate::plan::PLAN;
+
 /// The file in a NIC's folder that says why messages may have been lost. Only a person removes it.
 pub(crate) const WARNING_FILE: &str = "warning";
 
@@ -67,6 +69,20 @@ impl Folder {
     pub(crate) fn process(&self, id: NodeId) -> Option<Pid> {
         let lock = File::open(self.lock(id)).ok()?;
         fcntl_getlk(&lock, &Flock::from(FlockType::WriteLock)).ok()??.pid
+    }
+
+    /// Tells the nodes that all of them are being ended, for as long as this process keeps the file
+    /// open. A lock needs no room on the disk, and does not outlast a command that is killed.
+    pub(crate) fn announce_shutdown(&self) -> std::io::Result<File> {
+        let plan = File::open(self.path(PLAN))?;
+        fcntl_lock(&plan, FlockOperation::NonBlockingLockShared)?;
+        Ok(plan)
+    }
+
+    /// Whether another process has called [`Self::announce_shutdown`], and still keeps its file.
+    pub(crate) fn is_shutting_down(&self) -> bool {
+        let Ok(plan) = File::open(self.path(PLAN)) else { return false };
+        fcntl_getlk(&plan, &Flock::from(FlockType::WriteLock)).is_ok_and(|held| held.is_some())
     }
 
     /// Outside the node's disk, which may be wiped or swapped.

@@ -17,7 +17,7 @@ use crate::folder::Folder;
 use crate::layout::{Layout, Spread};
 use crate::tuning::{Timing, scaled_down};
 
-const PLAN: &str = "plan";
+pub(crate) const PLAN: &str = "plan";
 /// Every machine must choose the same pace, and none knows what the others have.
 const CORES_ASSUMED: usize = 2;
 

@@ -99,7 +99,8 @@ pub fn serve(folder: &Folder, id: NodeId, should_stop: &AtomicBool) -> Result<()
     let (mut scratch, mut last_turn) = (vec![0; READ_BUFFER_BYTES], Instant::now());
     loop {
         process.wait(&mut scratch)?;
-        if should_stop.load(Ordering::Relaxed) {
+        let has_lost_a_link = process.links.neighbours.iter().any(|it| it.has_dropped);
+        if should_stop.load(Ordering::Relaxed) || (has_lost_a_link && folder.is_shutting_down()) {
             return process.finish();
         }
         let passed = last_turn.elapsed();

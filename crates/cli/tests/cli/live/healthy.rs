@@ -1,5 +1,7 @@
 //! Nothing goes wrong among nodes that have not failed, whatever else the fabric does.
 
+use rustix::fs::{FlockOperation, fcntl_lock};
+
 use super::*;
 
 impl Live {
@@ -86,4 +88,18 @@ fn the_part_that_is_behind_when_two_parts_meet_keeps_its_links_and_drops_nothing
         assert!(fault.split(',').skip(3).take(2).any(|node| node == "4"), "{fault}");
     }
     assert_eq!(live.rows("drops"), [""; 0]);
+}
+
+#[test]
+fn a_node_that_sees_its_neighbour_end_during_down_records_no_fault_though_its_own_signal_is_late() {
+    let live = Live::up(TWO_RACKS, "--silence 600s");
+    live.wait_for_simulated_time(10);
+    // `down` takes this lock, and then sends its signals. Here only one has taken effect so far.
+    let plan = std::fs::File::open(live.test_dir.path("machine-0/plan")).unwrap();
+    fcntl_lock(&plan, FlockOperation::LockShared).unwrap();
+    live.signal(4, Signal::TERM);
+    let has_noticed = |node: Value| node["state"] == "down" || node["neighbours_up"] == 1;
+    wait_for("a spine to notice", || has_noticed(live.node(7)).then_some(()));
+    live.down_and_check();
+    assert_eq!(live.rows("faults"), [""; 0]);
 }
