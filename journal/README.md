@@ -128,3 +128,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [With two queue pairs, a message failed once a later one overtook it](bug-crossing-message-fails-with-two-queue-pairs.md)
 - [When a part that was cut off returned, the healthy rest dropped packets](bug-leap-drops-packets-on-healthy-links.md)
 - [`live down` now and then recorded a fault that never was](bug-down-records-a-fault-now-and-then.md)
+- [`send` and `recv` waited for ever for a NIC that was paused](bug-send-and-recv-ignore-wait-when-nic-is-paused.md)

@@ -165,7 +165,7 @@ impl Endpoint {
         self.polls += 1;
         self.server.forward_requests(&mut self.state_machine, now_ns, self.polls);
         let entries = self.state_machine.decide(now_ns)?;
-        self.journal.commit(&entries, self.state_machine.state())?;
+        self.server.while_writing(|| self.journal.commit(&entries, self.state_machine.state()))?;
         self.state_machine.release()
     }
 

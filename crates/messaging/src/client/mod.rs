@@ -5,14 +5,16 @@
 
 mod receiver;
 mod sender;
+mod watched;
 
-use std::io::{self, BufReader, BufWriter, ErrorKind, Write};
+use std::io::{self, BufRead, BufReader, BufWriter, ErrorKind, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
 
 pub use receiver::Receiver;
 pub use sender::{Ending, Sender};
+use watched::{StayedAway, WatchedSocket};
 
 use crate::limits::HELLO_TIMEOUT;
 use crate::protocol::{Reply, Request};
@@ -27,14 +29,14 @@ pub struct Nic {
     pub address: SocketAddr,
     /// The fabric's token, if it has one.
     pub token: Option<String>,
-    /// How long to keep trying while it cannot be reached.
+    /// How long to keep trying while it cannot be reached, or does not answer a greeting.
     pub patience: Duration,
 }
 
 /// A connection to a NIC. An error of kind `InvalidData` means that trying again will not help.
 pub struct Client {
-    reader: BufReader<TcpStream>,
-    writer: BufWriter<TcpStream>,
+    reader: BufReader<WatchedSocket>,
+    writer: BufWriter<WatchedSocket>,
 }
 
 impl Client {
@@ -52,20 +54,9 @@ impl Client {
     }
 
     fn connect_once(nic: &Nic) -> io::Result<Self> {
-        let socket = TcpStream::connect_timeout(&nic.address, HELLO_TIMEOUT)?;
-        if socket.local_addr()? == nic.address {
-            // The system lent us the absent NIC's own port, and we have connected to ourselves.
-            socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
-            return Err(ErrorKind::ConnectionRefused.into());
-        }
-        tune(&socket)?;
-        socket.set_read_timeout(Some(HELLO_TIMEOUT))?;
-        let reader = BufReader::new(socket.try_clone()?);
-        let mut client = Self { reader, writer: BufWriter::new(socket) };
-        client.request(&Request::Hello { token: nic.token.clone().unwrap_or_default() })?;
-        client.reply()?;
-        client.writer.get_ref().set_read_timeout(None)?;
-        Ok(client)
+        let socket = greet(nic)?;
+        let reader = BufReader::new(WatchedSocket::new(socket.try_clone()?, nic)?);
+        Ok(Self { reader, writer: BufWriter::new(WatchedSocket::new(socket, nic)?) })
     }
 
     /// Queues a request. It leaves at the latest when a reply is waited for.
@@ -76,15 +67,38 @@ impl Client {
     /// Waits for the next reply. The NIC's `error` is returned as an error.
     pub fn reply(&mut self) -> io::Result<Reply> {
         self.writer.flush()?;
-        match Reply::read(&mut self.reader)? {
-            Reply::Error(reason) => Err(io::Error::new(ErrorKind::InvalidData, reason)),
-            reply => Ok(reply),
-        }
+        read_reply(&mut self.reader)
+    }
+}
+
+/// Connects, says hello and waits for the welcome.
+fn greet(nic: &Nic) -> io::Result<TcpStream> {
+    let mut socket = TcpStream::connect_timeout(&nic.address, HELLO_TIMEOUT)?;
+    if socket.local_addr()? == nic.address {
+        // The system lent us the absent NIC's own port, and we have connected to ourselves.
+        socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
+        return Err(ErrorKind::ConnectionRefused.into());
+    }
+    tune(&socket)?;
+    socket.set_read_timeout(Some(HELLO_TIMEOUT))?;
+    let mut hello = Vec::new();
+    Request::Hello { token: nic.token.clone().unwrap_or_default() }.write(&mut hello)?;
+    socket.write_all(&hello)?;
+    // A NIC says nothing after its welcome until it is asked, so no byte is lost with this buffer.
+    read_reply(&mut BufReader::new(&socket))?;
+    Ok(socket)
+}
+
+fn read_reply(from: &mut impl BufRead) -> io::Result<Reply> {
+    match Reply::read(from)? {
+        Reply::Error(reason) => Err(io::Error::new(ErrorKind::InvalidData, reason)),
+        reply => Ok(reply),
     }
 }
 
 fn is_passing(error: &io::Error) -> bool {
-    error.kind() != ErrorKind::InvalidData
+    let has_stayed_away = error.get_ref().is_some_and(|cause| cause.is::<StayedAway>());
+    error.kind() != ErrorKind::InvalidData && !has_stayed_away
 }
 
 /// A connection that is made again when it breaks.

@@ -127,6 +127,7 @@ impl Connection {
             return Err(io::Error::new(ErrorKind::InvalidData, "the token is missing or wrong"));
         }
         self.socket.set_read_timeout(None)?;
+        drop(shared.writing.lock());
         self.queues.lock().is_authenticated = true;
         // The state machine counts the replies that it makes, so this one goes round the queue.
         let mut welcome = Vec::new();

@@ -26,6 +26,8 @@ pub struct Shared {
     /// Those that have been welcomed, until the state machine hears that they have hung up.
     clients: Mutex<BTreeMap<ClientId, Arc<Connection>>>,
     is_closed: AtomicBool,
+    /// Held while the endpoint writes its journal. See [`Server::while_writing`].
+    writing: Mutex<()>,
 }
 
 pub struct Server {
@@ -36,8 +38,8 @@ pub struct Server {
 
 impl Server {
     pub fn start(host: u32, token: Option<String>, listener: TcpListener) -> io::Result<Self> {
-        let (clients, is_closed) = Default::default();
-        let shared = Arc::new(Shared { host, token, clients, is_closed });
+        let (clients, is_closed, writing) = Default::default();
+        let shared = Arc::new(Shared { host, token, clients, is_closed, writing });
         listener.set_nonblocking(false)?;
         let (accepting, for_thread) = (listener.try_clone()?, shared.clone());
         let accept_thread =
@@ -57,6 +59,13 @@ impl Server {
                 self.shared.clients.lock().remove(&id);
             }
         }
+    }
+
+    /// Runs `write`, and welcomes nobody meanwhile. A client takes a welcome as the sign that its
+    /// NIC is there, so a NIC that is stuck on its disk must not give one.
+    pub fn while_writing<T>(&self, write: impl FnOnce() -> T) -> T {
+        let _writing = self.shared.writing.lock();
+        write()
     }
 
     pub fn reply(&self, client: ClientId, reply: Reply) {

@@ -1,5 +1,6 @@
 //! Nothing goes wrong among nodes that have not failed, whatever else the fabric does.
 
+use fabric_messaging::protocol::State;
 use rustix::fs::{FlockOperation, fcntl_lock};
 
 use super::*;
@@ -102,4 +103,26 @@ fn a_node_that_sees_its_neighbour_end_during_down_records_no_fault_though_its_ow
     wait_for("a spine to notice", || has_noticed(live.node(7)).then_some(()));
     live.down_and_check();
     assert_eq!(live.rows("faults"), [""; 0]);
+}
+
+#[test]
+fn send_and_recv_wait_for_a_nic_that_has_nothing_to_say_but_give_up_one_that_is_stopped() {
+    let live = Live::up(TWO_RACKS, "");
+    let start = |args| live.test_dir.start(&format!("{args} --dir machine-0 --host 0 --wait 1"));
+    let receiver = start("recv");
+    live.wait_for_simulated_time(live.clock_ns(0) / 1000 + 600);
+    live.post((2, 0), 0..1);
+    wait_for("the message", || receiver.printed().contains("position=1").then_some(()));
+    // These are more than the NIC takes in, so the command is held up in writing or in reading.
+    let sender = start("send --to 1 --key k --count 100 --bytes 4MiB");
+    let mut onlooker = Client::connect(&live.nic(0)).unwrap();
+    wait_for("the command to connect", || {
+        onlooker.request(&Request::Status { key: "k-0".to_owned() }).unwrap();
+        let reply = onlooker.reply().unwrap();
+        (!matches!(reply, Reply::Status { state: State::Unknown, .. })).then_some(())
+    });
+    live.signal(0, Signal::STOP);
+    for command in [sender, receiver] {
+        command.wait().exits(3).complains("does not answer");
+    }
 }
