@@ -129,3 +129,8 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [When a part that was cut off returned, the healthy rest dropped packets](bug-leap-drops-packets-on-healthy-links.md)
 - [`live down` now and then recorded a fault that never was](bug-down-records-a-fault-now-and-then.md)
 - [`send` and `recv` waited for ever for a NIC that was paused](bug-send-and-recv-ignore-wait-when-nic-is-paused.md)
+- [One flipped bit in a table changed the verdict, and `check` passed](bug-flipped-bit-changes-the-verdict.md)
+- [`check` passed runs that had lost a table or their summary](bug-check-passes-runs-that-lack-files.md)
+- [`check` passed a long run whose tables could not be read](bug-check-passes-unreadable-tables-of-a-long-run.md)
+- [A sweep reused a damaged stored result](bug-sweep-trusts-a-damaged-stored-result.md)
+- [`save` called a damaged run finished and saved](bug-save-calls-a-damaged-run-finished.md)

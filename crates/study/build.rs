@@ -4,7 +4,7 @@
 use std::path::Path;
 
 /// Relative to the workspace. The lock file stands for the libraries.
-const DECISIVE: [&str; 13] = [
+const DECISIVE: [&str; 11] = [
     "Cargo.lock",
     "Cargo.toml",
     "crates/model/src",
@@ -15,9 +15,7 @@ const DECISIVE: [&str; 13] = [
     "crates/engine/src",
     "crates/check/src",
     "crates/report/src",
-    "crates/study/src/job.rs",
-    "crates/study/src/execute.rs",
-    "crates/study/src/recovery.rs",
+    "crates/study/src",
 ];
 
 fn main() -> std::io::Result<()> {

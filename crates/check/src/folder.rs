@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use fabric_records::{
-    DropCause, MessageCounts, MessageRow, Outcome, PauseRow, Status, Summary, WatchdogCounts,
+    DropCause, MessageCounts, MessageRow, Outcome, PauseRow, Run, Status, Summary, WatchdogCounts,
 };
 
 use crate::{Finding, Promise};
@@ -38,10 +38,13 @@ impl Totals {
     }
 }
 
-pub(crate) fn check_status(summary: &Summary) -> Finding {
+pub(crate) fn check_status(run: &Run) -> Finding {
     let mut finding = Finding::new(Promise::HonestStatus);
-    let Summary { status, reason, saved, copies, .. } = summary;
+    let Summary { status, reason, saved, copies, .. } = &run.summary;
     finding.evidence = format!("{}, copies: {copies}", if *saved { "saved" } else { "not saved" });
+    if !run.has_hashes() {
+        finding.evidence += "; its files could not be verified, because it has no hashes";
+    }
     if *saved && *copies < 2 {
         finding.add_violation("saved on fewer than two machines", || format!("copies is {copies}"));
     }
@@ -54,8 +57,8 @@ pub(crate) fn check_status(summary: &Summary) -> Finding {
 }
 
 /// The status, and the totals too.
-pub(crate) fn check_totals(summary: &Summary, totals: &Totals) -> Finding {
-    let mut finding = check_status(summary);
+pub(crate) fn check_totals(run: &Run, totals: &Totals) -> Finding {
+    let (mut finding, summary) = (check_status(run), &run.summary);
     let Summary { messages, drops, pause, watchdog, .. } = summary;
     let mut compare = |field: &str, claimed: u64, counted: u64| {
         if claimed != counted {

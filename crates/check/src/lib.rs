@@ -28,16 +28,30 @@ use folder::Totals;
 /// Tables that cannot be read are an error only where they break no promise and no interruption
 /// explains them.
 pub fn check(run: &Run) -> Result<CheckReport, Error> {
-    let mut saving = folder::check_status(&run.summary);
-    match Records::read(run).and_then(|records| check_records(run, &records)) {
-        Ok(report) => return Ok(report),
-        Err(Error::Unclosed(_)) if run.summary.status == Status::Incomplete => {}
+    let mut saving = folder::check_status(run);
+    let judged = Records::read(run).and_then(|records| {
+        // No hash vouches for the tables that are too long to hold, and some are used by no promise.
+        if !run.has_hashes() {
+            records.read_through()?;
+        }
+        check_records(run, &records)
+    });
+    let mut report = match judged {
+        Ok(report) => report,
+        Err(Error::Unclosed(_)) if run.summary.status == Status::Incomplete => {
+            CheckReport::new(run, vec![saving])
+        }
         Err(error) if run.summary.status == Status::Finished => {
             saving.add_violation("unreadable tables in a finished run", || error.to_string());
+            CheckReport::new(run, vec![saving])
         }
         Err(error) => return Err(error),
+    };
+    let status = report.findings.last_mut().expect("the last promise is always judged");
+    for error in run.damage() {
+        status.add_violation("files that are not as the run wrote them", || error.to_string());
     }
-    Ok(CheckReport::new(run, vec![saving]))
+    Ok(report)
 }
 
 /// Judges a run whose tables have been read.
@@ -50,7 +64,7 @@ pub fn check_records(run: &Run, records: &Records) -> Result<CheckReport, Error>
         drops::check(summary, records, &wiring, outages, &mut totals)?,
         deliveries::check(summary, records, &wiring.names, &mut totals)?,
         pauses::check(summary, records, &wiring, &mut totals)?,
-        folder::check_totals(summary, &totals),
+        folder::check_totals(run, &totals),
     ];
     Ok(CheckReport::new(run, findings))
 }

@@ -39,7 +39,9 @@ pub mod search;
 mod sweep;
 
 pub use cancel::CancellationToken;
-pub use comparison::{ComparisonPlan, MissingRun, Results, RunResult, Simulated, find_runs};
+pub use comparison::{
+    ComparisonPlan, MissingRun, Results, RunResult, Simulated, find_run_folders, find_runs,
+};
 pub use error::{Error, Result};
 pub use options::{Checkpointing, Options, Processes};
 pub use scenario::{Scenario, ScenarioBuilder};

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, BufReader, BufWriter, Write};
 use std::path::Path;
 
-use fabric_records::{Run, Summary};
+use fabric_records::{Run, open_plain};
 
 use crate::Hash;
 use crate::error::{At, Kind, Result};
@@ -27,18 +27,19 @@ pub(crate) fn pack(run: &Run, stored_apart: impl Fn(&str) -> bool, to: &Path) ->
             header.set_size(size);
             tar.append_data(&mut header, name, contents)
         };
-        let summary = Summary { saved: false, copies: 1, ..run.summary.clone() };
-        let json = serde_json::to_vec_pretty(&summary)?;
+        let mut unsaved = run.clone();
+        (unsaved.summary.saved, unsaved.summary.copies) = (false, 1);
+        let json = unsaved.summary_json();
         add(SUMMARY, json.len() as u64, &mut &json[..])?;
 
         let mut entries = fs::read_dir(&run.dir)?.collect::<io::Result<Vec<_>>>()?;
         entries.sort_by_key(fs::DirEntry::file_name);
         for entry in entries {
             let name = entry.file_name().to_string_lossy().into_owned();
-            let metadata = fs::metadata(entry.path())?;
             let is_wanted = is_plain_name(&name) && name != SUMMARY && !stored_apart(&name);
-            if is_wanted && metadata.is_file() {
-                add(&name, metadata.len(), &mut File::open(entry.path())?)?;
+            if is_wanted && !entry.file_type()?.is_dir() {
+                let mut file = open_plain(&entry.path())?;
+                add(&name, file.metadata()?.len(), &mut file)?;
             }
         }
         tar.into_inner()?.flush()?;

@@ -60,8 +60,8 @@ pub fn gather(folder: &Folder, plan: &Plan) -> Result<PathBuf> {
     if dir.exists() {
         std::fs::remove_dir_all(&dir)?;
     }
-    let mut writer = RunWriter::create(&dir, &summary, &toml)?;
-    files.iter().try_for_each(|(name, bytes)| writer.attach(name, bytes.clone().into()))?;
+    let inputs = Vec::from_iter(files.iter().map(|(name, bytes)| (&**name, &**bytes)));
+    let writer = RunWriter::create_with_inputs(&dir, &summary, &toml, &inputs)?;
     fabric_engine::write_records(
         &experiment,
         records,

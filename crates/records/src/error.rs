@@ -19,6 +19,9 @@ pub enum Error {
     /// The folder has no `summary.json`.
     #[error("{0} is not a run folder: it has no summary.json")]
     NotARun(PathBuf),
+    /// A run folder holds a link, a pipe or a device, through which a command could reach outside.
+    #[error("{0} is not a plain file or folder, which a run folder must not hold; remove it")]
+    NotPlain(PathBuf),
     /// A file or folder could not be written.
     #[error("cannot write {0}: {1}")]
     Write(PathBuf, BoxError),

@@ -6,14 +6,17 @@
 //!
 //! - `tables` declares every table, and `summary` is `summary.json`. Start there.
 //! - `writer`, `folder` and `lock` make a folder that is never wrongly marked as finished.
+//! - `hashes` and `checksum` let every reader notice a file that was damaged or lost.
 //! - `table`, `cell` and `column` turn rows into Parquet and back.
 //! - [`Records`] has all of a run's tables at hand. A [`LongTable`] is read again for each pass if
 //!   it is too long to hold, and a [`ExternalSorter`] sorts in bounded memory.
 
 mod cell;
+mod checksum;
 mod column;
 mod error;
 mod folder;
+mod hashes;
 mod loaded;
 mod lock;
 mod long;
@@ -28,8 +31,10 @@ mod tables;
 mod writer;
 
 pub use cell::Real;
+pub use checksum::{add_checksum, has_valid_checksum};
 pub use error::Error;
-pub use folder::{read_plain, run_dir};
+pub use folder::{ensure_plain_folder, open_plain, read_plain, run_dir};
+pub use hashes::renew_hashes;
 pub use loaded::Table;
 pub use lock::FolderLock;
 pub use long::{LongTable, TableCursor};
@@ -43,4 +48,4 @@ pub use summary::{
 };
 pub use table::{Row, Rows};
 pub use tables::*;
-pub use writer::RunWriter;
+pub use writer::{Input, RunWriter};

@@ -11,6 +11,11 @@ const MIN_HELD_BYTES: usize = 72 << 20;
 /// A way to have a table at hand.
 pub(crate) trait ReadTable: Sized {
     fn load(run: &Run, max_bytes: usize) -> Result<Self, Error>;
+
+    /// Reads the rows that `load` left on disk, if there are any.
+    fn read_through(&self) -> Result<(), Error> {
+        Ok(())
+    }
 }
 
 impl Records {

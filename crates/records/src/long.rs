@@ -2,6 +2,8 @@
 
 use std::borrow::Cow;
 
+use rayon::prelude::*;
+
 use crate::loaded::ReadTable;
 use crate::{Error, ExternalSorter, MessageRow, Row, Run, Table};
 
@@ -33,6 +35,10 @@ impl<R: Row> ReadTable for LongTable<R> {
         let fits = row_count <= max_bytes / size_of::<R>();
         let held = (is_short && fits).then(|| run.table()).transpose()?;
         Ok(Self { run: run.clone(), held, row_count, group_count, max_bytes })
+    }
+
+    fn read_through(&self) -> Result<(), Error> {
+        (0..self.group_count).into_par_iter().try_for_each(|index| self.group(index).map(drop))
     }
 }
 

@@ -3,47 +3,102 @@
 use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use crate::error::{Error, WithPath};
-use crate::folder::{SCENARIO, SUMMARY, read_plain, table_path};
+use crate::folder::{SCENARIO, SUMMARY, is_table_file, read_plain, table_file, table_path};
+use crate::hashes::{Hashes, summary_json};
 use crate::tables::open::export_by_name;
 use crate::{
-    Load, LoadKind, OperationRow, PathRow, PortPriorityRow, QpTraceRow, Row, Rows, Summary,
+    Load, LoadKind, OperationRow, PathRow, PortPriorityRow, QpTraceRow, Row, Rows, Summary, TABLES,
     TrimRow, plausible,
 };
 
-/// A run folder. Its tables are read only when asked for.
+/// A run folder. Its tables are read only when asked for, and each is then compared with its hash.
 #[derive(Clone, Debug)]
 pub struct Run {
     /// The folder.
     pub dir: PathBuf,
     /// What its `summary.json` said when it was opened.
     pub summary: Summary,
+    /// `None` for a folder of an earlier version.
+    hashes: Option<Arc<Hashes>>,
+    /// Whether a table that differs from its hash is refused.
+    verifies_tables: bool,
 }
 
 impl Run {
-    /// Opens the run in `dir`.
+    /// Opens the run in `dir`, unless its summary, its scenario or a file that the scenario names
+    /// has changed since the run wrote it.
     pub fn open(dir: &Path) -> Result<Self, Error> {
-        let path = dir.join(SUMMARY);
-        let json = match read_plain(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                return Err(Error::NotARun(dir.to_owned()));
-            }
-            read => read.reading(&path)?,
-        };
+        let run = Self::open_unverified(dir)?;
+        run.verify_each(|name| !is_table_file(name)).collect::<Result<(), _>>()?;
+        Ok(Self { verifies_tables: true, ..run })
+    }
+
+    /// Opens the run in `dir` so that its files are read even if they have changed. It is for the
+    /// checker, which reports [`Self::damage`] and still judges what is there.
+    pub fn open_unverified(dir: &Path) -> Result<Self, Error> {
+        let (path, json) = (dir.join(SUMMARY), read_summary(dir)?);
         let summary = serde_json::from_slice(&json).reading(&path)?;
         plausible::check("", &serde_json::from_slice(&json).reading(&path)?).reading(&path)?;
-        Ok(Self { dir: dir.to_owned(), summary })
+        let hashes = Hashes::of_summary(&json).reading(&path)?.map(Arc::new);
+        Ok(Self { dir: dir.to_owned(), summary, hashes, verifies_tables: false })
+    }
+
+    /// The run in `dir`, for a caller who has its summary already. Only the hashes are read.
+    pub fn with_summary(dir: &Path, summary: Summary) -> Result<Self, Error> {
+        let hashes = Hashes::of_summary(&read_summary(dir)?).reading(&dir.join(SUMMARY))?;
+        let hashes = hashes.map(Arc::new);
+        Ok(Self { dir: dir.to_owned(), summary, hashes, verifies_tables: true })
+    }
+
+    /// Whether the folder has hashes. Without them, damage to it may go unnoticed.
+    pub fn has_hashes(&self) -> bool {
+        self.hashes.is_some()
+    }
+
+    /// An error for each file that was changed or lost after the run wrote it.
+    pub fn damage(&self) -> Vec<Error> {
+        self.verify_each(|_| true).filter_map(Result::err).collect()
+    }
+
+    /// Fails if there is any [`Self::damage`].
+    pub fn verify(&self) -> Result<(), Error> {
+        self.verify_each(|_| true).collect()
+    }
+
+    /// Fails if the summary has changed since the run wrote it.
+    pub fn verify_summary(&self) -> Result<(), Error> {
+        self.verify_each(|_| false).collect()
+    }
+
+    /// Verifies the summary, and then the files whose names it `is_wanted` for.
+    fn verify_each(&self, is_wanted: fn(&str) -> bool) -> impl Iterator<Item = Result<(), Error>> {
+        self.hashes.iter().flat_map(move |hashes| {
+            let names = hashes.files.keys().filter(move |name| is_wanted(name));
+            let files = names.map(|name| hashes.verify(&self.dir, name));
+            std::iter::once(hashes.verify_summary(&self.dir)).chain(files)
+        })
     }
 
     /// Opens `dir` if it is a run, and otherwise every run below it, in order of parent folder and
     /// then seed. Symbolic links below `dir` are not followed.
     pub fn find(dir: &Path) -> Result<Vec<Self>, Error> {
-        let mut runs = Vec::new();
+        let runs = Self::find_folders(dir)?.into_iter().map(|dir| Self::open(&dir));
+        let mut runs = runs.collect::<Result<Vec<_>, _>>()?;
+        runs.sort_by(|a, b| a.place().cmp(&b.place()));
+        Ok(runs)
+    }
+
+    /// The folders that [`Self::find`] opens. Of those in one parent, shorter names come first, which
+    /// puts `seed-2` before `seed-10`.
+    pub fn find_folders(dir: &Path) -> Result<Vec<PathBuf>, Error> {
+        let mut folders = Vec::new();
         let mut unvisited = vec![dir.to_owned()];
         while let Some(dir) = unvisited.pop() {
-            if dir.join(SUMMARY).exists() {
-                runs.push(Self::open(&dir)?);
+            if Self::is_run_folder(&dir) {
+                folders.push(dir);
                 continue;
             }
             for entry in fs::read_dir(&dir).reading(&dir)? {
@@ -54,8 +109,18 @@ impl Run {
                 }
             }
         }
-        runs.sort_by(|a, b| a.place().cmp(&b.place()));
-        Ok(runs)
+        folders.sort_by_cached_key(|dir| {
+            (dir.parent().map(Path::to_owned), dir.as_os_str().len(), dir.clone())
+        });
+        Ok(folders)
+    }
+
+    /// Whether a run wrote `dir`, even if its summary has since been lost. A user's own folder may
+    /// well hold a scenario or one copied table, so without a summary it takes half of the tables.
+    pub fn is_run_folder(dir: &Path) -> bool {
+        let has = |name: &str| dir.join(name).symlink_metadata().is_ok();
+        let tables = || TABLES.iter().filter(|table| has(&table_file(table))).count();
+        has(SUMMARY) || tables() >= TABLES.len() / 2
     }
 
     /// Whether `dir` is one that a command had not yet put in place. If it was killed, that stays.
@@ -73,13 +138,21 @@ impl Run {
         self.dir.join(SCENARIO)
     }
 
-    /// Replaces its `summary.json`, atomically, with [`Self::summary`].
+    /// The text of a `summary.json` with [`Self::summary`] and the hashes that the run recorded.
+    pub fn summary_json(&self) -> Vec<u8> {
+        summary_json(&self.summary, self.hashes.as_ref().map(|hashes| &hashes.files))
+    }
+
+    /// Replaces its `summary.json`, atomically, with [`Self::summary_json`].
     pub fn write_summary(&self) -> Result<(), Error> {
-        crate::writer::write_summary(&self.dir, &self.summary)
+        crate::writer::write_summary(&self.dir, &self.summary_json())
     }
 
     /// Streams the rows of a table.
     pub fn rows<R: Row>(&self) -> Result<Rows<R>, Error> {
+        if let Some(hashes) = self.hashes.as_ref().filter(|_| self.verifies_tables) {
+            hashes.verify(&self.dir, &table_file(R::TABLE))?;
+        }
         let path = table_path(&self.dir, R::TABLE);
         let was_interrupted = self.summary.reason.as_deref() == Some(Summary::INTERRUPTED);
         Rows::open(&path)
@@ -94,7 +167,10 @@ impl Run {
             || (R::TABLE == OperationRow::TABLE && !self.summary.loads.iter().any(is_job));
         let may_be_absent =
             would_be_empty || [PortPriorityRow::TABLE, QpTraceRow::TABLE].contains(&R::TABLE);
-        may_be_absent && !table_path(&self.dir, R::TABLE).exists()
+        let is_listed = |hashes: &Arc<Hashes>| hashes.files.contains_key(&table_file(R::TABLE));
+        may_be_absent
+            && !self.hashes.as_ref().is_some_and(is_listed)
+            && !table_path(&self.dir, R::TABLE).exists()
     }
 
     /// Writes the named table as CSV, with a header even if it has no rows. A null is an empty cell.
@@ -110,6 +186,16 @@ impl Run {
             csv.serialize(row?).map_err(export_error)?;
         }
         csv.flush().map_err(Error::Export)
+    }
+}
+
+fn read_summary(dir: &Path) -> Result<Vec<u8>, Error> {
+    let path = dir.join(SUMMARY);
+    match read_plain(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound && !Run::is_run_folder(dir) => {
+            Err(Error::NotARun(dir.to_owned()))
+        }
+        read => read.reading(&path),
     }
 }
 

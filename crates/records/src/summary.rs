@@ -42,6 +42,10 @@ pub struct Summary {
     pub seed: u64,
     /// The version of the program that made the run.
     pub version: String,
+    /// The identity of the build that made the run. Builds of one version may give other results.
+    /// Earlier versions recorded none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub build: Option<String>,
     /// How much simulated time was simulated.
     #[serde(rename = "fabric_time_ns")]
     pub simulated_time_ns: u64,

@@ -21,6 +21,7 @@ use serde::Serialize;
 use crate::column::{position, value_if_absent};
 use crate::error::{Error, WithPath};
 use crate::folder::{open_plain, table_path};
+use crate::hashes::HashedFile;
 use crate::tables::open::Tables;
 
 /// The most rows of a table that a writer or a streaming reader holds in memory.
@@ -85,6 +86,12 @@ macro_rules! tables {
                 });
                 Ok(Self { $($table: $table.expect("the scope has ended")?,)+ })
             }
+
+            /// Reads every row that has stayed on disk, to learn whether it can be read.
+            pub fn read_through(&self) -> Result<(), $crate::Error> {
+                $($crate::loaded::ReadTable::read_through(&self.$table)?;)+
+                Ok(())
+            }
         }
 
         /// What works on all of the tables.
@@ -99,6 +106,8 @@ macro_rules! tables {
             use super::*;
             use $crate::cell::{declare_column, write_column};
             use $crate::column::ColumnCursor;
+            use $crate::folder::table_file;
+            use $crate::hashes::FileHashes;
             use $crate::table::{WriteColumn, Columnar, ROWS_PER_BATCH, ROWS_PER_GROUP, TableWriter};
             use $crate::table::UNPOISONED;
             use $crate::{Error, Row, Run};
@@ -113,13 +122,13 @@ macro_rules! tables {
                     Ok(Self { $($table: Mutex::new(TableWriter::create(dir)?),)+ })
                 }
 
-                pub fn close(self) -> Result<(), Error> {
-                    $(let mut $table = Ok(());)+
+                /// Closes the tables, and returns the hash of each one's file.
+                pub fn close(self) -> Result<FileHashes, Error> {
+                    $(let mut $table = Ok(String::new());)+
                     rayon::scope(|scope| {
                         $(scope.spawn(|_| $table = self.$table.into_inner().expect(UNPOISONED).close());)+
                     });
-                    $($table?;)+
-                    Ok(())
+                    Ok([$((table_file(stringify!($table)), $table?)),+].into())
                 }
             }
 
@@ -191,7 +200,7 @@ fn properties(schema: &Schema) -> WriterProperties {
 
 pub struct TableWriter<R> {
     path: PathBuf,
-    file: SerializedFileWriter<File>,
+    file: SerializedFileWriter<HashedFile>,
     pending: Vec<R>,
     /// The columns of the last group, which go to the file while the next is encoded.
     encoded: Vec<Encoded>,
@@ -204,7 +213,7 @@ impl<R: Row> TableWriter<R> {
         let path = table_path(dir, R::TABLE);
         let schema = schema::<R>();
         let properties = Arc::new(properties(&schema));
-        let file = File::create_new(&path).writing(&path)?;
+        let file = HashedFile::create_new(&path).writing(&path)?;
         let file = SerializedFileWriter::new(file, Arc::new(schema), properties).writing(&path)?;
         Ok(Self { path, file, pending: Vec::new(), encoded: Vec::new() })
     }
@@ -238,12 +247,13 @@ impl<R: Row> TableWriter<R> {
         Ok(())
     }
 
-    pub fn close(mut self) -> Result<(), Error> {
+    /// Closes the table, and returns the hash of its file.
+    pub fn close(mut self) -> Result<String, Error> {
         if !self.pending.is_empty() {
             self.write_pending().writing(&self.path)?;
         }
         append_group(&mut self.file, self.encoded).writing(&self.path)?;
-        self.file.into_inner().map(drop).writing(&self.path)
+        self.file.into_inner().map(|file| file.hash()).writing(&self.path)
     }
 
     /// Encodes the columns side by side.
@@ -267,7 +277,10 @@ impl<R: Row> TableWriter<R> {
     }
 }
 
-fn append_group(file: &mut SerializedFileWriter<File>, columns: Vec<Encoded>) -> ParquetResult<()> {
+fn append_group(
+    file: &mut SerializedFileWriter<HashedFile>,
+    columns: Vec<Encoded>,
+) -> ParquetResult<()> {
     if columns.is_empty() {
         return Ok(());
     }

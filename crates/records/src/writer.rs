@@ -4,66 +4,70 @@
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::thread::{self, JoinHandle};
 
-use bytes::Bytes;
 use fabric_durable::{AtomicFile, STAGING_PREFIX, sync_together};
 
 use crate::error::{Error, WithPath};
-use crate::folder::{SCENARIO, SUMMARY, table_path};
+use crate::folder::{
+    SCENARIO, SUMMARY, ensure_plain_folder, is_plain_name, is_table_file, table_path,
+};
+use crate::hashes::{FileHashes, hash_of_file, summary_json};
 use crate::table::UNPOISONED;
 use crate::tables::open::Tables;
 use crate::{FolderLock, Row, Run, Status, Summary, TABLES};
+
+/// A file that a run's scenario names: its name in the run folder, and its bytes.
+pub type Input<'a> = (&'a str, &'a [u8]);
 
 /// A run folder that is being written. Dropping it leaves the run `incomplete`.
 pub struct RunWriter {
     dir: PathBuf,
     tables: Tables,
-    tasks: BackgroundTasks,
+    /// The hashes of the scenario and of the files that it names.
+    inputs: FileHashes,
     /// Shows that the run is alive, for exactly as long as it is.
     _lock: FolderLock,
 }
 
-/// Waits for the disk that a run need not share. They are over before the folder is given up.
-#[derive(Default)]
-struct BackgroundTasks(Vec<JoinHandle<Result<(), Error>>>);
-
-impl BackgroundTasks {
-    fn begin(&mut self, task: impl FnOnce() -> Result<(), Error> + Send + 'static) {
-        self.0.push(thread::spawn(task));
-    }
-
-    fn wait(&mut self) -> Result<(), Error> {
-        let ends = self.0.drain(..).map(|task| task.join().expect("tasks do not panic"));
-        Vec::from_iter(ends).into_iter().collect()
-    }
-}
-
-impl Drop for BackgroundTasks {
-    fn drop(&mut self) {
-        _ = self.wait();
-    }
-}
-
 impl RunWriter {
-    /// Makes the folder and its parents, with the resolved scenario and with `summary` marked as
-    /// interrupted. Of several callers that race for one folder, all but one get [`Error::Exists`].
+    /// Does as [`Self::create_with_inputs`], for a scenario that names no files.
     pub fn create(dir: &Path, summary: &Summary, scenario_toml: &str) -> Result<Self, Error> {
+        Self::create_with_inputs(dir, summary, scenario_toml, &[])
+    }
+
+    /// Makes the folder and its parents, with the resolved scenario, the files that it names, and
+    /// `summary` marked as interrupted. Of several callers that race for one folder, all but one
+    /// get [`Error::Exists`].
+    pub fn create_with_inputs(
+        dir: &Path,
+        summary: &Summary,
+        scenario_toml: &str,
+        inputs: &[Input<'_>],
+    ) -> Result<Self, Error> {
         let taken = || dir.symlink_metadata().is_ok();
         if taken() {
             return Err(Error::Exists(dir.to_owned()));
         }
+        check_names(dir, inputs)?;
         let parent = fabric_durable::folder_of(dir);
         fabric_durable::create_dir_all(parent).writing(parent)?;
 
-        // The folder is filled under another name, so that it is never seen without its summary.
+        // The folder is filled under another name, so that it is never seen without its summary, or
+        // without anything that resuming it needs.
         let mut staged =
             tempfile::Builder::new().prefix(STAGING_PREFIX).tempdir_in(parent).writing(dir)?;
         let lock = FolderLock::take(staged.path())?;
-        let [summary_path, scenario_path] = [SUMMARY, SCENARIO].map(|it| staged.path().join(it));
-        fs::write(&summary_path, json(dir, &interrupted(summary))?).writing(dir)?;
-        fs::write(&scenario_path, scenario_toml).writing(dir)?;
-        sync_together(&[summary_path, scenario_path, staged.path().to_owned()]).writing(dir)?;
+        let mut files = [&[(SCENARIO, scenario_toml.as_bytes())], inputs].concat();
+        let hashed =
+            |(name, bytes): &Input<'_>| (name.to_string(), blake3::hash(bytes).to_string());
+        let inputs = files.iter().map(hashed).collect();
+        let json = summary_json(&interrupted(summary), Some(&inputs));
+        files.push((SUMMARY, &json));
+        let mut written = vec![staged.path().to_owned()];
+        for (name, bytes) in files {
+            fs::write(written.push_mut(staged.path().join(name)), bytes).writing(dir)?;
+        }
+        sync_together(&written).writing(dir)?;
 
         // A rename never replaces a folder that holds anything, which settles a race.
         match fs::rename(staged.path(), dir) {
@@ -71,22 +75,34 @@ impl RunWriter {
             renamed => renamed.writing(dir)?,
         }
         staged.disable_cleanup(true);
-        let (mut tasks, parent) = (BackgroundTasks::default(), parent.to_owned());
-        tasks.begin(move || fabric_durable::sync(&parent).writing(&parent));
-        Ok(Self { dir: dir.to_owned(), tables: Tables::create(dir)?, tasks, _lock: lock })
+        fabric_durable::sync(parent).writing(parent)?;
+        Ok(Self { dir: dir.to_owned(), tables: Tables::create(dir)?, inputs, _lock: lock })
     }
 
     /// Takes over the folder of a run that was cut short, with empty tables, and says how many
     /// times it has been started. A run that has a result is left alone, with [`Error::Exists`].
-    pub fn reopen(dir: &Path) -> Result<(Self, u32), Error> {
+    ///
+    /// An earlier version could be killed before it had written all of the `inputs`, so those that
+    /// are missing are written now.
+    pub fn reopen(dir: &Path, inputs: &[Input<'_>]) -> Result<(Self, u32), Error> {
         let lock = FolderLock::take(dir)?;
         let summary = Run::open(dir)?.summary;
         if !summary.can_resume() {
             return Err(Error::Exists(dir.to_owned()));
         }
-        write_summary(dir, &interrupted(&summary))?;
-        let (tables, tasks) = (empty_tables(dir)?, BackgroundTasks::default());
-        let writer = Self { dir: dir.to_owned(), tables, tasks, _lock: lock };
+        ensure_plain_folder(dir)?;
+        check_names(dir, inputs)?;
+        for (name, bytes) in inputs.iter().filter(|(name, _)| !dir.join(name).exists()) {
+            fabric_durable::write(&dir.join(name), bytes).writing(&dir.join(name))?;
+        }
+        let hashed = |name: &str| {
+            let path = dir.join(name);
+            Ok((name.to_owned(), hash_of_file(&path).reading(&path)?))
+        };
+        let names = inputs.iter().map(|&(name, _)| name).chain([SCENARIO]);
+        let inputs = names.map(hashed).collect::<Result<_, Error>>()?;
+        write_summary(dir, &summary_json(&interrupted(&summary), Some(&inputs)))?;
+        let writer = Self { dir: dir.to_owned(), tables: empty_tables(dir)?, inputs, _lock: lock };
         Ok((writer, summary.attempts))
     }
 
@@ -116,19 +132,6 @@ impl RunWriter {
         R::writer(&self.tables).lock().expect(UNPOISONED).extend_side_by_side(items, row_of)
     }
 
-    /// Puts an extra file in the folder, such as an input that the scenario refers to. It is
-    /// written beside the run, and is there by the time that this writer is finished or dropped.
-    pub fn attach(&mut self, name: &str, bytes: Bytes) -> Result<(), Error> {
-        let path = self.dir.join(name);
-        let is_reserved = [SUMMARY, SCENARIO].contains(&name)
-            || TABLES.iter().any(|table| table_path(&self.dir, table) == path);
-        if is_reserved || Path::new(name).file_name() != Some(name.as_ref()) {
-            return Err("an attachment needs a plain file name of its own").writing(&path);
-        }
-        self.tasks.begin(move || fabric_durable::write(&path, &bytes).writing(&path));
-        Ok(())
-    }
-
     /// Empties the tables for a new attempt.
     pub fn restart(&mut self) -> Result<(), Error> {
         self.tables = empty_tables(&self.dir)?;
@@ -138,15 +141,25 @@ impl RunWriter {
     /// Makes the tables durable, and only then replaces the summary, which may still say
     /// `incomplete`.
     pub fn finish(mut self, summary: &Summary) -> Result<(), Error> {
-        self.tables.close()?;
-        self.tasks.wait()?;
+        let mut files = self.tables.close()?;
+        files.append(&mut self.inputs);
         let tables = TABLES.iter().map(|table| table_path(&self.dir, table));
-        let (path, json) = (self.dir.join(SUMMARY), json(&self.dir, summary)?);
+        let (path, json) = (self.dir.join(SUMMARY), summary_json(summary, Some(&files)));
         let staged = AtomicFile::replacing(&path).and_then(|it| it.with(&json)).writing(&path)?;
         // The summary is synced with the tables, so that committing it has little left to wait for.
         let others = [self.dir.clone(), staged.staged_path().to_owned()];
         sync_together(&Vec::from_iter(tables.chain(others))).writing(&self.dir)?;
         staged.commit().writing(&path)
+    }
+}
+
+fn check_names(dir: &Path, inputs: &[Input<'_>]) -> Result<(), Error> {
+    let is_reserved = |name| [SUMMARY, SCENARIO].contains(&name) || is_table_file(name);
+    match inputs.iter().find(|(name, _)| is_reserved(name) || !is_plain_name(name)) {
+        Some((name, _)) => {
+            Err("an input needs a plain file name of its own").writing(&dir.join(name))
+        }
+        None => Ok(()),
     }
 }
 
@@ -174,11 +187,7 @@ fn empty_tables(dir: &Path) -> Result<Tables, Error> {
     Tables::create(dir)
 }
 
-pub(crate) fn write_summary(dir: &Path, summary: &Summary) -> Result<(), Error> {
+pub(crate) fn write_summary(dir: &Path, json: &[u8]) -> Result<(), Error> {
     let path = dir.join(SUMMARY);
-    fabric_durable::write(&path, &json(dir, summary)?).writing(&path)
-}
-
-fn json(dir: &Path, summary: &Summary) -> Result<Vec<u8>, Error> {
-    Ok((serde_json::to_string_pretty(summary).writing(&dir.join(SUMMARY))? + "\n").into_bytes())
+    fabric_durable::write(&path, json).writing(&path)
 }

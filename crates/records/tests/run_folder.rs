@@ -1,6 +1,7 @@
 //! Run folders, written and read back through the public API.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use fabric_records::*;
@@ -16,6 +17,12 @@ fn start(dir: &Path) -> RunWriter {
 
 fn finish(writer: RunWriter, dir: &Path) -> Run {
     writer.finish(&finished(1)).unwrap();
+    Run::open(dir).unwrap()
+}
+
+/// The run in `dir`, with hashes that vouch for what a test has done to it.
+fn doctored(dir: &Path) -> Run {
+    renew_hashes(dir).unwrap();
     Run::open(dir).unwrap()
 }
 
@@ -144,17 +151,34 @@ fn a_restart_forgets_the_rows_of_the_attempt_before() {
 }
 
 #[test]
-fn an_attachment_cannot_replace_a_record_or_leave_the_folder() {
+fn an_input_cannot_replace_a_record_or_leave_the_folder() {
     let out = tempdir().unwrap();
     let dir = out.path().join("run");
-    let mut writer = start(&dir);
-    writer.attach("flows.csv", b"id\n"[..].into()).unwrap();
+    let create = |name| RunWriter::create_with_inputs(&dir, &finished(1), "", &[(name, b"id\n")]);
     for name in ["summary.json", "drops.parquet", "../flows.csv"] {
-        assert!(writer.attach(name, Vec::new().into()).is_err(), "{name}");
+        assert!(create(name).is_err(), "{name}");
     }
-    drop(writer);
+    drop(create("flows.csv").unwrap());
 
     assert_eq!(fs::read(dir.join("flows.csv")).unwrap(), b"id\n");
+}
+
+#[test]
+fn every_bit_of_a_summary_is_guarded_by_its_checksum() {
+    let out = tempdir().unwrap();
+    let dir = out.path().join("run");
+    finish(start(&dir), &dir);
+    let path = dir.join("summary.json");
+    let sound = fs::read(&path).unwrap();
+    let file = fs::File::options().write(true).open(&path).unwrap();
+    for (at, byte) in (0..).zip(sound) {
+        for bit in 0..8 {
+            file.write_all_at(&[byte ^ 1 << bit], at).unwrap();
+            assert!(Run::open(&dir).is_err(), "bit {bit} of byte {at}");
+        }
+        file.write_all_at(&[byte], at).unwrap();
+    }
+    Run::open(&dir).unwrap();
 }
 
 #[test]
@@ -177,11 +201,12 @@ fn runs_are_found_in_order_of_scheme_and_seed_but_not_inside_other_runs() {
 fn a_truncated_or_swapped_table_is_an_error_that_names_it() {
     let out = tempdir().unwrap();
     let dir = out.path().join("run");
-    let run = finish(start(&dir), &dir);
+    finish(start(&dir), &dir);
     let nodes = fs::read(dir.join("nodes.parquet")).unwrap();
     fs::write(dir.join("nodes.parquet"), &nodes[..nodes.len() / 2]).unwrap();
     fs::write(dir.join("drops.parquet"), nodes).unwrap();
 
+    let run = doctored(&dir);
     assert!(csv(&run, "nodes").unwrap_err().contains("nodes.parquet"));
     assert!(csv(&run, "drops").unwrap_err().contains("drops.parquet: its columns are not"));
 }
@@ -224,14 +249,14 @@ fn a_page_that_claims_no_values_is_an_error_and_not_a_panic() {
     let dir = out.path().join("run");
     let writer = start(&dir);
     writer.extend((0..3).map(message)).unwrap();
-    let (run, path) = (finish(writer, &dir), dir.join("messages.parquet"));
+    let path = finish(writer, &dir).dir.join("messages.parquet");
     let mut bytes = fs::read(&path).unwrap();
     // The header of a column of differences: the size of a block, its parts, and the values.
     let header = bytes.windows(4).position(|it| it == [0x80, 0x02, 4, 3]).unwrap();
     bytes[header + 3] = 0;
     fs::write(&path, bytes).unwrap();
 
-    assert!(csv(&run, "messages").unwrap_err().contains("messages.parquet"));
+    assert!(csv(&doctored(&dir), "messages").unwrap_err().contains("messages.parquet"));
 }
 
 #[test]
@@ -241,8 +266,8 @@ fn a_table_that_an_earlier_version_did_not_write_is_exported_as_empty() {
     let run = finish(start(&dir), &dir);
     let header = csv(&run, "trims").unwrap();
     std::fs::remove_file(dir.join("trims.parquet")).unwrap();
-    assert_eq!(csv(&run, "trims").unwrap(), header);
+    assert_eq!(csv(&doctored(&dir), "trims").unwrap(), header);
 
     std::fs::remove_file(dir.join("drops.parquet")).unwrap();
-    assert!(csv(&run, "drops").is_err());
+    assert!(csv(&doctored(&dir), "drops").is_err());
 }

@@ -13,6 +13,7 @@ use crate::setup::load_scenario;
 #[derive(PartialEq)]
 struct Shared {
     version: String,
+    build: Option<String>,
     /// The name, the profile, the topology, the load and the faults.
     scenario: Table,
     /// The files that those name.
@@ -31,7 +32,7 @@ struct Group {
 
 /// Sorts runs into groups that may be compared. Each joins the first that it fits.
 ///
-/// They must be of the same version, profile, topology, load and faults. A label must mean the same settings
+/// They must be of the same version, build, profile, topology, load and faults. A label must mean the same settings
 /// on every seed, and have each seed once.
 pub fn comparable_groups(runs: impl IntoIterator<Item = Run>) -> Vec<Vec<Run>> {
     let mut groups: Vec<Group> = Vec::new();
@@ -68,7 +69,7 @@ fn inputs(run: &Run) -> Option<(Shared, Table)> {
     let is_shared = |(key, value): &(String, Value)| key == "topology" || !value.is_table();
     let (scenario, own) = whole.into_iter().partition(is_shared);
     let (version, files) = (run.summary.version.clone(), input_files(run).ok()?);
-    Some((Shared { version, scenario, files }, own))
+    Some((Shared { version, build: run.summary.build.clone(), scenario, files }, own))
 }
 
 /// Returns a run's scenario as this version resolves it, with the keys and the profile that an earlier

@@ -1,5 +1,6 @@
 //! One run into one folder: the step that the scheduler and a cluster's workers share.
 
+use std::io;
 use std::path::Path;
 
 use fabric_check::check_records;
@@ -8,7 +9,7 @@ use fabric_engine::{
 };
 use fabric_model::Experiment;
 use fabric_model::hardware::Hardware;
-use fabric_records::{Records, Run, Summary};
+use fabric_records::{Records, Run, Summary, add_checksum, has_valid_checksum, read_plain};
 use fabric_report::explain::diagnose;
 use fabric_report::measure::has_records;
 use fabric_report::verdict::Diagnoses;
@@ -16,8 +17,9 @@ use fabric_report::{Metrics, Provenances, Requirement, RunResult, Setup};
 use fabric_scenario::Scenario;
 use serde::{Deserialize, Serialize};
 
+use crate::error::At;
 use crate::recovery::Opened;
-use crate::{BusiestLink, Error, JobFactory, ProgressFile, Recovery};
+use crate::{BUILD, BusiestLink, Error, JobFactory, ProgressFile, Recovery, files};
 
 /// A run that is built and has not begun.
 pub struct PreparedRun<'a> {
@@ -81,7 +83,10 @@ impl<'a> PreparedRun<'a> {
         control: &RunControl<'_>,
     ) -> Result<Run, Error> {
         let Self { scenario, label, seed, experiment, recovery } = self;
-        let summary = fabric_engine::initial_summary(&experiment, scenario.name(), label);
+        let summary = Summary {
+            build: Some(BUILD.to_owned()),
+            ..fabric_engine::initial_summary(&experiment, scenario.name(), label)
+        };
         let job = JobFactory::default().job(scenario, label, seed);
         let begun = match recovery.open(dir, &job, summary)? {
             Opened::Writable(writer, summary) => RunOutput { writer: *writer, summary },
@@ -109,7 +114,7 @@ impl<'a> PreparedRun<'a> {
         if !summary.can_resume() {
             folder.remove();
         }
-        Ok(Run { dir: dir.to_owned(), summary })
+        Ok(Run::with_summary(dir, summary)?)
     }
 }
 
@@ -143,6 +148,22 @@ impl MeasuredRun {
             hardware,
             busiest_link,
         })
+    }
+
+    /// Writes it to a file, with a checksum.
+    pub(crate) fn store(&self, path: &Path) -> Result<(), Error> {
+        files::write(path, &add_checksum(&serde_json::to_vec(self).at(path)?))
+    }
+
+    /// Reads a result that a sweep or a search has stored, unless that is damaged.
+    pub fn read_stored(path: &Path) -> Result<Self, Error> {
+        let json = read_plain(path).at(path)?;
+        let measured: Self = serde_json::from_slice(&json).at(path)?;
+        // The versions that wrote no checksum did not record their build either.
+        if measured.summary.build.is_some() && !has_valid_checksum(&json) {
+            return Err(io::Error::other("it has changed since it was written")).at(path);
+        }
+        Ok(measured)
     }
 
     /// The run, as a verdict takes it.

@@ -49,10 +49,6 @@ impl InputFile {
         &self.contents
     }
 
-    pub(crate) fn shared(&self) -> Bytes {
-        self.contents.clone()
-    }
-
     /// The hash of its bytes.
     pub fn hash(&self) -> Key {
         *self.hash.get_or_init(|| blake3::hash(&self.contents))

@@ -2,7 +2,8 @@
 //! jobs that have none to the scheduler.
 
 use std::collections::HashMap;
-use std::fs;
+use std::fs::{self, File};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use fabric_records::{FolderLock, Run};
@@ -10,8 +11,8 @@ use fabric_records::{FolderLock, Run};
 use crate::error::Error;
 use crate::scheduler::{Slot, Task};
 use crate::{
-    Batch, BatchControl, Job, Key, MeasuredRun, Outcome, Recovery, RunCounts, RunStage, Runner,
-    Scheduler, files,
+    BUILD, Batch, BatchControl, Job, Key, MeasuredRun, Outcome, Recovery, RunCounts, RunStage,
+    Runner, Scheduler, files,
 };
 
 const VARIED: &str = "varied";
@@ -72,15 +73,20 @@ impl LocalRunner {
     /// Only listings use this note, so a failure to write it is ignored.
     fn write_varied(&self, job: Key, varied: &str) {
         if !varied.is_empty() {
-            _ = fs::write(self.folder(job).with_extension(VARIED), varied);
+            let path = self.folder(job).with_extension(VARIED);
+            // Writing to a file that is there would follow a link.
+            _ = fs::remove_file(&path);
+            _ = File::create_new(path).and_then(|mut file| file.write_all(varied.as_bytes()));
         }
     }
 
     /// A result that is damaged, or that lacks records which are now wanted, is made again.
     fn stored_result(&self, key: Key) -> Option<MeasuredRun> {
         let folder = self.folder(key);
-        let measured = files::read_json(&folder.with_extension("json")).ok()?;
-        measured.filter(|_| self.retention == Retention::Metrics || Run::open(&folder).is_ok())
+        let measured = MeasuredRun::read_stored(&folder.with_extension("json")).ok()?;
+        let has_records = || Run::open(&folder).is_ok_and(|run| run.verify().is_ok());
+        let is_ours = measured.summary.build.as_deref() == Some(BUILD);
+        (is_ours && (self.retention == Retention::Metrics || has_records())).then_some(measured)
     }
 
     fn run_one(&self, key: Key, job: &Job, slot: &mut Slot<'_, '_>) -> Result<Outcome, Error> {
@@ -97,7 +103,7 @@ impl LocalRunner {
         if !measured.is_result() {
             return Ok(Outcome::Pending);
         }
-        files::write_json(&result, &measured)?;
+        measured.store(&result)?;
         if self.retention == Retention::Metrics {
             files::remove(&folder)?;
         }

@@ -32,18 +32,17 @@ impl Recovery<'_> {
     pub const NEVER: Duration = Duration::MAX;
 
     pub(crate) fn open(&self, dir: &Path, job: &Job, summary: Summary) -> Result<Opened, Error> {
-        let (mut writer, attempts) = if self.may_resume && dir.exists() {
+        let inputs = Vec::from_iter(job.files.iter().map(|(name, it)| (&**name, it.contents())));
+        let (writer, attempts) = if self.may_resume && dir.exists() {
             ensure_same_inputs(dir, job)?;
-            match RunWriter::reopen(dir) {
+            match RunWriter::reopen(dir, &inputs) {
                 Err(fabric_records::Error::Exists(_)) => return Ok(Opened::Ended(Run::open(dir)?)),
                 reopened => reopened.map_err(Error::Folder)?,
             }
         } else {
-            (RunWriter::create(dir, &summary, &job.scenario).map_err(Error::Folder)?, 0)
+            let created = RunWriter::create_with_inputs(dir, &summary, &job.scenario, &inputs);
+            (created.map_err(Error::Folder)?, 0)
         };
-        for (name, file) in &job.files {
-            writer.attach(name, file.shared())?;
-        }
         Ok(Opened::Writable(Box::new(writer), Summary { attempts, ..summary }))
     }
 }

@@ -1,5 +1,5 @@
 use fabric_check::{CheckStatus, check};
-use fabric_records::{Run, RunWriter, Status, TABLES};
+use fabric_records::{Run, RunWriter, Status, TABLES, renew_hashes};
 
 use crate::records::Records;
 
@@ -30,7 +30,12 @@ fn a_finished_run_needs_every_table() {
     for table in TABLES {
         let (_desk, run) = Records::clean().write();
         std::fs::write(run.dir.join(format!("{table}.parquet")), "PAR1").unwrap();
-        assert_eq!(check(&run).unwrap().status(), CheckStatus::Broken, "{table}");
+        renew_hashes(&run.dir).unwrap();
+        assert_eq!(
+            check(&Run::open(&run.dir).unwrap()).unwrap().status(),
+            CheckStatus::Broken,
+            "{table}"
+        );
     }
 }
 

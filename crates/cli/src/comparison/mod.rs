@@ -8,5 +8,5 @@ mod simulated;
 
 pub use plan::ComparisonPlan;
 pub use results::{Results, RunResult};
-pub use selection::find_runs;
+pub use selection::{find_run_folders, find_runs};
 pub use simulated::{MissingRun, Simulated};

@@ -11,18 +11,32 @@ use crate::{Error, Result};
 /// The run in `dir`, or else all the runs below it, without reading their tables.
 ///
 /// # Errors
-/// [`Error::InvalidInput`] if there is none.
+/// [`Error::InvalidInput`] if there is none, or if one's summary or inputs are damaged.
 pub fn find_runs(dir: impl AsRef<Path>) -> Result<Vec<Run>> {
-    let dir = dir.as_ref();
+    find_with(dir.as_ref(), Run::find)
+}
+
+/// The folders of the runs that [`find_runs`] finds, whether or not those can be opened.
+///
+/// # Errors
+/// [`Error::InvalidInput`] if there is none.
+pub fn find_run_folders(dir: impl AsRef<Path>) -> Result<Vec<PathBuf>> {
+    find_with(dir.as_ref(), Run::find_folders)
+}
+
+fn find_with<T>(
+    dir: &Path,
+    find: fn(&Path) -> std::result::Result<Vec<T>, fabric_records::Error>,
+) -> Result<Vec<T>> {
     if dir.is_file() {
         let remedy = "give the folder that `run` wrote, or check a scenario with `describe`";
         return Err(Error::InvalidInput(format!("{} is a file; {remedy}", dir.display())));
     }
-    let runs = Run::find(dir).map_err(Error::invalid_input)?;
-    if runs.is_empty() {
+    let found = find(dir).map_err(Error::invalid_input)?;
+    if found.is_empty() {
         return Err(Error::InvalidInput(format!("there are no runs in {}", dir.display())));
     }
-    Ok(runs)
+    Ok(found)
 }
 
 /// The runs that one verdict covers.
@@ -30,6 +44,8 @@ pub(super) struct Selection {
     pub runs: Vec<Run>,
     /// How many other runs in their folder had other inputs, or repeat a seed.
     pub left_out: usize,
+    /// What else the verdict must say of the runs in their folder.
+    pub notes: Vec<String>,
 }
 
 impl Selection {
@@ -48,20 +64,44 @@ impl Selection {
         let below =
             |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.path());
         let places = below(out.to_owned()).flat_map(below).filter(|dir| !Run::is_staged(dir));
-        let mut present: Vec<_> = places.filter_map(|dir| Run::open(&dir).ok()).collect();
+        let (mut present, mut notes) = (Vec::new(), Vec::new());
+        for dir in places.filter(|dir| Run::is_run_folder(dir)) {
+            match Run::open(&dir) {
+                Ok(run) => present.push(run),
+                Err(error) => notes.push(format!("A run in this folder is left out: {error}.")),
+            }
+        }
         present.sort_by_key(scheme_and_seed);
-        Self::with_comparable(runs, present)
+        let mut selection = Self::with_comparable(runs, present);
+        notes.sort();
+        selection.notes.append(&mut notes);
+        selection
     }
 
     /// The `runs`, and those `others` that are comparable with them.
     fn with_comparable(runs: &[Run], mut others: Vec<Run>) -> Self {
         others.retain(|other| runs.iter().all(|run| run.dir != other.dir));
         if runs.is_empty() || others.is_empty() {
-            return Self { runs: runs.to_vec(), left_out: others.len() };
+            return Self { runs: runs.to_vec(), left_out: others.len(), notes: Vec::new() };
+        }
+        let build = &runs[0].summary.build;
+        let (others, foreign): (Vec<_>, Vec<_>) =
+            others.into_iter().partition(|other| other.summary.build == *build);
+        let mut notes = Vec::new();
+        if !foreign.is_empty() {
+            notes.push(format!(
+                "Runs in this folder that another build made are left out, because builds may give \
+                 other results: {}. `fabric-bench report DIR --like RUN` reports on them.",
+                foreign.len()
+            ));
         }
         let count = runs.len() + others.len();
         let runs = comparable_groups(runs.iter().cloned().chain(others)).swap_remove(0);
-        Self { left_out: count - runs.len(), runs }
+        if build.is_none() && runs.len() > 1 {
+            let doubt = "These runs do not say which build made them, so they may be of several.";
+            notes.push(doubt.to_owned());
+        }
+        Self { left_out: count - runs.len(), runs, notes }
     }
 }
 

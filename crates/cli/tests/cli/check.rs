@@ -46,7 +46,7 @@ fn the_exit_code_is_that_of_the_worst_run() {
     let run = test_dir.run_folder("o/sound", "hpcc", 1);
     let mut summary = run.summary();
     (summary["status"], summary["reason"]) = ("incomplete".into(), "live".into());
-    std::fs::write(run.path("summary.json"), summary.to_string()).unwrap();
+    run.doctor("summary.json", summary.to_string());
     test_dir.call("check o").exits(3).prints("incomplete (live)");
     test_dir.call("check o/sound/dcqcn/seed-1").exits(0);
 

@@ -138,6 +138,7 @@ fn a_run_without_the_table_of_priorities_can_be_reported_but_has_no_counters() {
     let test_dir = TestDir::with_scenario(INCAST);
     let (run, _) = incast(&test_dir, "dcqcn", &[]);
     std::fs::remove_file(run.path("port_priorities.parquet")).unwrap();
+    run.renew_hashes();
     test_dir.call(&format!("export {} counters", run.dir)).exits(2).complains("earlier versions");
     test_dir.call("report out").exits(0);
 }

@@ -18,7 +18,7 @@ fn earlier_run(test_dir: &TestDir) -> RunFolder<'_> {
     test_dir.call(&format!("{RUN} --scheme dcqcn --profile ideal")).exits(0);
     let run = test_dir.run_folder("o", "dcqcn", 1);
     assert_eq!(run.digest(), DIGEST);
-    fs::write(run.path("scenario.toml"), RESOLVED).unwrap();
+    run.doctor("scenario.toml", RESOLVED);
     run
 }
 
@@ -69,8 +69,8 @@ fn an_unfinished_run_is_resumed_with_the_hardware_that_it_had() {
         let mut summary = run.summary();
         (summary["status"], summary["reason"]) = ("incomplete".into(), "interrupted".into());
         summary["digest"].take();
-        fs::write(run.path("summary.json"), summary.to_string()).unwrap();
-        fs::write(run.path("scenario.toml"), RESOLVED).unwrap();
+        run.doctor("summary.json", summary.to_string());
+        run.doctor("scenario.toml", RESOLVED);
     };
     interrupt();
     test_dir.call("run --resume o").exits(0);

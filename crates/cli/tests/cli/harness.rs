@@ -59,6 +59,14 @@ pub fn names_in(dir: &Path) -> BTreeSet<String> {
     entries.map(|entry| entry.file_name().into_string().unwrap()).collect()
 }
 
+/// Flips one bit of the byte after the last `marker` in a file. Doing so again undoes it.
+pub fn flip_after(path: &Path, marker: &str) {
+    let mut bytes = fs::read(path).unwrap();
+    let at = bytes.windows(marker.len()).rposition(|it| it == marker.as_bytes()).unwrap();
+    bytes[at + marker.len()] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
 /// The flags that give this test program's profile to a command that reads no scenario of the test's.
 pub fn profile_flags() -> String {
     crate::PROFILE.map(|name| format!("--profile {name}")).unwrap_or_default()
@@ -236,6 +244,25 @@ impl RunFolder<'_> {
         serde_json::from_slice(&fs::read(self.path("summary.json")).unwrap()).unwrap()
     }
 
+    /// Replaces one of the run's files, as a forger would who also renews the hashes.
+    pub fn doctor(&self, name: &str, contents: impl AsRef<[u8]>) {
+        fs::write(self.path(name), contents).unwrap();
+        self.renew_hashes();
+    }
+
+    /// Makes the summary vouch for the files that the folder now has.
+    pub fn renew_hashes(&self) {
+        fabric_records::renew_hashes(&self.path("")).unwrap();
+    }
+
+    /// Leaves the summary as versions wrote it that recorded neither hashes nor their build.
+    pub fn make_as_before_hashes(&self) {
+        let mut summary = self.summary();
+        let fields = summary.as_object_mut().unwrap();
+        fields.retain(|name, _| !["build", "files", "checksum"].contains(&name.as_str()));
+        fs::write(self.path("summary.json"), summary.to_string()).unwrap();
+    }
+
     pub fn digest(&self) -> String {
         self.summary()["digest"].as_str().expect("the run has a digest").to_owned()
     }
@@ -268,6 +295,10 @@ impl RunFolder<'_> {
             for field in
                 ["placement", "wall_seconds", "began_unix_seconds", "attempts", "resumed_from_ns"]
             {
+                summary[field].take();
+            }
+            // These are hashes of bytes, and what the bytes say is compared here.
+            for field in ["checksum", "files"] {
                 summary[field].take();
             }
             (summary, run.tables())

@@ -17,6 +17,7 @@ mod command;
 mod config_export;
 mod config_import;
 mod counters;
+mod damaged_runs;
 mod describe;
 mod digests;
 mod dilution;

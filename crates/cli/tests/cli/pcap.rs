@@ -226,7 +226,7 @@ fn a_replay_that_is_not_the_run_leaves_no_capture() {
     test_dir.call("run scenario.toml --scheme hpcc --out o").exits(0);
     let scenario = "o/hpcc/seed-1/scenario.toml";
     let resolved = std::fs::read_to_string(test_dir.path(scenario)).unwrap();
-    test_dir.write(scenario, resolved.replace("200kB", "210kB"));
+    test_dir.run_folder("o", "hpcc", 1).doctor("scenario.toml", resolved.replace("200kB", "210kB"));
 
     let before = test_dir.contents();
     let export =

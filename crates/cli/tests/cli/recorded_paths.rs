@@ -254,8 +254,10 @@ fn paths_and_explanations_are_the_same_however_the_run_is_placed_resumed_or_read
 #[test]
 fn a_folder_from_before_paths_were_recorded_is_explained_with_its_doubts() {
     let test_dir = scenario(ROUTINGS[3], "", &incast_and_probes(|_| "probe"));
-    let mut run = run(&test_dir);
-    std::fs::remove_file(run.dir.join("paths.parquet")).unwrap();
+    let dir = run(&test_dir).dir;
+    std::fs::remove_file(dir.join("paths.parquet")).unwrap();
+    fabric_records::renew_hashes(&dir).unwrap();
+    let mut run = Run::open(&dir).unwrap();
     assert!(Records::read(&run).is_err(), "a table that the summary promises is missing");
     run.summary.path_records = None;
     run.write_summary().unwrap();

@@ -223,7 +223,7 @@ fn a_run_whose_scenario_has_the_former_names_of_its_keys_is_resumed() {
     let (calm, run) = (calm_run(&test_dir), killed_run(&test_dir, "o"));
     let current = fs::read_to_string(run.path("scenario.toml")).unwrap();
     assert!(current.contains("\nspines = "));
-    fs::write(run.path("scenario.toml"), current.replace("\nspines", "\naggregation")).unwrap();
+    run.doctor("scenario.toml", current.replace("\nspines", "\naggregation"));
 
     test_dir.call("run --resume o").exits(0);
 

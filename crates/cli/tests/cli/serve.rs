@@ -146,6 +146,7 @@ fn many_runs_are_paged_and_searched_and_a_deadlock_is_incomplete() {
         let dir = format!("results/batch-{}/hpcc/seed-{seed}", seed % 2);
         fs::create_dir_all(test_dir.path(&dir)).unwrap();
         test_dir.write(&format!("{dir}/summary.json"), summary.to_string());
+        fabric_records::renew_hashes(&test_dir.path(&dir)).unwrap();
     }
     test_dir.write("results/batch-1/hpcc/seed-1/summary.json", r#"{"status": "finished""#);
     let site = Site::serve(&test_dir, "");

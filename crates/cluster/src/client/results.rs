@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use fabric_records::Run;
+use fabric_records::{Run, ensure_plain_folder};
 use fabric_study::MeasuredRun;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
@@ -37,11 +37,12 @@ impl Client {
         let (summary, dir) = (result.measured.summary, dir.to_owned());
         run_blocking(move || {
             bundle::unpack(&packed, &folder)?;
-            let run = Run { dir: folder, summary };
+            let mut run = Run::with_summary(&folder, summary)?;
             run.write_summary()?;
             fs::rename(&run.dir, &dir).at(&dir)?;
             drop(staging);
-            Ok(Run { dir, ..run })
+            run.dir = dir;
+            Ok(run)
         })
         .await
     }
@@ -68,6 +69,8 @@ impl Client {
 
     /// Keeps a run that was made elsewhere, and then says so in its summary.
     pub async fn save(&self, run: &Run, owner: &str) -> Result<RunRecord> {
+        let is_sound = ensure_plain_folder(&run.dir).and_then(|()| run.verify());
+        is_sound.map_err(|error| Kind::Invalid.because(error))?;
         let measured = MeasuredRun::of(run).map_err(|error| Kind::Invalid.because(error))?;
         if !measured.is_result() {
             let problem = format!("{} was interrupted, so it is no result", run.dir.display());

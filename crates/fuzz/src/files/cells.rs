@@ -30,7 +30,7 @@ type Edit = [u8; 5];
 
 fn run(input: &[u8]) {
     let dir = folder::good_folder();
-    let run = Run::open(dir.path()).unwrap();
+    let run = Run::open_unverified(dir.path()).unwrap();
     for &edit in input.as_chunks().0.iter().take(MAX_EDITS) {
         match TABLES.get(usize::from(edit[0]) % (TABLES.len() + 3)) {
             Some(table) => edit_table(&run, table, edit),
@@ -136,7 +136,7 @@ fn edit_summary(path: &Path, [_, field, _, action, value]: Edit) {
     };
     super::narrate(("summary", field, action % 4, value));
     fs::write(path, summary.to_string()).unwrap();
-    if Run::open(path.parent().unwrap()).is_err() {
+    if Run::open_unverified(path.parent().unwrap()).is_err() {
         fs::write(path, before).unwrap();
     }
 }
@@ -151,11 +151,13 @@ mod tests {
     /// Gives every row of a good run this `value` in one column.
     fn with_all<R: Row>(column: &str, value: &str, then: impl FnOnce(&Run)) {
         let dir = folder::good_folder();
-        let run = Run::open(dir.path()).unwrap();
+        let run = Run::open_unverified(dir.path()).unwrap();
         let column = R::COLUMNS.iter().position(|name| *name == column).unwrap();
         let value = words(EDGES).iter().position(|edge| edge == value).unwrap();
         edit_table(&run, R::TABLE, [0, 0, column as u8, 1, value as u8]);
-        then(&run);
+        let forged = folder::open_forged(dir.path()).unwrap();
+        forged.verify().unwrap();
+        then(&forged);
     }
 
     #[test]

@@ -7,7 +7,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use fabric_export::Timeline;
-use fabric_records::{Run, Summary};
+use fabric_records::{Run, Summary, renew_hashes};
 use fabric_report::Comparison;
 use fabric_report::explain::MessageTrace;
 use fabric_validation::Export;
@@ -52,9 +52,15 @@ fn run(input: &[u8]) {
     }
 }
 
+/// Opens a run with new hashes, because whoever forges a folder can forge those too.
+pub fn open_forged(dir: &Path) -> Result<Run, fabric_records::Error> {
+    renew_hashes(dir)?;
+    Run::open(dir)
+}
+
 /// Does what `check`, `report`, `explain` and `export` do. Any of them may refuse.
 pub fn read_every_way(dir: &Path) {
-    let Ok(run) = Run::open(dir) else { return };
+    let Ok(run) = open_forged(dir) else { return };
     let runs = std::slice::from_ref(&run);
     _ = fabric_check::check(&run).map(|judgement| judgement.to_string());
     _ = Comparison::of(runs).inspect(trial::report);

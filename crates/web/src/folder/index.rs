@@ -1,13 +1,14 @@
 //! One look through a folder. It follows no symbolic link, and reads only what has changed.
 
 use std::collections::{BTreeMap, HashMap};
+use std::error::Error;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fabric_cluster::State;
-use fabric_records::{Status, Summary};
+use fabric_records::{Run, Status, Summary};
 use fabric_study::sweep::SweepFolder;
 use fabric_study::{LocalRunner, MeasuredRun, ProgressFile, RunCounts};
 use jiff::Timestamp;
@@ -140,15 +141,12 @@ pub fn run_folder(file: &Path) -> Option<&Path> {
     file.parent().filter(|_| file.ends_with(SUMMARY))
 }
 
-fn read_summary(file: &Path) -> std::io::Result<Summary> {
-    match run_folder(file) {
-        Some(_) => Ok(serde_json::from_slice(&fs::read(file)?)?),
-        None => Ok(read_measured(file)?.summary),
-    }
-}
-
-pub fn read_measured(file: &Path) -> std::io::Result<MeasuredRun> {
-    Ok(serde_json::from_slice(&fs::read(file)?)?)
+fn read_summary(file: &Path) -> Result<Summary, Box<dyn Error>> {
+    let Some(dir) = run_folder(file) else { return Ok(MeasuredRun::read_stored(file)?.summary) };
+    // A list shows nothing but the summary, and hashing the inputs of every run in it would be slow.
+    let run = Run::open_unverified(dir)?;
+    run.verify_summary()?;
+    Ok(run.summary)
 }
 
 fn sweeps(root: &Path, dirs: Vec<PathBuf>, runs: &[Arc<IndexedRun>]) -> Vec<(SweepEntry, PathBuf)> {

@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use fabric_study::MeasuredRun;
 use jiff::Timestamp;
 
-use super::index::{IndexedRun, changed, read_measured, run_folder};
+use super::index::{IndexedRun, run_folder};
 use crate::highlights::Highlights;
 
 /// Measuring a run with more messages takes too much memory to do unasked. Its own page does it.
@@ -49,7 +49,7 @@ impl Measurer {
         run.entry.durability?;
         let folder = run_folder(&run.file);
         let stored = folder.map_or(run.file.clone(), |folder| folder.with_extension("json"));
-        if let Some(Ok(measured)) = changed(&stored).map(|_| read_measured(&stored)) {
+        if let Ok(measured) = MeasuredRun::read_stored(&stored) {
             return Some(Highlights::of(&measured));
         }
         let version = (folder?.to_owned(), run.entry.when);

@@ -18,7 +18,7 @@ use crate::source::{
     Error, PAGE, Page, Query, Result, RunDetails, RunEntry, Source, StateCounts, SweepEntry,
     report_on,
 };
-use index::{Index, IndexedRun, REPORT, changed, read_measured, run_folder};
+use index::{Index, IndexedRun, REPORT, changed, run_folder};
 use measurer::Measurer;
 
 /// A page waits for a new index if the last took less than this.
@@ -128,7 +128,7 @@ impl Source for Folder {
         let IndexedRun { entry, file, .. } = self.find(id)?;
         let measured = entry.durability.map(|_| match run_folder(&file) {
             Some(dir) => MeasuredRun::of(&open(dir)?).map_err(Error::unavailable),
-            None => read_measured(&file).map_err(Error::unavailable),
+            None => MeasuredRun::read_stored(&file).map_err(Error::unavailable),
         });
         let warning = measured.as_ref().and_then(|it| it.as_ref().err()).map(Error::to_string);
         let result = measured.and_then(Result::ok);

@@ -2,16 +2,17 @@
 
 use std::path::Path;
 
-use fabric_bench::find_runs;
+use fabric_bench::find_run_folders;
 use fabric_check::CheckStatus;
+use fabric_records::Run;
 
 use crate::exit::{Exit, Failure, Outcome, print_line};
 
 pub fn check(dir: &Path) -> Outcome {
-    let runs = find_runs(dir)?;
+    let folders = find_run_folders(dir)?;
     let (mut statuses, mut unreadable) = (Vec::new(), 0);
-    for run in &runs {
-        match fabric_check::check(run) {
+    for folder in &folders {
+        match Run::open_unverified(folder).and_then(|run| fabric_check::check(&run)) {
             Ok(report) => {
                 print_line(format_args!("{report}\n"))?;
                 statuses.push(report.status());

@@ -37,7 +37,7 @@ pub fn explain(args: &Args) -> Outcome {
 /// Runs share a verdict only if they would share a report: if they are in the same `--out`, and
 /// comparable. A sweep's runs are named otherwise, and each is explained alone.
 fn explain_runs(mut runs: Vec<Run>) -> Outcome {
-    let home = |Run { dir, summary }: &Run| {
+    let home = |Run { dir, summary, .. }: &Run| {
         let out = dir.ancestors().nth(2);
         let out = out.filter(|out| run_dir(out, &summary.scheme, summary.seed) == *dir);
         out.unwrap_or(dir).to_owned()

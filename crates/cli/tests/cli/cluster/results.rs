@@ -71,6 +71,33 @@ fn a_local_result_is_saved_later_but_an_interrupted_one_is_not() {
 }
 
 #[test]
+fn a_damaged_run_is_not_saved() {
+    let cluster = Cluster::with_workers(0);
+    cluster.test_dir.call("run scenario.toml --scheme hpcc --out o").exits(0);
+    let run = cluster.test_dir.run_folder("o", "hpcc", 1);
+    for (name, marker) in [
+        ("messages.parquet", "parquet-rs version "),
+        ("scenario.toml", "seed = "),
+        ("summary.json", "\"seed\": "),
+    ] {
+        crate::harness::flip_after(&run.path(name), marker);
+        assert_ne!(cluster.call("save o").complains(name).code, Some(0));
+        assert!(cluster.runs().is_empty() && run.summary()["saved"] == false);
+        crate::harness::flip_after(&run.path(name), marker);
+    }
+
+    // Saving and fetching change the summary, and must leave the run with all its hashes.
+    cluster.call("save o").exits(0);
+    cluster.call(&format!("runs fetch {} --out back", cluster.runs()[0].key.short())).exits(0);
+    let back = cluster.test_dir.run_folder("back", "hpcc", 1);
+    assert_eq!(back.summary()["files"], run.summary()["files"]);
+    for out in ["o", "back"] {
+        let checked = cluster.test_dir.call(&format!("check {out}")).exits(0);
+        assert!(!checked.stdout.contains("not be verified"));
+    }
+}
+
+#[test]
 fn a_deadlock_is_saved_once_and_never_shown_as_finished() {
     let cluster = Cluster::with_workers(1);
     cluster.test_dir.write("deadlock.toml", include_str!("../../../../../scenarios/deadlock.toml"));

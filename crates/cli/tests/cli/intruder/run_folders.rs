@@ -14,8 +14,7 @@ fn a_runs_scenario_cannot_make_its_reader_quote_another_file() {
     symlink(&private, run.path("link")).unwrap();
 
     for name in [private.to_str().unwrap(), "../../../private", "link"] {
-        fs::write(run.path("scenario.toml"), format!("{INCAST}[[flows]]\nfile = {name:?}\n"))
-            .unwrap();
+        run.doctor("scenario.toml", format!("{INCAST}[[flows]]\nfile = {name:?}\n"));
         let report = test_dir.call("report o").exits(0).prints("scenario and requirements cannot");
         let page = fs::read_to_string(test_dir.path("o/report.html")).unwrap();
         assert!(!report.stdout.contains("swordfish") && !page.contains("swordfish"));

@@ -1,0 +1,130 @@
+//! No command reads a run folder that was damaged, or that has lost a file, as if it were sound.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+
+use crate::harness::{INCAST, TestDir, flip_after, names_in};
+
+const CHANGED: &str = "has changed since it was written";
+
+/// Makes the runs of [`INCAST`] in `o`, with a flow file.
+fn with_runs() -> TestDir {
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.write("flows.csv", "src,dst,bytes,start_ns\n0,1,5000,0\n");
+    test_dir.call("run scenario.toml --flows flows.csv --threads 1 --out o").exits(0);
+    test_dir
+}
+
+#[test]
+fn one_flipped_bit_in_any_file_is_noticed_although_the_file_can_still_be_read() {
+    let test_dir = with_runs();
+    let run = test_dir.run_folder("o", "hpcc", 1);
+    let verdict = fs::read(test_dir.path("o/verdict.json")).unwrap();
+    for name in names_in(&run.path("")) {
+        let marker = match &*name {
+            "summary.json" => "\"queue_floor_bytes\": 1",
+            "scenario.toml" => "queue_limit = \"",
+            "input-1.csv" => "0,1,",
+            _ => "parquet-rs version ",
+        };
+        flip_after(&run.path(&name), marker);
+
+        test_dir.call("check o").exits(1).prints(&format!("{name}: it {CHANGED}"));
+        let table = name.strip_suffix(".parquet");
+        let export = format!("export {} {}", run.dir, table.unwrap_or("messages"));
+        assert_eq!(test_dir.call(&export).exits(2).complains(CHANGED).stdout, "");
+        for command in ["report o", "explain o", "run --resume o"] {
+            let ended = test_dir.call(command).complains(&format!("{name}: it {CHANGED}"));
+            assert!(matches!(ended.code, Some(2 | 3)) && ended.stdout.is_empty(), "{command}");
+        }
+        assert_eq!(fs::read(test_dir.path("o/verdict.json")).unwrap(), verdict);
+        flip_after(&run.path(&name), marker);
+    }
+    test_dir.call("check o").exits(0);
+}
+
+#[test]
+fn an_earlier_run_with_a_damaged_summary_is_named_when_it_is_left_out() {
+    let test_dir = with_runs();
+    flip_after(&test_dir.run_folder("o", "hpcc", 1).path("summary.json"), "\"seed\": ");
+    test_dir
+        .call("run scenario.toml --flows flows.csv --scheme swift --out o --verbose")
+        .exits(0)
+        .prints("o/hpcc/seed-1/summary.json");
+}
+
+#[test]
+fn a_lost_table_is_not_taken_for_one_that_an_earlier_version_did_not_write() {
+    let test_dir = with_runs();
+    let run = test_dir.run_folder("o", "hpcc", 1);
+    for table in run.tables() {
+        let (path, aside) = (run.path(&format!("{table}.parquet")), test_dir.path("aside"));
+        fs::rename(&path, &aside).unwrap();
+        test_dir.call("check o").exits(1).prints(&format!("{table}.parquet"));
+        test_dir.call(&format!("export {} {table}", run.dir)).exits(2);
+        fs::rename(aside, path).unwrap();
+    }
+}
+
+#[test]
+fn a_run_that_has_lost_its_summary_counts_as_unreadable() {
+    let test_dir = with_runs();
+    fs::remove_file(test_dir.run_folder("o", "hpcc", 1).path("summary.json")).unwrap();
+    let checked = test_dir.call("check o").exits(2).complains("hpcc/seed-1/summary.json");
+    checked.prints("1 kept every promise, 0 did not, 0 incomplete, 1 unreadable");
+    test_dir.call("report o").exits(2).complains("hpcc/seed-1/summary.json");
+}
+
+#[test]
+fn a_folder_without_hashes_is_read_and_check_says_that_it_could_not_be_verified() {
+    let test_dir = with_runs();
+    assert!(!test_dir.call("check o").exits(0).stdout.contains("could not be verified"));
+    for scheme in ["dcqcn", "hpcc"] {
+        test_dir.run_folder("o", scheme, 1).make_as_before_hashes();
+    }
+    test_dir.call("check o").exits(0).prints("could not be verified");
+    test_dir.call("report o").exits(0);
+    assert_eq!(crate::report::covered(&test_dir), serde_json::json!({"dcqcn": [1], "hpcc": [1]}));
+}
+
+#[test]
+fn check_reads_the_whole_of_a_long_table_that_no_promise_needs() {
+    let load = "[[background]]\nhosts = 8\nbytes = '1KiB'\nload = 0.5\nduration = '20ms'\n";
+    let test_dir = TestDir::with_scenario(&(INCAST.replace("hosts = 9", "hosts = 17") + load));
+    test_dir.call("run scenario.toml --scheme dcqcn --threads 2 --out o").exits(0);
+    let run = test_dir.run_folder("o", "dcqcn", 1);
+    let table = fs::File::options().write(true).open(run.path("port_priorities.parquet")).unwrap();
+    table.write_all_at(&[0; 100], 4).unwrap();
+
+    test_dir.call("check o").exits(1).prints("port_priorities.parquet");
+    run.make_as_before_hashes();
+    test_dir.call("check o").exits(1).prints("port_priorities.parquet");
+}
+
+#[test]
+fn a_sweep_makes_a_damaged_stored_result_again() {
+    let test_dir = TestDir::with_scenario(&format!("{INCAST}[requirements]\nread_p99 = '1s'\n"));
+    for (out, flags) in [("whole", ""), ("figures", "--metrics-only")] {
+        let sweep = || {
+            let command =
+                format!("sweep scenario.toml --scheme hpcc --verdicts --out {out} {flags}");
+            test_dir.call(&command).exits(0);
+            fs::read_to_string(test_dir.path(&format!("{out}/verdicts.json"))).unwrap()
+        };
+        let verdicts = sweep();
+        let store = test_dir.path(out).join("runs");
+        let result = names_in(&store).into_iter().find(|it| it.ends_with(".json")).unwrap();
+        let result = store.join(result);
+        let text = fs::read_to_string(&result).unwrap();
+        assert!(text.contains("\"read_p99\":"), "{text}");
+        fs::write(&result, text.replacen("\"read_p99\":", "\"read_p99\":9999", 1)).unwrap();
+        assert_eq!(sweep(), verdicts);
+        assert!(!fs::read_to_string(&result).unwrap().contains("\"read_p99\":9999"));
+
+        if flags.is_empty() {
+            flip_after(&result.with_extension("").join("ports.parquet"), "parquet-rs version ");
+            assert_eq!(sweep(), verdicts);
+            test_dir.call("check whole").exits(0);
+        }
+    }
+}
