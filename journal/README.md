@@ -134,3 +134,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [`check` passed a long run whose tables could not be read](bug-check-passes-unreadable-tables-of-a-long-run.md)
 - [A sweep reused a damaged stored result](bug-sweep-trusts-a-damaged-stored-result.md)
 - [`save` called a damaged run finished and saved](bug-save-calls-a-damaged-run-finished.md)
+- [A separate storage network changed every collective](bug-storage-network-changes-nccl-algorithm.md)

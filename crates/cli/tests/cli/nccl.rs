@@ -167,3 +167,24 @@ fn a_resolved_scenario_from_before_the_nccl_table_keeps_its_textbook_collectives
     assert_eq!(test_dir.run_folder("again", "dcqcn", 1).digest(), old.digest());
     assert_ne!(test_dir.run_folder("new", "dcqcn", 1).digest(), old.digest());
 }
+
+#[test]
+fn an_idle_storage_network_changes_no_message_between_gpus() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['dcqcn']
+         topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 4 }
+         training = [{ ranks = '0-29', bytes = '16MiB' }]
+         background = [{ hosts = '30-31', bytes = '10kB', load = 0.1, duration = '200us' }]",
+    );
+    let messages = |out: &str, flags: &str| {
+        test_dir.call(&format!("run scenario.toml --threads 2 --out {out} {flags}")).exits(0);
+        let rows = test_dir.run_folder(out, "dcqcn", 1).rows("messages");
+        let mut counts = std::collections::BTreeMap::<_, u32>::new();
+        for row in rows {
+            *counts.entry((row["tag"].clone(), row["bytes"].clone())).or_default() += 1;
+        }
+        counts
+    };
+    let beside = messages("beside", "--set storage.hosts=2 --set storage.attach=own-network");
+    assert_eq!(beside, messages("alone", ""));
+}

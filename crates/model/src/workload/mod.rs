@@ -145,7 +145,7 @@ impl LoadMember {
 
 impl Workload {
     /// Adds this host to `load`, which has the index `number`, as the host at `position`.
-    /// `capacity` is the total rate of the host's links.
+    /// `capacity` is the total rate of the host's links, without one to a separate storage network.
     fn join(
         &mut self,
         load: &Load,

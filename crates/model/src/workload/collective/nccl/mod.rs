@@ -88,8 +88,8 @@ impl Schedule {
         let latencies = tuner.latencies(algorithm, protocol);
         let domain_latency = topology.scale_up().map_or(Duration::ZERO, |it| it.latency);
         // NCCL merges the ports of a NIC, and splits every slice among them.
-        let ports =
-            (0..communicator.ranks()).map(|rank| topology.ports(communicator.nic(rank)).len());
+        let ports = (0..communicator.ranks())
+            .map(|rank| topology.nic_ports(communicator.nic(rank)).count());
         let ports = ports.min().unwrap_or_default();
         let stripes =
             if nccl.ib_split_data_on_qps { nccl.qps(&settings.nic, ports) } else { ports };

@@ -130,7 +130,7 @@ fn typical_ranks(communicator: &Communicator, topology: &Topology) -> Vec<usize>
     let mut by_kind = BTreeMap::<_, Vec<usize>>::new();
     for rank in 0..communicator.ranks() {
         let nic = communicator.nic(rank);
-        let neighbours = BTreeSet::from_iter(topology.ports(nic).iter().map(|port| port.peer));
+        let neighbours = BTreeSet::from_iter(topology.nic_ports(nic).map(|port| port.peer));
         let kept = by_kind.entry((topology.local_index(nic), neighbours)).or_default();
         if kept.len() < 2 && kept.iter().all(|&other| !communicator.share_server(other, rank)) {
             kept.push(rank);

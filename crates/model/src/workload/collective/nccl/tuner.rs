@@ -49,7 +49,7 @@ impl<'a> Tuner<'a> {
     ) -> Self {
         let (ranks, servers) = (communicator.ranks(), communicator.servers());
         let rings = if servers == 1 { RINGS_IN_DOMAIN } else { communicator.rings() };
-        let nics = (0..ranks).map(|rank| topology.capacity(communicator.nic(rank)).as_bps());
+        let nics = (0..ranks).map(|rank| topology.nic_rate(communicator.nic(rank)).as_bps());
         let network = nics.fold(f64::INFINITY, f64::min) * NIC_EFFICIENCY * rings as f64;
         let bits_per_second = match topology.scale_up().filter(|_| servers < ranks) {
             Some(scale_up) if servers == 1 => scale_up.rate.as_bps(),
