@@ -135,3 +135,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A sweep reused a damaged stored result](bug-sweep-trusts-a-damaged-stored-result.md)
 - [`save` called a damaged run finished and saved](bug-save-calls-a-damaged-run-finished.md)
 - [A separate storage network changed every collective](bug-storage-network-changes-nccl-algorithm.md)
+- [Striped writes began on only a few servers](bug-striped-writes-start-on-fixed-servers.md)

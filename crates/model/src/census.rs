@@ -168,18 +168,26 @@ impl Counter<'_> {
         for (rank, op, _) in job.writes() {
             if let OpKind::Write { bytes, every, .. } = op.kind {
                 let times = f64::from(job.iterations / every);
-                self.add_write(load.hosts[rank as usize], rank, bytes, job.storage(), times);
+                let offset = job.storage().offset_of(rank);
+                self.add_write(load.hosts[rank as usize], offset, bytes, job.storage(), times);
                 self.total.queue_pairs += job.storage().hosts_per_write() as f64;
             }
         }
     }
 
-    /// Adds a write of `bytes` that `host` makes this many `times`, as the writer `rank`.
-    fn add_write(&mut self, host: NodeId, rank: u32, bytes: Bytes, storage: &Storage, times: f64) {
+    /// Adds a write of `bytes` that `host` makes this many `times`, from `offset` in the storage hosts.
+    fn add_write(
+        &mut self,
+        host: NodeId,
+        offset: u32,
+        bytes: Bytes,
+        storage: &Storage,
+        times: f64,
+    ) {
         const MAX_SERVERS: u64 = 16;
         let (host, servers) = (storage.sender_for(host), storage.hosts_per_write());
         let indexes = (0..servers).step_by(servers.div_ceil(MAX_SERVERS) as usize);
-        let links = Vec::from_iter(indexes.map(|it| self.links(host, storage.host(rank, it))));
+        let links = Vec::from_iter(indexes.map(|it| self.links(host, storage.host(offset, it))));
         let links = links.iter().sum::<f64>() / links.len() as f64;
         let (block, copies) = (storage.block_size(bytes), times * f64::from(storage.replicas));
         self.add(Batch { messages: copies * (bytes.0 / block.0) as f64, bytes_each: block }, links);
@@ -204,7 +212,13 @@ impl Counter<'_> {
             }
             WriteStarts::Checkpoints(checkpoints) => {
                 for (rank, &host) in (0..).zip(&load.hosts) {
-                    self.add_write(host, rank, *bytes, storage, checkpoints.count.into());
+                    self.add_write(
+                        host,
+                        storage.offset_of(rank),
+                        *bytes,
+                        storage,
+                        checkpoints.count.into(),
+                    );
                 }
                 self.total.queue_pairs += load.hosts.len() as f64 * per_write;
             }
@@ -230,7 +244,7 @@ impl Counter<'_> {
 
     fn add_background(&mut self, load: &Load, plan: &Background) {
         let (topology, hosts) = (&self.experiment.fabric.topology, load.hosts.len());
-        let offered = |&host: &NodeId| topology.capacity(host).bytes_in(plan.until - plan.from);
+        let offered = |&host: &NodeId| topology.nic_rate(host).bytes_in(plan.until - plan.from);
         let messages =
             load.hosts.iter().map(offered).sum::<f64>() * plan.load / plan.sizes.mean().max(1.0);
         for sample in 0..MAX_SAMPLES {

@@ -98,3 +98,12 @@ fn writes_that_cannot_be_made_are_refused() {
         test_dir.call(&format!("describe scenario.toml --set {set}")).exits(2).complains(words);
     }
 }
+
+#[test]
+fn a_striped_write_may_begin_on_any_server() {
+    let writes = "[[writes]]\nclients = '0'\nservers = '2-9'\nbytes = '5kB'\nblock = '1kB'\n\
+                  stripes = 4\ncount = 200\nwithin = '1ms'\n";
+    let (_, messages) = run(writes, "");
+    let firsts = messages.iter().filter(|it| number(it, "id").is_multiple_of(5));
+    assert_eq!(BTreeSet::from_iter(firsts.map(|it| number(it, "dst"))).len(), 8);
+}

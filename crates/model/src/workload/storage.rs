@@ -76,17 +76,22 @@ impl Storage {
         self.messages(bytes).saturating_mul(if self.relays.is_empty() { 1 } else { 2 })
     }
 
-    /// Returns the host that gets the message `index` of the writer `rank`. The replicas of a block
-    /// are consecutive messages.
+    /// Returns where in the list of hosts the shard of `rank` begins. Successive ranks take successive
+    /// hosts, so that a checkpoint loads all hosts evenly.
+    pub fn offset_of(&self, rank: u32) -> u32 {
+        (u64::from(rank) * u64::from(self.stripes) % self.hosts.len() as u64) as u32
+    }
+
+    /// Returns the host that gets the message `index` of a write that begins at `offset` in the list
+    /// of hosts, which wraps round. The replicas of a block are consecutive messages.
     ///
-    /// Successive ranks take successive hosts, so that a checkpoint loads all hosts evenly. The
-    /// replicas of a block lie as far apart in the list of hosts as they can, as they would be kept
-    /// in different racks.
-    pub fn host(&self, rank: u32, index: u64) -> NodeId {
+    /// The replicas of a block lie as far apart in the list of hosts as they can, as they would be
+    /// kept in different racks.
+    pub fn host(&self, offset: u32, index: u64) -> NodeId {
         let (hosts, stripes) = (self.hosts.len() as u64, u64::from(self.stripes));
         let replicas = u64::from(self.replicas);
         let (block, replica) = (index / replicas, index % replicas);
-        let first = (u64::from(rank) * stripes + block % stripes) % hosts;
+        let first = (u64::from(offset) + block % stripes) % hosts;
         self.hosts[((first + replica * hosts / replicas) % hosts) as usize]
     }
 
@@ -111,7 +116,8 @@ impl Storage {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Writer {
     pub host: NodeId,
-    pub rank: u32,
+    /// Where in the list of storage hosts the write begins.
+    pub offset: u32,
     pub bytes: Bytes,
     pub first_id: MessageId,
     pub priority: Priority,
@@ -198,7 +204,7 @@ impl Writer {
         let (block, size) = (index / u64::from(storage.replicas), storage.block_size(self.bytes));
         Message {
             id: MessageId(self.first_id.0 + index),
-            dst: storage.host(self.rank, index),
+            dst: storage.host(self.offset, index),
             bytes: size.min(Bytes(self.bytes.0 - block * size.0)),
             priority: self.priority,
             tag: self.tag,
@@ -220,14 +226,14 @@ mod tests {
             (hosts, stripes, replicas) in (1..20u32).prop_flat_map(|n| (Just(n), 1..=n, 1..=n)),
             bytes in 1..10_000u64,
             block in 1..5_000u64,
-            rank: u32,
+            offset: u32,
         ) {
             let hosts = (0..hosts).map(NodeId).collect();
             let storage =
                 Storage { hosts, block: Bytes(block), stripes, replicas, ..Storage::default() };
             let writer = Writer {
                 host: NodeId(100),
-                rank,
+                offset,
                 bytes: Bytes(bytes),
                 first_id: MessageId(0),
                 priority: Priority::default(),

@@ -92,15 +92,16 @@ impl Writes {
 
     /// Returns the initial state of the host at `position` in the write `number`.
     fn writer(&self, load: &Load, number: u64, position: u32) -> Writer {
-        let (rank, turn) = match &self.starts {
+        let (offset, turn) = match &self.starts {
             WriteStarts::Planned(writes) => (writes[number as usize].draw, number),
             WriteStarts::Checkpoints(_) => {
-                (position, number * load.hosts.len() as u64 + u64::from(position))
+                let turn = number * load.hosts.len() as u64 + u64::from(position);
+                (self.storage.offset_of(position), turn)
             }
         };
         Writer {
             host: load.hosts[position as usize],
-            rank,
+            offset,
             bytes: self.bytes,
             first_id: MessageId(load.first_id.0 + turn * self.storage.ids(self.bytes)),
             priority: self.storage.priority.unwrap_or(load.priority),

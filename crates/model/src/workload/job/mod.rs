@@ -257,8 +257,9 @@ impl Job {
         }
         let priority = self.storage.priority.unwrap_or(load.priority);
         for (rank, ..) in self.writes() {
-            let firsts = 0..self.storage.hosts_per_write();
-            senders.extend(firsts.map(|index| (self.storage.host(rank, index), priority, 1)));
+            let (offset, firsts) =
+                (self.storage.offset_of(rank), 0..self.storage.hosts_per_write());
+            senders.extend(firsts.map(|index| (self.storage.host(offset, index), priority, 1)));
         }
         senders
     }
@@ -312,7 +313,7 @@ impl Job {
         let (rank, bytes) = write?;
         Some(Writer {
             host: load.hosts[rank as usize],
-            rank,
+            offset: self.storage.offset_of(rank),
             bytes,
             first_id: MessageId(self.ids(load, iteration, exchange).start),
             priority: self.storage.priority.unwrap_or(load.priority),
