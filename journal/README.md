@@ -136,3 +136,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [`save` called a damaged run finished and saved](bug-save-calls-a-damaged-run-finished.md)
 - [A separate storage network changed every collective](bug-storage-network-changes-nccl-algorithm.md)
 - [Striped writes began on only a few servers](bug-striped-writes-start-on-fixed-servers.md)
+- [htsim's endless flows were run as empty messages](bug-endless-htsim-flows-become-empty.md)

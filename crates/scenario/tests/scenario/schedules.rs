@@ -131,3 +131,9 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_flow_that_never_ends_in_htsim_is_refused() {
+    let endless = "Nodes 2\nConnections 1\n0->1 start 0 size 0\n";
+    assert_refused(import(endless, &[]), "f:3", "never ends");
+}

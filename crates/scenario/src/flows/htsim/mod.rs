@@ -150,6 +150,11 @@ impl Connection<'_> {
         let (_, src) = ranks.read(self.ends.0, nodes)?;
         let (_, dst) = ranks.read(self.ends.1, nodes)?;
         let size = size.ok_or_else(|| truncated("this flow has no `size`"))?;
+        let bytes = Bytes(size.whole("a number of bytes")?);
+        if bytes == Bytes(0) {
+            let problem = "in htsim a flow with `size 0` never ends, but a run ends with its load";
+            return Err(Error::new(problem, "give the number of bytes that it should send"));
+        }
         let delay = match (start, trigger) {
             (Some(start), None) => start.read(|text| start_time(text, file.start_unit))?,
             (None, Some(_)) => Duration::ZERO,
@@ -159,7 +164,7 @@ impl Connection<'_> {
         let message = Message {
             id: id.map_or(Ok(collector.next_id), |id| id.whole("a flow's id").map(MessageId))?,
             dst,
-            bytes: Bytes(size.whole("a number of bytes")?),
+            bytes,
             priority: file.priority,
             tag: collector.tags.id(&file.tag),
         };
