@@ -137,3 +137,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A separate storage network changed every collective](bug-storage-network-changes-nccl-algorithm.md)
 - [Striped writes began on only a few servers](bug-striped-writes-start-on-fixed-servers.md)
 - [htsim's endless flows were run as empty messages](bug-endless-htsim-flows-become-empty.md)
+- [Pipelined workloads that AICB writes by default were refused](bug-aicb-pipeline-workloads-are-refused.md)

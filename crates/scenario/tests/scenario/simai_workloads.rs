@@ -139,3 +139,20 @@ fn mistakes_are_refused_with_their_line() {
         assert_refused(result, &format!("w.txt:{line}"), words);
     }
 }
+
+#[test]
+fn an_embedding_norm_may_end_each_micro_batch_or_follow_them_all() {
+    let [layer, norm, optimizer] = ["mlp_layer", "embedding_norm", "optimizer1"]
+        .map(|name| format!("{name} -1 1 NONE 0 10 NONE 0 0 NONE 0 0\n"));
+    let header = "model_parallel_NPU_group: 1 pp: 2 vpp: 1 ga: 2 all_gpus: 4 pp_comm 512";
+    let computations = |records: &[&str]| {
+        let workload = format!("{POLICY} {header}\n{}\n{}", records.len(), records.concat());
+        let run = first_run(load(&workload, &[]));
+        let outline = outline(programs_of(&run), 0).join("\n");
+        outline.matches(" ns on 0").count()
+    };
+    let in_each = computations(&[&layer, &norm, &layer, &norm, &optimizer]);
+    assert_eq!(in_each, computations(&[&layer, &layer, &layer, &layer, &optimizer]));
+    let after_all = computations(&[&layer, &layer, &norm, &optimizer]);
+    assert_eq!(after_all, computations(&[&layer, &layer, &optimizer, &optimizer]));
+}

@@ -6,6 +6,7 @@ mod groups;
 mod stage;
 mod syntax;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use fabric_model::units::Bytes;
@@ -107,8 +108,12 @@ fn chunks(header: &Header, records: &[Record], layout: Layout) -> Result<Vec<Chu
     let is_among = |names: &[&str], it: &Record| names.iter().any(|name| it.name.starts_with(name));
     let first = records.iter().take_while(|it| is_among(&ONCE_BEFORE, it)).count();
     let repeated = &records[first..];
-    let count =
-        repeated.len() - repeated.iter().rev().take_while(|it| is_among(&ONCE_AFTER, it)).count();
+    // Depending on its options, AICB writes `embedding_norm` once, or at the end of every micro-batch.
+    let last = repeated.iter().rev().take_while(|it| is_among(&ONCE_AFTER, it)).count();
+    let (layers, closing) = repeated.split_at(repeated.len() - last);
+    let names = BTreeSet::from_iter(layers.iter().map(|it| &it.name));
+    let is_in_every_batch = |it: &&Record| names.contains(&it.name);
+    let count = layers.len() + closing.iter().take_while(is_in_every_batch).count();
     let micro_batches = header.micro_batches as usize;
     let period = count / micro_batches;
     let repeats = || (period..count).all(|at| repeated[at].name == repeated[at - period].name);
