@@ -138,3 +138,6 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [Striped writes began on only a few servers](bug-striped-writes-start-on-fixed-servers.md)
 - [htsim's endless flows were run as empty messages](bug-endless-htsim-flows-become-empty.md)
 - [Pipelined workloads that AICB writes by default were refused](bug-aicb-pipeline-workloads-are-refused.md)
+- [With servers, background pairs never reached the network](bug-background-pairs-never-reach-the-network.md)
+- [Several spread jobs were in effect placed at random](bug-spread-jobs-are-not-spread.md)
+- [Hosts were drawn on top of those that a flow file lists](bug-drawn-hosts-overlap-those-of-a-flow-file.md)

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
+use fabric_model::settings::HostList;
 use fabric_model::topology::Topology;
 use fabric_model::units::Duration;
 use fabric_model::workload::Traffic;
@@ -45,6 +46,13 @@ pub(crate) struct StaticInputs {
     written: String,
     /// Those keys as a resolved scenario has them.
     resolved: (TopologySpec, Option<Servers>, Option<Storage>, Vec<FlowFile>),
+}
+
+impl StaticInputs {
+    /// Iterates over the lists of hosts that the `[[flows]]` tables give.
+    pub fn host_lists(&self) -> impl Iterator<Item = &HostList> {
+        self.resolved.3.iter().filter_map(|file| file.hosts.as_ref())
+    }
 }
 
 impl Loader {

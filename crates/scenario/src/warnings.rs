@@ -9,7 +9,7 @@ use fabric_model::ecn::PortEcn;
 use fabric_model::ids::NodeId;
 use fabric_model::settings::Recovery;
 use fabric_model::units::{Bytes, Rate};
-use fabric_model::workload::LoadKind;
+use fabric_model::workload::{Load, LoadKind};
 use fabric_model::{Fabric, Shortfall};
 
 use crate::document::{TomlNode, Value};
@@ -38,6 +38,7 @@ pub(crate) fn of(fabric: &Fabric, tags: &[String], label: &str, written: &TomlNo
     warnings.extend(min_rate_at_line_rate(fabric, label));
     warnings.extend(limit_that_omits_jobs(fabric, written));
     warnings.extend(lossy_by_default(fabric, tags, written));
+    warnings.extend(background_inside_domains(fabric, tags));
     warnings.extend(payload_above_roce_mtu(fabric, written));
     let placed = warnings.into_iter().map(|Warning { keys, text }| {
         let cause = keys.iter().find_map(|key| written.get(key)).unwrap_or(written);
@@ -109,6 +110,28 @@ fn lossy_by_default(fabric: &Fabric, tags: &[String], written: &TomlNode) -> Opt
         Vec::from_iter(both),
     );
     Some(Warning { keys: &["reads", "writes", "training", "jobs", "background"], text })
+}
+
+/// Whoever adds background traffic means to load the network, and may set a requirement on it.
+fn background_inside_domains(fabric: &Fabric, tags: &[String]) -> Vec<Warning> {
+    let warning = |load: &Load| {
+        let LoadKind::Background(plan) = &load.kind else { return None };
+        let groups = load.hosts.chunks(if plan.in_pairs { 2 } else { load.hosts.len() });
+        let is_inside =
+            |group: &&[NodeId]| group.iter().all(|&it| fabric.topology.share_domain(group[0], it));
+        let (all, inside) = (groups.len(), groups.filter(is_inside).count());
+        let which = match plan.in_pairs {
+            true => format!("{inside} of the {all} pairs"),
+            false => "all hosts".to_owned(),
+        };
+        let text = format!(
+            "{which} of `{}` share a scale-up domain, so their messages never reach the network; \
+             to load it, give them hosts in different domains",
+            tags[load.tag.0 as usize],
+        );
+        (inside > 0).then_some(Warning { keys: &["background"], text })
+    };
+    fabric.loads.iter().filter_map(warning).collect()
 }
 
 /// A profile's payload is that of the simulator which it imitates, and is no mistake of the user's.

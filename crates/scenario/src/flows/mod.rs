@@ -51,7 +51,7 @@ pub(crate) struct FlowFile {
     #[serde(default)]
     priority: Priority,
     /// The hosts of a job's or a schedule's ranks, or of a matrix's nodes. By default, all hosts in order.
-    hosts: Option<HostList>,
+    pub hosts: Option<HostList>,
     /// The unit of `start` in a connection matrix. Under the profile "uet-htsim" it is "us" by default.
     start_unit: Option<StartUnit>,
     /// How many ranks run a SimAI workload, in place of its `all_gpus`, or run a single rank's Chakra trace.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::hosts::{Hosts, Placement};
 use super::pool::{HostRequest, Role};
 use super::sizes::Distribution;
-use super::{LoadScale, TrafficBuilder, check_end};
+use super::{LoadScale, TrafficBuilder, check_end, placement};
 use crate::document::TomlNode;
 use crate::error::Error;
 use crate::inputs::Inputs;
@@ -27,7 +27,7 @@ pub(super) struct Background {
     #[serde(default)]
     placement: Placement,
     /// Whether hosts send only to a partner: the first with the second, and so on. Otherwise each
-    /// message goes to any of the others.
+    /// message goes to any of the others. Hosts that are drawn get partners in other scale-up domains.
     #[serde(default)]
     pairs: bool,
     /// The size of every message. Give this or `sizes`.
@@ -35,7 +35,7 @@ pub(super) struct Background {
     /// A distribution of sizes.
     sizes: Option<Distribution>,
     /// The payload that each host offers, as a share of its link's rate. A host with several links
-    /// offers that share of their rates added up.
+    /// offers that share of their rates added up, apart from a link to a separate storage network.
     load: f64,
     /// No message starts before this.
     #[serde(default)]
@@ -89,10 +89,13 @@ impl Background {
     }
 
     fn hosts(&self, builder: &mut TrafficBuilder) -> Result<Vec<NodeId>, Error> {
-        let hosts = builder.pool.take(self.request())?;
+        let mut hosts = builder.pool.take(self.request())?;
         require(hosts.len() >= 2, "hosts", "at least 2 hosts")?;
         let group = if self.pairs { 2 } else { hosts.len() };
         require(hosts.len().is_multiple_of(group), "hosts", "an even number, to make pairs")?;
+        if self.pairs && matches!(self.hosts, Hosts::Count(_)) {
+            placement::separate_partners(&mut hosts, builder.topology);
+        }
         hosts.chunks(group).try_for_each(|group| reach::check_all(builder.topology, group))?;
         Ok(hosts)
     }
@@ -130,7 +133,7 @@ impl Background {
 
 /// More messages than any host will start, wherever the seed has placed the load.
 fn max_messages(plan: &workload::Background, topology: &Topology) -> Result<u64, Invalid> {
-    let rates = topology.hosts().map(|host| topology.capacity(host));
+    let rates = topology.hosts().map(|host| topology.nic_rate(host));
     let offered = |span| rates.map(|rate| rate.bytes_in(span)).fold(0.0, f64::max) * plan.load;
     let per_nanosecond = offered(Duration::from_nanos(1)) / plan.sizes.mean();
     if per_nanosecond > 1.0 {

@@ -37,8 +37,9 @@ use crate::inputs::Inputs;
 use crate::loader::StaticInputs;
 use crate::topology::reach;
 use background::Background;
+use hosts::{Hosts, Placement};
 use jobs::Jobs;
-use pool::HostPool;
+use pool::{HostPool, HostRequest, Role};
 use reads::Reads;
 use training::Training;
 use writes::Writes;
@@ -94,15 +95,18 @@ impl Generators {
     pub fn generate(
         &self,
         root: &TomlNode,
-        StaticInputs { topology, listed, jobs: imported, load_scale, .. }: &StaticInputs,
+        inputs: &StaticInputs,
         settings: &Settings,
         seed: u64,
     ) -> Result<Traffic, Error> {
+        let StaticInputs { topology, listed, jobs: imported, load_scale, .. } = inputs;
+        let of_flows = Vec::from_iter(inputs.host_lists().cloned().map(Hosts::Listed));
         let requests = (self.training.iter().flat_map(Training::requests))
             .chain(self.jobs.iter().flat_map(Jobs::requests))
             .chain(self.reads.iter().flat_map(Reads::requests))
             .chain(self.writes.iter().flat_map(Writes::requests))
-            .chain(self.background.iter().map(Background::request));
+            .chain(self.background.iter().map(Background::request))
+            .chain(of_flows.iter().map(|it| HostRequest::new(it, Role::Rank, Placement::Packed)));
         let mut builder = TrafficBuilder {
             topology,
             scale: *load_scale,

@@ -3,7 +3,7 @@
 //! Both choose among *units*, which are handed out whole. A unit is a server, or a host that is in
 //! no server.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use fabric_model::ids::NodeId;
 use fabric_model::random::Random;
@@ -48,6 +48,66 @@ pub(super) fn spread(
     free.extend(rest);
     free.sort_unstable();
     taken
+}
+
+/// Returns among how many leaves [`spread`] would share these `units`.
+pub(super) fn count_leaves(units: &[Unit], topology: &Topology) -> usize {
+    BTreeSet::from_iter(units.iter().map(|unit| leaf_of(unit, topology))).len()
+}
+
+/// Takes `count` hosts from the `servers`, one from each in turn. They must have that many.
+///
+/// If `is_even`, each server gives a host on the leaf that has had the fewest, and otherwise any.
+/// Where nothing joins the rails, they fill one rail after another, so that they reach each other.
+pub(super) fn deal(
+    mut servers: Vec<Unit>,
+    count: usize,
+    is_even: bool,
+    topology: &Topology,
+    random: &mut Random,
+) -> Vec<NodeId> {
+    let are_rails_apart = match &servers[..] {
+        [first, second, ..] if !first.is_empty() => {
+            second.iter().any(|&host| !topology.connects(first[0], host))
+        }
+        _ => false,
+    };
+    if !are_rails_apart {
+        servers.iter_mut().for_each(|hosts| random.shuffle(hosts));
+    }
+    let (mut hosts, mut by_leaf) = (Vec::new(), BTreeMap::<_, usize>::new());
+    while hosts.len() < count {
+        servers.retain(|left| !left.is_empty());
+        for left in servers.iter_mut().take(count - hosts.len()) {
+            let taken = |&at: &usize| by_leaf.get(&leaf_of(&left[at..], topology)).copied();
+            let choices = if is_even && !are_rails_apart { left.len() } else { 1 };
+            let host = left.remove((0..choices).min_by_key(taken).unwrap_or(0));
+            *by_leaf.entry(leaf_of(&[host], topology)).or_default() += 1;
+            hosts.push(host);
+        }
+        // Neighbours in the list then share either a rail or a server.
+        servers.reverse();
+    }
+    if !are_rails_apart {
+        random.shuffle(&mut hosts);
+    }
+    hosts
+}
+
+/// Exchanges partners among the pairs of `hosts`, so that as few as possible share a scale-up domain.
+pub(super) fn separate_partners(hosts: &mut [NodeId], topology: &Topology) {
+    let uses_network = |a, b| !topology.share_domain(a, b) && topology.connects(a, b);
+    for own in (0..hosts.len()).step_by(2) {
+        let (a, b) = (hosts[own], hosts[own + 1]);
+        if !topology.share_domain(a, b) {
+            continue;
+        }
+        let mut others = (own + 2..hosts.len()).chain(0..own);
+        let suits = |&at: &usize| uses_network(a, hosts[at]) && uses_network(b, hosts[at ^ 1]);
+        if let Some(other) = others.find(suits) {
+            hosts.swap(own + 1, other);
+        }
+    }
 }
 
 /// What one request asks of the scheduler.

@@ -1,7 +1,9 @@
 //! Assigns hosts to loads.
 //!
-//! A load that asks for a number of hosts takes whole servers, and a host that is in no server counts
-//! as a server of one. If the fabric has storage hosts, they are handed out separately.
+//! No two loads that ask for a number of hosts share a server, and a host that is in no server counts
+//! as a server of one. A job fills its servers. Any other load that is spread or random takes a few
+//! hosts from each of more servers, if there are servers to spare. If the fabric has storage hosts,
+//! they are handed out separately.
 
 use std::collections::VecDeque;
 
@@ -45,6 +47,7 @@ pub(super) struct HostPool<'a> {
     topology: &'a Topology,
     /// Indexed by [`Supply`].
     supplies: [FreeHosts; 3],
+    random: Random,
 }
 
 /// A set of hosts from which counts are drawn. The last two are used only with storage hosts.
@@ -64,6 +67,65 @@ struct FreeHosts {
     shuffled: VecDeque<Vec<NodeId>>,
     /// Whether `shuffled` is known to hold only hosts that reach each other.
     is_connected: bool,
+    sizing: Sizing,
+}
+
+/// Says how many units of one supply a request gets.
+struct Sizing {
+    /// How many hosts of a unit each role can use, indexed by [`Role`].
+    usable: [usize; 4],
+    /// The number of leaves, or in a fabric with rails the number of groups of leaves.
+    leaves: usize,
+    /// No request gets more units than this, unless it needs them.
+    limit: usize,
+}
+
+impl Sizing {
+    /// Shares the units that the `requests` do not need equally among those that would like more.
+    fn new(free: &[Vec<NodeId>], requests: &[HostRequest], topology: &Topology) -> Self {
+        let unit = free.first().map_or(&[][..], Vec::as_slice);
+        let roles = [Role::Rank, Role::StorageServer, Role::StorageClient, Role::Peer];
+        let usable = roles.map(|role| role.usable(unit, topology).len().max(1));
+        let leaves = placement::count_leaves(free, topology).max(1);
+        let fits = |&limit: &usize| {
+            let sizing = Self { usable, leaves, limit };
+            let units = requests.iter().map(|&it| sizing.units(it));
+            units.fold(0, usize::saturating_add) <= free.len()
+        };
+        let limit = Vec::from_iter(1..=free.len()).partition_point(fits);
+        Self { usable, leaves, limit }
+    }
+
+    /// Returns how many units `request` gets for all its copies.
+    fn units(&self, request: HostRequest) -> usize {
+        self.units_each(request).saturating_mul(request.copies as usize)
+    }
+
+    /// Returns how many units each copy of `request` gets.
+    fn units_each(&self, request: HostRequest) -> usize {
+        let Hosts::Count(count) = *request.hosts else { return 0 };
+        let count = count as usize;
+        let needed = count.div_ceil(self.usable[request.role as usize]);
+        let wanted = match request.placement {
+            _ if request.fills_servers() => needed,
+            // The hosts of one server do not send to each other through the network.
+            Placement::Spread => needed.max(2).next_multiple_of(self.leaves),
+            _ => count,
+        };
+        wanted.min(count).min(self.limit).max(needed)
+    }
+}
+
+impl Role {
+    /// Returns the hosts of `unit` that can have this role. All but ranks need a link of their own.
+    fn usable(self, unit: &[NodeId], topology: &Topology) -> Vec<NodeId> {
+        let can_use = |&host: &NodeId| match self {
+            Self::Rank => true,
+            Self::Peer => topology.has_nic(host),
+            Self::StorageServer | Self::StorageClient => !topology.ports(host).is_empty(),
+        };
+        unit.iter().copied().filter(can_use).collect()
+    }
 }
 
 impl<'a> HostRequest<'a> {
@@ -90,20 +152,10 @@ impl<'a> HostRequest<'a> {
         }
     }
 
-    /// Returns whether it can use `host`, which for all but ranks needs a link of its own.
-    fn can_use(self, host: NodeId, topology: &Topology) -> bool {
-        match self.role {
-            Role::Rank => true,
-            Role::Peer => topology.has_nic(host),
-            Role::StorageServer | Role::StorageClient => !topology.ports(host).is_empty(),
-        }
-    }
-
-    /// Returns how many units like `unit` it draws from the pool. Each copy has units of its own.
-    fn units(self, unit: &[NodeId], topology: &Topology) -> usize {
-        let Hosts::Count(count) = *self.hosts else { return 0 };
-        let usable = unit.iter().filter(|&&host| self.can_use(host, topology)).count();
-        (count as usize).div_ceil(usable.max(1)).saturating_mul(self.copies as usize)
+    /// Returns whether it takes all hosts of one server before any of the next.
+    fn fills_servers(self) -> bool {
+        self.role == Role::Rank
+            || matches!(self.placement, Placement::Packed | Placement::Scheduler)
     }
 }
 
@@ -115,20 +167,24 @@ impl FreeHosts {
         topology: &Topology,
         random: &mut Random,
     ) -> Self {
-        let unit = free.first().cloned().unwrap_or_default();
-        let units = |request: &HostRequest| request.units(&unit, topology);
+        let sizing = Sizing::new(&free, requests, topology);
+        let units = |request: &HostRequest| sizing.units(*request);
         let using = |placement| requests.iter().filter(move |it| it.placement == placement);
 
         let to_pack = using(Placement::Packed).map(units).fold(0, usize::saturating_add);
         let packed = free.drain(..to_pack.min(free.len())).collect();
-        let counts = Vec::from_iter(using(Placement::Spread).map(units));
+        // No more copies can be placed than there are units.
+        let each_copy = |it: &HostRequest| {
+            std::iter::repeat_n(sizing.units_each(*it), free.len().min(it.copies as usize))
+        };
+        let counts = Vec::from_iter(using(Placement::Spread).flat_map(each_copy));
         let spread = placement::spread(&mut free, &counts, topology, random).into();
         let allocation =
             |it: &HostRequest| Allocation { units: units(it), fragmentation: it.fragmentation };
         let allocations = Vec::from_iter(using(Placement::Scheduler).map(allocation));
         let scheduled = placement::schedule(&mut free, &allocations, topology, random).into();
         random.shuffle(&mut free);
-        Self { packed, spread, scheduled, shuffled: free.into(), is_connected: false }
+        Self { packed, spread, scheduled, shuffled: free.into(), is_connected: false, sizing }
     }
 }
 
@@ -155,18 +211,14 @@ impl<'a> HostPool<'a> {
 
             FreeHosts::new(free, &Vec::from_iter(own), topology, &mut random)
         });
-        Self { topology, supplies }
+        Self { topology, supplies, random }
     }
 
-    /// The hosts for one of the requests that the pool was made with. They are all different. The
-    /// hosts of one server come together, in the order of their local indices.
+    /// The hosts for one of the requests that the pool was made with. They are all different. If the
+    /// request fills its servers, the hosts of each come together, in the order of their local indices.
     pub fn take(&mut self, request: HostRequest) -> Result<Vec<NodeId>, Error> {
         let topology = self.topology;
-        let all_of = |supply| {
-            let mut hosts = units_of(supply, topology).concat();
-            hosts.retain(|&host| request.can_use(host, topology));
-            hosts
-        };
+        let all_of = |supply| request.role.usable(&units_of(supply, topology).concat(), topology);
         match request.hosts {
             Hosts::All if request.role == Role::Peer => {
                 let mut hosts = [all_of(Supply::Servers), all_of(Supply::Storage)].concat();
@@ -198,26 +250,33 @@ impl<'a> HostPool<'a> {
             }
             free.is_connected = true;
         }
+        let units_each = free.sizing.units_each(request);
         let free = match request.placement {
             Placement::Packed => &mut free.packed,
             Placement::Spread => &mut free.spread,
             Placement::Scheduler => &mut free.scheduled,
             Placement::Random => &mut free.shuffled,
         };
-        let usable = |unit: &[NodeId]| {
-            Vec::from_iter(unit.iter().copied().filter(|&host| request.can_use(host, topology)))
-        };
+        let usable = |unit: &[NodeId]| request.role.usable(unit, topology);
         let available: usize = free.iter().map(|unit| usable(unit).len()).sum();
         let mut hosts = Vec::new();
-        for copy in 1..=request.copies as usize {
-            while hosts.len() < copy * count {
-                let Some(unit) = free.pop_front() else {
-                    let wanted = count.saturating_mul(request.copies as usize);
-                    return Err(too_few(wanted, available, supply, topology));
-                };
-                hosts.extend(usable(&unit));
+        for _ in 0..request.copies {
+            let (mut units, mut found) = (Vec::new(), 0);
+            while found < count || (!request.fills_servers() && units.len() < units_each) {
+                let Some(unit) = free.pop_front().map(|unit| usable(&unit)) else { break };
+                found += unit.len();
+                units.push(unit);
             }
-            hosts.truncate(copy * count);
+            if found < count {
+                let wanted = count.saturating_mul(request.copies as usize);
+                return Err(too_few(wanted, available, supply, topology));
+            }
+            if request.fills_servers() || units.iter().all(|unit| unit.len() <= 1) {
+                hosts.extend(units.into_iter().flatten().take(count));
+            } else {
+                let is_even = request.placement == Placement::Spread;
+                hosts.extend(placement::deal(units, count, is_even, topology, &mut self.random));
+            }
         }
         Ok(hosts)
     }

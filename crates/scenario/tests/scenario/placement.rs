@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use fabric_model::ids::NodeId;
 use fabric_model::workload::{Load, LoadKind};
 
-use crate::{assert_refused, first_run, load};
+use crate::{Folder, assert_refused, first_run, load};
 
 /// Sixteen leaves of 32 hosts, three quarters of which train.
 const JOBS: &str = "[topology]\nkind = 'clos'\nhosts_per_leaf = 32\nleaves = 16\nspines = 4\n\
@@ -72,4 +72,70 @@ fn fragmentation_is_refused_where_it_would_mean_nothing() {
     assert_refused(refused, &format!("--set {set}"), "scheduler");
     let set = "training.jobs=9";
     assert!(load(JOBS, &[set]).unwrap_err().to_string().contains("only 512 are free"));
+}
+
+const BYSTANDERS: &str = "[servers]\ngpus = 8\n[[background]]\nhosts = 32\npairs = true\n\
+                          bytes = '1MB'\nload = 0.2\nduration = '1ms'\n";
+const CLOS: &str = "[topology]\nkind = 'clos'\nhosts_per_leaf = 32\nleaves = 8\nspines = 4\n";
+
+#[test]
+fn drawn_partners_reach_each_other_only_through_the_network() {
+    let rails = |kind| format!("servers.count = 32\ntopology.kind = '{kind}'\n");
+    let fabrics = [CLOS.to_owned(), rails("rail-optimised"), rails("rail-only")];
+    for (fabric, seed) in fabrics.iter().flat_map(|it| (1..=10).map(move |seed| (it, seed))) {
+        let toml = format!("{fabric}{}", BYSTANDERS.replace("[servers]\ngpus = 8\n", ""));
+        for placement in ["random", "packed", "spread", "scheduler"] {
+            let sets = [format!("background.placement={placement}"), format!("seed={seed}")];
+            let fabric = first_run(load(&toml, &["servers.gpus=8", &sets[0], &sets[1]])).fabric;
+            let (hosts, topology) = (&fabric.loads[0].hosts, &fabric.topology);
+            assert_eq!(BTreeSet::from_iter(hosts).len(), 32);
+            for &[a, b] in hosts.as_chunks().0 {
+                assert!(!topology.share_domain(a, b) && topology.connects(a, b), "{sets:?} {toml}");
+            }
+        }
+    }
+}
+
+#[test]
+fn partners_that_share_a_server_get_a_warning() {
+    let toml = format!("{CLOS}{BYSTANDERS}");
+    assert!(load(&toml, &[]).unwrap().warnings().is_empty());
+    let listed = load(&toml, &["background.hosts=0-1,8,16"]).unwrap();
+    let [warning] = listed.warnings() else { panic!("{:?}", listed.warnings()) };
+    assert!(warning.contains("1 of the 2 pairs of `background`"), "{warning}");
+}
+
+#[test]
+fn hosts_that_are_not_ranks_are_spread_over_the_leaves_in_the_servers_that_jobs_leave() {
+    let reads = "[[reads]]\nservers = 16\nclients = 1\nbytes = '1kB'\nplacement = 'spread'\n";
+    let toml = format!("{CLOS}{BYSTANDERS}placement = 'spread'\n{reads}");
+    let leaves = |load: &Load| {
+        Vec::from_iter((0..8).map(|leaf| load.hosts.iter().filter(|it| it.0 / 32 == leaf).count()))
+    };
+    let alone = loads(&toml, &[]);
+    assert_eq!((leaves(&alone[0]), leaves(&alone[1])), (vec![2; 8], vec![4; 8]));
+
+    // The loads need 25 + 2 + 1 + 4 of the 32 servers.
+    let full = loads(&format!("{toml}[[training]]\nranks = 200\nbytes = '1MB'\n"), &[]);
+    let servers = |load: &Load| BTreeSet::from_iter(load.hosts.iter().map(|host| host.0 / 8));
+    assert_eq!(Vec::from_iter(full.iter().map(|it| servers(it).len())), [25, 2, 4]);
+    assert_eq!(BTreeSet::from_iter(full.iter().flat_map(servers)).len(), 31);
+}
+
+#[test]
+fn each_of_several_spread_jobs_is_spread() {
+    for job in loads(JOBS, &["training.placement=spread"]) {
+        for leaf in 0..16 {
+            assert_eq!(job.hosts.iter().filter(|host| host.0 / 32 == leaf).count(), 4);
+        }
+    }
+}
+
+#[test]
+fn the_hosts_that_a_flow_file_lists_are_not_drawn() {
+    let folder = Folder::new();
+    folder.write("f.cm", "Nodes 2\nConnections 1\n0->1 start 0 size 1000\n");
+    let toml = "[topology]\nkind = 'star'\nhosts = 8\n[[flows]]\nfile = 'f.cm'\nhosts = '0-1'\n\
+                [[training]]\nranks = 4\nbytes = '1MB'\nplacement = 'packed'\n";
+    assert_eq!(hosts(&first_run(folder.load(toml, &[])).fabric.loads), [2, 3, 4, 5]);
 }

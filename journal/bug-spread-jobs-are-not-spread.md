@@ -1,0 +1,21 @@
+# Several spread jobs were in effect placed at random
+
+## How it showed
+
+None of 24 jobs of 8 ranks, on 8 leaves, had one rank on every leaf.
+
+## Cause
+
+The jobs of one table were spread as one load, and then shuffled together.
+
+## Fix
+
+Each job takes its own turn round the leaves, and is shuffled only within itself.
+
+## Test
+
+`placement::each_of_several_spread_jobs_is_spread` in the tests of `scenario`. It failed before the fix.
+
+## Cost
+
+The digests of tables with `jobs` above 1 and the placement `"spread"` change.
