@@ -141,3 +141,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [With servers, background pairs never reached the network](bug-background-pairs-never-reach-the-network.md)
 - [Several spread jobs were in effect placed at random](bug-spread-jobs-are-not-spread.md)
 - [Hosts were drawn on top of those that a flow file lists](bug-drawn-hosts-overlap-those-of-a-flow-file.md)
+- [A sweep named buffers that it had not simulated](bug-sweep-names-a-buffer-that-it-did-not-simulate.md)

@@ -20,6 +20,8 @@ const TEXT_NAME: &str = "<string>";
 pub(crate) struct LayerStack {
     /// Lowest first. There is at least one.
     tables: Vec<TomlNode>,
+    /// The locations of the assignments that nothing may override.
+    varied: Vec<Location>,
     /// Whether any of the layers is a profile.
     has_profile: bool,
     /// Set only for the resolved scenario of an earlier version.
@@ -32,6 +34,7 @@ impl LayerStack {
     pub fn of(request: &Request, cache: &FileCache) -> Result<Self, Error> {
         let mut layers = Self {
             tables: Vec::new(),
+            varied: Vec::new(),
             has_profile: false,
             legacy_ecn: None,
             implied_profile: None,
@@ -66,7 +69,11 @@ impl LayerStack {
             layers.replace(&FAULT_KEYS, name.under("fault_file"));
         }
         for assignment in &request.sets {
-            layers.tables.push(assignment_layer(assignment)?);
+            let layer = assignment_layer(assignment)?;
+            layers
+                .varied
+                .extend(request.varied.contains(assignment).then(|| layer.location.clone()));
+            layers.tables.push(layer);
         }
         if layers.tables.is_empty() {
             let remedy = "name a scenario file, or give --topology and --flows";
@@ -141,6 +148,37 @@ impl LayerStack {
             merged.merge(table)?;
         }
         Ok(merged)
+    }
+
+    /// Refuses a varied assignment of which some part is missing from `in_force`, which is all that the
+    /// variant with this `label` runs with.
+    pub fn check_varied(&self, label: &str, in_force: &TomlNode) -> Result<(), Error> {
+        for location in &self.varied {
+            let given_in = |layer: &TomlNode| {
+                let own =
+                    layer.get(&format!("scheme.{label}")).map(|it| it.only(|key| key != "base"));
+                let parts = own.into_iter().chain([layer.only(|key| key != "scheme")]);
+                parts.map(|part| count_values(&part, location)).sum::<usize>()
+            };
+            let layers = self.tables.iter().filter(|it| it.location.has_source_of(location));
+            if count_values(in_force, location) < layers.map(given_in).sum() {
+                let problem =
+                    "this value would not be simulated, because another key or flag replaces it";
+                return Err(Error::new(problem, "leave out one of the two").at(location));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns how many of the values in `node` were written in the same flag as `location`.
+fn count_values(node: &TomlNode, location: &Location) -> usize {
+    match &node.value {
+        Value::Table(entries) => entries.values().map(|it| count_values(it, location)).sum(),
+        Value::Array(items) if !items.is_empty() => {
+            items.iter().map(|it| count_values(it, location)).sum()
+        }
+        _ => node.location.has_source_of(location).into(),
     }
 }
 

@@ -16,6 +16,9 @@ pub struct Request {
     pub profile: Option<String>,
     /// Assignments such as `switch.buffer=16MB`. A later one wins.
     pub sets: Vec<String>,
+    /// Those of the `sets` that name the run, as a sweep's values name its rows. It is an error if
+    /// anything else overrides one of them.
+    pub varied: Vec<String>,
     /// An HPCC topology file, in place of the scenario's topology.
     pub topology: Option<PathBuf>,
     /// A flow file, in place of all the scenario's loads.

@@ -95,6 +95,11 @@ impl Location {
         self.alias
     }
 
+    /// Returns whether both are in one file, or in one flag.
+    pub fn has_source_of(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.source, &other.source)
+    }
+
     pub fn is_flag(&self) -> bool {
         self.source.path.is_none()
     }

@@ -56,7 +56,9 @@ impl Variant {
                 let remedy = "list it once; to compare two settings, give one a label and a `base`";
                 return Err(Error::new(format!("`{label}` is listed twice"), remedy).at(location));
             }
-            Self::read(label, location, layers, root)
+            let variant = Self::read(label, location, layers, root)?;
+            layers.check_varied(label, &variant.written)?;
+            Ok(variant)
         };
         labels.iter().enumerate().map(variant).collect()
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use fabric_scenario::{Loader, Request, Scenario};
 
+use crate::changes::KeyPath;
 use crate::{Error, Job, JobFactory};
 
 /// What is to be run, before a study changes it. Its files are read once and shared by all jobs.
@@ -53,6 +54,25 @@ impl Planner {
         request.sets.extend(changes.iter().map(|(key, value)| format!("{key}={value}")));
         if let Some(label) = only {
             request.schemes = vec![label.to_owned()];
+        }
+        self.loader.load(&request)
+    }
+
+    /// The scenario at one `point` of a sweep. It is an error unless every value of the point is in force.
+    ///
+    /// The point replaces what the request sets under the same keys. A key that stands for several
+    /// others, such as a preset, goes below any of those that is set or varied beside it.
+    pub fn load_point(&self, point: &Overrides) -> Result<Scenario, fabric_scenario::Error> {
+        let mut request = self.request.clone();
+        let key_of = |set: &str| KeyPath::new(set.split_once('=').map_or(set, |it| it.0).trim());
+        for (key, value) in point {
+            let (path, assignment) = (KeyPath::new(key), format!("{key}={value}"));
+            let first_covered = request.sets.iter().position(|set| path.stands_for(&key_of(set)));
+            let mut above = request.sets.split_off(first_covered.unwrap_or(request.sets.len()));
+            above.retain(|set| key_of(set) != path);
+            request.sets.push(assignment.clone());
+            request.sets.extend(above);
+            request.varied.push(assignment);
         }
         self.loader.load(&request)
     }

@@ -203,3 +203,50 @@ fn the_terminal_leads_with_the_points_that_meet_the_requirements() {
     let printed = sweep("1us");
     assert!(printed.contains("The nearest miss is pfc-only with reads.bytes=10kB."), "{printed}");
 }
+
+/// Returns the value of the first line that sets `key` in the scenario of each row's run.
+fn simulated(test_dir: &TestDir, key: &str) -> Vec<String> {
+    let value = |run: String| {
+        let path = test_dir.path(&format!("out/runs/{run}/scenario.toml"));
+        let scenario = std::fs::read_to_string(path).unwrap();
+        let line = scenario.lines().find_map(|it| it.strip_prefix(&format!("{key} = ")));
+        line.unwrap().trim_matches('"').to_owned()
+    };
+    column(test_dir, "run").into_iter().map(value).collect()
+}
+
+#[test]
+fn a_varied_chip_or_threshold_does_not_replace_the_values_that_are_given_beside_it() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    let sweep = "sweep scenario.toml --scheme dcqcn --out out --threads 2";
+    let chips = "--vary switch.preset=tomahawk-3,tomahawk-4";
+
+    test_dir.call(&format!("{sweep} --vary switch.buffer=8MB,16MB {chips}")).exits(0);
+    assert_eq!(simulated(&test_dir, "buffer"), ["8MB", "8MB", "16MB", "16MB"]);
+    assert_eq!(simulated(&test_dir, "preset"), column(&test_dir, "switch.preset"));
+
+    let fixed = "--set switch.preset=spectrum-2 --set switch.buffer=9MB";
+    test_dir.call(&format!("{sweep} {fixed} {chips}")).exits(0);
+    assert_eq!(simulated(&test_dir, "buffer"), ["9MB", "9MB"]);
+    assert_eq!(simulated(&test_dir, "preset"), column(&test_dir, "switch.preset"));
+
+    let thresholds = "--vary switch.ecn.by_rate.100Gbps.kmin=7kB --vary switch.ecn.kmin=9kB";
+    test_dir.call(&format!("{sweep} {thresholds}")).exits(0);
+    let run = format!("out/runs/{}/scenario.toml", column(&test_dir, "run")[0]);
+    assert!(std::fs::read_to_string(test_dir.path(&run)).unwrap().contains("kmin = \"7kB\""));
+}
+
+#[test]
+fn a_point_that_could_not_have_a_value_that_it_names_is_refused() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    for (flags, lost) in [
+        ("--vary topology.length=3m,30m --vary topology.delay=1us", "topology.length=3m"),
+        ("--vary profile=ideal,none --profile ideal", "profile=ideal"),
+        ("--vary reads.bytes=1kB --vary reads.0.bytes=2kB", "reads.bytes=1kB"),
+        ("--vary switch.buffer=8MB --vary scheme.hpcc.set.switch.buffer=9MB", "switch.buffer=8MB"),
+    ] {
+        let sweep = format!("sweep scenario.toml --out out {flags}");
+        test_dir.call(&sweep).exits(2).complains("would not be simulated").complains(lost);
+    }
+    assert!(!test_dir.path("out").exists());
+}

@@ -8,7 +8,7 @@ pub(super) const LOAD_LISTS: [&str; 6] =
 
 /// A key or a table of a scenario, under its current name.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub(super) struct KeyPath {
+pub(crate) struct KeyPath {
     /// The scheme that it is for, if it is a parameter or is in a scheme's `set` table.
     pub label: Option<String>,
     /// The names on its path, without the label, the number of an item or a port's speed. A
@@ -53,6 +53,18 @@ impl KeyPath {
         (self.is_in(&other.name) || other.is_in(&self.name))
             && other.label.as_ref().is_none_or(|label| self.applies_to(label))
             && self.shares_item(other)
+    }
+
+    /// Returns whether this key replaces `other` without being it, as a preset replaces the size of
+    /// the buffer, and an ECN threshold that of each speed.
+    pub fn stands_for(&self, other: &Self) -> bool {
+        if self.is_in("switch.preset") {
+            return other.is_in("switch") && !other.is_in("switch.preset");
+        }
+        self.is_in("switch.ecn")
+            && self.item.is_none()
+            && other.item.is_some()
+            && self.name == other.name
     }
 
     /// Returns false only if the two keys name different items of a list, or different speeds.

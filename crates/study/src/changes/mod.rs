@@ -31,4 +31,5 @@ pub use change::{Change, Class, Cost};
 pub use classes::KeyClass;
 pub use differences::Difference;
 pub use impossible::{impossible, is_ruled_out};
+pub(crate) use key_path::KeyPath;
 pub use space::{Space, for_label};

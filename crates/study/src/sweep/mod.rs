@@ -60,7 +60,7 @@ impl Sweep {
     pub fn plan(&self, planner: &Planner, cores: usize) -> Result<Plan, Error> {
         let points = self.points()?;
         // Alone first, or every core would parse the same flow files. Any error comes again below.
-        _ = planner.load(None, &points[0]);
+        _ = planner.load_point(&points[0]);
         let checked =
             run_on_cores(&points, cores, &AtomicBool::new(false), |changes, _| {
                 match self.check(planner, changes, points.len()) {
@@ -88,7 +88,7 @@ impl Sweep {
     }
 
     fn check(&self, planner: &Planner, changes: &Overrides, points: usize) -> Result<Point, Error> {
-        let scenario = planner.load(None, changes).map_err(|error| Error::at(changes, error))?;
+        let scenario = planner.load_point(changes).map_err(|error| Error::at(changes, error))?;
         let (labels, seeds) = (scenario.labels(), self.seeds.of(&scenario)?);
         require_few((points * labels.len()).saturating_mul(self.seeds.count as usize))?;
         let jobs = labels.iter().flat_map(|label| planner.jobs(&scenario, label, seeds.clone()));

@@ -1,0 +1,26 @@
+# A sweep named buffers that it had not simulated
+
+## How it showed
+
+A sweep of `switch.buffer` and `switch.preset` named 8 MB as the best, from a run that had 64 MiB.
+
+## Cause
+
+A point's keys became `--set` flags in the order of the axes, and a preset replaces the sizes that were set before it. An ECN threshold replaced that
+of one speed in the same way.
+
+## Fix
+
+`Planner::load_point` puts a key that stands for others below those others, whether they are varied or given by `--set` or by a plan.
+
+The scenario's loader then checks, for every scheme that is run, that each value of the point is still there after all layers have been merged. It
+finds a value by where it was written, so the check needs no list of keys that replace each other. A point that has lost a value is refused.
+
+## Test
+
+`a_varied_chip_or_threshold_does_not_replace_the_values_that_are_given_beside_it` and `a_point_that_could_not_have_a_value_that_it_names_is_refused`,
+in `sweep` of the command's tests. Both failed before the fix.
+
+## Cost
+
+Sweeps whose keys contradict each other, such as a cable's length and its delay, are now refused. The library's `Request` has one more field.
