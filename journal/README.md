@@ -142,3 +142,5 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [Several spread jobs were in effect placed at random](bug-spread-jobs-are-not-spread.md)
 - [Hosts were drawn on top of those that a flow file lists](bug-drawn-hosts-overlap-those-of-a-flow-file.md)
 - [A sweep named buffers that it had not simulated](bug-sweep-names-a-buffer-that-it-did-not-simulate.md)
+- [An import dropped NCCL's variables from a script that also set up the NIC](bug-import-drops-nccl-variables-beside-nic-commands.md)
+- [An import missed settings in ordinary shell](bug-import-misses-settings-in-ordinary-shell.md)

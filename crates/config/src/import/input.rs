@@ -120,9 +120,9 @@ pub(super) enum Kind {
     Dot,
     /// A list of cables or of switches, in CSV.
     List,
-    /// The output of `mlxconfig query`, or `mlxconfig` and `mlnx_qos` commands.
-    Nic,
-    Nccl,
+    /// Any mixture of the output of `mlxconfig query`, `mlxconfig` and `mlnx_qos` commands, and NCCL's
+    /// variables.
+    Host,
 }
 
 /// A file of a known kind.
@@ -161,16 +161,15 @@ pub(super) fn recognise(files: &[InputFile], notes: &mut Notes) -> Result<Vec<So
     for InputFile { path, contents, is_optional } in files {
         let text = String::from_utf8_lossy(contents).trim_start_matches('\u{feff}').to_owned();
         let is_plausible = contents.len() as u64 <= MAX_BYTES && !contents.contains(&0);
-        match kind_of(&text).filter(|_| is_plausible) {
-            Some(kind) => sources.push(Source { path: path.clone(), text, kind }),
-            None if lines_of(&text).any(|(_, line)| line.starts_with("nv set ")) => {
-                nvue.push(path.display());
-            }
-            None if *is_optional => skipped.push(path.display()),
-            None => {
-                let problem = "this is no kind of configuration that can be imported";
-                return Err(Error::at(path, Some(1), problem.to_owned(), KINDS));
-            }
+        let has_nvue = lines_of(&text).any(|(_, line)| line.starts_with("nv set "));
+        nvue.extend(has_nvue.then(|| path.display()));
+        if let Some(kind) = kind_of(&text).filter(|_| is_plausible) {
+            sources.push(Source { path: path.clone(), text, kind });
+        } else if !has_nvue && *is_optional {
+            skipped.push(path.display());
+        } else if !has_nvue {
+            let problem = "this is no kind of configuration that can be imported";
+            return Err(Error::at(path, Some(1), problem.to_owned(), KINDS));
         }
     }
     if sources.is_empty() {
@@ -202,8 +201,8 @@ fn kind_of(text: &str) -> Option<Kind> {
         (Kind::Dot, dot::recognises),
         (Kind::List, lists::recognises),
         (Kind::Lookup, sonic::recognises_lookup),
-        (Kind::Nic, nic::recognises),
-        (Kind::Nccl, nccl::recognises),
+        (Kind::Host, nic::recognises),
+        (Kind::Host, nccl::recognises),
     ];
     tests.into_iter().find(|(_, recognises)| recognises(text)).map(|(kind, _)| kind)
 }

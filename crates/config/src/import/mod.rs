@@ -1,7 +1,7 @@
 //! Makes a scenario from the configuration of a real fabric.
 //!
 //! 1. `input` tells what each file is by its contents, and the readers parse it: `sonic`, `dot`, `lists`,
-//!    `nic` and `nccl`.
+//!    `nic` and `nccl`. The last two both read every script, through `shell`.
 //! 2. `cabling` merges what the files say about cables, `devices` decides what each device is, and
 //!    `links` gives each cable its rate and length.
 //! 3. The model has one set of settings for all switches and one for all NICs, so each setting takes the
@@ -21,6 +21,7 @@ mod lists;
 mod nccl;
 mod nic;
 mod notes;
+mod shell;
 mod sonic;
 mod tally;
 mod topology;
@@ -69,8 +70,8 @@ pub fn import(files: &[InputFile], path: &Path) -> Result<Import, Error> {
     let mut cabling = Cabling::merge(plans, &switches, notes)?;
     let devices = Devices::of(&mut cabling, &switches, notes)?;
     let mut links = links::of(&cabling, &devices, &switches, notes)?;
-    let nics = nic::Nics::read(of_kind(Kind::Nic), notes)?;
-    let variables = nccl::Variables::read(of_kind(Kind::Nccl), notes);
+    let nics = nic::Nics::read(of_kind(Kind::Host), notes)?;
+    let variables = nccl::Variables::read(of_kind(Kind::Host), notes);
 
     let mut draft = Draft::default();
     let ports = links::configured_ports(&links);

@@ -6,8 +6,9 @@ use fabric_model::ids::Priority;
 use fabric_model::units::{Bytes, Duration};
 
 use super::draft::Draft;
-use super::input::{Error, Source, lines_of};
+use super::input::{Error, Source};
 use super::notes::{Notes, first_of};
+use super::shell::{self, Word, unquoted};
 
 /// The variables, after `NCCL_`, whose settings have their names in lower case.
 const COUNTS: [&str; 4] =
@@ -15,19 +16,68 @@ const COUNTS: [&str; 4] =
 const SIZES: [&str; 4] = ["BUFFSIZE", "LL_BUFFSIZE", "LL128_BUFFSIZE", "P2P_NET_CHUNKSIZE"];
 const FLAGS: [&str; 2] = ["IB_SPLIT_DATA_ON_QPS", "PXN_DISABLE"];
 
+/// Each variable's value is sought in the rest of its word, so a hostile word could take very long.
+const MAX_IN_A_WORD: usize = 1000;
+
 /// Each variable, without `NCCL_`, with its value and the place where that is given.
 pub(super) struct Variables<'a>(BTreeMap<&'a str, (&'a str, &'a Source, usize)>);
 
-/// Iterates over the variables that a `line` of a script sets.
-fn assignments(line: &str) -> impl Iterator<Item = (&str, &str)> {
-    line.split_whitespace().take_while(|word| !word.starts_with('#')).filter_map(|word| {
-        let (name, value) = word.strip_prefix("NCCL_")?.split_once('=')?;
-        Some((name, value.trim_matches(['"', '\'', ';'])))
+fn is_of_name(character: char) -> bool {
+    character.is_ascii_alphanumeric() || character == '_'
+}
+
+/// Iterates over the variables that a `word` of a script names, other than to expand or quote them. Each comes
+/// with its value, if the word gives it one. A word may list several, as Slurm's `--export` does.
+fn mentions(word: &str) -> impl Iterator<Item = (&str, Option<&str>)> {
+    word.match_indices("NCCL_").take(MAX_IN_A_WORD).filter_map(|(start, prefix)| {
+        let (before, rest) = (&word[..start], &word[start + prefix.len()..]);
+        let is_expanded = ["$", "${", "`"].iter().any(|it| before.ends_with(it));
+        let is_in_a_name = before.ends_with(is_of_name) && !matches!(before, "-e" | "-x");
+        let (name, after) = rest.split_at(rest.find(|it| !is_of_name(it)).unwrap_or(rest.len()));
+        let value = after.strip_prefix('=').map(|values| {
+            // A value may have commas of its own, as a list of devices does.
+            let starts_another = |&(at, _): &(usize, _)| {
+                values[at + 1..].trim_start_matches(is_of_name).starts_with('=')
+            };
+            let end =
+                values.match_indices(',').find(starts_another).map_or(values.len(), |it| it.0);
+            unquoted(&values[..end])
+        });
+        (!is_expanded && !is_in_a_name && !name.is_empty()).then_some((name, value))
     })
 }
 
 pub(super) fn recognises(text: &str) -> bool {
-    lines_of(text).any(|(_, line)| assignments(line).next().is_some())
+    let mut words = shell::commands(text).into_iter().flatten();
+    words.any(|word| mentions(word.text).any(|(_, value)| value.is_some()))
+}
+
+/// Returns the variables that `source` leaves set, and notes any that it names in some other way.
+fn variables_of<'a>(source: &'a Source, notes: &mut Notes) -> Variables<'a> {
+    let (mut set, mut unread) = (BTreeMap::new(), BTreeMap::new());
+    for command in shell::commands(&source.text) {
+        let unsets = shell::arguments(&command, &["unset"]).is_some();
+        for Word { text, line } in command {
+            for (name, value) in mentions(text) {
+                match value {
+                    Some(value) => _ = set.insert(name, (value, source, line)),
+                    None if unsets => _ = set.remove(name),
+                    None => _ = unread.entry(name).or_insert(line),
+                }
+            }
+        }
+    }
+    unread.retain(|name, _| !set.contains_key(name));
+    if !unread.is_empty() {
+        let path = source.path.display();
+        let places =
+            unread.iter().map(|(name, line)| format!("{path}:{line} names NCCL_{name:.40}"));
+        let places = first_of(12, places);
+        notes.check(format!(
+            "Only `NAME=value` is read as setting a variable, but {places} in another way."
+        ));
+    }
+    Variables(set)
 }
 
 impl<'a> Variables<'a> {
@@ -38,11 +88,7 @@ impl<'a> Variables<'a> {
         sources.sort_by_key(|source| source.path.as_os_str().len());
         let mut all = BTreeMap::new();
         for source in sources {
-            let mut own = BTreeMap::new();
-            for (number, line) in lines_of(&source.text) {
-                own.extend(assignments(line).map(|(name, value)| (name, (value, source, number))));
-            }
-            for (name, found) in own {
+            for (name, found) in variables_of(source, notes).0 {
                 let &mut (used, first, _) = all.entry(name).or_insert(found);
                 if used != found.0 {
                     let (first, other) = (first.path.display(), source.path.display());

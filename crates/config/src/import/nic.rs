@@ -11,6 +11,7 @@ use itertools::Itertools;
 use super::draft::Draft;
 use super::input::{Error, Source, lines_of};
 use super::notes::{Notes, counted, first_of};
+use super::shell::{self, Word, unquoted};
 use super::tally::Tally;
 use crate::{classes, nvidia};
 
@@ -71,17 +72,46 @@ fn queried(line: &str) -> Option<(&str, &str)> {
     }
 }
 
-fn has_command(line: &str, command: &str) -> bool {
-    line.split_whitespace().take(3).any(|word| word.rsplit('/').next() == Some(command))
+/// Returns the arguments of a `command` that calls one of these `programs`. Prose that only names one has
+/// neither an option nor `set` after it.
+fn arguments<'c, 'a>(command: &'c [Word<'a>], programs: &[&str]) -> Option<&'c [Word<'a>]> {
+    let is_call = |first: &Word| first.text.starts_with('-') || ["set", "s"].contains(&first.text);
+    shell::arguments(command, programs).filter(|words| words.first().is_some_and(is_call))
+}
+
+/// Returns the settings that a `command` gives the firmware, with their values.
+fn firmware_settings<'a>(command: &[Word<'a>]) -> Option<Vec<(&'a str, Word<'a>)>> {
+    let setting = |word: &Word<'a>| {
+        let (name, value) = word.text.split_once('=').filter(|(name, _)| is_name(name))?;
+        Some((name, Word { text: unquoted(value), ..*word }))
+    };
+    Some(arguments(command, &["mlxconfig", "mstconfig"])?.iter().filter_map(setting).collect())
+}
+
+/// Returns the options of an `mlnx_qos` command, or the MTU that an `ip` command sets.
+fn port_options<'a>(command: &[Word<'a>]) -> Option<Vec<(&'a str, Word<'a>)>> {
+    let pairs = |words: &[Word<'a>], is_option: fn(&str) -> bool| {
+        let parts = words.iter().flat_map(|&word| {
+            word.text.split('=').map(move |part| Word { text: unquoted(part), ..word })
+        });
+        let pairs = parts.filter(|it| !it.text.is_empty()).tuple_windows();
+        Vec::from_iter(
+            pairs.map(|(option, value)| (option.text, value)).filter(|it| is_option(it.0)),
+        )
+    };
+    if let Some(words) = arguments(command, &["mlnx_qos"]) {
+        return Some(pairs(words, |word| word.starts_with('-')));
+    }
+    let mtu = pairs(shell::arguments(command, &["ip"])?, |word| word == "mtu");
+    (!mtu.is_empty()).then_some(mtu)
 }
 
 pub(super) fn recognises(text: &str) -> bool {
-    lines_of(text).any(|(_, line)| {
-        let is_of_roce = |(name, _): (&str, _)| ROCE_PREFIXES.iter().any(|it| name.starts_with(it));
-        let is_command =
-            ["mlxconfig", "mstconfig", "mlnx_qos"].iter().any(|it| has_command(line, it));
-        is_command || line.starts_with("Configurations:") || queried(line).is_some_and(is_of_roce)
-    })
+    let is_of_roce = |(name, _): (&str, &str)| ROCE_PREFIXES.iter().any(|it| name.starts_with(it));
+    let is_queried =
+        |line: &str| line.starts_with("Configurations:") || queried(line).is_some_and(is_of_roce);
+    let is_command = |it: &Vec<Word>| firmware_settings(it).is_some() || port_options(it).is_some();
+    lines_of(text).any(|(_, line)| is_queried(line)) || shell::commands(text).iter().any(is_command)
 }
 
 impl<'a> Nics<'a> {
@@ -92,30 +122,19 @@ impl<'a> Nics<'a> {
         let mut nics = Self::default();
         let mut options = BTreeMap::<&str, Vec<Reading>>::new();
         for source in sources {
-            let mut is_setting = false;
-            for (line, text) in lines_of(&source.text) {
-                let reading = |text| Reading { text, source, line };
-                is_setting |= has_command(text, "mlxconfig") || has_command(text, "mstconfig");
-                let assigned = text.split_whitespace().filter_map(|word| word.split_once('='));
-                let assigned = assigned.filter(|(name, _)| is_setting && is_name(name));
-                for (name, value) in Vec::from_iter(assigned).into_iter().chain(queried(text)) {
-                    let port_less = name.rsplit_once("_P").filter(|it| it.1.parse::<u8>().is_ok());
-                    nics.firmware
-                        .entry(port_less.map_or(name, |it| it.0))
-                        .or_default()
-                        .push(reading(value));
-                }
-                is_setting &= text.ends_with('\\');
-                if has_command(text, "mlnx_qos") || has_command(text, "ip") {
-                    let words = text
-                        .split(|it: char| it.is_whitespace() || it == '=')
-                        .filter(|it| !it.is_empty());
-                    for (option, value) in words.tuple_windows() {
-                        if option.starts_with('-') || option == "mtu" {
-                            options.entry(option).or_default().push(reading(value));
-                        }
-                    }
-                }
+            let reading = |Word { text, line }| Reading { text, source, line };
+            let commands = shell::commands(&source.text);
+            let assigned = commands.iter().filter_map(|it| firmware_settings(it)).flatten();
+            let listed = lines_of(&source.text).filter_map(|(line, text)| {
+                queried(text).map(|(name, text)| (name, Word { text, line }))
+            });
+            for (name, value) in assigned.chain(listed) {
+                let port_less = name.rsplit_once("_P").filter(|it| it.1.parse::<u8>().is_ok());
+                let name = port_less.map_or(name, |it| it.0);
+                nics.firmware.entry(name).or_default().push(reading(value));
+            }
+            for (option, value) in commands.iter().filter_map(|it| port_options(it)).flatten() {
+                options.entry(option).or_default().push(reading(value));
             }
         }
         nics.read_options(options, notes)?;

@@ -246,3 +246,60 @@ fn a_mistake_is_refused_with_its_file_its_line_and_the_reason() {
         assert!(error.starts_with(expected), "{error}");
     }
 }
+
+/// Returns the scenario that the example's graph and these scripts give, without its comments.
+fn settings_from(scripts: &[(&str, &str)]) -> String {
+    let import = try_import(&[&[("a", GRAPH)], scripts].concat()).unwrap();
+    import.toml.lines().filter(|line| !line.starts_with('#')).join("\n")
+}
+
+#[test]
+fn one_script_may_set_up_both_the_nic_and_nccl() {
+    let variables = "export NCCL_IB_TC=138\nexport NCCL_IB_QPS_PER_CONNECTION=4\n";
+    for nic in ["mlnx_qos -i eth2 --pfc 0,0,0,1,1,0,0,0\n", "ip link set eth2 mtu 1500\n", QUERY] {
+        let together = settings_from(&[("host.sh", &format!("{nic}{variables}"))]);
+        assert!(together.contains("ib_qps_per_connection = 4"), "{together}");
+        assert_ne!(together, settings_from(&[("job.sh", variables)]));
+        assert_eq!(together, settings_from(&[("nic.sh", nic), ("job.sh", variables)]));
+    }
+    let both = Imported::rack_with("all.sh", &format!("nv set qos roce\n{variables}"));
+    both.notes(NoteKind::LeftOut, "NVUE commands cannot be imported: all.sh");
+}
+
+#[test]
+fn a_script_is_read_as_a_shell_reads_it() {
+    let spellings: [&[&str]; 3] = [
+        &[
+            "mlnx_qos -i eth2 --pfc 0,0,0,0,1,0,0,0",
+            "mlnx_qos -i eth2 \\\n  --pfc 0,0,0,0,1,0,0,0",
+            "for i in 2 3; do sudo mlnx_qos -i eth$i --pfc='0,0,0,0,1,0,0,0'; done",
+            "ssh -l root gpu01 \"mlnx_qos -i eth2 -f 0,0,0,0,1,0,0,0\" && tail -f log # -f 1",
+        ],
+        &[
+            "mlxconfig -d mlx5_0 set RPG_AI_RATE_P1=50",
+            "mlxconfig -d mlx5_0 set \"RPG_AI_RATE_P1=50\"",
+            "for d in mlx5_0 mlx5_1; do mlxconfig -d $d set RPG_AI_RATE_P1='50';done",
+        ],
+        &[
+            "NCCL_IB_QPS_PER_CONNECTION=4\nNCCL_ALGO=Tree",
+            "srun --export=ALL,NCCL_IB_QPS_PER_CONNECTION=4,OTHER=1,NCCL_ALGO=Tree job",
+            "docker run -e \"NCCL_IB_QPS_PER_CONNECTION=4\" --env=NCCL_ALGO=Tree image",
+            "export NCCL_IB_QPS_PER_CONNECTION=4 NCCL_IB_TC=1;NCCL_ALGO=Tree\nunset NCCL_IB_TC",
+        ],
+    ];
+    for scripts in spellings {
+        let plain = settings_from(&[("s.sh", scripts[0])]);
+        assert_ne!(plain, settings_from(&[]));
+        for script in scripts {
+            assert_eq!(settings_from(&[("s.sh", script)]), plain, "{script}");
+        }
+    }
+}
+
+#[test]
+fn a_variable_that_is_named_but_cannot_be_read_is_reported_with_its_line() {
+    let script = "export NCCL_DEBUG=INFO\necho $NCCL_ALGO\nos.environ['NCCL_IB_TC'] = '138'\n";
+    let rack = Imported::rack_with("job.sh", script);
+    rack.notes(NoteKind::Check, "job.sh:3 names NCCL_IB_TC");
+    assert!(!rack.import.toml.contains("NCCL_ALGO"), "{}", rack.import.toml);
+}

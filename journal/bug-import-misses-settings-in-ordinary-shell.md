@@ -1,0 +1,24 @@
+# An import missed settings in ordinary shell
+
+## How it showed
+
+PFC that a continued line turned off was simulated as on. Settings in loops, in quotes, and in the options of `srun` and `docker` were lost too, and
+the notes said that the files did not have them.
+
+## Cause
+
+Each reader split lines in its own way. A command had to be among a line's first three words, and a variable had to begin a word.
+
+## Fix
+
+Both readers take their words from `import/shell.rs`, which joins continued lines, divides lists of commands and removes quotes. A variable of NCCL is
+found anywhere in a word, and `unset` removes it. One that is named in any other way gets a note with its file and line.
+
+## Test
+
+`a_script_is_read_as_a_shell_reads_it` and `a_variable_that_is_named_but_cannot_be_read_is_reported_with_its_line`, in `import` of the tests of
+`config`. Both failed before the fix.
+
+## Cost
+
+None. Nothing is expanded, so a number that is given as `$N` is refused as before.
