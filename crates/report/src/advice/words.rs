@@ -181,7 +181,7 @@ impl StressTest {
     /// A heading for its results.
     pub fn title(&self) -> String {
         match self.kind {
-            Stress::FailedLink => "With a failed link".to_owned(),
+            Stress::FailedLink => "With a link that is down from the start".to_owned(),
             Stress::MoreLoad | Stress::AsExported => format!("With {}", self.condition),
         }
     }

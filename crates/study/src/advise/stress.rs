@@ -86,9 +86,9 @@ fn failed_link(trials: &Trials, id: TrialId, seeds: &[u64]) -> Result<Plan, Erro
         }
         [(_, Cable { ends, .. })] => {
             let [a, b] = ends.map(|node| fabric.topology.name(node));
-            format!("its busiest link between switches down ({a} to {b})")
+            format!("its busiest link between switches down from the start ({a} to {b})")
         }
-        _ => "its busiest link between switches down".to_owned(),
+        _ => "its busiest link between switches down from the start".to_owned(),
     };
     let job = |&(seed, Cable { ends: [a, b], number }): &(u64, Cable)| {
         edited(trials.job(id, seed), |scenario| {
