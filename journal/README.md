@@ -144,3 +144,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A sweep named buffers that it had not simulated](bug-sweep-names-a-buffer-that-it-did-not-simulate.md)
 - [An import dropped NCCL's variables from a script that also set up the NIC](bug-import-drops-nccl-variables-beside-nic-commands.md)
 - [An import missed settings in ordinary shell](bug-import-misses-settings-in-ordinary-shell.md)
+- [The Kestrel study said that its advice survives a failed uplink](bug-kestrel-study-says-a-failed-uplink-passes.md)

@@ -220,6 +220,10 @@ def _assumptions(results):
         idle = [it.title for it, standing in tried if [one["worst"] for one in standing["requirements"]] == as_assumed]
         if idle:
             yield f"These left every figure exactly as it was, so this load hardly tests them: {'; '.join(idle)}."
+        if results["cut"]:
+            yield f"The uplink that fails is the worst of those tried while they carried a read on seed 1: `{results['cut']}`."
+        else:
+            yield "No uplink that was cut in the middle of the run lost a packet, so that failure was not tested."
     for assumption, standing in tried:
         if assumption.scenario != study.KESTREL:
             asked = listed([figures.asked(it["requirement"]) for it in standing["requirements"]])

@@ -1,6 +1,7 @@
 """Calls `fabric-bench`, and returns its JSON. Each call has a folder, in which it finds its finished runs again."""
 
 import concurrent.futures
+import csv
 import dataclasses
 import hashlib
 import json
@@ -36,9 +37,9 @@ class Program:
     def schemes(self):
         return json.loads(self._output("schemes", "--json"))
 
-    def run(self, name, scenario, schemes, sets):
+    def run(self, name, scenario, schemes, sets, seeds=None):
         """Returns what `run --json` prints. Unlike a sweep's verdict, it also follows every incast."""
-        words = [*_inputs(scenario, schemes, sets), "--seed", 1, "--seeds", self.seeds]
+        words = [*_inputs(scenario, schemes, sets), "--seed", 1, "--seeds", seeds or self.seeds]
         # A folder of `run` belongs to one command, so other inputs or another build need another folder.
         inputs = [self._output("--version"), scenario.read_text(encoding="utf-8"), *map(str, words)]
         folder = self._folder(name) / hashlib.sha256("\n".join(inputs).encode()).hexdigest()[:12]
@@ -68,6 +69,10 @@ class Program:
         # How the runs divide into new and reused ones depends on interruptions, and the page must not.
         advice["runs"] += advice.pop("reused_runs")
         return advice
+
+    def rows(self, folder, table):
+        """Iterates over the rows of one table of a run."""
+        return csv.DictReader(self._output("export", folder, table).splitlines())
 
     def advised(self, name):
         """Returns the path of the best scenario that the search of this name found."""

@@ -5,7 +5,7 @@ import functools
 import pathlib
 import tomllib
 
-from . import standings
+from . import cuts, standings
 
 SCENARIOS = pathlib.Path(__file__).resolve().parents[2] / "scenarios"
 KESTREL = SCENARIOS / "kestrel.toml"
@@ -85,9 +85,9 @@ class Assumption:
     scenario: pathlib.Path = KESTREL
 
 
-def _link_down(keys):
-    return f'faults=[{{ kind = "link_down", a = "leaf-0", b = "spine-0", {keys} }}]'
-
+_NO_SPINE = 'faults=[{ kind = "link_down", a = "leaf-0", b = "spine-0", at = "0ms" }]'
+# Its fault depends on where and when the answer's traffic flows.
+CUT = Assumption("an uplink that fails in the middle of the run", [])
 
 ASSUMPTIONS = [
     Assumption("the watchdog of real switches", ["watchdog.action=drop", "watchdog.detection_time=200ms"], True),
@@ -104,8 +104,8 @@ ASSUMPTIONS = [
     Assumption("a Tomahawk 4", ["switch.preset=tomahawk-4"]),
     Assumption("the oversubscribed fabric of `kestrel-lean`", [], True, LEAN),
     Assumption("a quarter of the ranks out of place", ["training.placement=scheduler", "training.fragmentation=0.25"]),
-    Assumption("a leaf without one of its spines", [_link_down('at = "0ms"'), "routing.reconvergence=0ms"]),
-    Assumption("an uplink that fails in the middle of the run", [_link_down('link = 1, at = "1ms"')]),
+    Assumption("a leaf without one of its spines", [_NO_SPINE, "routing.reconvergence=0ms"]),
+    CUT,
     Assumption("20% more load", ["load_scale=1.2"]),
 ]
 
@@ -133,7 +133,8 @@ def run(program, base):
         comparisons["hpcc with both"] = (KESTREL, ["hpcc"], base[KESTREL] + sets_of(searches["hpcc"]) + shared)
     if searches[answer]["standing"]:
         on_sale = [it["name"] for it in schemes if it["hardware"]["availability"] != "not_on_sale"]
-        comparisons |= _of_answer(program.advised(answer), base, searches[answer], on_sale)
+        results["cut"] = cuts.find(program, program.advised(answer), searches[answer]["standing"]["scheme"])
+        comparisons |= _of_answer(program.advised(answer), base, searches[answer], on_sale, results["cut"])
         results["not_exported"] = program.export(program.advised(answer))
         results["advised"] = program.advised(answer).read_text(encoding="utf-8")
     results["verdicts"] |= _compare(program, comparisons)
@@ -214,7 +215,7 @@ def _search(program, name, sets):
     return advice | {"given": search.given, "standing": standing}
 
 
-def _of_answer(advised, base, search, on_sale):
+def _of_answer(advised, base, search, on_sale, cut):
     """Lists runs of the answer's settings with the other schemes that are on sale, and under other assumptions."""
     scheme, changes = search["standing"]["scheme"], sets_of(search)
     comparisons = {}
@@ -222,9 +223,9 @@ def _of_answer(advised, base, search, on_sale):
         others = [it for it in on_sale if it != scheme]
         comparisons["others with the answer"] = (KESTREL, others, base[KESTREL] + changes)
     for it in ASSUMPTIONS:
-        if it.sets and set(it.sets) <= set(changes):
+        if (it.sets and set(it.sets) <= set(changes)) or (it is CUT and not cut):
             continue
-        inputs = (advised, [scheme], it.sets)
+        inputs = (advised, [scheme], [cut] if it is CUT else it.sets)
         if it.scenario != KESTREL:
             inputs = (it.scenario, [scheme], base[it.scenario] + changes + it.sets)
         comparisons[f"answer with {it.title}"] = inputs
