@@ -50,13 +50,23 @@ pub(crate) fn server_file(dir: &Path, index: usize) -> PathBuf {
 }
 
 impl Setup {
-    /// Writes `cluster.toml` and a `server-<n>.toml` for each server.
+    /// Writes `cluster.toml` and a `server-<n>.toml` for each server. It overwrites no file.
     pub fn write(&self, dir: &Path) -> Result<()> {
         if cluster_file(dir).exists() {
             return Err(Kind::Invalid.because(format!("{} has a cluster already", dir.display())));
         }
         let servers = self.server_files()?;
+        let mut paths = servers.iter().map(|file| server_file(dir, file.index()));
+        if let Some(path) = paths.find(|path| path.symlink_metadata().is_ok()) {
+            return Err(Kind::Invalid.because(format!(
+                "{} is there already, and may be all that can start another cluster's server. Put \
+                 that cluster's cluster.toml back, or use another folder",
+                path.display()
+            )));
+        }
+        fabric_durable::create_dir_all(fabric_durable::folder_of(dir)).at(dir)?;
         std::fs::DirBuilder::new().recursive(true).mode(0o700).create(dir).at(dir)?;
+        fabric_durable::sync_name(dir).at(dir)?;
         servers.iter().try_for_each(|file| write_toml(&server_file(dir, file.index()), file))?;
         write_toml(&cluster_file(dir), &servers[0].cluster)
     }
@@ -138,7 +148,8 @@ impl KeyPair {
 fn write_toml(path: &Path, file: &impl Serialize) -> Result<()> {
     let text = toml::to_string(file).expect("the settings are plain");
     let text = format!("# Holds secrets. See docs/cluster.md.\n{text}");
-    fabric_durable::write_private(path, text.as_bytes()).at(path)
+    let file = fabric_durable::AtomicFile::private(path).at(path)?;
+    file.with(text.as_bytes()).and_then(|file| file.commit_new()).at(path)
 }
 
 /// An authority's certificate, and one for each host. The authority's key is thrown away, so nobody
