@@ -12,7 +12,7 @@ use fabric_study::{InputFile, Job, MeasuredRun, PreparedRun, Recovery};
 use super::checkpoints::ServerCheckpoints;
 use super::task::{BUNDLE, Report, TASK, Task};
 use crate::api::{JobSpec, Role};
-use crate::error::{At, Result};
+use crate::error::{At, Kind, Result};
 use crate::gang::Gang;
 use crate::process::local;
 use crate::{Cause, RunResult, bundle};
@@ -100,13 +100,24 @@ impl Task {
         MeasuredRun::of(&run).map(|measured| (run, measured))
     }
 
+    /// Reads the job's inputs into memory, and checks that what it has read is the run that was asked
+    /// for. A damaged input is removed, so that the next attempt on this worker fetches it again.
     fn load(&self) -> Result<Job> {
         let JobSpec { label, seed, scenario, inputs, .. } = self.job.clone();
         let files = inputs.into_iter().map(|(name, hash)| {
             let path = self.inputs.join(hash.to_string());
-            Ok((name, InputFile::new(fs::read(&path).at(&path)?.into())))
+            let file = InputFile::new(fs::read(&path).at(&path)?.into());
+            if hash != file.hash().into() {
+                _ = fs::remove_file(&path);
+                return Err(Kind::Local.because(format!("the worker's copy of {name} is damaged")));
+            }
+            Ok((name, file))
         });
-        Ok(Job { label, seed, scenario, files: files.collect::<Result<_>>()? })
+        let job = Job { label, seed, scenario, files: files.collect::<Result<_>>()? };
+        if self.attempt.run != job.key().into() {
+            return Err(Kind::Local.because("the worker's copy of the job is damaged"));
+        }
+        Ok(job)
     }
 }
 
