@@ -207,7 +207,7 @@ impl Folder {
             return Ok(false);
         }
         if name.starts_with(WORKER) {
-            _ = fs::remove_dir_all(self.0.join(name));
+            crate::worker::remove_scratch_folders(&self.0.join(name));
         }
         let log = open_options.open(&log).at(&log)?;
         let mut start = || {

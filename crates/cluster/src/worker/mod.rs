@@ -10,7 +10,7 @@ mod task;
 use std::collections::BTreeMap;
 use std::fs::{DirBuilder, Permissions};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -36,6 +36,7 @@ const MIN_ROOM_BYTES: u64 = 16 << 20;
 const CHECK_DISK_EVERY: Duration = Duration::from_millis(500);
 /// It holds the whole team's inputs, usually in a folder that all users share.
 const SCRATCH_MODE: u32 = 0o700;
+const SCRATCH_PREFIX: &str = "fabric-worker-";
 
 /// How to run a worker.
 pub struct Options {
@@ -75,7 +76,7 @@ pub fn work(options: Options) -> Result<()> {
     let Options { cluster, name, machine, threads, scratch } = options;
     std::fs::create_dir_all(&scratch).at(&scratch)?;
     let mut private = tempfile::Builder::new();
-    private.prefix("fabric-worker-").permissions(Permissions::from_mode(SCRATCH_MODE));
+    private.prefix(SCRATCH_PREFIX).permissions(Permissions::from_mode(SCRATCH_MODE));
     let scratch = private.tempdir_in(&scratch).at(&scratch)?;
     let pid = std::process::id();
     let worker = Arc::new(Worker {
@@ -108,6 +109,15 @@ pub fn work(options: Options) -> Result<()> {
         }
         Ok(())
     })
+}
+
+/// Removes what workers that were killed have left in `dir`, and nothing else. None may be using it.
+pub(crate) fn remove_scratch_folders(dir: &Path) {
+    for entry in std::fs::read_dir(dir).into_iter().flatten().flatten() {
+        if entry.file_name().to_string_lossy().starts_with(SCRATCH_PREFIX) {
+            _ = std::fs::remove_dir_all(entry.path());
+        }
+    }
 }
 
 impl Worker {
