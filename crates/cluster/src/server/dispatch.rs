@@ -185,11 +185,12 @@ impl Mirror {
     }
 
     /// A broken machine is always free, and would use up a sound run's tries in an instant. So a run
-    /// goes back to a machine on which it crashed only when there is no other.
+    /// goes back to a machine on which it crashed only when no other takes runs.
     fn is_eligible(&self, run: Hash, worker: &WorkerStatus) -> bool {
         let crashes = || self.queue.crashed_on(run).iter().filter_map(|id| self.workers.get(id));
         let is_suspect = |it: &WorkerStatus| crashes().any(|crash| crash.machine == it.machine);
-        !is_suspect(worker) || self.workers.values().all(is_suspect)
+        let mut taking_runs = self.workers.values().filter(|it| it.trouble.is_none());
+        !is_suspect(worker) || taking_runs.all(is_suspect)
     }
 
     /// Of the runs on other machines with the fewest attempts, the one with the longest to go.
