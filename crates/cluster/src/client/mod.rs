@@ -54,6 +54,8 @@ impl Client {
     }
 
     /// Does `steps` on one server after another, until one carries them through or refuses for good.
+    /// One server may be of another build while it is being upgraded, so only a majority's refusal
+    /// of this build is final.
     pub(crate) async fn on_any_server<T, F: Future<Output = Result<T>>>(
         &self,
         steps: impl Fn(ServerClient) -> F,
@@ -66,11 +68,17 @@ impl Client {
                 .map(|index| index % self.server_clients.len())
             {
                 match steps(self.server_clients[index].clone()).await {
-                    Err(error) if error.kind.is_transient() => errors.push(error),
+                    Err(error) if error.kind.is_transient() || error.kind == Kind::OtherBuild => {
+                        errors.push(error)
+                    }
                     answer => return answer,
                 }
                 let next = (index + 1) % self.server_clients.len();
                 _ = self.current.compare_exchange(index, next, Relaxed, Relaxed);
+            }
+            let mut refusals = errors.iter().filter(|error| error.kind == Kind::OtherBuild);
+            if let Some(refusal) = refusals.nth(self.server_clients.len() / 2) {
+                return Err(refusal.clone());
             }
             let last_error = combine_errors(&errors);
             if started.elapsed() >= self.retry_timeout {
