@@ -1,7 +1,8 @@
 //! A team's cluster. See `docs/cluster.md`.
 //!
 //! A [`server`] has an etcd member, a store of files named by their checksums, and the [`api`]. All
-//! that must be agreed on is in etcd, as the ledger. etcd provides consensus and the leases that
+//! that must be agreed on is in etcd, as the ledger, and the stores put back whatever results and
+//! deletions it forgets. etcd provides consensus and the leases that
 //! detect failures. This crate manages etcd's membership, and decides whether a restarted member
 //! may vote with its own log. A [`worker`] pulls runs and keeps nothing. A [`Client`] asks
 //! whichever server answers, and [`Remote`] makes it a [`fabric_study::Runner`].
@@ -11,7 +12,7 @@
 //! | [`setup`], [`local`], [`slurm`] | making a cluster's files, and starting its processes |
 //! | `record` | the rules of a run's life, without I/O |
 //! | `ledger`, over `etcd` | runs, sweeps and leases, changed in transactions |
-//! | `store`, `bundle` | a server's files, and a run folder packed as one |
+//! | `store`, `bundle` | a server's files and its record of what was saved, and a run folder packed as one |
 //! | [`listener`], `server_client` | the two ends of a request: TLS, the token and deadlines |
 //! | `gang` | the workers that share one split run |
 

@@ -13,7 +13,7 @@ use crate::config::http;
 use crate::error::{Error, Kind, Result};
 use crate::store::Store;
 use crate::transfer::{chunks_of, receive};
-use crate::{ClusterFile, Hash};
+use crate::{ClusterFile, Hash, RunResult};
 
 const PROBE_EVERY: Duration = Duration::from_secs(2);
 const PROBE_DEADLINE: Duration = Duration::from_secs(3);
@@ -38,8 +38,13 @@ impl ServerClient {
     }
 
     pub async fn call<C: Call>(&self, call: &C) -> Result<C::Reply> {
+        self.with_health_checks(self.call_although_unhealthy(call)).await
+    }
+
+    /// For a call that a server answers without a quorum too. Only its deadline ends the wait.
+    pub async fn call_although_unhealthy<C: Call>(&self, call: &C) -> Result<C::Reply> {
         let request = self.request(Method::POST, C::PATH, C::DEADLINE).json(call);
-        self.with_health_checks(async { Ok(send(request).await?.json().await?) }).await
+        Ok(send(request).await?.json().await?)
     }
 
     pub async fn upload(&self, hash: Hash, body: reqwest::Body) -> Result<()> {
@@ -48,8 +53,17 @@ impl ServerClient {
         self.with_health_checks(send(request)).await.map(drop)
     }
 
-    pub async fn upload_file(&self, hash: Hash, path: &Path) -> Result<()> {
-        self.upload(hash, reqwest::Body::wrap_stream(chunks_of(path).await?)).await
+    /// Uploads a result's bundle, and the figures that [`RunResult::for_ledger`] has set apart.
+    pub async fn upload_result(
+        &self,
+        result: &RunResult,
+        bundle: &Path,
+        figures: Option<&[u8]>,
+    ) -> Result<()> {
+        if let Some((hash, figures)) = result.figures.zip(figures) {
+            self.upload(hash, figures.to_vec().into()).await?;
+        }
+        self.upload(result.bundle, reqwest::Body::wrap_stream(chunks_of(bundle).await?)).await
     }
 
     /// Writes a file to `path`, and checks it.

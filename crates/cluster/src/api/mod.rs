@@ -6,11 +6,13 @@ mod splits;
 mod users;
 mod workers;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::store::{RecordName, StoredRecord};
 pub(crate) use peers::*;
 pub use splits::*;
 pub use users::*;
@@ -72,7 +74,7 @@ calls! {
     "runs/read" ReadRuns => Vec<Option<crate::RunRecord>>, SHORT_DEADLINE;
     "runs/verify" VerifyRun => crate::RunRecord, LONG_DEADLINE;
     "runs/save" SaveRun => crate::RunRecord, LONG_DEADLINE;
-    "runs/delete" DeleteRuns => usize, SHORT_DEADLINE;
+    "runs/delete" DeleteRuns => usize, LONG_DEADLINE;
     "workers/join" Join => crate::WorkerId, SHORT_DEADLINE;
     // Two servers can fail to answer, and the third still be in time for the lease.
     "workers/heartbeat" Heartbeat => Vec<crate::AttemptId>, Duration::from_millis(2500);
@@ -87,6 +89,9 @@ calls! {
     "checkpoints/publish" PublishCheckpoints => Vec<crate::Hash>, SHORT_DEADLINE;
     "checkpoints/list" ListCheckpoints => Vec<crate::Hash>, SHORT_DEADLINE;
     "peer/hold" StoreCopies => CopyLocation, LONG_DEADLINE;
+    "peer/records/hold" StoreRecords => CopyLocation, LONG_DEADLINE;
+    "peer/records/list" ListRecords => BTreeSet<RecordName>, SHORT_DEADLINE;
+    "peer/records/read" ReadRecords => Vec<StoredRecord>, SHORT_DEADLINE;
     "peer/collect" CollectGarbage => (), SHORT_DEADLINE;
     "peer/standing" GetPeerStatus => PeerStatus, Duration::from_secs(1);
     "peer/log" GetLog => Log, SHORT_DEADLINE;

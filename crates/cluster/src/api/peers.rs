@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::Hash;
+use crate::store::{RecordName, StoredRecord};
 
 /// Asks a server to hold an intact, fsynced copy of each of these files.
 #[derive(Clone, Serialize, Deserialize)]
@@ -14,13 +15,29 @@ pub(crate) struct StoreCopies {
     pub source: usize,
 }
 
-/// The answer to [`StoreCopies`]: the machine that now holds the copies.
+/// Asks a server to fsync these records in its store.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct StoreRecords {
+    pub records: Vec<StoredRecord>,
+}
+
+/// Asks for the names of all the records in a server's store. It needs no quorum.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListRecords {}
+
+/// Asks for those of these records of which a server has a sound copy. It needs no quorum.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadRecords {
+    pub names: Vec<RecordName>,
+}
+
+/// The answer to [`StoreCopies`] and [`StoreRecords`]: the machine that now holds the copies.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CopyLocation {
     pub machine: String,
 }
 
-/// Remove those of these files that the ledger does not name.
+/// Remove those of these files that the ledger does not name. A recorded deletion names them all.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CollectGarbage {
     pub files: BTreeSet<Hash>,

@@ -7,6 +7,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::WorkerStatus;
+use crate::record::RecordId;
 use crate::{Hash, RunRecord, RunResult, State};
 
 /// Who is there, and how much is there to do?
@@ -40,7 +41,10 @@ pub struct ServerStatus {
     pub name: String,
     /// Its API.
     pub url: String,
-    /// What counts it as a machine.
+    /// Its build. It is empty for a server that is too old to say.
+    #[serde(default)]
+    pub build: String,
+    /// What counts it as a machine, or `unknown`.
     pub machine: String,
     /// Its process.
     pub pid: u32,
@@ -59,6 +63,9 @@ pub struct ServerStatus {
     pub lacking: Option<u64>,
     /// Those that it tried to copy, and could not.
     pub unobtainable: u64,
+    /// Files that it keeps although the ledger does not name them, since no deletion does either.
+    #[serde(default)]
+    pub unnamed: u64,
 }
 
 /// Runs that were asked for together. A `run` with one job is a sweep too.
@@ -252,6 +259,25 @@ pub struct SaveRun {
 pub struct DeleteRuns {
     /// Their keys.
     pub runs: Vec<Hash>,
+    /// The `submitted` of each of those records, as the caller saw them. A run that has been deleted
+    /// and asked for again since then is left alone. Without it, the records are those that the
+    /// server finds when it takes up the request.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub submitted: Option<Vec<Timestamp>>,
+}
+
+impl DeleteRuns {
+    /// Asks to delete exactly these records.
+    pub fn of(records: &[RunRecord]) -> Self {
+        let (runs, submitted) = records.iter().map(|it| (it.key, it.submitted)).unzip();
+        Self { runs, submitted: Some(submitted) }
+    }
+}
+
+impl Sweep {
+    pub(crate) fn record_id(&self) -> RecordId {
+        RecordId::new(self.id, self.submitted)
+    }
 }
 
 impl JobSpec {

@@ -78,10 +78,11 @@ impl Client {
         }
         let packed = tempfile::NamedTempFile::new().map_err(local)?.into_temp_path();
         let bundle = bundle::pack(run, |_| false, &packed)?;
-        let save = SaveRun { owner: owner.to_owned(), result: RunResult { bundle, measured } };
-        let (save, packed) = (&save, &packed);
+        let (result, figures) = RunResult::for_ledger(bundle, measured);
+        let save = SaveRun { owner: owner.to_owned(), result };
+        let (save, packed, figures) = (&save, &packed, figures.as_deref());
         let saved = self.on_any_server(|server_client| async move {
-            server_client.upload_file(bundle, packed).await?;
+            server_client.upload_result(&save.result, packed, figures).await?;
             server_client.call(save).await.map_err(upload_again)
         });
         let (record, mut run) = (saved.await?, run.clone());

@@ -6,7 +6,7 @@ use super::{Fence, GcRevision, Ledger, keys};
 use crate::api::{JobSpec, Rendezvous, Role, WorkerStatus};
 use crate::error::{Error, Kind, Result};
 use crate::etcd::{Guard, Op};
-use crate::{AttemptId, Cause, Hash, RunResult, WorkerId};
+use crate::{AttemptId, Cause, Hash, RunRecord, RunResult, WorkerId};
 
 /// A new leader starts every lease afresh. So losing a worker along with the leader takes an
 /// election and then this long to notice, and work must resume within 15 s.
@@ -89,11 +89,16 @@ impl Ledger {
 
     /// A lease is not a lock: its holder may stall at any point. So the transaction itself checks
     /// that the attempt is open and that the lease holds.
-    pub async fn commit(&self, id: AttemptId, result: &RunResult, at: GcRevision) -> Result<()> {
+    pub async fn commit(
+        &self,
+        id: AttemptId,
+        result: &RunResult,
+        at: GcRevision,
+    ) -> Result<RunRecord> {
         let _permit = self.worker_permits.acquire().await;
         self.change(&[id.run], &[leased(id.worker), at.into()], |records, _| {
             let record = records[0].as_mut().ok_or(Kind::Gone.because("the run was deleted"))?;
-            record.commit(id, result.clone())
+            record.commit(id, result.clone()).map(|()| record.clone())
         })
         .await
     }

@@ -1,5 +1,6 @@
 //! Where things are in etcd. Every value is JSON.
 
+use crate::record::RecordId;
 use crate::{Hash, RunRecord, WorkerId};
 
 /// Every server keeps a copy of what is below this in memory.
@@ -20,6 +21,8 @@ pub const RENDEZVOUS: &str = "live/muster";
 pub const RUNS: &str = "run/";
 /// A `Listing` for each run, newest first.
 pub const LISTINGS: &str = "listing/";
+/// A `Deletion` for each record that was ever deleted, by run and then newest first.
+pub const DELETIONS: &str = "deleted/";
 /// A `Sweep` for each sweep.
 pub const SWEEPS: &str = "sweep/";
 /// `use/<file>/<run or sweep>` keeps a file in the stores.
@@ -44,6 +47,14 @@ pub fn job(run: Hash) -> String {
 
 pub fn listing(record: &RunRecord) -> String {
     format!("{LISTINGS}{:019}/{}", i64::MAX - record.submitted.as_microsecond(), record.key)
+}
+
+pub fn deletions(run: Hash) -> String {
+    format!("{DELETIONS}{run}/")
+}
+
+pub fn deletion(id: RecordId) -> String {
+    format!("{}{:019}", deletions(id.key), i64::MAX.abs_diff(id.submitted_us))
 }
 
 pub fn sweep(sweep: Hash) -> String {

@@ -1,11 +1,14 @@
 //! Pages of runs. A search reads an index of short entries, and then only the records that match.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use super::{Ledger, keys};
 use crate::api::{ListRuns, MAX_RUNS, RunPage};
 use crate::error::Result;
 use crate::etcd::Range;
+use crate::record::RecordId;
 use crate::{RunRecord, State};
 
 /// A run's state, and the text that searches look in.
@@ -25,6 +28,18 @@ impl Listing {
 }
 
 impl Ledger {
+    /// Names every record that has a result.
+    pub async fn results(&self) -> Result<BTreeSet<RecordId>> {
+        let mut results = BTreeSet::new();
+        for entry in self.etcd.whole_range(Range::under(keys::LISTINGS)).await?.entries {
+            if matches!(entry.parse::<Listing>()?.0, State::Finished | State::Incomplete) {
+                let submitted_us = i64::MAX.saturating_sub(entry.key_part(1)?);
+                results.insert(RecordId { key: entry.key_part(2)?, submitted_us });
+            }
+        }
+        Ok(results)
+    }
+
     pub async fn list(&self, query: &ListRuns) -> Result<RunPage> {
         let limit = query.limit.clamp(1, MAX_RUNS);
         let index = query.sweep.map_or(keys::LISTINGS.to_owned(), keys::members);

@@ -4,9 +4,11 @@
 //! it in one transaction, and only if nobody else has changed it since it was read.
 
 mod attempts;
+mod deletions;
 pub(crate) mod keys;
 mod listing;
 mod rendezvous;
+mod restoring;
 mod sweeps;
 
 use std::collections::BTreeSet;
@@ -16,6 +18,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 pub(crate) use attempts::LEASE;
+pub(crate) use deletions::Files;
+pub(crate) use restoring::MAX_RESTORED_AT_ONCE;
 
 use crate::error::{Error, Kind, Result};
 use crate::etcd::{Entry, Etcd, Guard, Op, Range};
@@ -107,23 +111,6 @@ impl Ledger {
         .await
     }
 
-    /// Gives the records that there were.
-    pub async fn delete(&self, runs: &[Hash]) -> Result<Vec<RunRecord>> {
-        let (runs, mut deleted) = (Vec::from_iter(BTreeSet::from_iter(runs.to_vec())), Vec::new());
-        for runs in runs.chunks(MAX_RUNS_IN_A_CHANGE) {
-            let delete = |records: &mut [Option<RunRecord>], _: &mut Vec<Op>| {
-                if let Some(record) = records.iter().flatten().find(|it| it.state.is_pending()) {
-                    let (run, state) = (record.key.short(), record.state);
-                    let problem = format!("run {run} is {state}; cancel its sweep first");
-                    return Err(Kind::Invalid.because(problem));
-                }
-                Ok(records.iter_mut().filter_map(Option::take).collect::<Vec<_>>())
-            };
-            deleted.extend(self.change(runs, &[], delete).await?);
-        }
-        Ok(deleted)
-    }
-
     /// Every file that the stores should hold.
     pub async fn files_in_use(&self) -> Result<BTreeSet<Hash>> {
         let uses = self.etcd.whole_range(Range::under(keys::USES)).await?;
@@ -192,7 +179,9 @@ pub(crate) fn json_bytes(value: &impl Serialize) -> usize {
 fn write(before: Option<&RunRecord>, after: &RunRecord, ops: &mut Vec<Op>) {
     let run = after.key;
     ops.push(Op::put(keys::run(run), after));
-    if before.is_none_or(|before| before.state != after.state) {
+    let replaced = before.filter(|before| before.id() != after.id());
+    ops.extend(replaced.map(|replaced| Op::delete(keys::listing(replaced))));
+    if replaced.is_some() || before.is_none_or(|before| before.state != after.state) {
         ops.push(Op::put(keys::listing(after), &Listing::of(after)));
     }
     let in_use = before.map(RunRecord::files).unwrap_or_default();
@@ -217,4 +206,10 @@ fn write(before: Option<&RunRecord>, after: &RunRecord, ops: &mut Vec<Op>) {
 fn erase(record: &RunRecord, ops: &mut Vec<Op>) {
     let uses = record.files().into_iter().map(|file| keys::use_by(file, record.key));
     ops.extend(uses.chain([keys::run(record.key), keys::listing(record)]).map(Op::delete));
+    // A ledger that has gone back may have a run queued that has since ended and been deleted.
+    if record.state.is_pending() {
+        ops.extend([keys::pending_run(record.key), keys::job(record.key)].map(Op::delete));
+        let members = record.wanted_by.iter().map(|it| keys::member(it.sweep, record.key));
+        ops.extend(members.map(|member| Op::put(member, &crate::State::Failed)));
+    }
 }

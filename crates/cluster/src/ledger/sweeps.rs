@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use futures_util::future::try_join_all;
 
-use super::{Fence, GcRevision, Ledger, MAX_RUNS_IN_A_CHANGE, json_bytes, keys};
+use super::{Fence, GcRevision, Ledger, MAX_RUNS_IN_A_CHANGE, deletions, json_bytes, keys};
 use crate::api::{JobSpec, MAX_TEXT_BYTES, Sweep};
 use crate::error::{Kind, Result};
 use crate::etcd::{Guard, Op, Range};
+use crate::record::Deletion;
 use crate::{Hash, RunRecord, State, SweepRequest};
 
 /// A value can be a whole table, and a listing has no use for that.
@@ -104,6 +105,7 @@ impl Ledger {
             Op::delete(keys::sweep(id)),
             Op::delete(keys::use_by(sweep.outline, id)),
             Op::Delete(Range::under(&keys::members(id))),
+            deletions::put(&Deletion { id: sweep.record_id(), files: [sweep.outline].into() }),
         ];
         self.etcd.apply(&ops).await.map(|()| sweep.outline)
     }

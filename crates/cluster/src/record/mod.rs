@@ -1,5 +1,7 @@
 //! What the ledger knows of one run, and the rules by which that changes. It does no I/O.
 
+mod deletion;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use fabric_records::Status;
@@ -9,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Hash;
 use crate::error::{Kind, Result};
+pub(crate) use deletion::{Deletion, RecordId};
 
 /// A run is given up on after this many crashes.
 const MAX_CRASHES: usize = 3;
@@ -17,6 +20,8 @@ const MAX_CRASHES: usize = 3;
 const MAX_CRASHES_AND_LOSSES: usize = 6;
 /// A run that is too large for the disks of a few workers must not be tried for ever.
 const MAX_WORKER_FAULTS: usize = 50;
+/// A result with more than this keeps its figures in the store. It leaves room for the bundle's name.
+const MAX_FIGURES_BYTES: usize = crate::api::MAX_TEXT_BYTES - 1024;
 
 /// One run.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -51,6 +56,10 @@ pub struct RunRecord {
     pub attempts_forgiven: usize,
     /// Set once, by the commit.
     pub result: Option<RunResult>,
+    /// Other results of this run that the stores hold, because it was done again while the ledger
+    /// had forgotten them. They are deleted with this record, so that none then takes its place.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) duplicates: Vec<Deletion>,
 }
 
 /// How far a run has come.
@@ -87,6 +96,10 @@ pub struct SweepRequest {
 pub struct RunResult {
     /// The run folder without its inputs, as a tar file in the store.
     pub bundle: Hash,
+    /// A file in the store with the whole of `measured` as JSON, if that is too long for the ledger.
+    /// The ledger then has it without its figures, and a server adds them when it answers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub figures: Option<Hash>,
     /// The summary has `saved` and `copies` as they were at the commit.
     #[serde(flatten)]
     pub measured: MeasuredRun,
@@ -184,6 +197,7 @@ impl RunRecord {
             attempts: Vec::new(),
             attempts_forgiven: 0,
             result: None,
+            duplicates: Vec::new(),
         }
     }
 
@@ -194,7 +208,33 @@ impl RunRecord {
 
     /// The stored files that it needs.
     pub(crate) fn files(&self) -> BTreeSet<Hash> {
-        self.inputs.values().copied().chain(self.result.as_ref().map(|it| it.bundle)).collect()
+        self.inputs.values().copied().chain(self.result.iter().flat_map(RunResult::files)).collect()
+    }
+
+    pub(crate) fn id(&self) -> RecordId {
+        RecordId::new(self.key, self.submitted)
+    }
+
+    /// What deleting it records.
+    pub(crate) fn deletions(&self) -> impl Iterator<Item = Deletion> {
+        [self.deletion()].into_iter().chain(self.duplicates.iter().cloned())
+    }
+
+    fn deletion(&self) -> Deletion {
+        Deletion { id: self.id(), files: self.files() }
+    }
+
+    /// Puts this record, which a store has kept, in the place of what the ledger has for its run,
+    /// and says whether it did. A result that the ledger has stays, since it has been confirmed too.
+    pub(crate) fn restore_to(&self, current: &mut Option<Self>) -> bool {
+        let Some(present) = current.as_mut().filter(|it| it.result.is_some()) else {
+            *current = Some(self.clone());
+            return true;
+        };
+        if present.deletions().all(|it| it.id != self.id()) {
+            present.duplicates.push(self.deletion());
+        }
+        false
     }
 
     pub(crate) fn open_attempts(&self) -> Vec<AttemptId> {
@@ -311,6 +351,25 @@ impl RunRecord {
         let open = self.attempts.iter_mut().find(|it| it.id == id && it.ending.is_none());
         let ending = Ending { at: Timestamp::now(), status, cause, reason: reason.map(Into::into) };
         open.map(|attempt| attempt.ending = Some(ending)).is_some()
+    }
+}
+
+impl RunResult {
+    /// Makes a result that fits in the ledger. If its figures do not, it also returns the contents
+    /// of the file that [`Self::figures`] names, which must be uploaded with the bundle.
+    pub(crate) fn for_ledger(bundle: Hash, mut measured: MeasuredRun) -> (Self, Option<Vec<u8>>) {
+        let json = serde_json::to_vec(&measured).expect("it is plain data");
+        let apart = (json.len() > MAX_FIGURES_BYTES).then_some(json);
+        if apart.is_some() {
+            (measured.metrics, measured.sources, measured.diagnoses) = Default::default();
+            (measured.requirements, measured.summary.loads) = Default::default();
+        }
+        (Self { bundle, figures: apart.as_deref().map(Hash::of), measured }, apart)
+    }
+
+    /// The stored files that hold it.
+    pub(crate) fn files(&self) -> BTreeSet<Hash> {
+        [self.bundle].into_iter().chain(self.figures).collect()
     }
 }
 

@@ -37,7 +37,7 @@ fn result(bundle: &str) -> RunResult {
         hardware: None,
         busiest_link: None,
     };
-    RunResult { bundle: Hash::of(bundle.as_bytes()), measured }
+    RunResult { bundle: Hash::of(bundle.as_bytes()), figures: None, measured }
 }
 
 #[test]

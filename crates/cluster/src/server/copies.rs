@@ -12,12 +12,12 @@ use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 
 use super::Server;
-use crate::api::{CollectGarbage, CopyLocation, StoreCopies};
+use crate::api::{Call, CollectGarbage, CopyLocation, StoreCopies};
 use crate::error::{Kind, Result};
 use crate::ledger::GcRevision;
 use crate::process::run_blocking;
 use crate::server_client::ServerClient;
-use crate::{Hash, RunResult};
+use crate::{Hash, RunResult, machine};
 
 /// Once there are enough copies, the other servers get this long to be counted.
 const WAIT_FOR_MORE: Duration = Duration::from_millis(200);
@@ -36,7 +36,7 @@ pub(super) struct Copies {
 
 impl Copies {
     fn machines(&self) -> usize {
-        BTreeSet::from_iter(&self.holders).len()
+        machine::count(&self.holders)
     }
 
     pub fn record_in(&self, result: &mut RunResult) {
@@ -48,7 +48,10 @@ impl Copies {
 impl Server {
     /// Puts files on two machines, or fails. If all the servers are on one, two of them will do.
     pub(super) async fn replicate(&self, files: BTreeSet<Hash>) -> Result<Copies> {
-        let copies = self.copy_to_all_servers(files).await?;
+        self.require_enough(self.copy_to_all_servers(files).await?)
+    }
+
+    pub(super) fn require_enough(&self, copies: Copies) -> Result<Copies> {
         if self.is_enough(&copies) {
             return Ok(copies);
         }
@@ -93,12 +96,19 @@ impl Server {
     async fn copy_to_all_servers(&self, files: BTreeSet<Hash>) -> Result<Copies> {
         let (made_after, source) = (self.mirror().gc_revision, self.file.index());
         self.ensure_durable(&files, source).await?;
-        let mut copies =
-            Copies { holders: vec![self.machine.clone()], made_after, last_error: None };
+        Ok(Copies { made_after, ..self.ask_peers_to_hold(StoreCopies { files, source }).await })
+    }
+
+    /// Has every other server that is up hold something that this one holds already.
+    pub(super) async fn ask_peers_to_hold<C>(&self, request: C) -> Copies
+    where
+        C: Call<Reply = CopyLocation> + Clone,
+    {
+        let (holders, made_after) = (vec![self.machine.clone()], GcRevision::default());
+        let mut copies = Copies { holders, made_after, last_error: None };
 
         // These are tasks, so that a slow server still gets its copy.
-        let request = StoreCopies { files, source };
-        let ask = |server_client: ServerClient, request: StoreCopies| {
+        let ask = |server_client: ServerClient, request: C| {
             tokio::spawn(async move { server_client.call(&request).await })
         };
         let mut answers: FuturesUnordered<_> = self
@@ -112,15 +122,15 @@ impl Server {
             match tokio::time::timeout(timeout_duration, answers.next()).await {
                 Ok(Some(Ok(Ok(holder)))) => copies.holders.push(holder.machine),
                 Ok(Some(Ok(Err(error)))) => copies.last_error = Some(error),
-                _ => return Ok(copies),
+                _ => return copies,
             }
         }
     }
 
     fn is_enough(&self, copies: &Copies) -> bool {
         let (mirror, servers) = (self.mirror(), self.server_clients.len());
-        let here = mirror.machines.values().filter(|&machine| *machine == self.machine).count();
-        if here == servers {
+        let all = mirror.machines.values().chain([&self.machine]);
+        if mirror.machines.len() == servers && machine::count(all) == 1 {
             copies.holders.len() >= servers.min(2)
         } else {
             copies.machines() >= 2
@@ -175,6 +185,18 @@ impl Server {
         Err(last_error)
     }
 
+    /// Whether every server answers, and none has a sound copy of `file`.
+    pub(super) async fn is_lost(&self, file: Hash) -> Result<bool> {
+        for server_client in self.other_servers() {
+            let copied = server_client.copy_to(&self.store, file).await;
+            if !copied.is_err_and(|error| error.kind == Kind::MissingFile) {
+                return Ok(false);
+            }
+        }
+        let store = self.store.clone();
+        run_blocking(move || Ok(!store.is_intact(file))).await
+    }
+
     pub(super) async fn collect_garbage(
         self: Arc<Self>,
         CollectGarbage { files }: CollectGarbage,
@@ -192,7 +214,7 @@ impl Server {
         task.await.map_err(|error| Kind::Local.because(error))?
     }
 
-    /// A server that misses this finds the files unused when it next scrubs.
+    /// A server that misses this finds the deletion in the ledger when it next scrubs.
     pub(super) async fn collect_garbage_everywhere(self: &Arc<Self>, files: BTreeSet<Hash>) {
         let (peers, collect) = (self.peers(), CollectGarbage { files: files.clone() });
         let others = join_all(

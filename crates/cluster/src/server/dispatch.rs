@@ -13,7 +13,8 @@ use crate::api::{
     Assignment, Claim, Commit, Heartbeat, Interrupt, Join, Leave, Role, WorkerStatus,
 };
 use crate::error::{Kind, Result};
-use crate::{AttemptId, Cause, Hash, WorkerId};
+use crate::store::StoredRecord;
+use crate::{AttemptId, Cause, Hash, RunRecord, RunResult, WorkerId};
 
 const LONG_POLL: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -118,12 +119,26 @@ impl Server {
     pub(super) async fn commit(self: Arc<Self>, commit: Commit) -> Result<()> {
         let Commit { attempt, mut result } = commit;
         check_result(&result)?;
+        match self.commit_to_ledger(attempt, &mut result).await {
+            Ok(record) => self.record(&[StoredRecord::Result(record.into())]).await,
+            Err(error) if error.kind == Kind::Gone => {
+                self.ledger.discard_upload(result.bundle, result.files()).await.and(Err(error))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn commit_to_ledger(
+        &self,
+        attempt: AttemptId,
+        result: &mut RunResult,
+    ) -> Result<RunRecord> {
         let record = self.ledger.read(&[attempt.run]).await?.pop().flatten();
         let mut files = record.ok_or(Kind::Gone.because("the run was deleted"))?.files();
-        files.insert(result.bundle);
+        files.extend(result.files());
         let copies = self.replicate(files).await?;
-        copies.record_in(&mut result);
-        self.ledger.commit(attempt, &result, copies.made_after).await
+        copies.record_in(result);
+        self.ledger.commit(attempt, result, copies.made_after).await
     }
 
     pub(super) async fn interrupt(self: Arc<Self>, interrupt: Interrupt) -> Result<()> {

@@ -34,16 +34,16 @@ pub(super) struct Mirror {
     pub servers: BTreeMap<usize, ServerStatus>,
     pub machines: BTreeMap<usize, String>,
     pub gc_revision: GcRevision,
-    revision: i64,
     last_own_heartbeat: Option<Instant>,
     /// Why the last heartbeat failed.
     last_error: Option<crate::Error>,
+    /// Why the ledger is not being followed.
+    watch_error: Option<crate::Error>,
 }
 
 impl Mirror {
     fn apply(&mut self, entry: &Entry, is_gone: bool) -> Result<()> {
         let is_in = |folder| entry.key.starts_with(folder);
-        self.revision = entry.revision;
         if is_in(keys::PENDING_RUNS) {
             let pending_run = (!is_gone).then(|| entry.parse()).transpose()?;
             self.queue.set(entry.key_part(2)?, pending_run);
@@ -75,7 +75,8 @@ impl Server {
             return Ok(());
         }
         let name = server_name(self.file.index());
-        let last_error = mirror.last_error.as_ref().map(|it| it.message.clone());
+        let last_error = mirror.last_error.as_ref().or(mirror.watch_error.as_ref());
+        let last_error = last_error.map(|it| it.message.clone());
         let why = self.member.peer_status().waiting_because.or(last_error);
         let why = why.map(|it| format!(" ({it})")).unwrap_or_default();
         Err(Kind::Unavailable.because(format!("{name} has no quorum, or is catching up{why}")))
@@ -104,6 +105,7 @@ impl Server {
         let status = ServerStatus {
             name: server_name(index),
             url: self.url().to_owned(),
+            build: fabric_study::BUILD.into(),
             machine: self.machine.clone(),
             pid: std::process::id(),
             etcd_pid: peer_status.etcd_pid,
@@ -113,6 +115,7 @@ impl Server {
             repaired: self.repaired.load(Relaxed),
             lacking: *self.lacking(),
             unobtainable: self.unobtainable.load(Relaxed),
+            unnamed: self.unnamed.load(Relaxed),
         };
         let machine = Op::put(format!("{}{index}", keys::MACHINES), &self.machine);
         etcd.apply(&[machine, Op::put_for(held, self.own_key(), &status)]).await
@@ -122,29 +125,27 @@ impl Server {
         format!("{}{}", keys::SERVERS, self.file.index())
     }
 
+    /// The ledger that comes back after a watch has broken may be an older one, or another. So the
+    /// server is unhealthy from that moment, until it has caught up and read the mirror afresh.
     pub(super) async fn follow_ledger(&self) {
         loop {
-            if let Err(error) = self.watch().await {
-                tracing::debug!("not following the ledger: {error}");
-                sleep(RETRY_AFTER).await;
+            let watch_error = self.watch().await.err();
+            *self.lacking() = None;
+            {
+                let mut mirror = self.mirror();
+                (mirror.last_own_heartbeat, mirror.watch_error) = (None, watch_error);
             }
+            sleep(RETRY_AFTER).await;
         }
     }
 
     async fn watch(&self) -> Result<()> {
         let (etcd, live, own_key) = (&self.ledger.etcd, Range::under(keys::LIVE), self.own_key());
-        // Going on from where it was is cheaper, unless that means replaying a long absence.
-        if self
-            .mirror()
-            .last_own_heartbeat
-            .is_none_or(|seen| seen.elapsed() > 4 * HEARTBEAT_TIMEOUT)
-        {
-            let (page, mut fresh) = (etcd.whole_range(live.clone()).await?, Mirror::default());
-            page.entries.iter().try_for_each(|entry| fresh.apply(entry, false))?;
-            *self.mirror() = Mirror { revision: page.revision(), ..fresh };
-        }
-        let revision = self.mirror().revision;
-        let mut watch = etcd.watch(&live, revision).await?;
+        self.catch_up().await?;
+        let (page, mut fresh) = (etcd.whole_range(live.clone()).await?, Mirror::default());
+        page.entries.iter().try_for_each(|entry| fresh.apply(entry, false))?;
+        *self.mirror() = fresh;
+        let mut watch = etcd.watch(&live, page.revision()).await?;
         while let Some(events) = watch.next().await? {
             let mut mirror = self.mirror();
             for event in events {
@@ -155,7 +156,6 @@ impl Server {
             }
             self.mirror_changed.notify_one();
         }
-        self.mirror().last_own_heartbeat = None;
         Ok(())
     }
 }

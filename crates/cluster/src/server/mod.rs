@@ -5,10 +5,14 @@ mod checkpoints;
 mod copies;
 mod dispatch;
 mod election_gate;
+mod figures;
+mod folder;
 mod high_water_marks;
 mod member;
 mod mirror;
 mod queue;
+mod reconcile;
+mod recording;
 mod rendezvous;
 mod routes;
 mod runs;
@@ -16,7 +20,8 @@ mod scrub;
 mod status;
 mod sweeps;
 
-use std::fs::{self, File};
+use std::collections::BTreeSet;
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -24,7 +29,6 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use axum::Router;
 use tokio::sync::{Notify, RwLock};
 
-use crate::ServerFile;
 use crate::config::listening_address;
 use crate::error::{At, Kind, Result};
 use crate::etcd::Etcd;
@@ -32,7 +36,8 @@ use crate::ledger::Ledger;
 use crate::listener::HttpListener;
 use crate::process::{local, raise_open_file_limit, set_process_name, shutdown_signal};
 use crate::server_client::ServerClient;
-use crate::store::Store;
+use crate::store::{RecordName, Store};
+use crate::{Hash, ServerFile, machine};
 pub use member::Disk;
 use member::Member;
 pub(crate) use member::check_installed;
@@ -60,6 +65,11 @@ pub(crate) struct Server {
     repaired: AtomicU64,
     lacking: Mutex<Option<u64>>,
     unobtainable: AtomicU64,
+    /// Files that are in use, and that were found missing or damaged and could not be copied.
+    unsound: Mutex<BTreeSet<Hash>>,
+    unnamed: AtomicU64,
+    /// Records that this server has written, and that no second machine is known to have.
+    records_only_here: Mutex<BTreeSet<RecordName>>,
 }
 
 /// How to run a server.
@@ -78,11 +88,12 @@ pub struct Options<'a> {
 pub fn serve(options: Options<'_>) -> Result<()> {
     set_process_name();
     raise_open_file_limit();
-    fs::create_dir_all(options.dir).at(options.dir)?;
+    fabric_durable::create_dir_all(options.dir).at(options.dir)?;
     let dir = options.dir.canonicalize().at(options.dir)?;
     let lock = File::open(&dir).at(&dir)?;
     let in_use = format!("another server is using {}", dir.display());
     lock.try_lock().map_err(|_| Kind::Invalid.because(in_use))?;
+    folder::claim(&dir, &options.file)?;
 
     let server = Arc::new(Server::new(options.file, &dir)?);
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
@@ -117,15 +128,18 @@ impl Server {
             true => vec![settings.endpoints[file.index()].clone()],
             false => settings.endpoints.clone(),
         };
+        let (machine, pending_dir) =
+            (file.machine.clone().or_else(machine::identity), dir.join("pending"));
         Ok(Self {
-            machine: file.machine.clone().unwrap_or_else(crate::machine::identity),
+            machine: machine.unwrap_or_else(|| machine::UNKNOWN.into()),
             ledger: Ledger::new(Etcd::new(file.http_for_etcd()?, endpoints, &settings.prefix)),
             member: Member::new(&file, dir, server_clients.clone())?,
             store: Store::open(
                 dir.join("store"),
+                pending_dir.clone(),
                 file.keep_free_mb.map(|it| it.saturating_mul(1 << 20)),
             )?,
-            pending_dir: dir.join("pending"),
+            pending_dir,
             mirror: Mutex::default(),
             mirror_changed: Notify::new(),
             idle_workers: tokio::sync::Mutex::default(),
@@ -133,6 +147,9 @@ impl Server {
             repaired: AtomicU64::new(0),
             lacking: Mutex::default(),
             unobtainable: AtomicU64::new(0),
+            unsound: Mutex::default(),
+            unnamed: AtomicU64::new(0),
+            records_only_here: Mutex::default(),
             server_clients,
             file,
         })
@@ -150,6 +167,12 @@ impl Server {
 
     fn url(&self) -> &str {
         &self.file.cluster.servers[self.file.index()]
+    }
+
+    /// Every server but this one, whether it is up or not.
+    fn other_servers(&self) -> impl Iterator<Item = &ServerClient> {
+        let others = (0..self.server_clients.len()).filter(|&index| index != self.file.index());
+        others.map(|index| &self.server_clients[index])
     }
 
     fn mirror(&self) -> MutexGuard<'_, Mirror> {

@@ -49,10 +49,13 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
         .answer(Server::publish_checkpoints)
         .answer(Server::list_checkpoints)
         .answer(Server::store_copies)
+        .answer(Server::store_records)
         .answer(Server::collect_garbage)
         .route_layer(from_fn_with_state(server.clone(), require_quorum))
         // A server that is only slow must not cost its workers their leases. etcd decides on those.
         .answer(Server::heartbeat)
+        .answer(Server::list_records)
+        .answer(Server::read_records)
         .answer(|server, _: GetPeerStatus| async move { Ok(server.member.peer_status()) })
         .answer(|server, _: GetLog| async move { server.member.log().await })
         .with_state(server.clone())
@@ -91,7 +94,7 @@ async fn require_quorum(State(server): Shared, request: Request, next: Next) -> 
 }
 
 async fn upload(State(server): Shared, Path(hash): Path<Hash>, body: Body) -> Result<()> {
-    server.store.check_room(body.size_hint().lower())?;
+    server.store.make_room(body.size_hint().lower())?;
     let chunks = body.into_data_stream().map_err(|error| Kind::Unavailable.because(error));
     server.store.admit(hash, chunks).await
 }

@@ -1,5 +1,6 @@
 //! Listing, showing, checking, saving and deleting runs.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::Server;
@@ -8,8 +9,10 @@ use crate::api::{
 };
 use crate::bundle::is_plain_name;
 use crate::error::{Kind, Result};
-use crate::ledger::{json_bytes, keys};
-use crate::{RunRecord, RunResult};
+use crate::ledger::{Files, json_bytes, keys};
+use crate::record::RecordId;
+use crate::store::StoredRecord;
+use crate::{Hash, RunRecord, RunResult};
 
 const MAX_NAME_BYTES: usize = 200;
 const MAX_SEARCH_BYTES: usize = 1000;
@@ -18,12 +21,21 @@ impl Server {
     pub(super) async fn list_runs(self: Arc<Self>, query: ListRuns) -> Result<RunPage> {
         check_name(query.after.as_deref().unwrap_or_default())?;
         check_limit("bytes in a search", query.search.len(), MAX_SEARCH_BYTES)?;
-        self.ledger.list(&query).await
+        let mut page = self.ledger.list(&query).await?;
+        self.record_results(page.runs.iter().collect()).await?;
+        for record in &mut page.runs {
+            // A result whose files are lost must still be there to see, and to delete.
+            _ = self.load_figures(record).await;
+        }
+        Ok(page)
     }
 
     pub(super) async fn find_run(self: Arc<Self>, find: FindRun) -> Result<RunRecord> {
         check_name(&find.key)?;
-        self.ledger.find(keys::RUNS, &find.key).await
+        let mut record = self.ledger.find(keys::RUNS, &find.key).await?;
+        self.record_results(vec![&record]).await?;
+        _ = self.load_figures(&mut record).await;
+        Ok(record)
     }
 
     pub(super) async fn read_runs(
@@ -31,17 +43,24 @@ impl Server {
         read: ReadRuns,
     ) -> Result<Vec<Option<RunRecord>>> {
         check_limit("runs", read.runs.len(), MAX_RUNS)?;
-        self.ledger.read(&read.runs).await
+        let mut records = self.ledger.read(&read.runs).await?;
+        self.record_results(records.iter().flatten().collect()).await?;
+        for record in records.iter_mut().flatten() {
+            self.load_figures(record).await?;
+        }
+        Ok(records)
     }
 
     pub(super) async fn verify_run(self: Arc<Self>, verify: VerifyRun) -> Result<RunRecord> {
         let mut record = self.ledger.read_one(verify.run).await?;
+        self.record_results(vec![&record]).await?;
         let files = record.files();
         let Some(result) = &mut record.result else {
             let (run, state) = (record.key.short(), record.state);
             return Err(Kind::Invalid.because(format!("run {run} has no result: it is {state}")));
         };
         self.recount(files).await?.record_in(result);
+        self.load_figures(&mut record).await?;
         Ok(record)
     }
 
@@ -49,18 +68,58 @@ impl Server {
         let SaveRun { owner, mut result } = save;
         check_result(&result)?;
         check_name(&owner)?;
-        let copies = self.replicate([result.bundle].into()).await?;
+        let copies = self.replicate(result.files()).await?;
         copies.record_in(&mut result);
         let mut record = self.ledger.import(&owner, result, copies.made_after).await?;
+        if record.result.is_some() {
+            self.record(&[StoredRecord::Result(record.clone().into())]).await?;
+        }
         record.result.iter_mut().for_each(|result| copies.record_in(result));
+        self.load_figures(&mut record).await?;
         Ok(record)
     }
 
     pub(super) async fn delete_runs(self: Arc<Self>, delete: DeleteRuns) -> Result<usize> {
-        check_limit("runs", delete.runs.len(), MAX_RUNS)?;
-        let deleted = self.ledger.delete(&delete.runs).await?;
-        self.collect_garbage_everywhere(deleted.iter().flat_map(RunRecord::files).collect()).await;
+        let DeleteRuns { runs, submitted } = delete;
+        check_limit("runs", runs.len(), MAX_RUNS)?;
+        let ids = match submitted {
+            None => self.ledger.read(&runs).await?.iter().flatten().map(RunRecord::id).collect(),
+            Some(times) if times.len() == runs.len() => {
+                BTreeSet::from_iter(runs.iter().zip(times).map(|(&run, at)| RecordId::new(run, at)))
+            }
+            Some(_) => return Err(Kind::Invalid.because("`submitted` needs a time for each run")),
+        };
+        let mut deletions = self.ledger.delete(&ids, Files::Remove).await?;
+        let deleted = BTreeSet::from_iter(deletions.iter().map(|deletion| deletion.id.key));
+        // This may repeat a request that changed the ledger, and got no further.
+        let others = &BTreeSet::from_iter(runs) - &deleted;
+        deletions.extend(self.ledger.last_deletions(&Vec::from_iter(others)).await?);
+
+        let files = deletions.iter().flat_map(|deletion| &deletion.files).copied().collect();
+        self.record(&Vec::from_iter(deletions.into_iter().map(StoredRecord::Deletion))).await?;
+        self.collect_garbage_everywhere(files).await;
         Ok(deleted.len())
+    }
+
+    /// Deletes the records of those of `runs` whose result no server has a sound copy of, so that
+    /// they can be simulated again. Whatever is left of their files stays.
+    pub(super) async fn delete_lost_results(&self, runs: &[Hash]) -> Result<()> {
+        let unsound = self.unsound().clone();
+        if unsound.is_empty() {
+            return Ok(());
+        }
+        for record in self.ledger.read(runs).await?.iter().flatten() {
+            let files = record.result.as_ref().map(RunResult::files).unwrap_or_default();
+            for &file in files.intersection(&unsound) {
+                if self.is_lost(file).await? {
+                    tracing::warn!("run {} has no sound copy, and is done again", record.key);
+                    let deletions = self.ledger.delete(&[record.id()].into(), Files::Keep).await?;
+                    let deletions = deletions.into_iter().map(StoredRecord::Deletion);
+                    self.record(&Vec::from_iter(deletions)).await?;
+                }
+            }
+        }
+        Ok(())
     }
 }
 

@@ -1,4 +1,7 @@
 //! Finds copies that are lost, damaged or unused, without waiting for anyone to ask for them.
+//!
+//! A ledger can forget, so a file that it does not name may be a result's last copy. Such a file is
+//! removed only if a recorded deletion names it.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
@@ -21,8 +24,8 @@ const PAUSE_PER_FILE: Duration = Duration::from_micros(200);
 /// Verifying checksums is followed by a pause this many times as long, so that a large store is not
 /// always busy.
 const PAUSE_FACTOR: u32 = 20;
-/// An unused file that is younger may be about to be committed. Removing it would be safe, but
-/// would waste an upload.
+/// An unused file that is younger may be about to be committed, even if it was deleted before.
+/// Removing it would be safe, but would waste an upload.
 const KEEP_UNUSED_FOR: Duration = Duration::from_secs(600);
 const COPIES_AT_ONCE: usize = 8;
 
@@ -38,6 +41,10 @@ impl Server {
 
     pub(super) fn lacking(&self) -> MutexGuard<'_, Option<u64>> {
         self.lacking.lock().expect("nothing panics while it is locked")
+    }
+
+    pub(super) fn unsound(&self) -> MutexGuard<'_, BTreeSet<Hash>> {
+        self.unsound.lock().expect("nothing panics while it is locked")
     }
 
     /// Runs `round` again and again. Each round returns the pause to take after it, which ends
@@ -61,10 +68,11 @@ impl Server {
     }
 
     async fn compare_with_ledger(self: &Arc<Self>) -> Result<Duration> {
-        let store = self.store.clone();
+        let (store, deleted) = (self.store.clone(), self.reconcile().await?);
         let in_use = self.ledger.files_in_use().await?;
-        let pause = PAUSE_PER_FILE * in_use.len() as u32;
-        let (missing, unused) = run_blocking(move || {
+        let pause = PAUSE_PER_FILE * (in_use.len() + deleted.len()) as u32;
+        self.unsound().retain(|file| in_use.contains(file));
+        let (mut missing, unused) = run_blocking(move || {
             store.make_folders()?;
             let here = BTreeSet::from_iter(store.list());
             let mut unused = &here - &in_use;
@@ -72,6 +80,8 @@ impl Server {
             Ok((&in_use - &here, unused))
         })
         .await?;
+        missing.extend(self.unsound().iter());
+        self.unnamed.store(unused.difference(&deleted).count() as u64, Relaxed);
         *self.lacking() = Some(missing.len() as u64);
         let repairs = stream::iter(missing).map(|file| async move {
             let is_made = self.repair(file).await;
@@ -81,8 +91,9 @@ impl Server {
         let failures =
             repairs.buffer_unordered(COPIES_AT_ONCE).filter(|&done| async move { !done });
         self.unobtainable.store(failures.count().await as u64, Relaxed);
-        if !unused.is_empty() {
-            self.clone().collect_garbage(CollectGarbage { files: unused }).await?;
+        let files = &unused & &deleted;
+        if !files.is_empty() {
+            self.clone().collect_garbage(CollectGarbage { files }).await?;
         }
         Ok(pause)
     }
@@ -90,6 +101,7 @@ impl Server {
     async fn verify_checksums(&self) -> Result<Duration> {
         let (started, store) = (Instant::now(), self.store.clone());
         let damaged = run_blocking(move || {
+            store.records.set_damaged_results_aside();
             Ok(Vec::from_iter(store.list().into_iter().filter(|&file| !store.is_intact(file))))
         });
         let (damaged, spent) = (damaged.await?, started.elapsed());
@@ -106,9 +118,11 @@ impl Server {
             Ok(was_made) => self.repaired.fetch_add(was_made.into(), Relaxed),
             Err(error) => {
                 tracing::warn!("cannot copy file {file}: {error}");
+                self.unsound().insert(file);
                 return false;
             }
         };
+        self.unsound().remove(&file);
         true
     }
 }

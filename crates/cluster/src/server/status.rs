@@ -38,6 +38,11 @@ impl Server {
         let behind = servers.values().filter(|it| it.lacking != Some(it.unobtainable));
         warnings
             .extend(behind.map(|it| format!("{} is still comparing or copying files", it.name)));
+        let keepers = servers.values().filter(|it| it.unnamed > 0);
+        warnings.extend(keepers.map(|ServerStatus { name, unnamed, .. }| {
+            let files = if *unnamed == 1 { "file" } else { "files" };
+            format!("{name} keeps {unnamed} {files} that the ledger does not name")
+        }));
         let mut workers: Vec<_> = mirror.workers.values().cloned().collect();
         workers.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
         let (queued, running) = mirror.queue.counts();
@@ -58,6 +63,20 @@ impl Server {
             }
             if server.unobtainable > 0 {
                 warnings.push(format!("{name} lacks files that it cannot get; see its log"));
+            }
+            if server.build != fabric_study::BUILD {
+                let (own_name, ours) = (server_name(self.file.index()), fabric_study::BUILD);
+                let theirs = match server.build.as_str() {
+                    "" => "an earlier build".to_owned(),
+                    build => format!("build {build}"),
+                };
+                warnings.push(format!("{name} is {theirs}, and {own_name} is build {ours}"));
+            }
+            if server.machine == crate::machine::UNKNOWN {
+                warnings.push(format!(
+                    "{name} cannot tell which machine it is on, so it does not count as a second \
+                     one; set `machine` in its file"
+                ));
             }
         }
         let mirror = self.mirror();

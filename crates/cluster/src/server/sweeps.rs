@@ -30,6 +30,7 @@ impl Server {
             jobs.insert(job.key(), (submit.first.saturating_add(offset), job));
             inputs.extend(job.inputs.values());
         }
+        self.delete_lost_results(&Vec::from_iter(jobs.keys().copied())).await?;
         let made_after = match inputs.is_empty() {
             true => self.mirror().gc_revision,
             false => self.replicate_or_request_upload(inputs).await?.made_after,

@@ -97,10 +97,12 @@ impl Worker {
     }
 
     async fn commit(&self, attempt: AttemptId, result: RunResult, bundle: &Path) -> Result<()> {
+        let (result, figures) = RunResult::for_ledger(result.bundle, result.measured);
         let (commit, tries) = (&Commit { attempt, result }, &AtomicU8::new(0));
+        let figures = figures.as_deref();
         self.client
             .on_any_server(|server_client| async move {
-                server_client.upload_file(commit.result.bundle, bundle).await?;
+                server_client.upload_result(&commit.result, bundle, figures).await?;
                 // If a file is still missing after a few uploads, it is an input that is lost.
                 let may_retry = |error: &Error| {
                     error.kind == Kind::MissingFile && tries.fetch_add(1, Relaxed) < 5

@@ -69,7 +69,7 @@ impl Task {
             Err(error) => return Ok(Report::Failed(cause_of(&error), error.to_string())),
         };
         let bundle = bundle::pack(&run, |name| job.files.contains_key(name), &dir.join(BUNDLE))?;
-        Ok(Report::Done(RunResult { bundle, measured }.into()))
+        Ok(Report::Done(RunResult { bundle, figures: None, measured }.into()))
     }
 
     fn run(

@@ -84,7 +84,7 @@ pub fn work(options: Options) -> Result<()> {
         cluster,
         status: WorkerStatus {
             name: name.unwrap_or_else(|| format!("{}-{pid}", machine::host_name())),
-            machine: machine.unwrap_or_else(machine::identity),
+            machine: machine.or_else(machine::identity).unwrap_or_else(machine::host_name),
             pid,
             threads,
             ..WorkerStatus::default()

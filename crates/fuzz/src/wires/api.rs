@@ -113,6 +113,11 @@ impl Session<'_> {
         self.call("runs/verify", json!({"run": run}));
         self.call("peer/hold", json!({"files": [bundle], "source": 0}));
         self.call("peer/collect", json!({"files": [bundle]}));
+        let id = json!({"key": bundle, "submitted_us": 1});
+        let deletion = json!({"deletion": {"id": id, "files": []}});
+        self.call("peer/records/hold", json!({"records": [deletion]}));
+        self.call("peer/records/list", json!({}));
+        self.call("peer/records/read", json!({"names": [{"deletion": id}]}));
         self.call("peer/standing", json!({}));
         self.call("peer/log", json!({}));
         for files in ["files", "peer/files"] {

@@ -1,6 +1,7 @@
 //! Clusters of real servers, etcd members and workers.
 
 mod faults;
+mod folders;
 mod library;
 mod load;
 mod network;
@@ -10,6 +11,7 @@ mod searches;
 mod security;
 mod slurm;
 mod splits;
+mod stores;
 mod workers;
 
 use std::path::PathBuf;

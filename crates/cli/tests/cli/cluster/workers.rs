@@ -42,7 +42,8 @@ fn a_worker_that_wakes_after_its_lease_has_run_out_can_commit_nothing() {
     let other = Run::open(&cluster.test_dir.path("other/dcqcn/seed-1")).unwrap();
     let stored =
         cluster.remote.call(&fabric_cluster::api::FindSweep { id: sweep.short() }).unwrap().outline;
-    let result = RunResult { bundle: stored, measured: MeasuredRun::of(&other).unwrap() };
+    let result =
+        RunResult { bundle: stored, figures: None, measured: MeasuredRun::of(&other).unwrap() };
     let wake =
         || cluster.remote.call(&Commit { attempt, result: result.clone() }).unwrap_err().kind;
 
@@ -238,4 +239,78 @@ fn a_workers_runs_may_have_huge_pages_although_the_worker_may_not() {
 
     let is_kept_small = |pid| read(pid, "environ").unwrap().contains("thp:default");
     assert_eq!([worker, run].map(is_kept_small), [true, false]);
+}
+
+#[test]
+fn a_worker_whose_copy_of_an_input_is_damaged_fetches_it_again() {
+    const FLOWS: &str = "src,dst,bytes,start_ns\n0,1,300000,0\n";
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    let test_dir = &cluster.test_dir;
+    test_dir.write("flows.csv", FLOWS);
+    let run = "run scenario.toml --scheme hpcc --flows flows.csv --out";
+    test_dir.call(&format!("{run} here")).exits(0);
+    // A worker keeps its inputs for as long as it has a run.
+    let _busy = cluster.start(&format!("run scenario.toml --scheme swift {ENDLESS} --out o"));
+    let _worker = cluster.start("cluster worker --threads 2 --scratch s");
+    cluster.run_where("the worker to be busy", |run| run.state == State::Running);
+    let scratch = test_dir.path("s");
+    let inputs = scratch.join(names_in(&scratch).first().unwrap()).join("inputs");
+    let cached = inputs.join(fabric_cluster::Hash::of(FLOWS.as_bytes()).to_string());
+    std::fs::create_dir_all(&inputs).unwrap();
+    std::fs::write(&cached, FLOWS.replace("300000", "100000")).unwrap();
+
+    cluster.call(&format!("{run} there")).exits(0);
+    let [here, there] = ["here", "there"].map(|out| test_dir.run_folder(out, "hpcc", 1));
+    assert_eq!(there.digest(), here.digest());
+}
+
+#[test]
+fn a_run_that_crashed_does_not_wait_for_a_worker_that_takes_no_runs() {
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    let trouble = Some("its disk is broken".to_owned());
+    let status = WorkerStatus { machine: "broken".into(), trouble, ..WorkerStatus::default() };
+    let trouble = status.trouble.clone();
+    let broken = cluster.remote.call(&Join { build: BUILD.into(), status }).unwrap();
+    let beat = Heartbeat { worker: broken, attempts: Vec::new(), next_claim: 0, trouble };
+    let _run = cluster.start(&format!("run scenario.toml --scheme hpcc {ENDLESS} --out o"));
+    let sound = cluster.start("cluster worker --threads 1 --scratch s");
+    let child_but = |killed: u32| {
+        wait_for("an attempt", || {
+            _ = cluster.remote.call(&beat);
+            child_of(sound.child.id()).filter(|&child| child != killed)
+        })
+    };
+
+    let first = child_but(0);
+    signal(first, Signal::KILL);
+    child_but(first);
+}
+
+#[test]
+fn a_server_of_another_build_is_named_and_turns_no_caller_away() {
+    let cluster = Cluster::with_workers(0);
+    let mut program = std::fs::read(env!("CARGO_BIN_EXE_fabric-bench")).unwrap();
+    let (ours, mut at) = (BUILD.as_bytes(), 0);
+    while let Some(found) = program[at..].windows(ours.len()).position(|bytes| bytes == ours) {
+        at += found;
+        program[at..][..ours.len()].fill(b'0');
+    }
+    cluster.test_dir.write("patched", program);
+    // This process may not run a file that another of its threads could still hold open.
+    let script = "install patched other && shift && exec ./other \"$@\"";
+    cluster.test_dir.write("other.sh", script);
+    cluster.kill_server("server-3");
+    let _other = cluster
+        .test_dir
+        .start_under("sh other.sh", "cluster server c/server-3.toml --dir c/server-3");
+    let status = wait_for("all three", || {
+        cluster.remote.call(&GetStatus {}).ok().filter(|status| status.servers.len() == 3)
+    });
+
+    // Each new client begins at a server that it chooses at random.
+    for _ in 0..30 {
+        let remote = fabric_cluster::Remote::open(&cluster.test_dir.path("c")).unwrap();
+        remote.call(&Join { build: BUILD.into(), status: WorkerStatus::default() }).unwrap();
+    }
+    assert!(status.warnings.iter().any(|it| it.contains("server-3 is build 0000")), "{status:?}");
 }

@@ -187,14 +187,14 @@ fn fetch(remote: &Remote, records: &[RunRecord], out: &Path) -> Outcome {
 }
 
 fn delete(remote: &Remote, which: &Which) -> Outcome {
-    let keys: Vec<_> = which.records(remote)?.iter().map(|record| record.key).collect();
-    for runs in keys.chunks(MAX_RUNS) {
-        remote.call(&DeleteRuns { runs: runs.to_vec() })?;
+    let records = which.records(remote)?;
+    for records in records.chunks(MAX_RUNS) {
+        remote.call(&DeleteRuns::of(records))?;
     }
     if let Some(sweep) = find_sweep(remote, &which.sweep)? {
         remote.call(&ForgetSweep { sweep })?;
     }
-    print_line(format_args!("Deleted {} runs.", keys.len()))
+    print_line(format_args!("Deleted {} runs.", records.len()))
 }
 
 fn summary(record: &RunRecord) -> Option<&Summary> {

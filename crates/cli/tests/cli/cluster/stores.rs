@@ -1,0 +1,335 @@
+//! The stores as the record of what was saved and deleted, when the ledger forgets.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, SystemTime};
+
+use fabric_cluster::api::{Call, GetStatus, ListRuns};
+use fabric_cluster::{Client, ClusterFile, Hash, Remote, RunRecord};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use super::{Cluster, SERVERS, bundle, own_addresses};
+use crate::harness::{INCAST, Running, TestDir, names_in, wait_for};
+
+/// A request to delete, as any caller of the API may write it.
+#[derive(Serialize, Deserialize)]
+struct Delete(Value);
+
+impl Call for Delete {
+    const PATH: &str = "/api/runs/delete";
+    const DEADLINE: Duration = Duration::from_secs(600);
+    type Reply = usize;
+}
+
+impl Cluster {
+    /// Saves a local run with this seed, and returns its record.
+    fn save_seed(&self, seed: u64) -> RunRecord {
+        let out = format!("local-{seed}");
+        if !self.test_dir.path(&out).exists() {
+            let run = format!("run scenario.toml --scheme hpcc --seed {seed} --out {out}");
+            self.test_dir.call(&run).exits(0);
+        }
+        self.call(&format!("save {out}")).exits(0);
+        self.run_where("its record", |run| run.seed == seed)
+    }
+
+    fn down(&self) {
+        self.test_dir.call("cluster down --dir c").exits(0);
+    }
+
+    fn remove(&self, servers: &[&str], part: &str) {
+        for server in servers {
+            fs::remove_dir_all(self.test_dir.path(&format!("c/{server}/{part}"))).unwrap();
+        }
+    }
+
+    fn copy(&self, from: &str, to: &str) {
+        let paths = [from, to].map(|path| self.test_dir.path(path));
+        assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
+    }
+
+    /// Makes a stored file older than any upload that is still to be committed.
+    fn age(&self, server: &str, file: Hash) {
+        let then = SystemTime::now() - Duration::from_secs(3600);
+        File::open(self.stored(server, file)).unwrap().set_modified(then).unwrap();
+    }
+
+    fn wait_for_every_copy(&self, run: &RunRecord) {
+        let is_everywhere = || SERVERS.iter().all(|server| self.holds(server, bundle(run)));
+        wait_for("every copy", || is_everywhere().then_some(()));
+    }
+
+    /// Each server's first answer must list exactly these results, and they must be whole.
+    #[track_caller]
+    fn assert_every_server_has(&self, expected: &[&RunRecord]) {
+        let identity = |run: &RunRecord| (run.key, run.submitted, bundle(run));
+        let all = ClusterFile::read(&self.test_dir.path("c/cluster.toml")).unwrap();
+        for url in &all.servers {
+            let one = ClusterFile { servers: vec![url.clone()], ..all.clone() };
+            let one = Client::new(&one).unwrap();
+            let list = || one.list(ListRuns { limit: 99, ..ListRuns::default() });
+            let page = wait_for("an answer", || self.remote.wait(list()).ok());
+            assert_eq!(
+                BTreeSet::from_iter(page.runs.iter().map(identity)),
+                BTreeSet::from_iter(expected.iter().copied().map(identity)),
+                "at {url}"
+            );
+        }
+        for run in expected {
+            self.call(&format!("runs show {}", run.key)).exits(0).prints("saved on");
+        }
+    }
+
+    fn wait_for_warning(&self, text: &str) {
+        let warnings = || self.remote.call(&GetStatus {}).map_or(Vec::new(), |it| it.warnings);
+        wait_for(text, || warnings().into_iter().find(|warning| warning.contains(text)));
+    }
+}
+
+#[test]
+fn losing_every_ledger_loses_no_result_and_brings_back_no_deleted_one() {
+    let cluster = Cluster::with_workers(1);
+    cluster.call("run scenario.toml --scheme hpcc --seed 1 --out o").exits(0);
+    let (simulated, deleted) = (cluster.runs().remove(0), cluster.save_seed(2));
+    // Server 3 misses a deletion and a result, and has only the others to learn them from.
+    cluster.wait_for_every_copy(&deleted);
+    cluster.kill_server("server-3");
+    cluster.call(&format!("runs delete {}", deleted.key)).exits(0);
+    let saved = cluster.save_seed(3);
+    cluster.down();
+    cluster.remove(&SERVERS, "etcd");
+
+    let _servers = SERVERS.map(|name| cluster.start_server(name));
+    cluster.assert_every_server_has(&[&simulated, &saved]);
+    cluster.age("server-3", bundle(&deleted));
+    wait_for("its removal", || (!cluster.holds("server-3", bundle(&deleted))).then_some(()));
+}
+
+#[test]
+fn a_result_that_was_deleted_and_saved_again_outlasts_the_ledger() {
+    let cluster = Cluster::with_workers(0);
+    let first = cluster.save_seed(1);
+    cluster.call(&format!("runs delete {}", first.key)).exits(0);
+    let again = cluster.save_seed(1);
+    cluster.down();
+    cluster.remove(&SERVERS, "etcd");
+
+    cluster.up(0);
+    cluster.assert_every_server_has(&[&again]);
+}
+
+#[test]
+fn a_start_on_the_wrong_folders_that_is_put_right_one_server_at_a_time_loses_nothing() {
+    let cluster = Cluster::with_workers(0);
+    let [before, twice] = [1, 2].map(|seed| cluster.save_seed(seed));
+    cluster.down();
+    let [used, right] =
+        ["c", "right"].map(|dir| SERVERS.map(|it| cluster.test_dir.path(&format!("{dir}/{it}"))));
+    fs::create_dir(cluster.test_dir.path("right")).unwrap();
+    (0..3).for_each(|index| fs::rename(&used[index], &right[index]).unwrap());
+    cluster.up(0);
+    // Its owner finds that a result has gone, and saves it again.
+    let again = cluster.save_seed(2);
+    assert_eq!(again.key, twice.key);
+
+    for (index, name) in SERVERS.iter().enumerate() {
+        cluster.kill_server(name);
+        fs::rename(&used[index], cluster.test_dir.path(name)).unwrap();
+        fs::rename(&right[index], &used[index]).unwrap();
+        cluster.up(0);
+    }
+    cluster.assert_every_server_has(&[&before, &again]);
+
+    // The stores have two records of that result, and deleting it deletes both.
+    cluster.call(&format!("runs delete {}", again.key)).exits(0);
+    cluster.down();
+    cluster.up(0);
+    cluster.assert_every_server_has(&[&before]);
+}
+
+#[test]
+fn the_last_survivor_serves_what_its_store_has_although_its_log_is_older() {
+    let cluster = Cluster::with_workers(0);
+    cluster.down();
+    cluster.copy("c/server-3/etcd", "old-log");
+    cluster.up(0);
+    let saved = cluster.save_seed(1);
+    cluster.wait_for_every_copy(&saved);
+    // A server that has started again has every record that the ledger has.
+    cluster.down();
+    cluster.up(0);
+    cluster.down();
+    cluster.remove(&SERVERS[..2], "");
+    cluster.remove(&["server-3"], "etcd");
+    cluster.copy("old-log", "c/server-3/etcd");
+
+    let _last =
+        cluster.test_dir.start("cluster server c/server-3.toml --dir c/server-3 --last-survivor");
+    let _others = ["server-1", "server-2"].map(|name| cluster.start_server(name));
+    cluster.assert_every_server_has(&[&saved]);
+}
+
+#[test]
+fn a_store_of_an_earlier_build_is_taken_and_gets_its_records_at_the_first_start() {
+    let cluster = Cluster::with_workers(0);
+    let saved = cluster.save_seed(1);
+    cluster.down();
+    for server in SERVERS {
+        let path = |name: &str| cluster.test_dir.path(&format!("c/{server}/{name}"));
+        _ = fs::remove_dir_all(path("store/records"));
+        _ = ["cluster-id", "store/cluster-id"].map(|mark| fs::remove_file(path(mark)));
+    }
+    cluster.up(0);
+    cluster.down();
+    cluster.remove(&SERVERS, "etcd");
+
+    cluster.up(0);
+    cluster.assert_every_server_has(&[&saved]);
+}
+
+#[test]
+fn a_damaged_record_is_never_put_back_while_a_sound_one_is() {
+    let cluster = Cluster::with_workers(0);
+    let saved = cluster.save_seed(1);
+    cluster.down();
+    cluster.up(0);
+    cluster.down();
+    cluster.remove(&SERVERS, "etcd");
+    for server in &SERVERS[..2] {
+        let records = cluster.test_dir.path(&format!("c/{server}/store/records"));
+        let path = records.join(names_in(&records).first().unwrap());
+        let text = fs::read_to_string(&path).unwrap();
+        fs::write(&path, text.replace("\"seed\":1", "\"seed\":3")).unwrap();
+    }
+
+    cluster.up(0);
+    assert_eq!(cluster.runs(), [saved]);
+}
+
+#[test]
+fn a_file_that_the_ledger_does_not_name_is_kept_and_status_says_so() {
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    let unnamed = Hash::of(b"a result");
+    fs::write(cluster.stored("server-1", unnamed), "a result").unwrap();
+    cluster.age("server-1", unnamed);
+
+    cluster.wait_for_warning("server-1 keeps 1 file that the ledger does not name");
+    assert!(cluster.holds("server-1", unnamed));
+}
+
+#[test]
+fn a_result_is_not_confirmed_until_its_record_is_on_two_machines() {
+    let cluster = Cluster::with_workers(0);
+    let blocked = ["server-2", "server-3"]
+        .map(|server| cluster.test_dir.path(&format!("c/{server}/store/records")));
+    for path in &blocked {
+        _ = fs::remove_dir(path);
+        wait_for("a file in the folder's place", || {
+            fs::write(path, "").inspect_err(|_| _ = fs::remove_dir(path)).ok()
+        });
+    }
+    cluster.test_dir.call("run scenario.toml --scheme hpcc --out o").exits(0);
+    cluster.call("save o").exits(3);
+    assert_eq!(cluster.test_dir.run_folder("o", "hpcc", 1).summary()["saved"], false);
+
+    fs::remove_file(&blocked[0]).unwrap();
+    cluster.call("save o").exits(0);
+}
+
+#[test]
+fn a_delete_that_arrives_late_leaves_a_result_that_was_saved_since() {
+    let cluster = Cluster::with_workers(0);
+    let seen = cluster.save_seed(1);
+    let delete = Delete(json!({"runs": [seen.key], "submitted": [seen.submitted]}));
+    assert_eq!(cluster.remote.call(&delete).unwrap(), 1);
+    let again = cluster.save_seed(1);
+
+    assert_eq!(cluster.remote.call(&delete).unwrap(), 0);
+    cluster.assert_every_server_has(&[&again]);
+    assert_eq!(cluster.remote.call(&Delete(json!({"runs": [seen.key]}))).unwrap(), 1);
+}
+
+/// An etcd of the team's own, with its data in `etcd/`. It is killed when it is dropped.
+struct TeamEtcd(Child);
+
+impl TeamEtcd {
+    fn start(test_dir: &TestDir, host: &str) -> Self {
+        let (url, mut etcd) = (format!("http://{host}:7471"), Command::new("etcd"));
+        etcd.args(["--listen-client-urls", &url, "--advertise-client-urls", &url]);
+        etcd.args(["--listen-peer-urls", &format!("http://{host}:7472"), "--data-dir", "etcd"]);
+        Self(etcd.current_dir(test_dir.path("")).stderr(Stdio::null()).spawn().unwrap())
+    }
+}
+
+impl Drop for TeamEtcd {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}
+
+#[test]
+fn running_servers_put_right_a_teams_etcd_that_is_restored_from_a_backup() {
+    let (test_dir, [first, second, host]) = (TestDir::with_scenario(INCAST), own_addresses());
+    let etcd = TeamEtcd::start(&test_dir, &host);
+    let flags = format!("--etcd http://{host}:7471 --as-separate-machines");
+    test_dir.call(&format!("cluster setup --servers {first},{second} --dir c {flags}")).exits(0);
+    let remote = Remote::open(&test_dir.path("c/cluster.toml")).unwrap();
+    let cluster = Cluster { remote, test_dir };
+    let _servers: [Running; 2] = ["server-1", "server-2"].map(|name| cluster.start_server(name));
+    let both = || cluster.remote.call(&GetStatus {}).ok().filter(|it| it.servers.len() == 2);
+    wait_for("both servers", both);
+    let deleted = cluster.save_seed(1);
+    let queued = cluster.start("run scenario.toml --scheme hpcc --seed 2 --out queued");
+    cluster.sweep_of(1);
+    drop((etcd, queued));
+    cluster.copy("etcd", "backup");
+
+    let etcd = TeamEtcd::start(&cluster.test_dir, &host);
+    wait_for("both servers", both);
+    let worker = cluster.start("cluster worker --threads 1 --scratch c");
+    let finished = cluster.run_where("the run", |run| run.seed == 2 && run.result.is_some());
+    let saved = cluster.save_seed(3);
+    cluster.call(&format!("runs delete {}", deleted.key)).exits(0);
+    drop((etcd, worker));
+    fs::remove_dir_all(cluster.test_dir.path("etcd")).unwrap();
+    cluster.copy("backup", "etcd");
+
+    let _etcd = TeamEtcd::start(&cluster.test_dir, &host);
+    cluster.assert_every_server_has(&[&finished, &saved]);
+    let _worker = cluster.start("cluster worker --threads 1 --scratch c");
+    cluster.call("run scenario.toml --scheme hpcc --seed 4 --out later").exits(0);
+}
+
+#[test]
+fn a_result_with_no_sound_copy_is_reported_and_is_simulated_again_when_asked_for() {
+    let cluster = Cluster::new("--servers 1 --workers 1");
+    cluster.call("run scenario.toml --scheme hpcc --out first").exits(0);
+    fs::write(cluster.stored("server-1", bundle(&cluster.runs()[0])), "rot").unwrap();
+    cluster.wait_for_warning("lacks files that it cannot get");
+
+    cluster.call("run scenario.toml --scheme hpcc --out again").exits(0);
+    let [first, again] = ["first", "again"].map(|out| cluster.test_dir.run_folder(out, "hpcc", 1));
+    assert_eq!(first.digest(), again.digest());
+}
+
+#[test]
+fn a_run_with_more_figures_than_the_ledger_takes_gives_them_all() {
+    let cluster = Cluster::with_workers(1);
+    let rows = (0..6000).map(|flow| format!("{},3,1000,{},job-{flow}\n", flow % 3, flow * 1000));
+    let flows = format!("src,dst,bytes,start_ns,tag\n{}", String::from_iter(rows));
+    cluster.test_dir.write("flows.csv", flows);
+    let scenario = "scenario.toml --scheme hpcc --flows flows.csv";
+    cluster.call(&format!("sweep {scenario} --out there")).exits(0);
+    cluster.test_dir.call(&format!("sweep {scenario} --out here")).exits(0);
+    let table = |out: &str| fs::read(cluster.test_dir.path(out).join("sweep.csv")).unwrap();
+    assert!(table("there") == table("here"));
+
+    cluster.test_dir.call(&format!("run {scenario} --out local")).exits(0);
+    cluster.call("save local").exits(0);
+    for run in cluster.runs() {
+        cluster.call(&format!("runs show {}", run.key)).exits(0).prints("job-5999");
+    }
+}

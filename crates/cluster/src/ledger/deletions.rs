@@ -1,0 +1,68 @@
+//! Deleting runs. The ledger keeps a [`Deletion`] in the place of each deleted record.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Ledger, MAX_RUNS_IN_A_CHANGE, keys};
+use crate::error::{Kind, Result};
+use crate::etcd::{Entry, Op, Range};
+use crate::record::{Deletion, RecordId};
+use crate::{Hash, RunRecord};
+
+/// What a deletion lets the stores do with a record's files.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Files {
+    Remove,
+    Keep,
+}
+
+impl Ledger {
+    /// Deletes exactly these records, and leaves any later record of the same run alone. It returns
+    /// the deletions that it made.
+    pub async fn delete(&self, ids: &BTreeSet<RecordId>, files: Files) -> Result<Vec<Deletion>> {
+        let runs = Vec::from_iter(BTreeSet::from_iter(ids.iter().map(|id| id.key)));
+        let delete = |records: &mut [Option<RunRecord>], ops: &mut Vec<Op>| {
+            let named = records.iter_mut().filter_map(|it| it.take_if(|it| ids.contains(&it.id())));
+            let mut deletions = Vec::new();
+            for record in named {
+                if record.state.is_pending() {
+                    let (run, state) = (record.key.short(), record.state);
+                    let problem = format!("run {run} is {state}; cancel its sweep first");
+                    return Err(Kind::Invalid.because(problem));
+                }
+                match files {
+                    Files::Remove => deletions.extend(record.deletions()),
+                    Files::Keep => deletions.push(Deletion { id: record.id(), files: [].into() }),
+                }
+            }
+            ops.extend(deletions.iter().map(put));
+            Ok(deletions)
+        };
+        let mut deletions = Vec::new();
+        for runs in runs.chunks(MAX_RUNS_IN_A_CHANGE) {
+            deletions.extend(self.change(runs, &[], delete).await?);
+        }
+        Ok(deletions)
+    }
+
+    /// Lets the stores remove files that were uploaded for a commit which was then refused.
+    pub async fn discard_upload(&self, bundle: Hash, files: BTreeSet<Hash>) -> Result<()> {
+        let id = RecordId::new(bundle, jiff::Timestamp::now());
+        self.etcd.apply(&[put(&Deletion { id, files })]).await
+    }
+
+    /// Returns the deletion of each run's newest deleted record, where it has one.
+    pub async fn last_deletions(&self, runs: &[Hash]) -> Result<Vec<Deletion>> {
+        let ranges = runs.iter().map(|&run| Range::under(&keys::deletions(run)).at_most(1));
+        let entries = self.etcd.first_of_each(ranges.collect()).await?;
+        entries.iter().flatten().map(Entry::parse).collect()
+    }
+
+    pub async fn deletions(&self) -> Result<BTreeMap<RecordId, Deletion>> {
+        let all = self.etcd.whole_range(Range::under(keys::DELETIONS)).await?;
+        all.entries.iter().map(|entry| entry.parse().map(|it: Deletion| (it.id, it))).collect()
+    }
+}
+
+pub(super) fn put(deletion: &Deletion) -> Op {
+    Op::put(keys::deletion(deletion.id), deletion)
+}

@@ -1,0 +1,62 @@
+//! Putting back the results and deletions that the stores have and the ledger has forgotten.
+
+use std::collections::BTreeSet;
+
+use super::{Fence, Ledger, deletions, json_bytes, keys};
+use crate::RunRecord;
+use crate::api::{MAX_TEXT_BYTES, Sweep};
+use crate::error::{Kind, Result};
+use crate::etcd::{Guard, Op, Range};
+use crate::record::Deletion;
+
+/// The most records to put back in one call. Each result takes two of a change's 64 guards.
+pub(crate) const MAX_RESTORED_AT_ONCE: usize = 25;
+
+impl Ledger {
+    /// Records deletions again, and deletes whatever they name that has come back.
+    pub async fn restore_deletions(&self, forgotten: &[Deletion]) -> Result<()> {
+        let ids = BTreeSet::from_iter(forgotten.iter().map(|deletion| deletion.id));
+        let keys = Vec::from_iter(BTreeSet::from_iter(ids.iter().map(|id| id.key)));
+        let sweeps = keys.iter().map(|&key| Range::only(keys::sweep(key)));
+        for entry in self.etcd.first_of_each(sweeps.collect()).await?.iter().flatten() {
+            let sweep: Sweep = entry.parse()?;
+            if ids.contains(&sweep.record_id()) {
+                self.cancel(sweep.id).await?;
+                self.forget(sweep.id).await?;
+            }
+        }
+        self.change(&keys, &[], |records, ops| {
+            for record in records {
+                record.take_if(|record| ids.contains(&record.id()));
+            }
+            ops.extend(forgotten.iter().map(deletions::put));
+            Ok(())
+        })
+        .await
+    }
+
+    /// Makes each of these records its run's again, unless the run has another result by now. It
+    /// returns how many it put back, and fails if one of them has been deleted.
+    pub async fn restore_results(&self, forgotten: &[RunRecord]) -> Result<usize> {
+        let longest = forgotten.iter().map(json_bytes).max().unwrap_or(1);
+        let mut restored = 0;
+        for forgotten in forgotten.chunks((MAX_TEXT_BYTES / longest).max(1)) {
+            let runs = Vec::from_iter(BTreeSet::from_iter(forgotten.iter().map(|it| it.key)));
+            let fences = Vec::from_iter(forgotten.iter().map(|record| Fence {
+                guard: Guard::Unchanged(keys::deletion(record.id()), 0),
+                broken: Kind::Unavailable.because("a result was being deleted meanwhile"),
+            }));
+            let restore = |records: &mut [Option<RunRecord>], _: &mut Vec<Op>| {
+                let mut restored = 0;
+                for (&run, record) in runs.iter().zip(records) {
+                    for stored in forgotten.iter().filter(|stored| stored.key == run) {
+                        restored += usize::from(stored.restore_to(record));
+                    }
+                }
+                Ok(restored)
+            };
+            restored += self.change(&runs, &fences, restore).await?;
+        }
+        Ok(restored)
+    }
+}

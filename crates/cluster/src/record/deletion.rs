@@ -1,0 +1,31 @@
+//! What tells apart the records that one run has over time, and what is kept of a deleted one.
+
+use std::collections::BTreeSet;
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use crate::Hash;
+
+/// Names one record. A run that is deleted and asked for again has the same key as before, so the
+/// key alone does not.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct RecordId {
+    pub key: Hash,
+    pub submitted_us: i64,
+}
+
+/// Says that a record was deleted. It is kept for ever, so that no old disk brings the record back.
+/// A sweep that is forgotten and an upload that is refused leave one too, for their files' sake.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Deletion {
+    pub id: RecordId,
+    /// A store may remove these, unless something else uses them.
+    pub files: BTreeSet<Hash>,
+}
+
+impl RecordId {
+    pub fn new(key: Hash, submitted: Timestamp) -> Self {
+        Self { key, submitted_us: submitted.as_microsecond() }
+    }
+}

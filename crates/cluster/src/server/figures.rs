@@ -1,0 +1,27 @@
+//! Reads back the figures of results that have too many for the ledger. See
+//! [`RunResult::figures`].
+
+use fabric_study::MeasuredRun;
+
+use super::Server;
+use crate::error::{At, Result};
+use crate::process::run_blocking;
+use crate::{RunRecord, RunResult};
+
+impl Server {
+    /// Gives a record all of its figures, if they are in the store.
+    pub(super) async fn load_figures(&self, record: &mut RunRecord) -> Result<()> {
+        let Some(RunResult { figures: Some(file), measured, .. }) = &mut record.result else {
+            return Ok(());
+        };
+        self.ensure_local_copy(*file, self.file.index()).await?;
+        let path = self.store.path(*file);
+        let read = move || serde_json::from_slice(&std::fs::read(&path).at(&path)?).at(&path);
+        let whole: MeasuredRun = run_blocking(read).await?;
+        // The ledger's summary has `saved`, `copies` and `attempts` as the commit left them.
+        let summary =
+            fabric_records::Summary { loads: whole.summary.loads, ..measured.summary.clone() };
+        *measured = MeasuredRun { summary, ..whole };
+        Ok(())
+    }
+}

@@ -1,0 +1,71 @@
+//! A server's folder says whose it is, so that a server touches nobody else's files.
+//!
+//! The mark is the cluster's key prefix. It is both at the top of the folder and in the store, so
+//! it outlasts the loss of any part, and goes with a store that is moved alone.
+
+use std::fs;
+use std::path::Path;
+
+use crate::error::{At, Kind, Result};
+use crate::{Hash, ServerFile};
+
+const MARKS: [&str; 2] = ["cluster-id", "store/cluster-id"];
+
+/// Marks `dir` as this cluster's. It refuses another cluster's folder, and one that holds files and
+/// was never a server's.
+pub(super) fn claim(dir: &Path, file: &ServerFile) -> Result<()> {
+    let (prefix, paths) = (&file.etcd.prefix, MARKS.map(|name| dir.join(name)));
+    let owners = paths.each_ref().map(|path| read_mark(path));
+    if let Some(owner) = owners.iter().flatten().find(|&owner| owner != prefix) {
+        return Err(Kind::Invalid.because(format!(
+            "{} belongs to another cluster. Use that cluster's file, or another folder. To keep \
+             its results under new keys, set `prefix = \"{owner}\"` in every server's new file",
+            dir.display()
+        )));
+    }
+    if !paths.iter().any(|path| path.exists()) {
+        check_unmarked(dir, file)?;
+    }
+    let text = format!("{prefix}\n{}\n", Hash::of(prefix.as_bytes()));
+    for (path, _) in paths.iter().zip(owners).filter(|(_, owner)| owner.is_none()) {
+        fabric_durable::create_dir_all(fabric_durable::folder_of(path)).at(path)?;
+        fabric_durable::write(path, text.as_bytes()).at(path)?;
+    }
+    Ok(())
+}
+
+/// Returns `None` for a mark that is missing or damaged, since that names no other cluster.
+fn read_mark(path: &Path) -> Option<String> {
+    let text = fs::read_to_string(path).ok()?;
+    let (prefix, checksum) = text.trim_end().rsplit_once('\n')?;
+    (checksum.parse::<Hash>().ok()? == Hash::of(prefix.as_bytes())).then(|| prefix.to_owned())
+}
+
+/// An earlier build left no mark. Its folders are known by the files that only a server writes.
+fn check_unmarked(dir: &Path, file: &ServerFile) -> Result<()> {
+    let authority = fs::read_to_string(dir.join("trusted-ca.pem")).ok();
+    let has_our_authority = authority.is_some() && authority.as_deref() == file.keys_for_etcd().0;
+    let was_a_servers = dir.join("etcd/marks.json").exists()
+        || dir.join("etcd/joining").exists()
+        || crate::store::is_store(&dir.join("store"));
+    let problem = if has_our_authority || !holds_files(dir) {
+        return Ok(());
+    } else if authority.is_some() {
+        "belongs to another cluster, as its trusted-ca.pem shows. Use that cluster's file, or \
+         another folder"
+    } else if was_a_servers {
+        return Ok(());
+    } else {
+        "is not empty, and is not a server's folder. Give the server a folder of its own"
+    };
+    Err(Kind::Invalid.because(format!("{} {problem}", dir.display())))
+}
+
+/// Empty folders do not count, and neither do `lost+found` and hidden files, which no server writes.
+fn holds_files(dir: &Path) -> bool {
+    fs::read_dir(dir).into_iter().flatten().flatten().any(|entry| {
+        let (name, path) = (entry.file_name(), entry.path());
+        let is_ignored = name == "lost+found" || name.as_encoded_bytes().starts_with(b".");
+        !is_ignored && (!path.is_dir() || holds_files(&path))
+    })
+}

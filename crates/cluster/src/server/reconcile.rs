@@ -1,0 +1,174 @@
+//! Makes the ledger and the stores agree on what was saved and what was deleted.
+//!
+//! A ledger can forget: it may be lost, restored from a backup, or founded on the wrong disks. The
+//! stores' records say only what did happen, so whatever one side has and the other lacks is copied
+//! across. Where a record has both a result and a deletion, the deletion holds.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures_util::future::join_all;
+
+use super::Server;
+use crate::Hash;
+use crate::api::{GetPeerStatus, ListRecords, MAX_RUNS, ReadRecords};
+use crate::error::Result;
+use crate::ledger::{MAX_RESTORED_AT_ONCE, keys};
+use crate::record::{Deletion, RecordId};
+use crate::server_client::ServerClient;
+use crate::store::{RecordName, StoredRecord};
+
+/// The names of the records in another server's store.
+type PeerRecords<'a> = (&'a ServerClient, BTreeSet<RecordName>);
+
+/// What this server's store had, and what the ledger had a moment later.
+struct Comparison {
+    own: BTreeSet<RecordName>,
+    results: BTreeSet<RecordId>,
+    deletions: BTreeMap<RecordId, Deletion>,
+}
+
+impl Server {
+    /// Puts back what the ledger has forgotten, from every store that answers. A server does this
+    /// whenever it has lost sight of the ledger, and answers nobody until it has.
+    pub(super) async fn catch_up(&self) -> Result<()> {
+        // Until there is a quorum, the other servers need not be troubled.
+        self.ledger.etcd.get(keys::GC_REVISION.into()).await?;
+        let comparison = loop {
+            let peers = self.records_of_peers().await?;
+            let comparison = self.compare_records().await?;
+            if self.put_back(&comparison, &peers).await? == 0 {
+                break comparison;
+            }
+        };
+        self.fill_store(&comparison, |records| self.record_here(records)).await;
+        Ok(())
+    }
+
+    /// Does the same with this server's store alone, while it serves. It returns the files that
+    /// the recorded deletions name.
+    pub(super) async fn reconcile(&self) -> Result<BTreeSet<Hash>> {
+        let mut comparison = self.compare_records().await?;
+        while self.put_back(&comparison, &[]).await? > 0 {
+            comparison = self.compare_records().await?;
+        }
+        self.fill_store(&comparison, |records| async move { self.record(&records).await }).await;
+        Ok(comparison.deletions.into_values().flat_map(|deletion| deletion.files).collect())
+    }
+
+    /// A server that is stopped or cut off is left out after a second. It puts back what only it
+    /// knows when it returns.
+    async fn records_of_peers(&self) -> Result<Vec<PeerRecords<'_>>> {
+        let others = self.other_servers().map(|peer| async move {
+            peer.call(&GetPeerStatus {}).await.ok()?;
+            match peer.call_although_unhealthy(&ListRecords {}).await {
+                // A server of an earlier build keeps no records.
+                Err(error) if error.kind.is_client_error() => None,
+                names => Some(names.map(|names| (peer, names))),
+            }
+        });
+        join_all(Vec::from_iter(others)).await.into_iter().flatten().collect()
+    }
+
+    async fn compare_records(&self) -> Result<Comparison> {
+        // In this order, a record that is in the store is in one of the ledger's two lists, unless
+        // the ledger has forgotten it.
+        let own = self.own_record_names().await?;
+        let results = self.ledger.results().await?;
+        Ok(Comparison { own, results, deletions: self.ledger.deletions().await? })
+    }
+
+    /// Returns how many records it put back in the ledger.
+    async fn put_back(&self, known: &Comparison, peers: &[PeerRecords<'_>]) -> Result<usize> {
+        let mut all = known.own.clone();
+        all.extend(peers.iter().flat_map(|(_, names)| names));
+        let (mut deletions, mut results) = (Vec::new(), Vec::new());
+        // Of several results of one run, the newest comes first, and so becomes the run's.
+        for &name in all.iter().rev() {
+            match name {
+                RecordName::Result(id) | RecordName::Deletion(id)
+                    if known.deletions.contains_key(&id) => {}
+                RecordName::Deletion(id) => deletions.push(id),
+                RecordName::Result(id) if all.contains(&RecordName::Deletion(id)) => {}
+                RecordName::Result(id) if known.results.contains(&id) => {}
+                RecordName::Result(_) => results.push(name),
+            }
+        }
+        for ids in deletions.chunks(MAX_RESTORED_AT_ONCE) {
+            let names = Vec::from_iter(ids.iter().map(|&id| RecordName::Deletion(id)));
+            let mut found = self.read_from_stores(&names, peers).await?;
+            let deletion = |&id| match found.remove(&RecordName::Deletion(id)) {
+                Some(StoredRecord::Deletion(deletion)) => deletion,
+                // Every copy is damaged, but its name still says what was deleted.
+                _ => Deletion { id, files: BTreeSet::new() },
+            };
+            self.ledger.restore_deletions(&Vec::from_iter(ids.iter().map(deletion))).await?;
+        }
+        let mut restored = 0;
+        for names in results.chunks(MAX_RESTORED_AT_ONCE) {
+            let found = self.read_from_stores(names, peers).await?.into_values().rev();
+            let records = found.filter_map(|stored| match stored {
+                StoredRecord::Result(record) => Some(*record),
+                StoredRecord::Deletion(_) => None,
+            });
+            restored += self.ledger.restore_results(&Vec::from_iter(records)).await?;
+        }
+        let deletions = deletions.len();
+        if restored + deletions > 0 {
+            tracing::warn!(
+                "the ledger had forgotten results ({restored}) or deletions ({deletions}), which \
+                 have been put back from the stores"
+            );
+        }
+        Ok(restored + deletions)
+    }
+
+    /// Reads each record from the first store that has a sound copy of it, if any has.
+    async fn read_from_stores(
+        &self,
+        names: &[RecordName],
+        peers: &[PeerRecords<'_>],
+    ) -> Result<BTreeMap<RecordName, StoredRecord>> {
+        let by_name = |records: Vec<StoredRecord>| records.into_iter().map(|it| (it.name(), it));
+        let mut found = BTreeMap::from_iter(by_name(self.own_records(names.to_vec()).await?));
+        for (peer, held) in peers {
+            let is_wanted = |name: &RecordName| held.contains(name) && !found.contains_key(name);
+            let names = Vec::from_iter(names.iter().copied().filter(is_wanted));
+            if !names.is_empty() {
+                found.extend(by_name(peer.call_although_unhealthy(&ReadRecords { names }).await?));
+            }
+        }
+        Ok(found)
+    }
+
+    /// Gives `write` the records that the ledger has and this store lacks. A disk that does not
+    /// take them is no reason to stop serving, so a failure is only logged.
+    async fn fill_store<F: Future<Output = Result<()>>>(
+        &self,
+        Comparison { own, results, deletions }: &Comparison,
+        write: impl Fn(Vec<StoredRecord>) -> F,
+    ) {
+        let is_due = |deletion: &&Deletion| {
+            !own.contains(&RecordName::Deletion(deletion.id))
+                || own.contains(&RecordName::Result(deletion.id))
+        };
+        let due = Vec::from_iter(deletions.values().filter(is_due).cloned());
+        let lacking = results.iter().filter(|&&id| !own.contains(&RecordName::Result(id)));
+        let lacking = Vec::from_iter(lacking.map(|id| id.key));
+        let fill = async {
+            if !due.is_empty() {
+                write(due.into_iter().map(StoredRecord::Deletion).collect()).await?;
+            }
+            for runs in lacking.chunks(MAX_RUNS) {
+                let mut records =
+                    Vec::from_iter(self.ledger.read(runs).await?.into_iter().flatten());
+                records.retain(|record| record.result.is_some());
+                write(records.into_iter().map(|it| StoredRecord::Result(it.into())).collect())
+                    .await?;
+            }
+            Ok::<_, crate::Error>(())
+        };
+        if let Err(error) = fill.await {
+            tracing::warn!("cannot copy the ledger's records to the store: {error}");
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! A server's files, each named by its checksum: `store/<two hex digits>/<hash>`.
+
+mod records;
+
+use std::fs;
+use std::future::ready;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use axum::body::Bytes;
+use futures_util::{Stream, TryStreamExt};
+
+use crate::Hash;
+use crate::error::{At, Error, Kind, Result};
+use crate::process::run_blocking;
+use crate::transfer::{check_size, receive};
+use records::Records;
+pub(crate) use records::{RecordName, StoredRecord};
+
+/// What is left for etcd, unless the disk is small or the operator says otherwise.
+const KEEP_FREE_BYTES: u64 = 1 << 30;
+const COUNT_AS_FULL_FOR: Duration = Duration::from_secs(5);
+
+/// Every method may wait for the disk.
+#[derive(Clone)]
+pub(crate) struct Store {
+    pub records: Records,
+    dir: PathBuf,
+    /// Each folder in this one is worth less than any file that the store is given.
+    expendable: PathBuf,
+    keep_free_bytes: Option<u64>,
+    last_refusal: Arc<Mutex<Option<Instant>>>,
+}
+
+impl Store {
+    pub fn open(dir: PathBuf, expendable: PathBuf, keep_free_bytes: Option<u64>) -> Result<Self> {
+        let records = Records::open(dir.join("records"));
+        let store =
+            Self { records, dir, expendable, keep_free_bytes, last_refusal: Arc::default() };
+        _ = fs::remove_dir_all(store.incoming());
+        store.make_folders()?;
+        Ok(store)
+    }
+
+    /// Also repairs a store that was removed under a running server.
+    pub fn make_folders(&self) -> Result<()> {
+        let mut folders = subdirectories(&self.dir).chain([self.incoming()]);
+        folders.try_for_each(|dir| fs::create_dir_all(&dir).at(&dir))?;
+        self.dir.ancestors().take(2).try_for_each(sync)
+    }
+
+    pub fn path(&self, hash: Hash) -> PathBuf {
+        let hex = hash.to_string();
+        self.dir.join(&hex[..2]).join(hex)
+    }
+
+    pub fn room_bytes(&self) -> Result<u64> {
+        let disk = rustix::fs::statvfs(&self.dir).at(&self.dir)?;
+        let a_tenth = disk.f_blocks * disk.f_frsize / 10;
+        let keep_free = self.keep_free_bytes.unwrap_or(KEEP_FREE_BYTES.min(a_tenth));
+        Ok((disk.f_bavail * disk.f_frsize).saturating_sub(keep_free))
+    }
+
+    /// Whether it has no room, or has just had to refuse a file.
+    pub fn is_full(&self) -> bool {
+        let refused = *self.last_refusal.lock().expect("nothing panics while it is locked");
+        self.room_bytes().is_ok_and(|room| room == 0)
+            || refused.is_some_and(|at| at.elapsed() < COUNT_AS_FULL_FOR)
+    }
+
+    /// Checks and fsyncs a file, and only then gives it its name, in place of any damaged copy.
+    pub async fn admit(&self, hash: Hash, chunks: impl Stream<Item = Result<Bytes>>) -> Result<()> {
+        // Other files arrive meanwhile, so the room that there was at the start says little.
+        let fits = |chunk: Bytes| ready(self.make_room(chunk.len() as u64).map(|()| chunk));
+        let path = self.path(hash);
+        let admit = async {
+            let staged = tempfile::NamedTempFile::new_in(self.incoming()).at(&self.dir)?;
+            receive(chunks.and_then(fits), hash, staged.path()).await?;
+            run_blocking(move || sync(staged.path()).and_then(|()| staged.persist(&path).at(&path)))
+                .await
+        };
+        match admit.await {
+            Err(Error { kind: Kind::DiskFull, .. }) => Err(self.refuse()),
+            admitted => admitted.map(drop),
+        }
+    }
+
+    /// Fails unless so many more bytes of a file can be taken. Checkpoints are removed to make room
+    /// first, since those of a run could otherwise keep its own result out for ever.
+    pub fn make_room(&self, bytes: u64) -> Result<()> {
+        check_size(bytes)?;
+        if bytes <= self.room_bytes()? {
+            return Ok(());
+        }
+        for folder in fs::read_dir(&self.expendable).into_iter().flatten().flatten() {
+            _ = fs::remove_dir_all(folder.path());
+            if bytes <= self.room_bytes()? {
+                return Ok(());
+            }
+        }
+        Err(self.refuse())
+    }
+
+    fn refuse(&self) -> Error {
+        *self.last_refusal.lock().expect("nothing panics while it is locked") =
+            Some(Instant::now());
+        Kind::DiskFull.because(format!("the disk is full under {}", self.dir.display()))
+    }
+
+    /// Makes an admitted file's name durable. It fails if the file has gone.
+    pub fn confirm(&self, hash: Hash) -> Result<()> {
+        let path = self.path(hash);
+        if !path.exists() {
+            return Err(Kind::MissingFile.because(format!("file {} has gone", hash.short())));
+        }
+        sync(path.parent().expect("a file is in a subdirectory"))
+    }
+
+    /// Reads it through.
+    pub fn is_intact(&self, hash: Hash) -> bool {
+        Hash::of_file(&self.path(hash)).is_ok_and(|found| found == hash)
+    }
+
+    pub fn remove(&self, hash: Hash) {
+        _ = fs::remove_file(self.path(hash));
+    }
+
+    pub fn list(&self) -> Vec<Hash> {
+        files_in(&self.dir).collect()
+    }
+
+    pub fn age(&self, hash: Hash) -> Option<Duration> {
+        fs::metadata(self.path(hash)).ok()?.modified().ok()?.elapsed().ok()
+    }
+
+    fn incoming(&self) -> PathBuf {
+        self.dir.join("incoming")
+    }
+}
+
+/// Whether `dir` has a store's folders, or any of a store's files.
+pub(crate) fn is_store(dir: &Path) -> bool {
+    subdirectories(dir).all(|dir| dir.is_dir()) || files_in(dir).next().is_some()
+}
+
+fn files_in(dir: &Path) -> impl Iterator<Item = Hash> {
+    let entries = subdirectories(dir).flat_map(|dir| fs::read_dir(dir).into_iter().flatten());
+    entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
+}
+
+fn subdirectories(dir: &Path) -> impl Iterator<Item = PathBuf> {
+    (0..=u8::MAX).map(|byte| dir.join(format!("{byte:02x}")))
+}
+
+fn sync(path: &Path) -> Result<()> {
+    fabric_durable::sync(path).at(path)
+}

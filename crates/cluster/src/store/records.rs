@@ -1,0 +1,150 @@
+//! The store's own copy of every committed result's record, and of every deletion.
+//!
+//! Each is a file in `store/records/`, which holds a checksum on one line and JSON on the next.
+//! They are written only after the ledger's transaction, so each says something that did happen.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::PathBuf;
+
+use fabric_durable::{AtomicFile, STAGING_PREFIX};
+use serde::{Deserialize, Serialize};
+
+use crate::error::{At, Result};
+use crate::record::{Deletion, RecordId};
+use crate::{Hash, RunRecord};
+
+/// Each takes an open file until it has its name.
+const WRITES_AT_ONCE: usize = 32;
+
+/// What the ledger must never forget.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum StoredRecord {
+    Result(Box<RunRecord>),
+    Deletion(Deletion),
+}
+
+/// Names a [`StoredRecord`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum RecordName {
+    Result(RecordId),
+    Deletion(RecordId),
+}
+
+/// Every method may wait for the disk.
+#[derive(Clone)]
+pub(crate) struct Records(PathBuf);
+
+impl StoredRecord {
+    pub fn name(&self) -> RecordName {
+        match self {
+            Self::Result(record) => RecordName::Result(record.id()),
+            Self::Deletion(deletion) => RecordName::Deletion(deletion.id),
+        }
+    }
+}
+
+impl RecordName {
+    fn file_name(self) -> String {
+        match self {
+            Self::Result(id) => format!("{}.{}.result", id.key, id.submitted_us),
+            Self::Deletion(id) => format!("{}.{}.deleted", id.key, id.submitted_us),
+        }
+    }
+
+    fn of_file(name: &str) -> Option<Self> {
+        let (key, rest) = name.split_once('.')?;
+        let (submitted_us, kind) = rest.split_once('.')?;
+        let id = RecordId { key: key.parse().ok()?, submitted_us: submitted_us.parse().ok()? };
+        match kind {
+            "result" => Some(Self::Result(id)),
+            "deleted" => Some(Self::Deletion(id)),
+            _ => None,
+        }
+    }
+}
+
+impl Records {
+    /// Removes what a crash has left half written.
+    pub(super) fn open(dir: PathBuf) -> Self {
+        let records = Self(dir);
+        for name in records.file_names().filter(|name| name.starts_with(STAGING_PREFIX)) {
+            _ = fs::remove_file(records.0.join(name));
+        }
+        records
+    }
+
+    pub fn list(&self) -> BTreeSet<RecordName> {
+        self.file_names().filter_map(|name| RecordName::of_file(&name)).collect()
+    }
+
+    pub fn has(&self, name: RecordName) -> bool {
+        self.path(name).exists()
+    }
+
+    /// Returns `None` for a record that is missing or damaged.
+    pub fn read(&self, name: RecordName) -> Option<StoredRecord> {
+        let text = fs::read_to_string(self.path(name)).ok()?;
+        let (checksum, json) = text.split_once('\n')?;
+        let is_intact = checksum.parse::<Hash>().ok()? == Hash::of(json.as_bytes());
+        let record: StoredRecord = is_intact.then(|| serde_json::from_str(json).ok())??;
+        (record.name() == name).then_some(record)
+    }
+
+    /// Makes records durable. A deletion takes the place of the result that it names.
+    ///
+    /// They are small, and deleting is how a full disk is freed. So they may use the room that
+    /// files must leave for etcd.
+    pub fn write(&self, records: &[StoredRecord]) -> Result<()> {
+        fabric_durable::create_dir_all(&self.0).at(&self.0)?;
+        for records in records.chunks(WRITES_AT_ONCE) {
+            self.write_contents(records).at(&self.0)?;
+        }
+        fabric_durable::sync(&self.0).at(&self.0)?;
+        for record in records {
+            let (RecordName::Result(id) | RecordName::Deletion(id)) = record.name();
+            if self.has(RecordName::Deletion(id)) {
+                _ = fs::remove_file(self.path(RecordName::Result(id)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Renames the damaged results, so that the next comparison with the ledger writes them again.
+    /// A damaged deletion stays, since its name says all that matters.
+    pub fn set_damaged_results_aside(&self) {
+        let results = self.list().into_iter().filter(|it| matches!(it, RecordName::Result(_)));
+        for path in results.filter(|&name| self.read(name).is_none()).map(|name| self.path(name)) {
+            if fs::rename(&path, path.with_extension("damaged")).is_ok() {
+                tracing::warn!("{} is damaged", path.display());
+            }
+        }
+    }
+
+    fn write_contents(&self, records: &[StoredRecord]) -> std::io::Result<()> {
+        let mut files = Vec::new();
+        for record in records {
+            let (path, json) = (self.path(record.name()), serde_json::to_string(record)?);
+            let text = format!("{}\n{json}", Hash::of(json.as_bytes()));
+            if !fs::read(&path).is_ok_and(|present| present == text.as_bytes()) {
+                files.push(AtomicFile::private(&path)?.with(text.as_bytes())?);
+            }
+        }
+        if files.len() > 1 {
+            let paths = files.iter().map(|file| file.staged_path().to_owned());
+            fabric_durable::sync_together(&Vec::from_iter(paths))?;
+        }
+        files.into_iter().try_for_each(AtomicFile::commit_contents)
+    }
+
+    fn file_names(&self) -> impl Iterator<Item = String> + use<> {
+        let entries = fs::read_dir(&self.0).into_iter().flatten();
+        entries.filter_map(|entry| entry.ok()?.file_name().into_string().ok())
+    }
+
+    fn path(&self, name: RecordName) -> PathBuf {
+        self.0.join(name.file_name())
+    }
+}
