@@ -56,6 +56,11 @@ impl Layout {
         for place in &spread.places {
             move_nodes(place, topology, &mut homes, count)?;
         }
+        ensure!(
+            count == 1 || homes.iter().any(|&home| home != homes[0]),
+            "every node is placed on one machine, so no host has a backup of its journal on \
+             another; change --place, or leave out --machines"
+        );
         let ports = homes.len() * 2;
         let base_port = match spread.base_port {
             Some(port) => port,
@@ -102,12 +107,17 @@ fn resolve(name: &str) -> Result<IpAddr> {
 }
 
 /// Switches go round the machines. A rack's hosts go to the machine after their leaf's, because
-/// the leaf is what remembers how far their disks had got.
+/// the leaf is what remembers how far their disks had got. If the switches are fewer than the
+/// machines, a rack's hosts go round all the machines but their leaf's.
 fn deal(topology: &Topology, machines: usize) -> Vec<usize> {
     let first_switch = topology.nodes().position(|id| !topology.is_host(id)).unwrap_or(0);
     let turn = |id: NodeId| id.index().saturating_sub(first_switch);
-    let home = |id| match (topology.tier(id), topology.ports(id).first()) {
-        (Tier::Host, Some(uplink)) => (turn(uplink.peer) + 1) % machines,
+    let switches = topology.node_count() - topology.hosts().count();
+    let machines_per_rack = if switches < machines { (machines - 1).max(1) } else { 1 };
+    let home = |id: NodeId| match (topology.tier(id), topology.ports(id).first()) {
+        (Tier::Host, Some(uplink)) => {
+            (turn(uplink.peer) + 1 + id.index() % machines_per_rack) % machines
+        }
         _ => turn(id) % machines,
     };
     topology.nodes().map(home).collect()
@@ -193,5 +203,10 @@ mod tests {
         assert_eq!(homes(&[]).unwrap(), [1, 1, 0, 0, 0, 1]);
         assert_eq!(homes(&["0-1=0"]).unwrap(), [0, 0, 0, 0, 0, 1]);
         assert!(homes(&["6=0"]).is_err() && homes(&["0=2"]).is_err());
+    }
+
+    #[test]
+    fn a_placement_that_leaves_no_backup_on_another_machine_is_refused() {
+        assert!(homes(&["0-5=1"]).unwrap_err().to_string().contains("no host has a backup"));
     }
 }
