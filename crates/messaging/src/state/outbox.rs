@@ -27,6 +27,8 @@ pub struct Stream {
     pub pending: VecDeque<PendingMessage>,
     /// One more than the last sequence number that had a receipt.
     pub confirmed: u64,
+    /// For each message that has failed since then, the hash of the stream's history before it.
+    failed_chains: Vec<ChainHash>,
     next: u64,
     chain: ChainHash,
     weight: usize,
@@ -46,17 +48,20 @@ impl Stream {
         let messages = || self.pending.iter().map(|pending| &pending.message);
         (self.pending.len() as u64..MAX_COUNTER).contains(&self.next)
             && messages().map(|it| it.sequence).eq(self.floor()..self.next)
+            && self.floor().checked_sub(self.confirmed) == Some(self.failed_chains.len() as u64)
             && messages().all(Message::is_valid)
             && self.weight == messages().map(|it| limits::weight(&it.payload)).sum()
     }
 
-    /// Whether the receipt is consistent with what this stream has sent. An old receipt always is.
+    /// Whether the receipt is consistent with what this stream has sent. One that is older than the
+    /// last that it accepted always is.
     pub fn agrees_with(&self, receipt: Receipt) -> bool {
-        let chain = self.message(receipt.next).map_or(self.chain, |message| message.previous);
-        receipt.next < self.floor()
-            || receipt.next <= self.next
-                && receipt.chain == chain
-                && receipt.unbroken_from <= self.floor()
+        let Some(failed) = receipt.next.checked_sub(self.confirmed) else { return true };
+        let chain = self.failed_chains.get(failed as usize).copied();
+        let chain = chain.or(self.message(receipt.next).map(|message| message.previous));
+        receipt.next <= self.next
+            && receipt.chain == chain.unwrap_or(self.chain)
+            && receipt.unbroken_from <= self.floor()
     }
 }
 
@@ -84,6 +89,7 @@ impl Outbox {
         static UNUSED: Stream = Stream {
             pending: VecDeque::new(),
             confirmed: 0,
+            failed_chains: Vec::new(),
             next: 0,
             chain: ChainHash([0; 8]),
             weight: 0,
@@ -157,6 +163,9 @@ impl Outbox {
         let message = stream.pending.pop_front().expect("only a pending message ends").message;
         if outcome == Outcome::Delivered {
             stream.confirmed = message.sequence + 1;
+            stream.failed_chains = Vec::new();
+        } else {
+            stream.failed_chains.push(message.previous);
         }
         stream.weight -= limits::weight(&message.payload);
         self.pending_weight -= limits::weight(&message.payload);
