@@ -55,9 +55,10 @@ impl Launcher<'_> {
             children.iter_mut().try_for_each(|(id, child)| self.check_alive(*id, child))?;
             waiting.iter().try_for_each(|&id| check_not_refusing(&self.status(id)))?;
             let Some(&first) = waiting.first() else {
-                return self.wait_for_peer_checks(&mut children);
+                return Ok(());
             };
-            let NodeStatus { neighbours, neighbours_up, awaited_backup, .. } = self.status(first);
+            let NodeStatus { neighbours, neighbours_up, awaited_backup, unanswered_host, .. } =
+                self.status(first);
             let first = self.plan.name(first);
             if let Some(backup) = awaited_backup.filter(|_| neighbours_up == neighbours) {
                 let backup = self.plan.name(backup);
@@ -65,6 +66,14 @@ impl Launcher<'_> {
                     Instant::now() < deadline,
                     "{first} cannot catch up until {backup} answers, which keeps a copy \
                      of its journal. It keeps trying"
+                );
+            }
+            if let Some(host) = unanswered_host.filter(|_| neighbours_up == neighbours) {
+                let host = self.plan.name(host);
+                ensure!(
+                    Instant::now() < deadline,
+                    "{first} serves nobody until {host} answers, which may know that its journal \
+                     is old. It keeps trying"
                 );
             }
             ensure!(
@@ -76,20 +85,6 @@ impl Launcher<'_> {
             );
             sleep(POLL_INTERVAL * 5);
         }
-    }
-
-    /// A NIC that found a host down calls it again after the silence. If that host has only just
-    /// been started, this waits for the call, which either clears a warning or stops the NIC.
-    fn wait_for_peer_checks(&self, children: &mut [(NodeId, Child)]) -> Result<()> {
-        let deadline = Instant::now() + self.plan.timing.silence * 2;
-        let is_up = |id: NodeId| self.status(id).state == Health::Up;
-        for id in self.plan.local_nodes() {
-            while Instant::now() < deadline && self.status(id).unanswered_host.is_some_and(is_up) {
-                sleep(POLL_INTERVAL);
-            }
-            check_not_refusing(&self.status(id))?;
-        }
-        children.iter_mut().try_for_each(|(id, child)| self.check_alive(*id, child))
     }
 
     /// Kills a node if it runs, starts it again, and waits until it has rejoined, if it can.
@@ -173,6 +168,20 @@ impl Plan {
         ensure!(self.layout.is_here(id), "{name} is on machine {home}; run the command there");
         Ok(id)
     }
+}
+
+/// Tells this machine's NICs to wait no more for the host with this name or id, until it returns.
+pub fn mark_gone(folder: &Folder, plan: &Plan, host: &str) -> Result<NodeName> {
+    let topology = &plan.fabric.topology;
+    let id = topology.find_node(host).map_err(|it| anyhow!("{}; see `live status`", it.problem))?;
+    ensure!(
+        topology.hosts().any(|host| host == id),
+        "{host} is not a host. A switch that is gone for good can be started with an empty disk"
+    );
+    let name = plan.name(id);
+    ensure!(folder.process(id).is_none(), "{name} is running");
+    folder.mark_gone(id)?;
+    Ok(name)
 }
 
 /// Ends every node of this machine.

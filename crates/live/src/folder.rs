@@ -1,5 +1,6 @@
 //! What a fabric keeps on one machine, and where.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
@@ -12,6 +13,9 @@ use crate::plan::PLAN;
 
 /// The file in a NIC's folder that says why messages may have been lost. Only a person removes it.
 pub(crate) const WARNING_FILE: &str = "warning";
+
+/// The folder that has an empty file for each host that is gone for good.
+const GONE: &str = "gone";
 
 /// The folder given as `--dir`.
 #[derive(Debug, Clone)]
@@ -56,12 +60,38 @@ impl Folder {
         let lock = File::create(self.lock(id))?;
         fcntl_lock(&lock, FlockOperation::NonBlockingLockExclusive)
             .with_context(|| format!("node {id} is running already"))?;
+        self.unmark_gone(id)?;
         Ok(lock)
     }
 
-    /// Whether node `id` has ever been started from this folder, whatever has become of its disk.
-    pub(crate) fn has_started(&self, id: NodeId) -> bool {
-        self.lock(id).exists()
+    /// Whether the NIC of `host` has ever been switched on from this folder, whatever has become of
+    /// its disk.
+    pub(crate) fn has_started(&self, host: NodeId) -> bool {
+        self.started_marker(host).exists()
+    }
+
+    pub(crate) fn mark_started(&self, host: NodeId) -> Result<()> {
+        if self.has_started(host) { Ok(()) } else { mark(&self.started_marker(host)) }
+    }
+
+    fn started_marker(&self, host: NodeId) -> PathBuf {
+        self.lock(host).with_extension("started")
+    }
+
+    /// The hosts that an operator has said are gone for good, and that have not returned since.
+    pub(crate) fn gone_hosts(&self) -> BTreeSet<NodeId> {
+        let markers = fs::read_dir(self.path(GONE)).into_iter().flatten().flatten();
+        markers.filter_map(|marker| marker.file_name().to_str()?.parse().ok().map(NodeId)).collect()
+    }
+
+    pub(crate) fn mark_gone(&self, host: NodeId) -> Result<()> {
+        mark(&self.path(GONE).join(host.to_string()))
+    }
+
+    pub(crate) fn unmark_gone(&self, host: NodeId) -> Result<()> {
+        let marker = self.path(GONE).join(host.to_string());
+        fabric_durable::remove_file(&marker)
+            .with_context(|| format!("cannot remove {}", marker.display()))
     }
 
     /// The process that is node `id` now. The kernel says who holds the lock, so unlike a pid file
@@ -89,6 +119,13 @@ impl Folder {
     fn lock(&self, id: NodeId) -> PathBuf {
         self.path("locks").join(id.to_string())
     }
+}
+
+/// Makes an empty file, and the folder that it is in.
+fn mark(path: &Path) -> Result<()> {
+    fabric_durable::create_dir_all(fabric_durable::folder_of(path))
+        .and_then(|()| fabric_durable::write(path, &[]))
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Opens a file to read and write, and makes it if need be.

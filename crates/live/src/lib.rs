@@ -21,7 +21,7 @@ mod status;
 mod tuning;
 mod wiring;
 
-pub use control::{Launcher, down};
+pub use control::{Launcher, down, mark_gone};
 pub use folder::Folder;
 pub use gather::gather;
 pub use layout::Spread;

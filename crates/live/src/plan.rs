@@ -18,6 +18,8 @@ use crate::layout::{Layout, Spread};
 use crate::tuning::{Timing, scaled_down};
 
 pub(crate) const PLAN: &str = "plan";
+/// The version of a fabric's folder. It changes with the nodes' files, and with the choice of backups.
+const FORMAT: u32 = 2;
 /// Every machine must choose the same pace, and none knows what the others have.
 const CORES_ASSUMED: usize = 2;
 
@@ -51,6 +53,7 @@ pub struct Plan {
     pub(crate) token: Option<String>,
     /// What clients' messages are called in the record.
     pub(crate) client_tag: TagId,
+    format: u32,
 }
 
 /// What only the final record needs.
@@ -109,8 +112,13 @@ impl Plan {
         let dir = folder.root().display();
         let bytes = fs::read(folder.path(PLAN))
             .with_context(|| format!("there is no fabric in {dir}; start one with `live up`"))?;
-        checksum::decode(&bytes)
-            .with_context(|| format!("the fabric in {dir} is damaged, or of another version"))
+        ensure!(checksum::verify(&bytes).is_some(), "the fabric in {dir} is damaged");
+        checksum::decode(&bytes).filter(|plan: &Self| plan.format == FORMAT).with_context(|| {
+            format!(
+                "the fabric in {dir} is of another version of fabric-bench; use the version that \
+                 made it, or start a new fabric with another --dir"
+            )
+        })
     }
 
     /// What was chosen, for people.
@@ -201,6 +209,7 @@ impl Plan {
             layout,
             token: token.clone(),
             client_tag: TagId(tags.len() as u32),
+            format: FORMAT,
         };
         Ok((plan, experiment, origin))
     }
@@ -271,6 +280,15 @@ mod tests {
             let (_, experiment, _) = Plan::work_out(&options).unwrap();
             assert!(experiment.fabric.settings.switch.trimming.enabled);
         }
+    }
+
+    #[test]
+    fn a_plan_from_before_the_format_had_a_number_is_refused() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::at(dir.path()).unwrap();
+        let plan = postcard::to_stdvec(&Plan::make(&folder, &Options::default()).unwrap()).unwrap();
+        folder.write(PLAN, &checksum::append(plan.split_last().unwrap().1)).unwrap();
+        assert!(Plan::read(&folder).unwrap_err().to_string().contains("another version"));
     }
 
     #[test]

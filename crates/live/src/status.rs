@@ -27,7 +27,7 @@ pub(crate) struct StatusReport {
     /// Some link is up, and the node is either a switch or a NIC that has caught up.
     pub is_serving: bool,
     pub awaited_backup: Option<NodeId>,
-    /// A host that has not answered, and may know that this NIC's journal is not the latest.
+    /// A host that this NIC waits for, because it may know that the journal is not the latest.
     pub unanswered_host: Option<NodeId>,
     #[serde(default)]
     pub is_backup_only: bool,
@@ -114,7 +114,7 @@ impl NodeStatus {
         let current = if pid == Some(last.pid) { last } else { StatusReport::default() };
         let log = fs::read_to_string(folder.log(id)).unwrap_or_default();
         let complaint = log.split_whitespace().collect::<Vec<_>>().join(" ");
-        let unanswered_host = current.unanswered_host.filter(|_| current.is_serving);
+        let unanswered_host = current.unanswered_host;
         let warning = warning(folder, id, unanswered_host.map(|host| plan.name(host)));
         let state = match pid.map_or(Health::Down, health_of) {
             Health::Up if current.is_backup_only => Health::Refusing,
@@ -151,8 +151,9 @@ fn warning(folder: &Folder, id: NodeId, unanswered_host: Option<NodeName>) -> Op
     });
     let passing = unanswered_host.map(|host| {
         format!(
-            "This NIC and its leaf have both restarted, so it cannot prove that its journal is \
-             the latest until every other host has answered. {host} has not."
+            "This NIC has restarted, and its leaves cannot prove that its journal is the latest. \
+             So it serves nobody until every other host has answered, and {host} has not. Start \
+             that host, or if it is gone for good, run `live gone {host}`."
         )
     });
     lasting.into_iter().chain(passing).reduce(|first, second| format!("{first} {second}"))

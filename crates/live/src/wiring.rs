@@ -13,37 +13,44 @@ pub(crate) fn neighbours(fabric: &Fabric, id: NodeId) -> Vec<NodeId> {
     peers
 }
 
-/// The node that remembers how far the journal of `host` has got: the one at its first port.
-pub(crate) fn leaf_of(fabric: &Fabric, host: NodeId) -> Option<NodeId> {
-    let uplink = fabric.topology.ports(host).first();
-    uplink.filter(|_| fabric.topology.is_host(host)).map(|uplink| uplink.peer)
+/// The nodes that remember how far the journal of `host` has got: all its neighbours. A switch has
+/// none.
+pub(crate) fn leaves_of(fabric: &Fabric, host: NodeId) -> Vec<NodeId> {
+    if fabric.topology.is_host(host) { neighbours(fabric, host) } else { Vec::new() }
 }
 
-/// How many nodes keep a copy of each host's journal. One that answers is enough for a commit, but
-/// all must answer when the host and its leaf have both restarted. See journal/053.
+/// How many nodes keep a copy of each host's journal. Two must store a commit, and all must answer
+/// when the host and a leaf of it have both restarted.
 const BACKUPS: usize = 3;
 
 /// The nodes that keep a copy of the journal of `host`. `homes` gives each node's machine.
 ///
-/// They are chosen to fail apart from the host and from its leaf: on other machines if there are
-/// any, then switches before hosts, then hosts of other racks before those of its own. The leaf
-/// itself is one only in a fabric that has too few other nodes.
+/// They are chosen to fail apart from the host, from its leaves and from each other: on other
+/// machines if there are any, then switches before hosts, then hosts of other racks before those of
+/// its own. A leaf of the host is one only if there are too few other nodes, or if no other node is
+/// on another machine.
 pub(crate) fn backups_of(fabric: &Fabric, homes: &[usize], host: NodeId) -> Vec<NodeId> {
-    let Some(leaf) = leaf_of(fabric, host) else { return Vec::new() };
-    let topology = &fabric.topology;
+    let (topology, leaves) = (&fabric.topology, leaves_of(fabric, host));
+    let Some(&leaf) = leaves.first() else { return Vec::new() };
+    let has_planes = leaves[1..].iter().any(|&other| !topology.in_one_network(leaf, other));
     let mut backups: Vec<NodeId> = Vec::new();
     while backups.len() < BACKUPS {
         let drawbacks = |&node: &NodeId| {
             let shares_machine_with = |other: NodeId| homes[other.index()] == homes[node.index()];
+            let is_in_rack = || topology.ports(node).iter().any(|port| port.peer == leaf);
             let drawbacks = [
-                node == leaf,
+                // Nothing can be confirmed without one backup on another machine.
+                backups.is_empty() && shares_machine_with(host),
+                leaves.contains(&node),
+                // One dead plane must leave two backups.
+                has_planes && backups.iter().any(|&other| topology.in_one_network(other, node)),
                 shares_machine_with(host),
                 topology.is_host(node),
-                leaf_of(fabric, node) == Some(leaf),
+                topology.is_host(node) && is_in_rack(),
                 shares_machine_with(leaf),
                 backups.iter().any(|&other| shares_machine_with(other)),
-                // With another leaf among its backups, a rack carries on when every spine is down.
-                backups.is_empty() && topology.tier(node) != Tier::Leaf,
+                // With two other leaves among its backups, a rack outlasts the loss of every spine.
+                backups.len() < 2 && topology.tier(node) != Tier::Leaf,
             ];
             // Rendezvous hashing spreads the hosts evenly over the nodes that are equally good.
             (drawbacks, mix(u64::from(host.0) << 32 | u64::from(node.0)))
@@ -85,8 +92,21 @@ pub(crate) mod tests {
             assert_eq!(topology.tier(backups[0]), Tier::Leaf);
             for backup in backups {
                 assert!(!topology.is_host(backup) && homes[backup.index()] != homes[host.index()]);
-                assert_ne!(Some(backup), leaf_of(&plan.fabric, host));
+                assert!(!leaves_of(&plan.fabric, host).contains(&backup));
             }
+        }
+    }
+
+    #[test]
+    fn on_several_machines_every_host_of_a_star_has_a_backup_on_another_machine() {
+        for (hosts, machines) in [(2, 2), (3, 2), (4, 2), (8, 2), (4, 3), (8, 5)] {
+            let plan = plan(&format!("kind = 'star', hosts = {hosts}"), machines);
+            let home = |id: NodeId| plan.layout.homes[id.index()];
+            for host in plan.fabric.topology.hosts() {
+                assert!(plan.backups_of(host).into_iter().any(|it| home(it) != home(host)));
+                assert_ne!(home(host), home(NodeId(hosts)));
+            }
+            assert!((0..machines.into()).all(|machine| plan.layout.homes.contains(&machine)));
         }
     }
 

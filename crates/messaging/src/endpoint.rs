@@ -1,5 +1,6 @@
 //! The state machine, its journal, its backups and its clients, as the NIC's event loop sees them.
 
+use std::collections::BTreeSet;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 
@@ -7,7 +8,9 @@ use crate::journal::{Journal, Owner};
 use crate::replication::{Dialer, Link};
 use crate::server::Server;
 use crate::state_machine::{Effect, StateMachine};
-use crate::{Config, Datagram, Error, Freshness, LeafProgress, PeerEvidence, Progress};
+use crate::{
+    Config, Datagram, Error, Freshness, LeafProgress, PeerAnswers, PeerEvidence, Progress,
+};
 
 /// A host's messaging endpoint. No call blocks for longer than a write and its fsync.
 pub struct Endpoint {
@@ -22,6 +25,19 @@ pub struct Endpoint {
     /// After a failed write the durable state is ahead of the disk, and nothing more may be let
     /// out.
     failure: Option<Error>,
+}
+
+/// What is left of an endpoint that refuses to serve. Other hosts may be waiting for its evidence.
+pub struct Witness(StateMachine);
+
+impl Witness {
+    /// What this host's journal proves about `peer`'s. It is complete, since this host will learn
+    /// no more.
+    pub fn evidence_about(&self, peer: u32) -> PeerEvidence {
+        let mut evidence = self.0.evidence_about(peer);
+        evidence.is_complete = true;
+        evidence
+    }
 }
 
 impl Endpoint {
@@ -60,8 +76,8 @@ impl Endpoint {
         self.state_machine.state().latest_ns
     }
 
-    /// How far the journal is fsynced both here and at a backup. The NIC reports this to its leaf
-    /// switch, which fsyncs it and echoes it. There is none until the endpoint has caught up.
+    /// How far the journal is fsynced both here and at a quorum of backups. The NIC reports this to
+    /// its leaves, which fsync it and echo it. There is none until the endpoint is about to serve.
     pub fn replicated(&self) -> Option<Progress> {
         self.state_machine.replicated()
     }
@@ -89,10 +105,20 @@ impl Endpoint {
         self.unless_failed(|endpoint| endpoint.state_machine.handle_leaf_progress(leaf_progress))
     }
 
-    /// While this is set, an endpoint that is not yet serving does not begin to. It gives the
-    /// caller time to collect other hosts' evidence.
-    pub fn set_awaits_peers(&mut self, awaits_peers: bool) {
-        self.state_machine.set_awaits_peers(awaits_peers);
+    /// Whether any disk has shown that an earlier process has run as this endpoint.
+    pub fn has_predecessor(&self) -> bool {
+        self.state_machine.has_predecessor()
+    }
+
+    /// An endpoint that is not yet serving begins to only when enough hosts have answered. That
+    /// gives the caller time to collect their evidence. Until the first call, it waits for none.
+    pub fn set_peer_answers(&mut self, peer_answers: PeerAnswers) {
+        self.state_machine.set_peer_answers(peer_answers);
+    }
+
+    /// An operator has said that these hosts will never return, so none is awaited as a backup.
+    pub fn set_gone_hosts(&mut self, hosts: BTreeSet<u32>) {
+        self.state_machine.set_gone_hosts(hosts);
     }
 
     /// Whether it has caught up, and would begin to serve if it did not await its peers.
@@ -116,6 +142,11 @@ impl Endpoint {
         self.state_machine.handle_peer_evidence(peer, evidence);
     }
 
+    /// Hangs up on its clients and its backups, and keeps only what it can tell other hosts.
+    pub fn into_witness(self) -> Witness {
+        Witness(self.state_machine)
+    }
+
     /// A datagram has arrived whole.
     pub fn receive(&mut self, src: u32, bytes: Vec<u8>) {
         self.arrivals.push((src, bytes));
@@ -125,6 +156,17 @@ impl Endpoint {
     /// which must not count towards giving a message up.
     pub fn handle_clock_leap(&mut self) {
         self.state_machine.handle_clock_leap();
+    }
+
+    /// The NIC has had no link for so long, in wall time times the pace, or has one if this is 0.
+    /// That counts towards giving a message up.
+    pub fn set_unlinked_ns(&mut self, unlinked_ns: u64) {
+        self.state_machine.set_unlinked_ns(unlinked_ns);
+    }
+
+    /// The transport has been replaced, and has dropped every datagram that it had.
+    pub fn handle_transport_reset(&mut self, now_ns: u64) {
+        self.state_machine.handle_transport_reset(now_ns);
     }
 
     /// The transport has got more of a datagram across, but not yet all.

@@ -4,8 +4,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 const REMEDY: &str = "Put back the latest folder of this NIC or of one of its backups, and restart \
-                      it. If all are lost, leave the host down, so that messages for it fail, or \
-                      bring up a new fabric";
+                      it. If all are lost, leave the host down and say so with `live gone`, so that \
+                      messages for it fail, or bring up a new fabric";
 
 /// Why an endpoint cannot go on. After one it does nothing more.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -40,6 +40,18 @@ pub enum Error {
     Behind {
         /// Who knows better, and what.
         evidence: String,
+    },
+    /// Another process has run as this endpoint, and has written a later history.
+    #[error(
+        "this process has its journal up to LSN {own_lsn}, but another process of the same NIC \
+         has written up to {latest_lsn}. This one stops, so that it overwrites nothing. Unless \
+         the other is still running, restart this node, and it will catch up"
+    )]
+    Superseded {
+        /// How far this process had got.
+        own_lsn: u64,
+        /// How far a backup or a leaf knows that the journal has got.
+        latest_lsn: u64,
     },
     /// Clients cannot be served.
     #[error("cannot serve clients: {0}")]

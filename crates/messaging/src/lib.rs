@@ -34,12 +34,12 @@ mod state_machine;
 
 use std::path::PathBuf;
 
-pub use endpoint::Endpoint;
+pub use endpoint::{Endpoint, Witness};
 pub use error::Error;
 pub use record::read_history;
 pub use replication::{BackupStore, Dialer};
 pub use state::{HistoryEntry, Progress, Role};
-pub use state_machine::{Freshness, LeafProgress, PeerEvidence};
+pub use state_machine::{Freshness, LeafProgress, PeerAnswers, PeerEvidence};
 
 /// What an endpoint needs to know of its fabric.
 #[derive(Debug, Clone)]
@@ -52,7 +52,10 @@ pub struct Config {
     pub hosts: Vec<u32>,
     /// The nodes that keep copies of its journal. With none, its own disk has the only copy.
     pub backups: Vec<u32>,
-    /// The node that stores how far its journal has got. If that is a backup too, its copy is a last resort.
+    /// Those of the backups that are on other machines. If there are any, every quorum has one.
+    pub remote_backups: Vec<u32>,
+    /// A node that stores how far its journal has got. If that is one of only two backups, its copy
+    /// is a last resort.
     pub leaf: Option<u32>,
     /// Tells this fabric's journals from another's.
     pub fabric_id: u128,

@@ -26,6 +26,7 @@ pub fn config(host: u32, dir: &Path) -> Config {
         host,
         hosts: vec![0, 1, 2],
         backups: Vec::new(),
+        remote_backups: Vec::new(),
         leaf: None,
         fabric_id: 7,
         resend_after_ns: 3 * ROUND_NS,

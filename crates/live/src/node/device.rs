@@ -20,20 +20,21 @@ pub(super) struct Device<'a> {
     node: Node,
     /// For each neighbour, whether the model and the event log take its cables to be up.
     cables_up: Vec<bool>,
-    /// Whether it joined a fabric that was already under way.
+    /// Whether it joined a fabric that was already under way, or is known to replace another.
     pub has_restarted: bool,
     pub out: Outbox,
 }
 
 impl<'a> Device<'a> {
-    /// Switches it on at `now`. Only the one that is there from the start runs the load.
+    /// Switches it on at `now`. Only the first, which is there from the start, runs the load.
     pub fn start(
         (folder, fabric): (&Folder, &'a Fabric),
         (id, now): (NodeId, Time),
+        has_run_before: bool,
         links: &Links<'_>,
         event_log: &mut EventLog,
     ) -> Result<Self> {
-        let is_first = now == Time::ZERO;
+        let is_first = now == Time::ZERO && !has_run_before;
         let mut node = if is_first {
             Node::new(fabric, id, plan::workload(folder, id)?)
         } else {

@@ -8,7 +8,7 @@
 //!
 //! The `acceptor` holds each incoming connection until it has shown its `credentials`. A host also
 //! runs a messaging endpoint for its clients, which the `nic_adapter` connects to the model's NIC.
-//! A few other nodes keep copies of the endpoint's journal (`backups`), and the host's leaf stores
+//! A few other nodes keep copies of the endpoint's journal (`backups`), and the host's `leaves` store
 //! how far that journal has got, to detect a disk that was rolled back (`rollback_guard`). A
 //! restarted host also compares its journal with the other hosts' (`peer_check`), and tells its
 //! operator if it cannot prove that the journal is the latest (`rollback_warning`).
@@ -17,6 +17,7 @@ mod acceptor;
 mod backups;
 mod credentials;
 mod device;
+mod leaves;
 mod links;
 mod neighbour;
 mod nic_adapter;
@@ -57,6 +58,11 @@ use work_requests::datagram_id_of;
 /// A node sleeps no longer than this, so that clients, timeouts and signals are served in time.
 const MAX_SLEEP: WallTime = WallTime::from_millis(50);
 const STATUS_PERIOD: WallTime = WallTime::from_millis(250);
+/// A new fabric's clock may be this far ahead of what a NIC's own age and the pace account for.
+const MAX_HEAD_START: WallTime = WallTime::from_secs(1);
+/// A NIC that has wrongly started from time zero hears the fabric's true time before its own clock
+/// has run for this long.
+const TIME_TO_HEAR_OF_FABRIC: WallTime = WallTime::from_secs(4);
 const READ_BUFFER_BYTES: usize = 1 << 20;
 
 #[doc(hidden)]
@@ -68,11 +74,13 @@ pub struct Process<'a> {
     now: Time,
     /// The modelled switch or NIC, once the node knows the simulated time at which it starts.
     device: Option<Device<'a>>,
+    /// When the node switched its device on, if it did so at time zero.
+    started_from_zero_at: Option<Instant>,
     links: Links<'a>,
     pacer: Pacer,
     rollback_guard: RollbackGuard,
     backups: Backups<'a>,
-    nic_adapter: Option<NicAdapter>,
+    nic_adapter: Option<NicAdapter<'a>>,
     event_log: EventLog,
     status_report: (File, StatusReport, Instant),
 }
@@ -85,12 +93,8 @@ pub fn serve(folder: &Folder, id: NodeId, should_stop: &AtomicBool) -> Result<()
     let open_files = getrlimit(Resource::Nofile);
     _ = setrlimit(Resource::Nofile, Rlimit { current: open_files.maximum, ..open_files });
     let plan = Plan::read(folder)?;
-    let has_run_before = folder.has_started(id);
     let _claim = folder.claim(plan.local_node(&id.to_string())?)?;
     let mut process = Process::open(folder, &plan, id)?;
-    if let Some(nic_adapter) = &mut process.nic_adapter {
-        nic_adapter.has_run_before = has_run_before;
-    }
     let (sync_event_log, status_report) =
         (process.event_log.syncing(&folder.node(id))?, StatusReport::file(folder, id)?);
     let sync = move || sync_event_log().and_then(|()| status_report.sync_data());
@@ -125,9 +129,10 @@ impl<'a> Process<'a> {
     pub fn open(folder: &'a Folder, plan: &'a Plan, id: NodeId) -> Result<Self> {
         let dir = folder.node(id);
         std::fs::create_dir_all(&dir)?;
+        let rollback_guard = RollbackGuard::open(&dir, plan, id)?;
         let (event_log, entries) = EventLog::open(&dir)?;
         let is_host = plan.fabric.topology.is_host(id);
-        let nic_adapter = is_host.then(|| NicAdapter::open(&dir, plan, id)).transpose()?;
+        let nic_adapter = is_host.then(|| NicAdapter::open(folder, plan, id)).transpose()?;
         let last_reported = StatusReport::read(folder, id).unwrap_or_default().now;
         let times =
             entries.iter().map(Entry::at).chain(nic_adapter.as_ref().map(NicAdapter::latest_time));
@@ -142,9 +147,10 @@ impl<'a> Process<'a> {
             id,
             now,
             device: None,
+            started_from_zero_at: None,
             links: Links::open(plan, id, now)?,
             pacer: Pacer::new(plan.timing, now),
-            rollback_guard: RollbackGuard::open(&dir, &plan.fabric, id)?,
+            rollback_guard,
             backups: Backups::new(&dir, plan, id),
             nic_adapter,
             event_log,
@@ -187,7 +193,7 @@ impl<'a> Process<'a> {
                 LinkEvent::LeafProgress(_) => {}
             }
             if let Some(nic_adapter) = &mut self.nic_adapter {
-                nic_adapter.handle_link_event(peer, &event)?;
+                nic_adapter.handle_link_event(peer, &event);
             }
         }
         self.rollback_guard.answer(&mut self.links)?;
@@ -199,15 +205,11 @@ impl<'a> Process<'a> {
                 nic_adapter.answer_peer(peer, socket, evidence);
             }
         }
+        if self.has_started_too_early() {
+            self.switch_off();
+        }
         if let Some(start_time) = self.start_time().filter(|_| self.device.is_none()) {
-            self.now = start_time;
-            let place = (self.folder, &self.plan.fabric);
-            self.device = Some(Device::start(
-                place,
-                (self.id, start_time),
-                &self.links,
-                &mut self.event_log,
-            )?);
+            self.switch_on(start_time)?;
         }
         let until = self.next_stop();
         let is_catching_up = self.links.is_catching_up(self.now);
@@ -220,8 +222,8 @@ impl<'a> Process<'a> {
                 if is_catching_up {
                     nic_adapter.handle_clock_leap();
                 }
-                nic_adapter.check_with_peers(self.plan, device, &self.links);
-                nic_adapter.serve(self.now, device, &mut self.links)?;
+                nic_adapter.check_with_peers(self.plan, device, &self.links)?;
+                nic_adapter.serve(self.plan, self.now, device, &mut self.links)?;
             }
             log_records(&mut device.out, &mut self.event_log)?;
             device.send(&mut self.links);
@@ -236,12 +238,54 @@ impl<'a> Process<'a> {
         self.write_status(false)
     }
 
-    /// Leaves the fabric and hangs up on its clients, but goes on keeping other hosts' journals.
+    fn switch_on(&mut self, now: Time) -> Result<()> {
+        let has_run_before = self.folder.has_started(self.id);
+        if self.nic_adapter.is_some() {
+            self.folder.mark_started(self.id)?;
+        }
+        self.now = now;
+        self.started_from_zero_at = (now == Time::ZERO).then(Instant::now);
+        let (place, start) = ((self.folder, &self.plan.fabric), (self.id, now));
+        let device = Device::start(place, start, has_run_before, &self.links, &mut self.event_log)?;
+        self.device = Some(device);
+        Ok(())
+    }
+
+    /// A NIC and a leaf that both have empty disks meet at time zero, as in a new fabric. Returns
+    /// whether this NIC did so, and has since learnt that it replaces another or that the fabric is
+    /// older than it is.
+    fn has_started_too_early(&self) -> bool {
+        let (Some(started_at), Some(device), Some(nic_adapter)) =
+            (self.started_from_zero_at, &self.device, &self.nic_adapter)
+        else {
+            return false;
+        };
+        let Plan { timing, fabric, .. } = self.plan;
+        // In a new fabric, a node may be ahead of another by the delays of the cables between them.
+        let skew = fabric.base_rtt * 2;
+        let own_age = timing.in_simulated_time(started_at.elapsed() + MAX_HEAD_START);
+        let is_fabric_older = self.links.frontier.elapsed() > own_age + skew
+            && self.now.elapsed() <= timing.in_simulated_time(TIME_TO_HEAR_OF_FABRIC) + skew;
+        is_fabric_older || (nic_adapter.has_predecessor() && !device.has_restarted)
+    }
+
+    /// Drops the NIC's device and its links, so that it joins again as one that has restarted.
+    fn switch_off(&mut self) {
+        (self.device, self.started_from_zero_at) = (None, None);
+        self.links.neighbours.iter_mut().for_each(Neighbour::hang_up);
+        self.now = self.now.max(self.links.frontier);
+        if let Some(nic_adapter) = &mut self.nic_adapter {
+            nic_adapter.handle_device_reset(self.now);
+        }
+    }
+
+    /// Leaves the fabric and hangs up on its clients, but goes on keeping other hosts' journals and
+    /// answering their calls.
     ///
     /// A NIC may have to refuse for good. If its process ended, a healthy NIC that needs an answer
     /// from all its backups would wait for ever.
     fn serve_as_backup_only(mut self, should_stop: &AtomicBool, scratch: &mut [u8]) -> Result<()> {
-        self.nic_adapter = None;
+        let witness = self.nic_adapter.take().map(NicAdapter::into_witness);
         self.links.neighbours.clear();
         let pid = std::process::id();
         StatusReport { pid, now: self.now, is_backup_only: true, ..StatusReport::default() }
@@ -250,7 +294,11 @@ impl<'a> Process<'a> {
             let started_at = Instant::now();
             self.links.listen(MAX_SLEEP, scratch, self.now)?;
             self.links.maintain(started_at.elapsed());
-            self.links.peer_calls.clear();
+            for (peer, socket, _) in self.links.peer_calls.drain(..) {
+                if let Some(witness) = &witness {
+                    peer_check::answer(socket, witness.evidence_about(peer.0));
+                }
+            }
             for (host, socket) in self.links.replication_calls.drain(..) {
                 self.backups.serve(host, socket);
             }

@@ -1,14 +1,14 @@
-//! Connects a host's messaging endpoint to the model's NIC and to its leaf.
+//! Connects a host's messaging endpoint to the model's NIC and to its leaves.
 //!
 //! The endpoint's datagrams become the NIC's work requests, and the NIC's completions go back to
-//! the endpoint. The journal's progress is reported to the leaf, whose answers let the endpoint
+//! the endpoint. The journal's progress is reported to the leaves, whose answers let the endpoint
 //! commit.
 
-use std::path::Path;
-use std::time::{Duration as WallTime, Instant};
+use std::collections::BTreeSet;
+use std::time::Duration as WallTime;
 
 use anyhow::{Context, Result};
-use fabric_messaging::{Config, Endpoint, PeerEvidence, Progress};
+use fabric_messaging::{Config, Endpoint, Freshness, PeerAnswers, PeerEvidence, Witness};
 use fabric_model::ids::NodeId;
 use fabric_model::units::Time;
 use fabric_model::verbs::Completion;
@@ -16,41 +16,43 @@ use fabric_model::verbs::Completion;
 use super::acceptor::listen;
 use super::backups::dialer;
 use super::device::Device;
+use super::leaves::Leaves;
 use super::links::{LinkEvent, Links};
-use super::peer_check::PeerCheck;
+use super::peer_check::{self, PeerCheck};
 use super::rollback_warning::RollbackWarning;
-use super::wire::{Message, Socket};
+use super::wire::Socket;
 use super::work_requests::datagram_id_of;
 use crate::client_rows;
+use crate::folder::Folder;
 use crate::plan::Plan;
-use crate::wiring::leaf_of;
+use crate::wiring::leaves_of;
 
-/// A new fabric's clock may be this far ahead of what a NIC's own age and the pace account for.
-const MAX_HEAD_START: WallTime = WallTime::from_secs(1);
+/// How often a NIC that is not yet serving looks whether an operator has said that a host is gone.
+const GONE_HOSTS_PERIOD: WallTime = WallTime::from_millis(200);
 
 const CANNOT_WARN: &str = "cannot record whether the journal is known to be the latest";
 
-pub(super) struct NicAdapter {
+pub(super) struct NicAdapter<'a> {
+    folder: &'a Folder,
     host: NodeId,
     endpoint: Endpoint,
-    started_at: Instant,
     /// Whether anything has shown that an earlier process may have run as this NIC.
     may_have_restarted: bool,
     peer_check: Option<PeerCheck>,
-    leaf: Option<NodeId>,
-    /// Whether the leaf has answered on the present connection, and what it was last told on it.
-    has_leaf_answered: bool,
-    reported: Option<Progress>,
+    leaves: Leaves,
     warning: RollbackWarning,
-    /// Whether the fabric's folder shows an earlier process of this NIC. If every node has lost its
-    /// disk, the fabric's clock starts again from zero, and this is the only sign of a restart.
-    pub has_run_before: bool,
+    /// The hosts that an operator has said are gone for good, and when to look for them again.
+    gone_hosts: BTreeSet<NodeId>,
+    read_gone_hosts_at: WallTime,
+    /// When it last had a link. Like the time above, this is by the node's waking time.
+    linked_at: WallTime,
 }
 
-impl NicAdapter {
-    pub fn open(dir: &Path, plan: &Plan, host: NodeId) -> Result<Self> {
+impl<'a> NicAdapter<'a> {
+    pub fn open(folder: &'a Folder, plan: &Plan, host: NodeId) -> Result<Self> {
         let (topology, nic) = (&plan.fabric.topology, &plan.fabric.settings.nic);
-        let leaf = leaf_of(&plan.fabric, host);
+        let (dir, backups) = (&folder.node(host), plan.backups_of(host));
+        let remote_backups = backups.iter().filter(|&&id| !plan.layout.is_here(id));
         let config = Config {
             dir: dir.to_owned(),
             host: host.0,
@@ -59,8 +61,9 @@ impl NicAdapter {
                 .filter(|&it| topology.connects(host, it))
                 .map(|it| it.0)
                 .collect(),
-            backups: plan.backups_of(host).iter().map(|id| id.0).collect(),
-            leaf: leaf.map(|id| id.0),
+            backups: backups.iter().map(|id| id.0).collect(),
+            remote_backups: remote_backups.map(|id| id.0).collect(),
+            leaf: leaves_of(&plan.fabric, host).first().map(|id| id.0),
             fabric_id: plan.id,
             resend_after_ns: (nic.rto * 2).as_nanos(),
             give_up_after_ns: nic.give_up_after.as_nanos(),
@@ -80,17 +83,27 @@ impl NicAdapter {
             warning.note_lost_journal().context(CANNOT_WARN)?;
         }
         Ok(Self {
+            folder,
             host,
             endpoint,
-            started_at: Instant::now(),
             may_have_restarted: had_journal,
             peer_check: None,
-            leaf,
-            has_leaf_answered: false,
-            reported: None,
+            leaves: Leaves::new(plan, host),
             warning,
-            has_run_before: false,
+            gone_hosts: BTreeSet::new(),
+            read_gone_hosts_at: WallTime::ZERO,
+            linked_at: WallTime::ZERO,
         })
+    }
+
+    /// Hangs up on its clients and its backups, and keeps only what it can tell other hosts.
+    pub fn into_witness(self) -> Witness {
+        self.endpoint.into_witness()
+    }
+
+    /// Whether its journal, a backup or a leaf has shown that an earlier process ran as this NIC.
+    pub fn has_predecessor(&self) -> bool {
+        self.endpoint.has_predecessor()
     }
 
     /// The latest simulated time in the journal.
@@ -100,32 +113,32 @@ impl NicAdapter {
 
     /// Whether it has caught up, and has a leaf to confirm what it commits.
     pub fn is_serving(&self) -> bool {
-        self.has_leaf_answered && self.endpoint.has_caught_up() && !self.endpoint.is_asking_peers()
+        self.leaves.has_any_answered()
+            && self.endpoint.has_caught_up()
+            && !self.endpoint.is_asking_peers()
     }
 
     pub fn awaited_backup(&self) -> Option<NodeId> {
         self.endpoint.awaited_backup().map(NodeId)
     }
 
-    /// A host that has not answered, and may know that this NIC's journal is not the latest.
+    /// A host that this NIC waits for, because it may know that the journal is not the latest.
     pub fn unanswered_host(&self) -> Option<NodeId> {
-        self.peer_check.as_ref().filter(|_| self.warning.is_unverified())?.first_unanswered()
+        let unanswered = self.peer_check.as_ref().filter(|_| self.needs_every_host())?.unanswered();
+        unanswered.filter(|id| !self.gone_hosts.contains(id)).min()
     }
 
-    pub fn handle_link_event(&mut self, peer: NodeId, event: &LinkEvent) -> Result<()> {
-        match *event {
-            _ if Some(peer) != self.leaf => {}
-            LinkEvent::Joined => {
-                self.has_leaf_answered = false;
-                self.reported = None;
-            }
-            LinkEvent::LeafProgress(leaf_progress) => {
-                self.endpoint.handle_leaf_progress(leaf_progress)?;
-                self.has_leaf_answered = true;
-            }
-            LinkEvent::Progress(_) => {}
-        }
-        Ok(())
+    fn needs_every_host(&self) -> bool {
+        self.endpoint.is_asking_peers() && self.endpoint.freshness() != Some(Freshness::Proven)
+    }
+
+    pub fn handle_link_event(&mut self, peer: NodeId, event: &LinkEvent) {
+        self.leaves.handle_link_event(peer, event);
+    }
+
+    /// The model's NIC has been switched off, with all the datagrams that it had.
+    pub fn handle_device_reset(&mut self, now: Time) {
+        self.endpoint.handle_transport_reset(now.as_nanos());
     }
 
     pub fn handle_clock_leap(&mut self) {
@@ -133,32 +146,56 @@ impl NicAdapter {
     }
 
     /// Answers a restarted NIC. If the answer is lost, that NIC calls again.
-    pub fn answer_peer(&mut self, peer: NodeId, mut socket: Socket, evidence: PeerEvidence) {
+    pub fn answer_peer(&mut self, peer: NodeId, socket: Socket, evidence: PeerEvidence) {
         self.endpoint.handle_peer_evidence(peer.0, evidence);
-        socket.put(&Message::PeerEvidence(self.endpoint.evidence_about(peer.0)));
-        _ = socket.flush();
+        peer_check::answer(socket, self.endpoint.evidence_about(peer.0));
+        // If this fails, the operator's word stands, as it would if the host had not called.
+        _ = self.folder.unmark_gone(peer);
     }
 
     /// Keeps a restarted NIC from serving until the other hosts have said what they know of it.
     ///
     /// Calls between all pairs of hosts would be too many in a large fabric. So none is made in a
     /// new fabric, where nobody knows anything, or by a NIC that has no journal and no client.
-    pub fn check_with_peers(&mut self, plan: &Plan, device: &Device<'_>, links: &Links<'_>) {
-        let own_age = plan.timing.in_simulated_time(self.started_at.elapsed() + MAX_HEAD_START);
-        let is_fabric_older = links.frontier.elapsed() > own_age;
-        self.may_have_restarted |= self.has_run_before || device.has_restarted || is_fabric_older;
+    pub fn check_with_peers(
+        &mut self,
+        plan: &Plan,
+        device: &Device<'_>,
+        links: &Links<'_>,
+    ) -> Result<()> {
+        if !self.is_serving() && links.uptime >= self.read_gone_hosts_at {
+            self.read_gone_hosts_at = links.uptime + GONE_HOSTS_PERIOD;
+            self.gone_hosts = self.folder.gone_hosts();
+            self.endpoint.set_gone_hosts(self.gone_hosts.iter().map(|id| id.0).collect());
+        }
+        self.may_have_restarted |= device.has_restarted || self.has_predecessor();
         if self.may_have_restarted && self.endpoint.is_in_use() {
             let check = self.peer_check.get_or_insert_with(|| PeerCheck::new(plan, self.host));
             check.advance(plan, &mut self.endpoint, links.uptime);
         }
-        let has_heard = self.peer_check.as_ref().is_some_and(PeerCheck::has_heard_all_that_are_up);
-        self.endpoint.set_awaits_peers(self.may_have_restarted && !has_heard);
+        let is_gone = |id| self.gone_hosts.contains(&id);
+        let answers = match &self.peer_check {
+            None if self.may_have_restarted => PeerAnswers::Pending,
+            None => PeerAnswers::NotAsked,
+            Some(check) if !check.has_heard_all_that_are_up() => PeerAnswers::Pending,
+            Some(check) if check.unanswered().all(is_gone) => PeerAnswers::FromAll,
+            Some(_) => PeerAnswers::FromAllThatAreUp,
+        };
+        if answers == PeerAnswers::FromAll
+            && self.needs_every_host()
+            && let Some(gone) = self.peer_check.as_ref().and_then(|it| it.unanswered().min())
+        {
+            self.warning.note_unheard_host(plan.name(gone)).context(CANNOT_WARN)?;
+        }
+        self.endpoint.set_peer_answers(answers);
+        Ok(())
     }
 
     /// Gives the endpoint what the NIC has done up to `now`, and the NIC what the endpoint would
     /// send.
     pub fn serve(
         &mut self,
+        plan: &Plan,
         now: Time,
         device: &mut Device<'_>,
         links: &mut Links<'_>,
@@ -177,29 +214,22 @@ impl NicAdapter {
         for (id, is_acked) in ended {
             self.endpoint.sent(datagram_id(id), now.as_nanos(), is_acked);
         }
+        if links.join_times().next().is_some() {
+            self.linked_at = links.uptime;
+        }
+        let unlinked = plan.timing.in_simulated_time(links.uptime - self.linked_at);
+        self.endpoint.set_unlinked_ns(unlinked.as_nanos());
+        if let Some(leaf_progress) = self.leaves.progress(links.uptime) {
+            self.endpoint.handle_leaf_progress(leaf_progress)?;
+        }
         for datagram in self.endpoint.poll(now.as_nanos())? {
             device.post(now, datagram)?;
         }
-        self.update_warning(device).context(CANNOT_WARN)?;
-        if let Some(progress) = self.endpoint.replicated()
-            && self.has_leaf_answered
-            && self.reported != Some(progress)
-            && let Some(leaf) = self.leaf.and_then(|id| links.neighbour(id))
-        {
-            leaf.send_message(&Message::Progress(progress));
-            self.reported = Some(progress);
-        }
-        Ok(())
-    }
-
-    fn update_warning(&mut self, device: &Device<'_>) -> std::io::Result<()> {
         if let Some(freshness) = self.endpoint.freshness() {
-            self.warning.assess(freshness, device.has_restarted || self.has_run_before)?;
+            self.warning.assess(freshness, device.has_restarted).context(CANNOT_WARN)?;
         }
-        let have_all_answered =
-            self.peer_check.as_ref().is_some_and(|check| check.first_unanswered().is_none());
-        if self.warning.is_unverified() && have_all_answered {
-            self.warning.note_verified()?;
+        if let Some(progress) = self.endpoint.replicated() {
+            self.leaves.report(progress, links);
         }
         Ok(())
     }

@@ -16,8 +16,9 @@ use super::wire::{Message, Socket, protocol_error};
 use crate::plan::Plan;
 
 const MAX_OPEN_CALLS: usize = 256;
-/// How soon a host is called again while the NIC is waiting for it.
+/// How soon a host is called again while the NIC is waiting for it, if it is up and if it is down.
 const REDIAL_DELAY: WallTime = WallTime::from_millis(100);
+const REDIAL_DELAY_IF_DOWN: WallTime = WallTime::from_millis(500);
 
 /// All times here are the node's waking time, so that its own pauses count against no peer.
 pub(super) struct PeerCheck {
@@ -25,6 +26,8 @@ pub(super) struct PeerCheck {
     key: Key,
     /// A host that has not answered after this long counts as down, as a neighbour would.
     silence: WallTime,
+    /// Whether the NIC has yet to begin serving.
+    is_waiting: bool,
     /// The hosts that have not yet answered in full are either here or in `calls`.
     queue: VecDeque<Peer>,
     calls: Vec<Call>,
@@ -35,7 +38,7 @@ struct Peer {
     id: NodeId,
     first_dialled_at: Option<WallTime>,
     dial_at: WallTime,
-    /// The NIC does not wait for a host that is down, but goes on calling it.
+    /// A NIC whose copy is proven does not wait for a host that is down, but goes on calling it.
     is_down: bool,
 }
 
@@ -56,7 +59,14 @@ impl PeerCheck {
         // NICs that restart together would otherwise all call the same host first.
         let first = host.index().min(queue.len());
         queue.rotate_left(first);
-        Self { host, key: Key::of(plan), silence: plan.timing.silence, queue, calls: Vec::new() }
+        Self {
+            host,
+            key: Key::of(plan),
+            silence: plan.timing.silence,
+            is_waiting: true,
+            queue,
+            calls: Vec::new(),
+        }
     }
 
     /// Whether every host has either answered or been found to be down.
@@ -65,14 +75,15 @@ impl PeerCheck {
         self.queue.iter().chain(called).all(|peer| peer.is_down)
     }
 
-    /// The lowest of the hosts that have not yet answered in full.
-    pub fn first_unanswered(&self) -> Option<NodeId> {
+    /// The hosts that have not yet answered in full.
+    pub fn unanswered(&self) -> impl Iterator<Item = NodeId> {
         let called = self.calls.iter().map(|call| &call.peer);
-        self.queue.iter().chain(called).map(|peer| peer.id).min()
+        self.queue.iter().chain(called).map(|peer| peer.id)
     }
 
     /// Makes the calls that are due, and gives the endpoint the answers. It never blocks.
     pub fn advance(&mut self, plan: &Plan, endpoint: &mut Endpoint, uptime: WallTime) {
+        self.is_waiting = endpoint.is_asking_peers();
         for _ in 0..self.queue.len() {
             if self.calls.len() < MAX_OPEN_CALLS
                 && let Some(peer) = self.queue.pop_front()
@@ -116,7 +127,8 @@ impl PeerCheck {
     fn try_later(&mut self, mut peer: Peer, was_refused: bool, uptime: WallTime) {
         let is_overdue = peer.first_dialled_at.is_some_and(|at| uptime >= at + self.silence);
         peer.is_down |= was_refused || is_overdue;
-        peer.dial_at = uptime + if peer.is_down { self.silence } else { REDIAL_DELAY };
+        let delay_if_down = if self.is_waiting { REDIAL_DELAY_IF_DOWN } else { self.silence };
+        peer.dial_at = uptime + if peer.is_down { delay_if_down } else { REDIAL_DELAY };
         self.queue.push_back(peer);
     }
 
@@ -144,6 +156,12 @@ impl PeerCheck {
             Some(_) => Err(protocol_error("it is no host of this fabric")),
         }
     }
+}
+
+/// Ends another host's call with this host's `evidence`. If that is lost, the host calls again.
+pub(super) fn answer(mut socket: Socket, evidence: PeerEvidence) {
+    socket.put(&Message::PeerEvidence(evidence));
+    _ = socket.flush();
 }
 
 /// Whether the error shows that no process is listening.

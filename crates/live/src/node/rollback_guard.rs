@@ -8,21 +8,22 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use fabric_messaging::{LeafProgress, Progress};
-use fabric_model::Fabric;
 use fabric_model::ids::NodeId;
 
 use super::links::Links;
 use super::wire::Message;
-use crate::wiring::{leaf_of, neighbours};
+use crate::plan::Plan;
+use crate::wiring::neighbours;
 use crate::{checksum, folder};
 
 const FILE: &str = "marks";
 
 pub(super) struct RollbackGuard {
-    /// Two checksummed numbers for each host, in order: its LSN and its epoch.
+    /// Checksummed numbers: the two halves of the fabric's id, and then each host's LSN and epoch.
     file: File,
+    fabric_id: [u64; 2],
     hosts_progress: BTreeMap<NodeId, LeafProgress>,
     /// The hosts that are to be told their LSNs.
     owed: BTreeSet<NodeId>,
@@ -30,17 +31,26 @@ pub(super) struct RollbackGuard {
 }
 
 impl RollbackGuard {
-    pub fn open(dir: &Path, fabric: &Fabric, node: NodeId) -> Result<Self> {
+    /// Every node has the file, so this also refuses a folder that is from another fabric.
+    pub fn open(dir: &Path, plan: &Plan, node: NodeId) -> Result<Self> {
         let file = folder::open(&dir.join(FILE))?;
         let saved = std::fs::read(dir.join(FILE))?;
         let mut saved = saved.chunks(checksum::NUMBER_BYTES).map(checksum::read_number);
-        let mut hosts = neighbours(fabric, node);
-        hosts.retain(|&host| leaf_of(fabric, host) == Some(node));
+        let fabric_id = [plan.id as u64, (plan.id >> 64) as u64];
+        let saved_id = fabric_id.map(|half| saved.next().unwrap_or(Some(half)));
+        let is_id_intact = !saved_id.contains(&None);
+        ensure!(
+            !is_id_intact || saved_id == fabric_id.map(Some),
+            "the folder {} belongs to another fabric. Move it away, and restart this node",
+            dir.display()
+        );
+        let mut hosts = neighbours(&plan.fabric, node);
+        hosts.retain(|&host| plan.fabric.topology.is_host(host));
         let mut hosts_progress = BTreeMap::new();
         for host in hosts {
             // A switch may lose its disk, so it may lose a part of it too.
             let progress = match [(); 2].map(|()| saved.next().unwrap_or(Some(0))) {
-                [Some(lsn), Some(epoch)] => Progress { epoch, lsn },
+                [Some(lsn), Some(epoch)] if is_id_intact => Progress { epoch, lsn },
                 _ => {
                     crate::log(format_args!(
                         "The stored journal position of host {host} was corrupt, so only its backups can verify \
@@ -51,8 +61,18 @@ impl RollbackGuard {
             };
             hosts_progress.insert(host, LeafProgress { progress, is_current: false });
         }
-        // The previous process may have died between writing and syncing.
-        Ok(Self { file, hosts_progress, owed: BTreeSet::new(), is_saved: false })
+        let guard = Self { file, fabric_id, hosts_progress, owed: BTreeSet::new(), is_saved: true };
+        // The file may be new, or the previous process may have died between writing and syncing.
+        guard.save()?;
+        Ok(guard)
+    }
+
+    fn save(&self) -> Result<()> {
+        let positions =
+            self.hosts_progress.values().flat_map(|it| [it.progress.lsn, it.progress.epoch]);
+        checksum::write_numbers(&self.file, self.fabric_id.into_iter().chain(positions))
+            .and_then(|()| self.file.sync_data())
+            .context("cannot store the hosts' journal positions")
     }
 
     /// Queues an answer to `host`, and first takes in its `report` of how far it has got, if any.
@@ -69,12 +89,7 @@ impl RollbackGuard {
     /// Makes the LSNs durable, with one fsync, and only then answers.
     pub fn answer(&mut self, links: &mut Links<'_>) -> Result<()> {
         if !self.owed.is_empty() && !std::mem::replace(&mut self.is_saved, true) {
-            let numbers =
-                self.hosts_progress.values().flat_map(|it| [it.progress.lsn, it.progress.epoch]);
-            let written = checksum::write_numbers(&self.file, numbers);
-            written
-                .and_then(|()| self.file.sync_data())
-                .context("cannot store the hosts' journal positions")?;
+            self.save()?;
         }
         for host in std::mem::take(&mut self.owed) {
             if let Some(neighbour) = links.neighbour(host) {

@@ -9,13 +9,12 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use fabric_messaging::Freshness;
+use fabric_model::topology::NodeName;
 
 use crate::folder::WARNING_FILE;
 
 /// Exists from when the NIC finds its journal missing or corrupt until it has caught up.
 const JOURNAL_LOST_FILE: &str = "journal-lost";
-/// Exists from when the NIC has caught up without proof until every other host has answered it.
-const UNVERIFIED_FILE: &str = "journal-unverified";
 
 const NO_COPY: &str = "This NIC came back with an empty disk, its leaf had restarted, and no \
     backup had a copy of its journal. If it ever had a message, every copy of that is lost.";
@@ -27,8 +26,7 @@ const UNPROVEN_COPY: &str = "This NIC or its leaf came back with an old or empty
 pub(super) struct RollbackWarning {
     dir: PathBuf,
     was_journal_lost: bool,
-    is_unverified: bool,
-    has_assessed: bool,
+    assessed: Option<Freshness>,
 }
 
 impl RollbackWarning {
@@ -36,8 +34,7 @@ impl RollbackWarning {
         Self {
             dir: dir.to_owned(),
             was_journal_lost: dir.join(JOURNAL_LOST_FILE).exists(),
-            is_unverified: dir.join(UNVERIFIED_FILE).exists(),
-            has_assessed: false,
+            assessed: None,
         }
     }
 
@@ -49,12 +46,8 @@ impl RollbackWarning {
 
     /// Records how the NIC is catching up. This must come before it reports to its leaf.
     pub fn assess(&mut self, freshness: Freshness, has_restarted: bool) -> io::Result<()> {
-        if std::mem::replace(&mut self.has_assessed, true) {
+        if self.assessed.replace(freshness) == Some(freshness) {
             return Ok(());
-        }
-        if has_restarted && freshness != Freshness::Proven {
-            self.is_unverified = true;
-            self.write(UNVERIFIED_FILE, "")?;
         }
         match freshness {
             Freshness::Doubtful => self.write(WARNING_FILE, UNPROVEN_COPY)?,
@@ -66,15 +59,17 @@ impl RollbackWarning {
         self.remove(JOURNAL_LOST_FILE)
     }
 
-    /// Whether a host that has not yet answered could show that the journal is old.
-    pub fn is_unverified(&self) -> bool {
-        self.is_unverified
-    }
-
-    /// Records that every other host has compared its journal with this NIC's.
-    pub fn note_verified(&mut self) -> io::Result<()> {
-        self.is_unverified = false;
-        self.remove(UNVERIFIED_FILE)
+    /// Records that the NIC will serve without an answer from `host`, on an operator's word. A
+    /// warning that is there already says more, and stays.
+    pub fn note_unheard_host(&self, host: NodeName) -> io::Result<()> {
+        if self.dir.join(WARNING_FILE).exists() {
+            return Ok(());
+        }
+        let text = format!(
+            "This NIC cannot prove that its journal is the latest. It began to serve without an \
+             answer from {host}, which was said to be gone for good."
+        );
+        self.write(WARNING_FILE, &text)
     }
 
     fn write(&self, name: &str, text: &str) -> io::Result<()> {

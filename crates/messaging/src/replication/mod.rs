@@ -1,7 +1,7 @@
 //! Primary-backup replication of a host's durable state.
 //!
-//! A NIC ships every commit to a few other nodes, its backups. Once one of them has the commit on
-//! disk, the NIC reports its [`Progress`] to its leaf, and once the leaf has that on disk the
+//! A NIC ships every commit to a few other nodes, its backups. Once a quorum of them has the commit
+//! on disk, the NIC reports its [`Progress`] to its leaves, and once a leaf has that on disk the
 //! commit may have effects. A NIC that starts with an old or empty disk fetches the latest copy.
 //!
 //! The decisions are in `state_machine/recovery.rs` and `state_machine/shipping.rs`. This module
@@ -43,7 +43,8 @@ pub enum BackupResponse {
 
 impl BackupRequest {
     /// Carries the request out on a backup's `copy`. Returns `None` if no NIC could have sent it,
-    /// and the copy must then be discarded, since some of the entries may have been applied.
+    /// or if it would take the copy back to an earlier epoch or LSN. The copy must then be
+    /// discarded, since some of the entries may have been applied.
     pub fn apply_to(&self, copy: &mut DurableState) -> Option<BackupResponse> {
         Some(match self {
             Self::Query => BackupResponse::Holds(copy.progress()),
@@ -53,7 +54,11 @@ impl BackupRequest {
                     if !copy.admits(entry) {
                         return None;
                     }
+                    let before = copy.progress();
                     copy.apply(entry.clone());
+                    if !copy.progress().includes(before) {
+                        return None;
+                    }
                 }
                 BackupResponse::Stored(copy.progress())
             }

@@ -93,6 +93,11 @@ impl Progress {
         Self { epoch: self.epoch.max(other.epoch), lsn: self.lsn.max(other.lsn) }
     }
 
+    /// Whether it is at least as far as `other`, in both its epoch and its LSN.
+    pub(crate) fn includes(self, other: Self) -> bool {
+        self.join(other) == self
+    }
+
     /// Whether the epoch in which `lsn` was written had been reserved by then.
     pub(crate) fn has_reserved_epoch_of(self, lsn: u64) -> bool {
         lsn / LSNS_PER_EPOCH <= self.epoch

@@ -14,10 +14,10 @@ mod simulation;
 #[cfg(test)]
 mod step_tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 
-pub use peer_evidence::PeerEvidence;
+pub use peer_evidence::{PeerAnswers, PeerEvidence};
 use recovery::Stage;
 pub use recovery::{Freshness, LeafProgress};
 use retransmitter::Retransmitter;
@@ -41,16 +41,31 @@ pub enum Effect {
     AskBackup(usize, BackupRequest),
 }
 
+/// A reply that waits for the backups to confirm the `round` in which it was made, and after that
+/// for a leaf to store `lsn`.
+struct UnconfirmedReply {
+    round: u64,
+    lsn: u64,
+    client: ClientId,
+    reply: Reply,
+}
+
 pub struct StateMachine {
     config: Config,
     state: DurableState,
     /// Applied to the durable state, but not yet handed to the journal.
     entries: Vec<Entry>,
     stage: Stage,
+    /// Whether it has ever reached [`Stage::Serving`].
+    has_served: bool,
     /// How sure it is of the copy that it catches up from, once it has chosen one.
     freshness: Option<Freshness>,
-    /// The furthest progress that the leaf has said that it stores, once it has answered.
+    /// The furthest progress that a leaf has said that it stores, once one has answered.
     leaf_progress: Option<LeafProgress>,
+    /// The number of the present round, from 1.
+    round: u64,
+    /// Oldest first.
+    unconfirmed_replies: VecDeque<UnconfirmedReply>,
     /// Effects, by the LSN that they wait for.
     held: BTreeMap<u64, Vec<Effect>>,
 
@@ -65,9 +80,9 @@ pub struct StateMachine {
     /// The datagrams that came before it did, with their sources, and the sum of their weights.
     early_datagrams: Vec<(u32, Vec<u8>)>,
     early_bytes: usize,
-    /// Whether other hosts are still being asked what they know of this one.
-    awaits_peers: bool,
-    /// What they have said, until it has been compared with the durable state.
+    peer_answers: PeerAnswers,
+    gone_hosts: BTreeSet<u32>,
+    /// What other hosts have said, until it has been compared with the durable state.
     peer_evidence: BTreeMap<u32, PeerEvidence>,
 
     /// One for each stream that has something under way.
@@ -76,6 +91,8 @@ pub struct StateMachine {
     in_transport: BTreeMap<u64, (StreamId, u64)>,
     last_datagram_id: u64,
     receipts_owed: BTreeSet<StreamId>,
+    /// For how long the NIC has been without any link, which the simulated clock does not show.
+    unlinked_ns: u64,
 
     sessions: BTreeMap<ClientId, Session>,
 }
@@ -88,8 +105,11 @@ impl StateMachine {
             state,
             entries: Vec::new(),
             stage: Stage::CatchingUp,
+            has_served: false,
             freshness: None,
             leaf_progress: None,
+            round: 1,
+            unconfirmed_replies: VecDeque::new(),
             held: BTreeMap::new(),
             backup_requests: Vec::new(),
             replicated: None,
@@ -97,12 +117,14 @@ impl StateMachine {
             is_needed: false,
             early_datagrams: Vec::new(),
             early_bytes: 0,
-            awaits_peers: false,
+            peer_answers: PeerAnswers::FromAll,
+            gone_hosts: BTreeSet::new(),
             peer_evidence: BTreeMap::new(),
             retransmitters: BTreeMap::new(),
             in_transport: BTreeMap::new(),
             last_datagram_id: 0,
             receipts_owed: BTreeSet::new(),
+            unlinked_ns: 0,
             sessions: BTreeMap::new(),
         }
     }
@@ -134,13 +156,20 @@ impl StateMachine {
         }
         self.count_copies();
         self.ship();
+        self.round += 1;
+        while self.unconfirmed_replies.front().is_some_and(|it| self.is_round_confirmed(it.round))
+            && let Some(UnconfirmedReply { lsn, client, reply, .. }) =
+                self.unconfirmed_replies.pop_front()
+        {
+            self.hold(lsn, Effect::Reply(client, reply));
+        }
         let later = self.held.split_off(&(self.committed_lsn() + 1));
         let mut effects = mem::take(&mut self.backup_requests);
         effects.extend(mem::replace(&mut self.held, later).into_values().flatten());
         Ok(effects)
     }
 
-    /// The LSN up to which the journal is on this disk and on a backup's, and known to the leaf.
+    /// The LSN up to which the journal is on this disk and on a quorum, and known to a leaf.
     fn committed_lsn(&self) -> u64 {
         self.leaf_progress.unwrap_or_default().progress.lsn
     }

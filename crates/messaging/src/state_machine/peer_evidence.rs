@@ -4,6 +4,7 @@
 //! host that exchanged messages with it still holds its receipts or its messages. So a NIC that has
 //! restarted compares its journal with what the other hosts hold, before it serves anyone.
 
+use std::collections::BTreeSet;
 use std::mem;
 
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,19 @@ pub struct PeerEvidence {
     /// Whether the host has caught up. If not, what it says is true, but it may soon know more.
     pub is_complete: bool,
     streams: Vec<StreamEvidence>,
+}
+
+/// How many of the other hosts have said what they know of this one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum PeerAnswers {
+    /// None has been asked, because the caller has seen no sign of a restart.
+    NotAsked,
+    /// Some host has neither answered nor been found to be down.
+    Pending,
+    /// That is enough only for an endpoint whose copy is [`super::Freshness::Proven`].
+    FromAllThatAreUp,
+    /// Every host has answered, or is gone for good.
+    FromAll,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -49,9 +63,14 @@ impl StateMachine {
         }
     }
 
-    /// While this is set, an endpoint that is not yet serving does not begin to.
-    pub fn set_awaits_peers(&mut self, awaits_peers: bool) {
-        self.awaits_peers = awaits_peers;
+    /// An endpoint that is not yet serving begins to only when enough hosts have answered.
+    pub fn set_peer_answers(&mut self, peer_answers: PeerAnswers) {
+        self.peer_answers = peer_answers;
+    }
+
+    /// An operator has said that these hosts will never return, so none is awaited as a backup.
+    pub fn set_gone_hosts(&mut self, hosts: BTreeSet<u32>) {
+        self.gone_hosts = hosts;
     }
 
     /// Whether it has caught up, and waits only to hear what its peers know.

@@ -42,6 +42,19 @@ impl StateMachine {
         self.retransmitters.values_mut().for_each(|it| it.handle_clock_leap());
     }
 
+    /// The NIC has had no link for so long, or has one if this is 0. Its clock stands still
+    /// meanwhile, but its messages must still end.
+    pub fn set_unlinked_ns(&mut self, unlinked_ns: u64) {
+        self.unlinked_ns = unlinked_ns;
+    }
+
+    /// The transport has been replaced, and has dropped every datagram that it had.
+    pub fn handle_transport_reset(&mut self, now_ns: u64) {
+        for datagram_id in Vec::from_iter(self.in_transport.keys().copied()) {
+            self.handle_sent(datagram_id, now_ns, false);
+        }
+    }
+
     /// A datagram has come from `src`. One that cannot be used is as good as lost.
     pub fn handle_datagram(&mut self, src: u32, bytes: &[u8], now_ns: u64) {
         if self.stage != Stage::Serving {
@@ -151,7 +164,8 @@ impl StateMachine {
         for (&id, retransmitter) in &mut retransmitters {
             while let Some(oldest) = self.state.outbox.stream(id).pending.front()
                 && oldest.lsn <= self.committed_lsn()
-                && retransmitter.waited_ns(oldest, now_ns) >= self.config.give_up_after_ns
+                && retransmitter.waited_ns(oldest, now_ns).saturating_add(self.unlinked_ns)
+                    >= self.config.give_up_after_ns
             {
                 self.end_oldest(id, Outcome::Failed, now_ns);
             }

@@ -1,26 +1,31 @@
 //! How an endpoint starts: it catches up with its backups, and then reserves an epoch.
 //!
 //! A NIC cannot tell by itself that its disk is old, so it answers nobody until it knows that its
-//! durable state holds every commit that has had an effect. Each such commit is on a backup's disk,
-//! and its LSN was reported to the leaf. There are therefore two ways to know:
+//! durable state holds every commit that has had an effect. Each such commit is on a quorum of its
+//! backups, and its LSN was reported to a leaf unless its only effect was a `failed` reply. The NIC
+//! takes the latest copy that it hears of, and whom it must hear depends on its leaves:
 //!
-//! - The leaf has been running since it last heard from this host. Its LSN is then exact, whatever
-//!   has happened to any disk, and any copy that reaches this LSN will do.
-//! - The leaf has restarted too, so its own disk may be old. Then every backup must answer, and the
-//!   copy with the highest LSN is taken.
+//! - Every leaf has been running since it last heard from this host, and they know an LSN above 0.
+//!   That LSN is then exact, whatever has happened to any disk. Any two backups include one of
+//!   every quorum, so two are enough if one of them reaches the LSN.
+//! - Otherwise the leaves' disks may be old too. Then every backup must answer, and so must every
+//!   other host, since it may hold a receipt or a message from a later history.
 //!
 //! Commits that never had an effect may be left behind on some disk. So that they can never be
 //! taken for later ones, each run of an endpoint numbers its commits in an epoch of its own. As
-//! with a Paxos ballot, the epoch is on a backup's disk and on the leaf's before anything is
-//! written in it.
+//! with a Paxos ballot, the epoch is on a quorum of backups and on a leaf's disk before anything is
+//! written in it, and a backup takes nothing more from an earlier epoch. That also fences off a
+//! process that was replaced while it was paused or cut off.
 
 use std::mem;
 
 use super::StateMachine;
+use super::peer_evidence::PeerAnswers;
+use super::shipping::{Backup, QUORUM};
 use crate::Error;
 use crate::state::{DurableState, Entry, Progress};
 
-/// What a leaf knows of one of its hosts.
+/// What a leaf knows of one of its hosts, or what all the leaves of a host know together.
 #[derive(Debug, Clone, Copy, Default, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct LeafProgress {
     /// The furthest that the host has reported, according to the leaf's disk.
@@ -32,14 +37,14 @@ pub struct LeafProgress {
 /// How sure a NIC can be that the copy of its journal which it starts from is the latest.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Freshness {
-    /// The leaf has kept running, and the copy reaches the position that the leaf knows.
+    /// The leaves have kept running, and the copy reaches the position above 0 that they know.
     Proven,
-    /// The leaf has restarted too, and no disk shows a sign of loss. The copy is the latest, unless
+    /// The leaves give no proof, and no disk shows a sign of loss. The copy is the latest, unless
     /// the NIC, the leaf and every backup that had a later one were all rolled back.
     Presumed,
-    /// The leaf has restarted too, and its disk or the NIC's is known to have lost data.
+    /// The leaves give no proof, and their disks or the NIC's are known to have lost data.
     Doubtful,
-    /// The leaf has restarted too, and no disk has anything. The host may never have been used.
+    /// The leaves give no proof, and no disk has anything. The host may never have been used.
     NoCopy,
 }
 
@@ -51,7 +56,7 @@ pub enum Stage {
     Unused,
     /// The leaf and the backups know of nothing later, but other hosts may.
     AskingPeers,
-    /// The durable state is up to date, and its epoch is on its way to a backup and to the leaf.
+    /// The durable state is up to date, and its epoch is on its way to the backups and to a leaf.
     ReservingEpoch,
     Serving,
 }
@@ -65,11 +70,14 @@ impl StateMachine {
         }
         let known = self.leaf_progress.get_or_insert_default();
         known.progress = known.progress.join(leaf_progress.progress);
-        known.is_current |= leaf_progress.is_current;
-        if self.stage != Stage::CatchingUp && known.progress.lsn > self.state.lsn {
-            return Err(every_copy_is_lost(known.progress.lsn, self.state.lsn));
-        }
-        Ok(())
+        // A NIC that found no copy, because no disk was mounted yet, may have reported LSN 0.
+        known.is_current |= leaf_progress.is_current && leaf_progress.progress.lsn > 0;
+        self.check_for_later_history()
+    }
+
+    /// Whether any disk has shown that an earlier process has run as this endpoint.
+    pub fn has_predecessor(&self) -> bool {
+        self.highest_epoch > 0
     }
 
     /// Whether the durable state is known to hold all that this host has ever confirmed.
@@ -91,15 +99,14 @@ impl StateMachine {
     /// Moves on through the stages, as far as the leaf's and the backups' answers allow.
     pub(super) fn recover(&mut self, now_ns: u64) -> Result<(), Error> {
         let Some(leaf) = self.leaf_progress else { return Ok(()) };
+        self.check_for_later_history()?;
         if self.stage == Stage::CatchingUp && self.is_up_to_date(leaf)? {
-            let held = self.backups.iter().filter_map(|backup| backup.held);
-            self.highest_epoch =
-                held.fold(leaf.progress.join(self.state.progress()), Progress::join).epoch;
             self.stage = Stage::Unused;
-            if self.state.lsn == 0 && !self.is_needed {
-                self.replicated = Some(Progress::default());
-                self.backups.iter_mut().for_each(|backup| backup.reset());
-            }
+        }
+        if matches!(self.stage, Stage::Unused | Stage::AskingPeers) {
+            let held = self.backups.iter().filter_map(|backup| backup.held);
+            let known = held.fold(leaf.progress.join(self.state.progress()), Progress::join);
+            self.highest_epoch = self.highest_epoch.max(known.epoch);
         }
         if self.has_caught_up() {
             self.check_peer_evidence();
@@ -110,27 +117,81 @@ impl StateMachine {
         if self.stage == Stage::Unused && (self.state.lsn > 0 || self.is_needed) {
             self.stage = Stage::AskingPeers;
         }
+        if self.stage == Stage::Unused {
+            self.backups.iter_mut().for_each(Backup::reset);
+        }
         // A backup's copy may be from a later time than the clock of a fabric that has lost its
         // disks. Serving before that time would record deliveries before their messages began.
         let is_clock_behind = now_ns < self.state.latest_ns;
         // An old durable state must not get a new epoch, or it would outrank a later copy that is
         // put back.
-        if self.stage == Stage::AskingPeers && !self.awaits_peers && !is_clock_behind {
-            self.stage = Stage::ReservingEpoch;
-            self.record(Entry::ReserveEpoch(self.highest_epoch + 1));
+        if self.stage == Stage::AskingPeers
+            && self.has_heard_enough_peers()
+            && self.backups.iter().all(Backup::has_answered_or_is_unreachable)
+            && !is_clock_behind
+        {
+            self.reserve_epoch_after(self.highest_epoch);
+        } else if let Some(epoch) = self.rival_epoch() {
+            self.reserve_epoch_after(epoch);
         }
         let replicated = self.replicated.unwrap_or_default();
         if self.stage == Stage::ReservingEpoch
             && replicated.epoch.min(leaf.progress.epoch) >= self.state.epoch
         {
             self.stage = Stage::Serving;
+            self.has_served = true;
             self.record(Entry::BeginEpoch);
-            self.retransmitters =
-                self.state.outbox.stream_ids().map(|id| (id, Default::default())).collect();
+            for id in self.state.outbox.stream_ids() {
+                self.retransmitters.entry(id).or_default();
+            }
+            self.early_bytes = 0;
             for (src, bytes) in mem::take(&mut self.early_datagrams) {
                 self.handle_datagram(src, &bytes, now_ns);
             }
         }
+        Ok(())
+    }
+
+    fn has_heard_enough_peers(&self) -> bool {
+        match self.peer_answers {
+            PeerAnswers::NotAsked => !self.has_predecessor(),
+            PeerAnswers::Pending => false,
+            PeerAnswers::FromAllThatAreUp => self.freshness == Some(Freshness::Proven),
+            PeerAnswers::FromAll => true,
+        }
+    }
+
+    fn reserve_epoch_after(&mut self, epoch: u64) {
+        self.stage = Stage::ReservingEpoch;
+        self.record(Entry::ReserveEpoch(epoch + 1));
+    }
+
+    /// An epoch that another process has reserved at a backup, and that this one must exceed before
+    /// it may write there. Once this one has won its own epoch at a quorum, no other can.
+    fn rival_epoch(&self) -> Option<u64> {
+        let epoch = self.backups.iter().filter_map(Backup::epoch_before_first_write).max()?;
+        let is_rival = match self.stage {
+            Stage::ReservingEpoch => epoch >= self.state.epoch,
+            Stage::Serving => epoch > self.state.epoch,
+            _ => false,
+        };
+        is_rival.then_some(epoch)
+    }
+
+    /// A backup or a leaf may turn out to know more than the durable state that was taken for the
+    /// latest. An endpoint that has told nobody anything yet catches up again, and any other stops.
+    fn check_for_later_history(&mut self) -> Result<(), Error> {
+        let held = self.backups.iter().filter_map(|backup| Some(backup.held?.lsn));
+        let latest = held.fold(self.committed_lsn(), u64::max);
+        if self.stage == Stage::CatchingUp || latest <= self.state.lsn {
+            return Ok(());
+        }
+        if self.has_served {
+            return Err(Error::Superseded { own_lsn: self.state.lsn, latest_lsn: latest });
+        }
+        self.stage = Stage::CatchingUp;
+        self.freshness = None;
+        self.backups.iter_mut().for_each(Backup::reset);
         Ok(())
     }
 
@@ -148,11 +209,15 @@ impl StateMachine {
     fn is_up_to_date(&mut self, leaf: LeafProgress) -> Result<bool, Error> {
         let held = self.backups.iter().filter_map(|backup| Some(backup.held?.lsn));
         let best = held.fold(self.state.lsn, u64::max);
-        let have_all_answered = self.backups.iter().all(|backup| backup.held.is_some());
+        let mut backups = self.config.backups.iter().zip(&self.backups);
+        let have_all_answered =
+            backups.all(|(id, backup)| backup.held.is_some() || self.gone_hosts.contains(id));
         if best < leaf.progress.lsn && have_all_answered {
             return Err(every_copy_is_lost(leaf.progress.lsn, best));
         }
-        if best < leaf.progress.lsn || !(leaf.is_current || have_all_answered) {
+        let has_heard_enough =
+            have_all_answered || (leaf.is_current && self.has_heard_every_quorum(leaf));
+        if best < leaf.progress.lsn || !has_heard_enough {
             return Ok(false);
         }
         // A commit reaches the NIC's disk before any backup's, and an epoch reaches the leaf's disk
@@ -164,11 +229,19 @@ impl StateMachine {
             0 => Freshness::NoCopy,
             _ => Freshness::Presumed,
         });
-        let needed = if leaf.is_current { leaf.progress.lsn } else { best };
-        if self.state.lsn < needed {
-            self.fetch_copy(needed);
+        if self.state.lsn < best {
+            self.fetch_copy(best);
         }
-        Ok(self.state.lsn >= needed)
+        Ok(self.state.lsn >= best)
+    }
+
+    /// Whether the backups that are up have all answered, and include one of every quorum. In a
+    /// fabric of two hosts each backup is a quorum, so there an intact journal stands in for one.
+    fn has_heard_every_quorum(&self, leaf: LeafProgress) -> bool {
+        let answers = self.backups.iter().filter(|backup| backup.held.is_some()).count();
+        let stands_in = self.backups.len() <= QUORUM && self.state.lsn >= leaf.progress.lsn;
+        self.backups.iter().all(Backup::has_answered_or_is_unreachable)
+            && answers + usize::from(stands_in) >= QUORUM
     }
 }
 

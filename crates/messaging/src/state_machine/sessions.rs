@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{ClientId, Effect, StateMachine};
+use super::{ClientId, Effect, StateMachine, UnconfirmedReply};
 use crate::limits::{CLIENT_BUFFER_BYTES, UNREAD_REPLIES};
 use crate::protocol::{Incoming, Outcome, Outgoing, Reply, Request, State};
 use crate::state::{Entry, Fingerprint, Message, StreamId};
@@ -58,6 +58,7 @@ impl StateMachine {
 
     pub fn handle_hang_up(&mut self, client: ClientId) {
         self.sessions.remove(&client);
+        self.unconfirmed_replies.retain(|reply| reply.client != client);
         for effects in self.held.values_mut() {
             effects.retain(|effect| !matches!(effect, Effect::Reply(to, _) if *to == client));
         }
@@ -108,8 +109,8 @@ impl StateMachine {
             .flat_map(|(client, lsns)| lsns.into_iter().map(move |lsn| (client, lsn)))
             .collect();
         for (client, accepted_lsn) in waiting {
-            // A `failed` reply promises nothing, so it need not wait for the leaf, which may be
-            // dead.
+            // A `failed` reply waits for the backups as every reply does, but not for the leaf,
+            // whose death may be why the message failed.
             let lsn = if outcome == Outcome::Failed { accepted_lsn } else { self.state.lsn };
             let (key, sequence) = (message.key.clone(), message.sequence);
             self.reply_at(lsn, client, Reply::Ended { key, sequence, outcome });
@@ -172,6 +173,7 @@ impl StateMachine {
         let session = self.session(client);
         session.unwritten += 1;
         session.unwritten_bytes += reply.payload().len();
-        self.hold(lsn, Effect::Reply(client, reply));
+        let round = self.round;
+        self.unconfirmed_replies.push_back(UnconfirmedReply { round, lsn, client, reply });
     }
 }

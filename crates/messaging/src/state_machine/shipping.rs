@@ -1,7 +1,11 @@
 //! Log shipping: what each backup is sent, and how far the durable state is safely copied.
 //!
-//! Every backup is sent every commit, and the first to store it is enough. So a backup that is
-//! slow or dead holds nothing up, and one that returns is sent a snapshot.
+//! Every backup is sent every commit, and the first quorum to store it is enough. So one backup
+//! that is slow or dead holds nothing up, and one that returns is sent a snapshot.
+//!
+//! A process that has been replaced cannot tell by itself that its durable state is old. So a reply
+//! also waits until a quorum has answered a request that was made after it, which is an empty one
+//! if there is nothing to store.
 
 use std::mem;
 
@@ -11,6 +15,9 @@ use crate::limits::BACKLOG_BYTES;
 use crate::replication::{BackupRequest, BackupResponse};
 use crate::state::{Entry, Progress};
 
+/// How many backups must store a change, in a fabric that gives a host more backups than this.
+pub const QUORUM: usize = 2;
+
 /// What a NIC knows of one backup.
 #[derive(Debug, Default)]
 pub struct Backup {
@@ -18,6 +25,9 @@ pub struct Backup {
     pub held: Option<Progress>,
     /// How much of that it has stored at this endpoint's request.
     stored: Option<Progress>,
+    /// The round in which it was last sent entries, and that of the last which it has stored.
+    sent_round: u64,
+    stored_round: u64,
     is_response_due: bool,
     is_unreachable: bool,
     /// The entries since the last that it was sent. Without these, it needs a snapshot.
@@ -34,6 +44,15 @@ impl Backup {
     /// Forgets all that was learnt on a connection.
     pub fn reset(&mut self) {
         *self = Self::default();
+    }
+
+    pub fn has_answered_or_is_unreachable(&self) -> bool {
+        self.held.is_some() || self.is_unreachable
+    }
+
+    /// The epoch of its copy, if it has been sent nothing to store on the present connection.
+    pub fn epoch_before_first_write(&self) -> Option<u64> {
+        Some(self.held.filter(|_| self.sent_round == 0)?.epoch)
     }
 
     pub fn enqueue(&mut self, entry: &Entry) {
@@ -53,7 +72,10 @@ impl StateMachine {
         backup.is_unreachable = false;
         let progress = match response {
             BackupResponse::Holds(progress) => progress,
-            BackupResponse::Stored(progress) => *backup.stored.insert(progress),
+            BackupResponse::Stored(progress) => {
+                backup.stored_round = backup.sent_round;
+                *backup.stored.insert(progress)
+            }
             BackupResponse::Copy(copy) => {
                 let progress = copy.progress();
                 self.restore(copy);
@@ -73,21 +95,23 @@ impl StateMachine {
         self.backups[index].is_unreachable = true;
     }
 
-    /// How far the durable state is on a second disk, which is what the leaf is to be told. There
-    /// is nothing to tell until the endpoint has caught up.
+    /// How far the durable state is on a quorum of backups, which the leaves are to be told. There
+    /// is nothing to tell until the endpoint reserves its epoch.
     pub fn replicated(&self) -> Option<Progress> {
         self.replicated
     }
 
     /// A backup that does not answer, if the endpoint can get no further without one that does.
     pub fn awaited_backup(&self) -> Option<u32> {
-        let is_unreachable = |backup: &Backup| backup.is_unreachable;
         let is_held_up = match self.stage {
             Stage::CatchingUp => true,
-            _ if self.replicated == Some(self.state.progress()) => false,
-            _ => self.backups.iter().all(|it| it.is_unreachable || self.has_stored_all(it)),
+            _ if self.replicated == Some(self.state.progress()) => {
+                !self.unconfirmed_replies.is_empty()
+                    && !self.is_quorum(|backup| !backup.is_unreachable, false)
+            }
+            _ => !self.is_quorum(|backup| !backup.is_unreachable, self.has_unconfirmed_arrival()),
         };
-        let index = self.backups.iter().position(is_unreachable).filter(|_| is_held_up)?;
+        let index = self.backups.iter().position(|it| it.is_unreachable).filter(|_| is_held_up)?;
         Some(self.config.backups[index])
     }
 
@@ -117,25 +141,46 @@ impl StateMachine {
         if !matches!(self.stage, Stage::ReservingEpoch | Stage::Serving) {
             return;
         }
-        let backups = || self.config.backups.iter().zip(&self.backups);
-        let others = || backups().filter(|&(&id, _)| Some(id) != self.config.leaf);
-        // In the smallest fabrics the leaf is a backup too, so that a host can still accept and
-        // acknowledge messages while all other hosts are down. A message that has entered the
-        // inbox must outlive the leaf's disk as well, so the leaf's copy never confirms one.
-        let safe_lsn = self.replicated.unwrap_or_default().lsn.max(self.committed_lsn());
-        let does_leaf_count = others().next().is_none()
-            || (others().all(|(_, backup)| backup.is_unreachable)
-                && self.state.last_received_lsn <= safe_lsn);
-        let counted = backups().filter(|&(&id, _)| does_leaf_count || Some(id) != self.config.leaf);
-        let ours = self.state.progress();
-        let stored = counted.filter_map(|(_, backup)| backup.stored);
-        let stored = stored.filter(|&stored| ours.join(stored) == ours);
-        let unreplicated = self.backups.is_empty().then_some(ours);
-        self.replicated = stored.chain(unreplicated).chain(self.replicated).reduce(Progress::join);
+        let (ours, is_arrival) = (self.state.progress(), self.has_unconfirmed_arrival());
+        let is_on_quorum = |&progress: &Progress| {
+            let has_it = |it: &Backup| it.stored.is_some_and(|stored| stored.includes(progress));
+            ours.includes(progress) && self.is_quorum(has_it, is_arrival)
+        };
+        let candidates = self.backups.iter().filter_map(|backup| backup.stored).chain([ours]);
+        self.replicated =
+            candidates.filter(is_on_quorum).chain(self.replicated).reduce(Progress::join);
     }
 
-    fn has_stored_all(&self, backup: &Backup) -> bool {
-        backup.stored == Some(self.state.progress())
+    /// Whether a quorum has stored all that was recorded up to this `round`, and so has also shown
+    /// that no other process had taken this one's place by then.
+    pub(super) fn is_round_confirmed(&self, round: u64) -> bool {
+        self.is_quorum(|backup| backup.stored_round >= round, false)
+    }
+
+    fn has_unconfirmed_arrival(&self) -> bool {
+        let safe_lsn = self.replicated.unwrap_or_default().lsn.max(self.committed_lsn());
+        self.state.last_received_lsn > safe_lsn
+    }
+
+    /// Whether the backups for which `is_member` holds are enough to confirm a change, which
+    /// `is_arrival` if it puts a message in the inbox.
+    fn is_quorum(&self, is_member: impl Fn(&Backup) -> bool, is_arrival: bool) -> bool {
+        let backups = || self.config.backups.iter().zip(&self.backups);
+        let members = || backups().filter(|(_, backup)| is_member(backup));
+        let remote = &self.config.remote_backups;
+        if !remote.is_empty() && !members().any(|(id, _)| remote.contains(id)) {
+            return false;
+        }
+        if members().count() >= QUORUM.min(self.backups.len()) {
+            return true;
+        }
+        // A fabric of two hosts has only the other host and the leaf for backups, so one must be
+        // enough. The leaf's copy lets a host accept and acknowledge while the other is down. A
+        // message in the inbox must outlive the leaf's disk as well, so that copy never confirms one.
+        let is_leaf = |id: &u32| Some(*id) == self.config.leaf;
+        let may_be_leaf =
+            !is_arrival && backups().all(|(id, backup)| is_leaf(id) || backup.is_unreachable);
+        self.backups.len() == QUORUM && members().any(|(id, _)| may_be_leaf || !is_leaf(id))
     }
 
     fn next_request(&mut self, index: usize) -> Option<BackupRequest> {
@@ -157,7 +202,12 @@ impl StateMachine {
             None => vec![Entry::Snapshot(Box::new(self.state.clone()))],
         };
         backup.backlog.get_or_insert_default();
-        (!entries.is_empty()).then_some(BackupRequest::Append(entries))
+        let last_reply = self.unconfirmed_replies.back();
+        if entries.is_empty() && last_reply.is_none_or(|reply| reply.round <= backup.sent_round) {
+            return None;
+        }
+        backup.sent_round = self.round;
+        Some(BackupRequest::Append(entries))
     }
 
     fn ask_backup(&mut self, index: usize, request: BackupRequest) {

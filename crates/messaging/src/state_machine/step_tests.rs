@@ -34,6 +34,7 @@ impl TestEndpoint {
             host,
             hosts: vec![0, 1],
             backups: Vec::new(),
+            remote_backups: Vec::new(),
             leaf: None,
             fabric_id: 0,
             resend_after_ns: RESEND_NS,
@@ -277,6 +278,21 @@ fn a_sender_that_has_forgotten_giving_a_message_up_is_not_told_that_it_was_deliv
 
         assert!(TestEndpoint::with_disk(0, old_disk).gets(&receipt).finds_itself_behind());
     }
+}
+
+#[test]
+fn a_sender_that_has_used_a_number_twice_finds_out_though_its_new_messages_have_failed() {
+    let (mut sender, mut receiver) = (TestEndpoint::new(0), TestEndpoint::new(1));
+    let receipt = receiver.gets(&sender.posts(&["a"], 0).at(0)).at(1);
+    sender.gets(&receipt).at(2);
+    let mut forgetful = TestEndpoint::with_disk(0, sender.state_machine.state().clone());
+    receiver.gets(&sender.posts(&["b"], 0).at(2)).at(3);
+
+    forgetful.posts(&["c", "d"], 0).at(3);
+    forgetful.at(3 + GIVE_UP_NS);
+    assert_eq!(forgetful.outcomes(), [Failed, Failed]);
+    forgetful.state_machine.handle_peer_evidence(1, receiver.state_machine.evidence_about(0));
+    assert!(forgetful.finds_itself_behind());
 }
 
 #[test]

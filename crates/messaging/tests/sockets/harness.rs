@@ -96,6 +96,7 @@ impl Testbed {
             host: id,
             hosts: (0..hosts.len() as u32).collect(),
             backups: vec![BACKUP],
+            remote_backups: Vec::new(),
             leaf: None,
             fabric_id: FABRIC_ID,
             resend_after_ns: 50_000_000,

@@ -302,7 +302,7 @@ impl Topology {
     }
 
     /// Returns whether `a` and `b` are switches that links between switches join.
-    pub(crate) fn in_one_network(&self, a: NodeId, b: NodeId) -> bool {
+    pub fn in_one_network(&self, a: NodeId, b: NodeId) -> bool {
         let component = |node| self.components[self.route_target(node).routing_node as usize];
         !self.is_host(a) && !self.is_host(b) && component(a) == component(b)
     }

@@ -43,6 +43,12 @@ enum Command {
         /// Its name, such as leaf-4, or its id
         node: String,
     },
+    /// Say that a host is gone for good, so that this machine's restarted NICs serve without
+    /// hearing what it knew of their messages
+    Gone {
+        /// Its name, such as host-4, or its id
+        host: String,
+    },
     /// End this machine's nodes, and gather their records into DIR/record
     Down,
     /// Be one node
@@ -119,6 +125,10 @@ pub fn live(Args { command, dir }: Args) -> Outcome {
             let outcome = restarted.map_err(failed).and_then(|node| status(&plan, &[node], false));
             print_warnings(folder, &plan);
             outcome
+        }
+        Command::Gone { host } => {
+            let name = fabric_live::mark_gone(folder, &read_plan()?, &host).map_err(refused)?;
+            print_line(format_args!("This machine's NICs wait no more for {name}."))
         }
         Command::Down => {
             let plan = read_plan()?;

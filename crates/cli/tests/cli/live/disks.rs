@@ -9,9 +9,9 @@ use fabric_messaging::protocol::State;
 use super::*;
 
 /// The files of a node's folder, by name.
-type DiskImage = BTreeMap<OsString, Vec<u8>>;
+pub(super) type DiskImage = BTreeMap<OsString, Vec<u8>>;
 
-fn star(hosts: u32) -> String {
+pub(super) fn star(hosts: u32) -> String {
     format!("schemes = ['pfc-only']\ntopology = {{ kind = 'star', hosts = {hosts} }}\n")
 }
 
@@ -20,7 +20,7 @@ impl Live {
         self.test_dir.path(&format!("machine-0/nodes/{id}"))
     }
 
-    fn copy_disk(&self, id: u32) -> DiskImage {
+    pub(super) fn copy_disk(&self, id: u32) -> DiskImage {
         self.signal(id, Signal::STOP);
         wait_for("it to stop", || (self.node(id)["state"] == "stopped").then_some(()));
         let files = fs::read_dir(self.disk(id)).unwrap().map(Result::unwrap);
@@ -30,14 +30,14 @@ impl Live {
     }
 
     /// The node must be dead.
-    fn replace_disk(&self, id: u32, image: &DiskImage) {
+    pub(super) fn replace_disk(&self, id: u32, image: &DiskImage) {
         fs::remove_dir_all(self.disk(id)).unwrap();
         fs::create_dir(self.disk(id)).unwrap();
         image.iter().for_each(|(name, bytes)| fs::write(self.disk(id).join(name), bytes).unwrap());
     }
 
     /// Kills all the nodes, and only then takes their disks, so that none can make a copy again.
-    fn kill_and_empty(&self, ids: &[u32]) {
+    pub(super) fn kill_and_empty(&self, ids: &[u32]) {
         ids.iter().for_each(|&id| self.kill(id));
         ids.iter().for_each(|&id| self.replace_disk(id, &DiskImage::new()));
     }
@@ -49,14 +49,14 @@ impl Live {
     }
 
     /// Sends messages with these numbers, and waits until each is `delivered`.
-    fn deliver(&self, ends: (u32, u32), numbers: std::ops::Range<u64>) {
+    pub(super) fn deliver(&self, ends: (u32, u32), numbers: std::ops::Range<u64>) {
         for number in numbers {
             let reply = self.post(ends, number..number + 1).reply().unwrap();
             assert!(matches!(reply, Reply::Ended { outcome: Outcome::Delivered, .. }), "{reply:?}");
         }
     }
 
-    fn ask(&self, host: u32, request: Request) -> (Client, Reply) {
+    pub(super) fn ask(&self, host: u32, request: Request) -> (Client, Reply) {
         let mut client = Client::connect(&self.nic(host)).unwrap();
         client.request(&request).unwrap();
         let reply = client.reply().unwrap();
@@ -65,7 +65,7 @@ impl Live {
 
     /// Checks that `recv` starts with these messages, each at the position after its number. It
     /// acknowledges none.
-    fn expect_unread(&self, host: u32, numbers: std::ops::Range<u64>) {
+    pub(super) fn expect_unread(&self, host: u32, numbers: std::ops::Range<u64>) {
         let (mut client, reply) = self.ask(host, Request::Receive { after: None });
         assert_eq!(reply, Reply::Receiving { after: numbers.start });
         for number in numbers {
@@ -75,7 +75,7 @@ impl Live {
         }
     }
 
-    fn wait_for_copy(&self, backup: u32, host: u32, at_least_bytes: u64) {
+    pub(super) fn wait_for_copy(&self, backup: u32, host: u32, at_least_bytes: u64) {
         let size = || fs::metadata(self.disk(backup).join(format!("backup-{host}"))).ok();
         wait_for("a copy", || size().filter(|it| it.len() >= at_least_bytes));
     }
@@ -163,10 +163,10 @@ fn a_nic_catches_up_from_an_empty_disk_after_the_whole_fabric_was_down() {
 }
 
 #[test]
-fn one_backup_is_enough_to_go_on_and_one_that_lost_its_disk_gets_a_new_copy() {
+fn two_backups_are_enough_to_go_on_and_one_that_lost_its_disk_gets_a_new_copy() {
     let live = Live::up(TWO_RACKS, "");
     let [first, second, third] = live.backups(2)[..] else { panic!("it has three backups") };
-    [first, second].into_iter().for_each(|id| live.kill(id));
+    live.kill(first);
     live.deliver((3, 2), 0..4);
     live.kill_and_empty(&[2]);
     live.call("restart 2").exits(0);
@@ -184,10 +184,10 @@ fn one_backup_is_enough_to_go_on_and_one_that_lost_its_disk_gets_a_new_copy() {
 fn a_nic_whose_leaf_has_restarted_too_waits_for_the_backup_that_may_have_the_only_copy() {
     let live = Live::up(TWO_RACKS, "");
     let [holder, second, third] = live.backups(2)[..] else { panic!("it has three backups") };
-    [second, third].into_iter().for_each(|id| live.kill(id));
+    live.kill(third);
     live.deliver((3, 2), 0..2);
     live.kill(holder);
-    live.kill_and_empty(&[2, 5]);
+    live.kill_and_empty(&[2, 5, second]);
     for id in [second, third, 5] {
         live.call(&format!("restart {id}")).exits(0);
     }
@@ -225,7 +225,7 @@ fn a_journal_that_is_refused_takes_nothing_from_the_record_once_one_backups_copy
     let backups = live.backups(2);
     let lost = [&[2], &backups[..]].concat();
     lost.iter().for_each(|&id| live.kill(id));
-    // A commit needs only one backup, so the others' copies may lack the last.
+    // A commit needs only two backups, so the third's copy may lack the last.
     let copy = |id: u32| live.disk(id).join("backup-2");
     let copies = backups.iter().filter_map(|&id| Some((id, fs::read(copy(id)).ok()?)));
     let copies = Vec::from_iter(copies);
@@ -258,7 +258,7 @@ fn a_journal_that_is_refused_takes_nothing_from_the_record_once_one_backups_copy
 /// Host 0 delivers `before` messages to host 2 and then two more. The `victim`, its leaf and all
 /// its backups are then killed, and get back the disks that they had in between. This also returns
 /// the victim's latest disk.
-fn with_five_old_disks(victim: u32, before: u64) -> (Live, DiskImage) {
+pub(super) fn with_five_old_disks(victim: u32, before: u64) -> (Live, DiskImage) {
     let live = Live::up(TWO_RACKS, "");
     live.deliver((0, 2), 0..before);
     let ids = [&[victim, 4 + victim / 2], &live.backups(victim)[..]].concat();
@@ -271,14 +271,14 @@ fn with_five_old_disks(victim: u32, before: u64) -> (Live, DiskImage) {
 }
 
 impl Live {
-    fn restart_switches(&self) {
+    pub(super) fn restart_switches(&self) {
         let restarts = [4, 5, 6, 7].into_iter().filter(|&id| self.node(id)["state"] == "down");
         let restarts =
             restarts.map(|id| self.test_dir.start(&format!("live restart {id} --dir machine-0")));
         Vec::from_iter(restarts).into_iter().for_each(|restart| _ = restart.wait());
     }
 
-    fn wait_for_refusal(&self, host: u32, evidence: &str) {
+    pub(super) fn wait_for_refusal(&self, host: u32, evidence: &str) {
         wait_for("it to stop", || (self.node(host)["state"] == "down").then_some(()));
         let error = self.node(host)["error"].to_string();
         assert!(error.contains("old or empty disk") && error.contains(evidence), "{error}");
@@ -307,7 +307,7 @@ fn a_running_sender_stops_an_old_inbox_from_being_served_though_its_leaf_and_bac
         live.kill(0);
         live.call("restart 2").exits(3).complains(&evidence);
         live.replace_disk(2, &latest);
-        live.call("restart 2").exits(0);
+        live.call("up").exits(0);
         live.expect_unread(2, 0..before + 2);
     }
 }
@@ -378,19 +378,19 @@ fn a_restart_of_the_whole_fabric_with_its_own_disks_gives_no_warning() {
     live.expect_unread(2, 0..2);
 }
 
-/// Two backups of host 2 are down while host 3 delivers a second message to it. The only three
-/// disks that know of that message, which are the NIC's, its leaf's and the third backup's, are
-/// then emptied or rolled back. Those three nodes and the two backups are left down.
-fn with_three_lost_disks(are_emptied: bool) -> Live {
+/// One backup of host 2 is down while host 3 delivers a second message to it. The only four disks
+/// that know of that message, which are the NIC's, its leaf's and the other two backups', are then
+/// emptied or rolled back. Those four nodes and the first backup are left down.
+fn with_four_lost_disks(are_emptied: bool) -> Live {
     let live = Live::up(TWO_RACKS, "");
-    let [holder, second, third] = live.backups(2)[..] else { panic!("it has three backups") };
-    // With the others down, the first message can be confirmed only by the second backup.
-    [holder, third].into_iter().for_each(|id| live.kill(id));
+    let [first, second, third] = live.backups(2)[..] else { panic!("it has three backups") };
+    // With the third down, the first message cannot be confirmed without the first backup.
+    live.kill(third);
     live.deliver((3, 2), 0..1);
-    live.call(&format!("restart {holder}")).exits(0);
-    live.kill(second);
+    live.call(&format!("restart {third}")).exits(0);
+    live.kill(first);
     let image = |id| if are_emptied { DiskImage::new() } else { live.copy_disk(id) };
-    let old = [2, 5, holder].map(|id| (id, image(id)));
+    let old = [2, 5, second, third].map(|id| (id, image(id)));
     live.deliver((3, 2), 1..2);
     old.iter().for_each(|(id, _)| live.kill(*id));
     old.iter().for_each(|(id, image)| live.replace_disk(*id, image));
@@ -400,15 +400,16 @@ fn with_three_lost_disks(are_emptied: bool) -> Live {
 #[test]
 fn a_nic_says_that_it_cannot_prove_its_copy_while_the_only_host_that_knows_better_is_down() {
     for are_emptied in [true, false] {
-        let live = with_three_lost_disks(are_emptied);
+        let live = with_four_lost_disks(are_emptied);
         live.kill(3);
         live.restart_switches();
-        // By the second restart the leaf has been running since it last heard from the NIC.
+        // A second restart gives it no proof either, though the leaf has been running since.
         for _ in 0..2 {
             let restart = live.call("restart 2").exits(0).complains("cannot prove");
             if are_emptied {
                 restart.complains("may be missing");
             }
+            assert_eq!(live.node(2)["is_serving"], false);
         }
         live.call("restart 3").exits(0);
         live.wait_for_refusal(2, "host 3 holds its receipt for 2 messages");
@@ -418,7 +419,7 @@ fn a_nic_says_that_it_cannot_prove_its_copy_while_the_only_host_that_knows_bette
 #[test]
 fn a_running_sender_stops_a_nic_that_would_take_the_stale_copy_of_a_backup_that_was_down() {
     for are_emptied in [true, false] {
-        let live = with_three_lost_disks(are_emptied);
+        let live = with_four_lost_disks(are_emptied);
         live.restart_switches();
         live.call("restart 2").exits(3).complains("host 3 holds its receipt for 2 messages");
     }

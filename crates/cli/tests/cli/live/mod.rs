@@ -1,5 +1,6 @@
 //! A live fabric, with real processes, signals and clients.
 
+mod confirming;
 mod disks;
 mod healthy;
 mod incast;

@@ -1,11 +1,12 @@
 //! Orders of events that are too rare for the seeded worlds to draw.
 
 use super::disks::{Backup, Leaf};
-use crate::protocol::{Outgoing, Reply, Request};
-use crate::state::DurableState;
+use crate::protocol::{Outcome, Outgoing, Reply, Request};
+use crate::replication::BackupRequest;
+use crate::state::{DurableState, Entry};
 use crate::state_machine::step_tests::TestEndpoint;
 use crate::state_machine::{Effect, StateMachine};
-use crate::{Config, Datagram};
+use crate::{Config, Datagram, Error};
 
 /// The places of the two backups in the configuration.
 const PEER: usize = 0;
@@ -30,6 +31,7 @@ impl Star {
             host: 0,
             hosts: vec![0, 1],
             backups: vec![1, 2],
+            remote_backups: Vec::new(),
             leaf: Some(2),
             fabric_id: 0,
             resend_after_ns: 1,
@@ -116,4 +118,152 @@ fn the_leafs_copy_confirms_a_send_if_no_other_backup_is_up_but_never_a_delivery(
     star.is_down[PEER] = false;
     star.settle(&mut state_machine);
     assert_eq!((star.datagrams.len(), state_machine.awaited_backup()), (2, None));
+}
+
+const GIVE_UP_NS: u64 = 1000;
+
+/// Host 0's three backups and its leaf. Several processes may run as that host at once.
+#[derive(Default)]
+struct Trio {
+    leaf: Leaf,
+    is_leaf_down: bool,
+    backups: [Backup; 3],
+    is_down: [bool; 3],
+    remote_backups: Vec<u32>,
+    now_ns: u64,
+    processes: u64,
+    replies: Vec<Reply>,
+}
+
+/// A process, and the number by which the backups know its connections.
+struct Process(StateMachine, u64);
+
+impl Trio {
+    fn start(&mut self, disk: DurableState) -> Process {
+        let config = Config {
+            dir: "".into(),
+            host: 0,
+            hosts: vec![0, 1],
+            backups: vec![2, 3, 4],
+            remote_backups: self.remote_backups.clone(),
+            leaf: Some(5),
+            fabric_id: 0,
+            resend_after_ns: GIVE_UP_NS,
+            give_up_after_ns: GIVE_UP_NS,
+            token: None,
+        };
+        self.processes += 1;
+        let mut process = Process(StateMachine::new(config, disk), self.processes);
+        process.0.is_needed = true;
+        self.settle(&mut process).unwrap();
+        process
+    }
+
+    /// Lets the process talk with the nodes that are up, until nothing changes.
+    fn settle(&mut self, Process(state_machine, connection): &mut Process) -> Result<(), Error> {
+        for _ in 0..20 {
+            if !self.is_leaf_down {
+                state_machine.replicated().into_iter().for_each(|it| self.leaf.hear(it));
+                state_machine.handle_leaf_progress(self.leaf.leaf_progress())?;
+            }
+            state_machine.decide(self.now_ns)?;
+            for effect in state_machine.release()? {
+                match effect {
+                    Effect::AskBackup(index, request) => {
+                        let backup =
+                            Some(&mut self.backups[index]).filter(|_| !self.is_down[index]);
+                        match backup.and_then(|it| it.serve(*connection, &request)) {
+                            Some(response) => state_machine.handle_backup_response(index, response),
+                            None => state_machine.handle_backup_disconnect(index),
+                        }
+                    }
+                    Effect::Reply(_, reply) => self.replies.push(reply),
+                    Effect::Datagram(_) => {}
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn post(&mut self, process: &mut Process, key: &str) -> Result<(), Error> {
+        let message = Outgoing { key: key.into(), dst: 1, priority: 7, payload: "hi".into() };
+        assert!(process.0.handle_request(0, &Request::Send(message), self.now_ns));
+        self.settle(process)
+    }
+}
+
+#[test]
+fn a_change_needs_two_backups_and_one_of_them_on_another_machine() {
+    for (is_down, is_confirmed) in
+        [([true, false, false], true), ([true, true, false], false), ([false, false, true], false)]
+    {
+        let mut trio = Trio { remote_backups: vec![4], ..Trio::default() };
+        let mut process = trio.start(DurableState::default());
+        trio.is_down = is_down;
+        trio.post(&mut process, "a").unwrap();
+        assert_eq!(trio.replies.len(), usize::from(is_confirmed));
+        assert_eq!(process.0.awaited_backup().is_none(), is_confirmed);
+    }
+}
+
+#[test]
+fn failed_waits_for_two_backups_and_outlasts_a_lost_disk_though_no_leaf_has_heard_of_it() {
+    let mut trio = Trio::default();
+    let mut process = trio.start(DurableState::default());
+    trio.post(&mut process, "a").unwrap();
+    trio.is_leaf_down = true;
+    trio.is_down = [true, true, false];
+    trio.now_ns = GIVE_UP_NS;
+    trio.settle(&mut process).unwrap();
+    assert_eq!(trio.replies.len(), 1);
+    trio.is_down = [true, false, false];
+    trio.settle(&mut process).unwrap();
+    assert!(matches!(trio.replies[1], Reply::Ended { outcome: Outcome::Failed, .. }));
+
+    // The first backup's copy reaches the leaf's position, and lacks the failure.
+    trio.is_leaf_down = false;
+    trio.is_down = [false, true, true];
+    let mut successor = trio.start(DurableState::default());
+    assert!(!successor.0.has_caught_up());
+    trio.is_down = [false, true, false];
+    trio.settle(&mut successor).unwrap();
+    assert_eq!(successor.0.state().outbox, process.0.state().outbox);
+}
+
+#[test]
+fn a_process_that_was_replaced_answers_nothing_and_overwrites_nothing() {
+    for key in ["a", "c"] {
+        let mut trio = Trio::default();
+        let mut zombie = trio.start(DurableState::default());
+        trio.post(&mut zombie, "a").unwrap();
+        let mut successor = trio.start(DurableState::default());
+        trio.post(&mut successor, "b").unwrap();
+
+        trio.is_leaf_down = true;
+        trio.replies.clear();
+        assert!(matches!(trio.post(&mut zombie, key), Err(Error::Superseded { .. })));
+        assert_eq!(trio.replies, []);
+        assert!(trio.backups.iter().all(|it| it.disk.read() == *successor.0.state()));
+
+        let old = Entry::Snapshot(Box::new(zombie.0.state().clone()));
+        assert!(
+            BackupRequest::Append(vec![old]).apply_to(&mut successor.0.state().clone()).is_none()
+        );
+    }
+}
+
+#[test]
+fn a_backup_at_which_a_dead_process_reserved_a_later_epoch_is_won_back() {
+    let mut trio = Trio::default();
+    let disk = trio.start(DurableState::default()).0.state().clone();
+    let mut reserved = disk.clone();
+    reserved.apply(Entry::ReserveEpoch(9));
+    trio.backups[0].disk.write(reserved);
+    trio.is_down = [true, false, false];
+    let mut process = trio.start(disk);
+    trio.post(&mut process, "a").unwrap();
+
+    trio.is_down = [false, true, false];
+    trio.post(&mut process, "b").unwrap();
+    assert_eq!((trio.replies.len(), process.0.state().epoch), (2, 10));
 }

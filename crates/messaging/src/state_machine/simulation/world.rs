@@ -212,6 +212,7 @@ impl World {
             host: id,
             hosts: (0..HOSTS).collect(),
             backups: (HOSTS..).take(BACKUPS).collect(),
+            remote_backups: Vec::new(),
             leaf: None,
             fabric_id: 0,
             resend_after_ns: 16,

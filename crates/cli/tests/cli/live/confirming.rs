@@ -1,0 +1,277 @@
+//! Whom a NIC waits for before it confirms a change, and before it serves after a restart.
+
+use std::fs;
+
+use fabric_messaging::protocol::State;
+
+use super::disks::{star, with_five_old_disks};
+use super::*;
+
+/// Hosts 0 to 3, each with a port on both planes.
+const TWO_PLANES: &str = r#"schemes = ["pfc-only"]
+servers = { count = 4, gpus = 1, domain = 1 }
+topology = { kind = "multi-plane", servers_per_leaf = 2, spines = 1, rate = "100Gbps" }
+"#;
+
+impl Live {
+    /// Runs `live up` in each of these folders at once, each as the machine at its index.
+    fn up_on_machines(&self, addresses: &str, folders: &[(&str, usize)], options: &str) {
+        let ups = folders.iter().map(|(dir, machine)| {
+            let spread = format!("--machines {addresses} --machine {machine} --base-port 20000");
+            self.test_dir.start(&format!("live up scenario.toml --dir {dir} {spread} {options}"))
+        });
+        Vec::from_iter(ups).into_iter().for_each(|up| _ = up.wait().exits(0));
+    }
+
+    /// Writes requests to a NIC, whose answers the caller may or may not read.
+    fn say(&self, host: u32, requests: &str) -> TcpStream {
+        let address = self.address(host, "client");
+        let mut socket = wait_for("its port", || TcpStream::connect(address).ok());
+        socket.write_all(format!("hello 1\n{requests}").as_bytes()).unwrap();
+        socket
+    }
+
+    /// Kills a NIC, and returns all that it had said on `socket`.
+    fn last_words(&self, host: u32, mut socket: TcpStream) -> String {
+        self.kill(host);
+        let mut said = Vec::new();
+        _ = socket.read_to_end(&mut said);
+        String::from_utf8_lossy(&said).into_owned()
+    }
+
+    fn wait_until_it_awaits_a_backup(&self, host: u32) {
+        wait_for("it to say so", || self.node(host)["awaited_backup"].as_u64());
+    }
+
+    fn wait_until_it_awaits_host(&self, host: u32, other: u32) {
+        let says_so = || {
+            let warning = self.node(host)["warning"].to_string();
+            warning.contains(&format!("host-{other} has not")).then_some(())
+        };
+        wait_for("it to say so", says_so);
+        assert_eq!(self.node(host)["is_serving"], false);
+    }
+}
+
+fn addresses(count: usize) -> String {
+    Vec::from_iter((0..count).map(|_| fabric_cluster::local::own_loopback().to_string())).join(",")
+}
+
+#[test]
+fn a_star_on_several_machines_outlasts_the_disk_of_its_receivers_machine() {
+    for machines in [2, 3] {
+        let (live, addresses) = (Live::new(&star(4), machines), addresses(machines));
+        let folders = Vec::from_iter(live.dirs.iter().map(String::as_str).zip(0..));
+        live.up_on_machines(&addresses, &folders, "");
+        live.deliver((0, 1), 0..3);
+
+        let has_receiver = |dir: &str| live.test_dir.path(&format!("{dir}/nodes/1")).exists();
+        let lost = *folders.iter().find(|(dir, _)| has_receiver(dir)).unwrap();
+        live.test_dir.call(&format!("live down --dir {}", lost.0)).exits(0);
+        fs::remove_dir_all(live.test_dir.path(lost.0)).unwrap();
+        live.up_on_machines(&addresses, &[lost], "");
+        live.expect_unread(1, 0..3);
+    }
+}
+
+#[test]
+fn nothing_is_confirmed_while_two_backups_are_down() {
+    let live = Live::up(TWO_RACKS, "");
+    live.deliver((3, 2), 0..1);
+    live.backups(2)[..2].iter().for_each(|&id| live.kill(id));
+    let client = live.say(2, "ack 1\nsend a 3 3 0\n");
+    live.wait_until_it_awaits_a_backup(2);
+    let said = live.last_words(2, client);
+    assert!(!said.contains("acked") && !said.contains("accepted"), "{said}");
+}
+
+#[test]
+fn a_nic_without_proof_serves_nobody_while_a_host_that_may_know_better_is_down() {
+    let (live, latest) = with_five_old_disks(2, 1);
+    live.kill(0);
+    live.restart_switches();
+    let restart = live.test_dir.start("live restart 2 --dir machine-0");
+    let mut client = live.say(2, "recv\n");
+    live.wait_until_it_awaits_host(2, 0);
+    live.call("restart 0").exits(0);
+    live.wait_for_refusal(2, "host 0 holds its receipt for 3 messages");
+    let mut said = Vec::new();
+    _ = client.read_to_end(&mut said);
+    assert!(!String::from_utf8_lossy(&said).contains("receiving"));
+    restart.wait();
+
+    // It has no second history, so its latest disk mends it.
+    live.replace_disk(2, &latest);
+    live.call("restart 2").exits(0);
+    live.expect_unread(2, 0..3);
+}
+
+#[test]
+fn a_nic_serves_without_a_host_only_while_an_operator_says_that_it_is_gone() {
+    // In the star, that host is one of its backups too.
+    for (scenario, leaf) in [(TWO_RACKS.to_owned(), 5), (star(4), 4)] {
+        let live = Live::up(&scenario, "");
+        live.deliver((0, 2), 0..2);
+        live.call("gone 0").exits(2).complains("host-0 is running");
+        live.call(&format!("gone {leaf}")).exits(2).complains("not a host");
+        let restart_with_leaf = || {
+            [0, 2, leaf].into_iter().for_each(|id| live.kill(id));
+            live.call(&format!("restart {leaf}")).exits(0);
+            live.test_dir.start("live restart 2 --dir machine-0")
+        };
+        let wait_until_held_up = || match leaf {
+            5 => live.wait_until_it_awaits_host(2, 0),
+            _ => live.wait_until_it_awaits_a_backup(2),
+        };
+        let restart = restart_with_leaf();
+        wait_until_held_up();
+        live.call("gone host-0").exits(0);
+        live.expect_unread(2, 0..2);
+        restart.wait().exits(0);
+        assert!(live.node(2)["warning"].to_string().contains("without an answer from host-0"));
+
+        live.call("restart 0").exits(0);
+        let _restart = restart_with_leaf();
+        wait_until_held_up();
+    }
+}
+
+#[test]
+fn a_replaced_nic_that_wakes_up_stops_and_overwrites_no_backup() {
+    let mut live = Live::new(TWO_RACKS, 3);
+    let (rest, old, new) = (addresses(2), addresses(1), addresses(1));
+    let options = "--place 4-7=0 --place 1-3=1 --place 0=2";
+    let folders = [("machine-0", 0), ("machine-1", 1), ("machine-2", 2)];
+    live.up_on_machines(&format!("{rest},{old}"), &folders, options);
+    live.deliver((2, 0), 0..1);
+    let zombie = live.node(0)["pid"].as_u64().unwrap() as u32;
+    signal(zombie, Signal::STOP);
+
+    // The first folder that lists a node is the one that the helpers look at.
+    live.dirs.insert(0, "replacement".into());
+    live.up_on_machines(&format!("{rest},{new}"), &[("replacement", 2)], options);
+    live.deliver((2, 0), 1..2);
+    live.test_dir.call("live down --dir replacement").exits(0);
+    fs::remove_dir_all(live.test_dir.path(&live.dirs.remove(0))).unwrap();
+
+    // Its leaf cannot tell it that it has been replaced.
+    live.kill(4);
+    let mut client = live.say(0, "recv\n");
+    signal(zombie, Signal::CONT);
+    wait_for("it to stop", || (live.node(0)["state"] == "down").then_some(()));
+    assert!(live.node(0)["error"].to_string().contains("another process of the same NIC"));
+    let mut said = Vec::new();
+    _ = client.read_to_end(&mut said);
+    assert!(!String::from_utf8_lossy(&said).contains("receiving"));
+
+    live.call("restart 4").exits(0);
+    live.test_dir.call("live restart 0 --dir machine-2").exits(0);
+    live.expect_unread(0, 0..2);
+}
+
+#[test]
+fn a_nic_that_meets_its_leaf_at_time_zero_again_does_not_take_itself_for_new() {
+    let load = "nic.qps = 'per-message'
+        background = [{ hosts = '0-3', load = 0.1, bytes = '20kB', duration = '200us' }]";
+    // A machine that has been replaced has no marker, and a host without clients has no journal.
+    for (has_marker, messages) in [(true, 4), (false, 4), (false, 0)] {
+        let live = Live::up(&format!("{}{load}", star(4)), "--pace 200us");
+        live.deliver((0, 2), 0..messages);
+        live.wait_for_simulated_time(1500);
+        live.kill_and_empty(&[0, 4]);
+        if !has_marker {
+            _ = fs::remove_file(live.test_dir.path("machine-0/locks/0.started"));
+        }
+        // Host 0 reaches the switch before any host that knows the time.
+        (1..4).for_each(|id| live.signal(id, Signal::STOP));
+        let up = live.test_dir.start("live up --dir machine-0");
+        live.wait_for_neighbours(0, 1);
+        (1..4).for_each(|id| live.signal(id, Signal::CONT));
+        up.wait().exits(0);
+
+        live.deliver((0, 2), messages..messages + 2);
+        live.deliver((2, 0), 0..1);
+        live.wait_for_simulated_time(live.node(1)["fabric_time_ns"].as_u64().unwrap() / 1000 + 200);
+        live.call("down").exits(0);
+        let rows = live.test_dir.call("export machine-0/record deliveries").exits(0).stdout;
+        let column = rows.lines().next().unwrap().split(',').position(|name| name == "id").unwrap();
+        let ids = Vec::from_iter(rows.lines().map(|row| row.split(',').nth(column).unwrap()));
+        assert_eq!(std::collections::BTreeSet::from_iter(&ids).len(), ids.len());
+    }
+}
+
+#[test]
+fn a_nic_that_found_no_copy_takes_the_one_that_is_put_back_at_a_backup() {
+    for is_restarted in [true, false] {
+        let live = Live::up(TWO_RACKS, "");
+        let backups = live.backups(2);
+        // With one backup down, the others both have the message.
+        live.kill(backups[2]);
+        live.deliver((3, 2), 0..2);
+        let latest = live.copy_disk(backups[0]);
+        live.kill_and_empty(&[2, 5, backups[0], backups[1]]);
+        live.replace_disk(backups[2], &Default::default());
+        live.call("up").exits(0);
+
+        live.kill(backups[0]);
+        live.replace_disk(backups[0], &latest);
+        live.call("up").exits(0);
+        if is_restarted {
+            live.call("restart 2").exits(0);
+        }
+        live.expect_unread(2, 0..2);
+    }
+}
+
+#[test]
+fn a_message_fails_while_its_senders_leaf_is_dead_and_stays_failed_after_a_lost_disk() {
+    // Five seconds leave time to kill the leaf. The message fails either way.
+    let live = Live::up(TWO_RACKS, "--pace 200us --set nic.give_up_after=1ms");
+    live.kill(1);
+    let mut client = live.post((0, 1), 0..1);
+    live.kill(4);
+    assert!(matches!(client.reply().unwrap(), Reply::Ended { outcome: Outcome::Failed, .. }));
+    live.kill_and_empty(&[0]);
+    live.call("up").exits(0);
+    let (key, state) = ("0".to_owned(), State::Ended(Outcome::Failed));
+    assert_eq!(live.ask(0, Request::Status { key: key.clone() }).1, Reply::Status { key, state });
+}
+
+#[test]
+fn hosts_with_two_planes_go_on_without_either() {
+    let live = Live::up(TWO_PLANES, "");
+    let id = |name: &&str| {
+        let node = live.nodes().into_iter().find(|node| node["name"] == *name).unwrap();
+        node["id"].as_u64().unwrap() as u32
+    };
+    let planes = [["leaf-0", "leaf-1", "spine-0"], ["leaf-2", "leaf-3", "spine-1"]];
+    for (round, plane) in (0..).zip(planes) {
+        plane.iter().map(id).for_each(|id| live.kill(id));
+        live.deliver((0, 2), round * 2..round * 2 + 2);
+        live.call("up").exits(0);
+    }
+    live.kill_and_empty(&[2]);
+    live.call("up").exits(0);
+    live.expect_unread(2, 0..4);
+}
+
+#[test]
+fn a_switch_refuses_the_folder_of_an_earlier_fabric_and_its_nic_runs_on() {
+    let earlier = Live::up(TWO_RACKS, "");
+    earlier.deliver((0, 2), 0..3);
+    let foreign = earlier.copy_disk(5);
+    drop(earlier);
+
+    let live = Live::up(TWO_RACKS, "");
+    live.deliver((3, 2), 0..1);
+    live.kill(5);
+    live.replace_disk(5, &foreign);
+    live.call("restart 5").exits(3).complains("belongs to another fabric");
+    assert_eq!(
+        fs::read(live.disk(5).join("marks")).unwrap(),
+        foreign[std::ffi::OsStr::new("marks")]
+    );
+    live.replace_disk(5, &Default::default());
+    live.call("restart 5").exits(0);
+    live.expect_unread(2, 0..1);
+}

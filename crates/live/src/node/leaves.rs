@@ -1,0 +1,73 @@
+//! A NIC's end of the exchange with its leaves, which store how far its journal has got.
+//!
+//! Any one leaf may confirm a position, so that a host with several outlasts the loss of a plane.
+//! Only all of them together can therefore prove that no later position was ever confirmed.
+
+use std::collections::BTreeMap;
+use std::time::Duration as WallTime;
+
+use fabric_messaging::{LeafProgress, Progress};
+use fabric_model::ids::NodeId;
+
+use super::links::{LinkEvent, Links};
+use super::wire::Message;
+use crate::plan::Plan;
+use crate::wiring::leaves_of;
+
+pub(super) struct Leaves {
+    each: BTreeMap<NodeId, Leaf>,
+    /// How long the other leaves are awaited once the first has answered.
+    silence: WallTime,
+    /// When that was, by the node's waking time.
+    first_answer_at: Option<WallTime>,
+}
+
+/// What has been said on the present connection to a leaf.
+#[derive(Default)]
+struct Leaf {
+    answer: Option<LeafProgress>,
+    reported: Option<Progress>,
+}
+
+impl Leaves {
+    pub fn new(plan: &Plan, host: NodeId) -> Self {
+        let each = leaves_of(&plan.fabric, host).into_iter().map(|id| (id, Leaf::default()));
+        Self { each: each.collect(), silence: plan.timing.silence, first_answer_at: None }
+    }
+
+    pub fn handle_link_event(&mut self, peer: NodeId, event: &LinkEvent) {
+        let Some(leaf) = self.each.get_mut(&peer) else { return };
+        match *event {
+            LinkEvent::Joined => *leaf = Leaf::default(),
+            LinkEvent::LeafProgress(answer) => leaf.answer = Some(answer),
+            LinkEvent::Progress(_) => {}
+        }
+    }
+
+    pub fn has_any_answered(&self) -> bool {
+        self.each.values().any(|leaf| leaf.answer.is_some())
+    }
+
+    /// What the leaves know together. There is nothing until all have answered or had their time,
+    /// so that a leaf which is merely slower than another does not cost the NIC its proof.
+    pub fn progress(&mut self, uptime: WallTime) -> Option<LeafProgress> {
+        let answers = || self.each.values().map(|leaf| leaf.answer);
+        let progress = answers().flatten().map(|answer| answer.progress).reduce(Progress::join)?;
+        let is_current = answers().all(|answer| answer.is_some_and(|it| it.is_current));
+        let have_all_answered = answers().all(|answer| answer.is_some());
+        let is_overdue = uptime >= *self.first_answer_at.get_or_insert(uptime) + self.silence;
+        (have_all_answered || is_overdue).then_some(LeafProgress { progress, is_current })
+    }
+
+    /// Tells each leaf that has answered how far the journal has got, unless it has been told.
+    pub fn report(&mut self, progress: Progress, links: &mut Links<'_>) {
+        for (&id, leaf) in &mut self.each {
+            if leaf.answer.is_some()
+                && leaf.reported.replace(progress) != Some(progress)
+                && let Some(neighbour) = links.neighbour(id)
+            {
+                neighbour.send_message(&Message::Progress(progress));
+            }
+        }
+    }
+}
