@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, TempPath};
 
 use crate::syncing::sync_open;
 use crate::{folder_of, sync_name};
@@ -56,7 +56,7 @@ impl AtomicFile {
         Self::with_mode(path, 0o600)
     }
 
-    fn with_mode(path: &Path, mode: u32) -> io::Result<Self> {
+    pub(crate) fn with_mode(path: &Path, mode: u32) -> io::Result<Self> {
         let open = |path: &Path| File::options().write(true).create_new(true).mode(mode).open(path);
         let staged = tempfile::Builder::new().prefix(STAGING_PREFIX).make_in(folder_of(path), open);
         Ok(Self { path: path.to_owned(), staged: staged? })
@@ -76,6 +76,11 @@ impl AtomicFile {
     /// Where the file is until it is committed.
     pub fn staged_path(&self) -> &Path {
         self.staged.path()
+    }
+
+    /// Closes the file, and leaves syncing and renaming it to the caller.
+    pub(crate) fn close(self) -> TempPath {
+        self.staged.into_temp_path()
     }
 
     /// Syncs the file, gives it its name, and syncs the folder.

@@ -117,3 +117,31 @@ fn only_its_owner_can_read_a_private_file() {
     write_private(&path, b"secret").unwrap();
     assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
 }
+
+#[test]
+fn an_output_has_its_receipt_on_the_disk_before_it_gets_its_name() {
+    let dir = TempDir::new().unwrap();
+    Outputs::new(dir.path(), "owner").write(&[("file", "text")]).unwrap();
+    let syncs = syncs_under(&dir);
+    let receipt = format!("/.fabric-bench-outputs: \n{}\towner\tfile", blake3::hash(b"text"));
+    assert_eq!(syncs[..2], ["/.staging-: text", &receipt]);
+    assert!(syncs[2].starts_with("/: .fabric-bench-outputs .staging-"), "{syncs:?}");
+    assert_eq!(syncs[3..], ["/: .fabric-bench-outputs file"]);
+}
+
+#[test]
+fn a_receipt_that_was_cut_short_does_not_spoil_later_ones() {
+    let dir = TempDir::new().unwrap();
+    fs::write(dir.path().join(".fabric-bench-outputs"), "\n0123").unwrap();
+    for text in ["first", "second"] {
+        Outputs::new(dir.path(), "owner").write(&[("a\tstrange\nname", text)]).unwrap();
+    }
+}
+
+#[test]
+fn receipts_are_not_written_through_a_link() {
+    let dir = TempDir::new().unwrap();
+    symlink("target", dir.path().join(".fabric-bench-outputs")).unwrap();
+    Outputs::new(dir.path(), "owner").write(&[("file", "text")]).unwrap();
+    assert_eq!(names_in(dir.path()), ".fabric-bench-outputs file");
+}
