@@ -66,3 +66,18 @@ fn each_way_to_go_wrong_has_its_exit_code() {
     test_dir.call("recv --dir . --host 7").exits(2).complains("no host 7");
     test_dir.call("recv --dir . --host 0 --token guess").exits(2).complains("token");
 }
+
+#[test]
+fn a_saved_payload_is_never_replaced_with_another_which_stays_in_its_inbox() {
+    let (test_dir, _testbed) = two_hosts(Duration::from_secs(300));
+    test_dir.call("send --dir . --host 0 --to 1 first").exits(0);
+    test_dir.call("send --dir . --host 1 --to 0 other").exits(0);
+    test_dir.call("recv --dir . --host 1 --count 1 --out saved").exits(0);
+    test_dir.call("recv --dir . --host 0 --count 1 --out saved").exits(2).complains("saved/1");
+    assert_eq!(fs::read(test_dir.path("saved/1")).unwrap(), b"first");
+
+    // A `recv` that was killed before it acknowledged has left the same bytes.
+    test_dir.write("saved/1", "other");
+    test_dir.call("recv --dir . --host 0 --count 1 --out saved").exits(0).prints("position=1");
+    assert_eq!(Vec::from_iter(names_in(&test_dir.path("saved"))), ["1"]);
+}
