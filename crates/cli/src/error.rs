@@ -4,6 +4,8 @@ use std::fmt::Display;
 use std::io;
 use std::path::Path;
 
+use fabric_durable::OutputError;
+
 use crate::ScenarioError;
 
 /// The result of anything in this library that can fail.
@@ -99,6 +101,16 @@ impl From<fabric_study::Error> for Error {
             Study::Records(_) | Study::Engine(_) | Study::File(..) | Study::Runner(_) => {
                 Self::incomplete(error)
             }
+        }
+    }
+}
+
+#[doc(hidden)]
+impl From<OutputError> for Error {
+    fn from(error: OutputError) -> Self {
+        match error {
+            OutputError::Refused(..) => Self::invalid_input(error),
+            OutputError::Failed(path, cause) => Self::cannot_write(&path, &cause),
         }
     }
 }

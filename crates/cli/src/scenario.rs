@@ -80,6 +80,11 @@ impl Scenario {
         self.loaded.warnings()
     }
 
+    /// The paths of the files that were read for this scenario, or for a variation of it.
+    pub fn input_files(&self) -> Vec<PathBuf> {
+        self.source.loader.files().into_iter().map(|(path, _)| path).collect()
+    }
+
     /// Runs every scheme on every seed, and judges them.
     ///
     /// # Errors

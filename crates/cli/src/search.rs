@@ -15,10 +15,9 @@
 
 use std::path::Path;
 
-use fabric_durable::AtomicFile;
 use fabric_report::counted;
 use fabric_study::sweep::SweepFolder;
-use fabric_study::{BatchControl, Retention, SearchRuns};
+use fabric_study::{BatchControl, Question, Retention, SearchKind, SearchRuns, reports};
 
 pub use fabric_model::units::Bytes;
 pub use fabric_report::advice;
@@ -39,8 +38,7 @@ type Strategy<Answer> = Box<dyn FnOnce(&mut SearchRuns<'_>) -> StudyResult<Answe
 pub struct Search<Answer> {
     /// What a cluster's listings and the report call the search.
     name: String,
-    /// How many runs it may take, in words, for the pages that show its progress.
-    budget: Option<String>,
+    question: Question,
     options: Options,
     strategy: Strategy<Answer>,
     write_answer: fn(&Answer, &Path) -> StudyResult<()>,
@@ -52,34 +50,36 @@ impl Search<Advised> {
     pub fn advice(scenario: &Scenario, advising: &Advising, options: &Options) -> Result<Self> {
         options.check()?;
         let adviser = advising.plan(scenario.to_builder().planner(), options.seed_range())?;
+        let budget = counted(advising.budget, "run");
         Ok(Self {
             name: format!("{} (advise)", scenario.name()),
-            budget: Some(counted(advising.budget, "run")),
+            question: question(SearchKind::Advise, scenario, advising, options, Some(budget)),
             options: options.clone(),
             strategy: Box::new(|runs| adviser.run(runs)),
-            write_answer: write_advice,
+            write_answer: Advised::write,
         })
     }
 }
 
-/// The advice has a `report.html` of its own, so the page of all the runs makes way for it.
-fn write_advice(advised: &Advised, dir: &Path) -> StudyResult<()> {
-    let page_of_runs = dir.join("runs.html");
-    std::fs::rename(dir.join("report.html"), &page_of_runs)
-        .map_err(|error| fabric_study::Error::File(page_of_runs, error.into()))?;
-    advised.write(dir)
+fn question(
+    kind: SearchKind,
+    scenario: &Scenario,
+    settings: &dyn std::fmt::Debug,
+    options: &Options,
+    budget: Option<String>,
+) -> Question {
+    let planner = scenario.to_builder().planner();
+    Question::new(kind, &planner, &scenario.loaded, &(settings, options.seed_range()), budget)
 }
 
 /// Reads the `advice.json` that a search left in `dir`, and makes its `report.html` again.
 pub fn rewrite_advice_report(dir: &Path) -> Result<advice::Advice> {
-    let (source, page) = (dir.join("advice.json"), dir.join("report.html"));
+    let source = dir.join("advice.json");
     let json = std::fs::read(&source).map_err(|error| error.to_string());
     let advice: advice::Advice = json
         .and_then(|json| serde_json::from_slice(&json).map_err(|error| error.to_string()))
         .map_err(|why| Error::InvalidInput(format!("cannot read {}: {why}", source.display())))?;
-    AtomicFile::create(&page)
-        .and_then(|file| file.with(advice.html().as_bytes())?.commit())
-        .map_err(|error| Error::cannot_write(&page, &error))?;
+    reports::in_folder(dir).write(&[(reports::PAGE, advice.html())])?;
     Ok(advice)
 }
 
@@ -90,9 +90,10 @@ impl Search<Tuned> {
         options.check()?;
         let planner = scenario.to_builder().planner();
         let tuner = tuning.plan(planner, &scenario.loaded, options.seed_range())?;
+        let budget = counted(tuning.budget, "run") + " for each scheme, before confirmation";
         Ok(Self {
             name: format!("{} (tune)", scenario.name()),
-            budget: Some(counted(tuning.budget, "run") + " for each scheme, before confirmation"),
+            question: question(SearchKind::Tune, scenario, tuning, options, Some(budget)),
             options: options.clone(),
             strategy: Box::new(|runs| tuner.run(runs)),
             write_answer: Tuned::write,
@@ -109,7 +110,7 @@ impl Search<BufferSizes> {
         let sizer = sizing.plan(planner, &scenario.loaded, options.seed_range())?;
         Ok(Self {
             name: format!("{} (buffer)", scenario.name()),
-            budget: None,
+            question: question(SearchKind::Buffer, scenario, sizing, options, None),
             options: options.clone(),
             strategy: Box::new(|runs| sizer.run(runs)),
             write_answer: BufferSizes::write,
@@ -121,17 +122,20 @@ impl<Answer> Search<Answer> {
     /// Does the search, without repeating runs whose results are in the output folder already.
     ///
     /// If the caller named that folder, the table of all the runs is written into it however the
-    /// search ends, and then the answer.
+    /// search ends, and then the answer. An earlier answer to another question is first moved into a
+    /// folder `earlier-<n>` there. A folder is refused if the search would replace one of its own
+    /// inputs, or a file that it did not write or that has been changed since.
     pub fn run(self) -> Result<Answer> {
-        let Self { name, budget, options, strategy, write_answer } = self;
+        let Self { name, question, options, strategy, write_answer } = self;
         let out = OutputDir::of(&options)?;
         let dir = out.path();
+        question.check(dir)?;
         fabric_durable::create_dir_all(dir).map_err(|error| Error::cannot_write(dir, &error))?;
         let runner = Backend::open(&options)?.into_runner(dir, Retention::Metrics)?;
         // Between two batches no run is under way, so only this lock tells `serve` that more will come.
         let folder = SweepFolder(dir.to_owned());
         let lock = folder.lock()?;
-        lock.publish(&serde_json::json!({ "budget": budget }))?;
+        question.begin(dir, &lock)?;
         let control = BatchControl {
             on_progress: &|progress| options.report(progress),
             should_stop: &options.cancellation.stop_flag(),
@@ -141,7 +145,8 @@ impl<Answer> Search<Answer> {
         if !out.is_kept() {
             return Ok(answer?);
         }
-        let table_written = runs.write_table(dir);
+        let page = if answer.is_ok() { question.kind().page_of_runs() } else { reports::PAGE };
+        let table_written = runs.write_table(dir, page);
         let answer = answer?;
         table_written?;
         write_answer(&answer, dir)?;

@@ -73,6 +73,12 @@ impl FileCache {
         Self { files: Mutex::default(), reach: DiskAccess::Within(folder.to_owned()) }
     }
 
+    /// Every file that has been read, with its contents.
+    pub fn files(&self) -> Vec<(PathBuf, Bytes)> {
+        let files = self.files.lock().expect("nothing panics while it is locked");
+        files.iter().map(|(path, cached)| (path.clone(), cached.contents.clone())).collect()
+    }
+
     /// The path of the scenario that a user calls `name`.
     pub fn locate_scenario(&self, name: &Path) -> Result<PathBuf, Error> {
         if !matches!(self.reach, DiskAccess::Any) {

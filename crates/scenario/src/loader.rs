@@ -73,6 +73,11 @@ impl Loader {
         Scenario::load_with(request, self)
     }
 
+    /// Every file that has been read so far, with its contents.
+    pub fn files(&self) -> Vec<(PathBuf, Bytes)> {
+        self.cache.files()
+    }
+
     /// Builds the topology of `root`, if it has one, only to look up the names of nodes. Its `links`
     /// are left out, because they may use names themselves.
     pub(crate) fn topology_for_names(&self, root: &TomlNode) -> Result<Option<Topology>, Error> {

@@ -40,6 +40,11 @@ impl Shipped {
         found.ok_or_else(|| Error::unknown("scenario", name, &names))
     }
 
+    /// A path by which a request names it, whatever files the user has.
+    pub fn path(self) -> PathBuf {
+        format!("{FOLDER}/{}.toml", self.name).into()
+    }
+
     /// The first sentence of its opening comment.
     pub fn summary(self) -> String {
         let comment: Vec<_> = self.text.lines().map_while(|line| line.strip_prefix("# ")).collect();
@@ -58,7 +63,7 @@ impl Shipped {
 /// folder does not, since results are often named after their scenario.
 pub(crate) fn locate(name: &Path) -> PathBuf {
     match name.to_str().map(Shipped::named) {
-        Some(Ok(shipped)) if !name.is_file() => format!("{FOLDER}/{}.toml", shipped.name).into(),
+        Some(Ok(shipped)) if !name.is_file() => shipped.path(),
         _ => name.to_owned(),
     }
 }

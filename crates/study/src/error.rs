@@ -2,6 +2,8 @@
 
 use std::path::{Path, PathBuf};
 
+use fabric_durable::OutputError;
+
 /// Each message is complete.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -39,6 +41,15 @@ impl Error {
     pub(crate) fn at(changes: &[(String, String)], error: fabric_scenario::Error) -> Self {
         let written: Vec<_> = changes.iter().map(|(key, value)| format!("{key}={value}")).collect();
         if written.is_empty() { error.into() } else { Self::Point(written.join(" "), error) }
+    }
+}
+
+impl From<OutputError> for Error {
+    fn from(error: OutputError) -> Self {
+        match error {
+            OutputError::Refused(..) => Self::Refused(error.to_string()),
+            OutputError::Failed(path, cause) => Self::File(path, cause.into()),
+        }
     }
 }
 

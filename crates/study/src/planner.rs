@@ -1,8 +1,10 @@
 //! Makes checked jobs from one request and many small changes to it.
 
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use fabric_scenario::{Loader, Request, Scenario};
 
 use crate::changes::KeyPath;
@@ -75,6 +77,11 @@ impl Planner {
             request.varied.push(assignment);
         }
         self.loader.load(&request)
+    }
+
+    /// The request, and every file that has been read for it with its contents.
+    pub(crate) fn sources(&self) -> (&Request, Vec<(PathBuf, Bytes)>) {
+        (&self.request, self.loader.files())
     }
 
     /// Iterates over the keys that the request itself sets, as `--set` does.

@@ -45,9 +45,10 @@ impl<'a> SearchRuns<'a> {
         self.reused
     }
 
-    /// Writes all the runs so far into `dir`, as a sweep's are written.
-    pub fn write_table(&self, dir: &Path) -> Result<(), Error> {
-        Table { manifest: &self.all.manifest(), outcomes: &self.outcomes }.write(dir)
+    /// Writes all the runs so far into `dir`, as a sweep's are written, with this name for the `page`.
+    pub fn write_table(&self, dir: &Path, page: &str) -> Result<(), Error> {
+        Table { manifest: &self.all.manifest(), outcomes: &self.outcomes }
+            .write_with_page(dir, page)
     }
 
     /// Runs the candidates as one batch, and gives each one's results. A search cannot go on without

@@ -25,6 +25,9 @@ pub enum Error {
     /// A file could not be written.
     #[error("cannot write {0}: {1}")]
     Write(PathBuf, io::Error),
+    /// A plot could not be written, or would replace a file that is not an earlier plot.
+    #[error(transparent)]
+    Output(#[from] fabric_durable::OutputError),
 }
 
 impl Error {

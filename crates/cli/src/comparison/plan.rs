@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use fabric_records::{Run, RunWriter};
 use fabric_scenario::{Loader, Request};
-use fabric_study::PlannedRun;
+use fabric_study::{PlannedRun, reports};
 
 use super::{Simulated, find_runs};
 use crate::backend::Backend;
@@ -83,6 +83,7 @@ impl ComparisonPlan {
     /// If it is cancelled on this machine, it returns the runs that were started. A cluster goes on
     /// with its runs, so there a cancellation gives [`Error::Cancelled`], with the batch's id.
     pub fn simulate(self) -> Result<Simulated> {
+        reports::in_folder(self.out.path()).check(&[reports::PAGE, reports::VERDICT])?;
         // A run may have been killed between writing its result and removing its checkpoints.
         for run in self.ended_before.iter().flatten() {
             fabric_engine::CheckpointFolder::of(&run.dir).remove();

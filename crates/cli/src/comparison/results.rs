@@ -4,9 +4,9 @@ use std::collections::HashMap;
 use std::path::Path;
 use std::{fmt, io};
 
-use fabric_durable::AtomicFile;
 use fabric_records::{Row, Run, Summary};
 use fabric_report::{Comparison, Description, Metrics, Setup, SetupOf, Verdict};
+use fabric_study::reports;
 
 use super::find_runs;
 use super::selection::Selection;
@@ -140,16 +140,11 @@ impl Results {
         self.comparison.html()
     }
 
-    /// Writes `report.html` and `verdict.json` into `dir`, which must exist, over any earlier ones.
+    /// Writes `report.html` and `verdict.json` into `dir`, over any earlier ones. It refuses to
+    /// replace a file that is not an earlier report, or that has been changed since.
     pub fn write_report(&self, dir: impl AsRef<Path>) -> Result<()> {
-        for (name, text) in [("report.html", self.html()), ("verdict.json", self.verdict().json())]
-        {
-            let path = dir.as_ref().join(name);
-            AtomicFile::create(&path)
-                .and_then(|file| file.with(text.as_bytes())?.commit())
-                .map_err(|error| Error::cannot_write(&path, &error))?;
-        }
-        Ok(())
+        let files = [(reports::PAGE, self.html()), (reports::VERDICT, self.verdict().json())];
+        Ok(reports::in_folder(dir.as_ref()).write(&files)?)
     }
 }
 

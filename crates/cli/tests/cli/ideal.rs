@@ -34,6 +34,8 @@ mod pcap;
 mod perfetto;
 mod placement;
 #[cfg(target_os = "linux")]
+mod power_loss;
+#[cfg(target_os = "linux")]
 mod processes;
 mod python;
 mod random_scenario;

@@ -49,11 +49,14 @@ mod nccl;
 mod nccl_tests;
 mod notebooks;
 mod one_screen;
+mod own_files;
 mod page;
 mod pause_bound;
 mod pcap;
 mod perfetto;
 mod placement;
+#[cfg(target_os = "linux")]
+mod power_loss;
 mod powertcp;
 #[cfg(target_os = "linux")] // These watch processes through /proc.
 mod processes;

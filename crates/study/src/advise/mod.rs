@@ -43,7 +43,7 @@ use std::path::Path;
 use fabric_report::advice::Advice;
 
 use crate::changes::{self, Catalogue, Choices};
-use crate::{Axis, Error, InputFile, Planner, SearchRuns, Seeds, files};
+use crate::{Axis, Error, InputFile, Planner, SearchKind, SearchRuns, Seeds, reports};
 use account::Conclusion;
 use causes::CauseFollower;
 use driver::Ending;
@@ -178,13 +178,16 @@ impl Adviser {
 }
 
 impl Advised {
-    /// Writes `advised.toml` with its files, `report.html`, and then `advice.json`.
+    /// Writes `report.html`, `advised.toml` with its files, and then `advice.json`. It replaces only
+    /// what an earlier search for advice wrote and nobody has changed since.
     pub fn write(&self, dir: &Path) -> Result<(), Error> {
-        for (name, file) in &self.files {
-            files::write(&dir.join(name), file.contents())?;
-        }
-        files::write(&dir.join("advised.toml"), self.scenario.as_bytes())?;
-        files::write(&dir.join("report.html"), self.advice.html().as_bytes())?;
-        files::write(&dir.join("advice.json"), self.advice.json().as_bytes())
+        let (json, outputs) = (self.advice.json(), SearchKind::Advise.outputs(dir));
+        let mut files =
+            Vec::from_iter(self.files.iter().map(|(name, it)| (&**name, it.contents())));
+        files
+            .extend([("advised.toml", self.scenario.as_bytes()), ("advice.json", json.as_bytes())]);
+        outputs.check_contents(&files)?;
+        reports::in_folder(dir).write(&[(reports::PAGE, self.advice.html())])?;
+        Ok(outputs.write(&files)?)
     }
 }

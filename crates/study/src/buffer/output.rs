@@ -7,7 +7,7 @@ use fabric_report::{Unit, show};
 use serde_json::{Value, json};
 
 use super::{BufferSizes, SizedScheme};
-use crate::{Error, files, name_seeds};
+use crate::{Error, SearchKind, name_seeds};
 
 impl BufferSizes {
     /// A paragraph for each scheme, with no final newline.
@@ -36,10 +36,8 @@ impl BufferSizes {
                 "tried": Value::from_iter(tried),
             })
         };
-        files::write_json(
-            &dir.join("buffer.json"),
-            &Value::from_iter(self.schemes.iter().map(scheme)),
-        )
+        let json = Value::from_iter(self.schemes.iter().map(scheme)).to_string();
+        Ok(SearchKind::Buffer.outputs(dir).write(&[("buffer.json", json)])?)
     }
 }
 

@@ -6,15 +6,17 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use fabric_durable::Outputs;
 use fabric_records::FolderLock;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::error::Error;
-use crate::files;
+use crate::error::{At, Error};
+use crate::question::SearchState;
+use crate::{files, reports};
 
 const STATE: &str = "state.json";
-const CANCEL: &str = "cancel";
+const CANCEL: &str = ".fabric-bench-cancel";
 
 /// Where a sweep keeps its runs, its tables and its state.
 #[derive(Debug, Clone)]
@@ -27,13 +29,24 @@ pub struct SweepLock<'a> {
 }
 
 impl SweepFolder {
-    /// Makes the folder if need be, and refuses one whose sweep is under way.
+    /// Refuses a folder in which a sweep's state or table would replace a file that is not its own.
+    pub(crate) fn check(&self) -> Result<(), Error> {
+        use reports::{PAGE, TABLE_AS_CSV, TABLE_AS_PARQUET, VERDICTS_OF_SWEEP};
+        // The state changes many times a second, so it is known by its form and not by receipts.
+        Outputs::new(&self.0, "sweep").recognising(is_state).check(&[STATE])?;
+        let tables = [TABLE_AS_CSV, TABLE_AS_PARQUET, PAGE, VERDICTS_OF_SWEEP];
+        Ok(reports::in_folder(&self.0).check(&tables)?)
+    }
+
+    /// Makes the folder if need be. It refuses one whose sweep is under way, or in which the sweep
+    /// would replace a file that is not its own.
     pub fn lock(&self) -> Result<SweepLock<'_>, Error> {
         let dir = &self.0;
         // A watcher holds the lock for an instant each time that it looks.
         for _ in 0..50 {
             if let Some(lock) = files::lock(dir)? {
-                files::remove(&dir.join(CANCEL))?;
+                self.check()?;
+                fabric_durable::remove_file(&dir.join(CANCEL)).at(dir)?;
                 return Ok(SweepLock { dir, _lock: lock });
             }
             std::thread::sleep(Duration::from_millis(10));
@@ -56,6 +69,12 @@ impl SweepFolder {
     pub fn ask_to_cancel(&self) -> Result<(), Error> {
         files::write(&self.0.join(CANCEL), b"")
     }
+}
+
+/// Whether `start` begins what a sweep or a search has published.
+fn is_state(start: &str) -> bool {
+    let is_of_sweep = start.starts_with(r#"{"process":"#) && start.contains(r#","working_dir":"#);
+    is_of_sweep || serde_json::from_str::<SearchState>(start).is_ok()
 }
 
 impl SweepLock<'_> {

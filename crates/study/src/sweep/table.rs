@@ -9,7 +9,7 @@ use fabric_report::{Metric, MetricKey, Requirement, SweepRun, maximum_note, show
 use super::parquet;
 use crate::error::{At, Error};
 use crate::text::describe_ecn;
-use crate::{BatchManifest, JobEntry, Outcome, files, text_table};
+use crate::{BatchManifest, JobEntry, Outcome, reports, text_table};
 
 /// What the terminal shows unless it is told otherwise, if the runs have them.
 const HEADLINE: [Metric; 11] = [
@@ -165,13 +165,21 @@ impl Table<'_> {
         if lines.is_empty() { lines } else { format!("\n\nECN thresholds in force:{lines}") }
     }
 
-    /// Writes `sweep.csv`, `sweep.parquet` and `report.html` into `dir`, over any earlier ones.
+    /// Writes `sweep.csv`, `sweep.parquet` and `report.html` into `dir`, over any earlier ones that
+    /// nobody has changed.
     pub fn write(&self, dir: &Path) -> Result<(), Error> {
+        self.write_with_page(dir, reports::PAGE)
+    }
+
+    /// Does as [`Self::write`], but gives the page this name.
+    pub(crate) fn write_with_page(&self, dir: &Path, page: &str) -> Result<(), Error> {
         let columns = self.columns();
-        let (as_csv, as_parquet) = (dir.join("sweep.csv"), dir.join("sweep.parquet"));
-        files::write(&as_csv, &csv(&columns, self.outcomes.len()).at(&as_csv)?)?;
-        files::write(&as_parquet, &parquet::encode(&columns).at(&as_parquet)?)?;
-        files::write(&dir.join("report.html"), self.page().html().as_bytes())
+        let files = [
+            (reports::TABLE_AS_CSV, csv(&columns, self.outcomes.len()).at(dir)?),
+            (reports::TABLE_AS_PARQUET, parquet::encode(&columns).at(dir)?),
+            (page, self.page().html().into_bytes()),
+        ];
+        Ok(reports::in_folder(dir).write(&files)?)
     }
 
     fn rows(&self) -> impl Iterator<Item = Row<'_>> {

@@ -7,9 +7,9 @@ use fabric_report::Verdict;
 use serde::Serialize;
 
 use super::Plan;
-use crate::{Error, MeasuredRun, Outcome, files};
-
-const FILE: &str = "verdicts.json";
+use crate::error::At;
+use crate::reports::{self, VERDICTS_OF_SWEEP};
+use crate::{Error, MeasuredRun, Outcome};
 
 /// A verdict for each point whose runs all have results.
 #[derive(Debug, Serialize)]
@@ -50,11 +50,12 @@ impl Verdicts {
 
     /// Writes `verdicts.json`.
     pub fn write(&self, dir: &Path) -> Result<(), Error> {
-        files::write_json(&dir.join(FILE), self)
+        let json = serde_json::to_vec(self).at(dir)?;
+        Ok(reports::in_folder(dir).write(&[(VERDICTS_OF_SWEEP, json)])?)
     }
 
     /// Removes an earlier sweep's, which would be taken for those of the table beside it.
     pub fn remove(dir: &Path) -> Result<(), Error> {
-        files::remove(&dir.join(FILE))
+        Ok(reports::in_folder(dir).remove(&[VERDICTS_OF_SWEEP])?)
     }
 }

@@ -5,8 +5,9 @@ use std::path::Path;
 use fabric_report::verdict::{RelativeRank, RequirementStatus};
 
 use super::{Gain, Tuned, TunedScheme, scenario};
+use crate::error::At;
 use crate::text::describe_ecn;
-use crate::{Error, files, name_seeds};
+use crate::{Error, SearchKind, name_seeds};
 
 impl Tuned {
     /// A scenario with every scheme as tuned. The files that it names belong beside it.
@@ -20,13 +21,13 @@ impl Tuned {
         scenario::combine(&resolved.collect::<Vec<_>>())
     }
 
-    /// Writes `tuned.toml` with its files, and `tuning.json`.
+    /// Writes `tuned.toml` with its files, and `tuning.json`. It replaces only what an earlier
+    /// tuning wrote and nobody has changed since.
     pub fn write(&self, dir: &Path) -> Result<(), Error> {
-        for (name, contents) in self.scenarios[0].resolved(&self.schemes[0].scheme, 1).files {
-            files::write(&dir.join(name), &contents)?;
-        }
-        files::write(&dir.join("tuned.toml"), self.scenario().as_bytes())?;
-        files::write_json(&dir.join("tuning.json"), self)
+        let mut files = self.scenarios[0].resolved(&self.schemes[0].scheme, 1).files;
+        files.push(("tuned.toml".into(), self.scenario().into()));
+        files.push(("tuning.json".into(), serde_json::to_vec(self).at(dir)?.into()));
+        Ok(SearchKind::Tune.outputs(dir).write(&files)?)
     }
 
     /// For a terminal: the verdict, then each scheme's gain and changes, and last NVIDIA's names.

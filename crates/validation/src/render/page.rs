@@ -4,6 +4,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use comfy_table::{Table, presets};
+use fabric_durable::{AtomicFile, Outputs};
 
 use super::{heading, plot, tally, tolerance, value};
 use crate::{Agreement, Check, Error};
@@ -24,16 +25,19 @@ pub fn write_page(agreements: &[Agreement], page: &Path) -> Result<(), Error> {
         tally(agreements)
     );
     let folder = page.file_stem().unwrap_or_default().to_string_lossy();
+    let mut plots = Vec::new();
     for case in agreements.chunk_by(|a, b| a.case == b.case) {
         let name = &case[0].case;
         let link = format!("{folder}/{name}.svg");
-        let plot = page.with_file_name("").join(&link);
-        fs::create_dir_all(page.with_file_name(&*folder))
-            .and_then(|()| fs::write(&plot, plot::slowdowns(case)))
-            .map_err(|error| Error::Write(plot, error))?;
+        plots.push((link.clone(), plot::slowdowns(case)));
         text += &format!("\n### {name}\n\n{}\n\n![Slowdowns in {name}](<{link}>)\n", table(case));
     }
-    fs::write(page, text).map_err(refuse)
+    let (outputs, _) = Outputs::beside(page, "validate")?;
+    let is_plot = |start: &str| start.starts_with("<svg ") && start.contains("percentile of flows");
+    outputs.recognising(is_plot).write(&plots)?;
+    // The page may be a link, and it is then the text that the link names which is kept and renewed.
+    let target = page.canonicalize().unwrap_or_else(|_| page.to_owned());
+    AtomicFile::create(&target).and_then(|it| it.with(text.as_bytes())?.commit()).map_err(refuse)
 }
 
 /// A column for each scheme.

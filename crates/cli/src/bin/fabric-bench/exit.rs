@@ -94,6 +94,12 @@ impl From<fabric_study::Error> for Failure {
     }
 }
 
+impl From<fabric_durable::OutputError> for Failure {
+    fn from(error: fabric_durable::OutputError) -> Self {
+        fabric_bench::Error::from(error).into()
+    }
+}
+
 /// Prints a line. A reader that has seen enough, as `head` does, is no error.
 pub fn print_line(text: impl Display) -> Outcome {
     match writeln!(io::stdout(), "{text}") {

@@ -5,7 +5,7 @@ use std::io::{self, BufWriter};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use fabric_durable::AtomicFile;
+use fabric_durable::Outputs;
 use fabric_export::{Capture, Span, Timeline, find_nodes};
 use fabric_model::units::Duration;
 use fabric_records::{Error, PortPriorityRow, Records as Tables, Run};
@@ -113,10 +113,8 @@ impl FileArgs {
         write: impl FnOnce(BufWriter<&File>) -> Result<(), fabric_export::Error>,
     ) -> Outcome {
         let path = self.out.as_ref().ok_or_else(|| Failure::bad_input("name a file with --out"))?;
-        let refuse = |error| Failure::cannot_write(path, &error);
-        let staged = AtomicFile::create(path).map_err(refuse)?;
-        write(BufWriter::new(staged.file()))?;
-        staged.commit().map_err(refuse)?;
+        let (outputs, name) = Outputs::beside(path, "export")?;
+        outputs.write_with(name, |file| Ok::<_, Failure>(write(BufWriter::new(file))?))?;
         Ok(Exit::Done)
     }
 }

@@ -4,7 +4,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use fabric_durable::AtomicFile;
+use fabric_durable::Outputs;
 use fabric_scenario::Shipped;
 
 use crate::exit::{Failure, Outcome, print_line};
@@ -30,14 +30,13 @@ pub fn init(Args { file, from }: &Args) -> Outcome {
     files.extend(shipped.inputs().map(|(name, contents)| (file.with_file_name(name), contents)));
     files.iter().try_for_each(|(path, contents)| refuse_to_replace(path, contents))?;
 
+    let (outputs, _) = Outputs::beside(file, "init")?;
+    let outputs =
+        outputs.recognising(|start| start.contains(r#""description": "A fabric-bench scenario.""#));
     let schema = crate::reference::schema_text();
     files.push((file.with_file_name(SCHEMA_FILE), schema.as_bytes()));
-    for (path, contents) in &files {
-        let folder = fabric_durable::create_dir_all(fabric_durable::folder_of(path));
-        folder.map_err(|error| Failure::cannot_write(path, &error))?;
-        let written = AtomicFile::create(path).and_then(|file| file.with(contents)?.commit());
-        written.map_err(|error| Failure::cannot_write(path, &error))?;
-    }
+    let by_name = files.iter().filter_map(|(path, contents)| Some((path.file_name()?, contents)));
+    outputs.write(&Vec::from_iter(by_name))?;
     let names: Vec<_> = files.iter().map(|(path, _)| path.to_string_lossy()).collect();
     print_line(format_args!("Wrote {}. Next:\n\n  fabric-bench run {}", names.join(", "), names[0]))
 }

@@ -1,11 +1,12 @@
 //! `fabric-bench report`, which prints what `run --verbose` does.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use fabric_bench::Results;
 use fabric_bench::search::rewrite_advice_report;
+use fabric_bench::{Results, Run};
+use fabric_study::SearchKind;
 
-use crate::exit::{Outcome, print_line};
+use crate::exit::{Failure, Outcome, print_line};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,12 +24,26 @@ pub fn report(args: &Args) -> Outcome {
         let page = args.dir.join("report.html");
         return print_line(format_args!("Report: {}\n\n{}", page.display(), advice.text()));
     }
+    if args.like.is_none() && is_of_unanswered_search(&args.dir) {
+        return Err(Failure::incomplete(format!(
+            "the latest search in {} has no answer, because it was stopped or is under way; \
+             if it was stopped, give the same `advise` again to go on",
+            args.dir.display()
+        )));
+    }
     let results = match &args.like {
         Some(like) => Results::open_like(&args.dir, like)?,
         None => Results::open(&args.dir)?,
     };
     results.write_report(&args.dir)?;
     print_results(&results)
+}
+
+/// Whether the only runs below `dir` are those of a search for advice. The caller found no advice.
+fn is_of_unanswered_search(dir: &Path) -> bool {
+    let is_of_search = |run: &Run| run.dir.starts_with(dir.join("runs"));
+    SearchKind::latest_in(dir) == Some(SearchKind::Advise)
+        && Run::find(dir).unwrap_or_default().iter().all(is_of_search)
 }
 
 /// Prints results whose report has been written into their folder.

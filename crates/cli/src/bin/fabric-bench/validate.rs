@@ -172,6 +172,7 @@ impl From<Error> for Failure {
             Error::Engine(_) => Self::incomplete(error),
             Error::Reference(_) => Self::bad_input(error),
             Error::Records(error) => Self::bad_input_or_full_disk(&error, error.failed_write()),
+            Error::Output(error) => error.into(),
             Error::Write(path, error) => Self::cannot_write(&path, &error),
         }
     }

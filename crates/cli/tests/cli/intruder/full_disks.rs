@@ -153,3 +153,17 @@ fn output_that_cannot_be_written_never_makes_a_command_panic() {
         call(script, "run nothing.toml").exits(2);
     }
 }
+
+#[test]
+fn an_export_of_configuration_that_does_not_fit_leaves_the_earlier_one_whole() {
+    let Some(disk) = SmallDisk::new() else { return };
+    let export = "config export starter --scheme dcqcn --out disk/o";
+    disk.fails_and_then_goes_on(export, &[0, 4, 12, 40]);
+
+    let read = |name| fs::read(disk.inside.on_disk(&format!("o/{name}"))).unwrap();
+    let names = ["rounded.toml", "notes.md", "nvue/leaf-0.sh", "sonic/leaf-0/config_db.json"];
+    let earlier = names.map(read);
+    disk.leave_free(8);
+    disk.call(&format!("{export} --set topology.hosts_per_leaf=40")).exits(3).complains(FULL);
+    assert!(names.map(read) == earlier);
+}

@@ -1,12 +1,12 @@
 //! `fabric-bench config export`: one scheme of a scenario as the files that configure it.
 
-use std::os::unix::fs::PermissionsExt;
+use std::fs;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use fabric_bench::ScenarioBuilder;
 use fabric_config::export::{Export, File, Format};
+use fabric_durable::Outputs;
 
 use crate::exit::{Failure, Outcome, eprint_line, print_line, print_warnings};
 
@@ -57,36 +57,10 @@ pub fn export(args: &Args) -> Outcome {
     let is_chosen = |format: &Format| args.formats.is_empty() || args.formats.contains(format);
     let formats = Vec::from_iter(Format::ALL.into_iter().filter(is_chosen));
     let files = export.files(&formats);
-    check_inputs_are_kept(args, &files)?;
-    for File { path, contents } in &files {
-        let path = args.out.join(path);
-        write(&path, contents).map_err(|error| Failure::cannot_write(&path, &error))?;
-    }
+    let files = Vec::from_iter(files.into_iter().map(|File { path, contents }| (path, contents)));
+    Outputs::new(&args.out, "config export").with_inputs(scenario.input_files()).write(&files)?;
     warn_of_stale_files(&args.out, &export.files(&Format::ALL));
     print_line(export.summary(&formats, &args.out.display().to_string()))
-}
-
-/// Writes one file and the folders above it. A script is made executable.
-fn write(path: &Path, contents: &[u8]) -> io::Result<()> {
-    fs::create_dir_all(path.parent().expect("the file is in the folder of the export"))?;
-    fs::write(path, contents)?;
-    if path.extension() == Some("sh".as_ref()) {
-        fs::set_permissions(path, fs::Permissions::from_mode(0o755))?;
-    }
-    Ok(())
-}
-
-/// Refuses to overwrite the scenario with its rounded form, which would lose its comments and schemes.
-fn check_inputs_are_kept(args: &Args, files: &[File]) -> Result<(), Failure> {
-    let Ok(scenario) = args.scenario.canonicalize() else { return Ok(()) };
-    let is_scenario =
-        |file: &File| args.out.join(&file.path).canonicalize().is_ok_and(|it| it == scenario);
-    if files.iter().any(is_scenario) {
-        let problem =
-            format!("this would overwrite {}; choose another --out", args.scenario.display());
-        return Err(Failure::bad_input(problem));
-    }
-    Ok(())
 }
 
 /// Warns if an earlier export left files in `dir` that disagree with the `current` ones of every format.

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use fabric_config::import::{self, InputFile, Note};
-use fabric_durable::AtomicFile;
+use fabric_durable::Outputs;
 
 use crate::exit::{Failure, Outcome, print_line, print_warnings};
 
@@ -25,11 +25,9 @@ pub fn import(Args { files, out }: &Args) -> Outcome {
     let files = InputFile::read_all(files).map_err(Failure::bad_input)?;
     let imported = import::import(&files, out).map_err(Failure::bad_input)?;
 
-    let write = || {
-        fabric_durable::create_dir_all(fabric_durable::folder_of(out))?;
-        AtomicFile::create(out)?.with(imported.toml.as_bytes())?.commit()
-    };
-    write().map_err(|error| Failure::cannot_write(out, &error))?;
+    let (outputs, name) = Outputs::beside(out, "config import")?;
+    let inputs = files.iter().map(|file| file.path.clone());
+    outputs.with_inputs(inputs).write(&[(name, &imported.toml)])?;
 
     print_warnings(&imported.warnings);
     let path = out.display();

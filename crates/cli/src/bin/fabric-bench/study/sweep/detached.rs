@@ -1,10 +1,10 @@
 //! Leaving a sweep in the background, and finding it again.
 
-use std::fs::File;
 use std::process::{Command, Stdio};
 use std::thread::sleep;
 
 use fabric_bench::{RunCounts, SweepHandle};
+use fabric_durable::AtomicFile;
 
 use crate::exit::{Failure, Outcome, print_line};
 use crate::progress::BatchBar;
@@ -13,14 +13,17 @@ use crate::progress::BatchBar;
 pub fn start(sweep: &SweepHandle) -> Outcome {
     // A sweep that is under way must keep its log.
     sweep.ensure_idle()?;
-    let log = sweep.dir().join("log");
+    let log = sweep.dir().join(".fabric-bench-log");
     let spawn = || {
+        let staged = AtomicFile::replacing(&log)?;
+        let stderr = staged.file().try_clone()?;
+        staged.commit()?;
         Command::new(std::env::current_exe()?)
             .args(std::env::args_os().skip(1))
             .arg("--in-background")
             .stdin(Stdio::null())
             .stdout(Stdio::null())
-            .stderr(File::create(&log)?)
+            .stderr(stderr)
             .spawn()
     };
     let mut child = spawn().map_err(Failure::incomplete)?;

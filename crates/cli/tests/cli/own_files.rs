@@ -1,0 +1,192 @@
+//! A command replaces or removes only what it wrote and nobody has changed since, and never one of
+//! its inputs. Otherwise it refuses, names the file, and has changed nothing.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+
+use rustix::process::Signal;
+
+use crate::harness::{TestDir, names_in, signal, wait_for};
+
+const SCENARIO: &str = r#"
+name = "pair"
+schemes = ["dcqcn"]
+topology = { kind = "clos", hosts_per_leaf = 2, leaves = 2, spines = 1 }
+flows = [{ file = "flows.csv" }]
+requirements = { last_delivery = "under 1ms" }
+"#;
+const FLOWS: &str = "src,dst,bytes,start_ns\n0,3,100000,0\n";
+const OTHER_FLOWS: &str = "src,dst,bytes,start_ns\n1,2,200000,0\n";
+const MINE: &str = "a week of measurements\n";
+
+const ADVISE: &str = "advise --budget 4 --fresh-seeds 2 --threads 1";
+const TUNE: &str = "tune --budget 2 --seeds 1 --fresh-seeds 2 --threads 1";
+const BUFFER: &str = "buffer --from 8MB --to 9MB --seeds 1 --fresh-seeds 1 --threads 1";
+
+fn with_inputs() -> TestDir {
+    let test_dir = TestDir::with_scenario(SCENARIO);
+    test_dir.write("flows.csv", FLOWS);
+    test_dir.write("other.csv", OTHER_FLOWS);
+    test_dir
+}
+
+fn plant(test_dir: &TestDir, name: &str) {
+    fs::create_dir_all(test_dir.path(name).parent().unwrap()).unwrap();
+    test_dir.write(name, MINE);
+}
+
+fn read(test_dir: &TestDir, name: &str) -> String {
+    fs::read_to_string(test_dir.path(name)).unwrap()
+}
+
+fn edit(test_dir: &TestDir, name: &str) {
+    test_dir.write(name, read(test_dir, name) + "# The vendor's prices.\n");
+}
+
+#[track_caller]
+fn assert_refused(test_dir: &TestDir, args: &str, file: &str) {
+    let before = test_dir.contents();
+    test_dir.call(args).exits(2).complains(file);
+    assert!(test_dir.contents() == before, "`{args}` changed something");
+}
+
+#[test]
+fn a_search_never_replaces_its_input_or_an_answer_that_was_edited() {
+    for (search, answer) in
+        [(ADVISE, "results/pair-advise/advised.toml"), (TUNE, "results/pair-tune/tuned.toml")]
+    {
+        let test_dir = with_inputs();
+        for _ in 0..2 {
+            test_dir.call(&format!("{search} scenario.toml")).exits(0);
+        }
+        assert_refused(&test_dir, &format!("{search} {answer}"), answer);
+        edit(&test_dir, answer);
+        assert_refused(&test_dir, &format!("{search} {answer}"), answer);
+        assert_refused(&test_dir, &format!("{search} scenario.toml"), answer);
+        test_dir.call(&format!("{search} {answer} --out elsewhere")).exits(0);
+    }
+}
+
+#[test]
+fn a_folder_is_refused_if_a_file_of_the_users_has_the_name_of_an_output() {
+    let of_sweep = "sweep.csv sweep.parquet report.html state.json";
+    for (command, names) in [
+        (ADVISE, format!("{of_sweep} input-1.csv advised.toml advice.json runs.html")),
+        (TUNE, format!("{of_sweep} input-1.csv tuned.toml tuning.json")),
+        (BUFFER, format!("{of_sweep} buffer.json")),
+        ("sweep", format!("{of_sweep} verdicts.json")),
+        ("sweep --detach", of_sweep.to_owned()),
+        ("run", "report.html verdict.json".to_owned()),
+        ("config export", "notes.md topology.dot sonic/leaf-1/config_db.json nvue".to_owned()),
+    ] {
+        for name in names.split(' ') {
+            let (test_dir, file) = (with_inputs(), format!("out/{name}"));
+            plant(&test_dir, &file);
+            assert_refused(&test_dir, &format!("{command} scenario.toml --out out"), &file);
+        }
+    }
+}
+
+#[test]
+fn sweeps_and_searches_leave_a_users_cancel_and_log_alone() {
+    let test_dir = with_inputs();
+    let names = ["cancel/notes.txt", "log"];
+    names.iter().for_each(|name| plant(&test_dir, name));
+    test_dir.call("sweep scenario.toml --detach --out .").exits(0);
+    test_dir.call("sweep --watch .").exits(0);
+    test_dir.call(&format!("{ADVISE} scenario.toml --out .")).exits(0);
+    assert_eq!(names.map(|name| read(&test_dir, name)), [MINE; 2]);
+}
+
+#[test]
+fn one_search_does_not_replace_the_flows_that_the_answer_of_another_names() {
+    let test_dir = with_inputs();
+    let search = |search, flows| format!("{search} scenario.toml --flows {flows} --out out");
+    test_dir.call(&search(ADVISE, "flows.csv")).exits(0);
+    assert_refused(&test_dir, &search(TUNE, "other.csv"), "out/input-1.csv");
+    test_dir.call(&search(TUNE, "flows.csv")).exits(0);
+    assert_refused(&test_dir, &search(ADVISE, "other.csv"), "out/input-1.csv");
+}
+
+#[test]
+fn a_users_file_that_serves_as_a_copy_stays_the_users() {
+    let test_dir = with_inputs();
+    test_dir.write("input-1.csv", FLOWS);
+    test_dir.call(&format!("{ADVISE} scenario.toml --flows input-1.csv --out .")).exits(0);
+    let other = format!("{ADVISE} scenario.toml --flows other.csv --out .");
+    assert_refused(&test_dir, &other, "input-1.csv");
+}
+
+#[test]
+fn a_search_with_another_question_sets_the_earlier_answer_aside_when_it_begins() {
+    for (search, answer) in
+        [(ADVISE, "advised.toml"), (TUNE, "tuned.toml"), (BUFFER, "buffer.json")]
+    {
+        let test_dir = with_inputs();
+        let command = format!("{search} scenario.toml --out out");
+        for _ in 0..2 {
+            test_dir.call(&command).exits(0);
+        }
+        let first = read(&test_dir, &format!("out/{answer}"));
+
+        // These flows take far longer than any test.
+        test_dir.write("flows.csv", FLOWS.replace("100000", "1000000000000"));
+        test_dir.write("scenario.toml", SCENARIO.replace("1ms", "1000s"));
+        let stored = names_in(&test_dir.path("out/runs"));
+        let running = test_dir.start(&command);
+        wait_for("a run", || (names_in(&test_dir.path("out/runs")) != stored).then_some(()));
+        signal(running.child.id(), Signal::KILL);
+        running.wait();
+        for name in [answer, "advice.json", "tuning.json", "report.html", "earlier-2"] {
+            assert!(!test_dir.path("out").join(name).exists(), "{name}");
+        }
+        assert_eq!(read(&test_dir, &format!("out/earlier-1/{answer}")), first);
+        if search == ADVISE {
+            test_dir.call("report out").exits(3).complains("was stopped");
+            test_dir.call("report out/earlier-1").exits(0);
+            assert_eq!(read(&test_dir, "out/earlier-1/input-1.csv"), FLOWS);
+        }
+    }
+}
+
+#[test]
+fn an_export_replaces_an_earlier_one_unless_that_was_edited_or_is_a_link() {
+    let test_dir = with_inputs();
+    test_dir.call("config export scenario.toml --out out").exits(0);
+    let again = "config export scenario.toml --set switch.alpha=1 --out out";
+    test_dir.call(again).exits(0);
+    edit(&test_dir, "out/nccl.env");
+    assert_refused(&test_dir, again, "out/nccl.env");
+    fs::remove_file(test_dir.path("out/nccl.env")).unwrap();
+    symlink("../other.csv", test_dir.path("out/nccl.env")).unwrap();
+    assert_refused(&test_dir, again, "out/nccl.env");
+}
+
+#[test]
+fn a_file_that_is_named_as_the_output_is_replaced_only_if_the_same_command_wrote_it() {
+    let test_dir = with_inputs();
+    test_dir.call("run scenario.toml --out run").exits(0);
+    test_dir.call("config export scenario.toml --out config").exits(0);
+    for command in ["config import config", "export run/dcqcn/seed-1 perfetto"] {
+        assert_refused(&test_dir, &format!("{command} --out scenario.toml"), "scenario.toml");
+        let own = format!("{command} --out own");
+        for _ in 0..2 {
+            test_dir.call(&own).exits(0);
+        }
+        test_dir.write("own", MINE);
+        assert_refused(&test_dir, &own, "own");
+        fs::remove_file(test_dir.path("own")).unwrap();
+    }
+    plant(&test_dir, "scenario.schema.json");
+    assert_refused(&test_dir, "init new.toml", "scenario.schema.json");
+}
+
+#[test]
+fn a_report_of_an_earlier_version_is_replaced_but_an_edited_one_is_not() {
+    let test_dir = with_inputs();
+    test_dir.call("run scenario.toml --out out").exits(0);
+    _ = fs::remove_file(test_dir.path("out/.fabric-bench-outputs"));
+    test_dir.call("run scenario.toml --seed 2 --out out").exits(0);
+    edit(&test_dir, "out/report.html");
+    assert_refused(&test_dir, "report out", "out/report.html");
+}

@@ -1,0 +1,25 @@
+//! The pages, tables and verdicts in an output folder. They can all be made again from runs, so
+//! any command may replace those of another.
+
+use std::path::Path;
+
+use fabric_durable::Outputs;
+
+/// The page of a comparison, a sweep or a search.
+pub const PAGE: &str = "report.html";
+/// The verdict of a comparison.
+pub const VERDICT: &str = "verdict.json";
+/// The page of a search's runs, if the search has another for its answer.
+pub(crate) const PAGE_OF_RUNS: &str = "runs.html";
+pub(crate) const TABLE_AS_CSV: &str = "sweep.csv";
+pub(crate) const TABLE_AS_PARQUET: &str = "sweep.parquet";
+pub(crate) const VERDICTS_OF_SWEEP: &str = "verdicts.json";
+
+/// The reports in `dir`.
+pub fn in_folder(dir: &Path) -> Outputs {
+    Outputs::new(dir, "report").recognising(|start| {
+        let is_page =
+            start.starts_with("<!DOCTYPE html>") && start.contains(" · fabric-bench</title>");
+        is_page || (start.starts_with("{\n  \"sentences\": [") && start.contains("\"standings\":"))
+    })
+}
