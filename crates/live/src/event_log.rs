@@ -62,6 +62,11 @@ impl Entry {
 }
 
 impl EventLog {
+    /// Whether a node has ever run in `dir`.
+    pub fn is_in(dir: &Path) -> bool {
+        dir.join(FILE).exists()
+    }
+
     /// Opens it to add to, less any torn end. Also returns what it holds.
     pub fn open(dir: &Path) -> Result<(Self, Vec<Entry>)> {
         let path = dir.join(FILE);

@@ -4,13 +4,17 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use fabric_model::ids::NodeId;
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::process::{Flock, FlockType, Pid, fcntl_getlk};
 
+use crate::checksum;
+use crate::event_log::EventLog;
 use crate::plan::PLAN;
 
+/// The run folder that `live down` writes.
+pub(crate) const RECORD: &str = "record";
 /// The file in a NIC's folder that says why messages may have been lost. Only a person removes it.
 pub(crate) const WARNING_FILE: &str = "warning";
 
@@ -54,10 +58,33 @@ impl Folder {
         write().with_context(|| format!("cannot write {}", self.path(name).display()))
     }
 
+    /// Refuses a folder without a plan in which a fabric of these `nodes` would replace something.
+    pub(crate) fn ensure_unused(&self, nodes: impl Iterator<Item = NodeId>) -> Result<()> {
+        let is_taken = |path: &PathBuf| path.symlink_metadata().is_ok();
+        let mut paths = vec![self.path(RECORD)];
+        // `workloads` is written first, so with it the others are of an `up` that was cut short.
+        let workloads = fabric_records::read_plain(&self.path("workloads")).unwrap_or_default();
+        if checksum::decode::<Vec<&[u8]>>(&workloads).is_none() {
+            paths.extend(["workloads", "origin", "fabric.json"].map(|name| self.path(name)));
+        }
+        // A node's folder may be an empty disk that was mounted there, or be back from a backup.
+        for dir in nodes.map(|id| self.node(id)).filter(|dir| !EventLog::is_in(dir)) {
+            let entries = fs::read_dir(dir).into_iter().flatten().flatten();
+            paths.extend(entries.map(|entry| entry.path()).filter(|path| !path.is_dir()));
+        }
+        match paths.into_iter().find(is_taken) {
+            None => Ok(()),
+            Some(path) => bail!(
+                "{} is in the way of a new fabric; move it, or give another --dir",
+                path.display()
+            ),
+        }
+    }
+
     /// Makes this process node `id`, for as long as it keeps the file open.
     pub(crate) fn claim(&self, id: NodeId) -> Result<File> {
         fs::create_dir_all(self.path("locks"))?;
-        let lock = File::create(self.lock(id))?;
+        let lock = open(&self.lock(id))?;
         fcntl_lock(&lock, FlockOperation::NonBlockingLockExclusive)
             .with_context(|| format!("node {id} is running already"))?;
         self.unmark_gone(id)?;

@@ -56,18 +56,16 @@ pub fn gather(folder: &Folder, plan: &Plan) -> Result<PathBuf> {
         attempts: 1,
         ..fabric_engine::initial_summary(&experiment, &name, &label)
     };
-    let dir = folder.path("record");
-    if dir.exists() {
-        std::fs::remove_dir_all(&dir)?;
-    }
     let inputs = Vec::from_iter(files.iter().map(|(name, bytes)| (&**name, &**bytes)));
-    let writer = RunWriter::create_with_inputs(&dir, &summary, &toml, &inputs)?;
-    fabric_engine::write_records(
-        &experiment,
-        records,
-        fabric_engine::RunOutput { writer, summary },
-    )?;
-    Ok(dir)
+    crate::record_folder::replace(folder, |dir| {
+        let writer = RunWriter::create_with_inputs(dir, &summary, &toml, &inputs)?;
+        fabric_engine::write_records(
+            &experiment,
+            records,
+            fabric_engine::RunOutput { writer, summary },
+        )?;
+        Ok(())
+    })
 }
 
 /// Each time that a neighbour was gone, as `node` saw it.

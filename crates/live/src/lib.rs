@@ -17,6 +17,7 @@ mod gather;
 mod layout;
 mod node;
 mod plan;
+mod record_folder;
 mod status;
 mod tuning;
 mod wiring;

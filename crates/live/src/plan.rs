@@ -84,8 +84,7 @@ impl Plan {
             saved => saved,
         };
         if options.request.scenario.is_none() {
-            folder.write("live.toml", Shipped::named("live")?.text.as_bytes())?;
-            options.request.scenario = Some(folder.path("live.toml"));
+            options.request.scenario = Some(Shipped::named("live")?.path());
         }
         if let Some(saved) = &saved {
             options.pace.get_or_insert(saved.timing.pace);
@@ -94,6 +93,7 @@ impl Plan {
         }
         let (plan, experiment, origin) = Self::work_out(&options)?;
         let Some(saved) = saved else {
+            folder.ensure_unused(plan.local_nodes())?;
             plan.save(folder, &experiment, &origin)?;
             return Ok(plan);
         };

@@ -8,6 +8,7 @@ use std::time::Duration as WallTime;
 
 use clap::Subcommand;
 use comfy_table::{Table, presets::NOTHING};
+use fabric_durable::OutputError;
 use fabric_live::{Folder, Launcher, NodeStatus, Options, Plan, Spread};
 use fabric_model::ids::NodeId;
 use fabric_model::units::Duration;
@@ -133,7 +134,15 @@ pub fn live(Args { command, dir }: Args) -> Outcome {
         Command::Down => {
             let plan = read_plan()?;
             fabric_live::down(folder, &plan).map_err(failed)?;
-            let record = fabric_live::gather(folder, &plan).map_err(failed)?;
+            let record =
+                fabric_live::gather(folder, &plan).map_err(|error| match error.downcast_ref() {
+                    Some(OutputError::Refused(path, reason)) => Failure::bad_input(format!(
+                        "the fabric is down, but its record would replace {}, which {reason}; \
+                     move it, and repeat `live down`",
+                        path.display()
+                    )),
+                    _ => failed(error),
+                })?;
             print_line(format_args!("The fabric is down. Its record is in {}", record.display()))
         }
         Command::Node { folder, id } => Ok(run_node(&folder, NodeId(id)).map_or_else(

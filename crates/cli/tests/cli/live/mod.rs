@@ -4,6 +4,7 @@ mod confirming;
 mod disks;
 mod healthy;
 mod incast;
+mod own_files;
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
