@@ -1,8 +1,9 @@
 //! Moving run folders to and from a cluster.
 
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
+use fabric_durable::STAGING_PREFIX;
 use fabric_records::{Run, ensure_plain_folder};
 use fabric_study::MeasuredRun;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -17,7 +18,7 @@ use crate::{Hash, RunRecord, RunResult};
 const FETCHES_AT_ONCE: usize = 8;
 
 impl Client {
-    /// Puts a run's folder at `dir`, which must not exist, whole or not at all. Its summary says on
+    /// Puts a run's folder at `dir`, which must not exist, durably and whole or not at all. Its summary says on
     /// how many machines the result has just been found intact.
     pub async fn fetch(&self, run: Hash, dir: &Path) -> Result<Run> {
         if dir.symlink_metadata().is_ok() {
@@ -25,9 +26,10 @@ impl Client {
         }
         let record = self.call(&VerifyRun { run }).await?;
         let result = record.result.ok_or(Kind::Invalid.because("the run has no result"))?;
-        let parent = dir.parent().filter(|parent| *parent != "").unwrap_or(Path::new("."));
-        fs::create_dir_all(parent).at(parent)?;
-        let staging = tempfile::Builder::new().prefix(".staging-").tempdir_in(parent).at(parent)?;
+        let parent = fabric_durable::folder_of(dir);
+        fabric_durable::create_dir_all(parent).at(parent)?;
+        let staging =
+            tempfile::Builder::new().prefix(STAGING_PREFIX).tempdir_in(parent).at(parent)?;
         let (packed, folder) = (staging.path().join("bundle"), staging.path().join("run"));
         fs::create_dir(&folder).at(&folder)?;
         self.download(result.bundle, &packed).await?;
@@ -39,7 +41,9 @@ impl Client {
             bundle::unpack(&packed, &folder)?;
             let mut run = Run::with_summary(&folder, summary)?;
             run.write_summary()?;
-            fs::rename(&run.dir, &dir).at(&dir)?;
+            sync_files_in(&run.dir)
+                .and_then(|()| fabric_durable::rename(&run.dir, &dir))
+                .at(&dir)?;
             drop(staging);
             run.dir = dir;
             Ok(run)
@@ -99,6 +103,13 @@ impl Client {
         self.on_any_server(|server_client| async move { server_client.download(file, path).await })
             .await
     }
+}
+
+/// Makes the contents and the names of a folder's files durable.
+fn sync_files_in(dir: &Path) -> io::Result<()> {
+    let files = fs::read_dir(dir)?.map(|entry| Ok(entry?.path()));
+    let paths = files.chain([Ok(dir.to_owned())]).collect::<io::Result<Vec<_>>>()?;
+    fabric_durable::sync_together(&paths)
 }
 
 /// A file that was uploaded can be removed before it is committed. Its sender still has it.

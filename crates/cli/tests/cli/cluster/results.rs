@@ -39,6 +39,14 @@ fn a_run_on_a_cluster_is_the_same_run_but_saved_and_is_not_done_twice() {
 }
 
 #[test]
+fn fetched_runs_are_synced_before_the_command_ends() {
+    let cluster = Cluster::with_workers(1);
+    cluster.test_dir.write("flows.csv", FLOWS);
+    let run = format!("run scenario.toml --flows flows.csv --out new/out {}", super::THERE);
+    crate::power_loss::assert_durable(&cluster.test_dir, &run, "new");
+}
+
+#[test]
 fn servers_on_one_machine_are_one_copy_and_the_user_is_told() {
     let cluster = Cluster::new("--workers 1");
     cluster.call("run scenario.toml --out o").exits(0).complains("servers are on one machine");
