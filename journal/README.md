@@ -145,3 +145,12 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [An import dropped NCCL's variables from a script that also set up the NIC](bug-import-drops-nccl-variables-beside-nic-commands.md)
 - [An import missed settings in ordinary shell](bug-import-misses-settings-in-ordinary-shell.md)
 - [The Kestrel study said that its advice survives a failed uplink](bug-kestrel-study-says-a-failed-uplink-passes.md)
+- [`advise` and `tune` overwrote the scenario that they were given](bug-advise-overwrites-the-scenario-that-it-was-given.md)
+- [`config export` overwrote the user's own files](bug-export-overwrites-the-users-files.md)
+- [Searches and sweeps destroyed a user's files in `--out`](bug-searches-and-sweeps-destroy-files-in-their-out-folder.md)
+- [`live up` and `live down` destroyed a user's files](bug-live-up-and-down-destroy-users-files.md)
+- [`recv --out` overwrote payloads that it had saved](bug-recv-out-overwrites-saved-payloads.md)
+- [A power loss emptied the tables of fetched runs](bug-fetched-results-are-not-flushed.md)
+- [A power loss left the verdict and exported files empty](bug-power-loss-leaves-the-verdict-empty.md)
+- [`config export` left files cut short on a full disk](bug-export-leaves-cut-files-on-a-full-disk.md)
+- [A stopped `advise` left the answer to an earlier scenario](bug-stopped-advise-leaves-the-answer-to-an-earlier-scenario.md)
