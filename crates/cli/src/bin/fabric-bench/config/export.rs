@@ -58,7 +58,10 @@ pub fn export(args: &Args) -> Outcome {
     let formats = Vec::from_iter(Format::ALL.into_iter().filter(is_chosen));
     let files = export.files(&formats);
     let files = Vec::from_iter(files.into_iter().map(|File { path, contents }| (path, contents)));
-    Outputs::new(&args.out, "config export").with_inputs(scenario.input_files()).write(&files)?;
+    let outputs = Outputs::new(&args.out, "config export").with_inputs(scenario.input_files());
+    // The scenario cannot be its own rounded form, even if rounding would leave it as it is.
+    outputs.check(&["rounded.toml"])?;
+    outputs.write(&files)?;
     warn_of_stale_files(&args.out, &export.files(&Format::ALL));
     print_line(export.summary(&formats, &args.out.display().to_string()))
 }
