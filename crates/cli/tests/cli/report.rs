@@ -22,7 +22,7 @@ fn runs_that_are_added_to_a_folder_join_its_one_report() {
     assert_eq!(covered(&test_dir), json!({"hpcc": [1, 2], "dctcp": [1]}));
     assert_eq!(
         Vec::from_iter(names_in(&test_dir.path("o"))),
-        ["dctcp", "hpcc", "report.html", "verdict.json"]
+        [".fabric-bench-outputs", "dctcp", "hpcc", "report.html", "verdict.json"]
     );
     let page = std::fs::read_to_string(test_dir.path("o/report.html")).unwrap();
     assert!(page.contains("switch.buffer</th><td>9MB</td>"), "the page owns up to the difference");
