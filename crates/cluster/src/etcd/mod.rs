@@ -1,6 +1,8 @@
 //! The parts of etcd's v3 API that the cluster uses, through its JSON gateway. That needs no
 //! `protoc`, and is the same from etcd 3.4 on.
 
+mod checksum;
+mod database;
 mod members;
 mod wal;
 mod wire;
@@ -10,7 +12,9 @@ use std::time::Duration;
 
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::{Value, json};
+use tokio::sync::Notify;
 
+pub(crate) use database::Database;
 pub(crate) use wal::{commit_whole_log, log_end};
 pub(crate) use wire::{Entry, Event, Guard, Op, Page, Range};
 
@@ -18,16 +22,19 @@ use crate::error::{Error, Kind, Result};
 
 /// Long enough for an election, and short enough that a lost request does not hold up work.
 const DEADLINE: Duration = Duration::from_secs(4);
+/// So much is read well within the deadline.
+const BYTES_VERIFIED_AT_ONCE: usize = 4 << 20;
 /// etcd takes 128 operations at one level of a transaction, less those of the levels above.
 const MAX_OPS_IN_A_GROUP: usize = 64;
 
-/// Every read is linearizable. Keys are relative to the cluster's prefix.
+/// Every read that gives entries is linearizable, and verifies their checksums. Keys are relative to the cluster's prefix.
 pub(crate) struct Etcd {
     http: reqwest::Client,
     endpoints: Vec<String>,
     /// Moves on whenever a request fails.
     current: AtomicUsize,
     prefix: String,
+    damage: Notify,
 }
 
 /// The changes to some keys, in order.
@@ -39,12 +46,41 @@ pub(crate) struct Watch<'a> {
 
 impl Etcd {
     pub fn new(http: reqwest::Client, endpoints: Vec<String>, prefix: &str) -> Self {
-        Self { http, endpoints, current: AtomicUsize::new(0), prefix: prefix.to_owned() }
+        let (current, damage) = Default::default();
+        Self { http, endpoints, current, prefix: prefix.to_owned(), damage }
     }
 
     pub async fn range(&self, range: &Range) -> Result<Page> {
-        let page: Page = self.post("kv/range", &range.request(&self.prefix)).await?;
-        Ok(page.without(&self.prefix))
+        self.verified(self.post("kv/range", &range.request(&self.prefix)).await?)
+    }
+
+    /// Reads all that the member itself has, which needs no quorum, and which a learner allows.
+    /// A value may have 4 bytes or a million, so each page is sized by the one before.
+    pub async fn verify_own_copy(&self) -> Result<()> {
+        let mut range = Range::under("");
+        let most = std::mem::replace(&mut range.limit, 64);
+        loop {
+            let mut request = range.request(&self.prefix);
+            request["serializable"] = json!(true);
+            let page = match self.post("kv/range", &request).await {
+                Ok(page) => self.verified(page)?,
+                Err(error) if range.limit == 1 => return Err(error),
+                Err(_) => {
+                    range.limit = 1;
+                    continue;
+                }
+            };
+            let Some(last) = page.entries.last().filter(|_| page.more) else { return Ok(()) };
+            let bytes: usize = page.entries.iter().map(Entry::bytes).sum();
+            let fitting = (BYTES_VERIFIED_AT_ONCE * page.entries.len()).div_ceil(bytes);
+            let limit = fitting.min(4 * range.limit).min(most);
+            range = range.after(&last.key).at_most(limit);
+        }
+    }
+
+    /// Returns when some read next meets an entry that fails its checksum.
+    pub async fn until_damage_is_read(&self) {
+        self.damage.notified().await;
     }
 
     /// All of a range, as it was at one revision.
@@ -67,8 +103,9 @@ impl Etcd {
             let reads = ranges.iter().map(|it| json!({"request_range": it.request(&self.prefix)}));
             let request = json!({"success": reads.collect::<Vec<_>>()});
             let reply: wire::Reads = self.post("kv/txn", &request).await?;
-            let pages = reply.responses.into_iter().map(|it| it.response_range);
-            found.extend(pages.map(|page| page.without(&self.prefix).entries.into_iter().next()));
+            for read in reply.responses {
+                found.push(self.verified(read.response_range)?.entries.into_iter().next());
+            }
         }
         Ok(found)
     }
@@ -118,6 +155,21 @@ impl Etcd {
         Ok(Watch { etcd: self, response, unread: Vec::new() })
     }
 
+    fn verified(&self, mut page: Page) -> Result<Page> {
+        page.entries.iter_mut().try_for_each(|entry| self.verify(entry, false))?;
+        Ok(page)
+    }
+
+    fn verify(&self, entry: &mut Entry, is_deletion: bool) -> Result<()> {
+        if entry.verify(&self.prefix, is_deletion) {
+            return Ok(());
+        }
+        // Another of a team's members may have it intact.
+        self.current.fetch_add(1, Relaxed);
+        self.damage.notify_waiters();
+        Err(etcd_error(format_args!("the value of {} is damaged", entry.key.escape_debug())))
+    }
+
     async fn post<T: DeserializeOwned>(&self, path: &str, request: &Value) -> Result<T> {
         self.in_time(async { Ok(self.send(path, request).await?.json().await?) }).await
     }
@@ -161,7 +213,10 @@ impl Watch<'_> {
         let changes: wire::Streamed<wire::Changes> =
             serde_json::from_slice(&line).map_err(|_| etcd_error("the watch broke"))?;
         let wire::Changes { mut events, canceled } = changes.result;
-        events.iter_mut().for_each(|event| event.entry.strip(&self.etcd.prefix));
+        for event in &mut events {
+            let is_deletion = event.is_deletion();
+            self.etcd.verify(&mut event.entry, is_deletion)?;
+        }
         Ok((!canceled).then_some(events))
     }
 }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Value, json};
 use serde_with::{DisplayFromStr, serde_as};
 
+use super::checksum::{verified, with_checksum};
 use crate::error::{Kind, Result};
 
 /// A page of small values is then a megabyte or two, and well within the deadline.
@@ -42,8 +43,8 @@ pub(crate) enum Op {
 pub(crate) struct Entry {
     #[serde(deserialize_with = "text")]
     pub key: String,
-    #[serde(default, deserialize_with = "text")]
-    value: String,
+    #[serde(default, deserialize_with = "bytes")]
+    value: Vec<u8>,
     #[serde_as(as = "DisplayFromStr")]
     #[serde(rename = "mod_revision")]
     pub revision: i64,
@@ -182,7 +183,7 @@ impl Op {
         match self {
             Self::Put { key, value, lease } => json!({"request_put": {
                 "key": encode(prefix, key),
-                "value": BASE64_STANDARD.encode(value),
+                "value": BASE64_STANDARD.encode(with_checksum(format!("{prefix}{key}").as_bytes(), value)),
                 "lease": lease.to_string(),
             }}),
             Self::Delete(range) => json!({"request_delete_range": range.keys(prefix)}),
@@ -192,7 +193,7 @@ impl Op {
 
 impl Entry {
     pub fn parse<T: DeserializeOwned>(&self) -> Result<T> {
-        serde_json::from_str(&self.value).map_err(|error| self.unreadable(error))
+        serde_json::from_slice(&self.value).map_err(|error| self.unreadable(error))
     }
 
     /// One of the parts of its key, counting from 0.
@@ -205,19 +206,25 @@ impl Entry {
         Kind::Local.because(format!("cannot read {} in the ledger: {why}", self.key))
     }
 
-    pub(super) fn strip(&mut self, prefix: &str) {
+    pub(super) fn bytes(&self) -> usize {
+        self.key.len() + self.value.len()
+    }
+
+    /// Takes the prefix off its key and the checksum off its value, and says whether both were
+    /// sound. The entry of a deletion has no value.
+    pub(super) fn verify(&mut self, prefix: &str, is_deletion: bool) -> bool {
+        let json =
+            if is_deletion { Some(&[][..]) } else { verified(self.key.as_bytes(), &self.value) };
+        let Some(json) = json.filter(|_| self.key.starts_with(prefix)) else { return false };
+        self.value.truncate(json.len());
         self.key.drain(..prefix.len());
+        true
     }
 }
 
 impl Page {
     pub fn revision(&self) -> i64 {
         self.header.revision
-    }
-
-    pub(super) fn without(mut self, prefix: &str) -> Self {
-        self.entries.iter_mut().for_each(|entry| entry.strip(prefix));
-        self
     }
 }
 
@@ -231,7 +238,11 @@ fn encode(prefix: &str, key: &str) -> String {
     BASE64_STANDARD.encode(format!("{prefix}{key}"))
 }
 
+/// A key that is not text is damaged, which its checksum then shows.
 fn text<'de, D: Deserializer<'de>>(from: D) -> Result<String, D::Error> {
-    let bytes = BASE64_STANDARD.decode(String::deserialize(from)?).map_err(D::Error::custom)?;
-    String::from_utf8(bytes).map_err(D::Error::custom)
+    Ok(String::from_utf8_lossy(&bytes(from)?).into_owned())
+}
+
+fn bytes<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<u8>, D::Error> {
+    BASE64_STANDARD.decode(String::deserialize(from)?).map_err(D::Error::custom)
 }

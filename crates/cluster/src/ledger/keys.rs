@@ -1,4 +1,4 @@
-//! Where things are in etcd. Every value is JSON.
+//! Where things are in etcd. Every value is JSON, which a checksum follows.
 
 use crate::record::RecordId;
 use crate::{Hash, RunRecord, WorkerId};
