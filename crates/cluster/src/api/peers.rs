@@ -56,6 +56,12 @@ pub(crate) struct PeerStatus {
     pub is_leader: bool,
     /// Why it has not started etcd.
     pub waiting_because: Option<String>,
+    /// It is about to go on alone, and so to begin a new generation.
+    #[serde(default)]
+    pub is_rescuing: bool,
+    /// Which ledger its log and its marks belong to. Each rescue begins a later one.
+    #[serde(default)]
+    pub generation: u64,
     /// How far each server's log is known to have reached, by the server's index.
     #[serde(rename = "marks")]
     pub high_water_marks: BTreeMap<usize, u64>,
@@ -71,6 +77,9 @@ pub(crate) struct Log {
     pub end: Option<LogEnd>,
     /// It has begun to rejoin, and may have no vote.
     pub is_joining: bool,
+    /// It has kept a log from before it rejoined.
+    #[serde(default)]
+    pub has_log_aside: bool,
 }
 
 /// A log's last entry. They are ordered as Raft orders them in an election.

@@ -35,6 +35,10 @@ pub(crate) struct MemberStatus {
     #[serde_as(as = "DisplayFromStr")]
     #[serde(default)]
     pub raft_index: u64,
+    /// How much of it is in its database. Unlike the committed part, that is on its own disk too.
+    #[serde_as(as = "DisplayFromStr")]
+    #[serde(default, rename = "raftAppliedIndex")]
+    pub applied_index: u64,
     #[serde(default)]
     pub is_learner: bool,
 }
@@ -57,6 +61,13 @@ impl MemberStatus {
 impl Etcd {
     pub async fn status(&self) -> Result<MemberStatus> {
         self.post("maintenance/status", &json!({})).await
+    }
+
+    /// Whether a member answers at `peer_url`, which it does once it has loaded its data, and needs
+    /// no quorum for.
+    pub async fn answers_at(&self, peer_url: &str) -> bool {
+        let url = format!("{}/version", peer_url.trim_end_matches('/'));
+        self.http.get(url).timeout(super::DEADLINE).send().await.is_ok()
     }
 
     pub async fn members(&self) -> Result<Vec<Member>> {

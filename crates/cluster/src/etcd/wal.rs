@@ -12,11 +12,15 @@ use prost::Message;
 
 use crate::api::LogEnd;
 
+/// Each segment has one, which names the member.
+const METADATA: i64 = 1;
 const ENTRY: i64 = 2;
 const STATE: i64 = 3;
 /// It opens a segment, with the checksum that the last one reached.
 const CHECKSUM: i64 = 4;
 const SNAPSHOT: i64 = 5;
+/// The kind of entry that changes the members.
+const CONF_CHANGE: i64 = 1;
 const HEAD_BYTES: usize = 8;
 /// What a disk writes whole or not at all.
 const SECTOR_BYTES: usize = 512;
@@ -32,11 +36,30 @@ struct Record {
 }
 
 #[derive(Message)]
+struct Metadata {
+    #[prost(uint64, tag = "1")]
+    member_id: u64,
+}
+
+#[derive(Message)]
 struct Entry {
+    #[prost(int64, tag = "1")]
+    kind: i64,
     #[prost(uint64, tag = "2")]
     term: u64,
     #[prost(uint64, tag = "3")]
     index: u64,
+    #[prost(bytes, tag = "4")]
+    data: Vec<u8>,
+}
+
+/// With no kind given, it adds a voter.
+#[derive(Message)]
+struct ConfChange {
+    #[prost(uint64, tag = "3")]
+    member_id: u64,
+    #[prost(string, tag = "4")]
+    context: String,
 }
 
 #[derive(Message)]
@@ -62,7 +85,7 @@ pub(crate) fn log_end(dir: &Path) -> io::Result<Option<LogEnd>> {
         for Record { kind, data, .. } in SoundRecords::of(&segment)? {
             if kind == ENTRY {
                 // It replaces any that were written with its index or a later one.
-                let Entry { term, index } = Entry::decode(&*data)?;
+                let Entry { term, index, .. } = Entry::decode(&*data)?;
                 last_entry = Some(LogEnd { term, index });
             } else if kind == SNAPSHOT {
                 let Snapshot { term, index } = Snapshot::decode(&*data)?;
@@ -73,22 +96,41 @@ pub(crate) fn log_end(dir: &Path) -> io::Result<Option<LogEnd>> {
     Ok(last_entry.max(furthest_snapshot))
 }
 
+/// The id of the member whose log is in `dir`.
+pub(crate) fn member_id(dir: &Path) -> io::Result<Option<u64>> {
+    let Some(last) = segments(dir)?.pop() else { return Ok(None) };
+    let record = SoundRecords::of(&last)?.find(|record| record.kind == METADATA);
+    Ok(record.map(|it| Metadata::decode(&*it.data)).transpose()?.map(|it| it.member_id))
+}
+
 /// Writes down that the whole log is committed, as its member would once it led.
 ///
 /// `--force-new-cluster` drops the entries that the log does not call committed. But a log learns
 /// that late, and the member's database may have them already. Members that join would then build
 /// another database from the same log, and nothing would tell them apart.
-pub(crate) fn commit_whole_log(dir: &Path) -> io::Result<()> {
-    let (Some(end), Some(last)) = (log_end(dir)?, segments(dir)?.pop()) else { return Ok(()) };
+///
+/// That flag also removes every other member, and etcd panics if no voter is left. So a member that
+/// may be a `learner` is promoted first. etcd ignores the promotion of one that votes already.
+pub(crate) fn commit_whole_log(dir: &Path, learner: Option<u64>) -> io::Result<()> {
+    let (Some(mut end), Some(last)) = (log_end(dir)?, segments(dir)?.pop()) else { return Ok(()) };
     let mut records = SoundRecords::of(&last)?;
     records.by_ref().for_each(drop);
     if records.is_damaged {
         return Err(io::Error::other("the log is damaged, so it cannot be the last survivor's"));
     }
+    let mut frames = Vec::new();
+    if let Some(member_id) = learner {
+        end.index += 1;
+        let context = format!(r#"{{"id":{member_id},"isPromote":true}}"#);
+        let data = ConfChange { member_id, context }.encode_to_vec();
+        let entry = Entry { kind: CONF_CHANGE, term: end.term, index: end.index, data };
+        frames = frame(ENTRY, entry.encode_to_vec(), &mut records.checksum);
+    }
     let state = State { term: end.term, committed: end.index }.encode_to_vec();
+    frames.extend(frame(STATE, state, &mut records.checksum));
     let segment = File::options().write(true).open(last)?;
     segment.set_len(records.sound_bytes)?;
-    segment.write_all_at(&frame(STATE, state, &mut records.checksum), records.sound_bytes)?;
+    segment.write_all_at(&frames, records.sound_bytes)?;
     segment.sync_all()
 }
 
@@ -163,7 +205,7 @@ mod tests {
     use super::*;
 
     fn entry(term: u64, index: u64) -> (i64, Vec<u8>) {
-        (ENTRY, Entry { term, index }.encode_to_vec())
+        (ENTRY, Entry { term, index, ..Entry::default() }.encode_to_vec())
     }
 
     fn snapshot(term: u64, index: u64) -> (i64, Vec<u8>) {
@@ -184,7 +226,7 @@ mod tests {
         let dir = tempfile::tempdir()?;
         let path = dir.path().join("0.wal");
         fs::write(&path, segment)?;
-        commit_whole_log(dir.path())?;
+        commit_whole_log(dir.path(), None)?;
         Ok(SoundRecords::of(&path)?.skip(1).map(|it| (it.kind, it.data)).collect())
     }
 

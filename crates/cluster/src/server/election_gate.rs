@@ -23,12 +23,17 @@ pub(super) fn must_wait(
     let able = voters.filter(|&server| !is_known_stale(server, peer_statuses));
     let mut ends: Vec<_> = able.filter_map(|server| Some((logs[server].end?, server))).collect();
     let (longest, holder) = *ends.iter().max()?;
+    let reason = format!("{} has a longer log, and must be in the quorum", server_name(holder));
+    if logs[index].is_joining {
+        // It is not counted, but it may have its vote back, so it leaves a quorum to those who are.
+        let is_behind = logs[index].end < Some(longest);
+        return (is_behind && 2 * ends.len() > logs.len()).then_some(reason);
+    }
     ends.retain(|&(end, _)| end < longest);
     // One that is running has taken its place already.
     ends.sort_by_key(|&(end, server)| (peer_statuses[server].etcd_pid.is_none(), Reverse(end)));
     let place = ends.iter().position(|&(_, server)| server == index)?;
-    let holder = server_name(holder);
-    (place >= minority).then(|| format!("{holder} has a longer log, and must be in the quorum"))
+    (place >= minority).then_some(reason)
 }
 
 #[cfg(test)]
@@ -38,7 +43,11 @@ mod tests {
 
     /// Servers whose logs end at these terms and indices.
     fn servers(ends: &[(u64, u64)]) -> (Vec<PeerStatus>, Vec<Log>) {
-        let log = |&(term, index)| Log { end: Some(LogEnd { term, index }), is_joining: false };
+        let log = |&(term, index)| Log {
+            end: Some(LogEnd { term, index }),
+            is_joining: false,
+            has_log_aside: false,
+        };
         (vec![PeerStatus::default(); ends.len()], ends.iter().map(log).collect())
     }
 
@@ -69,7 +78,17 @@ mod tests {
             joining.1[absent].is_joining = true;
             broken.1[absent].end = None;
             old.0[2].high_water_marks.insert(absent, 35);
-            assert!([joining, broken, old].iter().all(|it| waiting(it).is_empty()));
+            assert!([broken, old].iter().all(|it| waiting(it).is_empty()));
+            // One that is joining and behind waits itself, since it may have its vote back.
+            assert_eq!(waiting(&joining), if absent == 0 { vec![0] } else { vec![] });
         }
+    }
+
+    #[test]
+    fn a_server_that_is_joining_and_behind_starts_if_the_others_need_it_for_a_quorum() {
+        let mut three = servers(&[(2, 20), (2, 30), (2, 10)]);
+        three.1[0].is_joining = true;
+        three.1[2].end = None;
+        assert!(waiting(&three).is_empty());
     }
 }

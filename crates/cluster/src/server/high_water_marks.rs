@@ -4,14 +4,82 @@
 //! Only then does it tell the other servers, which save it too. A server whose own high-water mark
 //! is below the one that a peer holds for it has lost part of its disk's history. Any peer may be
 //! the only one that knows this, so all of them must answer.
+//!
+//! A rescue may go on from a shorter log, or from none. So it begins a new *generation*, marks are
+//! compared only within one, and a disk of an earlier generation is old whatever its marks.
 
 use std::collections::BTreeMap;
 
 use crate::api::PeerStatus;
 use crate::config::server_name;
 
-/// By server index.
-pub(super) type HighWaterMarks = BTreeMap<usize, u64>;
+const GENERATION: &str = "generation";
+const CHECKSUM: &str = "checksum";
+
+/// What a server has saved of the servers' logs.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(super) struct Marks {
+    /// It is 0 until there has been a rescue.
+    pub generation: u64,
+    /// By server index.
+    pub high_water_marks: BTreeMap<usize, u64>,
+}
+
+impl Marks {
+    pub fn of(&self, index: usize) -> u64 {
+        self.high_water_marks.get(&index).copied().unwrap_or(0)
+    }
+
+    pub fn raise(&mut self, index: usize, high_water_mark: u64) {
+        self.high_water_marks.insert(index, high_water_mark.max(self.of(index)));
+    }
+
+    /// Takes the marks of the peers that are running etcd in this generation. One that is not may
+    /// have a history which the quorum does not share. A server's own comes only from its own log.
+    pub fn merge(&mut self, own_index: usize, others: &[Option<PeerStatus>]) {
+        let generation = self.generation;
+        let peers = others.iter().flatten();
+        let peers = peers.filter(|it| it.etcd_pid.is_some() && it.generation == generation);
+        for (&index, &high_water_mark) in peers.flat_map(|peer| &peer.high_water_marks) {
+            if index != own_index {
+                self.raise(index, high_water_mark);
+            }
+        }
+    }
+
+    /// It is numbered by the time, so that two rescues which know nothing of each other differ.
+    pub fn next_generation(&self, others: &[Option<PeerStatus>]) -> Self {
+        let latest =
+            others.iter().flatten().map(|it| it.generation).fold(self.generation, u64::max);
+        let now = jiff::Timestamp::now().as_microsecond().try_into().unwrap_or(0);
+        Self { generation: latest.saturating_add(1).max(now), ..Self::default() }
+    }
+
+    pub fn to_json(&self) -> Vec<u8> {
+        let marks = self.high_water_marks.iter().map(|(index, &mark)| (index.to_string(), mark));
+        let mut fields = BTreeMap::from_iter(marks);
+        fields.insert(GENERATION.into(), self.generation);
+        fields.insert(CHECKSUM.into(), checksum(&fields));
+        serde_json::to_vec(&fields).expect("it is plain data")
+    }
+
+    /// `None` if it is damaged, since a wrong number would make good disks look old. Earlier builds
+    /// wrote the high-water marks alone.
+    pub fn from_json(json: &[u8]) -> Option<Self> {
+        let mut fields: BTreeMap<String, u64> = serde_json::from_slice(json).ok()?;
+        let generation = match fields.remove(CHECKSUM) {
+            Some(found) if found == checksum(&fields) => fields.remove(GENERATION)?,
+            Some(_) => return None,
+            None => 0,
+        };
+        let marks = fields.iter().map(|(index, &mark)| Some((index.parse().ok()?, mark)));
+        Some(Self { generation, high_water_marks: marks.collect::<Option<_>>()? })
+    }
+}
+
+fn checksum(fields: &BTreeMap<String, u64>) -> u64 {
+    crc32c::crc32c(&serde_json::to_vec(fields).expect("it is plain data")).into()
+}
 
 /// What a server may do with its disk when the others have no quorum without it.
 #[derive(Debug, PartialEq, Eq)]
@@ -29,19 +97,24 @@ pub(super) enum Verdict {
 /// majority.
 pub(super) fn judge(
     index: usize,
+    generation: u64,
     own: Option<u64>,
     is_trusted: bool,
     others: &[Option<PeerStatus>],
 ) -> Verdict {
-    let high_water_marks =
-        others.iter().flatten().filter_map(|other| other.high_water_marks.get(&index));
-    let highest_reported = high_water_marks.copied().max().unwrap_or(0);
+    let is_old = others
+        .iter()
+        .flatten()
+        .any(|other| position_by(other, index) > (generation, own.unwrap_or(0)));
     let answered = others.iter().flatten().count();
     let indices = (0..).filter(|&other| other != index).zip(others);
     let silent = indices.filter(|(_, other)| other.is_none()).map(|(other, _)| server_name(other));
     let silent = Vec::from_iter(silent).join(" and ");
     match own {
-        _ if own.unwrap_or(0) < highest_reported => Verdict::Wait(
+        _ if others.iter().flatten().any(|other| other.is_rescuing) => {
+            Verdict::Wait("another server is about to go on alone".into())
+        }
+        _ if is_old => Verdict::Wait(
             "this disk is empty or old, so the other servers must have a quorum".into(),
         ),
         None if silent.is_empty() => Verdict::Bootstrap,
@@ -60,26 +133,12 @@ pub(super) fn judge(
 /// Whether some peer has seen server `index` further on than its own disk says. `all` has every
 /// server's status, by index.
 pub(super) fn is_known_stale(index: usize, all: &[PeerStatus]) -> bool {
-    let high_water_mark =
-        |peer_status: &PeerStatus| peer_status.high_water_marks.get(&index).copied().unwrap_or(0);
-    all.iter().any(|peer| high_water_mark(peer) > high_water_mark(&all[index]))
+    all.iter().any(|peer| position_by(peer, index) > position_by(&all[index], index))
 }
 
-/// Merges the high-water marks that a peer reports. A server's own comes only from its own log.
-pub(super) fn merge(
-    high_water_marks: &mut HighWaterMarks,
-    own_index: usize,
-    theirs: &HighWaterMarks,
-) {
-    theirs
-        .iter()
-        .filter(|(index, _)| **index != own_index)
-        .for_each(|(&i, &m)| raise(high_water_marks, i, m));
-}
-
-pub(super) fn raise(high_water_marks: &mut HighWaterMarks, index: usize, high_water_mark: u64) {
-    let known = high_water_marks.entry(index).or_default();
-    *known = high_water_mark.max(*known);
+/// The generation and the index that `witness` knows server `index` should have reached.
+fn position_by(witness: &PeerStatus, index: usize) -> (u64, u64) {
+    (witness.generation, witness.high_water_marks.get(&index).copied().unwrap_or(0))
 }
 
 #[cfg(test)]
@@ -96,10 +155,10 @@ mod tests {
     #[test]
     fn after_a_power_loss_two_of_three_servers_resume_only_if_told_to() {
         let two = [has_seen(80), None];
-        let Verdict::Wait(why) = judge(0, Some(90), false, &two) else { panic!("it resumes") };
+        let Verdict::Wait(why) = judge(0, 0, Some(90), false, &two) else { panic!("it resumes") };
         assert!(why.starts_with("server-3 must answer"), "{why}");
-        assert_eq!(judge(0, Some(90), true, &two), Verdict::Resume);
-        assert_eq!(judge(0, Some(90), false, &[has_seen(80), has_seen(0)]), Verdict::Resume);
+        assert_eq!(judge(0, 0, Some(90), true, &two), Verdict::Resume);
+        assert_eq!(judge(0, 0, Some(90), false, &[has_seen(80), has_seen(0)]), Verdict::Resume);
     }
 
     #[test]
@@ -107,7 +166,7 @@ mod tests {
         for (own, is_trusted) in [(Some(70), false), (Some(70), true), (None, false), (None, true)]
         {
             assert!(matches!(
-                judge(0, own, is_trusted, &[has_seen(60), has_seen(80)]),
+                judge(0, 0, own, is_trusted, &[has_seen(60), has_seen(80)]),
                 Verdict::Wait(_)
             ));
         }
@@ -116,8 +175,37 @@ mod tests {
     #[test]
     fn a_server_that_nobody_can_vouch_for_waits() {
         for is_trusted in [false, true] {
-            assert!(matches!(judge(0, Some(90), is_trusted, &[None, None]), Verdict::Wait(_)));
-            assert!(matches!(judge(0, None, is_trusted, &[has_seen(0), None]), Verdict::Wait(_)));
+            assert!(matches!(judge(0, 0, Some(90), is_trusted, &[None, None]), Verdict::Wait(_)));
+            assert!(matches!(
+                judge(0, 0, None, is_trusted, &[has_seen(0), None]),
+                Verdict::Wait(_)
+            ));
         }
+    }
+
+    #[test]
+    fn a_disk_from_before_a_rescue_is_old_and_its_marks_do_not_count() {
+        let before = has_seen(127).map(|it| PeerStatus { etcd_pid: Some(1), ..it });
+        let after = has_seen(80).map(|it| PeerStatus { generation: 5, ..it });
+        let others = [before, after];
+        assert_eq!(judge(0, 5, Some(84), false, &others), Verdict::Resume);
+        assert!(matches!(judge(0, 0, Some(200), false, &others), Verdict::Wait(_)));
+
+        let mut marks = Marks { generation: 5, ..Marks::default() };
+        marks.merge(2, &others);
+        assert_eq!(marks.of(0), 0);
+    }
+
+    #[test]
+    fn damaged_marks_are_not_believed_and_those_of_an_earlier_build_are() {
+        let marks = Marks { generation: 5, high_water_marks: [(0, 84), (2, 81)].into() };
+        let sound = marks.to_json();
+        assert_eq!(Marks::from_json(&sound).as_ref(), Some(&marks));
+        for bit in 0..8 * sound.len() {
+            let mut damaged = sound.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(Marks::from_json(&damaged), None, "bit {bit}");
+        }
+        assert_eq!(Marks::from_json(br#"{"0":84,"2":81}"#), Some(Marks { generation: 0, ..marks }));
     }
 }

@@ -101,7 +101,7 @@ pub fn serve(options: Options<'_>) -> Result<()> {
     let served = runtime.block_on(async {
         tokio::select! {
             failed = listen(&server, options.pages) => failed,
-            failed = server.member.supervise(options.disk) => failed,
+            failed = server.member.supervise(options.disk, &server.ledger.etcd) => failed,
             _ = tokio::spawn(server.clone().run_background_tasks()) => Err(Kind::Local.because("a background task failed")),
             stopped = shutdown_signal() => stopped,
         }

@@ -20,13 +20,13 @@ use crate::harness::{Running, wait_for};
 const WORKERS: usize = 3;
 
 impl Cluster {
-    fn wait_for_log(&self, name: &str, text: &str) {
+    pub(super) fn wait_for_log(&self, name: &str, text: &str) {
         let log = self.test_dir.path(&format!("c/{name}.log"));
         wait_for(text, || fs::read_to_string(&log).unwrap().contains(text).then_some(()));
     }
 
     /// Copies a running server's disk as a snapshot of its machine would.
-    fn snapshot(&self, name: &str) {
+    pub(super) fn snapshot(&self, name: &str) {
         let server = self.server(name, |server| server.name == name);
         let pids = [server.pid, server.etcd_pid.unwrap()];
         pids.iter().for_each(|&pid| signal(pid, Signal::STOP));
@@ -35,18 +35,18 @@ impl Cluster {
         pids.iter().for_each(|&pid| signal(pid, Signal::CONT));
     }
 
-    fn wipe(&self, name: &str) {
+    pub(super) fn wipe(&self, name: &str) {
         fs::remove_dir_all(self.test_dir.path(&format!("c/{name}"))).unwrap();
     }
 
-    fn roll_back(&self, name: &str) {
+    pub(super) fn roll_back(&self, name: &str) {
         self.wipe(name);
         fs::rename(self.test_dir.path("snapshot"), self.test_dir.path(&format!("c/{name}")))
             .unwrap();
     }
 
     /// Leaves servers 1 and 2 dead, the first with its snapshot for a disk.
-    fn confirm_a_run_that_server_1_then_forgets(&self) {
+    pub(super) fn confirm_a_run_that_server_1_then_forgets(&self) {
         self.call("run scenario.toml --scheme hpcc --out confirmed").exits(0);
         self.kill_server("server-1");
         self.kill_server("server-2");
@@ -54,14 +54,14 @@ impl Cluster {
     }
 
     /// Leaves the disks as they are when everything happens between two high-water marks.
-    fn remove_high_water_marks(&self) {
+    pub(super) fn remove_high_water_marks(&self) {
         for server in SERVERS {
             _ = fs::remove_file(self.test_dir.path(&format!("c/{server}/etcd/marks.json")));
         }
     }
 
     /// Starts a server whose etcd takes longer to start than the others take to hold an election.
-    fn start_slow_server(&self, name: &str) -> Running {
+    pub(super) fn start_slow_server(&self, name: &str) -> Running {
         let etcd = "#!/bin/sh\n[ $1 = --version ] || sleep 8\nPATH=${PATH#*:} exec etcd \"$@\"";
         self.test_dir.write("etcd", etcd);
         fs::set_permissions(self.test_dir.path("etcd"), fs::Permissions::from_mode(0o755)).unwrap();
@@ -71,7 +71,7 @@ impl Cluster {
     }
 
     /// How far `witness` has written down that server number `index + 1` has come.
-    fn high_water_mark(&self, witness: &str, index: usize) -> u64 {
+    pub(super) fn high_water_mark(&self, witness: &str, index: usize) -> u64 {
         let high_water_marks =
             fs::read(self.test_dir.path(witness).join("etcd/marks.json")).unwrap_or_default();
         let high_water_marks: serde_json::Value =
@@ -80,7 +80,7 @@ impl Cluster {
     }
 
     /// Nobody asks for the files, so it is the scrub that makes the copies.
-    fn wait_until_all_hold_everything(&self) {
+    pub(super) fn wait_until_all_hold_everything(&self) {
         let runs = self.runs();
         for run in runs.iter().filter(|run| run.result.is_some()) {
             let is_everywhere = || SERVERS.iter().all(|server| self.holds(server, bundle(run)));

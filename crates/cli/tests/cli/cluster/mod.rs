@@ -2,6 +2,7 @@
 
 mod faults;
 mod folders;
+mod ledgers;
 mod library;
 mod load;
 mod network;

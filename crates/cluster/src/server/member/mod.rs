@@ -4,9 +4,14 @@
 //! restored cannot tell that it has. So whenever the others have a quorum, a member that starts
 //! does not trust its log at all: it is removed, added as a learner, and promoted once it has
 //! caught up. Only when they have none does it vote with its own log, and then every server's
-//! [`high_water_marks`] must agree, and the [`election_gate`] must let it vote.
+//! [`high_water_marks`] must agree, and the [`election_gate`] must let it vote. Its
+//! data is checked first. The [`watchdog`] ends an etcd that is of no use, and a [`rescue`] goes on
+//! when no quorum is possible.
 
-use std::fs;
+mod folder;
+mod rescue;
+mod watchdog;
+
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
@@ -16,15 +21,19 @@ use futures_util::future::{join_all, try_join_all};
 use tokio::time::{sleep, timeout};
 
 use super::election_gate;
-use super::high_water_marks::{self, HighWaterMarks, Verdict};
+use super::high_water_marks::{self, Marks, Verdict};
 use crate::ServerFile;
 use crate::api::{GetLog, GetPeerStatus, Log, PeerStatus};
 use crate::config::{listening_address, server_name};
 use crate::error::{At, Kind, Result};
-use crate::etcd::{Etcd, commit_whole_log, log_end};
+use crate::etcd::{Etcd, log_end};
 use crate::process::{run_blocking, tied_to_this_thread};
 use crate::server_client::ServerClient;
+use folder::{Checked, Folder};
+use watchdog::Ending;
 
+/// Nothing is there. A linearizable read of it shows that a member is part of a quorum.
+const QUORUM_KEY: &str = "quorum";
 const HIGH_WATER_MARK_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const QUORUM_DEADLINE: Duration = Duration::from_secs(1);
@@ -35,9 +44,9 @@ const FAILURES_OF_A_BROKEN_DISK: u32 = 3;
 /// Such a disk is tried again after a second for each failure, up to this long. Whatever is wrong
 /// may pass, and work must then resume within 15 s.
 const MAX_BACKOFF: Duration = Duration::from_secs(10);
-const KEEPS_FAILING: &str = "etcd keeps ending, and this server's log says why. If its data is \
-    damaged, start the other servers: once they have a quorum, this one is made good. If they \
-    cannot have one, see --last-survivor in docs/cluster.md";
+const KEEPS_FAILING: &str = "etcd keeps ending or cannot start, and this server's log says why. If \
+    its data is damaged, start the other servers: once they have a quorum, this one is made good. \
+    If they cannot have one, see --last-survivor in docs/cluster.md";
 const ETCD_FLAGS: [&str; 8] = [
     // A member that comes back from a partition must not depose a leader that is well.
     "--pre-vote=true",
@@ -56,12 +65,16 @@ pub(super) struct Member {
     file: ServerFile,
     /// The server's folder.
     dir: PathBuf,
+    folder: Folder,
     server_clients: Vec<ServerClient>,
     /// Each server's member, by index.
     members: Vec<Etcd>,
+    /// All but the marks, which the folder keeps.
     peer_status: Mutex<PeerStatus>,
-    /// How often etcd has given up since it last answered.
+    /// How often etcd has given up, or its data has failed its check, since it last answered.
     failures: AtomicU32,
+    /// How often it was ended for its silence since then.
+    hangs: AtomicU32,
 }
 
 /// What the operator says of a server's disk. It holds for one start.
@@ -71,15 +84,36 @@ pub enum Disk {
     Unverified,
     /// It is not old, so a majority of servers is enough to go on.
     Trusted,
-    /// The others are lost for good: go on from this one's log alone.
+    /// The others are lost for good: go on from this one alone.
     LastSurvivor,
 }
 
 /// How etcd is to start.
 struct Start {
     flags: Vec<String>,
+    origin: Origin,
     /// For a learner, how much log there was when it was added.
     catch_up_to: u64,
+}
+
+/// Where a member that starts gets its ledger from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Origin {
+    /// Its own log, or none if the whole cluster is new.
+    OwnLog,
+    /// The others' quorum, which it rejoins.
+    Others,
+    /// Its own log, with every other member removed.
+    ForcedLog,
+    /// Nowhere: it is the only member of an empty ledger.
+    NewLedger,
+}
+
+/// A server whose member is part of a quorum.
+#[derive(Clone, Copy)]
+struct Quorum {
+    server: usize,
+    generation: u64,
 }
 
 impl Member {
@@ -87,44 +121,60 @@ impl Member {
         let http = file.http_for_etcd()?;
         let member = |url: &String| Etcd::new(http.clone(), vec![url.clone()], &file.etcd.prefix);
         let members = file.etcd.endpoints.iter().map(member).collect();
-        let (file, dir) = (file.clone(), dir.to_owned());
-        let (peer_status, failures) = Default::default();
-        let member = Self { file, dir, server_clients, members, peer_status, failures };
-        member.lock().high_water_marks = member.high_water_marks_on_disk();
-        Ok(member)
+        let (file, dir, folder) = (file.clone(), dir.to_owned(), Folder::open(dir.join("etcd")));
+        let (peer_status, failures, hangs) = Default::default();
+        Ok(Self { file, dir, folder, server_clients, members, peer_status, failures, hangs })
     }
 
     pub fn peer_status(&self) -> PeerStatus {
-        self.lock().clone()
+        // A rescue ends after its marks are recorded, so these are read in the other order.
+        let peer_status = self.lock().clone();
+        let Marks { generation, high_water_marks } = self.folder.marks();
+        PeerStatus { generation, high_water_marks, ..peer_status }
     }
 
     pub async fn log(&self) -> Result<Log> {
-        let (dir, is_joining) = (self.log_dir(), self.joining_path().exists());
-        let is_usable = self.has_log() && self.backoff().is_none();
+        let (data, is_joining) = (self.folder.data(), self.folder.is_joining());
+        let (dir, is_usable) = (data.log_dir(), data.has_log() && self.backoff().is_none());
         let end = run_blocking(move || if is_usable { log_end(&dir).at(&dir) } else { Ok(None) });
-        Ok(Log { end: end.await?, is_joining })
+        Ok(Log { end: end.await?, is_joining, has_log_aside: self.folder.aside().has_log() })
     }
 
-    /// Starts etcd, and again whenever it ends. It must be polled by the main thread.
-    pub async fn supervise(&self, disk: Disk) -> Result<()> {
+    /// Starts etcd, and again whenever it ends. It must be polled by the main thread. `ledger` is
+    /// the client through which this server reads its member.
+    pub async fn supervise(&self, disk: Disk, ledger: &Etcd) -> Result<()> {
         if !self.file.runs_etcd() {
             return std::future::pending().await;
         }
+        self.lock().is_rescuing = disk == Disk::LastSurvivor;
         check_installed()?;
-        let mut forced =
-            (disk == Disk::LastSurvivor).then(|| self.as_last_survivor()).transpose()?;
-        let mut is_first_try = true;
+        let mut start = match disk {
+            Disk::LastSurvivor => self.as_last_survivor().await?,
+            _ => self.decide(true, disk).await,
+        };
+        let mut is_rescue_asked_for = disk == Disk::LastSurvivor;
         loop {
-            let start = match forced.take() {
-                Some(start) => start,
-                None => self.decide(is_first_try, disk).await,
-            };
             self.lock().waiting_because = None;
-            if let Err(error) = self.run_etcd(&start).await {
-                tracing::warn!("{error}");
+            let ending = self.run_etcd(&start, ledger).await;
+            let ending = ending.unwrap_or_else(|error| Ending::Failure(error.message));
+            if let Ending::Failure(why) = &ending {
+                tracing::warn!("{why}");
             }
-            (self.lock().etcd_pid, is_first_try) = (None, false);
+            self.lock().etcd_pid = None;
             sleep(HIGH_WATER_MARK_INTERVAL).await;
+            is_rescue_asked_for &= self.lock().is_rescuing;
+            let rescue = match ending {
+                _ if is_rescue_asked_for => Some(self.retry_rescue(start).await?),
+                Ending::Stranded => {
+                    self.as_only_voter().await.inspect_err(|error| tracing::warn!("{error}")).ok()
+                }
+                Ending::Failure(_) => None,
+            };
+            self.lock().is_rescuing = rescue.is_some();
+            start = match rescue {
+                Some(start) => start,
+                None => self.decide(false, disk).await,
+            };
         }
     }
 
@@ -133,15 +183,16 @@ impl Member {
         let is_trusted = match is_first_try {
             true => disk == Disk::Trusted,
             // Only etcd has ended, and this process remembers what the disk should say.
-            false => self.high_water_marks_on_disk() == self.peer_status().high_water_marks,
+            false => self.folder.is_as_left().await,
         };
-        let (mut could_elect_since, backoff_until) =
-            (None, Instant::now() + self.backoff().unwrap_or_default());
+        let (mut could_elect_since, mut is_checked) = (None, false);
+        let mut backoff_until = Instant::now() + self.backoff().unwrap_or_default();
         loop {
-            let others = self.ask_others().await;
-            let own =
-                self.has_log().then(|| self.high_water_marks_on_disk().remove(&index).unwrap_or(0));
-            let verdict = high_water_marks::judge(index, own, is_trusted, &others);
+            let (others, marks) = (self.ask_others().await, self.folder.marks_on_disk());
+            let has_log = self.folder.data().has_log();
+            let own = has_log.then(|| marks.of(index));
+            let verdict =
+                high_water_marks::judge(index, marks.generation, own, is_trusted, &others);
             let running = others.iter().flatten().filter(|it| it.etcd_pid.is_some()).count();
             let could_elect = 2 * running > self.server_clients.len();
             could_elect_since = could_elect.then(|| could_elect_since.unwrap_or(Instant::now()));
@@ -149,18 +200,34 @@ impl Member {
             if verdict == Verdict::Bootstrap && is_first_try {
                 return self.with_first_members();
             }
-            let why = match (self.quorum_of_others().await, verdict) {
-                (Some(etcd), _) => match self.rejoin(etcd, &others).await {
+            let quorum = self.quorum_of_others(&others).await;
+            if quorum.is_none() && has_log && !is_checked && Instant::now() >= backoff_until {
+                if let Err(error) = self.check_data().await {
+                    tracing::warn!("etcd's data is damaged: {error}");
+                    self.failures.fetch_add(1, Relaxed);
+                    backoff_until = Instant::now() + self.backoff().unwrap_or_default();
+                } else {
+                    is_checked = true;
+                    continue;
+                }
+            }
+            let is_broken = Instant::now() < backoff_until || has_log && !is_checked;
+            // An operator's word spares the wait for a silent server, and not for a longer log.
+            let skips_gate = is_trusted && (!is_first_try || others.iter().any(Option::is_none));
+            let why = match (quorum, verdict) {
+                (Some(quorum), _) => match self.rejoin(quorum, &others).await {
                     Ok(start) => return start,
                     Err(error) => format!("cannot rejoin yet: {error}"),
                 },
                 (None, Verdict::Wait(why)) => why,
                 (None, _) if is_electing => "the other servers are electing a leader".to_owned(),
-                (None, _) if Instant::now() < backoff_until => KEEPS_FAILING.to_owned(),
-                (None, _) if is_trusted => return self.with_first_members(),
-                (None, _) => match self.must_wait().await {
-                    Ok(None) => return self.with_first_members(),
-                    Ok(Some(why)) => why,
+                (None, _) if is_broken => KEEPS_FAILING.to_owned(),
+                (None, _) if skips_gate => return self.with_first_members(),
+                (None, _) => match self.ask_all().await {
+                    Ok((all, logs)) => match election_gate::must_wait(index, &all, &logs) {
+                        Some(why) => why,
+                        None => return self.with_first_members(),
+                    },
                     Err(error) => format!("cannot compare the servers' logs: {error}"),
                 },
             };
@@ -171,6 +238,11 @@ impl Member {
         }
     }
 
+    async fn check_data(&self) -> Result<Checked> {
+        let own_mark = self.folder.marks_on_disk().of(self.file.index());
+        self.folder.data().check(&self.file.etcd.prefix, own_mark).await
+    }
+
     /// How long etcd is left alone, if its disk seems broken. A rejoin does not wait for that.
     fn backoff(&self) -> Option<Duration> {
         let failures = self.failures.load(Relaxed);
@@ -178,7 +250,8 @@ impl Member {
         (failures >= FAILURES_OF_A_BROKEN_DISK).then_some(backoff)
     }
 
-    async fn must_wait(&self) -> Result<Option<String>> {
+    /// Every server's status and log, by index.
+    async fn ask_all(&self) -> Result<(Vec<PeerStatus>, Vec<Log>)> {
         let logs = try_join_all(
             self.server_clients.iter().map(|server_client| server_client.call(&GetLog {})),
         )
@@ -187,36 +260,32 @@ impl Member {
             self.server_clients.iter().map(|server_client| server_client.call(&GetPeerStatus {})),
         )
         .await?;
-        Ok(election_gate::must_wait(self.file.index(), &all, &logs))
+        Ok((all, logs))
     }
 
     /// etcd ignores these flags if it has a log.
     fn with_first_members(&self) -> Start {
         tracing::info!(
             "starting etcd with {} log",
-            if self.has_log() { "its own" } else { "a new" }
+            if self.folder.data().has_log() { "its own" } else { "a new" }
         );
-        Start { flags: vec![self.initial_cluster(|_| true)], catch_up_to: 0 }
+        let flags = vec![self.initial_cluster(|_| true)];
+        Start { flags, origin: Origin::OwnLog, catch_up_to: 0 }
     }
 
-    fn as_last_survivor(&self) -> Result<Start> {
-        if !self.has_log() {
-            return Err(Kind::Invalid.because("this server has no log to go on from"));
-        }
-        commit_whole_log(&self.log_dir()).at(&self.log_dir())?;
-        let mut start = self.with_first_members();
-        start.flags.push("--force-new-cluster".into());
-        Ok(start)
-    }
-
-    async fn rejoin(&self, etcd: &Etcd, others: &[Option<PeerStatus>]) -> Result<Start> {
+    async fn rejoin(&self, quorum: Quorum, others: &[Option<PeerStatus>]) -> Result<Start> {
         let (peers, own_url) = (&self.file.etcd.peers, &self.file.etcd.peers[self.file.index()]);
         let running = self
             .others()
             .zip(others)
             .filter(|(_, it)| matches!(it, Some(PeerStatus { etcd_pid: Some(_), .. })));
         let running: Vec<_> = running.map(|(index, _)| &peers[index]).collect();
-        save(self.joining_path(), Vec::new()).await?;
+        let etcd = &self.members[quorum.server];
+        // A learner's own mark is first recorded when it has caught up.
+        let was_catching_up = self.folder.is_joining()
+            && self.folder.aside().has_log()
+            && self.folder.marks().of(self.file.index()) == 0;
+        self.folder.begin_joining().await?;
         for member in etcd.members().await? {
             // etcd allows one learner, so one that died half-way must go too.
             let is_dead_learner = member.is_learner && !running.contains(&&member.peer_urls[0]);
@@ -225,19 +294,23 @@ impl Member {
             }
         }
         // Only now: until it is removed, the others may yet need this log for a quorum.
-        self.record(|high_water_marks| _ = high_water_marks.remove(&self.file.index())).await?;
-        if self.data_dir().exists() {
-            fs::remove_dir_all(self.data_dir()).at(&self.dir)?;
+        match was_catching_up {
+            true => self.folder.discard_data().await?,
+            false => self.folder.set_data_aside().await?,
         }
+        // The marks that it had may be those of a history that the quorum does not share.
+        let mut marks = Marks { generation: quorum.generation, ..Marks::default() };
+        marks.merge(self.file.index(), others);
+        self.folder.record(|old| *old = marks).await?;
         let members = etcd.add_learner(own_url).await?;
         tracing::info!("rejoining etcd as a new member");
         let is_member = |url: &String| members.iter().any(|member| member.peer_urls.contains(url));
         let flags =
             vec![self.initial_cluster(is_member), "--initial-cluster-state=existing".into()];
-        Ok(Start { flags, catch_up_to: etcd.status().await?.raft_index })
+        Ok(Start { flags, origin: Origin::Others, catch_up_to: etcd.status().await?.raft_index })
     }
 
-    async fn run_etcd(&self, start: &Start) -> Result<()> {
+    async fn run_etcd(&self, start: &Start, ledger: &Etcd) -> Result<Ending> {
         let mut command = tied_to_this_thread("etcd");
         command.args(ETCD_FLAGS).args(self.own_flags()?).args(&start.flags);
         // Debian's settings for its own service must not leak in.
@@ -254,63 +327,77 @@ impl Member {
         self.lock().etcd_pid = etcd.id();
         let monitor = async {
             loop {
-                let is_voting = self.monitor(start).await.unwrap_or(false);
+                let is_voting = self.monitor(start, ledger).await.unwrap_or(false);
                 sleep(if is_voting { HIGH_WATER_MARK_INTERVAL } else { RETRY_AFTER }).await;
             }
         };
-        let ended = tokio::select! { ended = etcd.wait() => ended.at(Path::new("etcd"))?, never = monitor => never };
-        // Being killed says nothing of its disk.
-        self.failures.fetch_add(ended.code().is_some().into(), Relaxed);
-        Err(Kind::Local.because(format!("etcd ended: {ended}")))
+        let ending = tokio::select! {
+            biased;
+            ending = self.watch_over(start, ledger) => ending,
+            ended = etcd.wait() => {
+                let ended = ended.at(Path::new("etcd"))?;
+                // Being killed says nothing of its disk.
+                self.failures.fetch_add(ended.code().is_some().into(), Relaxed);
+                return Ok(Ending::Failure(format!("etcd ended: {ended}")));
+            }
+            never = monitor => never,
+        };
+        etcd.kill().await.at(Path::new("etcd")).map(|()| ending)
     }
 
     /// Keeps the high-water marks, and promotes a learner that has caught up. Says whether it votes.
-    async fn monitor(&self, start: &Start) -> Result<bool> {
+    async fn monitor(&self, start: &Start, ledger: &Etcd) -> Result<bool> {
         let index = self.file.index();
         let (status, others) = tokio::join!(self.members[index].status(), self.ask_others());
-        let status = status.ok().filter(|status| status.raft_index >= start.catch_up_to);
+        let status = status.ok().filter(|status| status.applied_index >= start.catch_up_to);
         self.lock().is_leader = status.as_ref().is_some_and(|status| status.is_leader());
-        self.record(|high_water_marks| {
-            others.iter().flatten().for_each(|other| {
-                high_water_marks::merge(high_water_marks, index, &other.high_water_marks)
-            });
-            status.iter().for_each(|status| {
-                high_water_marks::raise(high_water_marks, index, status.raft_index)
-            });
-        })
-        .await?;
+        // A rescue is done once its member answers, which it does only with a quorum.
+        let is_rescue_done = status.is_some() && self.lock().is_rescuing;
+        let change = |marks: &mut Marks| {
+            if is_rescue_done {
+                *marks = marks.next_generation(&others);
+            }
+            marks.merge(index, &others);
+            status.iter().for_each(|status| marks.raise(index, status.applied_index));
+        };
+        self.folder.record(change).await?;
         let Some(status) = status else { return Ok(false) };
+        self.lock().is_rescuing = false;
         self.failures.store(0, Relaxed);
+        self.hangs.store(0, Relaxed);
         if !status.is_learner {
-            _ = fs::remove_file(self.joining_path());
-        } else if let Some(etcd) = self.quorum_of_others().await {
-            etcd.promote(status.id()).await?;
+            self.folder.end_joining();
+        } else if let Some(quorum) = self.quorum_of_others(&others).await {
+            // It may have been sent a copy of a leader's damaged database.
+            ledger.verify_own_copy().await?;
+            self.members[quorum.server].promote(status.id()).await?;
         }
         Ok(!status.is_learner)
     }
 
-    /// Changes the high-water marks on disk, and only then those that others are told.
-    async fn record(&self, change: impl FnOnce(&mut HighWaterMarks)) -> Result<()> {
-        let mut high_water_marks = self.peer_status().high_water_marks;
-        change(&mut high_water_marks);
-        if high_water_marks != self.high_water_marks_on_disk() {
-            save(
-                self.high_water_marks_path(),
-                serde_json::to_vec(&high_water_marks).at(&self.dir)?,
-            )
-            .await?;
+    /// One of the `others` that can make a linearizable read, of the latest generation that has one.
+    async fn quorum_of_others(&self, others: &[Option<PeerStatus>]) -> Option<Quorum> {
+        let candidates = self.others().zip(others).filter_map(|(server, status)| {
+            let status = status.as_ref().filter(|it| it.etcd_pid.is_some() && !it.is_rescuing)?;
+            Some(Quorum { server, generation: status.generation })
+        });
+        let mut candidates = Vec::from_iter(candidates);
+        candidates.sort_by_key(|it| std::cmp::Reverse(it.generation));
+        for candidates in candidates.chunk_by(|a, b| a.generation == b.generation) {
+            let read = |it: Quorum| {
+                Box::pin(async move { self.has_quorum(it.server).await.then_some(it).ok_or(()) })
+            };
+            let first = futures_util::future::select_ok(candidates.iter().copied().map(read));
+            if let Ok((quorum, _)) = first.await {
+                return Some(quorum);
+            }
         }
-        self.lock().high_water_marks = high_water_marks;
-        Ok(())
+        None
     }
 
-    /// One of the others, if it can make a linearizable read.
-    async fn quorum_of_others(&self) -> Option<&Etcd> {
-        let read =
-            |etcd| Box::pin(async move { Etcd::get(etcd, "quorum".into()).await.map(|_| etcd) });
-        let reads: Vec<_> = self.others().map(|index| read(&self.members[index])).collect();
-        let first = (!reads.is_empty()).then(|| futures_util::future::select_ok(reads))?;
-        Some(timeout(QUORUM_DEADLINE, first).await.ok()?.ok()?.0)
+    async fn has_quorum(&self, server: usize) -> bool {
+        let read = timeout(QUORUM_DEADLINE, self.members[server].get(QUORUM_KEY.into()));
+        matches!(read.await, Ok(Ok(_)))
     }
 
     async fn ask_others(&self) -> Vec<Option<PeerStatus>> {
@@ -327,7 +414,7 @@ impl Member {
         let scheme = if let (Some(_), Some(_)) = keys { "https" } else { "http" };
         let mut flags = vec![
             format!("--name={}", server_name(index)),
-            format!("--data-dir={}", self.data_dir().display()),
+            format!("--data-dir={}", self.folder.data().0.display()),
             format!("--initial-cluster-token={}", settings.prefix),
             format!("--advertise-client-urls={client}"),
             format!("--initial-advertise-peer-urls={peer}"),
@@ -362,46 +449,9 @@ impl Member {
         (0..self.server_clients.len()).filter(|&index| index != self.file.index())
     }
 
-    fn data_dir(&self) -> PathBuf {
-        self.dir.join("etcd/data")
-    }
-
-    /// Beside the log, so that whatever rolls back one rolls back the other.
-    fn high_water_marks_path(&self) -> PathBuf {
-        self.dir.join("etcd/marks.json")
-    }
-
-    /// It is there from before the member is removed until it has a vote again.
-    fn joining_path(&self) -> PathBuf {
-        self.dir.join("etcd/joining")
-    }
-
-    fn log_dir(&self) -> PathBuf {
-        self.data_dir().join("member/wal")
-    }
-
-    fn has_log(&self) -> bool {
-        self.log_dir().exists()
-    }
-
-    fn high_water_marks_on_disk(&self) -> HighWaterMarks {
-        serde_json::from_slice(&fs::read(self.high_water_marks_path()).unwrap_or_default())
-            .unwrap_or_default()
-    }
-
     fn lock(&self) -> MutexGuard<'_, PeerStatus> {
         self.peer_status.lock().expect("nothing panics while it is locked")
     }
-}
-
-/// Writes a file so that it outlasts a power loss.
-async fn save(path: PathBuf, bytes: Vec<u8>) -> Result<()> {
-    run_blocking(move || {
-        let dir = path.parent().expect("it is in etcd's folder");
-        fabric_durable::create_dir_all(dir).at(dir)?;
-        fabric_durable::write_private(&path, &bytes).at(&path)
-    })
-    .await
 }
 
 pub(crate) fn check_installed() -> Result<()> {

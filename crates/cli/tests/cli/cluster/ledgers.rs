@@ -1,0 +1,376 @@
+//! etcd's own data when it is damaged, old or lost, and the ways to go on without a quorum.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use fabric_cluster::api::{CancelSweep, GetStatus, ListRuns};
+use fabric_cluster::{Client, ClusterFile, RunRecord, State};
+use rustix::process::Signal;
+
+use super::{Cluster, SERVERS, signal};
+use crate::harness::{Running, wait_for};
+
+const SECTOR_BYTES: usize = 512;
+
+impl Cluster {
+    fn start_server_with(&self, name: &str, flag: &str) -> Running {
+        self.test_dir.start(&format!("cluster server c/{name}.toml --dir c/{name} {flag}"))
+    }
+
+    /// Starts a server that runs these shell commands whenever it starts etcd, before it does.
+    fn start_server_after(&self, name: &str, commands: &str) -> Running {
+        let etcd = format!("#!/bin/sh\n[ $1 = --version ] || {{ {commands}; }}\n");
+        self.test_dir.write("etcd", etcd + "PATH=${PATH#*:} exec etcd \"$@\"");
+        fs::set_permissions(self.test_dir.path("etcd"), fs::Permissions::from_mode(0o755)).unwrap();
+        self.test_dir.write("wrapper", "PATH=$PWD:$PATH exec \"$@\"");
+        self.test_dir
+            .start_under("sh wrapper", &format!("cluster server c/{name}.toml --dir c/{name}"))
+    }
+
+    /// Restarts server 1, and returns once it has given up its vote. Its etcd waits for a file `go`.
+    fn begin_to_rejoin(&self) -> Running {
+        self.kill_server("server-1");
+        let wait = "touch added; while [ ! -e go ]; do sleep 0.05; done";
+        wait_for("the others' quorum", || self.runs_at(1).and(self.runs_at(2)));
+        let server = self.start_server_after("server-1", wait);
+        wait_for("it to be a learner", || self.test_dir.path("added").exists().then_some(()));
+        server
+    }
+
+    /// Has a run done with this seed, and gives its record.
+    fn finish_run(&self, seed: u64) -> RunRecord {
+        self.call(&format!("run scenario.toml --scheme hpcc --seed {seed} --out o{seed}")).exits(0);
+        self.run_where("its record", |run| run.seed == seed)
+    }
+
+    /// Leaves a run in the queue of a cluster that has no workers.
+    fn queue_run(&self) {
+        let _command = self.start("run scenario.toml --scheme hpcc --out queued");
+        self.sweep_of(1);
+        self.wait_until_every_log_has_it();
+    }
+
+    fn wait_until_every_log_has_it(&self) {
+        self.wait_for_marks(&[0, 1, 2]);
+    }
+
+    /// Waits until the own marks of these servers are beyond all that is committed now.
+    fn wait_for_marks(&self, indices: &[usize]) {
+        let mark = |&index: &usize| self.high_water_mark(&format!("c/{}", SERVERS[index]), index);
+        // It takes two more marks to be sure that one was read from etcd after now.
+        for _ in 0..2 {
+            let reached = indices.iter().map(mark).max().unwrap();
+            wait_for("marks", || indices.iter().all(|it| mark(it) > reached).then_some(()));
+        }
+    }
+
+    /// The runs that one server lists, if it answers.
+    fn runs_at(&self, index: usize) -> Option<Vec<RunRecord>> {
+        let page = self.client_of(index);
+        let page = self.remote.wait(page.list(ListRuns { limit: 99, ..ListRuns::default() }));
+        page.ok().map(|page| page.runs)
+    }
+
+    fn client_of(&self, index: usize) -> Client {
+        let all = ClusterFile::read(&self.test_dir.path("c/cluster.toml")).unwrap();
+        let one = ClusterFile { servers: vec![all.servers[index].clone()], ..all };
+        Client::new(&one).unwrap().with_retry_timeout(Duration::ZERO)
+    }
+
+    fn wait_until_it_says(&self, index: usize, text: &str) {
+        let client = self.client_of(index);
+        wait_for(text, || {
+            let error = self.remote.wait(client.call(&GetStatus {})).expect_err("it answers");
+            error.message.contains(text).then_some(())
+        });
+    }
+
+    /// The first answer of each server must have exactly these seeds, in this state.
+    fn assert_all_list(&self, seeds: &[u64], state: State) {
+        for (index, name) in SERVERS.iter().enumerate() {
+            let mut runs = wait_for(name, || self.runs_at(index));
+            runs.sort_by_key(|run| run.seed);
+            let found = Vec::from_iter(runs.iter().map(|run| (run.seed, run.state)));
+            assert_eq!(found, Vec::from_iter(seeds.iter().map(|&it| (it, state))), "at {name}");
+        }
+    }
+
+    fn database(&self, name: &str) -> PathBuf {
+        self.test_dir.path(&format!("c/{name}/etcd/data/member/snap/db"))
+    }
+
+    fn first_segment(&self, name: &str) -> PathBuf {
+        let log = format!("c/{name}/etcd/data/member/wal");
+        self.test_dir.path(&log).join("0000000000000000-0000000000000000.wal")
+    }
+
+    fn wait_until_database_has(&self, name: &str, text: &str) {
+        let has_it =
+            || !places(&fs::read(self.database(name)).unwrap_or_default(), text).is_empty();
+        wait_for(text, || has_it().then_some(()));
+    }
+
+    /// Changes one bit, so that the run with seed 7 seems to have seed 3. Stale pages have it too.
+    fn change_a_seed(&self, name: &str) {
+        let (path, seed) = (self.database(name), r#""seed":7"#);
+        let (file, bytes) = (File::options().write(true).open(&path).unwrap(), fs::read(path));
+        for place in places(&bytes.unwrap(), seed) {
+            file.write_all_at(b"3", (place + seed.len() - 1) as u64).unwrap();
+        }
+    }
+
+    /// Zeroes the sector of a server's log in which `run` first appears.
+    fn zero_a_sector(&self, name: &str, run: &RunRecord) {
+        let mut log = fs::read(self.first_segment(name)).unwrap();
+        let place = places(&log[..1 << 20], &run.key.to_string())[0];
+        log[place - place % SECTOR_BYTES..][..SECTOR_BYTES].fill(0);
+        fs::write(self.first_segment(name), log).unwrap();
+    }
+
+    fn kill_all_servers(&self) {
+        SERVERS.iter().for_each(|server| self.kill_server(server));
+    }
+
+    /// Gives up every disk but that of server 1, which is down.
+    fn rescue_server_1(&self) -> [Running; 3] {
+        SERVERS[1..].iter().for_each(|server| self.wipe(server));
+        let survivor = self.start_server_with("server-1", "--last-survivor");
+        wait_for("the survivor", || self.runs_at(0));
+        [survivor, self.start_server("server-2"), self.start_server("server-3")]
+    }
+}
+
+fn places(bytes: &[u8], text: &str) -> Vec<usize> {
+    let windows = bytes.windows(text.len()).enumerate();
+    windows.filter(|(_, window)| *window == text.as_bytes()).map(|(place, _)| place).collect()
+}
+
+fn kill(mut server: Running) {
+    server.child.kill().unwrap();
+    server.wait();
+}
+
+#[test]
+fn last_survivor_is_refused_while_the_others_have_a_quorum_or_a_longer_log() {
+    let cluster = Cluster::with_workers(1);
+    cluster.kill_server("server-3");
+    cluster.finish_run(7);
+    let rescue = || {
+        let mut server = cluster.start_server_with("server-3", "--last-survivor");
+        wait_for("a refusal", || {
+            assert!(cluster.runs_at(2).is_none(), "it went on alone");
+            server.child.try_wait().unwrap()
+        });
+        server.wait()
+    };
+    rescue().exits(2).complains("--last-survivor is refused");
+
+    SERVERS[..2].iter().for_each(|server| cluster.kill_server(server));
+    let _first = cluster.start_server("server-1");
+    cluster.wait_until_it_says(0, "must answer");
+    rescue().exits(2).complains("server-1 has a longer log");
+
+    let _others = ["server-2", "server-3"].map(|name| cluster.start_server(name));
+    cluster.assert_all_list(&[7], State::Finished);
+}
+
+#[test]
+fn a_good_disk_brings_back_what_two_trusted_disks_had_forgotten_and_keeps_its_log() {
+    let cluster = Cluster::with_workers(1);
+    cluster.kill_server("server-3");
+    cluster.snapshot("server-1");
+    cluster.confirm_a_run_that_server_1_then_forgets();
+    let longest_log = fs::read(cluster.first_segment("server-2")).unwrap();
+    let _trusted =
+        ["server-1", "server-3"].map(|name| cluster.start_server_with(name, "--trust-this-disk"));
+    wait_for("their quorum", || cluster.runs_at(0).and(cluster.runs_at(2)));
+
+    let _good = cluster.start_server("server-2");
+    wait_for("server 2", || cluster.runs_at(1));
+    cluster.assert_all_list(&[1], State::Finished);
+    let aside = cluster.first_segment("server-2").to_str().unwrap().replace("/data/", "/aside/");
+    assert!(fs::read(aside).unwrap() == longest_log);
+}
+
+#[test]
+fn a_changed_bit_in_one_ledger_is_never_served_whether_its_server_was_down_or_running() {
+    let cluster = Cluster::with_workers(1);
+    cluster.finish_run(7);
+    cluster.wait_until_database_has("server-1", r#""finished""#);
+    cluster.wait_until_every_log_has_it();
+    cluster.kill_all_servers();
+    cluster.change_a_seed("server-1");
+    cluster.up(1);
+    cluster.assert_all_list(&[7], State::Finished);
+
+    cluster.wait_until_database_has("server-2", r#""finished""#);
+    cluster.change_a_seed("server-2");
+    cluster.assert_all_list(&[7], State::Finished);
+}
+
+#[test]
+fn a_damaged_database_neither_leads_nor_is_copied_to_servers_that_restart() {
+    let cluster = Cluster::with_workers(1);
+    cluster.finish_run(7);
+    // After 10,000 entries etcd sends a new member its database, and not its log.
+    let cancel = CancelSweep { sweep: cluster.sweep_of(1) };
+    std::thread::scope(|scope| {
+        for _ in 0..16 {
+            scope.spawn(|| (0..650).for_each(|_| _ = cluster.remote.call(&cancel)));
+        }
+    });
+    // Server 3 is left behind, and so server 1 or 2 must lead.
+    cluster.kill_server("server-3");
+    cluster.remote.call(&cancel).unwrap();
+    cluster.kill_server("server-2");
+    cluster.kill_server("server-1");
+    cluster.change_a_seed("server-1");
+
+    let _first = ["server-1", "server-3"].map(|name| cluster.start_server(name));
+    let second = cluster.start_slow_server("server-2");
+    wait_for("all three", || cluster.runs_at(0).and(cluster.runs_at(1)).and(cluster.runs_at(2)));
+    kill(second);
+    let _second = cluster.start_server("server-2");
+    assert_eq!(wait_for("server 2", || cluster.runs_at(1))[0].seed, 7);
+    cluster.assert_all_list(&[7], State::Finished);
+}
+
+#[test]
+fn a_disk_that_is_lost_while_another_server_rejoins_costs_no_queued_run() {
+    let cluster = Cluster::with_workers(0);
+    cluster.queue_run();
+    let _first = cluster.begin_to_rejoin();
+    cluster.kill_server("server-2");
+    cluster.wipe("server-2");
+    cluster.test_dir.write("go", "");
+
+    let _second = cluster.start_server("server-2");
+    wait_for("server 2", || cluster.runs_at(1));
+    cluster.assert_all_list(&[1], State::Queued);
+}
+
+#[test]
+fn a_last_survivor_that_was_rejoining_keeps_its_queued_runs() {
+    for has_caught_up in [true, false] {
+        let cluster = Cluster::with_workers(0);
+        cluster.queue_run();
+        let first = cluster.begin_to_rejoin();
+        if has_caught_up {
+            // Its server is too late to have it promoted.
+            signal(first.child.id(), Signal::STOP);
+            cluster.test_dir.write("go", "");
+            cluster.wait_until_database_has("server-1", r#""isLearner":true"#);
+        }
+        kill(first);
+        SERVERS[1..].iter().for_each(|server| cluster.kill_server(server));
+
+        let _servers = cluster.rescue_server_1();
+        cluster.assert_all_list(&[1], State::Queued);
+    }
+}
+
+#[test]
+fn a_last_survivor_with_a_damaged_log_founds_a_ledger_that_has_every_result() {
+    let cluster = Cluster::with_workers(1);
+    let first = cluster.finish_run(7);
+    cluster.finish_run(8);
+    cluster.wait_until_all_hold_everything();
+    cluster.wait_until_every_log_has_it();
+    cluster.kill_all_servers();
+    cluster.zero_a_sector("server-1", &first);
+
+    let [mut survivor, _second, _third] = cluster.rescue_server_1();
+    cluster.assert_all_list(&[7, 8], State::Finished);
+    survivor.child.kill().unwrap();
+    survivor.wait().complains("must be submitted again");
+}
+
+#[test]
+fn a_log_that_ends_before_its_own_mark_is_not_started_from() {
+    let cluster = Cluster::new("--servers 1 --workers 1");
+    let run = cluster.finish_run(7);
+    cluster.wait_for_marks(&[0]);
+    cluster.kill_server("server-1");
+    cluster.zero_a_sector("server-1", &run);
+    // Without a database, only the mark shows that the log was longer.
+    fs::remove_file(cluster.database("server-1")).unwrap();
+
+    let _server = cluster.start_server("server-1");
+    cluster.wait_until_it_says(0, "--last-survivor");
+}
+
+#[test]
+fn a_log_that_cannot_be_opened_does_not_hold_up_the_others() {
+    let cluster = Cluster::with_workers(1);
+    cluster.finish_run(7);
+    cluster.kill_all_servers();
+    let segment = cluster.first_segment("server-1");
+    fs::remove_file(&segment).unwrap();
+    std::os::unix::fs::symlink(&segment, &segment).unwrap();
+
+    cluster.up(1);
+    cluster.assert_all_list(&[7], State::Finished);
+}
+
+#[test]
+fn an_etcd_that_hangs_on_the_longest_log_does_not_hold_up_the_others() {
+    let cluster = Cluster::with_workers(1);
+    cluster.finish_run(7);
+    cluster.kill_server("server-3");
+    cluster.snapshot("server-1");
+    cluster.confirm_a_run_that_server_1_then_forgets();
+    cluster.remove_high_water_marks();
+
+    let hang = r#"case "$*" in *state=existing*) ;; *) exec sleep 1000;; esac"#;
+    let _longest = cluster.start_server_after("server-2", hang);
+    let _others = ["server-1", "server-3"].map(|name| cluster.start_server(name));
+    wait_for("server 2", || cluster.runs_at(1));
+    cluster.assert_all_list(&[1, 7], State::Finished);
+}
+
+#[test]
+fn a_server_whose_etcd_stops_following_the_others_rejoins_them() {
+    let cluster = Cluster::with_workers(0);
+    let stuck = cluster.server("server 2", |server| server.name == "server-2");
+    signal(stuck.etcd_pid.unwrap(), Signal::STOP);
+    cluster.server("a new member", |it| it.name == stuck.name && it.etcd_pid != stuck.etcd_pid);
+}
+
+#[test]
+fn an_old_disk_from_the_moment_of_a_rejoin_does_not_outvote_the_longest_log() {
+    let cluster = Cluster::with_workers(1);
+    cluster.kill_server("server-3");
+    cluster.snapshot("server-1");
+    cluster.confirm_a_run_that_server_1_then_forgets();
+    cluster.remove_high_water_marks();
+    cluster.test_dir.write("c/server-1/etcd/joining", "");
+
+    let _forgetful = ["server-1", "server-3"].map(|name| cluster.start_server(name));
+    let _slow = cluster.start_slow_server("server-2");
+    cluster.assert_all_list(&[1], State::Finished);
+}
+
+#[test]
+fn a_disk_from_before_a_rescue_counts_as_old_however_long_its_log() {
+    let cluster = Cluster::with_workers(1);
+    cluster.finish_run(7);
+    cluster.wait_until_all_hold_everything();
+    cluster.wait_until_every_log_has_it();
+    cluster.kill_server("server-1");
+    let cancel = CancelSweep { sweep: cluster.sweep_of(1) };
+    (0..500).for_each(|_| cluster.remote.call(&cancel).unwrap());
+    cluster.wait_for_marks(&[1]);
+    cluster.snapshot("server-2");
+    SERVERS[1..].iter().for_each(|server| cluster.kill_server(server));
+    let rescued = cluster.rescue_server_1();
+    cluster.assert_all_list(&[7], State::Finished);
+    cluster.finish_run(8);
+    cluster.wait_until_every_log_has_it();
+
+    rescued.into_iter().for_each(kill);
+    cluster.roll_back("server-2");
+    let _servers = SERVERS.map(|name| cluster.start_server(name));
+    cluster.assert_all_list(&[7, 8], State::Finished);
+}

@@ -1,0 +1,204 @@
+//! What a server keeps in `etcd/`: its member's data, its marks, and the data that it had before.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+use crate::api::LogEnd;
+use crate::error::{At, Kind, Result};
+use crate::etcd::{Database, log_end, member_id};
+use crate::process::run_blocking;
+use crate::server::high_water_marks::Marks;
+
+pub(super) struct Folder {
+    dir: PathBuf,
+    /// What this process knows `marks.json` to hold.
+    marks: Arc<Mutex<Marks>>,
+    /// Held from before that file changes until `marks` has changed too.
+    recording: Arc<tokio::sync::Mutex<()>>,
+}
+
+/// A member's log and database, which etcd writes.
+#[derive(Clone)]
+pub(super) struct Data(pub PathBuf);
+
+/// What is known of data that has passed its check.
+pub(super) struct Checked {
+    pub end: LogEnd,
+    /// The member's id. It is `None` if the member has not yet caught up with its own admission.
+    pub member_id: Option<u64>,
+}
+
+impl Folder {
+    pub fn open(dir: PathBuf) -> Self {
+        let folder = Self { dir, marks: Arc::default(), recording: Arc::default() };
+        *lock(&folder.marks) = folder.marks_on_disk();
+        folder
+    }
+
+    pub fn marks(&self) -> Marks {
+        lock(&self.marks).clone()
+    }
+
+    pub fn marks_on_disk(&self) -> Marks {
+        read_marks(&self.marks_path())
+    }
+
+    /// Whether the disk still has the marks that this process last saw there.
+    pub async fn is_as_left(&self) -> bool {
+        let _recording = self.recording.lock().await;
+        self.marks_on_disk() == self.marks()
+    }
+
+    /// Changes the marks on disk, and only then those that others are told. A write that has begun
+    /// ends even if its caller is dropped, as the monitor is when etcd ends, so both changes are
+    /// made by the thread that writes.
+    pub async fn record(&self, change: impl FnOnce(&mut Marks)) -> Result<()> {
+        let recording = self.recording.clone().lock_owned().await;
+        let (mut marks, known, path) = (self.marks(), self.marks.clone(), self.marks_path());
+        change(&mut marks);
+        run_blocking(move || {
+            if marks != read_marks(&path) {
+                save(&path, &marks.to_json())?;
+            }
+            *lock(&known) = marks;
+            drop(recording);
+            Ok(())
+        })
+        .await
+    }
+
+    pub fn data(&self) -> Data {
+        Data(self.dir.join("data"))
+    }
+
+    /// The data that the member had before it last rejoined, or before a new ledger was founded.
+    pub fn aside(&self) -> Data {
+        Data(self.dir.join("aside"))
+    }
+
+    /// Puts the data in the place of what was set aside before.
+    pub async fn set_data_aside(&self) -> Result<()> {
+        replace(self.aside(), self.data()).await
+    }
+
+    pub async fn take_data_back(&self) -> Result<()> {
+        replace(self.data(), self.aside()).await
+    }
+
+    pub async fn discard_data(&self) -> Result<()> {
+        let data = self.data();
+        run_blocking(move || data.remove()).await
+    }
+
+    /// It is so from before the member is removed until it has a vote again.
+    pub fn is_joining(&self) -> bool {
+        self.joining_path().exists()
+    }
+
+    pub async fn begin_joining(&self) -> Result<()> {
+        let path = self.joining_path();
+        run_blocking(move || save(&path, b"")).await
+    }
+
+    pub fn end_joining(&self) {
+        _ = fs::remove_file(self.joining_path());
+    }
+
+    fn joining_path(&self) -> PathBuf {
+        self.dir.join("joining")
+    }
+
+    /// Beside the log, so that whatever rolls back one rolls back the other.
+    fn marks_path(&self) -> PathBuf {
+        self.dir.join("marks.json")
+    }
+}
+
+impl Data {
+    pub fn log_dir(&self) -> PathBuf {
+        self.0.join("member/wal")
+    }
+
+    pub fn has_log(&self) -> bool {
+        self.log_dir().exists()
+    }
+
+    /// Reads the database through, and the end of the log. etcd must not be running. A log that
+    /// ends before its own high-water mark, or before its database, has lost entries. etcd would
+    /// take that for a torn write, and go on without them.
+    pub async fn check(&self, prefix: &str, high_water_mark: u64) -> Result<Checked> {
+        let (log, path, prefix) =
+            (self.log_dir(), self.0.join("member/snap/db"), prefix.to_owned());
+        run_blocking(move || {
+            let end = log_end(&log).at(&log)?.unwrap_or(LogEnd { term: 0, index: 0 });
+            let database = Database::check(&path, &prefix).at(&path)?;
+            let reached = high_water_mark.max(database.applied_index);
+            if end.index < reached {
+                let (log, end) = (log.display(), end.index);
+                let problem = format!("{log}: the log ends at {end}, but had reached {reached}");
+                return Err(Kind::Local.because(problem));
+            }
+            let member_id = member_id(&log).at(&log)?.filter(|&id| database.has_member(id));
+            Ok(Checked { end, member_id })
+        })
+        .await
+    }
+
+    fn remove(&self) -> Result<()> {
+        if self.0.exists() { fs::remove_dir_all(&self.0).at(&self.0) } else { Ok(()) }
+    }
+}
+
+async fn replace(old: Data, new: Data) -> Result<()> {
+    run_blocking(move || {
+        if !new.0.exists() {
+            return Ok(());
+        }
+        old.remove()?;
+        fabric_durable::rename(&new.0, &old.0).at(&new.0)?;
+        // etcd keeps the next 64 MB segment ready, empty, and makes it again at every start.
+        for spare in ["0.tmp", "1.tmp"] {
+            _ = fs::remove_file(old.log_dir().join(spare));
+        }
+        Ok(())
+    })
+    .await
+}
+
+fn read_marks(path: &Path) -> Marks {
+    Marks::from_json(&fs::read(path).unwrap_or_default()).unwrap_or_default()
+}
+
+fn save(path: &Path, bytes: &[u8]) -> Result<()> {
+    let dir = path.parent().expect("it is in etcd's folder");
+    fabric_durable::create_dir_all(dir).at(dir)?;
+    fabric_durable::write_private(path, bytes).at(path)
+}
+
+fn lock(marks: &Mutex<Marks>) -> std::sync::MutexGuard<'_, Marks> {
+    marks.lock().expect("nothing panics while it is locked")
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_disk_is_as_it_was_left_although_etcd_ended_while_a_mark_was_written() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::open(dir.path().join("etcd"));
+        crate::process::single_threaded_runtime().unwrap().block_on(async {
+            _ = folder.record(|marks| marks.raise(0, 7)).now_or_never();
+            while folder.marks_on_disk().of(0) != 7 {
+                tokio::task::yield_now().await;
+            }
+            assert!(folder.is_as_left().await);
+
+            fs::remove_file(folder.marks_path()).unwrap();
+            assert!(!folder.is_as_left().await);
+        });
+    }
+}
