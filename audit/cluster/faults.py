@@ -1,6 +1,7 @@
 """What is done to a cluster while its users work. Each fault is healed before the next."""
 
 import os
+import re
 import signal
 import time
 
@@ -261,6 +262,44 @@ def corrupt_the_ledger(stage):
             stage.rng.choice([disk.flip_a_bit, disk.cut_short])(file, stage.rng)
 
 
+def change_figures_in_one_ledger(stage):
+    """All lose power, so there is no quorum to rejoin. The records stay JSON, but a digit of each seed changes."""
+    team, server = stage.team, stage.servers()[0]
+    stage.note("power loss", *team.servers)
+    with powered_off(team.servers):
+        stage.take_census("after a power loss", needs=2)
+    stage.note("corrupt ledger", server)
+    database = team.data_of(server) / "etcd/data/member/snap/db"
+    data = bytearray(database.read_bytes())
+    for found in list(re.finditer(rb'"seed":\d+', data)):
+        data[found.end() - 1] ^= 1
+    database.write_bytes(data)
+    server.disk.sync()
+
+
+def lose_a_disk_while_a_server_rejoins(stage):
+    """The server that rejoins has given up its vote, so the one that is left has no quorum."""
+    team, (rejoining, lost, *_) = stage.team, stage.servers()
+    stage.note("restart", rejoining)
+    team.stop(rejoining)
+    team.start(rejoining)
+    etcd = until(lambda: (team.data_of(rejoining) / "etcd/joining").exists() and team.children_on(rejoining), 30, 0.005)
+    stage.note("empty disk", lost)
+    with paused(etcd or []), powered_off([lost]):
+        lost.disk.replace(team.data_of(lost))
+
+
+def call_a_stale_server_the_last_survivor(stage):
+    """The other two have a quorum, and results that it has missed."""
+    team, server = stage.team, stage.servers()[0]
+    stage.note("kill", server)
+    team.stop(server)
+    stage.expect_work_to_resume("a kill")
+    team.start(server, flags=["--last-survivor"])
+    stage.expect_work_to_resume("a misplaced --last-survivor")
+    team.stop(server)
+
+
 def corrupt_stored_files(stage):
     """Each on two of the three servers. Half are asked for at once, and half must be found by the servers."""
     stage.take_census("before damage", needs=3, patience=60)
@@ -318,6 +357,9 @@ FAULTS = [
     power_loss_that_tears_logs,
     empty_disk_beside_a_stale_server,
     corrupt_the_ledger,
+    change_figures_in_one_ledger,
+    lose_a_disk_while_a_server_rejoins,
+    call_a_stale_server_the_last_survivor,
     corrupt_stored_files,
     fill_a_servers_disk,
     leave_two_servers_no_room,
