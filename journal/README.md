@@ -154,3 +154,16 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A power loss left the verdict and exported files empty](bug-power-loss-leaves-the-verdict-empty.md)
 - [`config export` left files cut short on a full disk](bug-export-leaves-cut-files-on-a-full-disk.md)
 - [A stopped `advise` left the answer to an earlier scenario](bug-stopped-advise-leaves-the-answer-to-an-earlier-scenario.md)
+- [`--last-survivor` on one server made two healthy servers destroy their results](bug-last-survivor-wipes-a-healthy-majority.md)
+- [`--trust-this-disk` on an old disk made a good server destroy its results](bug-trust-this-disk-with-old-disk-destroys-results.md)
+- [One changed bit in one server's ledger gave wrong figures](bug-damaged-ledger-file-gives-wrong-figures.md)
+- [Restarts copied one damaged ledger over the two good ones](bug-restarts-copy-a-damaged-ledger-over-good-ones.md)
+- [Losing one disk while another server restarted stopped the cluster for good](bug-one-lost-disk-during-a-restart-stops-the-cluster.md)
+- [A server whose etcd was killed sometimes distrusted its own disk](bug-killed-etcd-makes-its-server-distrust-its-disk.md)
+- [`--last-survivor` cut a damaged log short, and the servers then disagreed](bug-last-survivor-cuts-a-damaged-log-and-servers-disagree.md)
+- [`--last-survivor` could not rescue a server that was rejoining](bug-last-survivor-on-a-rejoining-server-ruins-its-log.md)
+- [A disk from the moment of its rejoining lost a result that two good disks held](bug-old-disk-from-a-rejoin-loses-results.md)
+- [A machine that was rolled back with its memory made a good server destroy its results](bug-machine-rolled-back-with-memory-loses-results.md)
+- [One etcd that hung kept the two good servers waiting for ever](bug-etcd-that-hangs-on-a-damaged-disk-stops-the-cluster.md)
+- [After a rescue, one disk from before it stopped the whole cluster](bug-disk-from-before-a-rescue-stops-the-cluster.md)
+- [One log that could not be opened kept the two good servers from starting](bug-one-unreadable-log-stops-the-two-good-servers.md)

@@ -1,0 +1,26 @@
+# Restarts copied one damaged ledger over the two good ones
+
+## How it showed
+
+One bit changed in the leader's database while the cluster was down. After the other two servers were restarted in turn, all three answered 503 for that result, and `runs list` failed.
+
+## Cause
+
+A server that rejoins is sent the leader's database. Nothing checked it, at either end.
+
+## Fix
+
+etcd answers nothing until it has a quorum, and may lead by then. So a server reads the database's file before etcd starts from it (`etcd/database.rs`): both meta pages, the layout and order of every page
+in use, and every value's checksum. Data that fails counts as data that etcd cannot start from. For damage that comes later, a learner verifies every value that it was sent before it asks for its vote.
+
+Not checked are the keys of deletions, leases, and a place in the log that is too low.
+
+## Test
+
+In `crates/cli/tests/cli/cluster/ledgers.rs`: `a_damaged_database_neither_leads_nor_is_copied_to_servers_that_restart`, which fails with the build from before the fix.
+By hand, one server's database was damaged 150 times, by a flipped bit or a zeroed sector. The check found 124, and after the other 26 the runs and sweeps in the ledger were unchanged.
+It found no fault in a sound database that was killed 60 times under puts, deletions and compactions, and grew to 105 MB.
+
+## Cost
+
+A start without a quorum reads the database once, and a rejoin reads every value once. We now read a second format that is etcd's own. It was tried with etcd 3.4.23 only.
