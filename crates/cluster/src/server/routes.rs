@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::{DefaultBodyLimit, Path, Request, State};
-use axum::middleware::{Next, from_fn_with_state};
+use axum::http::{HeaderValue, header};
+use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
@@ -58,6 +59,7 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
         .answer(Server::read_records)
         .answer(|server, _: GetPeerStatus| async move { Ok(server.member.peer_status()) })
         .answer(|server, _: GetLog| async move { server.member.log().await })
+        .route_layer(from_fn(keep_from_browsers))
         .with_state(server.clone())
         .merge(pages)
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
@@ -86,6 +88,25 @@ impl IntoResponse for Error {
     fn into_response(self) -> Response {
         (self.kind.status(), Json(self)).into_response()
     }
+}
+
+/// The API shares its origin with the pages, and its files may have been written by anyone. So it
+/// refuses the password that a browser repeats unasked, and no answer may be shown as a page.
+async fn keep_from_browsers(request: Request, next: Next) -> Result<Response> {
+    let credentials = request.headers().get(header::AUTHORIZATION);
+    if credentials.is_some_and(|it| !it.as_bytes().starts_with(b"Bearer ")) {
+        return Err(Kind::Unauthorized.because("the API takes the token only as a bearer token"));
+    }
+    let mut response = next.run(request).await;
+    for (name, value) in [
+        (header::CONTENT_TYPE, "application/octet-stream"),
+        (header::CONTENT_DISPOSITION, "attachment"),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::CONTENT_SECURITY_POLICY, "sandbox; default-src 'none'"),
+    ] {
+        response.headers_mut().entry(name).or_insert(HeaderValue::from_static(value));
+    }
+    Ok(response)
 }
 
 async fn require_quorum(State(server): Shared, request: Request, next: Next) -> Result<Response> {

@@ -1,8 +1,10 @@
 //! The web pages of a cluster's servers, in a real browser.
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use fabric_cluster::ClusterFile;
 
 use super::{Cluster, ENDLESS};
+use crate::harness::wait_for;
 use crate::site::{
     Site, assert_shows_hostile_name_as_text, assert_status, follow, hostile_scenario, wait_for_text,
 };
@@ -46,4 +48,34 @@ fn a_clusters_server_shows_its_workers_saved_runs_and_reports_to_those_with_its_
     follow(&browser, "a.report");
     assert!(browser.text("body").contains("not done"), "runs without a result get no verdict");
     assert_eq!(browser.complaints(), [""; 0]);
+}
+
+#[test]
+fn an_uploaded_file_is_never_served_as_a_page_or_to_a_browsers_sign_in() {
+    let cluster = Cluster::with_workers(0);
+    let file = ClusterFile::read(&cluster.test_dir.path("c/cluster.toml")).unwrap();
+    let site = Site::at(&file.servers[0], &file.token);
+    let page = "<p><script>alert(1)</script>";
+    let hash = fabric_cluster::Hash::of(page.as_bytes());
+    let upload =
+        format!("{}Content-Length: {}\r\n\r\n{page}", site.authorization_header(), page.len());
+    let is_taken = || site.ask(&format!("PUT /api/files/{hash}"), &upload).contains(" 200 ");
+    wait_for("the upload", || is_taken().then_some(()));
+
+    let password = BASE64_STANDARD.encode(format!("me:{}", file.token));
+    let sign_in = format!("Authorization: Basic {password}\r\n");
+    assert_status(&site.ask("GET /theme.css", &sign_in), 200);
+    assert_status(&site.ask("POST /api/runs/delete", &sign_in), 401);
+    for path in [format!("/api/files/{hash}"), format!("/api/peer/files/{hash}")] {
+        assert_status(&site.ask(&format!("GET {path}"), &sign_in), 401);
+        let answer = wait_for("the file", || Some(site.get(&path)).filter(|it| it.contains(page)));
+        for header in [
+            "content-type: application/octet-stream",
+            "content-disposition: attachment",
+            "x-content-type-options: nosniff",
+            "content-security-policy: sandbox;",
+        ] {
+            assert!(answer.contains(header), "{answer}");
+        }
+    }
 }
