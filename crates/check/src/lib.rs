@@ -34,6 +34,10 @@ pub fn check(run: &Run) -> Result<CheckReport, Error> {
         if !run.has_hashes() {
             records.read_through()?;
         }
+        // Every fabric has nodes, so without them the tables were emptied and show nothing.
+        if run.summary.status == Status::Incomplete && records.nodes.is_empty() {
+            return Ok(CheckReport::without_records(run, saving.clone()));
+        }
         check_records(run, &records)
     });
     let mut report = match judged {

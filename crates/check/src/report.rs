@@ -107,6 +107,8 @@ pub struct CheckReport {
     dir: PathBuf,
     /// Why the run is incomplete, if it is.
     unfinished: Option<String>,
+    /// Why the promises that have no finding could not be judged.
+    why_not_judged: &'static str,
     /// One for each promise that could be judged.
     pub findings: Vec<Finding>,
 }
@@ -121,7 +123,14 @@ impl CheckReport {
     pub(crate) fn new(run: &Run, findings: Vec<Finding>) -> Self {
         let reason = || run.summary.reason.clone().unwrap_or("no reason given".to_owned());
         let unfinished = (run.summary.status == Status::Incomplete).then(reason);
-        Self { dir: run.dir.clone(), unfinished, findings }
+        let why_not_judged = "the tables cannot be read";
+        Self { dir: run.dir.clone(), unfinished, why_not_judged, findings }
+    }
+
+    /// The report on a run whose records were discarded, of which only the `status` can be judged.
+    pub(crate) fn without_records(run: &Run, status: Finding) -> Self {
+        let why_not_judged = "the run was stopped before its records were written";
+        Self { why_not_judged, ..Self::new(run, vec![status]) }
     }
 
     /// The run in one word.
@@ -145,7 +154,7 @@ impl Display for CheckReport {
         Promise::ALL.into_iter().try_for_each(|promise| {
             match self.findings.iter().find(|finding| finding.promise == promise) {
                 Some(finding) => write!(out, "\n  {finding}"),
-                None => write!(out, "\n  {promise}: not judged; the tables cannot be read"),
+                None => write!(out, "\n  {promise}: not judged; {}", self.why_not_judged),
             }
         })
     }

@@ -1,5 +1,5 @@
 use fabric_check::{CheckStatus, check};
-use fabric_records::{Run, RunWriter, Status, TABLES, renew_hashes};
+use fabric_records::{Run, RunWriter, Status, Summary, TABLES, renew_hashes};
 
 use crate::records::Records;
 
@@ -63,4 +63,17 @@ fn a_run_that_died_cannot_pass_by_calling_itself_finished() {
 
     assert!(printed.contains("finished although it stopped early"), "{printed}");
     assert!(printed.contains("unreadable tables in a finished run"), "{printed}");
+}
+
+#[test]
+fn a_run_whose_records_were_discarded_is_not_said_to_have_kept_anything_of_the_fabric() {
+    let desk = tempfile::tempdir().unwrap();
+    let dir = desk.path().join("run");
+    let summary = Summary { reason: Some(Summary::PROCESS_LOST.into()), ..Summary::default() };
+    RunWriter::create(&dir, &summary, "").unwrap().finish(&summary).unwrap();
+
+    let report = check(&Run::open(&dir).unwrap()).unwrap();
+
+    assert_eq!(report.status(), CheckStatus::Incomplete);
+    assert_eq!(report.to_string().matches("not judged").count(), 3);
 }
