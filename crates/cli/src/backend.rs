@@ -6,8 +6,8 @@ use fabric_cluster::api::{JobOptions, MAX_FOLLOWERS};
 use fabric_cluster::{Hash, Remote};
 use fabric_records::Run;
 use fabric_study::{
-    Batch, BatchControl, JobFactory, LocalRunner, Outcome, PlannedRun, Recovery, Retention, Runner,
-    Scheduler, Subprocesses,
+    BUILD, Batch, BatchControl, JobFactory, LocalRunner, Outcome, PlannedRun, Recovery, Retention,
+    Runner, Scheduler, Subprocesses,
 };
 
 use crate::{Error, MissingRun, Options, Processes, Result};
@@ -39,7 +39,8 @@ impl Backend {
         let subprocesses = options.processes.zip(options.node_program.clone());
         let subprocesses = subprocesses.map(|(processes, program)| Subprocesses {
             count: processes.count(),
-            command: vec![program.into(), "node".into()],
+            // Another build may have taken the program's place by the time that a run starts it.
+            command: vec![program.into(), "node".into(), "--build".into(), BUILD.into()],
         });
         let recovery = Recovery { store: None, interval, may_resume: options.resume };
         Ok(Self::Local(Scheduler { subprocesses, recovery, ..Scheduler::new(options.cores()) }))

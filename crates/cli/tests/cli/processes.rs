@@ -268,3 +268,31 @@ fn cables_of_no_length_give_the_same_result_and_a_warning() {
     // The latencies of switches and NICs count in the lookahead, so with them it is not short.
     assert_eq!(apart.stderr.contains("warning: a short cable"), latency_ns(1) == 0);
 }
+
+#[test]
+fn a_node_program_of_another_build_simulates_nothing() {
+    use fabric_bench::{Options, Scenario};
+
+    let test_dir = TestDir::new();
+    // This stands for another build, by giving the program another id than the launcher gave.
+    let script = format!(
+        "#!/bin/sh\nexec '{}' $(echo \"$@\" | sed s/{}/0123456789abcdef/)\n",
+        env!("CARGO_BIN_EXE_fabric-bench"),
+        fabric_study::BUILD
+    );
+    test_dir.write("text", script);
+    // A file that this process had open for writing could be busy, in another test's child.
+    let mut install = std::process::Command::new("install");
+    assert!(
+        install.args(["text", "newer"].map(|it| test_dir.path(it))).status().unwrap().success()
+    );
+    let options = Options::new().processes("2".parse().unwrap()).out(test_dir.path("o"));
+    let scenario: Scenario = crate::harness::INCAST.parse().unwrap();
+
+    scenario.compare(&options.node_program(test_dir.path("newer"))).unwrap_err();
+
+    let run = test_dir.run_folder("o", "dcqcn", 1);
+    assert_eq!(run.summary()["status"], "incomplete");
+    let log = |index| std::fs::read_to_string(run.path(&format!("processes/{index}/log")));
+    assert!((0..2).flat_map(log).any(|text| text.contains("0123456789abcdef")));
+}

@@ -88,5 +88,10 @@ pub enum Command {
     Completions { shell: clap_complete::Shell },
     /// Be one of the processes of `run --processes`
     #[command(hide = true)]
-    Node { dir: PathBuf },
+    Node {
+        /// Refuse to take part unless this program is of that build
+        #[arg(long)]
+        build: Option<String>,
+        dir: PathBuf,
+    },
 }

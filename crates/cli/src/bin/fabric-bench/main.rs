@@ -68,7 +68,13 @@ fn main() -> ExitCode {
         Command::Settings => reference::settings(),
         Command::Schema => reference::schema(),
         Command::Completions { shell } => reference::completions(shell),
-        Command::Node { dir } => fabric_engine::serve_as_subprocess(&dir)
+        Command::Node { build: Some(build), .. } if build != fabric_study::BUILD => {
+            Err(Failure::bad_input(format!(
+                "the run was begun by build {build}, but this program is of build {}",
+                fabric_study::BUILD
+            )))
+        }
+        Command::Node { dir, .. } => fabric_engine::serve_as_subprocess(&dir)
             .map(|()| Exit::Done)
             .map_err(Failure::incomplete),
     };
