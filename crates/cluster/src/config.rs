@@ -154,7 +154,7 @@ pub(crate) fn server_name(index: usize) -> String {
 }
 
 fn read<T: DeserializeOwned>(path: &Path, check: fn(&T) -> Result<(), String>) -> Result<T> {
-    let text = fabric_study::read_small_text(path).map_err(|error| error.to_string());
+    let text = fabric_study::read_small_toml(path).map_err(|error| error.to_string());
     // The whole of a TOML error would quote the line, which may hold a secret.
     let file = text.and_then(|text| toml::from_str(&text).map_err(|it| it.message().to_owned()));
     let file = file.and_then(|file| check(&file).map(|()| file));

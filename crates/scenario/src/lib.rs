@@ -40,6 +40,7 @@ mod warnings;
 
 pub use advise::{AdviseTable, NamedOption, VariedKey};
 pub use aliases::{FIXED_PARAMETERS, FixedParameter, canonical_key, canonical_table};
+pub use document::nesting::{TOO_DEEP, too_deep_at};
 pub use earlier_versions::is_resolved_by_earlier_version;
 pub use error::Error;
 pub use loader::Loader;

@@ -35,6 +35,15 @@ pub fn read_small_text(path: &Path) -> io::Result<String> {
     if file.limit() == 0 { Err(io::Error::other("it holds more than 1 MiB")) } else { text }
 }
 
+/// Reads TOML as [`read_small_text`] does, unless it is nested too deeply to be parsed.
+pub fn read_small_toml(path: &Path) -> io::Result<String> {
+    let text = read_small_text(path)?;
+    match fabric_scenario::too_deep_at(&text) {
+        Some(_) => Err(io::Error::other(fabric_scenario::TOO_DEEP)),
+        None => Ok(text),
+    }
+}
+
 /// Removes a file or a whole folder, if it is there.
 pub(crate) fn remove(path: &Path) -> Result<(), Error> {
     let removed =

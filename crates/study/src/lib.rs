@@ -40,7 +40,7 @@ pub use busiest_link::BusiestLink;
 pub use cores::usable_cores;
 pub use error::Error;
 pub use execute::{MeasuredRun, PreparedRun};
-pub use files::read_small_text;
+pub use files::{read_small_text, read_small_toml};
 pub use job::{BUILD, InputFile, Job, JobFactory, Key};
 pub use local::{LocalRunner, Retention};
 pub use planner::{Overrides, Planner, Seeds};

@@ -33,6 +33,9 @@ fn run(input: &[u8]) {
 
 /// Whether the fabric may be allowed, and yet would hold the fuzzer up.
 pub fn has_large_topology(input: &[u8]) -> bool {
+    if fabric_scenario::too_deep_at(&String::from_utf8_lossy(input)).is_some() {
+        return false;
+    }
     let Ok(file) = toml::from_slice::<toml::Table>(input) else { return false };
     let Some(toml::Value::Table(topology)) = file.get("topology") else { return false };
     let counts = topology.values().filter_map(toml::Value::as_integer);

@@ -1,5 +1,6 @@
 //! TOML as a tree that can be merged, in which every value remembers where it was written.
 
+pub(crate) mod nesting;
 mod read;
 
 use std::collections::BTreeMap;
@@ -67,6 +68,10 @@ impl TomlNode {
                 Error::new("this is over 16 MiB of TOML", remedy).at(&source.location(0..0))
             );
         }
+        if let Some(span) = nesting::too_deep_at(source.text()) {
+            let remedy = "check that brackets are closed, and see docs/settings.md for the keys";
+            return Err(Error::new(nesting::TOO_DEEP, remedy).at(&source.location(span)));
+        }
         let table = DeTable::parse(source.text()).map_err(|error| {
             let remedy = "mend the TOML; text and quantities need quotes, as in rate = \"100Gbps\"";
             Error::new(error.message(), remedy).at(&source.location(error.span().unwrap_or(0..0)))
@@ -76,9 +81,9 @@ impl TomlNode {
 
     /// Parses the value of a flag: TOML, or else a string without its quotes.
     pub fn parse_value(text: &str, location: &Location) -> Result<Self, Error> {
-        match DeValue::parse(text) {
-            Ok(value) => Self::convert(value.get_ref(), 0..0, &|_| location.clone()),
-            Err(_) => Ok(Self::text(location, text)),
+        match nesting::too_deep_at(text).is_none().then(|| DeValue::parse(text)) {
+            Some(Ok(value)) => Self::convert(value.get_ref(), 0..0, &|_| location.clone()),
+            _ => Ok(Self::text(location, text)),
         }
     }
 

@@ -32,7 +32,7 @@ impl SweepFile {
     /// Reads the file at `path`.
     pub fn read(path: &Path) -> Result<Self, Error> {
         let refuse = |why: String| Error::Refused(format!("{}: {why}", path.display()));
-        let text = crate::read_small_text(path).map_err(|error| refuse(error.to_string()))?;
+        let text = crate::read_small_toml(path).map_err(|error| refuse(error.to_string()))?;
         let file: Self = toml::from_str(&text).map_err(|error| refuse(error.to_string()))?;
         let folder = path.parent().unwrap_or(path);
         Ok(Self { scenario: file.scenario.map(|scenario| folder.join(scenario)), ..file })
