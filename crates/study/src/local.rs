@@ -6,7 +6,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use fabric_records::{FolderLock, Run};
+use fabric_records::{FolderLock, Run, ensure_plain_folder};
 
 use crate::error::Error;
 use crate::scheduler::{Slot, Task};
@@ -115,7 +115,9 @@ impl LocalRunner {
 /// can be neither measured nor resumed is removed.
 fn measure_leftover(folder: &Path) -> Result<Option<MeasuredRun>, Error> {
     let measured = match Run::open(folder) {
-        Ok(run) if run.summary.can_resume() => return Ok(None),
+        Ok(run) if run.summary.can_resume() && ensure_plain_folder(folder).is_ok() => {
+            return Ok(None);
+        }
         run => run.ok().and_then(|run| MeasuredRun::of(&run).ok()).filter(MeasuredRun::is_result),
     };
     if measured.is_none() {

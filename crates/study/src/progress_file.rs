@@ -19,7 +19,9 @@ impl ProgressFile {
     /// Returns `None` if the file cannot be made, which is no reason to stop the run.
     pub(crate) fn start(dir: &Path) -> Option<Self> {
         let path = dir.join(NAME);
-        let file = File::create(&path).ok()?;
+        // A file that is there may be a link to one of the user's own.
+        _ = fs::remove_file(&path);
+        let file = File::create_new(&path).ok()?;
         let progress_file = Self { path, file, percent: Cell::new(0) };
         // A reader holds a shared lock for an instant, so this may have to wait.
         progress_file.file.lock().ok().map(|()| progress_file)
@@ -34,8 +36,7 @@ impl ProgressFile {
 
     /// The percentage of its payload that the run in `dir` has sent, if it is under way.
     pub fn read(dir: &Path) -> Option<u8> {
-        let path = dir.join(NAME);
-        let file = path.is_file().then(|| File::open(&path).ok())??;
+        let file = fabric_records::open_plain(&dir.join(NAME)).ok()?;
         let is_alive = matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock));
         let text = is_alive.then(|| std::io::read_to_string(file).unwrap_or_default())?;
         Some(text.trim().parse().unwrap_or(0))

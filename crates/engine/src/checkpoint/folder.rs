@@ -2,13 +2,13 @@
 //! `latest` lists the published checkpoints.
 
 use std::collections::BTreeSet;
-use std::ffi::OsString;
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use blake3::Hash;
-use fabric_durable::AtomicFile;
+use fabric_durable::{AtomicFile, STAGING_PREFIX};
+use fabric_records::open_plain;
 
 use super::{BLOB_BYTES, CheckpointStore};
 
@@ -38,14 +38,22 @@ impl CheckpointFolder {
     /// memory.
     fn read(&self, name: &str) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::new();
-        File::open(self.0.join(name))?.take(BLOB_BYTES as u64).read_to_end(&mut bytes)?;
+        open_plain(&self.0.join(name))?.take(BLOB_BYTES as u64).read_to_end(&mut bytes)?;
         Ok(bytes)
+    }
+
+    /// Creates the folder if need be. A link in its place could lead to anybody's files.
+    fn create(&self) -> io::Result<()> {
+        if self.0.is_symlink() {
+            return Err(io::Error::other(format!("{} is a link", self.0.display())));
+        }
+        fabric_durable::create_dir_all(&self.0)
     }
 }
 
 impl CheckpointStore for CheckpointFolder {
     fn put(&self, hash: Hash, bytes: &[u8]) -> io::Result<()> {
-        fabric_durable::create_dir_all(&self.0)?;
+        self.create()?;
         // Publishing syncs the folder once, for all the blobs of a checkpoint.
         AtomicFile::replacing(&self.0.join(hash.to_string()))?.with(bytes)?.commit_contents()
     }
@@ -56,12 +64,13 @@ impl CheckpointStore for CheckpointFolder {
 
     fn publish(&self, checkpoints: &[Hash], needed: &[Hash]) -> io::Result<()> {
         let list: String = checkpoints.iter().map(|hash| format!("{hash}\n")).collect();
-        fabric_durable::create_dir_all(&self.0)?;
+        self.create()?;
         fabric_durable::write(&self.0.join(LIST), list.as_bytes())?;
-        let names = needed.iter().map(Hash::to_string).chain([LIST.to_owned()]);
-        let names: BTreeSet<_> = names.map(OsString::from).collect();
+        let needed: BTreeSet<_> = needed.iter().map(Hash::to_string).collect();
         for entry in fs::read_dir(&self.0)?.flatten() {
-            if !names.contains(&entry.file_name()) {
+            let name = entry.file_name().to_string_lossy().into_owned();
+            let is_ours = Hash::from_hex(&name).is_ok() || name.starts_with(STAGING_PREFIX);
+            if is_ours && !needed.contains(&name) {
                 _ = fs::remove_file(entry.path());
             }
         }

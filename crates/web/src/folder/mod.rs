@@ -3,14 +3,14 @@
 mod index;
 mod measurer;
 
-use std::fs::{DirEntry, File};
+use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use fabric_cluster::api::ClusterStatus;
-use fabric_records::Run;
+use fabric_records::{Run, ensure_plain_folder};
 use fabric_report::headline_of_page;
 use fabric_study::MeasuredRun;
 
@@ -173,9 +173,5 @@ impl Source for Folder {
 
 /// A link could lead out of the served folder, and reading a pipe might never end.
 fn open(dir: &Path) -> Result<Run> {
-    let is_plain = |it: DirEntry| it.file_type().is_ok_and(|kind| kind.is_file() || kind.is_dir());
-    if !std::fs::read_dir(dir).map_err(Error::unavailable)?.flatten().all(is_plain) {
-        return Err(Error::unavailable("its folder holds something that is not a plain file"));
-    }
-    Run::open(dir).map_err(Error::unavailable)
+    ensure_plain_folder(dir).and_then(|()| Run::open(dir)).map_err(Error::unavailable)
 }

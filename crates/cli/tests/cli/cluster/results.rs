@@ -106,6 +106,16 @@ fn a_damaged_run_is_not_saved() {
 }
 
 #[test]
+fn saving_uploads_nothing_that_a_link_leads_to() {
+    let cluster = Cluster::with_workers(0);
+    cluster.test_dir.call("run scenario.toml --scheme hpcc --out o").exits(0);
+    let link = cluster.test_dir.run_folder("o", "hpcc", 1).path("notes.txt");
+    std::os::unix::fs::symlink(cluster.test_dir.path("c/cluster.toml"), link).unwrap();
+    let saved = cluster.call("save o").complains("notes.txt is not a plain file");
+    assert!(saved.code != Some(0) && cluster.runs().is_empty());
+}
+
+#[test]
 fn a_deadlock_is_saved_once_and_never_shown_as_finished() {
     let cluster = Cluster::with_workers(1);
     cluster.test_dir.write("deadlock.toml", include_str!("../../../../../scenarios/deadlock.toml"));
