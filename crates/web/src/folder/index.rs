@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use fabric_cluster::State;
 use fabric_records::{Run, Status, Summary};
 use fabric_study::sweep::SweepFolder;
-use fabric_study::{LocalRunner, MeasuredRun, ProgressFile, RunCounts};
+use fabric_study::{LocalRunner, MeasuredRun, PlanFile, ProgressFile, RunCounts};
 use jiff::Timestamp;
 use serde::Deserialize;
 
@@ -173,8 +173,12 @@ fn sweep(id: String, dir: &Path, runs: &[&RunEntry]) -> SweepEntry {
     let is_driven = published_at.is_some() && folder.is_locked();
     let Published { progress: published, budget } =
         published_at.and_then(|_| folder.state().ok()?).unwrap_or_default();
+    let plans = PlanFile::read_all(dir);
+    let present = || runs.iter().map(|run| (&run.scheme, run.seed));
+    let not_begun = plans.iter().map(|(plan, _)| plan.missing(present())).max().unwrap_or(0);
+    let is_driven = is_driven || plans.iter().any(|&(_, is_alive)| is_alive);
     let progress = published.unwrap_or_else(|| RunCounts {
-        total: runs.len(),
+        total: runs.len().saturating_add(not_begun),
         done: runs.iter().filter(|run| run.durability.is_some()).count(),
         running: runs.iter().filter(|run| run.state == State::Running).count(),
         ..RunCounts::default()
@@ -193,7 +197,7 @@ fn sweep(id: String, dir: &Path, runs: &[&RunEntry]) -> SweepEntry {
         origin: id.clone(),
         when: newest.map(|run| run.when).max(published_at).max(reported_at).unwrap_or_default(),
         total: progress.total,
-        is_total_final: published.is_some(),
+        is_total_final: published.is_some() || !plans.is_empty(),
         budget,
         running: if state == SweepState::UnderWay { progress.running } else { 0 },
         has_report: reported_at.is_some() && state != SweepState::UnderWay,
