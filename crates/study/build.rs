@@ -1,10 +1,10 @@
 //! Works out the build's identity: a hash of the sources that decide what a run records and how it
-//! is measured. No path, time or compiler is in it, so the same sources give the same anywhere.
+//! is measured and exchanged. No path, time or compiler is in it, so the same sources give the same anywhere.
 
 use std::path::Path;
 
 /// Relative to the workspace. The lock file stands for the libraries.
-const DECISIVE: [&str; 11] = [
+const DECISIVE: [&str; 12] = [
     "Cargo.lock",
     "Cargo.toml",
     "crates/model/src",
@@ -16,6 +16,8 @@ const DECISIVE: [&str; 11] = [
     "crates/check/src",
     "crates/report/src",
     "crates/study/src",
+    // A cluster admits only its own build, and so only its own protocol.
+    "crates/cluster/src",
 ];
 
 fn main() -> std::io::Result<()> {
