@@ -5,6 +5,7 @@ use std::ffi::OsString;
 use std::{fs, io};
 
 use fabric_records::{Run, Summary, read_plain};
+use fabric_scenario::Resolved;
 use toml::{Table, Value};
 
 use crate::setup::load_scenario;
@@ -63,13 +64,29 @@ fn inputs(run: &Run) -> Option<(Shared, Table)> {
     if fabric_scenario::is_resolved_by_earlier_version(&text) {
         text = resolve_again(run)?;
     }
+    split(&text, &run.summary, input_files(run).ok()?)
+}
+
+/// Whether a `run` had the fabric and load of a `resolved` scenario, which may be of another scheme.
+pub fn has_fabric_and_load(run: &Run, resolved: &Resolved) -> bool {
+    let files = resolved.files.iter().map(|(name, bytes)| (name.into(), bytes.to_vec()));
+    let planned = split(&resolved.toml, &run.summary, files.collect());
+    inputs(run).zip(planned).is_some_and(|((theirs, _), (ours, _))| theirs == ours)
+}
+
+/// Does the work of [`inputs`], for the `text` of a scenario and the `files` that it names.
+fn split(
+    text: &str,
+    summary: &Summary,
+    files: BTreeMap<OsString, Vec<u8>>,
+) -> Option<(Shared, Table)> {
     // An earlier version may have written the same settings under their former names.
-    let mut whole = fabric_scenario::canonical_table(&text).ok()?;
+    let mut whole = fabric_scenario::canonical_table(text).ok()?;
     whole.retain(|key, _| !["seed", "schemes", "requirements"].contains(&key));
     let is_shared = |(key, value): &(String, Value)| key == "topology" || !value.is_table();
     let (scenario, own) = whole.into_iter().partition(is_shared);
-    let (version, files) = (run.summary.version.clone(), input_files(run).ok()?);
-    Some((Shared { version, build: run.summary.build.clone(), scenario, files }, own))
+    let (version, build) = (summary.version.clone(), summary.build.clone());
+    Some((Shared { version, build, scenario, files }, own))
 }
 
 /// Returns a run's scenario as this version resolves it, with the keys and the profile that an earlier

@@ -49,7 +49,7 @@ pub use planner::{Overrides, Planner, Seeds};
 pub use progress::{BatchControl, Progress, RunCounts, RunProgress, RunStage};
 pub use progress_file::ProgressFile;
 pub use question::{Question, SearchKind};
-pub use recovery::Recovery;
+pub use recovery::{Recovery, ensure_resumable, other_input};
 pub use runner::{Batch, BatchManifest, JobEntry, Outcome, Runner};
 pub use scheduler::{PlannedRun, Scheduler, Subprocesses};
 pub use search_runs::SearchRuns;

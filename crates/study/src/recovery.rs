@@ -1,13 +1,12 @@
 //! How a run survives being cut short.
 
-use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use fabric_engine::CheckpointStore;
-use fabric_records::{Run, RunWriter, Summary};
+use fabric_records::{Run, RunWriter, Summary, ensure_plain_folder, read_plain};
 
-use crate::{Error, Job};
+use crate::{BUILD, Error, Job};
 
 /// By default a run takes checkpoints at its own pace, in its folder, which must be new.
 #[derive(Clone, Copy, Default)]
@@ -34,7 +33,7 @@ impl Recovery<'_> {
     pub(crate) fn open(&self, dir: &Path, job: &Job, summary: Summary) -> Result<Opened, Error> {
         let inputs = Vec::from_iter(job.files.iter().map(|(name, it)| (&**name, it.contents())));
         let (writer, attempts) = if self.may_resume && dir.exists() {
-            ensure_same_inputs(dir, job)?;
+            ensure_resumable(dir, job)?;
             match RunWriter::reopen(dir, &inputs) {
                 Err(fabric_records::Error::Exists(_)) => return Ok(Opened::Ended(Run::open(dir)?)),
                 reopened => reopened.map_err(Error::Folder)?,
@@ -47,18 +46,35 @@ impl Recovery<'_> {
     }
 }
 
-/// A run that was killed at once may not have all of its files yet.
-fn ensure_same_inputs(dir: &Path, job: &Job) -> Result<(), Error> {
-    let scenario = Run::open(dir).map_err(Error::Folder)?.scenario();
-    let has_other_scenario = fs::read(&scenario).is_ok_and(|it| !job.has_scenario(&it));
-    let mut files = job.files.iter().map(|(name, file)| (dir.join(name), file.contents()));
-    let other_file = files.find(|(path, ours)| fs::read(path).is_ok_and(|it| it != *ours));
-    match other_file.map(|(path, _)| path).or(has_other_scenario.then_some(scenario)) {
-        None => Ok(()),
-        Some(path) => Err(Error::Refused(format!(
+/// Refuses the run in `dir` unless it can stand for `job`, or be resumed as that. It changes nothing.
+///
+/// A result stands only if this build made it. A run that was cut short may be of any build, because
+/// another build's checkpoints are passed over.
+pub fn ensure_resumable(dir: &Path, job: &Job) -> Result<(), Error> {
+    ensure_plain_folder(dir).map_err(Error::Folder)?;
+    let run = Run::open(dir).map_err(Error::Folder)?;
+    if let Some(path) = other_input(&run, job) {
+        return Err(Error::Refused(format!(
             "{} was begun with other inputs: {} differs; give only the folder to go on with those",
             dir.display(),
             path.display()
-        ))),
+        )));
     }
+    if !run.summary.can_resume() && run.summary.build.as_deref() != Some(BUILD) {
+        return Err(Error::Refused(format!(
+            "{} was made by another build, which may give other results; give another --out, or \
+             move that run away to have it done again",
+            dir.display()
+        )));
+    }
+    Ok(())
+}
+
+/// The file of a `run` that is not as `job` has it, if there is one. An earlier version could be
+/// killed before it had written the files that a scenario names, so those may be missing.
+pub fn other_input(run: &Run, job: &Job) -> Option<PathBuf> {
+    let has_scenario = read_plain(&run.scenario()).is_ok_and(|it| job.has_scenario(&it));
+    let mut files = job.files.iter().map(|(name, file)| (run.dir.join(name), file.contents()));
+    let other_file = files.find(|(path, ours)| read_plain(path).is_ok_and(|it| it != *ours));
+    other_file.map(|(path, _)| path).or((!has_scenario).then(|| run.scenario()))
 }

@@ -67,8 +67,8 @@ pub fn report_on(runs: Vec<Run>) -> Result<String> {
     match &comparable_groups(runs)[..] {
         [runs] => Ok(Comparison::of(runs).map_err(Error::unavailable)?.html()),
         _ => Err(Error::Refused(
-            "These runs cannot share a verdict. They must have the same fabric and load, and a \
-             scheme must have the same settings in all its runs and each seed only once."
+            "These runs cannot share a verdict. They must have the same build, fabric and load, and \
+             a scheme must have the same settings in all its runs and each seed only once."
                 .into(),
         )),
     }

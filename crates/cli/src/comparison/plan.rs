@@ -3,10 +3,14 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use fabric_records::{Run, RunWriter};
+use fabric_records::{Run, RunWriter, Summary};
+use fabric_report::has_fabric_and_load;
 use fabric_scenario::{Loader, Request};
-use fabric_study::{PlannedRun, reports};
+use fabric_study::{
+    JobFactory, Plan, PlanFile, PlannedRun, ensure_resumable, other_input, reports,
+};
 
+use super::selection::run_folders_in;
 use super::{Simulated, find_runs};
 use crate::backend::Backend;
 use crate::output::OutputDir;
@@ -50,6 +54,10 @@ impl ComparisonPlan {
         for run in &runs {
             ensure_usable(&run.dir, options.resume)?;
         }
+        if options.resume {
+            ensure_all_resumable(&runs)?;
+            ensure_begun_with(&runs, out.path())?;
+        }
         let mut warnings = Vec::new();
         if let (Some(first), Some(processes)) = (runs.first(), options.processes) {
             warnings.extend(short_lookahead_warning(first, processes)?);
@@ -68,7 +76,8 @@ impl ComparisonPlan {
         }
         let (cut_short, ended): (Vec<_>, Vec<_>) =
             found.into_iter().partition(|run| run.summary.can_resume());
-        let runs = cut_short.into_iter().map(plan_again).collect::<Result<_>>()?;
+        let runs: Vec<_> = cut_short.into_iter().map(plan_again).collect::<Result<_>>()?;
+        ensure_all_resumable(&runs)?;
         let out = OutputDir::Named(dir.as_ref().to_owned());
         Ok(Self { runs, ended_before: Some(ended), out, options, warnings: Vec::new() })
     }
@@ -88,8 +97,22 @@ impl ComparisonPlan {
         for run in self.ended_before.iter().flatten() {
             fabric_engine::CheckpointFolder::of(&run.dir).remove();
         }
-        let folders = Backend::open(&self.options)?.fill_folders(&self.runs, &self.options)?;
+        let backend = Backend::open(&self.options)?;
+        let plan_file = self.plan_file();
+        let folders = backend.fill_folders(&self.runs, &self.options)?;
+        if let Some(plan_file) = plan_file.filter(|_| folders.missing.is_empty()) {
+            plan_file.remove();
+        }
         Ok(Simulated::new(self, folders))
+    }
+
+    /// Records the plan in its folder, if stopping between two runs would leave no other sign of it.
+    fn plan_file(&self) -> Option<PlanFile> {
+        let is_new_and_local = self.ended_before.is_none() && self.options.cluster.is_none();
+        let [first, .., last] = &self.runs[..] else { return None };
+        let plan =
+            Plan { schemes: first.scenario.labels().to_vec(), seeds: first.seed..=last.seed };
+        (is_new_and_local && self.out.is_kept()).then(|| PlanFile::write(self.out.path(), &plan))?
     }
 }
 
@@ -104,6 +127,43 @@ fn ensure_usable(dir: &Path, may_exist: bool) -> Result<()> {
         RunWriter::ensure_idle(dir).map_err(Error::invalid_input)?;
     }
     Ok(())
+}
+
+/// Compares each of the `planned` runs that has a folder with its inputs. Runs are done side by side,
+/// so others would have begun if that were left until each one's turn.
+fn ensure_all_resumable(planned: &[PlannedRun]) -> Result<()> {
+    let factory = JobFactory::default();
+    for run in planned.iter().filter(|run| run.dir.symlink_metadata().is_ok()) {
+        let job = factory.job(&run.scenario, &run.label, run.seed);
+        ensure_resumable(&run.dir, &job).map_err(Error::invalid_input)?;
+    }
+    Ok(())
+}
+
+/// Refuses to resume in a folder whose runs all had other inputs than the `planned` ones, although
+/// they are of other schemes or seeds. A folder may hold the runs of several commands, so it is
+/// enough that one run has these inputs.
+fn ensure_begun_with(planned: &[PlannedRun], out: &Path) -> Result<()> {
+    let has_begun = planned.iter().any(|run| run.dir.exists());
+    let Some(first) = planned.first().filter(|_| !has_begun) else { return Ok(()) };
+    let (scenario, factory) = (&first.scenario, JobFactory::default());
+    let has_these_inputs = |run: &Run| {
+        let Summary { scheme, seed, .. } = &run.summary;
+        if scenario.labels().contains(scheme) {
+            other_input(run, &factory.job(scenario, scheme, *seed)).is_none()
+        } else {
+            has_fabric_and_load(run, &scenario.resolved(&first.label, *seed))
+        }
+    };
+    let present = Vec::from_iter(run_folders_in(out).filter_map(|dir| Run::open(&dir).ok()));
+    if present.is_empty() || present.iter().any(has_these_inputs) {
+        return Ok(());
+    }
+    Err(Error::InvalidInput(format!(
+        "{} was begun with other inputs; give only the folder to go on with those, or leave out \
+         --resume to add these runs to it",
+        out.display()
+    )))
 }
 
 /// Plans a run with the resolved scenario that it was begun with.

@@ -60,12 +60,8 @@ impl Selection {
 
     /// The `runs` that were just made in `out`, and the comparable ones that were there before.
     pub fn with_earlier_runs(runs: &[Run], out: &Path) -> Self {
-        // `out` may be any folder, such as a home folder, so only the places of runs are searched.
-        let below =
-            |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.path());
-        let places = below(out.to_owned()).flat_map(below).filter(|dir| !Run::is_staged(dir));
         let (mut present, mut notes) = (Vec::new(), Vec::new());
-        for dir in places.filter(|dir| Run::is_run_folder(dir)) {
+        for dir in run_folders_in(out) {
             match Run::open(&dir) {
                 Ok(run) => present.push(run),
                 Err(error) => notes.push(format!("A run in this folder is left out: {error}.")),
@@ -103,6 +99,15 @@ impl Selection {
         }
         Self { left_out: count - runs.len(), runs, notes }
     }
+}
+
+/// The run folders that commands have made in `out`. That may be any folder, such as a home folder,
+/// so only the places of runs are searched.
+pub(super) fn run_folders_in(out: &Path) -> impl Iterator<Item = PathBuf> {
+    let below =
+        |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.path());
+    let places = below(out.to_owned()).flat_map(below);
+    places.filter(|dir| !Run::is_staged(dir) && Run::is_run_folder(dir))
 }
 
 fn scheme_and_seed(run: &Run) -> (String, u64) {

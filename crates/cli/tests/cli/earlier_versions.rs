@@ -66,10 +66,7 @@ fn an_unfinished_run_is_resumed_with_the_hardware_that_it_had() {
     let test_dir = TestDir::with_scenario(INCAST);
     let run = earlier_run(&test_dir);
     let interrupt = || {
-        let mut summary = run.summary();
-        (summary["status"], summary["reason"]) = ("incomplete".into(), "interrupted".into());
-        summary["digest"].take();
-        run.doctor("summary.json", summary.to_string());
+        run.make_interrupted();
         run.doctor("scenario.toml", RESOLVED);
     };
     interrupt();
@@ -105,4 +102,34 @@ fn a_sweep_does_not_reuse_the_runs_of_other_hardware() {
         ideal.contains(&DIGEST[..12]) && !hardware.contains(&DIGEST[..12]),
         "{ideal}{hardware}"
     );
+}
+
+#[test]
+fn runs_of_another_or_an_unknown_build_do_not_share_a_verdict_with_those_of_this_one() {
+    for is_known in [true, false] {
+        let test_dir = TestDir::with_scenario(INCAST);
+        test_dir.call(&format!("{RUN} --scheme dcqcn")).exits(0);
+        let run = test_dir.run_folder("o", "dcqcn", 1);
+        if is_known {
+            let mut summary = run.summary();
+            summary["build"] = "0123456789abcdef".into();
+            run.doctor("summary.json", summary.to_string());
+        } else {
+            run.make_as_before_hashes();
+        }
+
+        let before = test_dir.contents();
+        test_dir.call(&format!("{RUN} --resume")).exits(2).complains("made by another build");
+        assert!(test_dir.contents() == before);
+        test_dir.call(&format!("{RUN} --scheme hpcc")).exits(0).prints("another build made");
+        assert_eq!(covered(&test_dir), json!({"hpcc": [1]}));
+        test_dir.call(&format!("report o --like {}", run.dir)).exits(0);
+        assert_eq!(covered(&test_dir), json!({"dcqcn": [1]}));
+
+        // A run that was cut short begins again, and is then this build's.
+        run.make_interrupted();
+        test_dir.call(&format!("{RUN} --resume")).exits(0);
+        assert_eq!(covered(&test_dir), json!({"dcqcn": [1], "hpcc": [1]}));
+        assert_eq!(run.summary()["build"], fabric_study::BUILD);
+    }
 }

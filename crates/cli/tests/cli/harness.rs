@@ -255,6 +255,14 @@ impl RunFolder<'_> {
         fabric_records::renew_hashes(&self.path("")).unwrap();
     }
 
+    /// Leaves the summary as that of a run which was cut short.
+    pub fn make_interrupted(&self) {
+        let mut summary = self.summary();
+        (summary["status"], summary["reason"]) = ("incomplete".into(), "interrupted".into());
+        summary["digest"].take();
+        self.doctor("summary.json", summary.to_string());
+    }
+
     /// Leaves the summary as versions wrote it that recorded neither hashes nor their build.
     pub fn make_as_before_hashes(&self) {
         let mut summary = self.summary();

@@ -296,3 +296,41 @@ fn checkpoints_are_removed_from_a_run_that_was_killed_just_after_it_wrote_its_re
         assert!(!run.path("checkpoints").exists(), "{command}");
     }
 }
+
+#[test]
+fn a_resume_that_is_refused_for_other_inputs_changes_nothing() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.call("run scenario.toml --scheme hpcc --seed 3 --out o").exits(0);
+    let before = test_dir.contents();
+    let resume = "run scenario.toml --resume --threads 1 --out o";
+    // The run that is there comes last, or has another seed, or is of another scheme.
+    for runs in ["--seeds 3", "--scheme hpcc --seed 4", "--scheme dcqcn"] {
+        let mistaken = format!("{resume} {runs} --set reads.bytes=1KiB");
+        test_dir.call(&mistaken).exits(2).complains("was begun with other inputs");
+        assert!(test_dir.contents() == before, "{mistaken} changed something");
+    }
+    for runs in ["--scheme dcqcn", "--scheme hpcc --seed 4", "--seeds 3"] {
+        test_dir.call(&format!("{resume} {runs}")).exits(0);
+    }
+
+    // A second command that was given the same folder can be resumed too.
+    let second = "--scheme swift --set reads.bytes=1KiB";
+    test_dir.call(&format!("run scenario.toml {second} --out o")).exits(0);
+    test_dir.call(&format!("{resume} {second} --seeds 2")).exits(0);
+}
+
+#[test]
+fn a_run_that_is_killed_as_its_folder_appears_has_its_flow_file() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    // A column that is ignored makes the file slow to write, and costs the run nothing.
+    let rows = format!("0,1,1000,0,{}\n", "x".repeat(20_000)).repeat(1000);
+    test_dir.write("flows.csv", format!("src,dst,bytes,start_ns,note\n{rows}"));
+    let command = test_dir.start("run scenario.toml --flows flows.csv --scheme hpcc --out o");
+    let run = test_dir.run_folder("o", "hpcc", 1);
+    wait_for("the folder", || run.path("").exists().then_some(()));
+    drop(command);
+    fs::remove_file(test_dir.path("flows.csv")).unwrap();
+
+    test_dir.call("run --resume o").exits(0);
+    assert_eq!(run.summary()["messages"]["delivered"], 1000);
+}

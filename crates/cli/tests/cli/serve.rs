@@ -134,6 +134,27 @@ fn a_run_under_way_says_how_far_it_has_come() {
 }
 
 #[test]
+fn a_comparison_that_was_cancelled_between_two_runs_is_cut_short_until_it_is_resumed() {
+    use fabric_bench::{CancellationToken, Options, Scenario};
+
+    let (test_dir, token) = (test_dir(), CancellationToken::new());
+    let scenario: Scenario = crate::harness::INCAST.parse().unwrap();
+    let options = Options::new().threads(1).seeds(3).out(test_dir.path("results/o"));
+    let cancelling = options.clone().cancellation(&token).on_progress(move |progress| {
+        if progress.counts.done == 1 {
+            token.cancel();
+        }
+    });
+    scenario.compare(&cancelling).unwrap_err();
+    let site = Site::serve(&test_dir, "");
+    let page = site.get("/");
+    assert!(page.contains(">cut short</span> 6 runs"), "{page}");
+
+    scenario.compare(&options.resume(true)).unwrap();
+    wait_for("the end", || site.get("/").contains(">ended<").then_some(()));
+}
+
+#[test]
 fn many_runs_are_paged_and_searched_and_a_deadlock_is_incomplete() {
     let test_dir = test_dir();
     test_dir.call("run scenario.toml --scheme hpcc --out one").exits(0);
