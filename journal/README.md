@@ -167,3 +167,13 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [One etcd that hung kept the two good servers waiting for ever](bug-etcd-that-hangs-on-a-damaged-disk-stops-the-cluster.md)
 - [After a rescue, one disk from before it stopped the whole cluster](bug-disk-from-before-a-rescue-stops-the-cluster.md)
 - [One log that could not be opened kept the two good servers from starting](bug-one-unreadable-log-stops-the-two-good-servers.md)
+- [Runs of another build shared a verdict](bug-runs-of-another-build-share-a-verdict.md)
+- [`run --resume` wrote and deleted outside a run folder, through links](bug-resuming-a-received-run-writes-and-deletes-outside-it.md)
+- [`save` uploaded the files that links led to](bug-save-uploads-files-that-links-name.md)
+- [An uploaded flow file ran as a web page](bug-uploaded-flow-file-runs-as-a-page.md)
+- [Nested TOML overflowed the stack](bug-nested-toml-overflows-the-stack.md)
+- [A `--resume` that was refused still began runs](bug-refused-resume-leaves-its-runs-in-the-folder.md)
+- [A killed run with a flow file could not be resumed from its folder](bug-killed-run-with-a-flow-file-cannot-be-resumed.md)
+- [`check` said "kept" of records that were thrown away](bug-check-says-kept-of-discarded-records.md)
+- [`serve` said that a cancelled comparison had ended](bug-serve-calls-a-cancelled-comparison-ended.md)
+- [`--processes` let another build simulate the nodes](bug-processes-run-another-build-unnoticed.md)
