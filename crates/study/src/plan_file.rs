@@ -27,6 +27,8 @@ pub struct Plan {
 pub struct PlanFile {
     path: PathBuf,
     file: File,
+    /// The folders that were made for it, innermost first.
+    new_folders: Vec<PathBuf>,
 }
 
 impl Plan {
@@ -46,18 +48,21 @@ impl PlanFile {
     pub fn write(dir: &Path, plan: &Plan) -> Option<Self> {
         let json = serde_json::to_vec(plan).ok()?;
         let path = dir.join(format!("{PREFIX}{}", &blake3::hash(&json).to_hex()[..16]));
+        let new_folders =
+            dir.ancestors().take_while(|it| !it.exists()).map(Path::to_owned).collect();
         fabric_durable::create_dir_all(dir)
             .and_then(|()| fabric_durable::write(&path, &json))
             .ok()?;
         let file = open_plain(&path).ok()?;
         // A reader holds a shared lock for an instant, so this may have to wait.
         _ = file.lock();
-        Some(Self { path, file })
+        Some(Self { path, file, new_folders })
     }
 
-    /// Removes the file.
+    /// Removes the file, and any folder that was made for it and has nothing else.
     pub fn remove(self) {
         _ = fs::remove_file(&self.path);
+        _ = self.new_folders.iter().try_for_each(fs::remove_dir);
     }
 
     /// Each plan in `dir`, and whether its command is alive.

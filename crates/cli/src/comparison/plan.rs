@@ -99,11 +99,16 @@ impl ComparisonPlan {
         }
         let backend = Backend::open(&self.options)?;
         let plan_file = self.plan_file();
-        let folders = backend.fill_folders(&self.runs, &self.options)?;
-        if let Some(plan_file) = plan_file.filter(|_| folders.missing.is_empty()) {
+        let folders = backend.fill_folders(&self.runs, &self.options);
+        // A command that fails before any of its runs has begun leaves nothing behind.
+        let is_cut_short = match &folders {
+            Ok(folders) => !folders.missing.is_empty(),
+            Err(_) => self.runs.iter().any(|run| run.dir.exists()),
+        };
+        if let Some(plan_file) = plan_file.filter(|_| !is_cut_short) {
             plan_file.remove();
         }
-        Ok(Simulated::new(self, folders))
+        Ok(Simulated::new(self, folders?))
     }
 
     /// Records the plan in its folder, if stopping between two runs would leave no other sign of it.
