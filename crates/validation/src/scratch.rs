@@ -1,7 +1,9 @@
 //! Ordinary runs whose folders are thrown away, and the threads that they share.
 
 use std::ops::Deref;
+use std::panic::resume_unwind;
 use std::sync::atomic::AtomicBool;
+use std::thread;
 
 use fabric_engine::{Placement, RunControl};
 use fabric_records::{Row, Run};
@@ -18,15 +20,20 @@ pub(crate) struct ScratchRun {
 }
 
 impl ScratchRun {
-    /// Simulates one of the `scenario`'s labels on the calling thread, without checkpoints.
+    /// Simulates one of the `scenario`'s labels on one thread, without checkpoints.
     pub fn new(scenario: &Scenario, label: &str, seed: u64) -> Result<Self, Error> {
         let folder =
             tempfile::tempdir().map_err(|error| Error::Write(std::env::temp_dir(), error))?;
         let recovery = Recovery { interval: Some(Recovery::NEVER), ..Recovery::default() };
-        let control = RunControl { on_progress: &|_| {}, should_stop: &AtomicBool::new(false) };
         let prepared = PreparedRun::new(scenario, label, seed)?.with(recovery);
-        let run = prepared.run(&folder.path().join("run"), &Placement::Threads(1), &control)?;
-        Ok(Self { run, _folder: folder })
+        let simulate = || {
+            let control = RunControl { on_progress: &|_| {}, should_stop: &AtomicBool::new(false) };
+            prepared.run(&folder.path().join("run"), &Placement::Threads(1), &control)
+        };
+        // A run waits for a pool of its own. One of rayon's threads would meanwhile begin the next
+        // run on the same stack, and so on without limit. It begins nothing while it joins a thread.
+        let run = thread::scope(|scope| scope.spawn(simulate).join());
+        Ok(Self { run: run.unwrap_or_else(|panic| resume_unwind(panic))?, _folder: folder })
     }
 
     /// All the rows of one table.

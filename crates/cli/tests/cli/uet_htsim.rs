@@ -4,7 +4,7 @@ use std::path::Path;
 
 use fabric_scenario::{Request, Scenario};
 
-use crate::harness::TestDir;
+use crate::harness::{TestDir, names_in, wait_for};
 use crate::resume::assert_survives_interruptions;
 
 const INPUTS: &str = "--profile uet-htsim --topology case/fabric.topo --flows case/flows.cm";
@@ -92,4 +92,23 @@ fn every_message_is_delivered_across_faults_that_heal() {
         assert_eq!(run.summary()["messages"]["delivered"], 40, "{scheme}");
         assert_eq!(test_dir.run_folder("again", scheme, 1).digest(), run.digest(), "{scheme}");
     }
+}
+
+#[test]
+fn on_one_thread_the_comparison_does_one_run_at_a_time() {
+    let test_dir = test_dir_with("three-tier-25g-incasts");
+    let scratch = test_dir.path("scratch");
+    std::fs::create_dir(&scratch).unwrap();
+    let wrapper = format!("env TMPDIR={}", scratch.display());
+    let mut running = test_dir.start_under(&wrapper, "validate uet-htsim case --threads 1");
+    let mut most_at_once = 0;
+    wait_for("its end", || {
+        // Each is looked for again, since one may go and the next come while they are being listed.
+        let folders = names_in(&scratch);
+        let still_there = folders.iter().filter(|name| scratch.join(name).exists());
+        most_at_once = most_at_once.max(still_there.count());
+        running.child.try_wait().unwrap()
+    });
+    running.wait().exits(0);
+    assert!(most_at_once <= 1, "{most_at_once} runs were under way at once");
 }
