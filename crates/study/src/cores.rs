@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Condvar, Mutex, MutexGuard};
 
 use fabric_engine::{Placement, SpareCores};
+use rustix::process::{Resource, getrlimit};
 
 const NOT_POISONED: &str = "nothing panics while it is locked";
 
@@ -20,6 +21,15 @@ pub fn usable_cores(threads: Option<NonZeroUsize>) -> usize {
     // The limit is only a ceiling, and a million threads could not be started.
     const MAX_THREADS: usize = 1024;
     threads.or(std::thread::available_parallelism().ok()).map_or(1, usize::from).min(MAX_THREADS)
+}
+
+/// The most runs that can be under way at once within this process's limit on open files.
+pub(crate) fn most_runs_at_once() -> usize {
+    // A run keeps its tables, its lock and its progress file open, and needs a few more at times.
+    const FILES_PER_RUN: u64 = 28;
+    const OTHER_FILES: u64 = 64;
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    (limit.saturating_sub(OTHER_FILES) / FILES_PER_RUN).max(1).try_into().unwrap_or(usize::MAX)
 }
 
 /// The cores that one task holds, until it is dropped.
@@ -78,6 +88,16 @@ pub fn run_on_cores<Task: Sync, Done: Send, Failure: Send>(
     let pool =
         &Pool { free: Mutex::new(cores), freed: Condvar::new(), spare: SpareCores::default() };
     let results = Mutex::new(Vec::new());
+    // A caller that is one of rayon's threads does none of its pool's work while it waits here, and
+    // all the others may be waiting too. So its tasks get pools of their own for their parallel parts.
+    let is_called_from_rayon = rayon::current_thread_index().is_some();
+    let work = |task, allocation: &mut CoreAllocation<'_>| {
+        if !is_called_from_rayon {
+            return work(task, allocation);
+        }
+        let own_pool = rayon::ThreadPoolBuilder::new().num_threads(allocation.cores).build();
+        own_pool.expect("threads can be started").install(|| work(task, allocation))
+    };
     let (work, shared) = (&work, &results);
     std::thread::scope(|scope| {
         for (position, task) in tasks.iter().enumerate() {

@@ -19,7 +19,7 @@ use fabric_engine::{Placement, RunControl};
 use fabric_records::{Run, run_dir};
 use fabric_scenario::Scenario;
 
-use crate::cores::{CoreAllocation, run_on_cores};
+use crate::cores::{CoreAllocation, most_runs_at_once, run_on_cores};
 use crate::{
     BatchControl, Error, PreparedRun, Progress, Recovery, RunCounts, RunProgress, RunStage,
 };
@@ -118,6 +118,8 @@ impl Scheduler {
         control: &BatchControl<'_>,
     ) -> Result<Vec<T::Output>, Error> {
         let cores = if self.subprocesses.is_some() { 1 } else { self.cores };
+        let most_runs = most_runs_at_once();
+        let cores = if tasks.len() > most_runs { cores.min(most_runs) } else { cores };
         let fills_cores = self.fills_cores && tasks.len() <= cores;
         let state = Mutex::new(BatchState { counts, partial_runs: 0.0 });
         (control.on_progress)(&counts.into());

@@ -176,3 +176,13 @@ fn days_of_idle_simulated_time_are_skipped() {
 fn the_version_names_the_build_that_a_cluster_compares() {
     TestDir::new().call("--version").exits(0).prints(&format!("build {})", fabric_study::BUILD));
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn no_more_runs_are_under_way_than_the_limit_on_open_files_allows() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    for command in ["run", "sweep"] {
+        let args = format!("{command} scenario.toml --seeds 32 --threads 64 --out {command}");
+        test_dir.start_under("prlimit --nofile=160", &args).wait().exits(0);
+    }
+}

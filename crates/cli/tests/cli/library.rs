@@ -281,3 +281,25 @@ fn use_the_library_in_every_way() {
     println!("after");
     assert_eq!(handled_signals(), before);
 }
+
+#[test]
+fn sweeps_return_when_every_one_of_rayons_threads_is_waiting_for_one() {
+    // Other tests use rayon's global pool, so this one fills it in a process of its own.
+    const IS_ALONE: &str = "IS_ALONE_WITH_RAYON";
+    if std::env::var_os(IS_ALONE).is_none() {
+        let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+        command.args(["--exact", std::thread::current().name().unwrap()]);
+        assert!(
+            command.env(IS_ALONE, "1").env("RAYON_NUM_THREADS", "2").status().unwrap().success()
+        );
+        return;
+    }
+    let sweeps = std::thread::spawn(|| {
+        rayon::broadcast(|_| {
+            let sweep = Sweep::new(&incast()).vary("switch.buffer", "8MB,16MB").unwrap();
+            sweep.run(&Options::new().threads(2)).unwrap().verdicts().len()
+        })
+    });
+    wait_for("the sweeps", || sweeps.is_finished().then_some(()));
+    assert_eq!(sweeps.join().unwrap(), [2, 2]);
+}

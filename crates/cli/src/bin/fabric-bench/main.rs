@@ -29,6 +29,7 @@ mod validate;
 use std::process::ExitCode;
 
 use clap::Parser;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use args::{Args, Command};
 use exit::{Exit, Failure};
@@ -41,6 +42,9 @@ fn main() -> ExitCode {
         Command::Live(_) => Pages::SmallAndShared,
         _ => Pages::Small,
     });
+    // Each run under way keeps about twenty files open, and the usual soft limit is only 1,024.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     let outcome = match command {
         Command::Init(args) => init::init(&args),
         Command::Describe(args) => describe::describe(&args),
