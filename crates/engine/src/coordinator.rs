@@ -16,9 +16,8 @@ use crate::error::Error;
 use crate::executor::Executor;
 use crate::pause_bound_check::PauseBoundCheck;
 
-/// When a run ends, it writes a row for every message that it has not sent. For a long run that is
-/// cancelled early, that would take minutes and exhaust the memory. So a cancelled run that has
-/// more messages than this writes no tables.
+/// When a run ends, it writes rows for messages that it has not sent, and closes its tables. Whoever
+/// cancels a long run should not wait for that, so one with more messages than this writes no tables.
 const MAX_LISTED_WHEN_STOPPED: u64 = 1 << 24;
 
 /// Drives one attempt at a run, from the given `barrier` state to the end.

@@ -14,6 +14,7 @@ use fabric_model::pause_bound::SafeBound;
 use fabric_model::record::Record;
 use fabric_model::settings::TimeoutAction;
 use fabric_model::units::Time;
+use fabric_model::workload::Workload;
 use fabric_model::{Experiment, ProgressCounters};
 use fabric_records::{Error, RunWriter, Status, Summary};
 use rayon::prelude::*;
@@ -128,6 +129,9 @@ impl<'a> Recorder<'a> {
         };
         if end == EndReason::Stalled && lines.is_empty() {
             lines.push("no message waits, but a step of a schedule does, such as a receive".into());
+        }
+        if is_stuck && Workload::limit_on_listed(&fabric.loads).is_some() {
+            lines.push("only the first of the unsent messages are listed and counted".into());
         }
         if let EndReason::Refused(SafeBound { bound, limit }) = end {
             summary.pause.safe_bound_ns = Some(bound.as_nanos());

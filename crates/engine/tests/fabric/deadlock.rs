@@ -54,3 +54,15 @@ fn a_cycle_is_still_a_deadlock_when_other_traffic_outlasts_its_senders_retries()
     assert_eq!(results.summary().reason.as_deref(), Some("deadlock"));
     assert_eq!(results.summary().messages.failed, 8);
 }
+
+#[test]
+fn a_long_job_that_is_caught_in_it_lists_only_the_first_of_its_unsent_messages() {
+    let job = "ranks = 2, bytes = '1kB', iterations = 1100000, compute = '100ms'";
+    let results = ring().set("watchdog.action", "off").load("training", job).run();
+    let summary = results.summary();
+    assert_eq!(summary.reason.as_deref(), Some("deadlock"));
+    assert_eq!(summary.cycle.len(), 7);
+    let unfinished = summary.messages.unfinished();
+    assert!((100_000..300_000).contains(&unfinished), "{unfinished}");
+    assert!(summary.diagnosis.last().unwrap().contains("only the first of the unsent"));
+}

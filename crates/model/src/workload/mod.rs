@@ -375,10 +375,22 @@ impl Workload {
         records
     }
 
-    /// Returns every message that has not started, so that a run which ends early can list them.
+    /// Returns how many of its unsent messages a host lists for each load when a run ends early, if
+    /// the `loads` have so many that listing them all at once would exhaust the memory.
+    pub fn limit_on_listed(loads: &[Load]) -> Option<usize> {
+        const MAX_LISTED_IN_FULL: u64 = 1 << 22;
+        const LISTED_OF_MORE: usize = 1 << 18;
+        let planned = loads.iter().map(Load::messages).fold(0, u64::saturating_add);
+        let members: usize = loads.iter().map(|load| load.hosts.len()).sum();
+        (planned > MAX_LISTED_IN_FULL).then(|| LISTED_OF_MORE.div_ceil(members.max(1)))
+    }
+
+    /// Returns the messages that have not started, up to [`Self::limit_on_listed`], so that a run
+    /// which ends early can list them.
     /// Background traffic is left out, because there is no bound on how much of it is still to
     /// come. So are the operations of jobs that have not begun, which have records of their own.
     pub(crate) fn into_remaining(self, loads: &[Load]) -> Vec<(Message, Waiting)> {
+        let most = Self::limit_on_listed(loads).unwrap_or(usize::MAX);
         let mut remaining: Vec<_> = self.schedule.remaining().collect();
         for mut member in self
             .memberships
@@ -387,9 +399,11 @@ impl Workload {
         {
             let load = &loads[member.load];
             let steps = match (&member.generator, &load.kind) {
-                (Generator::Rank(rank), LoadKind::Collective(job)) => rank.remaining(load, job),
+                (Generator::Rank(rank), LoadKind::Collective(job)) => {
+                    rank.remaining(load, job, most)
+                }
                 (Generator::Executor(executor), LoadKind::Job(job)) => {
-                    executor.remaining(load, job)
+                    executor.remaining(load, job, most)
                 }
                 _ => Vec::new(),
             };
@@ -401,11 +415,12 @@ impl Workload {
                     WriteStarts::Planned(_) => Waiting::ForItsStart,
                     WriteStarts::Checkpoints(_) => Waiting::ForEarlierStep,
                 };
-                let [begun, later] = client.clone().remaining(load, plan);
+                let [begun, later] = client.clone().remaining(load, plan, most);
                 remaining.extend(begun.into_iter().map(|it| (it, Waiting::ForEarlierStep)));
                 remaining.extend(later.into_iter().map(|it| (it, waiting)));
             }
-            while let Some(message) = member.upcoming {
+            for _ in 0..most {
+                let Some(message) = member.upcoming else { break };
                 remaining.push((message, Waiting::ForItsStart));
                 member.prepare_next(load);
             }

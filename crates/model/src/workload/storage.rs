@@ -154,8 +154,8 @@ impl Writer {
     }
 
     /// Returns the messages that have not been handed to the NIC.
-    pub fn remaining(&self, storage: &Storage) -> Vec<Message> {
-        (self.posted..storage.messages(self.bytes)).map(|it| self.first_leg(it, storage)).collect()
+    pub fn remaining(&self, storage: &Storage) -> impl Iterator<Item = Message> {
+        (self.posted..storage.messages(self.bytes)).map(|it| self.first_leg(it, storage))
     }
 
     /// Does the relay's part in this write, which may be in its initial state, and returns whether
@@ -242,7 +242,7 @@ mod tests {
                 acked: 0,
                 status: CompletionStatus::Succeeded,
             };
-            let messages = writer.remaining(&storage);
+            let messages = Vec::from_iter(writer.remaining(&storage));
             let blocks = || messages.chunks(replicas as usize);
             prop_assert_eq!(blocks().map(|copies| copies[0].bytes.0).sum::<u64>(), bytes);
             for copies in blocks() {

@@ -188,13 +188,15 @@ impl StorageClient {
     }
 
     /// Returns the messages that this host has not handed to the NIC: first those of the writes that
-    /// have begun, and then those of later writes.
-    pub fn remaining(mut self, load: &Load, plan: &Writes) -> [Vec<Message>; 2] {
-        let begun = self.writers.iter().flat_map(|it| it.remaining(&plan.storage)).collect();
+    /// have begun, and then those of later writes. It stops after `most` of one write, or of the later ones.
+    pub fn remaining(mut self, load: &Load, plan: &Writes, most: usize) -> [Vec<Message>; 2] {
+        // A write with no unfinished message would pass for complete, so each has its own limit.
+        let begun = self.writers.iter().flat_map(|it| it.remaining(&plan.storage).take(most));
+        let begun = begun.collect();
         let mut later = Vec::new();
-        while self.next_write < plan.count_and_writers(load.hosts.len()).0 {
+        while self.next_write < plan.count_and_writers(load.hosts.len()).0 && later.len() < most {
             let writer = plan.writer(load, self.next_write, self.position);
-            later.extend(writer.remaining(&plan.storage));
+            later.extend(writer.remaining(&plan.storage).take(most));
             self.next_write += 1;
             self.skip_writes_of_others(plan);
         }

@@ -111,8 +111,8 @@ impl Rank {
         }
     }
 
-    /// Returns the messages that this rank has not yet handed to the NIC.
-    pub fn remaining(&self, load: &Load, job: &Collective) -> Vec<Message> {
+    /// Returns the first `most` of the messages that this rank has not yet handed to the NIC.
+    pub fn remaining(&self, load: &Load, job: &Collective, most: usize) -> Vec<Message> {
         let of_iteration = |iteration| {
             let launch = job.launch(load, iteration);
             match &self.participant {
@@ -120,7 +120,7 @@ impl Rank {
                 _ => Participant::new(self.rank, launch.plan).remaining(launch),
             }
         };
-        (self.iteration..job.iterations()).flat_map(of_iteration).collect()
+        (self.iteration..job.iterations()).flat_map(of_iteration).take(most).collect()
     }
 
     fn end_iteration_if_complete(&mut self, now: Time, job: &Collective) {

@@ -37,10 +37,14 @@ impl Communication {
 
 impl Executor {
     /// Returns the messages of the operations under way that have not been handed to the NIC.
-    pub fn remaining(&self, load: &Load, job: &Job) -> Vec<Message> {
+    /// It gives the first `most` of each operation.
+    pub fn remaining(&self, load: &Load, job: &Job, most: usize) -> Vec<Message> {
         let of_one = |communication: &Communication| match &communication.state {
-            State::Participant(state) => state.remaining(communication.launch(load, job)),
-            State::Writer(writer) => writer.remaining(&job.storage),
+            State::Participant(state) => {
+                let messages = state.remaining(communication.launch(load, job));
+                Vec::from_iter(messages.into_iter().take(most))
+            }
+            State::Writer(writer) => writer.remaining(&job.storage).take(most).collect(),
         };
         self.communications.values().flat_map(of_one).collect()
     }
