@@ -177,3 +177,7 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [`check` said "kept" of records that were thrown away](bug-check-says-kept-of-discarded-records.md)
 - [`serve` said that a cancelled comparison had ended](bug-serve-calls-a-cancelled-comparison-ended.md)
 - [`--processes` let another build simulate the nodes](bug-processes-run-another-build-unnoticed.md)
+- [On 64 cores, `run` and `sweep` ran out of open files](bug-many-cores-run-out-of-open-files.md)
+- [`validate` overflowed its stack on one or two cores](bug-validate-overflows-its-stack-on-two-cores.md)
+- [The library's sweep hung when it was called from rayon's threads](bug-library-sweep-hangs-on-rayon-threads.md)
+- [A long job that ended early took memory without bound](bug-deadlocked-long-job-takes-memory-without-bound.md)
