@@ -181,3 +181,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [`validate` overflowed its stack on one or two cores](bug-validate-overflows-its-stack-on-two-cores.md)
 - [The library's sweep hung when it was called from rayon's threads](bug-library-sweep-hangs-on-rayon-threads.md)
 - [A long job that ended early took memory without bound](bug-deadlocked-long-job-takes-memory-without-bound.md)
+- [A clean `down` and `up` reset the record's counters](bug-down-and-up-zero-the-counters.md)

@@ -4,18 +4,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
+use fabric_model::Experiment;
 use fabric_model::fault::{Fault, FaultKind};
 use fabric_model::ids::{NodeId, Priority, TagId};
 use fabric_model::record::{Ending, Event, Posting, Record, Waiting};
 use fabric_model::units::{Bytes, Duration, Time};
-use fabric_model::workload::{Message, Workload};
-use fabric_model::{Experiment, Fabric, Node, Outbox};
+use fabric_model::workload::Message;
 use fabric_records::{RunWriter, Summary};
 
-use crate::client_rows;
 use crate::event_log::{Entry, EventLog};
 use crate::folder::Folder;
 use crate::plan::{Origin, Plan};
+use crate::{client_rows, totals};
 
 /// The tag of messages that only their receivers wrote down.
 const UNCONFIRMED: &str = "unconfirmed";
@@ -32,7 +32,7 @@ pub fn gather(folder: &Folder, plan: &Plan) -> Result<PathBuf> {
         let entries = entries.unwrap_or_default();
         end = entries.iter().map(Entry::at).fold(end, Time::max);
         fabric.faults.extend(outages(node, &entries));
-        records.extend(with_one_set_of_totals(node, entries, &plan.fabric));
+        records.extend(totals::with_one_set(node, records_in(entries), &plan.fabric));
     }
     let history = client_rows::read(folder, plan).context("the record cannot be written")?;
     end = history.iter().map(|(_, entry)| client_rows::time(entry.at_ns)).fold(end, Time::max);
@@ -90,25 +90,10 @@ fn outages(node: NodeId, entries: &[Entry]) -> Vec<Fault> {
     faults
 }
 
-/// A node writes its totals each time that it is shut down, and never if it is killed. The tables
-/// need a row for every port, so this keeps the last, or else has zeros.
-fn with_one_set_of_totals(node: NodeId, entries: Vec<Entry>, fabric: &Fabric) -> Vec<Record> {
-    let mut blank = Outbox::default();
-    Node::new(fabric, node, Workload::default()).finish(fabric, Time::ZERO, &mut blank);
-    let written = entries.into_iter().filter_map(|entry| match entry {
-        Entry::Record(record) => Some(record),
-        Entry::Link { .. } => None,
-    });
-    let (mut records, mut totals) = (Vec::new(), BTreeMap::new());
-    for record in blank.records.into_iter().chain(written) {
-        match record.event {
-            Event::PortTotals { port, .. } => _ = totals.insert(Some(port), record),
-            Event::NodeTotals { .. } => _ = totals.insert(None, record),
-            _ => records.push(record),
-        }
-    }
-    records.extend(totals.into_values());
-    records
+/// The records among a node's `entries`.
+fn records_in(entries: Vec<Entry>) -> Vec<Record> {
+    let record = |entry| if let Entry::Record(record) = entry { Some(record) } else { None };
+    entries.into_iter().filter_map(record).collect()
 }
 
 /// A row for each message that only its receiver wrote down: one of the scenario's load whose

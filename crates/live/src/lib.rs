@@ -19,6 +19,7 @@ mod node;
 mod plan;
 mod record_folder;
 mod status;
+mod totals;
 mod tuning;
 mod wiring;
 

@@ -5,6 +5,7 @@ mod disks;
 mod healthy;
 mod incast;
 mod own_files;
+mod record;
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};

@@ -1,0 +1,28 @@
+//! The record stays true across restarts and lost disks.
+
+use super::*;
+
+#[test]
+fn the_counters_cover_every_time_that_a_fabric_was_up() {
+    let live = Live::up(TWO_RACKS, "");
+    let received_bytes = || {
+        live.call("down").exits(0);
+        let sum = |table| -> u64 {
+            let text = live.test_dir.call(&format!("export machine-0/record {table}")).stdout;
+            let mut rows = text.lines().map(|row| Vec::from_iter(row.split(',')));
+            let column = rows.next().unwrap().iter().position(|&it| it == "received_bytes");
+            let of_host = rows.filter(|row| row[0] == "2");
+            of_host.map(|row| row[column.unwrap()].parse::<u64>().unwrap()).sum()
+        };
+        [sum("ports"), sum("port_priorities")]
+    };
+    live.post((0, 2), 3..4);
+    live.expect(2, 3..4);
+    let first = received_bytes();
+    live.call("up").exits(0);
+    live.post((0, 2), 4..5);
+    live.expect(2, 4..5);
+    for (first, both) in first.into_iter().zip(received_bytes()) {
+        assert!(first >= 300_000 && both >= first + 20_000, "{first} and then {both}");
+    }
+}
