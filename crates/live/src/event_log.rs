@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, anyhow};
 use fabric_model::ids::NodeId;
-use fabric_model::record::{Event, Record};
+use fabric_model::record::{Event, PauseUnderWay, Record};
 use fabric_model::units::Time;
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,11 @@ pub(crate) enum Entry {
         at: Time,
         peer: NodeId,
         is_up: bool,
+    },
+    /// A long pause had not ended by this time. If the node is killed, it never gets a record.
+    StillPaused {
+        at: Time,
+        pause: PauseUnderWay,
     },
 }
 
@@ -48,7 +53,9 @@ struct Lengths {
 impl Entry {
     pub fn at(&self) -> Time {
         match *self {
-            Self::Record(Record { at, .. }) | Self::Link { at, .. } => at,
+            Self::Record(Record { at, .. })
+            | Self::Link { at, .. }
+            | Self::StillPaused { at, .. } => at,
         }
     }
 
@@ -56,7 +63,7 @@ impl Entry {
     fn must_be_durable(&self) -> bool {
         match self {
             Self::Record(it) => matches!(it.event, Event::Delivered { .. } | Event::Ended { .. }),
-            Self::Link { .. } => false,
+            _ => false,
         }
     }
 }

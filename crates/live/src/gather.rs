@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use fabric_model::Experiment;
 use fabric_model::fault::{Fault, FaultKind};
 use fabric_model::ids::{NodeId, Priority, TagId};
-use fabric_model::record::{Ending, Event, Posting, Record, Waiting};
+use fabric_model::record::{Ending, Event, PauseUnderWay, Posting, Record, Waiting};
 use fabric_model::units::{Bytes, Duration, Time};
 use fabric_model::workload::Message;
 use fabric_records::{RunWriter, Summary};
@@ -32,7 +32,7 @@ pub fn gather(folder: &Folder, plan: &Plan) -> Result<PathBuf> {
         let entries = entries.unwrap_or_default();
         end = entries.iter().map(Entry::at).fold(end, Time::max);
         fabric.faults.extend(outages(node, &entries));
-        records.extend(totals::with_one_set(node, records_in(entries), &plan.fabric));
+        records.extend(totals::with_one_set(node, records_in(node, entries), &plan.fabric));
     }
     let history = client_rows::read(folder, plan).context("the record cannot be written")?;
     end = history.iter().map(|(_, entry)| client_rows::time(entry.at_ns)).fold(end, Time::max);
@@ -90,10 +90,26 @@ fn outages(node: NodeId, entries: &[Entry]) -> Vec<Fault> {
     faults
 }
 
-/// The records among a node's `entries`.
-fn records_in(entries: Vec<Entry>) -> Vec<Record> {
-    let record = |entry| if let Entry::Record(record) = entry { Some(record) } else { None };
-    entries.into_iter().filter_map(record).collect()
+/// The records among the `entries` of `node`. A pause that was under way when the node was killed
+/// ends at the last time at which it was logged.
+fn records_in(node: NodeId, entries: Vec<Entry>) -> Vec<Record> {
+    let (mut records, mut unended) = (Vec::new(), BTreeMap::new());
+    for entry in entries {
+        match entry {
+            Entry::Record(record) => {
+                if let Event::PauseEnded { port, priority, since } = record.event {
+                    unended.remove(&PauseUnderWay { port, priority, since });
+                }
+                records.push(record);
+            }
+            Entry::StillPaused { at, pause } => _ = unended.insert(pause, at),
+            _ => {}
+        }
+    }
+    for (PauseUnderWay { port, priority, since }, at) in unended {
+        records.push(Record { at, node, event: Event::PauseEnded { port, priority, since } });
+    }
+    records
 }
 
 /// A row for each message that only its receiver wrote down: one of the scenario's load whose

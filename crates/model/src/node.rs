@@ -11,6 +11,8 @@ use crate::ingress_filter::IngressFilter;
 use crate::invariants::CheckDepth;
 use crate::nic::Nic;
 use crate::packet::{Arrival, Frame};
+use crate::port::Port;
+use crate::record::PauseUnderWay;
 use crate::switch::Switch;
 use crate::units::Time;
 use crate::verbs::{Restart, WorkRequest};
@@ -159,6 +161,14 @@ impl Node {
         match &self.device {
             AnyDevice::Nic(nic) => nic.progress(fabric),
             AnyDevice::Switch(switch) => switch.progress(fabric),
+        }
+    }
+
+    /// Returns the pauses that this node's ports are obeying, none of which has a record yet.
+    pub fn pauses_under_way(&self) -> Vec<PauseUnderWay> {
+        match &self.device {
+            AnyDevice::Nic(nic) => nic.links().flat_map(Port::pauses_under_way).collect(),
+            AnyDevice::Switch(switch) => switch.links().flat_map(Port::pauses_under_way).collect(),
         }
     }
 

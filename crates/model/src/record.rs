@@ -72,6 +72,17 @@ pub enum Event {
     FrameCaptured(Box<CapturedFrame>),
 }
 
+/// A pause that a port is still obeying. It gets an [`Event::PauseEnded`] when it ends.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PauseUnderWay {
+    /// The port that is paused.
+    pub port: PortId,
+    /// The priority that it may not send.
+    pub priority: Priority,
+    /// When the pause began.
+    pub since: Time,
+}
+
 /// The rate, the window and the congestion-control state of a traced QP at one time.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct QpSample {

@@ -15,6 +15,9 @@ use crate::event_log::{Entry, EventLog};
 use crate::folder::Folder;
 use crate::plan;
 
+/// How often a pause is logged in the time of `watchdog.bound`.
+const ENTRIES_PER_BOUND: u64 = 8;
+
 pub(super) struct Device<'a> {
     fabric: &'a Fabric,
     node: Node,
@@ -82,6 +85,7 @@ impl<'a> Device<'a> {
         }
         arrivals.sort_unstable_by_key(|arrival| (arrival.at, arrival.port));
         self.node.advance(self.fabric, arrivals.into_iter(), until, &mut self.out);
+        self.log_long_pauses((now, until), event_log);
         let checked = self.node.check_invariants(self.fabric, CheckDepth::Counters);
         checked.map_err(|problem| anyhow!("this node broke an invariant of the model: {problem}"))
     }
@@ -105,6 +109,22 @@ impl<'a> Device<'a> {
     pub fn finish(mut self, now: Time) -> Outbox {
         self.node.finish(self.fabric, now, &mut self.out);
         self.out
+    }
+
+    /// The model records a pause only when it ends. So that a node which is killed cannot hide one,
+    /// this logs a pause each time that it has lasted for another part of the bound, and as soon as
+    /// it exceeds the bound.
+    fn log_long_pauses(&self, (now, until): (Time, Time), event_log: &mut EventLog) {
+        let bound_ns = self.fabric.promised_bound.as_nanos();
+        for pause in self.node.pauses_under_way() {
+            let stage = |at: Time| {
+                let length_ns = at.as_nanos().saturating_sub(pause.since.as_nanos());
+                (length_ns / (bound_ns / ENTRIES_PER_BOUND).max(1), length_ns > bound_ns)
+            };
+            if stage(until) != stage(now) {
+                event_log.add(Entry::StillPaused { at: until, pause });
+            }
+        }
     }
 
     fn switch(&mut self, neighbour: &Neighbour, at: Time, is_up: bool) {

@@ -146,6 +146,10 @@ impl Nic {
         nic
     }
 
+    pub fn links(&self) -> impl Iterator<Item = &Port> {
+        self.tx_ports.iter().map(|tx_port| &tx_port.link)
+    }
+
     /// See [`crate::Node::read_meter`].
     pub fn read_meter(&mut self, cx: &mut Context<'_>) {
         if let Some(meter) = &mut self.meter {

@@ -11,7 +11,7 @@ use super::timer::{Action, PfcTimer, WatchdogRequest};
 use crate::context::Context;
 use crate::ids::{Priority, PrioritySet};
 use crate::packet::{Frame, PfcFrame};
-use crate::record::Event;
+use crate::record::{Event, PauseUnderWay};
 use crate::timer_queue::TimerQueue;
 use crate::units::{Duration, Time};
 
@@ -42,6 +42,13 @@ impl Port {
     /// When the peer paused `priority` at this port, if it is paused now.
     pub fn paused_since(&self, priority: Priority) -> Option<Time> {
         self.cold.pfc.paused_since[priority.index()]
+    }
+
+    /// See [`crate::Node::pauses_under_way`].
+    pub fn pauses_under_way(&self) -> impl Iterator<Item = PauseUnderWay> {
+        PrioritySet::ALL.iter().filter_map(|priority| {
+            Some(PauseUnderWay { port: self.id, priority, since: self.paused_since(priority)? })
+        })
     }
 
     /// Decides to send the peer XOFF or XON for `priority`. The frame leaves when the device next

@@ -91,6 +91,10 @@ struct SwitchPort {
 }
 
 impl Switch {
+    pub fn links(&self) -> impl Iterator<Item = &Port> {
+        self.ports.iter().map(|port| &port.link)
+    }
+
     pub fn new(fabric: &Fabric, id: NodeId) -> Self {
         let attachments = fabric.topology.ports(id);
         let ports = (0..).map(PortId).zip(attachments).map(|(port, attachment)| SwitchPort {

@@ -26,3 +26,21 @@ fn the_counters_cover_every_time_that_a_fabric_was_up() {
         assert!(first >= 300_000 && both >= first + 20_000, "{first} and then {both}");
     }
 }
+
+#[test]
+fn a_pause_beyond_the_bound_is_in_the_record_once_whether_or_not_its_node_is_killed() {
+    let scenario = "schemes = ['pfc-only']
+        topology = { kind = 'star', hosts = 2 }
+        watchdog = { action = 'off', bound = '200us' }
+        faults = [{ kind = 'pause_storm', a = 'host-0', at = '10us' }]";
+    for is_killed in [true, false] {
+        let live = Live::up(scenario, "--silence 600s");
+        live.wait_for_simulated_time(250);
+        if is_killed {
+            live.kill(2);
+        }
+        live.call("down").exits(0);
+        live.test_dir.call("check machine-0/record").exits(1).prints("pauses beyond the bound: 1");
+        assert_eq!(live.rows("pauses").len(), 1);
+    }
+}
