@@ -183,3 +183,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A long job that ended early took memory without bound](bug-deadlocked-long-job-takes-memory-without-bound.md)
 - [A clean `down` and `up` reset the record's counters](bug-down-and-up-zero-the-counters.md)
 - [Restarting a node erased a pause that was under way](bug-killed-node-hides-an-overlong-pause.md)
+- [`check` called delivered messages lost after a host had lost its disk](bug-check-calls-delivered-messages-lost.md)

@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 
 use crate::folder::Totals;
 use crate::order::{MessageBatch, OrderChecker};
+use crate::unrecorded::Gaps;
 use crate::{Finding, Promise};
 
 const DUPLICATE: &str = "duplicate deliveries";
@@ -21,6 +22,7 @@ const MESSAGES_AT_ONCE: usize = 1 << 14;
 /// Pairs messages with their deliveries.
 struct Matcher<'a> {
     names: &'a NodeNames,
+    gaps: Gaps<'a>,
     finding: Finding,
     listed: Ids,
     /// The first delivery of each message that has not been listed yet.
@@ -56,7 +58,8 @@ pub(crate) fn check(
 ) -> Result<Finding, Error> {
     let (listed, early, repeats, awaited, messages) = Default::default();
     let finding = Finding::new(Promise::ExactlyOnce);
-    let mut matcher = Matcher { names, finding, listed, early, repeats, awaited, messages };
+    let gaps = Gaps::of(summary);
+    let mut matcher = Matcher { names, gaps, finding, listed, early, repeats, awaited, messages };
     let mut deliveries = records.deliveries.start();
     let (mut order, mut paired) = (OrderChecker::default(), MessageBatch::default());
     for group in 0..records.messages.group_count() {
@@ -69,13 +72,17 @@ pub(crate) fn check(
     while let Some(delivery) = deliveries.next_if(|_| true)? {
         matcher.add_delivery(delivery);
     }
-    let (mut finding, counts) = (matcher.finish(order), totals.messages);
+    let ((mut finding, unjudged), counts) = (matcher.finish(order), totals.messages);
     finding.evidence = format!(
         "{} messages delivered, {} failed, {} unfinished",
         counts.delivered,
         counts.failed,
         counts.unfinished()
     );
+    if unjudged > 0 {
+        finding.evidence +=
+            &format!("; {unjudged} not judged, because their receivers have lost their rows");
+    }
     // A sender may give up without breaking this promise, but on a sound fabric it should not.
     if counts.failed > 0 && records.faults.into_iter().next().is_none() {
         finding.evidence += "; WARNING: messages failed although no link or node did, so they were \
@@ -139,13 +146,21 @@ impl Matcher<'_> {
         if let Some(violation) = violation(message, delivery) {
             self.finding.add_violation(violation, || describe(delivery, self.names));
         }
-        self.messages.add(message, Some(delivery.at_ns));
+        self.messages.add(message, Some(delivery.at_ns), self.gaps);
     }
 
-    /// Judges all that has found no partner.
-    fn finish(self, mut order: OrderChecker) -> Finding {
-        let Self { names, mut finding, listed, early, repeats: mut strays, awaited, mut messages } =
-            self;
+    /// Judges all that has found no partner. Also returns how many messages cannot be judged.
+    fn finish(self, mut order: OrderChecker) -> (Finding, u64) {
+        let Self {
+            names,
+            gaps,
+            mut finding,
+            listed,
+            early,
+            repeats: mut strays,
+            awaited,
+            mut messages,
+        } = self;
         strays.extend(early.into_values());
         strays.sort_by_key(|delivery| (delivery.at_ns, delivery.id));
         for delivery in strays {
@@ -155,17 +170,20 @@ impl Matcher<'_> {
         }
         let mut unreceived = Vec::from_iter(awaited.values());
         unreceived.sort_by_key(|message| message.id);
+        let mut unjudged = 0;
         for message in unreceived {
-            if message.outcome == Outcome::Delivered {
+            if message.outcome == Outcome::Delivered && gaps.may_hide_delivery(message) {
+                unjudged += 1;
+            } else if message.outcome == Outcome::Delivered {
                 finding.add_violation("reported delivered but never received", || {
                     name(message, names)
                 });
             }
-            messages.add(message, None);
+            messages.add(message, None, gaps);
         }
         order.walk(&mut messages);
         order.check(&mut finding);
-        finding
+        (finding, unjudged)
     }
 }
 

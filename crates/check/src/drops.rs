@@ -7,6 +7,7 @@ use fabric_records::{
 };
 
 use crate::folder::Totals;
+use crate::unrecorded::Gaps;
 use crate::{Finding, Outages, Promise, Wiring};
 
 pub(crate) fn check(
@@ -68,6 +69,7 @@ pub(crate) fn check(
     } else if trimmed > 0 {
         finding.evidence += &format!("; {lossy} lossy packets dropped, {trimmed} trimmed");
     }
+    finding.evidence += Gaps::of(summary).caveat();
     Ok(finding)
 }
 

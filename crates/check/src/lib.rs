@@ -5,6 +5,7 @@
 //!
 //! Promise 1 is `drops`, promise 2 `deliveries` and `order`, promise 3 `pauses`, and promise 4
 //! `folder`. They know the links from `wiring`, and what faults had disabled from `outages`.
+//! `unrecorded` says what a live fabric's record cannot show.
 
 mod deliveries;
 mod drops;
@@ -13,6 +14,7 @@ mod order;
 mod outages;
 mod pauses;
 mod report;
+mod unrecorded;
 mod wiring;
 
 use fabric_records::{Error, Records, Run, Status};

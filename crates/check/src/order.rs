@@ -5,6 +5,7 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use crate::Finding;
+use crate::unrecorded::Gaps;
 
 /// There may be a connection for every message, so they are walked in groups, side by side. It is a
 /// prime, since connections' numbers come in steps.
@@ -32,7 +33,10 @@ struct SequencedMessage {
     id: u64,
     start_ns: Option<u64>,
     received_ns: Option<u64>,
-    has_failed: bool,
+    /// Whether it may lack a delivery, because it failed or its receiver has lost its rows.
+    may_lack_delivery: bool,
+    /// Whether the messages before it may have no rows at all.
+    may_follow_lost_rows: bool,
 }
 
 /// How far one connection has been walked.
@@ -44,11 +48,9 @@ struct QpProgress {
 }
 
 impl MessageBatch {
-    pub fn add(&mut self, message: &MessageRow, received_ns: Option<u64>) {
+    pub fn add(&mut self, message: &MessageRow, received_ns: Option<u64>, gaps: Gaps<'_>) {
         let MessageRow { connection, id, start_ns, outcome, .. } = *message;
-        let (Some(sequence), has_failed) = (message.sequence, outcome == Outcome::Failed) else {
-            return;
-        };
+        let Some(sequence) = message.sequence else { return };
         let waiting = &mut self.0[connection.unwrap_or_default() as usize % GROUPS];
         waiting.push(SequencedMessage {
             connection,
@@ -56,7 +58,8 @@ impl MessageBatch {
             id,
             start_ns,
             received_ns,
-            has_failed,
+            may_lack_delivery: outcome == Outcome::Failed || gaps.may_hide_delivery(message),
+            may_follow_lost_rows: gaps.may_hide_earlier_messages(message),
         });
     }
 }
@@ -102,6 +105,9 @@ impl QpGroup {
                 let connection = message.connection.unwrap_or_default();
                 let describe =
                     || format!("message {id}, number {sequence} on connection {connection}");
+                if message.may_follow_lost_rows {
+                    progress.next_sequence = progress.next_sequence.max(sequence);
+                }
                 progress
                     .violations(message)
                     .for_each(|violation| finding.add_violation(violation, describe));
@@ -120,7 +126,7 @@ impl QpProgress {
             message.received_ns.is_some() && message.received_ns < self.latest_received_ns;
         [
             (!is_in_turn).then_some("messages numbered out of turn"),
-            (message.received_ns.is_none() && !message.has_failed).then_some("gaps"),
+            (message.received_ns.is_none() && !message.may_lack_delivery).then_some("gaps"),
             is_early.then_some("deliveries out of order"),
         ]
         .into_iter()

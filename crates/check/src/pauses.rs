@@ -4,6 +4,7 @@ use fabric_records::{Error, Incident, PauseRow, Records, Summary, WatchdogRow};
 use itertools::Itertools;
 
 use crate::folder::Totals;
+use crate::unrecorded::Gaps;
 use crate::wiring::Link;
 use crate::{Finding, Promise, Wiring};
 
@@ -46,6 +47,7 @@ pub(crate) fn check(
          {} deadlocks and {} storms reported",
         totals.watchdog.deadlocks, totals.watchdog.storms
     );
+    finding.evidence += Gaps::of(summary).caveat();
     Ok(finding)
 }
 

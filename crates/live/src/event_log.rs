@@ -35,6 +35,10 @@ pub(crate) enum Entry {
         at: Time,
         pause: PauseUnderWay,
     },
+    /// A process of this node began to simulate. Entries before it may have been lost with a disk.
+    Started {
+        at: Time,
+    },
 }
 
 pub(crate) struct EventLog {
@@ -55,7 +59,8 @@ impl Entry {
         match *self {
             Self::Record(Record { at, .. })
             | Self::Link { at, .. }
-            | Self::StillPaused { at, .. } => at,
+            | Self::StillPaused { at, .. }
+            | Self::Started { at } => at,
         }
     }
 

@@ -14,6 +14,7 @@ use fabric_records::{RunWriter, Summary};
 
 use crate::event_log::{Entry, EventLog};
 use crate::folder::Folder;
+use crate::gaps::Gaps;
 use crate::plan::{Origin, Plan};
 use crate::{client_rows, totals};
 
@@ -26,16 +27,19 @@ pub fn gather(folder: &Folder, plan: &Plan) -> Result<PathBuf> {
     let Origin { name, label, toml, files, mut tags } = Origin::read(folder)?;
     let mut fabric = plan.fabric.clone();
     let (mut records, mut end, mut event_logs) = (Vec::new(), Time::ZERO, 0);
+    let mut gaps = Gaps::default();
     for node in plan.fabric.topology.nodes() {
         let entries = EventLog::read(&folder.node(node)).context("the record cannot be written")?;
         event_logs += usize::from(entries.is_some());
         let entries = entries.unwrap_or_default();
         end = entries.iter().map(Entry::at).fold(end, Time::max);
+        gaps.add_event_log(node, &entries);
         fabric.faults.extend(outages(node, &entries));
         records.extend(totals::with_one_set(node, records_in(node, entries), &plan.fabric));
     }
     let history = client_rows::read(folder, plan).context("the record cannot be written")?;
     end = history.iter().map(|(_, entry)| client_rows::time(entry.at_ns)).fold(end, Time::max);
+    let unrecorded = gaps.finish(&records, end, fabric.base_rtt * 2);
     for (host, entry) in &history {
         records.push(client_rows::record(*host, entry, plan.client_tag, end)?);
     }
@@ -50,7 +54,8 @@ pub fn gather(folder: &Folder, plan: &Plan) -> Result<PathBuf> {
         );
     }
     let summary = Summary {
-        reason: Some("live".to_owned()),
+        reason: Some(Summary::LIVE.to_owned()),
+        unrecorded,
         simulated_time_ns: end.as_nanos(),
         placement: format!("live, with the records of {event_logs} of its {nodes} processes"),
         attempts: 1,

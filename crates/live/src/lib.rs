@@ -13,6 +13,7 @@ mod client_rows;
 mod control;
 mod event_log;
 mod folder;
+mod gaps;
 mod gather;
 mod layout;
 mod node;

@@ -44,7 +44,7 @@ pub use run::Run;
 pub use sorter::{ExternalSorter, Sorted};
 pub use summary::{
     DropCounts, EcnThresholds, JobCheckpoints, Load, LoadKind, MessageCounts, NcclChoice,
-    PathRecords, PauseTotals, Status, Summary, WatchdogCounts,
+    PathRecords, PauseTotals, Status, Summary, Unrecorded, WatchdogCounts,
 };
 pub use table::{Row, Rows};
 pub use tables::*;

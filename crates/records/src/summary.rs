@@ -61,6 +61,9 @@ pub struct Summary {
     pub resumed_from_ns: Option<u64>,
     /// What waits on what in an incomplete run, a line each.
     pub diagnosis: Vec<String>,
+    /// In a live fabric's record, the times for which a node's own rows are missing.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unrecorded: Vec<Unrecorded>,
     /// The switches of a deadlock that ended the run, each waiting for the next.
     #[serde(default)]
     pub cycle: Vec<u32>,
@@ -103,6 +106,18 @@ pub struct Summary {
     pub loads: Vec<Load>,
 }
 
+/// A time for which a live node's event log has nothing, because the node was down or has lost its
+/// disk since. Clients' messages are not in that log, so their rows are not affected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unrecorded {
+    /// The node.
+    pub node: u32,
+    /// The time of its last entry before.
+    pub from_ns: u64,
+    /// The time after which its rows are complete again.
+    pub until_ns: u64,
+}
+
 /// Which data packets the `paths` table covers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -116,6 +131,8 @@ pub enum PathRecords {
 impl Summary {
     /// The `reason` of a run that has not written its last summary.
     pub const INTERRUPTED: &str = "interrupted";
+    /// The `reason` of a live fabric's record.
+    pub const LIVE: &str = "live";
     /// The `reason` of a run that lost a process too many times.
     pub const PROCESS_LOST: &str = "process_lost";
     /// The `reason` of a run whose fabric froze for good.

@@ -1,4 +1,4 @@
-use fabric_records::{Outcome, Status};
+use fabric_records::{Outcome, Status, Summary, Unrecorded};
 
 use crate::records::Records;
 
@@ -18,6 +18,38 @@ fn a_duplicate_is_caught() {
 fn a_missing_delivery_is_caught() {
     let found = breaches_after(|run| run.deliveries.truncate(2));
     assert_eq!(found, ["reported delivered but never received"]);
+}
+
+#[test]
+fn a_missing_delivery_is_not_judged_only_if_its_live_receiver_has_no_rows_for_that_time() {
+    let lose = |run: &mut Records, node, until_ns| {
+        run.summary.status = Status::Incomplete;
+        run.summary.reason = Some(Summary::LIVE.to_owned());
+        run.summary.unrecorded.push(Unrecorded { node, from_ns: 0, until_ns });
+        run.deliveries.retain(|delivery| delivery.id > 0);
+    };
+    assert!(breaches_after(|run| lose(run, 1, 9_000)).is_empty());
+    let found = [
+        breaches_after(|run| lose(run, 1, 8_999)),
+        breaches_after(|run| lose(run, 0, 9_000)),
+        breaches_after(|run| {
+            lose(run, 1, 9_000);
+            run.summary.reason = Some(Summary::INTERRUPTED.to_owned());
+        }),
+        breaches_after(|run| {
+            lose(run, 1, 9_000);
+            run.messages[0].id = 1 << 63;
+        }),
+    ];
+    assert_eq!(found, [["gaps", "reported delivered but never received"]; 4]);
+
+    // A message has no row at all only if both its ends have lost theirs.
+    let mut records = Records::clean();
+    records.messages.remove(0);
+    lose(&mut records, 1, 9_000);
+    assert_eq!(records.violations(2), ["messages numbered out of turn"]);
+    lose(&mut records, 0, 9_000);
+    assert!(records.keeps(2));
 }
 
 #[test]

@@ -244,6 +244,7 @@ impl<'a> Process<'a> {
             self.folder.mark_started(self.id)?;
         }
         self.now = now;
+        self.event_log.add(Entry::Started { at: now });
         self.started_from_zero_at = (now == Time::ZERO).then(Instant::now);
         let (place, start) = ((self.folder, &self.plan.fabric), (self.id, now));
         let device = Device::start(place, start, has_run_before, &self.links, &mut self.event_log)?;

@@ -44,3 +44,21 @@ fn a_pause_beyond_the_bound_is_in_the_record_once_whether_or_not_its_node_is_kil
         assert_eq!(live.rows("pauses").len(), 1);
     }
 }
+
+#[test]
+fn messages_whose_receiver_has_lost_its_rows_are_not_called_lost() {
+    let scenario = "schemes = ['pfc-only']
+        topology = { kind = 'star', hosts = 4 }
+        reads = [{ servers = '1-3', clients = '0', bytes = '10kB', within = '1us' }]";
+    for does_return in [true, false] {
+        let live = Live::up(scenario, "--silence 600s");
+        live.wait_for_simulated_time(100);
+        live.kill(0);
+        std::fs::remove_dir_all(live.disk(0)).unwrap();
+        if does_return {
+            live.call("restart 0").exits(0);
+        }
+        live.down_and_check();
+        live.test_dir.call("check machine-0/record").prints("; 3 not judged");
+    }
+}
