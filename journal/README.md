@@ -184,3 +184,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A clean `down` and `up` reset the record's counters](bug-down-and-up-zero-the-counters.md)
 - [Restarting a node erased a pause that was under way](bug-killed-node-hides-an-overlong-pause.md)
 - [`check` called delivered messages lost after a host had lost its disk](bug-check-calls-delivered-messages-lost.md)
+- [`live up` chose a pause bound that it could not keep](bug-live-up-picks-a-pause-bound-it-breaks.md)

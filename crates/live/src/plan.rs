@@ -15,7 +15,7 @@ use serde_json::json;
 use crate::checksum;
 use crate::folder::Folder;
 use crate::layout::{Layout, Spread};
-use crate::tuning::{Timing, scaled_down};
+use crate::tuning::{Timing, check_pause_bound, scaled_down};
 
 pub(crate) const PLAN: &str = "plan";
 /// The version of a fabric's folder. It changes with the nodes' files, and with the choice of backups.
@@ -182,6 +182,7 @@ impl Plan {
         };
         let timing = Timing::new(&draft, cores, *pace, *silence);
         let (mut experiment, scenario) = build(timing.timeouts(&draft))?;
+        check_pause_bound(&experiment.fabric)?;
         experiment.fabric.nics_can_restart = true;
         let Experiment { fabric, flows, steps, tags } = &experiment;
         let layout = Layout::new(&fabric.topology, spread, token.as_deref())?;

@@ -2,7 +2,8 @@
 
 use std::time::Duration as WallTime;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, bail};
+use fabric_model::pause_bound::SafeBound;
 use fabric_model::settings::{NicSettings, SharedHeadroom};
 use fabric_model::units::{Bytes, Duration};
 use fabric_model::workload::Traffic;
@@ -23,6 +24,10 @@ const TIMEOUTS: [(&str, WallTime, u64); 4] = [
     ("watchdog.bound", WallTime::from_secs(10), 40),
     ("nic.give_up_after", WallTime::from_secs(120), 400),
 ];
+
+/// By default, `nic.give_up_after` is at least this many times as long as a healthy fabric may hold
+/// a packet up, in a pause or at a slow receiver.
+const WAITS_BEFORE_GIVING_UP: f64 = 10.0;
 
 /// How simulated time stands to the wall clock.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -68,10 +73,19 @@ impl Timing {
     /// scenario without them.
     pub fn timeouts(&self, fabric: &Fabric) -> Vec<String> {
         let base_rtt = fabric.base_rtt;
-        let assign = |&(key, wall, round_trips): &(&str, _, _)| {
-            format!("{key}={}", rounded(self.in_simulated_time(wall).max(base_rtt * round_trips)))
+        let safe_bound = SafeBound::for_any_traffic(fabric).map(|it| it.bound).unwrap_or_default();
+        let longest_wait = safe_bound.max(slowest_drain(fabric));
+        let least = [
+            Duration::ZERO,
+            Duration::ZERO,
+            safe_bound,
+            longest_wait.scaled(WAITS_BEFORE_GIVING_UP),
+        ];
+        let assign = |(&(key, wall, round_trips), least): (&(&str, _, _), Duration)| {
+            let usual = rounded(self.in_simulated_time(wall).max(base_rtt * round_trips));
+            format!("{key}={}", usual.max(least.min(Duration::MAX_INPUT)))
         };
-        let mut assignments: Vec<_> = TIMEOUTS.iter().map(assign).collect();
+        let mut assignments: Vec<_> = TIMEOUTS.iter().zip(least).map(assign).collect();
         // A real NIC's timeout outlasts any queue. Ours is hundreds of times shorter, so that a
         // loss costs seconds of wall time, and senders must not take its expiry for a loss. A
         // scenario that chooses its own timeout gets what it would get in a measuring run.
@@ -89,6 +103,28 @@ impl Timing {
         TIMEOUTS.iter().zip(values).map(|((key, ..), value)| {
             format!("{key} = {value} ({:.1} s)", self.in_wall_time(value).as_secs_f64())
         })
+    }
+}
+
+/// How long the slowest receiver takes to process a full receive buffer. Even keepalives and
+/// receipts wait in that buffer.
+fn slowest_drain(fabric: &Fabric) -> Duration {
+    let nic = &fabric.settings.nic;
+    let drains =
+        nic.slow_receivers.iter().map(|slow| slow.rate.byte_time().times(nic.receive_buffer));
+    rounded(drains.max().unwrap_or_default())
+}
+
+/// Refuses a bound on pauses that some traffic would make impossible. A measuring run can wait to
+/// see whether its load does so, but nobody knows what the clients of a live fabric will send.
+pub(crate) fn check_pause_bound(fabric: &Fabric) -> Result<()> {
+    let asked = fabric.promised_bound;
+    match SafeBound::for_any_traffic(fabric) {
+        Some(SafeBound { bound, limit }) if bound > asked => bail!(
+            "a pause bound of {asked} cannot be kept whatever the clients send: {limit}; set \
+             `watchdog.bound` to {bound} or more, or leave it out"
+        ),
+        _ => Ok(()),
     }
 }
 

@@ -56,7 +56,20 @@ pub enum Limit {
 impl SafeBound {
     /// Computes the bound for an experiment's fabric, traffic and faults.
     pub fn of(experiment: &Experiment) -> Self {
-        let fabric = &experiment.fabric;
+        Self::for_senders(&experiment.fabric, senders_by_receiver(experiment))
+    }
+
+    /// Computes the bound for a fabric in which every host may send to every other at every
+    /// priority, as the clients of a live fabric may. Without the lossless watchdog there is none.
+    pub fn for_any_traffic(fabric: &Fabric) -> Option<Self> {
+        let other_hosts = (fabric.topology.hosts().count() as u64).saturating_sub(1);
+        let lossless = fabric.settings.priorities.lossless;
+        let senders = (fabric.topology.hosts())
+            .flat_map(|host| lossless.iter().map(move |priority| ((host, priority), other_hosts)));
+        fabric.has_escape_class().then(|| Self::for_senders(fabric, senders.collect()))
+    }
+
+    fn for_senders(fabric: &Fabric, senders: SenderCounts) -> Self {
         let round_trip =
             |link| round_trip_of_watchdog(link, &fabric.settings, fabric.largest_frame());
         let slowest = fabric.topology.directed_links().map(round_trip).max().unwrap_or_default();
@@ -67,7 +80,7 @@ impl SafeBound {
 
         let stalled = rounded_up(recurring_stalls(fabric));
         let mut is_receiver_named = false;
-        for Bottleneck { ports, rate, efficiency, slow_receiver } in bottlenecks(experiment) {
+        for Bottleneck { ports, rate, efficiency, slow_receiver } in bottlenecks(fabric, senders) {
             let frame =
                 fabric.settings.packet.time_on_link(fabric.largest_frame(), rate.byte_time());
             let round = frame.scaled((ports * FRAMES_PER_RELEASE) as f64 / efficiency);
@@ -116,6 +129,9 @@ impl fmt::Display for Limit {
     }
 }
 
+/// How many hosts send to each receiver at each lossless priority.
+type SenderCounts = BTreeMap<(NodeId, Priority), u64>;
+
 /// A link or a receiver for which paused ports may wait.
 struct Bottleneck {
     ports: u64,
@@ -126,9 +142,8 @@ struct Bottleneck {
 }
 
 /// The slow receivers, and then the links.
-fn bottlenecks(experiment: &Experiment) -> Vec<Bottleneck> {
-    let (fabric, topology) = (&experiment.fabric, &experiment.fabric.topology);
-    let senders = senders_by_receiver(experiment);
+fn bottlenecks(fabric: &Fabric, senders: SenderCounts) -> Vec<Bottleneck> {
+    let topology = &fabric.topology;
     let ports_of = |node| topology.ports(node).iter().map(move |port| (node, port));
     let links = || topology.nodes().flat_map(ports_of).filter(|&(node, _)| !topology.is_host(node));
     let switch_links = links().filter(|(_, port)| !topology.is_host(port.peer)).count() as u64 / 2;
@@ -181,7 +196,7 @@ fn bottlenecks(experiment: &Experiment) -> Vec<Bottleneck> {
 
 /// Returns an upper bound on how many hosts send data or ACKs to each receiver, for each lossless
 /// priority.
-fn senders_by_receiver(experiment: &Experiment) -> BTreeMap<(NodeId, Priority), u64> {
+fn senders_by_receiver(experiment: &Experiment) -> SenderCounts {
     let fabric = &experiment.fabric;
     let other_hosts = (fabric.topology.hosts().count() as u64).saturating_sub(1);
     let mut senders = BTreeMap::new();

@@ -30,3 +30,16 @@ fn an_incast_completes_without_resending_what_was_never_lost() {
     let resent = |row: &String| row.split(',').nth(4).unwrap().parse::<u64>().unwrap();
     assert_eq!(live.rows("nodes").iter().map(resent).sum::<u64>(), 0);
 }
+
+#[test]
+fn up_chooses_a_pause_bound_that_holds_at_a_slow_receiver_and_refuses_a_tighter_one() {
+    let scenario = "schemes = ['pfc-only']
+        topology = { kind = 'star', hosts = 8, delay = '10us' }
+        switch.buffer = '8MB'
+        nic.slow_receivers = [{ hosts = '0', rate = '10Mbps' }]";
+    // The scenario has no load, but clients may all send to that receiver.
+    let live = Live::new(scenario, 1);
+    let refused = live.call("up scenario.toml --pace 1ms --set watchdog.bound=60ms").exits(2);
+    refused.complains("set `watchdog.bound` to 67ms or more");
+    live.call("up scenario.toml --pace 1ms").exits(0).prints("watchdog.bound = 67ms");
+}
