@@ -12,7 +12,7 @@ A NIC whose recovered journal was later than the clock set off the same chain.
 
 ## Fix
 
-Only a node in the first 2 s of its process hangs up to leap, which just makes its own outage longer. That keeps the common case quick: a leaf that was dead
+Only a node that has had no link at all within the last 2 s hangs up to leap, which just makes its own outage longer. That keeps the common case quick: a leaf that was dead or paused
 for long, and meets its hosts before its spines. Every other node keeps its links, and goes to the later time step by step, as fast as it can.
 
 A leap used to restart the timers of clients' messages, since their receivers could not be reached in the skipped time. The same now holds for as long as a node is far behind.

@@ -23,9 +23,9 @@ const HEARTBEATS_PER_SILENCE: u32 = 8;
 /// A node that is further behind the rest of the fabric than this is catching up. The part that it
 /// has joined waits for it meanwhile.
 const MAX_CATCH_UP_LAG: WallTime = WallTime::from_secs(4);
-/// For this long after its process has started, a node is still finding its neighbours. If it learns
-/// of a much later time meanwhile, it may drop its links and leap to that time, which only makes its
-/// own outage longer.
+/// For this long after it last had no link at all, as after a restart, a pause or a cut, a node is
+/// still finding its neighbours. If it learns of a much later time meanwhile, it may drop its links
+/// and leap to that time, which only makes its own outage longer.
 const TIME_TO_REJOIN: WallTime = WallTime::from_secs(2);
 
 /// Something that a neighbour has said which is not about frames or time.
@@ -49,6 +49,8 @@ pub(super) struct Links<'a> {
     /// Wall time since the process started, less any for which it was stopped, so that its own
     /// pauses do not make a neighbour seem silent.
     pub uptime: WallTime,
+    /// When it last had no link at all, by that measure.
+    alone_at: WallTime,
     /// What the neighbours were last told that our clock says, and when.
     told: (Time, WallTime),
     pub events: Vec<(NodeId, LinkEvent)>,
@@ -72,6 +74,7 @@ impl<'a> Links<'a> {
             frontier: now,
             leap_target: Time::ZERO,
             uptime: WallTime::ZERO,
+            alone_at: WallTime::ZERO,
             told: (now, WallTime::ZERO),
             events: Vec::new(),
             replication_calls: Vec::new(),
@@ -152,6 +155,9 @@ impl<'a> Links<'a> {
                 _ => {}
             }
         }
+        if self.join_times().next().is_none() {
+            self.alone_at = self.uptime;
+        }
     }
 
     /// Sends all that is queued, and our clock if it has moved or a heartbeat is due.
@@ -181,10 +187,10 @@ impl<'a> Links<'a> {
     }
 
     /// Drops every link that would keep this node's clock from leaping to `time`, if the node has
-    /// only just started. Any other node is healthy, and would lose the packets on its links. It
+    /// only just returned. Any other node is healthy, and would lose the packets on its links. It
     /// keeps them up, and goes to that time step by step, as fast as it can.
     fn hang_up_on_neighbours_behind(&mut self, time: Time) {
-        if self.uptime > TIME_TO_REJOIN {
+        if self.uptime > self.alone_at + TIME_TO_REJOIN {
             return;
         }
         let behind = self.neighbours.iter_mut().filter(|it| it.safe_time() < time);
