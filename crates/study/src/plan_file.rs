@@ -8,6 +8,7 @@ use std::io::BufReader;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
+use fabric_durable::AtomicFile;
 use fabric_records::open_plain;
 use serde::{Deserialize, Serialize};
 
@@ -50,12 +51,12 @@ impl PlanFile {
         let path = dir.join(format!("{PREFIX}{}", &blake3::hash(&json).to_hex()[..16]));
         let new_folders =
             dir.ancestors().take_while(|it| !it.exists()).map(Path::to_owned).collect();
-        fabric_durable::create_dir_all(dir)
-            .and_then(|()| fabric_durable::write(&path, &json))
-            .ok()?;
-        let file = open_plain(&path).ok()?;
-        // A reader holds a shared lock for an instant, so this may have to wait.
-        _ = file.lock();
+        fabric_durable::create_dir_all(dir).ok()?;
+        // It is locked before it has its name, so that nobody else can hold the lock.
+        let staged = AtomicFile::replacing(&path).and_then(|it| it.with(&json)).ok()?;
+        let file = staged.file().try_clone().ok()?;
+        _ = file.try_lock();
+        staged.commit().ok()?;
         Some(Self { path, file, new_folders })
     }
 
