@@ -11,7 +11,7 @@ use fabric_model::Experiment;
 use fabric_model::hardware::Hardware;
 use fabric_records::{Records, Run, Summary, add_checksum, has_valid_checksum, read_plain};
 use fabric_report::explain::diagnose;
-use fabric_report::measure::has_records;
+use fabric_report::measure::{has_records, lossless_queues_at_limit};
 use fabric_report::verdict::Diagnoses;
 use fabric_report::{Metrics, Provenances, Requirement, RunResult, Setup};
 use fabric_scenario::Scenario;
@@ -56,6 +56,9 @@ pub struct MeasuredRun {
     /// The link between switches that it used most, if it used any.
     #[serde(default)]
     pub busiest_link: Option<BusiestLink>,
+    /// How many lossless queues reached `switch.queue_limit`, at which a real switch drops packets.
+    #[serde(default)]
+    pub lossless_queues_at_limit: u64,
 }
 
 impl<'a> PreparedRun<'a> {
@@ -137,6 +140,8 @@ impl MeasuredRun {
         let hardware = setup.as_ref().map(Setup::hardware);
         let busiest_link = (records.as_ref().zip(setup.as_ref()))
             .and_then(|(records, setup)| BusiestLink::of(&records.ports, &setup.fabric.topology));
+        let at_limit =
+            records.as_ref().map(|records| lossless_queues_at_limit(&run.summary, records));
         let requirements = setup.map(|setup| setup.requirements).unwrap_or_default();
         Ok(Self {
             summary: run.summary.clone(),
@@ -147,6 +152,7 @@ impl MeasuredRun {
             broken_promises,
             hardware,
             busiest_link,
+            lossless_queues_at_limit: at_limit.transpose()?.unwrap_or(0),
         })
     }
 
@@ -172,6 +178,7 @@ impl MeasuredRun {
             self.clone();
         RunResult {
             hardware,
+            lossless_queues_at_limit: self.lossless_queues_at_limit,
             ..RunResult::new(&summary, metrics, sources, diagnoses, broken_promises)
         }
     }

@@ -36,6 +36,7 @@ fn result(bundle: &str) -> RunResult {
         broken_promises: Vec::new(),
         hardware: None,
         busiest_link: None,
+        lossless_queues_at_limit: 0,
     };
     RunResult { bundle: Hash::of(bundle.as_bytes()), figures: None, measured }
 }

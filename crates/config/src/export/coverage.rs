@@ -3,6 +3,7 @@
 //! The list of settings is read from [`Settings`] itself, so none can be left out. One that this file
 //! does not know is reported as missing from every format, and a test fails until it has been added.
 
+use fabric_model::hardware::features;
 use fabric_model::ids::PrioritySet;
 use fabric_model::schemes::AnyScheme;
 use fabric_model::settings::{
@@ -327,15 +328,12 @@ impl Facts<'_> {
                 "Adaptive routing needs a RoCE mode, and the lossy one keeps half of the buffer for \
                  priority 3 and half for the others. One pool was simulated.",
             ),
-            "queue_limit" if !self.has_pfc => {
+            "queue_limit" if features::pausing_queue_limit(self.settings).is_some() => {
+                missing(features::REAL_QUEUE_LIMIT)
+            }
+            "queue_limit" => {
                 written(&[Sonic]).but(&[Nvue], NO_DEPTH).only_if(switch.queue_limit.is_some())
             }
-            "queue_limit" => missing(
-                "A real switch drops a lossless packet whose egress queue is at its limit, where the \
-                 model pauses the sender. So no limit is written, and queues can grow deeper than \
-                 they were simulated. `--set switch.queue_limit=none` shows what that changes.",
-            )
-            .only_if(switch.queue_limit.is_some()),
             "lossy_alpha" => written(SWITCHES).but_if(
                 switch.trimming.enabled || (switch.queue_limit.is_some() && !self.has_pfc),
                 &[Sonic],

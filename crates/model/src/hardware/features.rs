@@ -1,11 +1,12 @@
 //! What the settings of a fabric need beyond standard RoCEv2 hardware.
 //!
-//! The lossless watchdog is not listed. It changes nothing unless it acts, and a verdict says so
-//! whenever it has.
+//! The lossless watchdog and the [`pausing_queue_limit`] are not listed. Neither changes anything
+//! unless it acts, and a verdict says so whenever one has.
 
 use super::{Availability, Evidence, Need, NicFamily};
 use crate::ids::PrioritySet;
 use crate::settings::{Balance, PathSelection, Recovery, Settings};
+use crate::units::Bytes;
 
 /// The need of `routing.balance = "flowlet"` and `"adaptive-flowlet"`.
 pub const FLOWLETS: Need = Need {
@@ -83,6 +84,17 @@ pub const ALL: [(&str, Need); 6] = [
     ("`switch.trimming.enabled` is true", TRIMMING),
     ("`nic.ack_priority` is set, unless to the only lossless priority", ACK_PRIORITY),
 ];
+
+/// What a real switch does in place of the [`pausing_queue_limit`], and what follows for an export.
+pub const REAL_QUEUE_LIMIT: &str = "A real switch drops a lossless packet whose egress queue is at its limit, where the model \
+     pauses the sender. So no limit is written, and queues can grow deeper than they were \
+     simulated. `--set switch.queue_limit=none` shows what that changes.";
+
+/// Returns the depth at which a lossless egress queue pauses its senders, if the `settings` have one.
+/// No switch on sale does that.
+pub fn pausing_queue_limit(settings: &Settings) -> Option<Bytes> {
+    settings.switch.queue_limit.filter(|_| !settings.priorities.lossless.is_empty())
+}
 
 /// Returns what these `settings` need beyond standard RoCEv2 hardware.
 pub fn of(settings: &Settings) -> Vec<Need> {

@@ -2,7 +2,7 @@
 //! from the settings, so a new scheme needs no change here.
 
 use fabric_model::Fabric;
-use fabric_model::hardware::Availability;
+use fabric_model::hardware::{Availability, features};
 use fabric_model::settings::{
     Balance, CnpScope, PathSelection, Recovery, Settings, WatchdogAction,
 };
@@ -11,6 +11,7 @@ use fabric_model::units::Duration;
 
 use crate::buffer_sentences;
 use crate::phrases::listed;
+use crate::render::text::first_sentence;
 use crate::units::{Bytes, Nanos};
 
 const NOT_MODELLED: &str = "The bandwidth of a host's memory and PCIe, and its CPUs, are not \
@@ -162,8 +163,10 @@ fn of_settings(fabric: &Fabric) -> Vec<String> {
     let lossy = (settings.priorities.lossless.is_empty() && !settings.switch.trimming.enabled)
         .then_some("No priority is lossless, so full queues drop instead of pausing.");
     let alphas = fabric.scaled_alphas().map(|alphas| format!("The buffer's alpha is {alphas}."));
+    let limit =
+        features::pausing_queue_limit(settings).map(|_| first_sentence(features::REAL_QUEUE_LIMIT));
     let others =
-        [Some(routing(settings)), recovery, lossy].into_iter().flatten().map(str::to_owned);
+        [Some(routing(settings)), recovery, lossy, limit].into_iter().flatten().map(str::to_owned);
     let others = others
         .chain(scale_up(fabric))
         .chain(crate::collective_choices::assumptions(fabric))

@@ -62,7 +62,14 @@ fn run_result(seed: &AnalysedRun) -> RunResult {
     let broken = promises.broken();
     let result =
         RunResult::new(summary, metrics.clone(), sources.clone(), diagnoses.clone(), broken);
-    RunResult { hardware: seed.setup.as_ref().ok().map(Setup::hardware), ..result }
+    RunResult {
+        hardware: seed.setup.as_ref().ok().map(Setup::hardware),
+        lossless_queues_at_limit: seed
+            .congestion
+            .as_ref()
+            .map_or(0, |it| it.lossless_queues_at_limit),
+        ..result
+    }
 }
 
 /// What in the records speaks to a metric.

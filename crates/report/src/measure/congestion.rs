@@ -26,7 +26,9 @@ pub struct Congestion {
     pub peak_buffer: Option<PeakBuffer>,
     /// How many ports had a queue reach the per-port limit.
     pub ports_at_limit: u64,
-    /// The first port to do so.
+    /// See [`lossless_queues_at_limit`].
+    pub lossless_queues_at_limit: u64,
+    /// The first port to reach the limit.
     pub first_at_limit: Option<LimitReached>,
     /// The shortest fill time of any of them.
     pub fastest_fill: Option<Nanos>,
@@ -55,8 +57,11 @@ pub struct LimitReached {
 impl Congestion {
     /// Measures one run.
     pub fn of(summary: &Summary, records: &Records) -> Result<Self, Error> {
-        let mut congestion =
-            Self { longest_pause: summary.pause.longest_ns.into(), ..Self::default() };
+        let mut congestion = Self {
+            longest_pause: summary.pause.longest_ns.into(),
+            lossless_queues_at_limit: lossless_queues_at_limit(summary, records)?,
+            ..Self::default()
+        };
         let Self { first_pause, first_backoff, .. } = &mut congestion;
         records.pauses.for_each(|it| keep_least(first_pause, Some(it.from_ns.into())))?;
         records.backoffs.for_each(|it| keep_least(first_backoff, Some(it.at_ns.into())))?;
@@ -111,10 +116,31 @@ impl Congestion {
         keep_most(&mut self.peak_queue, other.peak_queue);
         keep_most(&mut self.peak_buffer, other.peak_buffer);
         self.ports_at_limit += other.ports_at_limit;
+        self.lossless_queues_at_limit += other.lossless_queues_at_limit;
         keep_least(&mut self.first_at_limit, other.first_at_limit);
         keep_least(&mut self.fastest_fill, other.fastest_fill);
         self.resent_packets += other.resent_packets;
     }
+}
+
+/// How many lossless queues took in a packet beyond `switch.queue_limit`, which a real switch would
+/// have dropped.
+pub fn lossless_queues_at_limit(summary: &Summary, records: &Records) -> Result<u64, Error> {
+    let lossless = &summary.lossless_priorities;
+    let Some(limit) = summary.queue_limit_bytes.filter(|_| !lossless.is_empty()) else {
+        return Ok(0);
+    };
+    // The run folders of earlier versions have only each port's deepest queue.
+    if records.port_priorities.is_empty() {
+        let is_beyond =
+            |it: &&PortRow| it.limit_reached_ns.is_some() && it.peak_queue_bytes > limit;
+        return Ok(records.ports.iter().filter(is_beyond).count() as u64);
+    }
+    let mut count = 0;
+    records.port_priorities.for_each(|queue| {
+        count += u64::from(lossless.contains(&queue.priority) && queue.peak_queue_bytes > limit);
+    })?;
+    Ok(count)
 }
 
 fn keep_most<T: PartialOrd>(kept: &mut T, other: T) {

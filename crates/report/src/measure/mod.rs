@@ -20,7 +20,7 @@ use fabric_model::workload::LoadKind;
 use fabric_records::{Error, Load, MessageRow, NodeRow, Outcome, Run, Status, Summary};
 
 pub(crate) use backgrounds::Backgrounds;
-pub use congestion::{Congestion, LimitReached, PeakBuffer};
+pub use congestion::{Congestion, LimitReached, PeakBuffer, lossless_queues_at_limit};
 pub(crate) use host_groups::HostGroups;
 pub(crate) use incast::{JainSums, MIN_INCAST_SOURCES, for_each_listed_incast, throughput};
 pub(crate) use jobs::{BINS, IterationTimeline, Lane, Step, StepSample};

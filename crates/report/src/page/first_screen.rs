@@ -24,7 +24,8 @@ const MAX_NOTES: usize = 2;
 
 pub fn of(title: &str, comparison: &Comparison) -> Markup {
     let verdict = &comparison.verdict;
-    let Statements { answer, drawback, on_sale, certainty, caution } = &verdict.statements;
+    let Statements { answer, drawback, on_sale, queue_limit, certainty, caution } =
+        &verdict.statements;
     let entries = best_first(comparison);
     let has_ranking = verdict.certainty != Certainty::NoRanking;
     html! {
@@ -36,7 +37,7 @@ pub fn of(title: &str, comparison: &Comparison) -> Markup {
             h2 { "What to choose" }
             div.verdict {
                 p { (prose(answer)) }
-                @for statement in [drawback, on_sale].into_iter().flatten() { p { (prose(statement)) } }
+                @for statement in [drawback, on_sale, queue_limit].into_iter().flatten() { p { (prose(statement)) } }
                 @if !has_ranking { p { (prose(certainty)) } }
             }
             @if entries.len() <= MAX_COLUMNS {

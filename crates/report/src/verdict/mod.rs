@@ -9,6 +9,7 @@ mod gap;
 mod on_sale;
 mod out_of_reach;
 mod prediction;
+mod queue_limit;
 mod ranking;
 mod watchdog;
 mod words;
@@ -54,6 +55,8 @@ pub struct RunResult {
     pub broken_promises: Vec<String>,
     /// What the watchdog did.
     pub watchdog: WatchdogActions,
+    /// How many lossless queues reached `switch.queue_limit`, at which a real switch drops packets.
+    pub lossless_queues_at_limit: u64,
     /// Whether no priority was lossless, so that nothing could be paused.
     pub is_pfc_off: bool,
     /// The hardware that its scheme and settings need, if its scenario could be read.
@@ -100,6 +103,7 @@ impl RunResult {
             diagnoses,
             broken_promises,
             watchdog,
+            lossless_queues_at_limit: 0,
             is_pfc_off,
             hardware: None,
         }
@@ -210,6 +214,8 @@ pub struct SchemeResult {
     pub undelivered: u64,
     /// What the watchdog did, over all its seeds.
     pub watchdog: WatchdogActions,
+    /// How many lossless queues reached `switch.queue_limit`, over all its seeds.
+    pub lossless_queues_at_limit: u64,
     /// Whether no priority was lossless, so that nothing could be paused.
     pub is_pfc_off: bool,
     /// The hardware that it needs and whether that is on sale, if its scenario could be read.
@@ -377,6 +383,7 @@ impl<'a> Candidate<'a> {
             broken_promises: runs.iter().flat_map(|it| &it.broken_promises).cloned().collect(),
             undelivered: undelivered.sum::<f64>() as u64,
             watchdog: WatchdogActions::sum(runs.iter().map(|run| run.watchdog)),
+            lossless_queues_at_limit: runs.iter().map(|run| run.lossless_queues_at_limit).sum(),
             is_pfc_off: own().all(|run| run.is_pfc_off),
             hardware: own().find_map(|run| run.hardware.clone()),
             why: Vec::new(),

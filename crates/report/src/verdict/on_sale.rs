@@ -19,6 +19,11 @@ pub(super) fn statement(verdict: &Verdict, runs: &[RunResult]) -> Option<String>
     let (scheme, hardware) = (&leader.scheme, leader.hardware.as_ref()?);
     let needs = listed(&hardware.needs)?;
     let about_leader = match hardware.availability {
+        Availability::Standard if leader.lossless_queues_at_limit > 0 => {
+            return Some(format!(
+                "{scheme} runs on standard hardware, except for the queue limit."
+            ));
+        }
         Availability::Standard => return Some(format!("{scheme} runs on standard hardware.")),
         Availability::Special => return Some(format!("{scheme} is on sale, but needs {needs}.")),
         Availability::OtherSwitches => {

@@ -5,7 +5,7 @@ use serde::Serialize;
 use super::ranking::{misses_more_by_less, note_on_pfc, pauses_count};
 use super::{
     Assessment, CONFIDENCE, Certainty, Grade, RelativeRank, RequirementStatus, RunResult,
-    SchemeResult, Termination, Verdict, drawback, on_sale, watchdog,
+    SchemeResult, Termination, Verdict, drawback, on_sale, queue_limit, watchdog,
 };
 use crate::phrases::{breach, counted, listed, listed_briefly};
 use crate::{Figure, MetricKey, show};
@@ -19,6 +19,8 @@ pub struct Statements {
     pub drawback: Option<String>,
     /// Whether the leader can be bought, and if not, the best scheme that can.
     pub on_sale: Option<String>,
+    /// A warning that the figures were shaped by a queue limit at which real switches drop packets.
+    pub queue_limit: Option<String>,
     /// How sure the first place is.
     pub certainty: String,
     /// A warning that the figures were shaped by a watchdog which no switch has.
@@ -32,13 +34,16 @@ pub(super) fn fill_in(verdict: &mut Verdict, runs: &[RunResult]) {
     };
     let drawback = verdict.leader().and_then(|leader| drawback::sentence(verdict, leader));
     let on_sale = on_sale::statement(verdict, runs);
+    let queue_limit = queue_limit::statement(&verdict.schemes);
     let caution = watchdog::caution(&verdict.schemes);
     let paragraph = |first: &String, more: &[&Option<String>]| {
         more.iter().copied().flatten().fold(first.clone(), |text, next| text + " " + next)
     };
-    verdict.sentences =
-        [paragraph(&answer, &[&drawback, &on_sale]), paragraph(&certainty, &[&caution])];
-    verdict.statements = Statements { answer, drawback, on_sale, certainty, caution };
+    verdict.sentences = [
+        paragraph(&answer, &[&drawback, &on_sale, &queue_limit]),
+        paragraph(&certainty, &[&caution]),
+    ];
+    verdict.statements = Statements { answer, drawback, on_sale, queue_limit, certainty, caution };
     verdict.notes = notes(verdict, runs);
     let leader = verdict.leader().map(|leader| leader.scheme.clone()).unwrap_or_default();
     for result in &mut verdict.schemes {
@@ -296,6 +301,7 @@ fn notes(verdict: &Verdict, runs: &[RunResult]) -> Vec<String> {
     notes.extend(unmeasurable(verdict));
     notes.extend(freed(verdict, runs));
     notes.extend(watchdog::notes(&verdict.schemes));
+    notes.extend(queue_limit::note(&verdict.schemes));
     notes.extend(note_on_pfc(&verdict.schemes));
     notes.extend(sameness(verdict, runs));
     notes

@@ -119,6 +119,7 @@ pub(crate) mod tests {
             broken_promises: Vec::new(),
             hardware: None,
             busiest_link: None,
+            lossless_queues_at_limit: 0,
         }
     }
 
