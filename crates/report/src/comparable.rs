@@ -10,12 +10,15 @@ use toml::{Table, Value};
 
 use crate::setup::load_scenario;
 
+/// The tables of a scenario that say what hosts and links there are. No variant may set them.
+const HARDWARE_TABLES: [&str; 3] = ["topology", "servers", "storage"];
+
 /// What every run in a comparison must have in common.
 #[derive(PartialEq)]
 struct Shared {
     version: String,
     build: Option<String>,
-    /// The name, the profile, the topology, the load and the faults.
+    /// The name, the profile, the [`HARDWARE_TABLES`], the load and the faults.
     scenario: Table,
     /// The files that those name.
     files: BTreeMap<OsString, Vec<u8>>,
@@ -33,7 +36,7 @@ struct Group {
 
 /// Sorts runs into groups that may be compared. Each joins the first that it fits.
 ///
-/// They must be of the same version, build, profile, topology, load and faults. A label must mean the same settings
+/// They must be of the same version, build, profile, topology, servers, storage, load and faults. A label must mean the same settings
 /// on every seed, and have each seed once.
 pub fn comparable_groups(runs: impl IntoIterator<Item = Run>) -> Vec<Vec<Run>> {
     let mut groups: Vec<Group> = Vec::new();
@@ -83,7 +86,9 @@ fn split(
     // An earlier version may have written the same settings under their former names.
     let mut whole = fabric_scenario::canonical_table(text).ok()?;
     whole.retain(|key, _| !["seed", "schemes", "requirements"].contains(&key));
-    let is_shared = |(key, value): &(String, Value)| key == "topology" || !value.is_table();
+    let is_shared = |(key, value): &(String, Value)| {
+        HARDWARE_TABLES.contains(&key.as_str()) || !value.is_table()
+    };
     let (scenario, own) = whole.into_iter().partition(is_shared);
     let (version, build) = (summary.version.clone(), summary.build.clone());
     Some((Shared { version, build, scenario, files }, own))
