@@ -61,6 +61,11 @@ pub fn comparable_groups(runs: impl IntoIterator<Item = Run>) -> Vec<Vec<Run>> {
     groups.into_iter().map(|group| group.runs).collect()
 }
 
+/// The run that was begun last, going by when its scenario was written.
+pub fn latest_run(runs: &[Run]) -> Option<&Run> {
+    runs.iter().max_by_key(|run| fs::metadata(run.scenario()).and_then(|it| it.modified()).ok())
+}
+
 /// A run's resolved scenario in two parts. The second may differ between schemes.
 fn inputs(run: &Run) -> Option<(Shared, Table)> {
     let mut text = String::from_utf8(read_plain(&run.scenario()).ok()?).ok()?;

@@ -1,6 +1,7 @@
 //! Runs, grouped by scheme, measured and judged.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use fabric_check::CheckReport;
 use fabric_records::{Error, Records, Run, Summary};
@@ -13,7 +14,8 @@ use crate::metrics::Measures;
 use crate::timeline::{self, Timeline};
 use crate::verdict::Diagnoses;
 use crate::{
-    CounterTotal, Counters, Description, Metrics, Provenances, Setup, Verdict, page, render,
+    CounterTotal, Counters, Description, Metrics, Provenances, Setup, Verdict, latest_run, page,
+    render,
 };
 
 /// Runs are read side by side while they have no more messages than this between them, which keeps
@@ -76,23 +78,48 @@ pub struct AnalysedRun {
 }
 
 impl Comparison {
-    /// Measures and judges the runs.
+    /// Measures the runs, and judges all of them by the requirements of the latest.
     pub fn of(runs: &[Run]) -> Result<Self, Error> {
-        Self::with_setups(runs, &Setup::of)
+        Self::with_setups(runs, latest_run(runs), &Setup::of)
     }
 
-    /// The same, for a caller who has a quicker way to some runs' setups than [`Setup::of`].
-    pub fn with_setups(runs: &[Run], setup_of: &SetupOf<'_>) -> Result<Self, Error> {
-        Self::reading(runs, setup_of, &Records::read)
+    /// The same, but by the requirements of the run `judged_by`. The caller may have a quicker way to
+    /// some runs' setups than [`Setup::of`].
+    pub fn with_setups(
+        runs: &[Run],
+        judged_by: Option<&Run>,
+        setup_of: &SetupOf<'_>,
+    ) -> Result<Self, Error> {
+        Self::reading(runs, judged_by, setup_of, &Records::read)
     }
 
     /// The same as [`Self::of`], if no table may take more than `max_bytes` of memory.
     pub fn within(runs: &[Run], max_bytes: usize) -> Result<Self, Error> {
-        Self::reading(runs, &Setup::of, &|run| Records::read_within(run, max_bytes))
+        Self::reading(runs, latest_run(runs), &Setup::of, &|run| {
+            Records::read_within(run, max_bytes)
+        })
     }
 
-    fn reading(runs: &[Run], setup_of: &SetupOf<'_>, read: &Read<'_>) -> Result<Self, Error> {
+    fn reading(
+        runs: &[Run],
+        judged_by: Option<&Run>,
+        setup_of: &SetupOf<'_>,
+        read: &Read<'_>,
+    ) -> Result<Self, Error> {
         rayon::spawn(page::prepare);
+        // Every run is measured and diagnosed against the requirements that it will be judged by.
+        let reference =
+            judged_by.into_iter().chain(runs).find_map(|it| Some((it, setup_of(it).ok()?)));
+        let requirements = reference.as_ref().map_or(&[][..], |(_, setup)| &setup.requirements);
+        let requirements_differ = AtomicBool::new(false);
+        let setup_of = &|run: &Run| {
+            let setup = match &reference {
+                Some((known, setup)) if known.dir == run.dir => setup.clone(),
+                _ => setup_of(run)?,
+            };
+            requirements_differ.fetch_or(setup.requirements != requirements, Ordering::Relaxed);
+            Ok(Setup { requirements: requirements.to_vec(), ..setup })
+        };
         let largest = runs.iter().map(|run| run.summary.messages.total).max().unwrap_or(0);
         let at_once = (MESSAGES_AT_ONCE / largest.max(1)).max(1) as usize;
         let mut variants: Vec<Variant> = Vec::new();
@@ -113,7 +140,8 @@ impl Comparison {
                 .add(seed, traffic);
             }
         }
-        Ok(Self { verdict: judge(&variants), variants })
+        let verdict = judge(&variants, requirements, requirements_differ.into_inner());
+        Ok(Self { verdict, variants })
     }
 
     /// The fabric and the load in words, as the first scheme had them. It is `None` if no run's

@@ -39,7 +39,7 @@ mod vendor_headroom;
 pub mod verdict;
 
 pub use collective_choices::collective_choices;
-pub use comparable::{comparable_groups, has_fabric_and_load};
+pub use comparable::{comparable_groups, has_fabric_and_load, latest_run};
 pub use comparison::{AnalysedRun, Comparison, SetupOf, Variant};
 pub use counters::{CounterTotal, Counters};
 pub use description::Description;

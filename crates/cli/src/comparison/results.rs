@@ -74,8 +74,9 @@ impl Results {
         out: &OutputDir,
         setup_of: &SetupOf<'_>,
     ) -> Result<Self> {
-        let Selection { runs, left_out, notes } = selection;
-        let mut comparison = Comparison::with_setups(&runs, setup_of).map_err(Error::incomplete)?;
+        let Selection { runs, judged_by, left_out, notes } = selection;
+        let mut comparison = Comparison::with_setups(&runs, judged_by.as_ref(), setup_of)
+            .map_err(Error::incomplete)?;
         comparison.verdict.notes.splice(..0, notes);
         if left_out > 0 {
             comparison.verdict.notes.insert(

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use fabric_records::Run;
-use fabric_report::comparable_groups;
+use fabric_report::{comparable_groups, latest_run};
 
 use crate::{Error, Result};
 
@@ -42,6 +42,8 @@ fn find_with<T>(
 /// The runs that one verdict covers.
 pub(super) struct Selection {
     pub runs: Vec<Run>,
+    /// The run whose requirements all of them are held to.
+    pub judged_by: Option<Run>,
     /// How many other runs in their folder had other inputs, or repeat a seed.
     pub left_out: usize,
     /// What else the verdict must say of the runs in their folder.
@@ -51,11 +53,15 @@ pub(super) struct Selection {
 impl Selection {
     /// The latest of the `candidates`, and those of `all` that are comparable with it.
     pub fn like_the_latest(candidates: &[Run], all: &[Run]) -> Self {
-        let written = |run: &&Run| fs::metadata(run.scenario()).and_then(|it| it.modified()).ok();
-        let latest = Vec::from_iter(candidates.iter().max_by_key(written).cloned());
+        let latest = Vec::from_iter(latest_run(candidates).cloned());
         let mut selection = Self::with_comparable(&latest, all.to_vec());
         selection.runs.sort_by_key(scheme_and_seed);
         selection
+    }
+
+    /// The same runs, held to the requirements of the latest of them.
+    pub fn judged_by_the_latest(self) -> Self {
+        Self { judged_by: latest_run(&self.runs).cloned(), ..self }
     }
 
     /// The `runs` that were just made in `out`, and the comparable ones that were there before.
@@ -77,8 +83,14 @@ impl Selection {
     /// The `runs`, and those `others` that are comparable with them.
     fn with_comparable(runs: &[Run], mut others: Vec<Run>) -> Self {
         others.retain(|other| runs.iter().all(|run| run.dir != other.dir));
+        let judged_by = runs.first().cloned();
         if runs.is_empty() || others.is_empty() {
-            return Self { runs: runs.to_vec(), left_out: others.len(), notes: Vec::new() };
+            return Self {
+                runs: runs.to_vec(),
+                judged_by,
+                left_out: others.len(),
+                notes: Vec::new(),
+            };
         }
         let build = &runs[0].summary.build;
         let (others, foreign): (Vec<_>, Vec<_>) =
@@ -97,7 +109,7 @@ impl Selection {
             let doubt = "These runs do not say which build made them, so they may be of several.";
             notes.push(doubt.to_owned());
         }
-        Self { left_out: count - runs.len(), runs, notes }
+        Self { left_out: count - runs.len(), runs, judged_by, notes }
     }
 }
 

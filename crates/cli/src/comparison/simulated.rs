@@ -70,7 +70,7 @@ impl Simulated {
             // The folder may hold the runs of several commands, which must not share a verdict.
             Some(ended) => match &self.runs[ended.len()..] {
                 [] => Selection::like_the_latest(&self.runs, &self.runs),
-                resumed => Selection::like_the_latest(resumed, &self.runs),
+                resumed => Selection::like_the_latest(resumed, &self.runs).judged_by_the_latest(),
             },
         };
         // A large flow file is slow to parse, so a scenario that is at hand is not read again.

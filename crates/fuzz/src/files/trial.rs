@@ -57,7 +57,7 @@ pub fn exercise(scenario: &Scenario) {
     assert!(again.expect("a resolved scenario loads") == experiment, "it is another run");
 
     run_if_small(scenario, |run| {
-        let comparison = Comparison::with_setups(&[run], &|run| Setup::given(scenario, run));
+        let comparison = Comparison::with_setups(&[run], None, &|run| Setup::given(scenario, run));
         report(&comparison.expect("a run's own records can be read"));
     });
 }

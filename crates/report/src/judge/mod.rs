@@ -3,20 +3,28 @@
 mod assumptions;
 
 use fabric_model::Fabric;
-use fabric_scenario::{Metric, MetricKey};
+use fabric_scenario::{Metric, MetricKey, Requirement};
+use itertools::Itertools;
 
 use crate::explain::{Explanation, PauseTrigger, TrafficKind};
 use crate::verdict::{RelativeRank, RunIncast, RunJob, SchemeResult};
 use crate::{AnalysedRun, RunResult, Setup, Variant, Verdict};
 pub(crate) use assumptions::{assumptions, main_assumptions};
 
-pub(crate) fn judge(variants: &[Variant]) -> Verdict {
-    let seeds = || variants.iter().flat_map(|variant| &variant.seeds);
-    let mut asked = seeds().filter_map(|seed| Some(&seed.setup.as_ref().ok()?.requirements[..]));
-    let requirements = asked.next().unwrap_or_default();
+/// Judges the runs by these `requirements`. The order in which they were given changes nothing.
+pub(crate) fn judge(
+    variants: &[Variant],
+    requirements: &[Requirement],
+    requirements_differ: bool,
+) -> Verdict {
+    let runs = variants.iter().flat_map(|variant| &variant.seeds);
+    let runs = Vec::from_iter(runs.sorted_by_key(|run| (&run.summary.scheme, run.summary.seed)));
+    let seeds = || runs.iter().copied();
     let mut verdict = Verdict::of(&Vec::from_iter(seeds().map(run_result)), requirements);
-    if asked.any(|others| others != requirements) {
-        verdict.notes.push("The runs state different requirements; the first run's count.".into());
+    if requirements_differ {
+        let note = "The runs state different requirements, and all are held to those of the latest \
+                    run, unless `--like` names another.";
+        verdict.notes.push(note.to_owned());
     }
     if let Some(error) = seeds().find_map(|seed| seed.setup.as_ref().err()) {
         verdict.notes.push(format!("A run's scenario and requirements cannot be read: {error}."));
@@ -31,13 +39,13 @@ pub(crate) fn judge(variants: &[Variant]) -> Verdict {
     verdict
 }
 
-/// Each scheme's label and what it was given, if its scenario could be read.
+/// Each scheme's label and what it was given, if its scenario could be read, in order of the labels.
 pub(crate) fn given_fabrics(variants: &[Variant]) -> Vec<(&str, &Fabric)> {
     let given = variants.iter().filter_map(|variant| {
         let setup = variant.seeds.iter().find_map(|seed| seed.setup.as_ref().ok())?;
         Some((variant.scheme.as_str(), &setup.fabric))
     });
-    given.collect()
+    given.sorted_by_key(|&(label, _)| label).collect()
 }
 
 fn incasts(seed: &AnalysedRun) -> impl Iterator<Item = RunIncast> {
@@ -91,7 +99,8 @@ fn causes(result: &SchemeResult, variant: &Variant) -> Vec<String> {
     let deadlocks = has_deadlocked.then(|| MetricKey::from(Metric::Deadlocks));
     for key in deadlocks.into_iter().chain(failed).chain(lost) {
         let metric = key.metric;
-        let figures = variant.seeds.iter().filter_map(|seed| Some((seed.metrics.get(&key)?, seed)));
+        let seeds = variant.seeds.iter().sorted_by_key(|seed| seed.summary.seed);
+        let figures = seeds.filter_map(|seed| Some((seed.metrics.get(&key)?, seed)));
         let worst = figures.min_by(|a, b| metric.better().lead(a.0, b.0).total_cmp(&0.0));
         let Some((_, AnalysedRun { summary, sources, explanation: Some(explanation), .. })) = worst
         else {
