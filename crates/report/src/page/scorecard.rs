@@ -138,6 +138,7 @@ pub fn standing(&(_, variant, result): &Entry) -> Markup {
         variant.seeds.iter().filter_map(|it| why_incomplete(&it.summary)).collect();
     html! {
         @match (result.rank, result.grade) {
+            (Some(_), _) if !result.missing_seeds.is_empty() => span.standing.warn { "lacks a seed that another failed on" },
             (Some(_), _) => {},
             (None, Grade::Deadlocked) => span.standing.bad { "fails: deadlock" },
             (None, _) => span.standing.warn { "not ranked" },

@@ -72,6 +72,8 @@ pub enum Termination {
     Stuck,
     /// A pause exceeded a bound that the load makes impossible to promise, and the run was stopped.
     Refused,
+    /// The model broke one of its own invariants, as it would again, so the run has no figures.
+    InvariantViolated,
     /// It was stopped from outside, which says nothing about the scheme.
     Interrupted,
 }
@@ -89,6 +91,9 @@ impl RunResult {
             (Status::Finished, _) => Termination::Finished,
             (Status::Incomplete, Some("deadlock" | "stalled")) => Termination::Stuck,
             (Status::Incomplete, Some(Summary::BOUND_TOO_TIGHT)) => Termination::Refused,
+            (Status::Incomplete, Some(Summary::INVARIANT_VIOLATED)) => {
+                Termination::InvariantViolated
+            }
             (Status::Incomplete, _) => Termination::Interrupted,
         };
         let (scheme, seed) = (summary.scheme.clone(), summary.seed);
@@ -112,6 +117,25 @@ impl RunResult {
     /// Also if a watchdog broke the deadlock: switches that can be bought do that by dropping.
     pub fn has_deadlocked(&self) -> bool {
         self.termination == Termination::Stuck || self.metrics.get(Metric::Deadlocks) > Some(0.0)
+    }
+
+    /// Whether it missed one of the `requirements`, broke a promise, lost a message or did not get
+    /// to its end. An interrupted run has not failed.
+    fn has_failed(&self, requirements: &[Requirement]) -> bool {
+        let misses = |requirement| {
+            let assessment = Assessment::of(requirement, &[(&self.metrics, &self.sources)]);
+            assessment.status == RequirementStatus::Fail
+        };
+        match self.termination {
+            Termination::Interrupted => false,
+            Termination::Stuck | Termination::Refused | Termination::InvariantViolated => true,
+            Termination::Finished => {
+                self.has_deadlocked()
+                    || !self.broken_promises.is_empty()
+                    || self.metrics.get(Metric::Undelivered) > Some(0.0)
+                    || requirements.iter().any(misses)
+            }
+        }
     }
 }
 
@@ -202,8 +226,13 @@ pub struct SchemeResult {
     pub grade: Grade,
     /// Its seeds, without those that were interrupted.
     pub seeds: Vec<u64>,
-    /// How it did against each requirement, on all those seeds.
+    /// The seeds that it lacks, and on which another scheme failed.
+    pub missing_seeds: Vec<u64>,
+    /// How it did against each requirement, on all of its own seeds.
     pub requirements: Vec<Assessment>,
+    /// How it did on the seeds that are compared. Empty if it is not ranked.
+    #[serde(skip)]
+    compared: ranking::Compared,
     /// Its geometric means over the seeds that are compared. Empty if it is not ranked.
     pub typical: Metrics,
     /// Against the leader, on each metric that counts. Empty for the leader.
@@ -230,12 +259,16 @@ pub struct SchemeResult {
 pub enum Grade {
     /// It meets every requirement on every seed, or there are none.
     Passes,
+    /// It meets every requirement on its own seeds, but lacks a seed on which another scheme failed.
+    Unconfirmed,
     /// It fails a requirement, or one could not be measured.
     Fails,
     /// It deadlocked or stalled on some seed, so it fails and is not ranked.
     Deadlocked,
     /// The watchdog's bound could not be kept on some seed, so it is not ranked.
     Refused,
+    /// The model broke one of its own invariants on some seed, so it is not ranked.
+    InvariantViolated,
     /// Every run of it was interrupted.
     Interrupted,
 }
@@ -257,10 +290,11 @@ impl Verdict {
     }
 
     fn without_words(runs: &[RunResult], requirements: &[Requirement]) -> Self {
-        let mut schemes: Vec<&str> = runs.iter().map(|run| run.scheme.as_str()).collect();
-        let mut seen = BTreeSet::new();
-        schemes.retain(|&scheme| seen.insert(scheme));
-        let candidates = schemes.iter().map(|scheme| Candidate::new(scheme, runs, requirements));
+        let schemes = BTreeSet::from_iter(runs.iter().map(|run| run.scheme.as_str()));
+        let failed = runs.iter().filter(|run| run.has_failed(requirements));
+        let hard_seeds = BTreeSet::from_iter(failed.map(|run| run.seed));
+        let candidates =
+            schemes.iter().map(|scheme| Candidate::new(scheme, runs, requirements, &hard_seeds));
         let (mut rankable, mut others): (Vec<_>, Vec<_>) =
             candidates.partition(|candidate| candidate.result.grade <= Grade::Fails);
         others.sort_by_key(|candidate| candidate.result.grade);
@@ -347,29 +381,43 @@ impl SchemeResult {
 }
 
 impl<'a> Candidate<'a> {
-    fn new(scheme: &str, all: &'a [RunResult], requirements: &[Requirement]) -> Self {
+    /// The `hard_seeds` are those on which any scheme failed.
+    fn new(
+        scheme: &str,
+        all: &'a [RunResult],
+        requirements: &[Requirement],
+        hard_seeds: &BTreeSet<u64>,
+    ) -> Self {
         let own = || all.iter().filter(|run| run.scheme == scheme);
         let has_result = |run: &&RunResult| {
             matches!(run.termination, Termination::Finished | Termination::Stuck)
         };
-        let runs: Vec<_> = own().filter(has_result).collect();
+        let mut runs: Vec<_> = own().filter(has_result).collect();
+        runs.sort_by_key(|run| run.seed);
+        let ended = own().filter(|run| run.termination != Termination::Interrupted);
+        let ended = BTreeSet::from_iter(ended.map(|run| run.seed));
+        let missing_seeds = Vec::from_iter(hard_seeds.difference(&ended).copied());
         let figures = Vec::from_iter(runs.iter().map(|run| (&run.metrics, &run.sources)));
         let requirements: Vec<_> = requirements
             .iter()
             .map(|requirement| Assessment::of(requirement, &figures).with_diagnosis(&runs))
             .collect();
-        // Judging a scheme only on the seeds that were not refused would flatter it.
+        // Judging a scheme only on the seeds on which it could be run would flatter it.
         let grade = if own().any(|run| run.termination == Termination::Refused) {
             Grade::Refused
+        } else if own().any(|run| run.termination == Termination::InvariantViolated) {
+            Grade::InvariantViolated
         } else if runs.is_empty() {
             Grade::Interrupted
         } else if runs.iter().any(|run| run.has_deadlocked()) {
             Grade::Deadlocked
-        } else if requirements.iter().all(|assessment| assessment.status == RequirementStatus::Pass)
+        } else if requirements.iter().any(|assessment| assessment.status != RequirementStatus::Pass)
         {
+            Grade::Fails
+        } else if missing_seeds.is_empty() {
             Grade::Passes
         } else {
-            Grade::Fails
+            Grade::Unconfirmed
         };
         let undelivered = runs.iter().filter_map(|run| run.metrics.get(Metric::Undelivered));
         let result = SchemeResult {
@@ -377,7 +425,9 @@ impl<'a> Candidate<'a> {
             rank: None,
             grade,
             seeds: BTreeSet::from_iter(runs.iter().map(|it| it.seed)).into_iter().collect(),
+            missing_seeds,
             requirements,
+            compared: ranking::Compared::default(),
             typical: Metrics::default(),
             gaps: Vec::new(),
             broken_promises: runs.iter().flat_map(|it| &it.broken_promises).cloned().collect(),
@@ -393,8 +443,12 @@ impl<'a> Candidate<'a> {
 
     /// A metric on each of these seeds, unless one lacks it.
     fn figures(&self, key: &MetricKey, seeds: &[u64]) -> Option<Vec<f64>> {
-        let on = |&seed| self.runs.iter().find(|run| run.seed == seed)?.metrics.get(key);
-        seeds.iter().map(on).collect()
+        self.runs_on(seeds).map(|run| run.metrics.get(key)).collect()
+    }
+
+    /// Its run on each of these seeds, all of which it has.
+    fn runs_on(&self, seeds: &[u64]) -> impl Iterator<Item = &'a RunResult> {
+        seeds.iter().filter_map(|&seed| self.runs.iter().copied().find(|run| run.seed == seed))
     }
 }
 

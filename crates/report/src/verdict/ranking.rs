@@ -2,12 +2,43 @@
 
 use std::cmp::Reverse;
 
+use fabric_model::hardware::Availability;
 use fabric_scenario::{Metric, MetricKey};
 
 use super::gap::{log, typical};
-use super::{Assessment, Candidate, Certainty, Gap, RelativeRank, RequirementStatus, SchemeResult};
+use super::{
+    Assessment, Candidate, Certainty, Gap, Grade, RelativeRank, RequirementStatus, SchemeResult,
+};
 use crate::phrases::listed;
 use crate::{Better, Figure, maximum_note};
+
+/// How a scheme did on the seeds that all ranked schemes finished. A seed that only some of them have
+/// must not count for those that lack it.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct Compared {
+    requirements: Vec<Assessment>,
+    has_broken_promises: bool,
+    /// Its failed and unfinished messages.
+    pub undelivered: u64,
+}
+
+impl Compared {
+    fn of(candidate: &Candidate, seeds: &[u64]) -> Self {
+        let runs = || candidate.runs_on(seeds);
+        let figures = Vec::from_iter(runs().map(|run| (&run.metrics, &run.sources)));
+        let assess = |it: &Assessment| Assessment::of(&it.requirement, &figures);
+        let undelivered = runs().filter_map(|run| run.metrics.get(Metric::Undelivered));
+        Self {
+            requirements: candidate.result.requirements.iter().map(assess).collect(),
+            has_broken_promises: runs().any(|run| !run.broken_promises.is_empty()),
+            undelivered: undelivered.sum::<f64>() as u64,
+        }
+    }
+
+    fn shortfalls(&self) -> impl Iterator<Item = &Assessment> {
+        self.requirements.iter().filter(|it| it.status != RequirementStatus::Pass)
+    }
+}
 
 /// The metrics that stand for fast, fair and free of pauses, with their weights.
 pub(super) struct Criteria(Vec<(Metric, f64)>);
@@ -27,7 +58,7 @@ impl Criteria {
         if fast.is_empty() {
             fast = measured(&[Metric::SlowdownP99]);
         }
-        if results.iter().any(|result| result.undelivered > 0) {
+        if results.iter().any(|result| result.compared.undelivered > 0) {
             fast.push(Metric::Undelivered);
         }
         let fair = measured(&[Metric::Fairness, Metric::VictimShare]);
@@ -52,12 +83,14 @@ impl Criteria {
 
     /// How sure it is that `leader` beats `rival`.
     pub fn certainty(&self, leader: &SchemeResult, rival: &SchemeResult) -> Certainty {
-        if leader.broken_promises.is_empty() && !rival.broken_promises.is_empty() {
+        let keeps_promises = leader.broken_promises.is_empty() && leader.missing_seeds.is_empty();
+        if keeps_promises && !rival.broken_promises.is_empty() {
             return Certainty::Clear;
         }
         let gap = |key: MetricKey| rival.gaps.iter().find(|gap| gap.key() == key);
         let is_surely = |lead| move |gap: &Gap| gap.is_sure && gap.lead == lead;
-        let wins_on_requirement = rival.requirements.iter().zip(&leader.requirements).any(
+        let (ours, theirs) = (&leader.compared, &rival.compared);
+        let wins_on_requirement = theirs.requirements.iter().zip(&ours.requirements).any(
             |(rivals, leaders)| match rivals.status {
                 RequirementStatus::Pass => false,
                 RequirementStatus::Fail => {
@@ -66,7 +99,7 @@ impl Criteria {
                 RequirementStatus::Unmeasured => leaders.status == RequirementStatus::Pass,
             },
         );
-        if wins_on_requirement && rival.shortfalls().count() > leader.shortfalls().count() {
+        if wins_on_requirement && theirs.shortfalls().count() > ours.shortfalls().count() {
             return Certainty::Clear;
         }
         // A lead that may be luck counts against the leader, but not for it.
@@ -127,10 +160,11 @@ pub(super) fn rank(rankable: &mut Vec<Candidate>, seeds: &[u64]) -> Option<Certa
             Some((key, figure))
         };
         candidate.result.typical = keys.filter_map(of).collect();
+        candidate.result.compared = Compared::of(candidate, seeds);
     }
     let results: Vec<_> = rankable.iter().map(|candidate| &candidate.result).collect();
     let criteria = Criteria::of(&results);
-    let keys: Vec<_> = results.iter().map(|it| RankingKey::of(it, &criteria)).collect();
+    let keys: Vec<_> = rankable.iter().map(|it| RankingKey::of(it, rankable, &criteria)).collect();
     let mut ranked: Vec<_> = keys.into_iter().zip(rankable.drain(..)).collect();
     ranked.sort_by(|(a, _), (b, _)| b.partial_cmp(a).expect("no figure is NaN"));
     for (rank, (_, mut candidate)) in (1..).zip(ranked) {
@@ -158,14 +192,23 @@ pub(super) fn rank(rankable: &mut Vec<Candidate>, seeds: &[u64]) -> Option<Certa
 }
 
 /// What schemes are ranked by, in order. More is better.
+///
+/// Only the seeds that are compared count, except that a scheme which has passed on a seed goes before
+/// one that failed there. It must not lack any such seed itself.
 #[derive(PartialEq, PartialOrd)]
 struct RankingKey {
+    passes_every_seed: bool,
     requirements_met: usize,
+    keeps_promises_on_every_seed: bool,
     keeps_promises: bool,
     nearness: Score,
     score: Score,
     /// Ties go to the faster, and then to the fairer.
     points: Vec<f64>,
+    /// Equal figures are no reason to buy special hardware.
+    availability: Reverse<Option<Availability>>,
+    /// The order in which the schemes were given must decide nothing.
+    label: Reverse<String>,
 }
 
 /// A sum in which one infinitely bad term does not hide the others.
@@ -183,20 +226,27 @@ impl FromIterator<f64> for Score {
 }
 
 impl RankingKey {
-    fn of(result: &SchemeResult, criteria: &Criteria) -> Self {
-        let points = criteria.points(result);
+    fn of(Candidate { result, .. }: &Candidate, all: &[Candidate], criteria: &Criteria) -> Self {
+        let (points, compared) = (criteria.points(result), &result.compared);
+        let runs = all.iter().flat_map(|candidate| &candidate.runs);
+        let mut breaches = runs.filter(|run| !run.broken_promises.is_empty());
         Self {
-            requirements_met: result.requirements.len() - result.shortfalls().count(),
-            keeps_promises: result.broken_promises.is_empty(),
-            nearness: nearness(result),
+            passes_every_seed: result.grade == Grade::Passes,
+            requirements_met: compared.requirements.len() - compared.shortfalls().count(),
+            keeps_promises_on_every_seed: breaches
+                .all(|run| run.scheme != result.scheme && result.seeds.contains(&run.seed)),
+            keeps_promises: !compared.has_broken_promises,
+            nearness: nearness(compared),
             score: points.iter().copied().collect(),
             points,
+            availability: Reverse(result.hardware.as_ref().map(|it| it.availability)),
+            label: Reverse(result.scheme.clone()),
         }
     }
 }
 
 /// Less the logarithm of the factor of each miss. Room to spare does not decide anything.
-fn nearness(result: &SchemeResult) -> Score {
+fn nearness(result: &Compared) -> Score {
     let misses = result.shortfalls().filter(|it| it.status == RequirementStatus::Fail);
     misses.map(|miss| -miss_factor(miss)).collect()
 }
@@ -212,9 +262,9 @@ pub(crate) fn miss_factor(miss: &Assessment) -> f64 {
 
 /// Whether `rival` fails more requirements than `leader`, but by less, all misses taken together.
 pub(super) fn misses_more_by_less(rival: &SchemeResult, leader: &SchemeResult) -> bool {
-    let unmeasured = |of: &SchemeResult| {
-        of.shortfalls().filter(|it| it.status != RequirementStatus::Fail).count()
-    };
+    let (rival, leader) = (&rival.compared, &leader.compared);
+    let unmeasured =
+        |of: &Compared| of.shortfalls().filter(|it| it.status != RequirementStatus::Fail).count();
     rival.shortfalls().count() > leader.shortfalls().count()
         && unmeasured(rival) <= unmeasured(leader)
         && nearness(rival) > nearness(leader)

@@ -58,6 +58,10 @@ fn no_ranking(verdict: &Verdict) -> [String; 2] {
             Grade::Refused,
             "could not be run within `watchdog.bound`, which is too tight for this load",
         ),
+        (
+            Grade::InvariantViolated,
+            "broke an invariant of the model, which is a bug of the simulator",
+        ),
         (Grade::Interrupted, "did not run to the end, and an interrupted run is never ranked"),
     ];
     let mut reasons: Vec<_> = (reasons.iter())
@@ -79,7 +83,10 @@ fn who_leads(verdict: &Verdict, leader: &SchemeResult) -> String {
     let scheme = &leader.scheme;
     let all = all_requirements(leader.requirements.len());
     let passing = verdict.schemes.iter().filter(|it| it.grade == Grade::Passes).count();
+    let ranked = || verdict.schemes.iter().filter(|it| it.rank.is_some());
+    let has_missing_seeds = ranked().any(|it| !it.missing_seeds.is_empty());
     let is_chosen = verdict.certainty == Certainty::Clear
+        && ranked().all(|rival| rival.compared.undelivered >= leader.compared.undelivered)
         && leader.broken_promises.is_empty()
         && leader.hardware.as_ref().is_none_or(|it| it.is_on_sale() && it.beyond_chip.is_empty());
     let subject = if is_chosen { format!("Choose {scheme}: it") } else { scheme.clone() };
@@ -94,10 +101,16 @@ fn who_leads(verdict: &Verdict, leader: &SchemeResult) -> String {
         None => "ranks first".to_owned(),
     };
     let claim = match (shortfalls(leader), leader.requirements.is_empty()) {
+        (None, _) if leader.grade == Grade::Unconfirmed => {
+            not_on_every_seed(leader, &lacks(leader))
+        }
         (Some(missed), _) if is_alone && leader.shortfalls().count() > 2 => {
             format!("{scheme} fails {missed} requirements")
         }
         (Some(missed), _) if is_alone => format!("{scheme} fails {missed}"),
+        (Some(missed), _) if has_missing_seeds => {
+            not_on_every_seed(leader, &format!("fails {missed}"))
+        }
         (Some(missed), _) => match nearer_rivals(verdict, leader) {
             Some(rivals) => format!(
                 "No scheme meets {all}. {scheme} meets the most, but fails {missed}. {rivals}"
@@ -105,10 +118,14 @@ fn who_leads(verdict: &Verdict, leader: &SchemeResult) -> String {
             None => format!("No scheme meets {all}. {scheme} comes closest, but fails {missed}"),
         },
         (None, true) if is_alone => format!("{scheme} finished, and no requirements are stated"),
+        (None, true) if passing == 1 && has_missing_seeds => {
+            format!(
+                "{scheme} is the only ranked scheme that finished each seed on which one failed"
+            )
+        }
         (None, true) if passing == 1 => format!("{subject} alone finished without a deadlock"),
         (None, true) => {
-            let ranked = verdict.schemes.iter().filter(|it| it.rank.is_some());
-            let aspects = if pauses_count(ranked) {
+            let aspects = if pauses_count(ranked()) {
                 "fast, fair and free of pauses"
             } else {
                 "fast and fair"
@@ -116,6 +133,9 @@ fn who_leads(verdict: &Verdict, leader: &SchemeResult) -> String {
             format!("{subject} {first} of {passing} schemes when {aspects} count equally")
         }
         (None, false) if is_alone => format!("{scheme} meets {all}"),
+        (None, false) if passing == 1 && graded(verdict, Grade::Unconfirmed).is_some() => {
+            format!("{scheme} is the only scheme that is known to meet {all}")
+        }
         (None, false) if passing == 1 => format!("{subject} alone meets {all}"),
         (None, false) => format!("{subject} {first} of the {passing} schemes that meet {all}"),
     };
@@ -125,8 +145,31 @@ fn who_leads(verdict: &Verdict, leader: &SchemeResult) -> String {
     }
 }
 
+/// The answer if no scheme passes, and some lack a seed on which another failed. The `reservation`
+/// says why the leader does not pass.
+fn not_on_every_seed(leader: &SchemeResult, reservation: &str) -> String {
+    let goal = match leader.requirements.len() {
+        0 => "finish".to_owned(),
+        count => format!("meet {}", all_requirements(count)),
+    };
+    format!(
+        "No scheme is known to {goal} on every seed. {} ranks first on the seeds that all finished, \
+         but {reservation}",
+        leader.scheme
+    )
+}
+
+/// Names a scheme's [missing seeds](SchemeResult::missing_seeds), in words that follow "it".
+fn lacks(result: &SchemeResult) -> String {
+    let seeds = name_seeds(result.missing_seeds.iter().copied()).unwrap_or_default();
+    format!("did not finish {seeds}, on which another scheme failed")
+}
+
 /// "meets all 5 requirements" or "meets 3 of the 5 requirements", if there are any.
 pub(super) fn requirements_met(result: &SchemeResult) -> Option<String> {
+    if result.grade == Grade::Unconfirmed {
+        return Some(lacks(result));
+    }
     let count = result.requirements.len();
     Some(match (count, count - result.shortfalls().count()) {
         (0, _) => return None,
@@ -257,6 +300,16 @@ fn why(result: &SchemeResult, leader: &str, runs: &[RunResult]) -> Vec<String> {
              is not ranked. `describe` names a bound that holds."
         )];
     }
+    let violated = own().filter(|run| run.termination == Termination::InvariantViolated);
+    if let Some(seeds) = name_seeds(violated.map(|run| run.seed)) {
+        return vec![format!(
+            "On {seeds} it broke an invariant of the model, so it is not ranked. That is a bug of the \
+             simulator."
+        )];
+    }
+    if !result.missing_seeds.is_empty() {
+        why.push(format!("It {}.", lacks(result)));
+    }
     let deadlocks = [
         (Termination::Stuck, "The fabric stopped for good"),
         (Termination::Finished, "A watchdog had to break a deadlock"),
@@ -354,7 +407,8 @@ fn sameness(verdict: &Verdict, runs: &[RunResult]) -> Option<String> {
 /// "seed 3", "seeds 1, 2 and 5", or a count if there are many.
 fn name_seeds(seeds: impl Iterator<Item = u64>) -> Option<String> {
     const MAX_NAMED: usize = 8;
-    let seeds: Vec<_> = seeds.collect();
+    let mut seeds: Vec<_> = seeds.collect();
+    seeds.sort_unstable();
     match seeds[..] {
         [only] => Some(format!("seed {only}")),
         _ if seeds.len() > MAX_NAMED => Some(counted(seeds.len() as u64, "seed")),

@@ -56,7 +56,8 @@ pub(super) fn lines(comparison: &Comparison, detail: Detail) -> Vec<String> {
 fn by_importance(comparison: &Comparison) -> Vec<&SchemeResult> {
     let verdict = &comparison.verdict;
     let all = verdict.leader().into_iter().chain(verdict.leader_on_sale()).chain(&verdict.schemes);
-    let has_figures = |result: &&SchemeResult| result.grade != Grade::Interrupted;
+    let has_figures =
+        |result: &&SchemeResult| result.grade == Grade::Refused || !result.seeds.is_empty();
     all.filter(has_figures).unique_by(|result| &result.scheme).collect()
 }
 
@@ -108,8 +109,10 @@ fn rows(
 }
 
 fn heading(schemes: &[&SchemeResult], has_failures: bool) -> Row {
-    let subject = match schemes.iter().map(|result| result.seeds.len()).max() {
-        Some(seeds @ 2..) => format!("On the worst of {seeds} seeds"),
+    let counts = schemes.iter().map(|result| result.seeds.len());
+    let subject = match counts.clone().all_equal_value() {
+        Ok(seeds @ 2..) => format!("On the worst of {seeds} seeds"),
+        Err(_) => format!("On the worst of {} seeds", listed(counts).unwrap_or_default()),
         _ => "Results".to_owned(),
     };
     let names = schemes.iter().map(|result| shortened(&result.scheme, MAX_NAME_WIDTH));

@@ -211,7 +211,12 @@ fn outcome(result: &SchemeResult) -> String {
     let all = result.requirements.len();
     match (result.grade, result.shortfalls().count()) {
         (Grade::Deadlocked, _) => "deadlocked".to_owned(),
-        (Grade::Refused | Grade::Interrupted, _) => "did not finish".to_owned(),
+        (Grade::Refused | Grade::InvariantViolated | Grade::Interrupted, _) => {
+            "did not finish".to_owned()
+        }
+        (Grade::Unconfirmed, _) => {
+            format!("all, but on {}", counted(result.seeds.len() as u64, "seed"))
+        }
         _ if all == 0 => String::new(),
         (_, 0) => "all".to_owned(),
         (_, missed) => {

@@ -57,6 +57,18 @@ impl NextStep {
             let purpose = "to judge without the requirements that this load has no figure for";
             return Self::new(purpose, again("run", schemes, [lifted, seeds(args.seeds)].concat()));
         }
+        if chosen.grade == Grade::Unconfirmed && !is_folder {
+            let all = || results.runs().iter().map(|run| run.seed());
+            let (first, last) = (all().min().unwrap_or_default(), all().max().unwrap_or_default());
+            let mut words = again(
+                "run",
+                &Vec::from_iter(verdict.schemes.iter().map(|it| it.scheme.clone())),
+                seeds((last - first).saturating_add(1)),
+            );
+            words.retain(|word| !word.starts_with("--seed "));
+            words.push(format!("--seed {first}"));
+            return Self::new("to run every scheme on the same seeds", words);
+        }
         if chosen.grade != Grade::Passes {
             let purpose = "to find the cheapest change that meets the requirements";
             return match only_those_on_sale(verdict).filter(|_| !is_folder) {
