@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use fabric_records::{Error, LoadKind, Records, Summary};
-use fabric_scenario::{Metric, MetricKey, Unit};
+use fabric_scenario::{Metric, MetricKey, Requirement, Unit};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use thousands::Separable;
 
@@ -49,6 +49,14 @@ impl Metrics {
     /// One figure, of the whole run if `key` is a [`Metric`].
     pub fn get(&self, key: impl Into<MetricKey>) -> Option<f64> {
         self.0.get(&key.into()).map(|figure| figure.0)
+    }
+
+    /// Whether these figures, which have these `sources`, meet a `requirement`. It is `None` if there
+    /// is no figure for it. What never finished meets no requirement, whatever its figure.
+    pub fn meets(&self, requirement: &Requirement, sources: &Provenances) -> Option<bool> {
+        let key = requirement.key();
+        let has_finished = sources.get(&key).is_none_or(|source| source.never_finished.is_none());
+        Some(requirement.is_met_by(self.get(key)?) && has_finished)
     }
 
     /// Every figure: those of the whole run in the catalogue's order, and then those of each load.
@@ -121,7 +129,25 @@ impl Measures {
                 sources.remove(&metric.into());
             }
         }
+        note_unfinished_loads(&metrics, &mut sources);
         Ok(Self { metrics, sources, traffic, congestion, jobs })
+    }
+}
+
+/// A load that sends nothing is never paused, so its share of time paused says nothing unless it
+/// finished. The figure stays, but its source says that no requirement can be met by it.
+fn note_unfinished_loads(metrics: &Metrics, sources: &mut Provenances) {
+    let of_operations = sources.iter().filter_map(|(key, it)| Some((key, it.never_finished?)));
+    let of_messages =
+        metrics.iter().filter(|&(key, it)| key.metric == Metric::Undelivered && it > 0.0);
+    let counts = of_operations.chain(of_messages.map(|(key, count)| (key, count as u64)));
+    for (load, count) in BTreeMap::from_iter(counts.map(|(key, count)| (key.load.clone(), count))) {
+        for metric in [Metric::PausedShare, Metric::PausedShareMax] {
+            let of_load = || Provenance { load: load.clone(), ..Provenance::default() };
+            let source =
+                sources.entry(MetricKey { load: load.clone(), metric }).or_insert_with(of_load);
+            source.never_finished = Some(count);
+        }
     }
 }
 

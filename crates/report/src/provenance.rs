@@ -28,8 +28,8 @@ pub struct Provenance {
     /// lowest-numbered of those hosts.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub host_group: Option<u32>,
-    /// If the figure is the worst possible because reads, iterations or messages never finished,
-    /// their number.
+    /// If reads, iterations or messages of its load never finished, their number. The figure then
+    /// meets no requirement, and unless it is a share of time paused it is the worst possible.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub never_finished: Option<u64>,
     /// If the figure is a percentile of so few samples that it is their maximum, their number.
@@ -45,8 +45,9 @@ impl Provenance {
         let is_paused_share = matches!(metric, Metric::PausedShare | Metric::PausedShareMax);
         let during = if is_paused_share { " during the worst transfer" } else { "" };
         let part = self.part.as_ref().map(|part| format!(", for {part}{during}"));
-        let never_finished = self.never_finished.map(|count| {
-            format!(", because {} never finished", counted(count, sample_noun(metric)))
+        let never_finished = self.never_finished.map(|count| match is_paused_share {
+            true => ", but the load never finished".to_owned(),
+            false => format!(", because {} never finished", counted(count, sample_noun(metric))),
         });
         maximum.into_iter().chain(part).chain(never_finished).collect()
     }

@@ -44,20 +44,30 @@ pub enum RequirementStatus {
     Unmeasured,
 }
 
+/// One run against one requirement.
+struct Judged<'a> {
+    figure: f64,
+    is_met: bool,
+    margin: f64,
+    source: Option<&'a Provenance>,
+}
+
 impl Assessment {
     /// Judges the figures of one run for each seed.
-    pub(crate) fn of(requirement: &Requirement, runs: &[(&Metrics, &Provenances)]) -> Self {
+    pub(crate) fn of<'a>(requirement: &Requirement, runs: &[(&Metrics, &'a Provenances)]) -> Self {
         let key = requirement.key();
-        let figures: Vec<_> = runs
-            .iter()
-            .filter_map(|(metrics, sources)| Some((metrics.get(&key)?, sources)))
-            .collect();
-        let seeds_met = figures.iter().filter(|(it, _)| requirement.is_met_by(*it)).count();
-        let worst = figures
-            .iter()
-            .min_by(|a, b| requirement.margin(a.0).total_cmp(&requirement.margin(b.0)));
-        let source = worst.and_then(|(_, sources)| sources.get(&key)).cloned();
-        let worst = worst.map(|&(figure, _)| figure);
+        let judge = |&(metrics, sources): &(&Metrics, &'a Provenances)| {
+            let (figure, is_met) = (metrics.get(&key)?, metrics.meets(requirement, sources)?);
+            // A load that never finished can miss a requirement although its figure meets it.
+            let margin = match requirement.is_met_by(figure) && !is_met {
+                true => f64::NEG_INFINITY,
+                false => requirement.margin(figure),
+            };
+            Some(Judged { figure, is_met, margin, source: sources.get(&key) })
+        };
+        let figures = Vec::from_iter(runs.iter().filter_map(judge));
+        let seeds_met = figures.iter().filter(|it| it.is_met).count();
+        let worst = figures.iter().min_by(|a, b| a.margin.total_cmp(&b.margin));
         let status = if seeds_met < figures.len() {
             RequirementStatus::Fail
         } else if figures.is_empty() || figures.len() < runs.len() {
@@ -68,12 +78,12 @@ impl Assessment {
         Self {
             requirement: requirement.clone(),
             status,
-            worst: worst.map(Figure),
-            source: source.unwrap_or_else(|| Provenance {
+            worst: worst.map(|it| Figure(it.figure)),
+            source: worst.and_then(|it| it.source).cloned().unwrap_or_else(|| Provenance {
                 load: requirement.load.clone(),
                 ..Provenance::default()
             }),
-            margin: worst.map(|figure| Figure(requirement.margin(figure))),
+            margin: worst.map(|it| Figure(it.margin)),
             seeds_met,
             seeds: runs.len(),
             diagnosis: None,
@@ -83,7 +93,11 @@ impl Assessment {
     /// Adds the reason why it does not pass, from the `runs` that it was assessed on.
     pub(super) fn with_diagnosis(self, runs: &[&RunResult]) -> Self {
         let key = self.requirement.key();
-        let worst = runs.iter().find(|run| run.metrics.get(&key).map(Figure) == self.worst);
+        let worst = runs.iter().find(|run| {
+            let never_finished = run.sources.get(&key).and_then(|source| source.never_finished);
+            run.metrics.get(&key).map(Figure) == self.worst
+                && never_finished == self.source.never_finished
+        });
         let diagnosis = match (self.status, worst) {
             (RequirementStatus::Pass, _) => None,
             (RequirementStatus::Fail, Some(worst)) => {
@@ -97,6 +111,12 @@ impl Assessment {
     /// The main reason why it does not pass.
     pub fn cause(&self) -> Option<Cause> {
         self.diagnosis.as_ref().map(|diagnosis| diagnosis.cause)
+    }
+
+    /// Whether it fails only because the load never finished, with a figure that would pass.
+    pub(crate) fn fails_as_unfinished(&self) -> bool {
+        self.status == RequirementStatus::Fail
+            && self.worst.is_some_and(|worst| self.requirement.is_met_by(worst.0))
     }
 
     /// What was asked: "read p99 under 8 ms", "no overflow".
@@ -131,6 +151,7 @@ impl Assessment {
         let worst = self.worst.filter(|worst| limit > 0.0 && worst.0.is_finite())?.0;
         let side = match (self.status, metric.better()) {
             (RequirementStatus::Unmeasured, _) => return None,
+            _ if self.fails_as_unfinished() => return None,
             (RequirementStatus::Pass, _) => "to spare",
             (_, Better::Lower) => "over",
             (_, Better::Higher) => "short",

@@ -122,10 +122,7 @@ impl RunResult {
     /// Whether it missed one of the `requirements`, broke a promise, lost a message or did not get
     /// to its end. An interrupted run has not failed.
     fn has_failed(&self, requirements: &[Requirement]) -> bool {
-        let misses = |requirement| {
-            let assessment = Assessment::of(requirement, &[(&self.metrics, &self.sources)]);
-            assessment.status == RequirementStatus::Fail
-        };
+        let misses = |requirement| self.metrics.meets(requirement, &self.sources) == Some(false);
         match self.termination {
             Termination::Interrupted => false,
             Termination::Stuck | Termination::Refused | Termination::InvariantViolated => true,

@@ -256,6 +256,9 @@ pub(crate) fn miss_factor(miss: &Assessment) -> f64 {
     let (RequirementStatus::Fail, Some(Figure(worst))) = (miss.status, miss.worst) else {
         return f64::INFINITY;
     };
+    if miss.fails_as_unfinished() {
+        return f64::INFINITY;
+    }
     let metric = miss.requirement.metric;
     metric.better().lead(log(metric, worst), log(metric, miss.requirement.limit)).abs()
 }

@@ -90,7 +90,10 @@ impl Row<'_> {
 
     /// Whether this one run meets its requirements, if it has any.
     fn mark(&self) -> Option<String> {
-        let is_met = |it: &Requirement| self.figure(it.key()).is_some_and(|x| it.is_met_by(x));
+        let is_met = |it: &Requirement| {
+            self.outcome.measured().and_then(|run| run.metrics.meets(it, &run.sources))
+                == Some(true)
+        };
         let passes = self.warning().is_none() && self.requirements().iter().all(is_met);
         (!self.requirements().is_empty()).then(|| if passes { "pass" } else { "fail" }.to_owned())
     }

@@ -86,7 +86,12 @@ impl<'a> Miss<'a> {
     pub fn all(setup: &'a Setup, metrics: &Metrics, sources: &'a Provenances) -> Vec<Self> {
         let missed = |requirement: &'a Requirement| {
             let key = requirement.key();
-            let figure = metrics.get(&key).filter(|&figure| !requirement.is_met_by(figure))?;
+            let figure =
+                metrics.get(&key).filter(|_| metrics.meets(requirement, sources) == Some(false))?;
+            // A figure that would pass misses only because its load never finished.
+            let is_unfinished =
+                requirement.is_met_by(figure) && requirement.metric.better() == Better::Lower;
+            let figure = if is_unfinished { f64::INFINITY } else { figure };
             let source = sources.get(&key);
             let tag = requirement.load.as_deref().or(source.and_then(|it| it.load.as_deref()));
             let queue = source.and_then(|it| it.port.zip(it.priority));
@@ -232,6 +237,10 @@ fn analyse(cx: &Context, miss: &Miss) -> Result<Breakdown, Error> {
     use Metric::*;
     let unbounded = |costs, whole: &str| Breakdown { costs, whole: whole.to_owned(), bound: None };
     let of_fabric = |whole| Ok(unbounded(congestion::costs(cx, miss)?, whole));
+    let of_undelivered = || {
+        let costs = time_shares(cx, &intervals::undelivered(cx, miss)?)?;
+        Ok(unbounded(costs, "the time for which undelivered messages were held up"))
+    };
     match miss.requirement.metric {
         ReadP50 | ReadP99 | ReadMax | WriteP50 | WriteP99 | WriteMax | CollectiveTime
         | BusBandwidth | BusBandwidthMin => of_operations(cx, miss),
@@ -265,10 +274,8 @@ fn analyse(cx: &Context, miss: &Miss) -> Result<Breakdown, Error> {
             let costs = message_time_shares(cx, &intervals::busy_time(cx, Some("victim"), None)?)?;
             Ok(unbounded(costs, "the time for which the victims had data to send"))
         }
-        Undelivered => {
-            let costs = time_shares(cx, &intervals::undelivered(cx, miss)?)?;
-            Ok(unbounded(costs, "the time for which undelivered messages were held up"))
-        }
+        Undelivered => of_undelivered(),
+        PausedShare | PausedShareMax if miss.is_of_unfinished_load() => of_undelivered(),
         Fairness | FairnessMin => of_fairness(cx, miss),
         PausedShare | PausedShareMax => of_fabric("the time paused"),
         LongestPause => of_fabric("the longest pause"),

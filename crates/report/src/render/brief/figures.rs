@@ -143,6 +143,7 @@ fn label(title: String, key: &MetricKey, comparison: &Comparison) -> String {
 fn cell(assessment: &Assessment) -> String {
     let Requirement { metric, limit, .. } = assessment.requirement;
     let (status, worst) = match (assessment.status, assessment.worst) {
+        _ if assessment.fails_as_unfinished() => ("FAIL", f64::INFINITY),
         (RequirementStatus::Pass, Some(Figure(worst))) => ("pass", worst),
         (RequirementStatus::Fail, Some(Figure(worst))) => ("FAIL", worst),
         _ => return "not measured".to_owned(),
