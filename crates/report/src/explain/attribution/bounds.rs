@@ -1,6 +1,7 @@
 //! Figures that no run of the same load on the same hosts and links can beat, from a run's records.
 
-use fabric_records::{Error, Load, LoadKind};
+use fabric_model::workload::{self, WriteStarts, Writes};
+use fabric_records::{Error, Load, LoadKind, MessageRow};
 use itertools::Itertools;
 use rustc_hash::FxHashSet;
 
@@ -93,9 +94,11 @@ pub(super) fn storage(cx: &Context, load: &Load, percent: f64) -> Result<MinTime
     let mut demand = StorageDemand::new(load.kind == LoadKind::Reads);
     cx.run_index.records.messages.for_each(|message| {
         // The checkpoints of a job of programs share their range of ids with its other messages.
-        let is_own = *message.tag == *load.tag && message.uses_network();
+        let is_own = *message.tag == *load.tag;
         if let Some(number) = load.operation_of(message.id).filter(|_| is_own) {
-            demand.add(&cx.cuts, number, message.start_ns, Transfer::of_row(message));
+            // An operation is timed from when it does start, which a crash of its host can put off.
+            let start_ns = message.start_ns.filter(|_| fixed_start_ns(cx, message).is_some());
+            demand.add(&cx.cuts, number, start_ns, Transfer::of_row(message));
         }
     })?;
     Ok(demand.min_time(&cx.cuts, percent))
@@ -108,16 +111,29 @@ pub(super) fn last_delivery(cx: &Context, tag: Option<&str>) -> Result<MinTime, 
         if tag.is_some_and(|tag| *message.tag != *tag) {
             return;
         }
-        // The start of a message that waits for another depends on the scheme.
-        let may_wait = if cx.is_listed(message.id) {
-            cx.fabric.has_dependencies
-        } else {
-            cx.job_of(message.id).is_some()
-        };
-        let start_ns = message.start_ns.filter(|_| !may_wait).unwrap_or(0);
-        demand.add(&cx.cuts, start_ns, Transfer::of_row(message));
+        demand.add(&cx.cuts, fixed_start_ns(cx, message).unwrap_or(0), Transfer::of_row(message));
     })?;
     Ok(demand.min_time(&cx.cuts))
+}
+
+/// The time before which the scenario lets no run start `message`, if it fixes one. When a message
+/// starts that waits for another depends on the scheme, so a bound must not rest on that.
+fn fixed_start_ns(cx: &Context, message: &MessageRow) -> Option<u64> {
+    let Some(load) = cx.owner(message.id) else {
+        return message.start_ns.filter(|_| !cx.fabric.has_dependencies);
+    };
+    match &load.kind {
+        workload::LoadKind::Reads(_) | workload::LoadKind::Background(_) => message.start_ns,
+        // A write's later blocks wait for the ACKs of its earlier ones.
+        workload::LoadKind::Writes(Writes { starts: WriteStarts::Planned(writes), .. }) => {
+            let (_, ids_of_each) = load.operations()?;
+            let number = (message.id - load.first_id.0).checked_div(ids_of_each)?;
+            Some(writes.get(number as usize)?.at.as_nanos())
+        }
+        workload::LoadKind::Writes(_)
+        | workload::LoadKind::Collective(_)
+        | workload::LoadKind::Job(_) => None,
+    }
 }
 
 /// The highest throughput, in Gb/s, of any QP of the messages with this `tag`, and what

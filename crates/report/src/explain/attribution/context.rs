@@ -104,7 +104,7 @@ impl<'a> Context<'a> {
     }
 
     /// The load that generated a message.
-    fn owner(&self, id: u64) -> Option<&'a Load> {
+    pub fn owner(&self, id: u64) -> Option<&'a Load> {
         let earlier = self.fabric.loads.iter().filter(|load| load.first_id.0 <= id);
         earlier.max_by_key(|load| load.first_id.0)
     }
