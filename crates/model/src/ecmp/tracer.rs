@@ -9,13 +9,14 @@ use super::{EntropyPicker, Header, QpIdentity, QpPath, choose_port, key_of};
 use crate::fabric::Fabric;
 use crate::ids::{MessageId, NodeId, PortId, Priority};
 use crate::settings::QpCount;
-use crate::topology::Routes;
+use crate::topology::{Outages, Routes};
 use crate::workload::launch_of;
 
 /// Repeats the ECMP choices of NICs and switches. A fault or an RTO can later move a QP to another
-/// path, which the tracer does not follow.
+/// path. The tracer follows that only as far as it is told which links are down.
 pub struct Tracer<'a> {
     fabric: &'a Fabric,
+    outages: Outages,
     /// Each node's forwarding table and hash key, computed when first needed.
     nodes: Vec<OnceLock<(Routes, u64)>>,
 }
@@ -38,14 +39,26 @@ pub struct Trace {
     pub data: Hops,
     /// The path of the ACKs, from the receiver.
     pub acks: Hops,
+    /// What switches hash to choose both.
+    entropy: u16,
 }
 
 impl<'a> Tracer<'a> {
     /// Creates a tracer, or returns `None` if switches or NICs spread a QP's packets over several
     /// paths, which cannot be reconstructed.
     pub fn new(fabric: &'a Fabric) -> Option<Self> {
+        Self::around(fabric, std::iter::empty())
+    }
+
+    /// Creates a tracer for the routes that switches install once they know that no link is left
+    /// between each of the `lost` pairs of neighbours.
+    pub fn around(
+        fabric: &'a Fabric,
+        lost: impl Iterator<Item = (NodeId, NodeId)>,
+    ) -> Option<Self> {
         let nodes = vec![OnceLock::new(); fabric.topology.node_count()];
-        fabric.settings.has_one_path_per_qp().then_some(Self { fabric, nodes })
+        let outages = Outages::between(lost, &fabric.topology);
+        fabric.settings.has_one_path_per_qp().then_some(Self { fabric, outages, nodes })
     }
 
     /// Traces the QP that was opened for the message `first`. Returns `None` if no route joins the
@@ -80,11 +93,22 @@ impl<'a> Tracer<'a> {
         let has_choice = EntropyPicker::needs_routes(src, topology);
         let routes = has_choice.then(|| &self.routes_and_key(src).0);
         let QpPath { port, entropy } = entropy_picker.pick(dst, identity, routes, self.fabric)?;
+        self.trace((src, port), dst, entropy)
+    }
+
+    /// Traces a QP again, which a tracer with other routes has traced. Returns `None` if these
+    /// routes do not join its two hosts.
+    pub fn retrace(&self, trace: &Trace) -> Option<Trace> {
+        self.trace(*trace.data.first()?, trace.acks.first()?.0, trace.entropy)
+    }
+
+    fn trace(&self, (src, port): (NodeId, PortId), dst: NodeId, entropy: u16) -> Option<Trace> {
+        let topology = &self.fabric.topology;
         let data = self.follow((src, port), Header { src, dst, entropy, is_data: true })?;
         let &(last, port) = data.last()?;
         let back = (dst, topology.ports(last)[port.index()].peer_port);
         let acks = self.follow(back, Header { src: dst, dst: src, entropy, is_data: false })?;
-        Some(Trace { data, acks })
+        Some(Trace { data, acks, entropy })
     }
 
     /// Returns the channel of a message. Messages that belong to no collective are on channel 0.
@@ -114,6 +138,7 @@ impl<'a> Tracer<'a> {
 
     fn routes_and_key(&self, node: NodeId) -> &(Routes, u64) {
         let Fabric { topology, seed, .. } = self.fabric;
-        self.nodes[node.index()].get_or_init(|| (Routes::of(node, topology), key_of(node, *seed).0))
+        let routes = || Routes::around(node, topology, &self.outages);
+        self.nodes[node.index()].get_or_init(|| (routes(), key_of(node, *seed).0))
     }
 }

@@ -3,6 +3,7 @@
 mod backgrounds;
 pub(crate) mod by_load;
 mod congestion;
+mod detours;
 pub(crate) mod flows;
 mod host_groups;
 mod incast;

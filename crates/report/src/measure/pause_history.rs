@@ -7,7 +7,7 @@ use fabric_records::MessageRow;
 const MIN_DURATION_NS: u64 = 1_000_000;
 
 /// Stands for the end of a message that was never acknowledged.
-const NEVER: u64 = u64::MAX;
+pub const NEVER: u64 = u64::MAX;
 
 /// An interval of simulated time.
 #[derive(Clone, Copy)]
@@ -20,6 +20,11 @@ impl Interval {
     /// Returns the time from a message's start to its acknowledgement, if it started.
     pub fn of(message: &MessageRow) -> Option<Self> {
         Some(Self { from_ns: message.start_ns?, until_ns: message.acked_ns.unwrap_or(NEVER) })
+    }
+
+    /// Whether the two intervals have an instant in common.
+    pub fn touches(self, other: Self) -> bool {
+        self.from_ns <= other.until_ns && other.from_ns <= self.until_ns
     }
 
     /// Widens the interval so that it covers `other` too.

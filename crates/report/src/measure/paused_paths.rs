@@ -4,15 +4,22 @@
 //!
 //! Under ECMP a connection has one path, which is traced from the scenario. With spraying or
 //! flowlets it uses every shortest path. That is also assumed if the scenario cannot be read.
+//! In a run with faults the paths change with time, and `detours` finds them.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use fabric_model::Fabric;
 use fabric_model::ecmp::{OpenedQps, Tracer};
 use fabric_model::ids::{MessageId, NodeId, Priority};
-use fabric_records::{Error, FaultKind, MessageRow, PortRow, Records, Tier, Via};
+use fabric_records::{Error, MessageRow, PortRow, Records, Sorted, Tier, Via};
 use itertools::Itertools;
 use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::detours::{self, Detours};
+use super::pause_history::Interval;
+
+/// A node, and the number of one of its ports.
+pub type PortKey = (u32, u16);
 
 /// One priority of a port, which was paused at some time.
 #[derive(Clone, Copy)]
@@ -21,24 +28,49 @@ pub struct PausedQueue<'a> {
     pub priority: u8,
 }
 
-impl<'a> PausedQueue<'a> {
-    /// Lists all of a run's paused queues, in the order of its ports.
-    pub fn all(records: &'a Records) -> Result<Vec<Self>, Error> {
+/// All of a run's paused queues. Elsewhere, a queue is known by its position among them.
+pub struct PausedQueues<'a> {
+    /// In the order of the run's ports.
+    pub all: Vec<PausedQueue<'a>>,
+    /// Each queue's position, by its node, port and priority.
+    pub indices: FxHashMap<(u32, u16, u8), usize>,
+}
+
+impl<'a> PausedQueues<'a> {
+    pub fn of(records: &'a Records) -> Result<Self, Error> {
         let mut priorities = FxHashMap::<_, BTreeSet<u8>>::default();
         records.pauses.for_each(|pause| {
             priorities.entry((pause.node, pause.port)).or_default().insert(pause.priority);
         })?;
         let of_port = |port: &'a PortRow| {
             let own = priorities.remove(&(port.node, port.port)).unwrap_or_default();
-            own.into_iter().map(move |priority| Self { port, priority })
+            own.into_iter().map(move |priority| PausedQueue { port, priority })
         };
-        Ok(records.ports.iter().flat_map(of_port).collect())
+        let all = Vec::from_iter(records.ports.iter().flat_map(of_port));
+        let indices = all.iter().map(|it| (it.port.node, it.port.port, it.priority)).zip(0..);
+        Ok(Self { indices: indices.collect(), all })
     }
 
-    /// Returns each queue's position in `queues`, by its node, port and priority.
-    pub fn indices(queues: &[Self]) -> FxHashMap<(u32, u16, u8), usize> {
-        queues.iter().map(|it| (it.port.node, it.port.port, it.priority)).zip(0..).collect()
+    /// The queues of a port that can hold up a `priority`. The watchdog can move a packet of any
+    /// priority to the escape class.
+    pub fn at(&self, (node, port): PortKey, priority: u8) -> impl Iterator<Item = usize> {
+        let find = move |it| self.indices.get(&(node, port, it)).copied();
+        [priority, Priority::ESCAPE.into()].into_iter().filter_map(find)
     }
+
+    /// Whether `queue` is among those that [`Self::at`] gives for its port and this `priority`.
+    pub fn holds_up(&self, queue: usize, priority: u8) -> bool {
+        [priority, Priority::ESCAPE.into()].contains(&self.all[queue].priority)
+    }
+}
+
+/// The hosts of a connection, and the priorities of its two directions.
+#[derive(Clone, Copy)]
+pub struct Connection {
+    pub src: u32,
+    pub dst: u32,
+    pub of_data: u8,
+    pub of_acks: u8,
 }
 
 /// The paths that cross paused queues. A path is known only by those queues, so many connections
@@ -51,40 +83,26 @@ pub struct PausedPaths {
     /// A connection that is not traced has two parts: the links of its two hosts, and the links
     /// between their switches. A connection that crosses no paused queue has no entry.
     of_qps: FxHashMap<u64, [Option<u32>; 2]>,
-    /// See [`Self::detours`].
-    detours: Option<u32>,
+    /// In a run with faults, the paths that a connection uses for only some of the time.
+    for_a_time: FxHashMap<u64, Vec<(Interval, u32)>>,
 }
 
 impl PausedPaths {
     pub fn of(
         records: &Records,
         fabric: Option<&Fabric>,
-        paused: &[PausedQueue],
+        paused: &PausedQueues,
     ) -> Result<Self, Error> {
-        // The tracer needs each sender's connections in the order in which they were opened.
-        let mut qps = records.messages.sorter();
-        records.messages.for_each(
-            |&MessageRow { id, src, dst, priority, connection, sequence, via, .. }| {
-                if let (Some(connection), Some(0), Via::Network) = (connection, sequence, via) {
-                    let hosts = u64::from(src) << u32::BITS | u64::from(dst);
-                    qps.push([connection, id, hosts, priority.into()]);
-                }
-            },
-        )?;
-        let indices = &PausedQueue::indices(paused);
-        // The watchdog can move a packet of any priority to the escape class.
-        let escape = u8::from(Priority::ESCAPE);
-        let queues_at = |(node, port): (u32, u16), priority: u8| {
-            let find = move |it| indices.get(&(node, port, it)).copied();
-            [priority, escape].into_iter().filter_map(find)
-        };
         let ack_priority = fabric.and_then(|it| it.settings.nic.ack_priority).map(u8::from);
         let tracer = fabric.and_then(Tracer::new);
         let mut history = OpenedQps::default();
-        let mut graph = Graph::of(records);
+        let mut graph = Graph::without(records, &FxHashSet::default());
         let mut between_switches = FxHashMap::default();
+        let events = (!records.faults.is_empty()).then(|| detours::events(records)).transpose()?;
+        let mut detours = events.is_some().then(|| Detours::new(records, fabric, paused));
+        let mut events = events.iter().flat_map(Sorted::iter).peekable();
         let mut all = Self::default();
-        for [connection, id, hosts, priority] in qps.sort().iter() {
+        for [number, id, hosts, priority] in connections(records)?.iter() {
             let (src, dst) = ((hosts >> u32::BITS) as u32, hosts as u32);
             let of_data = priority as u8;
             let of_acks = ack_priority.unwrap_or(of_data);
@@ -92,12 +110,25 @@ impl PausedPaths {
                 let priority = of_data.try_into().ok()?;
                 tracer.open(&mut history, (NodeId(src), NodeId(dst)), priority, MessageId(id))
             });
+            if let Some(detours) = &mut detours {
+                let own = events
+                    .peeking_take_while(|&[of, ..]| of <= number)
+                    .filter(|&[of, ..]| of == number);
+                let uses =
+                    detours.uses(Connection { src, dst, of_data, of_acks }, trace.as_ref(), own);
+                let paths = Vec::from_iter(
+                    uses.into_iter()
+                        .filter_map(|(span, queues)| Some((span, all.index_of(queues)?))),
+                );
+                all.for_a_time.extend((!paths.is_empty()).then_some((number, paths)));
+            }
             let parts = match trace {
+                Some(_) if detours.is_some() => continue,
                 Some(trace) => {
                     let data = trace.data.iter().map(|hop| (hop, of_data));
                     let hops = data.chain(trace.acks.iter().map(|hop| (hop, of_acks)));
                     let queues = hops.flat_map(|((node, port), priority)| {
-                        queues_at((node.0, port.number()), priority)
+                        paused.at((node.0, port.number()), priority)
                     });
                     [all.index_of(queues.collect()), None]
                 }
@@ -105,16 +136,17 @@ impl PausedPaths {
                     let links = [src, dst].into_iter().filter_map(|host| graph.only_link(host));
                     let ends = links.flat_map(|it| [(it.node, it.port), (it.peer, it.peer_port)]);
                     let queues =
-                        ends.flat_map(|it| queues_at(it, of_data).chain(queues_at(it, of_acks)));
+                        ends.flat_map(|it| paused.at(it, of_data).chain(paused.at(it, of_acks)));
                     let edges = all.index_of(queues.unique().collect());
-                    let [a, b] =
-                        [src, dst].map(|it| graph.only_link(it).map_or(it, |link| link.peer));
+                    let [a, b] = [src, dst].map(|host| graph.switch_of(host));
                     let middle = between_switches
                         .entry((a.min(b), a.max(b), of_data))
                         .or_insert_with(|| {
-                            let mut queues = graph.on_shortest_paths(a, b, paused);
+                            let both_ways = [(a, b), (b, a)]
+                                .map(|(a, b)| graph.on_shortest_paths(a, b, &paused.all));
+                            let mut queues = Vec::from_iter(both_ways.into_iter().kmerge());
                             queues.retain(|&it| {
-                                [of_data, of_acks, escape].contains(&paused[it].priority)
+                                paused.holds_up(it, of_data) || paused.holds_up(it, of_acks)
                             });
                             all.index_of(queues)
                         });
@@ -122,27 +154,19 @@ impl PausedPaths {
                 }
             };
             if parts != [None; 2] {
-                all.of_qps.insert(connection, parts);
+                all.of_qps.insert(number, parts);
             }
-        }
-        let changes_routes =
-            |kind| matches!(kind, FaultKind::LinkDown | FaultKind::Crash | FaultKind::Isolate);
-        if records.faults.iter().any(|fault| changes_routes(fault.kind)) {
-            all.detours = all.index_of(graph.between_switches(paused));
         }
         Ok(all)
     }
 
-    /// Paths are traced as they are before any fault. If a fault changes the routes, traffic may
-    /// cross any link between switches, so this returns a path that has all their paused queues.
-    pub fn detours(&self) -> Option<usize> {
-        self.detours.map(|path| path as usize)
-    }
-
-    /// The indices of the paths that a message took.
-    pub fn of_message(&self, message: &MessageRow) -> impl Iterator<Item = usize> {
+    /// The indices of the paths that a message took, which was under way for this `span`.
+    pub fn of_message(&self, message: &MessageRow, span: Interval) -> impl Iterator<Item = usize> {
         let parts = message.connection.and_then(|connection| self.of_qps.get(&connection));
-        parts.into_iter().flatten().flatten().map(|&path| path as usize)
+        let timed = message.connection.and_then(|connection| self.for_a_time.get(&connection));
+        let timed = timed.into_iter().flatten().filter(move |(used, _)| used.touches(span));
+        let always = parts.into_iter().flatten().flatten();
+        always.chain(timed.map(|(_, path)| path)).map(|&path| path as usize)
     }
 
     /// The paused queues on one path.
@@ -162,8 +186,23 @@ impl PausedPaths {
     }
 }
 
+/// Lists `[connection, first message, hosts, priority]`. The tracer needs each sender's connections in
+/// the order in which they were opened.
+fn connections(records: &Records) -> Result<Sorted<4>, Error> {
+    let mut qps = records.messages.sorter();
+    records.messages.for_each(
+        |&MessageRow { id, src, dst, priority, connection, sequence, via, .. }| {
+            if let (Some(connection), Some(0), Via::Network) = (connection, sequence, via) {
+                let hosts = u64::from(src) << u32::BITS | u64::from(dst);
+                qps.push([connection, id, hosts, priority.into()]);
+            }
+        },
+    )?;
+    Ok(qps.sort())
+}
+
 /// The topology, as the `ports` table gives it.
-struct Graph<'a> {
+pub struct Graph<'a> {
     links: FxHashMap<u32, Vec<&'a PortRow>>,
     hosts: FxHashSet<u32>,
     /// For each node that has been asked about, the number of hops to every other node.
@@ -171,9 +210,10 @@ struct Graph<'a> {
 }
 
 impl<'a> Graph<'a> {
-    fn of(records: &'a Records) -> Self {
+    /// What is left of the topology if these ports are `down`.
+    pub fn without(records: &'a Records, down: &FxHashSet<PortKey>) -> Self {
         let mut links = FxHashMap::<_, Vec<_>>::default();
-        for port in &records.ports {
+        for port in records.ports.iter().filter(|it| !down.contains(&(it.node, it.port))) {
             links.entry(port.node).or_default().push(port);
         }
         let hosts = records.nodes.iter().filter(|it| it.tier == Tier::Host).map(|it| it.node);
@@ -187,16 +227,19 @@ impl<'a> Graph<'a> {
         }
     }
 
-    /// The indices of those `queues` whose link joins two switches.
-    fn between_switches(&self, queues: &[PausedQueue]) -> Vec<usize> {
-        let joins_switches = |&PausedQueue { port, .. }: &PausedQueue| {
-            !self.hosts.contains(&port.node) && !self.hosts.contains(&port.peer)
-        };
-        queues.iter().positions(joins_switches).collect()
+    /// The one switch that a `host` is attached to, or else the host itself.
+    pub fn switch_of(&self, host: u32) -> u32 {
+        self.only_link(host).map_or(host, |link| link.peer)
     }
 
-    /// The indices of those `queues` that lie on a shortest path between `a` and `b`, either way.
-    fn on_shortest_paths(&mut self, a: u32, b: u32, queues: &[PausedQueue]) -> Vec<usize> {
+    /// The ports of `node` that lead to `peer`.
+    pub fn ports_between(&self, node: u32, peer: u32) -> impl Iterator<Item = PortKey> {
+        let links = self.links.get(&node).into_iter().flatten();
+        links.filter(move |link| link.peer == peer).map(|link| (link.node, link.port))
+    }
+
+    /// The indices of those `queues` that lie on a shortest path from `a` to `b`.
+    pub fn on_shortest_paths(&mut self, a: u32, b: u32, queues: &[PausedQueue]) -> Vec<usize> {
         for end in [a, b] {
             if !self.distances.contains_key(&end) {
                 self.distances.insert(end, self.distances_from(end));
@@ -207,7 +250,7 @@ impl<'a> Graph<'a> {
         let hops_over = |near, far| Some(from_a.get(&near)? + 1 + from_b.get(&far)?);
         let is_on_path = |&index: &usize| {
             let &PortRow { node, peer, .. } = queues[index].port;
-            [hops_over(node, peer), hops_over(peer, node)].contains(&Some(shortest))
+            hops_over(node, peer) == Some(shortest)
         };
         (0..queues.len()).filter(is_on_path).collect()
     }

@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 
 use super::Loads;
 use super::pause_history::{Interval, PauseHistory};
-use super::paused_paths::{PausedPaths, PausedQueue};
+use super::paused_paths::{PausedPaths, PausedQueue, PausedQueues};
 use super::worst::WorstLoads;
 use crate::{Metric, Provenance};
 
@@ -39,10 +39,10 @@ pub fn paused_shares<'a>(
     fabric: Option<&Fabric>,
     reported_tags: &'a BTreeSet<&'a str>,
 ) -> Result<WorstLoads<'a>, Error> {
-    let paused = PausedQueue::all(records)?;
+    let paused = PausedQueues::of(records)?;
     let scopes = Vec::from_iter([None].into_iter().chain(reported_tags.iter().copied().map(Some)));
     let mut worst_queues = vec![WorstQueue::default(); scopes.len()];
-    if !paused.is_empty() {
+    if !paused.all.is_empty() {
         let paths = PausedPaths::of(records, fabric, &paused)?;
         let operations = operations_on_paths(summary, records, &paths, &scopes)?;
         for_each_batch_of_queues(records, &paused, |histories| {
@@ -56,7 +56,7 @@ pub fn paused_shares<'a>(
         for (&tag, worst_queue) in scopes.iter().zip(&worst_queues) {
             worst.offer(metric, tag, 0.0, None, || None);
             let Some(index) = worst_queue.queue else { continue };
-            let PausedQueue { port: &PortRow { node, port, .. }, priority } = paused[index];
+            let PausedQueue { port: &PortRow { node, port, .. }, priority } = paused.all[index];
             worst.offer_from(metric, tag, worst_queue.share, || Provenance {
                 load: tag.map(str::to_owned),
                 part: Some(format!("{} port {port}", names.of(node))),
@@ -105,14 +105,10 @@ fn operations_on_paths(
         // The messages of a job of programs have the tags of their kinds of traffic, and not the job's.
         let of_job = loads.owner(message.id).filter(|(load, _)| *load.tag != *message.tag);
         let scope_of_job = of_job.and_then(|(load, _)| scope_of(&load.tag));
-        for path in paths.of_message(message) {
+        for path in paths.of_message(message, own) {
             for scope in [scope].into_iter().chain(scope_of_job) {
                 operations.push([from_ns, until_ns, path as u64, scope as u64]);
             }
-        }
-        // Any load may have taken a detour, so detours count only for the run as a whole.
-        if let Some(path) = paths.detours() {
-            operations.push([from_ns, until_ns, path as u64, WHOLE_RUN as u64]);
         }
     })?;
     Ok(operations.sort())
@@ -122,18 +118,17 @@ fn operations_on_paths(
 /// of `visit`, the queues outside the batch have an empty history.
 fn for_each_batch_of_queues(
     records: &Records,
-    paused: &[PausedQueue],
+    paused: &PausedQueues,
     mut visit: impl FnMut(&[PauseHistory]),
 ) -> Result<(), Error> {
-    let indices = PausedQueue::indices(paused);
     let mut pauses = records.pauses.sorter();
     records.pauses.for_each(|pause| {
-        if let Some(&index) = indices.get(&(pause.node, pause.port, pause.priority)) {
+        if let Some(&index) = paused.indices.get(&(pause.node, pause.port, pause.priority)) {
             pauses.push([index as u64, pause.from_ns, pause.until_ns]);
         }
     })?;
     let pauses = pauses.sort();
-    let mut histories = vec![PauseHistory::default(); paused.len()];
+    let mut histories = vec![PauseHistory::default(); paused.all.len()];
     let mut in_memory = 0;
     for (index, of_queue) in &pauses.iter().chunk_by(|&[index, ..]| index as usize) {
         if in_memory >= MAX_PAUSES_IN_MEMORY {

@@ -1,0 +1,202 @@
+//! Finds the paused queues that each connection uses in a run with faults, and when.
+//!
+//! A fault or a timeout can move a connection to another path. Switches then record the ports that
+//! its data took, but not those of its ACKs. So those are traced by the routes of each period in
+//! which the same links are down. If the data strays from its own trace, a timeout has changed what
+//! switches hash, and the ACKs are taken to cross every shortest path that is left.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use fabric_model::Fabric;
+use fabric_model::ecmp::{Hops, Trace, Tracer};
+use fabric_model::ids::NodeId;
+use fabric_records::{Error, FaultKind, FaultRow, PortRow, Records, Sorted, Tier};
+use itertools::Itertools;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::pause_history::{Interval, NEVER};
+use super::paused_paths::{Connection, Graph, PausedQueues, PortKey};
+
+/// In an event, this stands in place of a port if the event is the time of a message.
+const MESSAGE: u64 = u64::MAX;
+
+/// Lists `[connection, from_ns, until_ns, port]` for each port that data is recorded to have crossed,
+/// and the same with [`MESSAGE`] for each message.
+pub fn events(records: &Records) -> Result<Sorted<4>, Error> {
+    let hosts = records.nodes.iter().filter(|it| it.tier == Tier::Host).map(|it| it.node);
+    let hosts = FxHashSet::from_iter(hosts);
+    let of_hosts = records.ports.iter().filter(|it| hosts.contains(&it.node));
+    let senders =
+        FxHashMap::from_iter(of_hosts.map(|it| ((it.peer, it.peer_port), (it.node, it.port))));
+    let mut events = records.paths.sorter();
+    records.paths.for_each(|row| {
+        // A host records nothing, so its port is known from the switch that the data came in at.
+        let first = row.ingress_ports().filter_map(|port| senders.get(&(row.node, port)).copied());
+        for (node, port) in first.chain(row.ports().map(|port| (row.node, port))) {
+            let port = u64::from(node) << u16::BITS | u64::from(port);
+            events.push([row.connection, row.from_ns, row.until_ns, port]);
+        }
+    })?;
+    records.messages.for_each(|message| {
+        if let Some((connection, span)) = message.connection.zip(Interval::of(message)) {
+            events.push([connection, span.from_ns, span.until_ns, MESSAGE]);
+        }
+    })?;
+    Ok(events.sort())
+}
+
+/// The routes of a run with faults.
+pub struct Detours<'a> {
+    records: &'a Records,
+    fabric: Option<&'a Fabric>,
+    paused: &'a PausedQueues<'a>,
+    /// In order, the periods in which the same links are down. Each lasts until switches have
+    /// reconverged after its end, so they overlap.
+    periods: Vec<Interval>,
+    /// The routes of the periods that have been asked about.
+    routes: FxHashMap<usize, Routes<'a>>,
+}
+
+/// What is left of the fabric in one period.
+struct Routes<'a> {
+    down: FxHashSet<PortKey>,
+    graph: Graph<'a>,
+    tracer: Option<Tracer<'a>>,
+    /// The paused queues on the shortest paths from one node to another.
+    shortest: FxHashMap<(u32, u32), Vec<usize>>,
+}
+
+fn changes_routes(fault: &&FaultRow) -> bool {
+    matches!(fault.kind, FaultKind::LinkDown | FaultKind::Crash | FaultKind::Isolate)
+}
+
+impl<'a> Detours<'a> {
+    pub fn new(
+        records: &'a Records,
+        fabric: Option<&'a Fabric>,
+        paused: &'a PausedQueues<'a>,
+    ) -> Self {
+        let faults = records.faults.iter().filter(changes_routes);
+        let changes = faults.flat_map(|fault| [fault.from_ns, fault.until_ns.unwrap_or(NEVER)]);
+        let changes = BTreeSet::from_iter(changes.chain([NEVER]));
+        let lag_ns = fabric.map_or(0, |it| it.settings.routing.reconvergence.as_nanos());
+        // The first period has no faults, even if one begins at once, because routes begin so.
+        let periods = [0].into_iter().chain(changes).tuple_windows();
+        let periods = periods.map(|(from_ns, next_ns): (u64, u64)| Interval {
+            from_ns,
+            until_ns: next_ns.saturating_add(lag_ns),
+        });
+        Self { records, fabric, paused, periods: periods.collect(), routes: FxHashMap::default() }
+    }
+
+    /// Returns the paused queues that a `connection` with these `events` used, each with the time for
+    /// which it did. The `trace` is its path without faults, if it has one path.
+    pub fn uses(
+        &mut self,
+        connection: Connection,
+        trace: Option<&Trace>,
+        events: impl Iterator<Item = [u64; 4]>,
+    ) -> Vec<(Interval, Vec<usize>)> {
+        let (mut periods, mut crossed) = (BTreeSet::new(), BTreeMap::<_, Interval>::new());
+        for [_, from_ns, until_ns, port] in events {
+            let span = Interval { from_ns, until_ns };
+            let during = self.periods_during(span);
+            if port != MESSAGE {
+                let port = ((port >> u16::BITS) as u32, port as u16);
+                crossed.entry((during.start, during.end, port)).or_insert(span).include(span);
+            }
+            periods.extend(during);
+        }
+
+        let (paused, is_recorded) = (self.paused, !self.records.paths.is_empty());
+        let Connection { src, dst, of_data, of_acks } = connection;
+        let (mut uses, mut on_course) = (Vec::new(), FxHashSet::default());
+        for period in periods {
+            let (span, routes) = (self.periods[period], self.routes(period));
+            let Some(trace) = trace else {
+                uses.push((span, routes.shortest(src, dst, of_data, paused)));
+                uses.push((span, routes.shortest(dst, src, of_acks, paused)));
+                continue;
+            };
+            let now = routes.tracer.as_ref().and_then(|tracer| tracer.retrace(trace));
+            let Trace { data, acks, .. } = now.as_ref().unwrap_or(trace);
+            let (data, acks) = (routes.ports_for(data), routes.ports_for(acks));
+            on_course.extend(data.iter().map(|&port| (period, port)));
+            // A message can be paused at its sender for so long that no switch records it.
+            let traced = data.iter().filter(|(node, _)| !is_recorded || *node == src);
+            let hops = traced.map(|&it| (it, of_data)).chain(acks.iter().map(|&it| (it, of_acks)));
+            uses.push((
+                span,
+                hops.flat_map(|(port, priority)| paused.at(port, priority)).collect(),
+            ));
+        }
+        for ((first, end, port), span) in crossed {
+            uses.push((span, paused.at(port, of_data).collect()));
+            if trace.is_some() && !(first..end).any(|period| on_course.contains(&(period, port))) {
+                uses.extend(
+                    (first..end)
+                        .map(|it| (span, self.routes(it).shortest(dst, src, of_acks, paused))),
+                );
+            }
+        }
+        uses
+    }
+
+    fn periods_during(&self, span: Interval) -> std::ops::Range<usize> {
+        let first = self.periods.partition_point(|it| it.until_ns < span.from_ns);
+        first..self.periods.partition_point(|it| it.from_ns <= span.until_ns).max(first)
+    }
+
+    fn routes(&mut self, period: usize) -> &mut Routes<'a> {
+        let (records, at_ns) = (self.records, self.periods[period].from_ns);
+        self.routes.entry(period).or_insert_with(|| {
+            let is_in_force = |fault: &&FaultRow| {
+                period > 0 && (fault.from_ns..fault.until_ns.unwrap_or(NEVER)).contains(&at_ns)
+            };
+            let faults =
+                Vec::from_iter(records.faults.iter().filter(changes_routes).filter(is_in_force));
+            let is_cut = |link: &&PortRow| {
+                faults.iter().any(|fault| {
+                    fault.a == link.node
+                        && fault.b.is_none_or(|it| it == link.peer)
+                        && fault.port.is_none_or(|it| it == link.port)
+                })
+            };
+            let cut = Vec::from_iter(records.ports.iter().filter(is_cut));
+            let down = cut.iter().flat_map(|it| [(it.node, it.port), (it.peer, it.peer_port)]);
+            let down = FxHashSet::from_iter(down);
+            let graph = Graph::without(records, &down);
+            let lost =
+                cut.iter().filter(|it| graph.ports_between(it.node, it.peer).next().is_none());
+            let lost = lost.map(|it| (NodeId(it.node), NodeId(it.peer)));
+            let tracer = self.fabric.and_then(|fabric| Tracer::around(fabric, lost));
+            Routes { down, graph, tracer, shortest: FxHashMap::default() }
+        })
+    }
+}
+
+impl Routes<'_> {
+    /// The ports of a traced path. In place of a link that is down, a switch takes any other link to
+    /// the same neighbour.
+    fn ports_for(&self, hops: &Hops) -> Vec<PortKey> {
+        let mut ports = Vec::new();
+        for (index, (node, port)) in hops.iter().enumerate() {
+            let own = (node.0, port.number());
+            match hops.get(index + 1).filter(|_| self.down.contains(&own)) {
+                Some((next, _)) => ports.extend(self.graph.ports_between(node.0, next.0)),
+                None => ports.push(own),
+            }
+        }
+        ports
+    }
+
+    /// The paused queues that a `priority` can meet between the switches of two hosts, in one direction.
+    fn shortest(&mut self, src: u32, dst: u32, priority: u8, paused: &PausedQueues) -> Vec<usize> {
+        let [a, b] = [src, dst].map(|host| self.graph.switch_of(host));
+        let all = self
+            .shortest
+            .entry((a, b))
+            .or_insert_with(|| self.graph.on_shortest_paths(a, b, &paused.all));
+        all.iter().copied().filter(|&queue| paused.holds_up(queue, priority)).collect()
+    }
+}
