@@ -5,7 +5,7 @@
 
 use super::{Availability, Evidence, Need, NicFamily};
 use crate::ids::PrioritySet;
-use crate::settings::{Balance, PathSelection, Recovery, Settings};
+use crate::settings::{Balance, PathSelection, Recovery, Settings, TimeoutAction};
 use crate::units::Bytes;
 
 /// The need of `routing.balance = "flowlet"` and `"adaptive-flowlet"`.
@@ -75,14 +75,26 @@ pub const ACK_PRIORITY: Need = Need {
     nics: &[NicFamily::UltraEthernet],
 };
 
+/// The need of `nic.timeout_action = "probe"`.
+pub const LOSS_PROBES: Need = Need {
+    needs: "NICs that send loss probes",
+    availability: Availability::Special,
+    products: "Ultra Ethernet's transport has a probe that asks the receiver what has arrived. A \
+               RoCEv2 NIC has none, and resends everything when its timer expires.",
+    source: "the Ultra Ethernet specification 1.0, from memory",
+    evidence: Evidence::SecondHand,
+    nics: &[NicFamily::UltraEthernet],
+};
+
 /// Every need of a setting, with the settings that have it.
-pub const ALL: [(&str, Need); 6] = [
+pub const ALL: [(&str, Need); 7] = [
     ("`routing.balance` is `flowlet` or `adaptive-flowlet`", FLOWLETS),
     ("`routing.balance` is `spray` or `adaptive-packet`", ROUTING_BY_PACKET),
     ("`nic.recovery` is `selective-repeat`", SELECTIVE_REPEAT),
     ("`nic.path_selection` is not `fixed`", SPRAYING_BY_NICS),
     ("`switch.trimming.enabled` is true", TRIMMING),
     ("`nic.ack_priority` is set, unless to the only lossless priority", ACK_PRIORITY),
+    ("`nic.timeout_action` is `probe`", LOSS_PROBES),
 ];
 
 /// What a real switch does in place of the [`pausing_queue_limit`], and what follows for an export.
@@ -110,6 +122,7 @@ pub fn of(settings: &Settings) -> Vec<Need> {
         (settings.nic.path_selection != PathSelection::Fixed).then_some(SPRAYING_BY_NICS),
         settings.switch.trimming.enabled.then_some(TRIMMING),
         settings.nic.ack_priority.is_some_and(is_apart).then_some(ACK_PRIORITY),
+        (settings.nic.timeout_action == TimeoutAction::Probe).then_some(LOSS_PROBES),
     ];
     needs.into_iter().flatten().collect()
 }
