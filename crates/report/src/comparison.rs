@@ -8,7 +8,7 @@ use fabric_records::{Error, Records, Run, Summary};
 use rayon::prelude::*;
 
 use crate::explain::{Explanation, Incast};
-use crate::judge::judge;
+use crate::judge::{given_fabrics, judge};
 use crate::measure::{Congestion, JobIterations, Traffic, has_records};
 use crate::metrics::Measures;
 use crate::timeline::{self, Timeline};
@@ -35,6 +35,7 @@ pub struct Comparison {
     pub variants: Vec<Variant>,
     /// Which to choose.
     pub verdict: Verdict,
+    description: Option<Description>,
 }
 
 /// One scheme, with the figures of all its seeds pooled.
@@ -83,7 +84,7 @@ impl Comparison {
         Self::with_setups(runs, latest_run(runs), &Setup::of)
     }
 
-    /// The same, but by the requirements of the run `judged_by`. The caller may have a quicker way to
+    /// The same, but by the requirements of `judged_by`, which is one of the runs. The caller may have a quicker way to
     /// some runs' setups than [`Setup::of`].
     pub fn with_setups(
         runs: &[Run],
@@ -141,14 +142,15 @@ impl Comparison {
             }
         }
         let verdict = judge(&variants, requirements, requirements_differ.into_inner());
-        Ok(Self { verdict, variants })
+        let description =
+            reference.as_ref().map(|(_, setup)| setup.description.among(&given_fabrics(&variants)));
+        Ok(Self { verdict, variants, description })
     }
 
-    /// The fabric and the load in words, as the first scheme had them. It is `None` if no run's
-    /// scenario can be read.
+    /// The fabric and the load in words, with each scheme's buffer if they differ. It is `None` if no
+    /// run's scenario can be read.
     pub fn description(&self) -> Option<&Description> {
-        let mut runs = self.variants.iter().flat_map(|variant| &variant.seeds);
-        runs.find_map(|run| Some(&run.setup.as_ref().ok()?.description))
+        self.description.as_ref()
     }
 
     /// The verdict and the little that it rests on, for a terminal, with no final newline. It has at

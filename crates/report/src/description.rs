@@ -1,11 +1,12 @@
 //! The fabric and the load of a run, in one sentence.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use fabric_model::Experiment;
 use fabric_model::topology::{Tier, Topology};
 use fabric_model::workload::{Load, LoadKind, WriteStarts};
+use fabric_model::{Experiment, Fabric};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use thousands::Separable;
 
@@ -27,25 +28,52 @@ pub struct Description {
 impl Description {
     /// Describes the fabric and the load of an `experiment`, but not its scheme.
     pub fn of(experiment: &Experiment) -> Self {
-        let fabric = &experiment.fabric;
-        let topology = &fabric.topology;
-        let switches = topology.nodes().filter(|&node| !topology.is_host(node)).count() as u64;
-        let buffer = Bytes(fabric.settings.switch.buffer.as_f64());
-        let details = [
-            tiers(topology),
-            oversubscription(topology),
-            Some(format!("{buffer} of buffer{}", if switches == 1 { "" } else { " each" })),
-        ];
-        let fabric = format!(
-            "{} at {} on {} {} ({})",
-            hosts(topology),
-            host_rates(topology),
-            switches.separate_with_commas(),
-            if switches == 1 { "switch" } else { "switches" },
-            Vec::from_iter(details.into_iter().flatten()).join(", "),
-        );
-        Self { fabric, load: load(experiment) }
+        Self { fabric: fabric(&[("", &experiment.fabric)]), load: load(experiment) }
     }
+
+    /// The same, for a comparison of these `variants`, each a label and what it was given. They have
+    /// the same topology and load, and there is at least one.
+    pub(crate) fn among(&self, variants: &[(&str, &Fabric)]) -> Self {
+        Self { fabric: fabric(variants), load: self.load.clone() }
+    }
+}
+
+fn fabric(variants: &[(&str, &Fabric)]) -> String {
+    let topology = &variants[0].1.topology;
+    let switches = topology.nodes().filter(|&node| !topology.is_host(node)).count() as u64;
+    let details = [tiers(topology), oversubscription(topology), Some(buffers(variants, switches))];
+    format!(
+        "{} at {} on {} {} ({})",
+        hosts(topology),
+        host_rates(topology),
+        switches.separate_with_commas(),
+        if switches == 1 { "switch" } else { "switches" },
+        Vec::from_iter(details.into_iter().flatten()).join(", "),
+    )
+}
+
+/// "32 MB of buffer each", or "4 MB of buffer each under dcqcn and 256 MB under tuned".
+fn buffers(variants: &[(&str, &Fabric)], switches: u64) -> String {
+    let mut by_size = BTreeMap::<_, Vec<_>>::new();
+    for (label, fabric) in variants {
+        by_size.entry(fabric.settings.switch.buffer.0).or_default().push(label);
+    }
+    // The size that most schemes have comes last, so that they need not all be named.
+    let sizes = Vec::from_iter(by_size.into_iter().sorted_by_key(|(_, labels)| labels.len()));
+    let phrases = sizes.iter().enumerate().map(|(place, (size, labels))| {
+        let noun = match (place, switches) {
+            (0, 1) => " of buffer",
+            (0, _) => " of buffer each",
+            _ => "",
+        };
+        let under = match labels.len() {
+            _ if sizes.len() == 1 => String::new(),
+            2.. if place + 1 == sizes.len() => " under the other schemes".to_owned(),
+            _ => format!(" under {}", listed(labels).unwrap_or_default()),
+        };
+        format!("{}{noun}{under}", Bytes::from(*size))
+    });
+    listed(phrases).unwrap_or_default()
 }
 
 impl fmt::Display for Description {
