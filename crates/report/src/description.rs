@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
+use fabric_model::ids::NodeId;
 use fabric_model::topology::{Tier, Topology};
 use fabric_model::workload::{Load, LoadKind, WriteStarts};
 use fabric_model::{Experiment, Fabric};
@@ -114,22 +115,50 @@ fn tiers(topology: &Topology) -> Option<String> {
     (count > 1).then(|| format!("{count} tiers"))
 }
 
-/// Compares the capacity that hosts offer with the least that any tier passes upwards. It says
-/// nothing of a fabric with links inside a tier, for which that ratio has no meaning.
+/// Compares the capacity that hosts offer with what their leaf, or their pod, passes upwards. Spare
+/// uplinks elsewhere are of no use to them, so this gives the worst. It says nothing of a fabric with
+/// links inside a tier, for which that ratio has no meaning.
 fn oversubscription(topology: &Topology) -> Option<String> {
-    let capacity = |from: Tier, to: Tier| -> f64 {
-        let ports = topology.switches(from).iter().flat_map(|&switch| topology.ports(switch));
+    let capacity = |switches: &[NodeId], to: Tier| -> f64 {
+        let ports = switches.iter().flat_map(|&switch| topology.ports(switch));
         ports.filter(|it| topology.tier(it.peer) == to).map(|it| it.cable.rate.as_bps()).sum()
     };
-    if SWITCH_TIERS.iter().any(|&tier| capacity(tier, tier) > 0.0) {
+    if SWITCH_TIERS.iter().any(|&tier| capacity(topology.switches(tier), tier) > 0.0) {
         return None;
     }
-    let upwards = [capacity(Tier::Leaf, Tier::Spine), capacity(Tier::Spine, Tier::Core)];
-    let narrowest = upwards.into_iter().filter(|&it| it > 0.0).reduce(f64::min)?;
-    Some(match capacity(Tier::Leaf, Tier::Host) / narrowest {
-        ratio if ratio > 1.005 => format!("{}:1 oversubscribed", Plain(ratio)),
-        _ => "not oversubscribed".to_owned(),
+    let ratio = |switches: &[NodeId], upwards: Tier| {
+        let (down, up) = (capacity(switches, Tier::Host), capacity(switches, upwards));
+        (down > 0.0 && up > 0.0).then(|| down / up)
+    };
+    let mut ratios = Vec::new();
+    for pod in pods(topology) {
+        let leaves = pod.iter().filter(|&&switch| topology.tier(switch) == Tier::Leaf);
+        let of_pod = ratio(&pod, Tier::Core).unwrap_or(0.0);
+        ratios.extend(leaves.filter_map(|&leaf| Some(ratio(&[leaf], Tier::Spine)?.max(of_pod))));
+    }
+    let (least, most) = ratios.into_iter().minmax().into_option()?;
+    Some(match most {
+        ..1.005 => "not oversubscribed".to_owned(),
+        _ if most < 1.005 * least => format!("{}:1 oversubscribed", Plain(most)),
+        _ => format!("up to {}:1 oversubscribed", Plain(most)),
     })
+}
+
+/// The groups of leaves and spines that are joined without a core switch.
+fn pods(topology: &Topology) -> Vec<Vec<NodeId>> {
+    let mut seen = BTreeSet::new();
+    let mut pods = Vec::new();
+    for &leaf in topology.switches(Tier::Leaf) {
+        let (mut pod, mut found) = (Vec::new(), vec![leaf]);
+        while let Some(node) = found.pop() {
+            if matches!(topology.tier(node), Tier::Leaf | Tier::Spine) && seen.insert(node) {
+                pod.push(node);
+                found.extend(topology.ports(node).iter().map(|port| port.peer));
+            }
+        }
+        pods.extend((!pod.is_empty()).then_some(pod));
+    }
+    pods
 }
 
 fn load(experiment: &Experiment) -> String {
