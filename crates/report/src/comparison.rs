@@ -14,8 +14,8 @@ use crate::metrics::Measures;
 use crate::timeline::{self, Timeline};
 use crate::verdict::Diagnoses;
 use crate::{
-    CounterTotal, Counters, Description, Metrics, Provenances, Setup, Verdict, latest_run, page,
-    render,
+    CounterTotal, Counters, Description, MetricKey, Metrics, Provenances, Setup, Verdict,
+    latest_run, page, render,
 };
 
 /// Runs are read side by side while they have no more messages than this between them, which keeps
@@ -273,6 +273,12 @@ impl Variant {
     /// The runs that the pooled figures come from.
     pub fn measured(&self) -> impl Iterator<Item = (&Summary, &Congestion)> {
         self.seeds.iter().filter_map(|seed| Some((&seed.summary, seed.congestion.as_ref()?)))
+    }
+
+    /// A figure on the seed that has the worst.
+    pub(crate) fn worst(&self, key: &MetricKey) -> Option<f64> {
+        let figures = self.seeds.iter().filter_map(|run| run.metrics.get(key));
+        figures.min_by(|&a, &b| key.metric.better().lead(a, b).total_cmp(&0.0))
     }
 
     /// The incasts of all its seeds.

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use maud::{Markup, html};
 
 use super::document::scheme;
-use super::scorecard::{Entry, best_first, headlines, noted, standing, typical_figure};
+use super::scorecard::{Entry, best_first, headlines, noted, standing};
 use super::sheet::{self, prose};
 use crate::judge::{given_fabrics, main_assumptions};
 use crate::phrases::counted;
@@ -77,8 +77,10 @@ fn about_seeds(verdict: &Verdict) -> String {
     let has_requirements = verdict.schemes.iter().any(|it| !it.requirements.is_empty());
     let rule = match verdict.seeds.len() {
         1 => " Run several before you order.",
-        _ if has_requirements => " The worst seed decides each requirement.",
-        _ => "",
+        _ if has_requirements => {
+            " The worst seed decides each requirement, and gives every figure above."
+        }
+        _ => " Each figure above is that of the worst seed.",
     };
     format!("{}{rule}", sheet::WHAT_A_SEED_IS)
 }
@@ -188,8 +190,9 @@ fn heading(verdict: &Verdict, entry @ &(place, _, result): &Entry) -> Markup {
     }
 }
 
-fn figure(entry: &Entry, key: &MetricKey) -> Markup {
-    html! { (typical_figure(entry, key).map_or("–".to_owned(), |it| show(key.metric.unit(), it))) }
+/// The worst seed's figure, as for a requirement. A mean would hide a seed on which hashes collide.
+fn figure((_, variant, _): &Entry, key: &MetricKey) -> Markup {
+    html! { (variant.worst(key).map_or("–".to_owned(), |it| show(key.metric.unit(), it))) }
 }
 
 fn hardware((.., result): &Entry) -> Markup {

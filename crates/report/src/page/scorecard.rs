@@ -170,7 +170,7 @@ pub fn headlines(entries: &[Entry]) -> Vec<MetricKey> {
 }
 
 /// The mean over the seeds that are compared, or over a scheme's own seeds if it is not ranked.
-pub fn typical_figure((_, variant, result): &Entry, key: &MetricKey) -> Option<f64> {
+fn typical_figure((_, variant, result): &Entry, key: &MetricKey) -> Option<f64> {
     let own: Vec<_> = variant.seeds.iter().filter_map(|seed| seed.metrics.get(key)).collect();
     result.typical.get(key).or_else(|| (!own.is_empty()).then(|| typical(key.metric, &own)))
 }

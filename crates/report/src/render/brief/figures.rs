@@ -192,9 +192,7 @@ fn figure_row(
     indent: &str,
 ) -> Option<Row> {
     let worst = |result: &&SchemeResult| {
-        let variant = comparison.variants.iter().find(|it| it.scheme == result.scheme)?;
-        let figures = variant.seeds.iter().filter_map(|run| run.metrics.get(key));
-        figures.min_by(|&a, &b| key.metric.better().lead(a, b).total_cmp(&0.0))
+        comparison.variants.iter().find(|it| it.scheme == result.scheme)?.worst(key)
     };
     let figures = Vec::from_iter(schemes.iter().map(worst));
     figures.iter().flatten().next()?;
