@@ -398,9 +398,11 @@ fn sameness(verdict: &Verdict, runs: &[RunResult]) -> Option<String> {
     };
     let ranked = || verdict.schemes.iter().filter(|result| result.rank.is_some());
     (verdict.seeds.len() > 1 && ranked().count() > 1 && ranked().all(is_alike)).then(|| {
-        "The seed changes none of the figures that are compared. The gaps are exact for this load, \
-         but the seeds say nothing about any other."
-            .to_owned()
+        format!(
+            "These {} all gave the same figures, so they say no more than one seed does. Another \
+             seed may still differ, as when two hashes collide.",
+            counted(verdict.seeds.len() as u64, "seed")
+        )
     })
 }
 
