@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::phrases::counted;
-use crate::{Metric, MetricKey};
+use crate::{Figure, Metric, MetricKey};
 
 /// The sources of one run's figures. A figure that needs no remark has no entry.
 pub type Provenances = BTreeMap<MetricKey, Provenance>;
 
 /// What one figure of one run was taken from.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Provenance {
     /// The tag of the load that has this figure.
@@ -32,6 +32,9 @@ pub struct Provenance {
     /// meets no requirement, and unless it is a share of time paused it is the worst possible.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub never_finished: Option<u64>,
+    /// If some never finished, the figure that the others have alone.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub of_finished: Option<Figure>,
     /// If the figure is a percentile of so few samples that it is their maximum, their number.
     pub maximum_of: Option<u64>,
 }

@@ -86,20 +86,31 @@ pub fn of_messages<'a>(
             &groups[index as usize];
         let mut source = group.part.source(&names, &host_groups.names);
         source.part = source.part.map(|name| format!("{name}, messages of {}", group.class));
+        // Those that never finished are infinitely slow, and so come last.
+        let count = (count.saturating_sub(*undelivered)) as usize;
+        let offer = |worst: &mut WorstLoads| {
+            let ranks = SLOWDOWN_PERCENTILES.map(|(_, percent)| nearest_rank(percent, count));
+            for (rank, [_, bits]) in (1..=count).zip(sorted) {
+                for (&(metric, percent), wanted) in SLOWDOWN_PERCENTILES.iter().zip(ranks) {
+                    if rank == wanted {
+                        let maximum_of = is_maximum(percent, count).then_some(count as u64);
+                        let source = || Provenance { maximum_of, ..source.clone() };
+                        worst.offer_from(
+                            metric,
+                            Some(&group.part.tag),
+                            f64::from_bits(bits),
+                            source,
+                        );
+                    }
+                }
+            }
+        };
         if *undelivered > 0 {
             let metrics = SLOWDOWN_PERCENTILES.map(|(metric, _)| metric);
             worst.offer_never_finished(&metrics, *undelivered, &source);
-            continue;
-        }
-        let ranks = SLOWDOWN_PERCENTILES.map(|(_, percent)| nearest_rank(percent, *count as usize));
-        for (rank, [_, bits]) in (1..).zip(sorted) {
-            for (&(metric, percent), wanted) in SLOWDOWN_PERCENTILES.iter().zip(ranks) {
-                if rank == wanted {
-                    let maximum_of = is_maximum(percent, *count as usize).then_some(*count);
-                    let source = || Provenance { maximum_of, ..source.clone() };
-                    worst.offer_from(metric, Some(&group.part.tag), f64::from_bits(bits), source);
-                }
-            }
+            worst.offer_remainder(offer);
+        } else {
+            offer(&mut worst);
         }
     }
     offer_deliveries(&mut worst, &groups);
@@ -129,7 +140,6 @@ fn offer_operations(
         let largest = part.iter().max_by_key(|(load, _)| collective_bytes(load));
         let (load, operations) = largest.expect("a chunk is never empty");
         let name = name_of(load, (counts[&kind_of(part)] > 1).then_some(*number));
-        let times: Samples<Nanos> = operations.iter().filter_map(|it| it.time(status)).collect();
         let source = Provenance {
             load: Some(load.tag.clone()),
             part: Some(name.clone()),
@@ -154,28 +164,10 @@ fn offer_operations(
             if load.kind == LoadKind::Reads && operations.iter().any(Operation::is_incast) {
                 worst.offer_never_finished(&FAIRNESS_METRICS, never_finished, &source);
             }
-        } else if let LoadKind::Collective { bytes, bus_factor, .. } = load.kind {
-            let bandwidth = |time: Nanos| bytes as f64 * bus_factor / time.0.max(1.0);
-            let bandwidths: Samples<f64> = times.iter().map(bandwidth).collect();
-            // No computation comes before the first collective, so the span lacks one.
-            let iteration_ns = (Operation::span_of(operations).zip(compute_ns))
-                .map(|(span, compute_ns)| (span.0 + compute_ns) / operations.len() as f64);
-            for (metric, figure) in [
-                (Metric::IterationTime, iteration_ns),
-                (Metric::CollectiveTime, times.mean().map(f64::from)),
-                (Metric::BusBandwidth, bandwidths.mean()),
-                (Metric::BusBandwidthMin, bandwidths.min()),
-            ] {
-                if let Some(figure) = figure {
-                    worst.offer(metric, Some(&load.tag), figure, None, || Some(name.clone()));
-                }
-            }
-        } else if load.kind == LoadKind::Writes {
-            offer_times(worst, WRITE_METRICS, &load.tag, &times, &name);
+            let finished = Vec::from_iter(operations.iter().filter(|it| !never_ends(it)).copied());
+            worst.offer_remainder(|it| offer_finished(it, load, &finished, compute_ns, &source));
         } else {
-            offer_times(worst, READ_METRICS, &load.tag, &times, &name);
-            let fairness = operations.iter().filter_map(Operation::fairness).collect();
-            offer_fairness(worst, &fairness, &source);
+            offer_finished(worst, load, operations, compute_ns, &source);
         }
         for (load, _) in part {
             // A job's checkpoints have its first id too, and come after it.
@@ -183,6 +175,43 @@ fn offer_operations(
         }
     }
     names
+}
+
+/// Offers the figures of some `operations` of a `load`, all of which finished. The ranks of a training
+/// job compute for `compute_ns` between them.
+fn offer_finished(
+    worst: &mut WorstLoads,
+    load: &Load,
+    operations: &[Operation],
+    compute_ns: Option<f64>,
+    source: &Provenance,
+) {
+    let name = source.part.as_deref().unwrap_or_default();
+    let times: Samples<Nanos> =
+        operations.iter().filter_map(|it| it.time(Status::Finished)).collect();
+    if let LoadKind::Collective { bytes, bus_factor, .. } = load.kind {
+        let bandwidth = |time: Nanos| bytes as f64 * bus_factor / time.0.max(1.0);
+        let bandwidths: Samples<f64> = times.iter().map(bandwidth).collect();
+        // No computation comes before the first collective, so the span lacks one.
+        let iteration_ns = (Operation::span_of(operations).zip(compute_ns))
+            .map(|(span, compute_ns)| (span.0 + compute_ns) / operations.len() as f64);
+        for (metric, figure) in [
+            (Metric::IterationTime, iteration_ns),
+            (Metric::CollectiveTime, times.mean().map(f64::from)),
+            (Metric::BusBandwidth, bandwidths.mean()),
+            (Metric::BusBandwidthMin, bandwidths.min()),
+        ] {
+            if let Some(figure) = figure {
+                worst.offer_from(metric, Some(&load.tag), figure, || source.clone());
+            }
+        }
+    } else if load.kind == LoadKind::Writes {
+        offer_times(worst, WRITE_METRICS, &load.tag, &times, name);
+    } else {
+        offer_times(worst, READ_METRICS, &load.tag, &times, name);
+        let fairness = operations.iter().filter_map(Operation::fairness).collect();
+        offer_fairness(worst, &fairness, source);
+    }
 }
 
 /// Offers the median, the 99th percentile and the maximum of `times`, as these three `metrics`.

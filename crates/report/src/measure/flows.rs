@@ -144,11 +144,14 @@ pub fn offer_fairnesses(
 }
 
 fn offer_incasts(worst: &mut WorstLoads, incasts: &[JainSums], source: &Provenance) {
-    match incasts.iter().filter(|incast| incast.has_undelivered()).count() {
-        0 => {
-            offer_fairness(worst, &incasts.iter().filter_map(JainSums::fairness).collect(), source)
+    let finished = incasts.iter().filter(|incast| !incast.has_undelivered());
+    let fairness = finished.clone().filter_map(JainSums::fairness).collect();
+    match incasts.len() - finished.count() {
+        0 => offer_fairness(worst, &fairness, source),
+        count => {
+            worst.offer_never_finished(&FAIRNESS_METRICS, count as u64, source);
+            worst.offer_remainder(|worst| offer_fairness(worst, &fairness, source));
         }
-        count => worst.offer_never_finished(&FAIRNESS_METRICS, count as u64, source),
     }
 }
 

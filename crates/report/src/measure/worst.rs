@@ -2,13 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{Better, Metric, MetricKey, Provenance};
+use crate::{Better, Figure, Metric, MetricKey, Provenance};
 
 /// For each metric, the worst figure that has been offered: over the whole run, and for each tag
 /// whose own figures are reported.
 pub struct WorstLoads<'a> {
     reported_tags: &'a BTreeSet<&'a str>,
     kept: BTreeMap<(Option<&'a str>, Metric), WorstFigure>,
+    /// The same, for only the reads, iterations and messages that finished.
+    of_finished: BTreeMap<(Option<&'a str>, Metric), f64>,
 }
 
 struct WorstFigure {
@@ -20,7 +22,7 @@ struct WorstFigure {
 
 impl<'a> WorstLoads<'a> {
     pub fn new(reported_tags: &'a BTreeSet<&'a str>) -> Self {
-        Self { reported_tags, kept: BTreeMap::new() }
+        Self { reported_tags, kept: BTreeMap::new(), of_finished: BTreeMap::new() }
     }
 
     /// Offers the figure of one part of the load with this `tag`. `maximum_of` and `part` are as in
@@ -52,8 +54,16 @@ impl<'a> WorstLoads<'a> {
                 Better::Higher => 0.0,
             };
             let with_count = || Provenance { never_finished: Some(count), ..source.clone() };
-            self.offer_from(metric, source.load.as_deref(), figure, with_count);
+            self.keep(metric, source.load.as_deref(), figure, with_count);
         }
+    }
+
+    /// Lets `offer` offer the figures of what did finish, in a part of which something did not. They
+    /// count only towards [`Provenance::of_finished`].
+    pub fn offer_remainder(&mut self, offer: impl FnOnce(&mut Self)) {
+        let kept = std::mem::take(&mut self.kept);
+        offer(self);
+        self.kept = kept;
     }
 
     /// Offers a figure with a `source` that the caller has filled in.
@@ -64,8 +74,29 @@ impl<'a> WorstLoads<'a> {
         figure: f64,
         source: impl Fn() -> Provenance,
     ) {
+        for scope in self.scopes(tag) {
+            let kept = self.of_finished.entry((scope, metric)).or_insert(figure);
+            if metric.better().lead(figure, *kept) < 0.0 {
+                *kept = figure;
+            }
+        }
+        self.keep(metric, tag, figure, source);
+    }
+
+    /// The whole run, and the load with this `tag` if its own figures are reported.
+    fn scopes(&self, tag: Option<&str>) -> impl Iterator<Item = Option<&'a str>> + use<'a> {
         let reported = tag.and_then(|tag| self.reported_tags.get(tag)).copied();
-        for scope in [None].into_iter().chain(reported.map(Some)) {
+        [None].into_iter().chain(reported.map(Some))
+    }
+
+    fn keep(
+        &mut self,
+        metric: Metric,
+        tag: Option<&str>,
+        figure: f64,
+        source: impl Fn() -> Provenance,
+    ) {
+        for scope in self.scopes(tag) {
             match self.kept.get_mut(&(scope, metric)) {
                 Some(kept) if metric.better().lead(figure, kept.figure) < 0.0 => {
                     *kept = WorstFigure { figure, source: source(), has_rivals: true };
@@ -82,7 +113,9 @@ impl<'a> WorstLoads<'a> {
     /// Each figure that was kept, with its key and its source.
     pub fn into_figures(self) -> impl Iterator<Item = (MetricKey, f64, Provenance)> {
         self.kept.into_iter().map(
-            |((tag, metric), WorstFigure { figure, mut source, has_rivals })| {
+            move |((tag, metric), WorstFigure { figure, mut source, has_rivals })| {
+                let of_finished = source.never_finished.and(self.of_finished.get(&(tag, metric)));
+                source.of_finished = of_finished.copied().map(Figure);
                 source.part = source.part.filter(|_| has_rivals);
                 (MetricKey { load: tag.map(str::to_owned), metric }, figure, source)
             },

@@ -443,6 +443,16 @@ impl<'a> Candidate<'a> {
         self.runs_on(seeds).map(|run| run.metrics.get(key)).collect()
     }
 
+    /// The same, but from only the reads, iterations or messages that finished.
+    fn figures_of_finished(&self, key: &MetricKey, seeds: &[u64]) -> Option<Vec<f64>> {
+        let of =
+            |run: &RunResult| match run.sources.get(key).filter(|it| it.never_finished.is_some()) {
+                Some(source) => Some(source.of_finished?.0),
+                None => run.metrics.get(key),
+            };
+        self.runs_on(seeds).map(of).collect()
+    }
+
     /// Its run on each of these seeds, all of which it has.
     fn runs_on(&self, seeds: &[u64]) -> impl Iterator<Item = &'a RunResult> {
         seeds.iter().filter_map(|&seed| self.runs.iter().copied().find(|run| run.seed == seed))

@@ -10,7 +10,7 @@ use super::{
     Assessment, Candidate, Certainty, Gap, Grade, RelativeRank, RequirementStatus, SchemeResult,
 };
 use crate::phrases::listed;
-use crate::{Better, Figure, maximum_note};
+use crate::{Better, Figure, Metrics, maximum_note};
 
 /// How a scheme did on the seeds that all ranked schemes finished. A seed that only some of them have
 /// must not count for those that lack it.
@@ -20,6 +20,8 @@ pub(super) struct Compared {
     has_broken_promises: bool,
     /// Its failed and unfinished messages.
     pub undelivered: u64,
+    /// Its typical figures from what did finish, for the metrics that are infinitely bad under every scheme.
+    of_finished: Metrics,
 }
 
 impl Compared {
@@ -32,6 +34,7 @@ impl Compared {
             requirements: candidate.result.requirements.iter().map(assess).collect(),
             has_broken_promises: runs().any(|run| !run.broken_promises.is_empty()),
             undelivered: undelivered.sum::<f64>() as u64,
+            of_finished: Metrics::default(),
         }
     }
 
@@ -76,8 +79,10 @@ impl Criteria {
 
     /// What each metric adds to a scheme's score.
     fn points(&self, result: &SchemeResult) -> Vec<f64> {
-        let of =
-            |&(metric, weight)| Some(weight * log_utility(metric, result.typical.get(metric)?));
+        let of = |&(metric, weight)| {
+            let figure = result.compared.of_finished.get(metric).or(result.typical.get(metric))?;
+            Some(weight * log_utility(metric, figure))
+        };
         self.0.iter().filter_map(of).collect()
     }
 
@@ -108,12 +113,14 @@ impl Criteria {
                 gap(metric.into()).filter(|it| it.is_sure || it.lead == RelativeRank::Ahead)?;
             Some(weight * (log_utility(metric, gap.leader.0) - log_utility(metric, gap.figure.0)))
         });
+        // If a figure is infinitely bad for both, it is not known which of them is better at it.
+        let are_all_compared = (self.points(leader).into_iter().zip(self.points(rival)))
+            .all(|(ours, theirs)| ours.is_finite() || theirs.is_finite());
+        let wins_on_score = are_all_compared && sure_points.sum::<f64>() > 0.0;
         let any = |lead| rival.gaps.iter().any(is_surely(lead));
         match (any(RelativeRank::Behind), any(RelativeRank::Ahead)) {
             (true, true) => Certainty::TradeOff,
-            (true, false) if wins_on_requirement || sure_points.sum::<f64>() > 0.0 => {
-                Certainty::Clear
-            }
+            (true, false) if wins_on_requirement || wins_on_score => Certainty::Clear,
             _ => Certainty::TooClose,
         }
     }
@@ -162,6 +169,7 @@ pub(super) fn rank(rankable: &mut Vec<Candidate>, seeds: &[u64]) -> Option<Certa
         candidate.result.typical = keys.filter_map(of).collect();
         candidate.result.compared = Compared::of(candidate, seeds);
     }
+    compare_on_what_finished(rankable, seeds);
     let results: Vec<_> = rankable.iter().map(|candidate| &candidate.result).collect();
     let criteria = Criteria::of(&results);
     let keys: Vec<_> = rankable.iter().map(|it| RankingKey::of(it, rankable, &criteria)).collect();
@@ -181,7 +189,13 @@ pub(super) fn rank(rankable: &mut Vec<Candidate>, seeds: &[u64]) -> Option<Certa
     metrics.dedup();
     let family = rivals.len() * metrics.len();
     for rival in rivals.iter_mut() {
-        let gap = |key| {
+        let gap = |key: &MetricKey| {
+            if leader.result.compared.of_finished.get(key).is_some() {
+                let [ours, theirs] =
+                    [&*leader, &*rival].map(|it| it.figures_of_finished(key, seeds));
+                let note = Some("of those that finished".to_owned());
+                return Some(Gap { note, ..Gap::paired(key, &theirs?, &ours?, family) });
+            }
             let figures = rival.figures(key, seeds)?;
             let gap = Gap::paired(key, &figures, &leader.figures(key, seeds)?, family);
             Some(Gap { note: maximum_note(key, runs.iter().map(|run| &run.sources)), ..gap })
@@ -189,6 +203,37 @@ pub(super) fn rank(rankable: &mut Vec<Candidate>, seeds: &[u64]) -> Option<Certa
         rival.result.gaps = metrics.iter().filter_map(gap).collect();
     }
     rivals.iter().map(|rival| criteria.certainty(&leader.result, &rival.result)).min()
+}
+
+/// One read that fails under every scheme makes a metric infinitely bad for all of them, which would
+/// take it out of the ranking. So such a metric is compared on what did finish, if all have some of that.
+fn compare_on_what_finished(rankable: &mut [Candidate], seeds: &[u64]) {
+    let keys = rankable.iter().take(1).flat_map(|first| first.result.typical.iter());
+    let of_all = |(key, _): (&MetricKey, f64)| {
+        let of_one = |candidate: &Candidate| {
+            candidate.result.typical.get(key).filter(|&it| log(key.metric, it).is_infinite())?;
+            let figure = typical(key.metric, &candidate.figures_of_finished(key, seeds)?);
+            log(key.metric, figure).is_finite().then_some(figure)
+        };
+        Some((key.clone(), rankable.iter().map(of_one).collect::<Option<Vec<_>>>()?))
+    };
+    let figures = Vec::from_iter(keys.filter_map(of_all));
+    for (place, candidate) in rankable.iter_mut().enumerate() {
+        candidate.result.compared.of_finished =
+            figures.iter().map(|(key, all)| (key, all[place])).collect();
+    }
+}
+
+/// What must be said if schemes were compared on what did finish.
+pub(super) fn note_on_unfinished(results: &[SchemeResult]) -> Option<String> {
+    let rival = results.get(1)?;
+    let keys = rival.gaps.iter().map(Gap::key);
+    let titles = listed(
+        keys.filter(|key| rival.compared.of_finished.get(key).is_some()).map(|it| it.title()),
+    )?;
+    Some(format!(
+        "No scheme finished the whole load, so for {titles} they are compared on what did finish."
+    ))
 }
 
 /// What schemes are ranked by, in order. More is better.
