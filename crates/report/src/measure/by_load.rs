@@ -82,39 +82,66 @@ pub fn of_messages<'a>(
     names.extend(backgrounds_that_share_tags(summary));
     let slowdowns = slowdowns.sort();
     for (index, sorted) in &slowdowns.iter().chunk_by(|&[index, _]| index) {
-        let (group, DeliveryCounts { on_network: count, undelivered, .. }) =
-            &groups[index as usize];
+        let (group, counts) = &groups[index as usize];
         let mut source = group.part.source(&names, &host_groups.names);
         source.part = source.part.map(|name| format!("{name}, messages of {}", group.class));
-        // Those that never finished are infinitely slow, and so come last.
-        let count = (count.saturating_sub(*undelivered)) as usize;
-        let offer = |worst: &mut WorstLoads| {
-            let ranks = SLOWDOWN_PERCENTILES.map(|(_, percent)| nearest_rank(percent, count));
-            for (rank, [_, bits]) in (1..=count).zip(sorted) {
-                for (&(metric, percent), wanted) in SLOWDOWN_PERCENTILES.iter().zip(ranks) {
-                    if rank == wanted {
-                        let maximum_of = is_maximum(percent, count).then_some(count as u64);
-                        let source = || Provenance { maximum_of, ..source.clone() };
-                        worst.offer_from(
-                            metric,
-                            Some(&group.part.tag),
-                            f64::from_bits(bits),
-                            source,
-                        );
-                    }
-                }
-            }
-        };
-        if *undelivered > 0 {
-            let metrics = SLOWDOWN_PERCENTILES.map(|(metric, _)| metric);
-            worst.offer_never_finished(&metrics, *undelivered, &source);
-            worst.offer_remainder(offer);
-        } else {
-            offer(&mut worst);
+        let percentiles = counts.percentiles(sorted.map(|[_, bits]| f64::from_bits(bits)));
+        offer_slowdowns(&mut worst, &percentiles, counts, &source);
+        if let Some(tag) = group.part.job_tag(&loads) {
+            let source = Provenance { load: Some(tag.to_owned()), ..source };
+            worst.offer_again(|worst| offer_slowdowns(worst, &percentiles, counts, &source));
         }
     }
-    offer_deliveries(&mut worst, &groups);
+    offer_deliveries(&mut worst, &groups, |part| Some(&part.tag));
+    let job_tags =
+        BTreeSet::from_iter(groups.iter().filter_map(|(group, _)| group.part.job_tag(&loads)));
+    // Another load may have the job's own tag, and then counts with it.
+    worst.offer_again(|worst| {
+        offer_deliveries(worst, &groups, |part| {
+            part.job_tag(&loads).or(job_tags.get(&*part.tag).copied())
+        });
+    });
     Ok(worst)
+}
+
+impl DeliveryCounts {
+    fn finished(&self) -> usize {
+        self.on_network.saturating_sub(self.undelivered) as usize
+    }
+
+    /// The [`SLOWDOWN_PERCENTILES`] of the messages that finished, from the `sorted` slowdowns of all.
+    /// The others are infinitely slow, and so come last.
+    fn percentiles(&self, sorted: impl Iterator<Item = f64>) -> Vec<(Metric, f64, f64)> {
+        let ranks = SLOWDOWN_PERCENTILES.map(|(_, percent)| nearest_rank(percent, self.finished()));
+        let at_rank = |(rank, figure)| {
+            let wanted =
+                SLOWDOWN_PERCENTILES.into_iter().zip(ranks).filter(move |&(_, it)| it == rank);
+            wanted.map(move |((metric, percent), _)| (metric, percent, figure))
+        };
+        (1..=self.finished()).zip(sorted).flat_map(at_rank).collect()
+    }
+}
+
+/// Offers one group's `percentiles`, each a metric, its percent and its figure.
+fn offer_slowdowns(
+    worst: &mut WorstLoads,
+    percentiles: &[(Metric, f64, f64)],
+    counts: &DeliveryCounts,
+    source: &Provenance,
+) {
+    let offer = |worst: &mut WorstLoads| {
+        for &(metric, percent, figure) in percentiles {
+            let maximum_of = is_maximum(percent, counts.finished()).then_some(counts.on_network);
+            let with_count = || Provenance { maximum_of, ..source.clone() };
+            worst.offer_from(metric, source.load.as_deref(), figure, with_count);
+        }
+    };
+    if counts.undelivered == 0 {
+        return offer(worst);
+    }
+    let metrics = SLOWDOWN_PERCENTILES.map(|(metric, _)| metric);
+    worst.offer_never_finished(&metrics, counts.undelivered, source);
+    worst.offer_remainder(offer);
 }
 
 /// Offers each load of reads or writes, and each training job at its largest size. Returns what to call each
@@ -246,10 +273,16 @@ pub(super) fn offer_fairness(
     }
 }
 
-fn offer_deliveries(worst: &mut WorstLoads, groups: &[(Group, DeliveryCounts)]) {
+/// Offers the totals of the groups that have the same `tag_of`.
+fn offer_deliveries<'a>(
+    worst: &mut WorstLoads,
+    groups: &'a [(Group, DeliveryCounts)],
+    tag_of: impl Fn(&'a Part) -> Option<&'a str>,
+) {
     let mut by_tag = BTreeMap::<&str, DeliveryCounts>::new();
     for (group, counts) in groups {
-        let total = by_tag.entry(&group.part.tag).or_default();
+        let Some(tag) = tag_of(&group.part) else { continue };
+        let total = by_tag.entry(tag).or_default();
         total.undelivered += counts.undelivered;
         total.last_delivery_ns = total.last_delivery_ns.max(counts.last_delivery_ns);
     }

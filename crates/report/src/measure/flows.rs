@@ -39,6 +39,12 @@ impl Part {
         Self { tag: message.tag.clone(), first_id, host_group }
     }
 
+    /// The tag of the job, if the part is one kind of traffic of a job of programs and has another tag.
+    pub fn job_tag<'a>(&self, loads: &Loads<'a>) -> Option<&'a str> {
+        let (load, _) = loads.owner(self.first_id?)?;
+        (matches!(load.kind, LoadKind::Job { .. }) && *load.tag != *self.tag).then_some(&load.tag)
+    }
+
     /// Describes the part. `names` says what to call generated loads, by their first ids.
     pub fn source(&self, names: &BTreeMap<u64, String>, nodes: &NodeNames) -> Provenance {
         let name = self.first_id.and_then(|id| names.get(&id)).map_or(&*self.tag, String::as_str);

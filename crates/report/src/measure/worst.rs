@@ -9,7 +9,9 @@ use crate::{Better, Figure, Metric, MetricKey, Provenance};
 pub struct WorstLoads<'a> {
     reported_tags: &'a BTreeSet<&'a str>,
     kept: BTreeMap<(Option<&'a str>, Metric), WorstFigure>,
-    /// The same, for only the reads, iterations and messages that finished.
+    /// While this is set, figures count for their own tag and not for the whole run.
+    is_for_tag_only: bool,
+    /// The same as `kept`, for only the reads, iterations and messages that finished.
     of_finished: BTreeMap<(Option<&'a str>, Metric), f64>,
 }
 
@@ -22,7 +24,12 @@ struct WorstFigure {
 
 impl<'a> WorstLoads<'a> {
     pub fn new(reported_tags: &'a BTreeSet<&'a str>) -> Self {
-        Self { reported_tags, kept: BTreeMap::new(), of_finished: BTreeMap::new() }
+        Self {
+            reported_tags,
+            kept: BTreeMap::new(),
+            is_for_tag_only: false,
+            of_finished: BTreeMap::new(),
+        }
     }
 
     /// Offers the figure of one part of the load with this `tag`. `maximum_of` and `part` are as in
@@ -66,6 +73,13 @@ impl<'a> WorstLoads<'a> {
         self.kept = kept;
     }
 
+    /// Lets `offer` offer figures for a second tag, which the whole run has been offered already.
+    pub fn offer_again(&mut self, offer: impl FnOnce(&mut Self)) {
+        self.is_for_tag_only = true;
+        offer(self);
+        self.is_for_tag_only = false;
+    }
+
     /// Offers a figure with a `source` that the caller has filled in.
     pub fn offer_from(
         &mut self,
@@ -86,7 +100,7 @@ impl<'a> WorstLoads<'a> {
     /// The whole run, and the load with this `tag` if its own figures are reported.
     fn scopes(&self, tag: Option<&str>) -> impl Iterator<Item = Option<&'a str>> + use<'a> {
         let reported = tag.and_then(|tag| self.reported_tags.get(tag)).copied();
-        [None].into_iter().chain(reported.map(Some))
+        (!self.is_for_tag_only).then_some(None).into_iter().chain(reported.map(Some))
     }
 
     fn keep(

@@ -108,7 +108,7 @@ pub(super) fn storage(cx: &Context, load: &Load, percent: f64) -> Result<MinTime
 pub(super) fn last_delivery(cx: &Context, tag: Option<&str>) -> Result<MinTime, Error> {
     let mut demand = DeliveryDemand::default();
     cx.run_index.records.messages.for_each(|message| {
-        if tag.is_some_and(|tag| *message.tag != *tag) {
+        if !cx.is_under(&message.tag, tag) {
             return;
         }
         demand.add(&cx.cuts, fixed_start_ns(cx, message).unwrap_or(0), Transfer::of_row(message));

@@ -5,6 +5,7 @@ use fabric_model::ids::MessageId;
 use fabric_model::topology::Paths;
 use fabric_model::workload::{Collective, Load, LoadKind, WriteStarts, Writes, launch_of};
 use fabric_records::{FaultRow, NodeName, Tier};
+use rustc_hash::FxHashMap;
 
 use super::cuts::{Cut, Cuts};
 use super::failures::{CutOffs, Outages, describe, span_of};
@@ -24,6 +25,8 @@ pub(super) struct Context<'a> {
     pub fabric: &'a Fabric,
     /// The iterations of the run's jobs. They may be left out if no missed requirement concerns them.
     pub jobs: &'a [JobIterations],
+    /// By the tag of a job of programs, the tags of its kinds of traffic.
+    jobs_tags: FxHashMap<&'a str, Vec<&'a str>>,
     pub cuts: Cuts<'a>,
     pub paths: Paths<'a>,
     pub cut_offs: CutOffs,
@@ -68,7 +71,17 @@ impl CapacityLoss<'_> {
 impl<'a> Context<'a> {
     pub fn new(analysis: &'a Analysis<'a>, fabric: &'a Fabric, jobs: &'a [JobIterations]) -> Self {
         let cut_offs = CutOffs::of(analysis.run_index);
+        let mut jobs_tags = FxHashMap::<_, Vec<_>>::default();
+        for load in &analysis.run_index.summary.loads {
+            if let fabric_records::LoadKind::Job { tags, .. } = &load.kind {
+                jobs_tags
+                    .entry(load.tag.as_str())
+                    .or_default()
+                    .extend(tags.iter().map(String::as_str));
+            }
+        }
         Self {
+            jobs_tags,
             run_index: analysis.run_index,
             row_source: analysis.row_source,
             pause_trees: analysis.pause_trees,
@@ -107,6 +120,13 @@ impl<'a> Context<'a> {
     pub fn owner(&self, id: u64) -> Option<&'a Load> {
         let earlier = self.fabric.loads.iter().filter(|load| load.first_id.0 <= id);
         earlier.max_by_key(|load| load.first_id.0)
+    }
+
+    /// Whether traffic with the tag `own` belongs to the load with this `tag`, or to the whole run if that
+    /// is `None`. The tag of a job of programs covers all its kinds of traffic.
+    pub fn is_under(&self, own: &str, tag: Option<&str>) -> bool {
+        let Some(tag) = tag.filter(|&tag| tag != own) else { return true };
+        self.jobs_tags.get(tag).is_some_and(|tags| tags.contains(&own))
     }
 
     /// Whether a message is a block of a storage write or of a checkpoint.

@@ -254,7 +254,7 @@ pub(super) fn whole_run(cx: &Context, miss: &Miss) -> Result<Vec<MeasuredInterva
     let mut all = Group::default();
     let mut first_starts = FxHashMap::default();
     cx.run_index.records.messages.for_each(|message| {
-        if tag.is_none_or(|tag| *message.tag == *tag) {
+        if cx.is_under(&message.tag, tag) {
             all.add(message);
             let first_ns = first_starts.entry(message.src).or_insert(u64::MAX);
             *first_ns = message.start_ns.unwrap_or(u64::MAX).min(*first_ns);
@@ -317,7 +317,7 @@ pub(super) fn near_slowdown(cx: &Context, miss: &Miss) -> Result<Vec<MeasuredInt
         if counts
             && message.uses_network()
             && message.start_ns.is_some()
-            && miss.covers(&message.tag)
+            && cx.is_under(&message.tag, miss.tag)
         {
             by_class.entry(SizeClass::of(message.bytes)).or_default().offer(message, 1.0);
             if figure == miss.figure {
@@ -367,7 +367,7 @@ pub(super) fn busy_time(
 
 /// A sample of the messages that started and were never delivered.
 pub(super) fn undelivered(cx: &Context, miss: &Miss) -> Result<Vec<MeasuredInterval>, Error> {
-    undelivered_among(cx, |message| miss.covers(&message.tag))
+    undelivered_among(cx, |message| cx.is_under(&message.tag, miss.tag))
 }
 
 /// A sample of the messages that are wanted, started, and were never delivered.

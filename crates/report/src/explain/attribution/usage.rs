@@ -196,7 +196,7 @@ fn usage_of(
         let volume =
             Volume { bytes, connections: u64::from(is_counted && before_ns <= query.span.from_ns) };
         usage.largest = usage.largest.max(Some((bytes, row.src, row.dst)));
-        if query.tag.is_none_or(|tag| *row.tag == *tag) {
+        if cx.is_under(&row.tag, query.tag) {
             usage.same_load.add(volume);
         } else {
             usage.other_loads.add(volume);
