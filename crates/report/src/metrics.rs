@@ -105,7 +105,7 @@ impl Measures {
                 )
             },
         );
-        let (traffic, congestion, mut of_loads) = (traffic?, congestion?, of_loads?);
+        let (mut traffic, congestion, mut of_loads) = (traffic?, congestion?, of_loads?);
         let jobs = jobs?;
         for job in &jobs {
             job.offer(&mut of_loads);
@@ -113,6 +113,7 @@ impl Measures {
         let messages = &records.messages;
         flows::offer_throughputs(&mut of_loads, run, messages, &traffic, backgrounds, host_groups)?;
         flows::offer_fairnesses(&mut of_loads, run, messages, &traffic, host_groups, tags)?;
+        flows::offer_write_fairnesses(&mut of_loads, run, messages, &mut traffic)?;
         flows::offer_victim_share(&mut of_loads, &traffic);
 
         let (mut metrics, mut sources) = (Metrics::default(), Provenances::new());

@@ -19,8 +19,8 @@ use super::run_index::{RunIndex, Span};
 use super::staggered_incasts::StaggeredIncasts;
 use crate::measure::{Loads, delivered_ns, for_each_listed_incast};
 
-/// Many senders that start to send to one host at the same time: a read, or such messages in a
-/// flow file. Times that end in `after_ns` are counted from `start_ns`.
+/// Many senders that start to send to one host at the same time: a read, or such writes or
+/// messages in a flow file. Times that end in `after_ns` are counted from `start_ns`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct Incast {
     /// The tag of its messages, or of the first if they differ.
@@ -197,7 +197,7 @@ fn find(run_index: &RunIndex, loads: &Loads) -> Result<(Vec<Incast>, Backoffs), 
     let (mut incasts, mut by_id) = (Vec::<Incast>::new(), messages.sorter());
 
     // Every listed message with an incast's receiver and start belongs to it.
-    let is_listed = |row: &MessageRow| row.uses_network() && loads.owner(row.id).is_none();
+    let is_listed = |row: &MessageRow| row.uses_network() && loads.may_be_in_listed_incast(row);
     let mut simultaneous = FxHashMap::default();
     for_each_listed_incast(messages, is_listed, |found| {
         simultaneous.insert((found.receiver, found.start_ns), found.senders);
@@ -221,11 +221,9 @@ fn find(run_index: &RunIndex, loads: &Loads) -> Result<(Vec<Incast>, Backoffs), 
             (Some((load, read)), _) if load.kind == LoadKind::Reads => {
                 (Key::Read { first_id: load.first_id, read }, None)
             }
-            (Some(_), _) => return,
-            (None, Some(senders)) => {
-                (Key::Listed { receiver: message.dst, start_ns }, Some(senders))
-            }
-            (None, None) => {
+            _ if !is_listed(message) => return,
+            (_, Some(senders)) => (Key::Listed { receiver: message.dst, start_ns }, Some(senders)),
+            (_, None) => {
                 let Some(found) = staggered.containing(message) else { return };
                 let start_ns = found.starts.from_ns;
                 (Key::Listed { receiver: message.dst, start_ns }, Some(found.senders))

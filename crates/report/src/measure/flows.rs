@@ -149,6 +149,35 @@ pub fn offer_fairnesses(
     Ok(())
 }
 
+/// Offers the fairness of the incasts in each load of writes or checkpoints, and adds it to `traffic`.
+/// A writer's blocks wait behind each other whatever the scheme, so only its fastest counts.
+pub fn offer_write_fairnesses(
+    worst: &mut WorstLoads,
+    summary: &Summary,
+    messages: &LongTable<MessageRow>,
+    traffic: &mut Traffic,
+) -> Result<(), Error> {
+    let loads = Loads::of(summary);
+    let all = summary.loads.iter().map(|load| load.checkpoints().map_or(load, |it| &it.writes));
+    for load in all.filter(|load| load.kind == LoadKind::Writes) {
+        let is_own =
+            |it: &MessageRow| loads.writes_of(it).is_some_and(|it| it.first_id == load.first_id);
+        let mut incasts = Vec::new();
+        for_each_listed_incast(messages, is_own, |it| incasts.push(it.shares_of_senders))?;
+        traffic.fairness.add(incasts.iter().filter_map(JainSums::fairness));
+        offer_incasts(
+            worst,
+            &incasts,
+            &Provenance {
+                load: Some(load.tag.clone()),
+                part: Some(load.tag.clone()),
+                ..Provenance::default()
+            },
+        );
+    }
+    Ok(())
+}
+
 fn offer_incasts(worst: &mut WorstLoads, incasts: &[JainSums], source: &Provenance) {
     let finished = incasts.iter().filter(|incast| !incast.has_undelivered());
     let fairness = finished.clone().filter_map(JainSums::fairness).collect();

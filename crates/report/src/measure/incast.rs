@@ -58,6 +58,8 @@ pub struct ListedIncast {
     pub start_ns: u64,
     pub senders: u64,
     pub shares: JainSums,
+    /// The same, for only the fastest message of each sender.
+    pub shares_of_senders: JainSums,
 }
 
 /// The fairness of each incast among the messages that are `is_standalone`.
@@ -102,13 +104,20 @@ pub fn for_each_listed_incast(
     let candidates = candidates.sort();
     let groups = candidates.iter().chunk_by(|&[dst, start_ns, ..]| (dst, start_ns));
     for ((dst, start_ns), group) in &groups {
-        let (mut shares, mut sources, mut last_src) = (JainSums::default(), 0, None);
-        for [_, _, src, _, bits] in group {
-            sources += usize::from(last_src.replace(src) != Some(src));
-            shares.add(f64::from_bits(bits));
+        let (mut shares, mut shares_of_senders) = (JainSums::default(), JainSums::default());
+        for (_, own) in &group.chunk_by(|&[_, _, src, ..]| src) {
+            let throughputs = own.map(|[.., bits]| f64::from_bits(bits));
+            shares_of_senders.add(throughputs.inspect(|&it| shares.add(it)).fold(0.0, f64::max));
         }
-        if sources >= MIN_INCAST_SOURCES {
-            visit(ListedIncast { receiver: dst as u32, start_ns, senders: sources as u64, shares });
+        let senders = shares_of_senders.count;
+        if senders >= MIN_INCAST_SOURCES as u64 {
+            visit(ListedIncast {
+                receiver: dst as u32,
+                start_ns,
+                senders,
+                shares,
+                shares_of_senders,
+            });
         }
     }
     Ok(())

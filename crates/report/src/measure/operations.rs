@@ -1,6 +1,6 @@
 //! Gathers messages into the reads and collective iterations that they belong to.
 
-use fabric_records::{Error, Load, LongTable, MessageRow, Status, Summary};
+use fabric_records::{Error, Load, LoadKind, LongTable, MessageRow, Status, Summary};
 
 use super::elapsed_ns;
 use super::incast::{JainSums, throughput};
@@ -84,6 +84,18 @@ impl<'a> Loads<'a> {
     /// The [checkpoint](Self::checkpoint_of) that `message` belongs to, or else its [owner](Self::owner).
     pub fn checkpoint_or_owner(&self, message: &MessageRow) -> Option<(&'a Load, u64)> {
         self.checkpoint_of(message).or_else(|| self.owner(message.id))
+    }
+
+    /// The load of writes or checkpoints that `message` belongs to, if any.
+    pub fn writes_of(&self, message: &MessageRow) -> Option<&'a Load> {
+        let (load, _) = self.checkpoint_or_owner(message)?;
+        (load.kind == LoadKind::Writes).then_some(load)
+    }
+
+    /// Whether `message` is in no read or collective, so that only its receiver and its start can make
+    /// it part of an incast.
+    pub fn may_be_in_listed_incast(&self, message: &MessageRow) -> bool {
+        self.owner(message.id).is_none() || self.writes_of(message).is_some()
     }
 
     /// Like [`Self::owner`], with the load's place.

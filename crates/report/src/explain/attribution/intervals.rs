@@ -399,7 +399,9 @@ pub(super) fn unfair_incast(
             (Some((load, read)), _) if load.kind == LoadKind::Reads => {
                 [u64::MAX, load.first_id + read]
             }
-            (None, Some(start_ns)) => [message.dst.into(), start_ns],
+            (_, Some(start_ns)) if loads.may_be_in_listed_incast(message) => {
+                [message.dst.into(), start_ns]
+            }
             _ => return,
         };
         if message.uses_network() && miss.covers(&message.tag) {
