@@ -70,6 +70,9 @@ pub struct Incast {
     pub half_backed_off_after_ns: Option<u64>,
     /// When all of them had.
     pub all_backed_off_after_ns: Option<u64>,
+    /// The lowest and the highest id of its messages.
+    #[serde(skip)]
+    pub(super) ids: (u64, u64),
 }
 
 /// Whether an incast's senders backed off in time.
@@ -231,8 +234,8 @@ fn find(run_index: &RunIndex, loads: &Loads) -> Result<(Vec<Incast>, Backoffs), 
         };
         let position = *positions.entry(key).or_insert_with(|| {
             let MessageRow { dst: receiver, priority, ref tag, .. } = *message;
-            let tag = tag.clone();
-            incasts.push(Incast { tag, receiver, priority, start_ns, ..Incast::default() });
+            let (tag, ids) = (tag.clone(), (message.id, message.id));
+            incasts.push(Incast { tag, receiver, priority, start_ns, ids, ..Incast::default() });
             incasts.len() - 1
         });
         let incast = &mut incasts[position];
@@ -241,6 +244,7 @@ fn find(run_index: &RunIndex, loads: &Loads) -> Result<(Vec<Incast>, Backoffs), 
         incast.start_ns = incast.start_ns.min(start_ns);
         incast.last_start_after_ns = last_start_ns - incast.start_ns;
         incast.duration_ns = until_ns - incast.start_ns;
+        incast.ids = (incast.ids.0.min(message.id), incast.ids.1.max(message.id));
         incast.bytes = incast.bytes.saturating_add(message.bytes);
         incast.senders = listed_senders.unwrap_or(incast.senders + 1);
         (first_id, last_id) = (first_id.min(message.id), last_id.max(message.id));

@@ -2,7 +2,7 @@
 //!
 //! `pause_trees` has traced every pause to the queue where it began. An incast owns those that
 //! began at the port in front of its receiver. It also owns those that began further upstream, if
-//! two or more of its QPs pass there and most of the QPs in use there belong to incasts. An incast
+//! any of its QPs passes there and most of the QPs in use there belong to incasts. An incast
 //! that made only a minor part of the queue (`incast_share`) owns none.
 
 use fabric_records::{Error, MessageRow};
@@ -140,7 +140,7 @@ impl Matcher<'_> {
                 qps.iter().copied().filter(move |qp| qp.is_sending_through(tree.origin, span))
             };
             let incasts = sending(during).flat_map(|qp| self.incasts_on(qp, during));
-            let claims = incasts.duplicates().filter_map(|position| self.claim(position, tree));
+            let claims = incasts.unique().filter_map(|position| self.claim(position, tree));
             let in_part = claims.filter(|claim| part.touches(Span::at(claim.at_ns)));
             Vec::from_iter(in_part.filter(|&Claim { at_ns, .. }| {
                 self.are_mostly_incasts(&Vec::from_iter(sending(Span::at(at_ns))), at_ns)
@@ -165,9 +165,15 @@ impl Matcher<'_> {
             let (positions, start_ns) =
                 (positions?, message.start_ns.filter(|_| message.uses_network())?);
             let started = positions.partition_point(|&it| self.incasts[it].start_ns <= start_ns);
-            let latest = *positions[..started].last()?;
-            let incast = &self.incasts[latest];
-            (start_ns - incast.start_ns <= incast.last_start_after_ns).then_some(latest)
+            let latest_ns = self.incasts[*positions[..started].last()?].start_ns;
+            // Several reads of one client may start at the same instant.
+            let latest = positions[..started].iter().rev().map(|&it| (it, &self.incasts[it]));
+            let (position, _) =
+                latest.take_while(|(_, it)| it.start_ns == latest_ns).find(|(_, it)| {
+                    start_ns - it.start_ns <= it.last_start_after_ns
+                        && (it.ids.0..=it.ids.1).contains(&message.id)
+                })?;
+            Some(position)
         };
         messages.iter().filter_map(move |message| incast_of(message.row)).dedup()
     }

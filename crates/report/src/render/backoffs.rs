@@ -19,7 +19,7 @@ pub fn sentences(run: &Summary, congestion: &Congestion, explanation: &Explanati
         let paused = congestion.first_pause.map(|_| format!("{}.", time_paused(run, congestion)));
         return without_incasts(run, congestion, explanation).into_iter().chain(paused).collect();
     }
-    let mut sentences = overview(incasts);
+    let mut sentences = overview(incasts, congestion.first_pause.is_some());
     sentences.extend(worst(incasts.iter()).and_then(|incast| story(incast, incasts.len() > 1)));
     if congestion.first_pause.is_some() {
         let others_ns = run.pause.total_ns.saturating_sub(explanation.incast_paused_ns);
@@ -32,8 +32,9 @@ pub fn sentences(run: &Summary, congestion: &Congestion, explanation: &Explanati
     sentences
 }
 
-/// How many incasts had each outcome.
-fn overview(incasts: &[Incast]) -> Vec<String> {
+/// How many incasts had each outcome. If the run `has_pauses`, those that began elsewhere may have held
+/// up the senders of an incast that caused none.
+fn overview(incasts: &[Incast], has_pauses: bool) -> Vec<String> {
     let sentence = |timeliness| {
         let alike = Vec::from_iter(incasts.iter().filter(|it| it.timeliness() == timeliness));
         let (which, their) = match (alike.len(), incasts.len()) {
@@ -72,6 +73,9 @@ fn overview(incasts: &[Incast]) -> Vec<String> {
                 "Other traffic made up most of the queue in {which}, which had too few bytes to \
                  have built it."
             ),
+            BackoffTiming::NoPauseNeeded if has_pauses => {
+                format!("No pause was traced to {which}: {senders} backed off{already_slow}.")
+            }
             BackoffTiming::NoPauseNeeded => {
                 format!("No pause was needed in {which}: {senders} backed off{already_slow}.")
             }

@@ -90,12 +90,15 @@ fn backoff_sentences(variant: &Variant) -> String {
             .map(|timing| count(variant, timing));
     let crowded = incasts - late - not_enough - calm;
     if calm == incasts {
-        let others = if variant.congestion.first_pause.is_some() {
-            ", but other traffic was paused"
-        } else {
-            ""
+        // Pauses that began elsewhere may have held up these senders too.
+        return match (variant.congestion.first_pause, incasts) {
+            (None, _) => format!("No pause was needed in {}.", which(calm)),
+            (Some(_), 1) => "Ports were paused, but no pause was traced to the incast.".to_owned(),
+            (Some(_), _) => format!(
+                "Ports were paused, but no pause was traced to any of the {}.",
+                counted(incasts as u64, "incast")
+            ),
         };
-        return format!("No pause was needed in {}{others}.", which(calm));
     }
     if late + not_enough == 0 {
         return format!("Other traffic had filled the queue in {}.", which(crowded));
@@ -200,8 +203,8 @@ pub fn backoff_cell(variant: &Variant) -> String {
         _ if variant.congestion.first_backoff.is_none() && has_trouble => "never".to_owned(),
         (1.., _) => format!("late in {late} of {}", counted(all as u64, "incast")),
         (0, 1..) => format!("too little in {not_enough} of {all}"),
-        _ if variant.congestion.first_pause.is_some() => "yes, but ports paused".to_owned(),
-        _ if has_trouble => "yes, but queues filled".to_owned(),
+        _ if variant.congestion.first_pause.is_some() => "some, but ports paused".to_owned(),
+        _ if has_trouble => "some, but queues filled".to_owned(),
         _ => "no pause was needed".to_owned(),
     }
 }
