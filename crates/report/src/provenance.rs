@@ -24,6 +24,9 @@ pub struct Provenance {
     /// If the figure is that of one priority of that port, the priority.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub priority: Option<u8>,
+    /// If the figure is a share of one operation's time, when that time begins and ends.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub during_ns: Option<(u64, u64)>,
     /// If the figure is that of flows whose hosts exchange nothing with the tag's other flows, the
     /// lowest-numbered of those hosts.
     #[serde(skip_serializing_if = "Option::is_none")]

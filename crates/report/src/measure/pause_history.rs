@@ -65,8 +65,8 @@ impl PauseHistory {
     }
 
     /// Returns the share of an operation's duration for which the port was paused, if that is more
-    /// than `to_beat`. Pauses that begin only after the operation has ended give it no share.
-    pub fn share_above(&self, operation: Interval, to_beat: f64) -> Option<f64> {
+    /// than `to_beat`, and when the time that it is a share of ends. Pauses that begin only after the operation has ended give it no share.
+    pub fn share_above(&self, operation: Interval, to_beat: f64) -> Option<(f64, u64)> {
         let first = self.pauses.partition_point(|it| it.until_ns <= operation.from_ns);
         self.pauses.get(first).filter(|it| it.from_ns < operation.until_ns)?;
         let before_ns = self.paused_before(operation.from_ns);
@@ -74,10 +74,10 @@ impl PauseHistory {
         let duration_ns = |end_ns: u64| (end_ns.max(earliest_end_ns) - operation.from_ns).max(1);
         let share_until = |end_ns: u64| {
             let paused_ns = self.paused_before(end_ns.max(earliest_end_ns)) - before_ns;
-            paused_ns as f64 / duration_ns(end_ns) as f64
+            (paused_ns as f64 / duration_ns(end_ns) as f64, end_ns.max(earliest_end_ns))
         };
         if operation.until_ns != NEVER {
-            return Some(share_until(operation.until_ns)).filter(|&share| share > to_beat);
+            return Some(share_until(operation.until_ns)).filter(|&(share, _)| share > to_beat);
         }
         // The records do not say when a message failed, and the end of the run depends on other
         // traffic. So the operation is taken to end with whichever pause gives the largest share.
@@ -85,8 +85,8 @@ impl PauseHistory {
         let ends = self.pauses[first..].iter().map(|pause| pause.until_ns);
         ends.take_while(|&end_ns| (remaining_ns / duration_ns(end_ns) as f64).min(1.0) > to_beat)
             .map(share_until)
-            .reduce(f64::max)
-            .filter(|&share| share > to_beat)
+            .max_by(|a, b| a.0.total_cmp(&b.0))
+            .filter(|&(share, _)| share > to_beat)
     }
 
     /// Returns the total time for which the port was paused before `at_ns`.

@@ -30,6 +30,8 @@ struct WorstQueue {
     share: f64,
     /// An index into the list of paused queues.
     queue: Option<usize>,
+    /// The start and the end of the time that it is a share of.
+    during_ns: (u64, u64),
 }
 
 /// Measures the worst operation of the run, and the worst operation of each reported load.
@@ -62,6 +64,7 @@ pub fn paused_shares<'a>(
                 part: Some(format!("{} port {port}", names.of(node))),
                 port: Some((node, port)),
                 priority: Some(priority),
+                during_ns: Some(worst_queue.during_ns),
                 ..Provenance::default()
             });
         }
@@ -156,10 +159,13 @@ fn find_worst_queues(
         let operation = Interval { from_ns, until_ns };
         for &queue in paths.queues(path as usize) {
             let to_beat = worst_queues[scope as usize].share;
-            let Some(share) = histories[queue].share_above(operation, to_beat) else { continue };
+            let Some((share, end_ns)) = histories[queue].share_above(operation, to_beat) else {
+                continue;
+            };
             for scope in [scope as usize, WHOLE_RUN] {
                 if share > worst_queues[scope].share {
-                    worst_queues[scope] = WorstQueue { share, queue: Some(queue) };
+                    worst_queues[scope] =
+                        WorstQueue { share, queue: Some(queue), during_ns: (from_ns, end_ns) };
                 }
             }
         }

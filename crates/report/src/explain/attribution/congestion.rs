@@ -99,7 +99,11 @@ impl Findings {
                 Metric::LongestPause if length_ns < miss.figure => continue,
                 Metric::PauseFrames => cx.frames_in_pause(pause),
                 _ if miss.queue.is_some_and(|queue| queue != pause.egress) => continue,
-                _ => length_ns,
+                _ => match miss.span.map(|span| span.overlap_ns(pause.span)) {
+                    Some(0) => continue,
+                    Some(overlap_ns) => overlap_ns as f64,
+                    None => length_ns,
+                },
             };
             let tree = cx.pause_trees.tree_of(position);
             by_tree.entry(tree.map(|it| it.number)).or_insert((tree, 0.0)).1 += weight;

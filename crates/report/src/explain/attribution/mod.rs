@@ -77,6 +77,8 @@ pub(crate) struct Miss<'a> {
     tag: Option<&'a str>,
     /// The port and priority that have the figure.
     queue: Option<EgressQueue>,
+    /// The time that the figure is a share of, if it is that of one operation.
+    span: Option<Span>,
     /// The group of hosts that has the figure, if the flows with that tag form several.
     host_group: Option<u32>,
 }
@@ -96,7 +98,10 @@ impl<'a> Miss<'a> {
             let tag = requirement.load.as_deref().or(source.and_then(|it| it.load.as_deref()));
             let queue = source.and_then(|it| it.port.zip(it.priority));
             let host_group = source.and_then(|it| it.host_group);
-            Some(Self { requirement, figure, tag, queue, host_group })
+            let span = source
+                .and_then(|it| it.during_ns)
+                .map(|(from_ns, until_ns)| Span { from_ns, until_ns });
+            Some(Self { requirement, figure, tag, queue, span, host_group })
         };
         setup.requirements.iter().filter_map(missed).collect()
     }
