@@ -77,6 +77,8 @@ mod sweep;
 mod trimming;
 mod uet_htsim;
 mod validate;
+mod verdict_properties;
+mod verdicts;
 mod victim;
 mod writes;
 

@@ -3,6 +3,7 @@
 use fabric_model::hardware::Hardware;
 use fabric_model::schemes::AnyScheme;
 use fabric_model::settings::Settings;
+use fabric_records::{Status, Summary};
 use fabric_report::verdict::{
     Certainty, Gap, Grade, RelativeRank, RequirementStatus, SchemeResult, Termination,
     WatchdogActions,
@@ -21,6 +22,7 @@ fn reads(scheme: &str, milliseconds: &[f64]) -> Vec<RunResult> {
         broken_promises: Vec::new(),
         is_pfc_off: false,
         hardware: None,
+        lossless_queues_at_limit: 0,
         watchdog: WatchdogActions::default(),
     };
     (1..).zip(milliseconds).map(run).collect()
@@ -249,7 +251,7 @@ fn every_miss_counts_towards_who_comes_closest() {
 #[test]
 fn seeds_that_change_nothing_are_not_passed_off_as_evidence() {
     let same = judge([reads("a", &[5.0; 3]), reads("b", &[6.0; 3])], &[]);
-    assert!(same.notes[0].starts_with("The seed changes none of the figures"));
+    assert!(same.notes[0].starts_with("These 3 seeds all gave the same figures"));
     assert_eq!(same.schemes[1].gaps[0].finding(), "6 ms against 5 ms (by +1 ms)");
     assert_eq!(judge([reads("a", &[5.0; 3]), reads("b", &[6.0, 6.0, 6.1])], &[]).notes, [""; 0]);
 }
@@ -336,4 +338,79 @@ fn a_leader_that_cannot_be_bought_is_not_chosen_and_the_best_on_sale_is_named() 
     let ending = "which fails the requirement. It needs special hardware: NICs that run DCTCP.";
     assert!(on_sale.ends_with(ending), "{on_sale}");
     assert_eq!(judge([fast()], &[]).best_on_sale, None);
+}
+
+#[test]
+fn a_scheme_does_not_lead_because_it_lacks_the_seed_that_a_rival_failed_on() {
+    let whole = || reads("whole", &[5.0, 5.0, 9.0]);
+    let verdict = judge([reads("cut", &[6.0, 6.0]), whole()], &[UNDER_8_MS]);
+    assert_eq!(verdict.best.as_deref(), Some("whole"));
+    assert_eq!(result(&verdict, "whole").grade, Grade::Fails);
+    assert_eq!(
+        verdict.sentences[0],
+        "No scheme is known to meet the requirement on every seed. whole ranks first on the seeds \
+         that all finished, but fails read p99 under 8 ms (9 ms)."
+    );
+
+    // Nor is it nearer to a limit that both miss.
+    let verdict = judge([reads("cut", &[10.0]), reads("whole", &[9.0, 30.0])], &[UNDER_8_MS]);
+    assert_eq!(verdict.best.as_deref(), Some("whole"));
+
+    // A scheme that passes on that seed is ahead of both, although it is slower on the others.
+    let steady = reads("steady", &[7.0; 3]);
+    let verdict = judge([reads("cut", &[4.0, 4.0]), whole(), steady], &[UNDER_8_MS]);
+    assert_eq!(
+        verdict.sentences[0],
+        "steady is the only scheme that is known to meet the requirement."
+    );
+}
+
+#[test]
+fn a_leader_that_lacks_the_seed_that_a_rival_failed_on_neither_passes_nor_is_chosen() {
+    let cut = || reads("cut", &[4.0, 4.0]);
+    let verdict = judge([cut(), reads("whole", &[5.0, 5.0, 9.0])], &[UNDER_8_MS]);
+    assert_ne!(verdict.leader().unwrap().grade, Grade::Passes);
+    assert_eq!(
+        verdict.sentences[0],
+        "No scheme is known to meet the requirement on every seed. cut ranks first on the seeds \
+         that all finished, but did not finish seed 3, on which another scheme failed."
+    );
+
+    let mut frozen = reads("frozen", &[5.0; 3]);
+    frozen[2].termination = Termination::Stuck;
+    let answer = judge([cut(), frozen], &[]).statements.answer;
+    assert!(!answer.contains("Choose") && !answer.contains("alone"), "{answer}");
+}
+
+#[test]
+fn a_scheme_that_broke_an_invariant_on_one_seed_is_not_ranked_on_its_others() {
+    let mut broken = reads("broken", &[1.0, 1.0]);
+    let summary = Summary {
+        scheme: "broken".into(),
+        seed: 3,
+        status: Status::Incomplete,
+        reason: Some(Summary::INVARIANT_VIOLATED.into()),
+        ..Summary::default()
+    };
+    broken.push(RunResult::new(&summary, Default::default(), Default::default(), vec![], vec![]));
+    let verdict = judge([broken, reads("slow", &[7.0; 3])], &[UNDER_8_MS]);
+    assert_eq!((verdict.best.as_deref(), &verdict.seeds[..]), (Some("slow"), &[1, 2, 3][..]));
+    assert_eq!(result(&verdict, "broken").rank, None);
+}
+
+#[test]
+fn a_scheme_is_not_chosen_over_one_that_delivered_what_it_lost() {
+    let scheme = |name, frames, lost| {
+        with(with(reads(name, &[5.0; 3]), Metric::PauseFrames, frames), Metric::Undelivered, lost)
+    };
+    let schemes = [scheme("impatient", 0.0, 9.0), scheme("patient", 50.0, 0.0)];
+    let answer = judge(schemes, &[(Metric::PauseFrames, "none")]).statements.answer;
+    assert!(answer.starts_with("impatient alone meets the requirement. Note that"), "{answer}");
+}
+
+#[test]
+fn a_lead_is_not_clear_if_speed_could_not_be_compared() {
+    let scheme = |name, paused| with(reads(name, &[f64::INFINITY; 3]), Metric::PausedShare, paused);
+    let verdict = judge([scheme("a", 0.1), scheme("b", 0.9)], &[]);
+    assert_eq!(verdict.certainty, Certainty::TooClose);
 }

@@ -1,0 +1,338 @@
+//! The verdict's figures and sentences are true of the runs that they are about.
+
+use serde_json::{Value, json};
+
+use crate::harness::{INCAST, TestDir, number};
+use crate::report::covered;
+
+/// Runs `scenario.toml` into `o`, and returns what `--json` prints.
+fn run(test_dir: &TestDir, flags: &str) -> Value {
+    let ended = test_dir.call(&format!("run scenario.toml --threads 2 --out o --json {flags}"));
+    serde_json::from_str(&ended.exits(0).stdout).unwrap()
+}
+
+fn verdict_of(scenario: &str, flags: &str) -> Value {
+    run(&TestDir::with_scenario(scenario), flags)["verdict"].take()
+}
+
+/// Calls `report` on `o`, and returns the verdict that it writes.
+pub fn report(test_dir: &TestDir, flags: &str) -> Value {
+    test_dir.call(&format!("report o {flags}")).exits(0);
+    serde_json::from_slice(&std::fs::read(test_dir.path("o/verdict.json")).unwrap()).unwrap()
+}
+
+fn standing<'a>(verdict: &'a Value, scheme: &str) -> &'a Value {
+    verdict["standings"].as_array().unwrap().iter().find(|it| it["scheme"] == scheme).unwrap()
+}
+
+fn unwrapped(text: &str) -> String {
+    Vec::from_iter(text.split_whitespace()).join(" ")
+}
+
+/// The part of `o/report.html` that is for whoever signs the order.
+fn first_page(test_dir: &TestDir) -> String {
+    let page = std::fs::read_to_string(test_dir.path("o/report.html")).unwrap();
+    let (from, until) = (page.find("What was tested"), page.find("What it assumes"));
+    page[from.unwrap()..until.unwrap()].to_owned()
+}
+
+#[test]
+fn a_lossless_queue_that_reaches_its_limit_is_said_to_drop_on_a_real_switch() {
+    let said = "A real switch with this queue limit would have dropped packets under dcqcn";
+    let test_dir = TestDir::with_scenario(INCAST);
+    let printed = test_dir.call("run scenario.toml --scheme dcqcn --out o").exits(0).stdout;
+    assert!(unwrapped(&printed).contains(said), "{printed}");
+    assert!(
+        printed.contains("runs on standard hardware, except for the queue limit."),
+        "{printed}"
+    );
+    assert!(first_page(&test_dir).contains(said));
+    assert!(report(&test_dir, "")["statements"].to_string().contains(said));
+
+    test_dir.call("sweep scenario.toml --vary switch.buffer=8MB --verdicts --out s").exits(0);
+    let verdicts = std::fs::read_to_string(test_dir.path("s/verdicts.json")).unwrap();
+    assert!(verdicts.contains(said.trim_end_matches("dcqcn")), "{verdicts}");
+
+    // A limit that is never reached changes nothing, and a lossy queue drops in the model too.
+    for sets in ["switch.queue_limit=8MB", "reads.priority=1 --set nic.rto=1ms"] {
+        let statements = &verdict_of(INCAST, &format!("--scheme dcqcn --set {sets}"))["statements"];
+        assert!(!statements.to_string().contains("queue limit"), "{statements}");
+    }
+}
+
+#[test]
+fn runs_on_other_servers_or_another_storage_network_are_not_compared() {
+    let scenario = "servers = { count = 4, gpus = 4 }
+        storage = { hosts = 4, rate = '400Gbps' }
+        topology = { kind = 'rail-optimised', servers_per_leaf = 4, spines = 4 }
+        training = [{ ranks = 'gpus', bytes = '64KiB' }]";
+    for set in ["servers.domain=1", "servers.count=8", "storage.rate=25Gbps"] {
+        let test_dir = TestDir::with_scenario(scenario);
+        run(&test_dir, &format!("--scheme hpcc --set {set}"));
+        run(&test_dir, "--scheme dcqcn");
+        assert_eq!(covered(&test_dir), json!({"dcqcn": [1]}), "{set}");
+    }
+}
+
+#[test]
+fn report_repeats_the_verdict_of_run_by_the_latest_runs_requirements() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    run(&test_dir, "--scheme dcqcn --set requirements.read_p99=8ms");
+    let verdict =
+        run(&test_dir, "--scheme hpcc --set requirements.read_p99=10us")["verdict"].take();
+
+    let missed = &standing(&verdict, "dcqcn")["requirements"][0];
+    assert_eq!([&missed["mark"], &missed["cause"]], ["fail", "line_rate"]);
+    assert_eq!(report(&test_dir, ""), verdict);
+    let explained = test_dir.call("explain o").exits(0).stdout;
+    assert!(explained.contains("No scheme meets the requirement."), "{explained}");
+    assert_eq!(standing(&report(&test_dir, "--like o/dcqcn/seed-1"), "hpcc")["grade"], "passes");
+}
+
+#[test]
+fn schemes_with_equal_figures_are_ranked_by_their_hardware_and_not_by_the_order_given() {
+    let flags = "--set reads.0.bytes=1KiB --scheme swift,timely,pfc-only,dcqcn";
+    let verdict = verdict_of(INCAST, flags);
+    let order = verdict["standings"].as_array().unwrap().iter().map(|it| &it["scheme"]);
+    assert_eq!(Vec::from_iter(order), ["dcqcn", "pfc-only", "timely", "swift"]);
+}
+
+#[test]
+fn a_load_that_never_finished_does_not_pass_a_limit_on_its_time_paused() {
+    let scenario = "schemes = ['dcqcn', 'impatient']
+        scheme.impatient = { base = 'dcqcn', set = { nic.give_up_after = '10ms' } }
+        topology = { kind = 'star', hosts = 8 }
+        switch.queue_limit = '100kB'
+        nic.rto = '1048576ns'
+        training = [{ ranks = '0-7', collective = 'gather', bytes = '4MiB' }]
+        faults = [{ kind = 'isolate', a = 'leaf-0', at = '0us', for = '20ms' }]
+        [requirements]
+        paused_share = 'under 1%'
+        training.paused_share = 'under 1%'";
+    let verdict = verdict_of(scenario, "--seeds 2");
+    for missed in standing(&verdict, "impatient")["requirements"].as_array().unwrap() {
+        assert_eq!([&missed["mark"], &missed["cause"]], ["fail", "fault"], "{missed}");
+    }
+    assert_eq!(verdict["best"], "dcqcn");
+}
+
+/// A bystander's message goes from the first leaf to the second, where an incast pauses the spines.
+const BYSTANDER: &str = "schemes = ['dcqcn']
+    topology = { kind = 'clos', hosts_per_leaf = 16, leaves = 4, spines = 2 }
+    switch = { buffer = '16MB', queue_limit = '1MB' }
+    reads = [{ servers = '32-63', clients = '16', bytes = '1MiB', start = '3ms' }]
+    flows = [{ file = 'flows.csv' }]
+";
+
+/// The bystander's share of time paused on each of six seeds.
+fn bystanders_shares(test_dir: &TestDir, (src, dst): (u32, u32)) -> Vec<f64> {
+    let flows = format!("src,dst,bytes,start_ns,tag\n{src},{dst},500000,3100000,bystander\n");
+    test_dir.write("flows.csv", flows);
+    let results = run(test_dir, "--seeds 6");
+    let runs = results["runs"].as_array().unwrap().iter();
+    runs.map(|it| it["metrics"]["bystander.paused_share"].as_f64().unwrap()).collect()
+}
+
+fn with_link_down(leaf: &str, until: &str) -> TestDir {
+    let fault = format!("kind = 'link_down', a = '{leaf}', b = 'spine-0', at = '0us'{until}");
+    TestDir::with_scenario(&format!("{BYSTANDER}faults = [{{ {fault} }}]"))
+}
+
+#[test]
+fn a_loads_time_paused_covers_the_detours_of_its_data_and_of_its_acks() {
+    // One link leads into the incast's leaf, so the data must cross it, or in the other direction the ACKs.
+    for hosts in [(0, 17), (17, 0)] {
+        let test_dir = with_link_down("leaf-1", "");
+        for (seed, share) in (1..).zip(bystanders_shares(&test_dir, hosts)) {
+            let run = test_dir.run_folder("o", "dcqcn", seed);
+            let (nodes, ports) = (run.rows("nodes"), run.rows("ports"));
+            let node = |name| &nodes.iter().find(|it| it["name"] == name).unwrap()["node"];
+            let is_detour = |port: &&crate::harness::Row| {
+                port["node"] == *node("spine-1") && port["peer"] == *node("leaf-1")
+            };
+            let paused_ns = ports.iter().filter(is_detour).map(|it| number(it, "paused_ns")).min();
+            assert!(paused_ns > Some(200_000) && share > 0.2, "{hosts:?}, seed {seed}: {share}");
+        }
+    }
+}
+
+#[test]
+fn a_link_that_fails_elsewhere_or_earlier_adds_nothing_to_a_loads_time_paused() {
+    let healthy = bystanders_shares(&TestDir::with_scenario(BYSTANDER), (0, 17));
+    assert_eq!(bystanders_shares(&with_link_down("leaf-1", ", for = '1ms'"), (0, 17)), healthy);
+    assert_eq!(bystanders_shares(&with_link_down("leaf-1", ""), (0, 1)), [0.0; 6]);
+}
+
+#[test]
+fn a_bound_does_not_rest_on_start_times_that_a_slow_scheme_made() {
+    let star = |hosts| format!("topology = {{ kind = 'star', hosts = {hosts} }}\n");
+    let writes = "writes = [{ servers = '0', clients = '1-8', count = 8, in_turn = true, \
+                  bytes = '8MiB', block = '256KiB', depth = 2 }]";
+    let job = "[[jobs]]
+        ranks = 8
+        iterations = 2
+        model = { parameters = 2e6, layers = 4, hidden = 256, sequence = 256 }
+        parallelism = { tensor = 2, pipeline = 2, micro_batches = 2 }
+        compute = { forward = '30us' }";
+    let checkpoints = "[[training]]
+        ranks = '0-3'
+        bytes = '2MiB'
+        iterations = 3
+        checkpoint = { servers = '4', bytes = '8MiB', every = 1, blocking = false }";
+    for (scenario, slow, metric) in [
+        (star(9) + writes, "timely", "last_delivery"),
+        (star(8) + job, "credit", "last_delivery"),
+        (star(5) + checkpoints, "timely", "write_max"),
+    ] {
+        let flags = format!("--scheme pfc-only,{slow} --set requirements.{metric}=1us");
+        let verdict = verdict_of(&scenario, &flags);
+        let missed = |scheme| &standing(&verdict, scheme)["requirements"][0];
+        let bound = missed(slow)["best_possible"]["figure"].as_f64().unwrap();
+        assert!(bound <= missed("pfc-only")["worst"].as_f64().unwrap(), "{scenario}: {bound}");
+    }
+}
+
+#[test]
+fn loss_probes_are_not_called_standard_hardware() {
+    let verdict = verdict_of(INCAST, "--scheme dcqcn --set nic.timeout_action=probe");
+    assert_ne!(standing(&verdict, "dcqcn")["hardware"]["availability"], "standard");
+    assert!(verdict["statements"]["on_sale"].as_str().unwrap().contains("loss probes"));
+}
+
+#[test]
+fn what_was_tested_gives_each_schemes_buffer_if_they_differ() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    let results =
+        run(&test_dir, "--set switch.buffer=4MB --set scheme.hpcc.set.switch.buffer=256MB");
+    let buffers = "(4 MB of buffer under dcqcn and 256 MB under hpcc)";
+    assert!(results["tested"]["fabric"].as_str().unwrap().ends_with(buffers), "{results}");
+    assert!(first_page(&test_dir).contains(buffers));
+}
+
+#[test]
+fn what_was_tested_gives_the_oversubscription_of_the_worst_leaf() {
+    let training = "training = [{ ranks = 'gpus', bytes = '1KiB' }]\n";
+    let partial_group = "servers = { count = 40, gpus = 2 }
+        topology = { kind = 'rail-optimised', oversubscription = 1.6 }";
+    let storage_network = "servers = { count = 16, gpus = 4 }
+        storage = { hosts = 128, attach = 'own-network' }
+        topology = { kind = 'rail-optimised', servers_per_leaf = 8, oversubscription = 2 }";
+    for (fabric, ratio) in [(partial_group, "up to 1.6:1"), (storage_network, "up to 2:1")] {
+        let results = run(&TestDir::with_scenario(&[training, fabric].concat()), "--scheme dcqcn");
+        let tested = results["tested"]["fabric"].as_str().unwrap();
+        assert!(tested.contains(&format!("{ratio} oversubscribed")), "{tested}");
+    }
+}
+
+#[test]
+fn the_first_page_shows_the_worst_seed() {
+    // The two reads share an uplink only on seeds whose hashes collide.
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['pfc-only', 'dcqcn']
+        topology = { kind = 'clos', hosts_per_leaf = 4, leaves = 2, spines = 4 }
+        switch.buffer = '8MB'
+        reads = [{ servers = '0', clients = '4', bytes = '16MB' },
+                 { servers = '1', clients = '5', bytes = '16MB' }]",
+    );
+    let results = run(&test_dir, "--seeds 8");
+    let runs = results["runs"].as_array().unwrap().iter();
+    let shares = Vec::from_iter(runs.map(|it| it["metrics"]["paused_share"].as_f64().unwrap()));
+    let worst = shares.iter().copied().fold(0.0, f64::max);
+    assert!(worst > 0.1 && shares.contains(&0.0), "{shares:?}");
+    assert!(first_page(&test_dir).contains(&format!("<td>{:.1}%</td>", 100.0 * worst)));
+}
+
+#[test]
+fn a_read_that_fails_under_every_scheme_does_not_take_speed_out_of_the_ranking() {
+    let scenario = "schemes = ['dcqcn', 'timely']
+        topology = { kind = 'star', hosts = 40 }
+        switch = { buffer = '16MB', queue_limit = '1MB' }
+        faults = [{ kind = 'crash', a = 0, at = '85ms' }]
+        [[reads]]
+        servers = '0-31'
+        clients = '32-35'
+        count = 10
+        in_turn = true
+        every = '10ms'
+        bytes = '256KiB'";
+    let verdict = verdict_of(scenario, "--seeds 2");
+    assert_eq!(verdict["best"], verdict_of(scenario, "--seeds 2 --set faults=[]")["best"]);
+    let gap = &verdict["standings"][1]["gaps"][0];
+    assert_eq!([&gap["metric"], &gap["lead"]], ["read_p99", "behind"], "{gap}");
+    assert_eq!(verdict["standings"][0]["typical"]["read_p99"], "inf");
+}
+
+#[test]
+fn a_requirement_under_a_jobs_tag_covers_all_of_its_traffic() {
+    let scenario = "schemes = ['dcqcn']
+        topology = { kind = 'star', hosts = 8 }
+        [[jobs]]
+        tag = 'llama'
+        ranks = 8
+        model = { parameters = 2e6, layers = 4, hidden = 256, sequence = 256 }
+        parallelism = { tensor = 2, pipeline = 2, micro_batches = 2 }
+        compute = { forward = '30us' }
+        [requirements.llama]
+        undelivered = 'none'
+        last_delivery = 'under 1s'
+        slowdown_p99 = 'under 1000x'";
+    let results = run(&TestDir::with_scenario(scenario), "");
+    assert_eq!(standing(&results["verdict"], "dcqcn")["grade"], "passes");
+    let metrics = &results["runs"][0]["metrics"];
+    for metric in ["undelivered", "last_delivery", "slowdown_p50", "slowdown_p99"] {
+        assert_eq!(metrics[format!("llama.{metric}")], metrics[metric], "{metric}");
+    }
+
+    let tight =
+        "--set requirements.llama.last_delivery=1us --set requirements.llama.slowdown_p99=1x";
+    let verdict = verdict_of(scenario, tight);
+    let assessments = standing(&verdict, "dcqcn")["requirements"].as_array().unwrap();
+    for missed in assessments.iter().filter(|it| it["requirement"]["metric"] != "undelivered") {
+        assert!(missed["cause_shares"]["line_rate"].is_f64(), "{missed}");
+    }
+}
+
+#[test]
+fn writes_that_start_together_for_one_server_are_an_incast() {
+    let scenario = "schemes = ['dcqcn']
+        topology = { kind = 'star', hosts = 20 }
+        switch.queue_limit = '200kB'
+        writes = [{ servers = '0', clients = '1-16', count = 16, in_turn = true, bytes = '1MiB' }]";
+    let results = run(&TestDir::with_scenario(scenario), "");
+    let incast = &results["verdict"]["incasts"][0];
+    assert_eq!([&incast["tag"], &incast["answer"]], ["writes", "too_late"]);
+    assert_eq!(incast["senders"], 16);
+    assert!(results["runs"][0]["metrics"]["fairness"].is_f64());
+}
+
+#[test]
+fn incasts_that_overload_an_uplink_together_own_its_pauses() {
+    // Each read has one server on each of two leaves, and two reads have each client.
+    let read = |k| {
+        let (other, client) = (8 + k, 16 + 8 * (k / 2));
+        format!("[[reads]]\nservers = '{k},{other}'\nclients = '{client}'\nbytes = '1MiB'\n")
+    };
+    let fabric = "schemes = ['dcqcn']
+        topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 6, spines = 1, leaf_uplinks = 1 }
+        switch.queue_limit = '500kB'\n";
+    let verdict = verdict_of(&(fabric.to_owned() + &String::from_iter((0..8).map(read))), "");
+    let answers = verdict["incasts"].as_array().unwrap().iter().map(|it| &it["answer"]);
+    assert_eq!(Vec::from_iter(answers), ["too_late"; 8]);
+}
+
+#[test]
+fn a_fault_that_ended_before_a_load_began_is_not_the_cause_of_its_time_paused() {
+    let causes = ["", "faults = [{ kind = 'pause_storm', a = 'leaf-1', at = '0us', for = '2ms' }]"]
+        .map(|faults| {
+            let scenario = BYSTANDER.replace("spines = 2", "spines = 1, leaf_uplinks = 1");
+            let test_dir = TestDir::with_scenario(&(scenario.replace("3ms", "20ms") + faults));
+            test_dir
+                .write("flows.csv", "src,dst,bytes,start_ns,tag\n0,17,50000,20100000,bystander\n");
+            let sets = "--set requirements.bystander.paused_share=0.1% --set reads.bytes=256KiB \
+                        --set switch.queue_limit=100kB --set reads.servers=18-63";
+            let verdict = &run(&test_dir, sets)["verdict"];
+            standing(verdict, "dcqcn")["requirements"][0]["cause_shares"].clone()
+        });
+    assert!(causes[0].is_object());
+    assert_eq!(causes[1], causes[0]);
+}
