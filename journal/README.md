@@ -185,3 +185,21 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [Restarting a node erased a pause that was under way](bug-killed-node-hides-an-overlong-pause.md)
 - [`check` called delivered messages lost after a host had lost its disk](bug-check-calls-delivered-messages-lost.md)
 - [`live up` chose a pause bound that it could not keep](bug-live-up-picks-a-pause-bound-it-breaks.md)
+- ["No overflow" rested on a queue limit that no real switch has](bug-no-overflow-rests-on-a-limit-no-switch-has.md)
+- [Runs on different servers or storage shared a verdict](bug-runs-on-different-servers-share-a-verdict.md)
+- [`report` judged by an earlier run's requirements](bug-report-judges-by-old-requirements.md)
+- [A scheme won because it lacked the hard seed](bug-scheme-that-missed-the-hard-seed-wins-the-verdict.md)
+- [With equal figures, the best scheme followed the order given](bug-best-scheme-follows-the-order-given.md)
+- [A load that never ran passed a limit on its time paused](bug-job-that-never-ran-passes-and-is-chosen.md)
+- [A rerouted load counted as never paused](bug-rerouted-load-counts-as-never-paused.md)
+- ["The best possible" was beaten](bug-best-possible-is-beaten.md)
+- [Loss probes were called standard hardware](bug-loss-probes-called-standard-hardware.md)
+- ["Tested" gave the loser's buffer](bug-tested-line-gives-the-losers-buffer.md)
+- [Oversubscription was understated](bug-oversubscription-is-understated.md)
+- [The first page hid the bad seed](bug-first-page-hides-the-bad-seed.md)
+- [The seed was falsely said to change nothing](bug-seed-falsely-said-to-change-nothing.md)
+- [One lost read chose the slower scheme](bug-one-lost-read-chooses-the-slower-scheme.md)
+- [A requirement under a job's tag always failed](bug-requirement-on-a-job-always-fails.md)
+- [An incast of writes was not judged](bug-write-incast-is-not-judged.md)
+- [Paused incasts were said to need no pause](bug-paused-incasts-said-to-need-no-pause.md)
+- [A fault that was long past was named as the cause](bug-long-past-fault-named-as-cause.md)

@@ -1,0 +1,27 @@
+# `report` judged by an earlier run's requirements
+
+## How it showed
+
+After a requirement was tightened between two runs into one folder, `run` said that no scheme met it. `report` then wrote over that a verdict in which
+both did.
+
+## Cause
+
+A comparison took the requirements of the first run in its list. `run` put the new runs first, and `report` sorted them by name. Each run was also
+diagnosed against its own requirements, so the older one's miss had the cause `unknown`.
+
+## Fix
+
+A comparison is told which run it is judged by: the one just made, the one that `--like` names, or else the one whose scenario was written last.
+`explain` and `serve` use the last rule too. Every run is measured and diagnosed against those requirements. The verdict takes its runs in order of
+scheme and seed, so `run` and `report` write the same `verdict.json`.
+
+## Test
+
+`report_repeats_the_verdict_of_run_by_the_latest_runs_requirements`, in `crates/cli/tests/cli/verdicts.rs`, failed without the fix. The test of drawn
+scenarios in `verdict_properties.rs` compares the two verdicts too, and failed. Both of the bug's scripts pass.
+
+## Cost
+
+One run's scenario is loaded before the others are read, and not beside them. "Latest" goes by the time of `scenario.toml`, as it did for the choice
+of runs, so a copy of a folder must keep its files' times.

@@ -1,0 +1,21 @@
+# A requirement under a job's tag always failed
+
+## How it showed
+
+`llama.undelivered`, `llama.last_delivery` and `llama.slowdown_p99` were accepted for a `[[jobs]]` table, and were never measured.
+
+## Cause
+
+Those figures were offered only under the tags of the job's kinds of traffic.
+
+## Fix
+
+They are also measured under the job's own tag, over all of its traffic, and their misses are diagnosed over the same.
+
+## Test
+
+`a_requirement_under_a_jobs_tag_covers_all_of_its_traffic`, in `crates/cli/tests/cli/verdicts.rs`, failed without the fix. The bug's script passes.
+
+## Cost
+
+Each job has four more metrics.
