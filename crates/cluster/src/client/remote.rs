@@ -22,6 +22,7 @@ use crate::{ClusterFile, Hash, RunRecord, State};
 
 const JOBS_IN_A_REQUEST: usize = 200;
 const REQUESTS_AT_ONCE: usize = 4;
+const MAX_RESUBMISSIONS: usize = 10;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A [`Client`], with the runtime that drives it.
@@ -62,7 +63,7 @@ impl Remote {
         watch: &BatchControl<'_>,
     ) -> Result<(BatchManifest, Vec<Outcome>)> {
         let outline = self.wait(self.client.outline(sweep))?;
-        let outcomes = self.wait(self.client.follow(sweep.id, &outline, 0, watch))?;
+        let outcomes = self.wait(self.client.follow(sweep.id, &outline, None, watch))?;
         Ok((outline, outcomes))
     }
 }
@@ -74,13 +75,23 @@ impl Runner for Remote {
         watch: &BatchControl<'_>,
     ) -> Result<Vec<Outcome>, fabric_study::Error> {
         let outline = batch.manifest();
-        Ok(self.wait(async {
+        let submit_and_follow = || async {
             let submitted = tokio::select! {
                 submitted = self.client.submit(batch, &outline, &self.owner) => submitted?,
                 () = stopped(watch) => return Ok(vec![Outcome::Pending; outline.jobs.len()]),
             };
-            self.client.follow(batch.id().into(), &outline, submitted, watch).await
-        })?)
+            self.client.follow(batch.id().into(), &outline, Some(submitted), watch).await
+        };
+        // The stores put back the results that a ledger forgets, but only a client has the jobs.
+        for _ in 0..MAX_RESUBMISSIONS {
+            match self.wait(submit_and_follow()) {
+                Err(error) if error.kind == Kind::NotFound => {
+                    tracing::warn!("the ledger has forgotten the sweep, so it is submitted again");
+                }
+                outcomes => return Ok(outcomes?),
+            }
+        }
+        Ok(self.wait(submit_and_follow())?)
     }
 
     fn cancel(&self, batch: Key) -> Result<(), fabric_study::Error> {
@@ -198,14 +209,18 @@ impl Client {
     }
 
     /// Waits for as long as it takes: the sweep is safe in the ledger, whatever else is down.
+    ///
+    /// A caller that has submitted all of the sweep gives how many of its runs were `reused`. It
+    /// gets [`Kind::NotFound`] if the ledger then forgets any part of it.
     async fn follow(
         &self,
         sweep: Hash,
         outline: &BatchManifest,
-        reused: usize,
+        reused: Option<usize>,
         watch: &BatchControl<'_>,
     ) -> Result<Vec<Outcome>> {
         let (retrying, mut ended) = (self.with_retry_timeout(Duration::MAX), HashMap::new());
+        let (is_whole, reused) = (reused.is_some(), reused.unwrap_or(0));
         let follow = async {
             let (mut since, mut pending, mut said) = (0, HashSet::new(), Vec::new());
             loop {
@@ -232,6 +247,10 @@ impl Client {
                     &RunCounts { reused, running, ..tally(outline, &ended) }.into(),
                 );
                 if pending.is_empty() {
+                    let Sweep { runs, is_cancelled, .. } = update.status.sweep;
+                    if is_whole && !is_cancelled && ended.len() < runs {
+                        return Err(Kind::NotFound.because("the ledger has lost part of the sweep"));
+                    }
                     return Ok(());
                 }
                 let fresh = update.warnings.iter().filter(|warning| !said.contains(*warning));

@@ -7,7 +7,7 @@ use futures_util::future::try_join_all;
 use super::{Fence, GcRevision, Ledger, MAX_RUNS_IN_A_CHANGE, deletions, json_bytes, keys};
 use crate::api::{JobSpec, MAX_TEXT_BYTES, Sweep};
 use crate::error::{Kind, Result};
-use crate::etcd::{Guard, Op, Range};
+use crate::etcd::{Entry, Guard, Op, Range};
 use crate::record::Deletion;
 use crate::{Hash, RunRecord, State, SweepRequest};
 
@@ -32,6 +32,18 @@ impl Ledger {
         self.find(keys::SWEEPS, &id.to_string()).await
     }
 
+    /// Reads a sweep that the caller has seen before. It fails with [`Kind::Gone`] if the sweep was
+    /// deleted, and with [`Kind::NotFound`] if the ledger has forgotten it.
+    pub async fn opened_sweep(&self, id: Hash) -> Result<Entry> {
+        if let Some(entry) = self.etcd.get(keys::sweep(id)).await? {
+            return Ok(entry);
+        }
+        Err(match self.last_deletions(&[id]).await?.is_empty() {
+            true => Kind::NotFound.because(format!("there is no sweep `{id}`; submit it again")),
+            false => Kind::Gone.because("the sweep was deleted"),
+        })
+    }
+
     pub async fn sweeps(&self) -> Result<Vec<Sweep>> {
         let all = self.etcd.whole_range(Range::under(keys::SWEEPS)).await?;
         all.entries.iter().map(|entry| entry.parse()).collect()
@@ -45,7 +57,7 @@ impl Ledger {
         at: GcRevision,
     ) -> Result<usize> {
         let cancelled = Kind::Gone.because("the sweep was cancelled");
-        let entry = self.etcd.get(keys::sweep(id)).await?.ok_or(cancelled.clone())?;
+        let entry = self.opened_sweep(id).await?;
         let sweep: Sweep = entry.parse()?;
         if sweep.is_cancelled {
             return Err(cancelled);

@@ -39,7 +39,7 @@ impl Server {
     }
 
     pub(super) async fn follow(self: Arc<Self>, follow: Follow) -> Result<SweepUpdate> {
-        let status = self.sweep_status(self.ledger.sweep(follow.sweep).await?);
+        let status = self.sweep_status(self.ledger.opened_sweep(follow.sweep).await?.parse()?);
         let (changed, revision) = self.ledger.members(follow.sweep, follow.since).await?;
         let leased = self.mirror().servers.clone();
         Ok(SweepUpdate { revision, changed, status, warnings: self.warnings(&leased) })

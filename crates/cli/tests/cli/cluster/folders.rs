@@ -93,6 +93,22 @@ fn setup_overwrites_no_servers_file() {
 }
 
 #[test]
+fn setup_syncs_its_folder_after_the_last_file_and_the_names_of_new_folders() {
+    if !Command::new("strace").arg("true").output().is_ok_and(|it| it.status.success()) {
+        return say_skipped("strace is not installed, or may not trace");
+    }
+    let test_dir = TestDir::with_scenario(INCAST);
+    let setup = "cluster setup --servers a,b,c --dir new/c";
+    test_dir.start_under("strace -f -y -e trace=fsync -o syncs", setup).wait().exits(0);
+
+    let syncs = fs::read_to_string(test_dir.path("syncs")).unwrap();
+    let synced = Vec::from_iter(syncs.lines().filter_map(|line| line.split(['<', '>']).nth(1)));
+    let [root, new, dir] = ["", "new", "new/c"].map(|it| test_dir.path(it).canonicalize().unwrap());
+    assert!([root, new].iter().all(|it| synced.contains(&it.to_str().unwrap())), "{syncs}");
+    assert_eq!(synced.last().copied(), dir.to_str());
+}
+
+#[test]
 fn containers_that_have_boot_ids_of_their_own_are_one_machine() {
     let test_dir = TestDir::with_scenario(INCAST);
     let enter = "mount --bind $1 /proc/sys/kernel/random/boot_id && shift && exec \"$@\"";

@@ -10,6 +10,7 @@ use fabric_cluster::{Client, ClusterFile, Hash, Remote, RunRecord};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use super::load::under_load;
 use super::{Cluster, SERVERS, bundle, own_addresses};
 use crate::harness::{INCAST, Running, TestDir, names_in, wait_for};
 
@@ -105,6 +106,33 @@ fn losing_every_ledger_loses_no_result_and_brings_back_no_deleted_one() {
     cluster.assert_every_server_has(&[&simulated, &saved]);
     cluster.age("server-3", bundle(&deleted));
     wait_for("its removal", || (!cluster.holds("server-3", bundle(&deleted))).then_some(()));
+}
+
+#[test]
+fn sweeps_outlive_the_loss_of_every_ledger() {
+    let cluster = Cluster::with_workers(3);
+    under_load(&cluster.test_dir, "", |load| {
+        SERVERS.iter().for_each(|server| cluster.kill_server(server));
+        for server in SERVERS {
+            // Its etcd is killed a moment after it, and may write until then.
+            let etcd = cluster.test_dir.path(&format!("c/{server}/etcd"));
+            wait_for("its removal", || fs::remove_dir_all(&etcd).ok());
+        }
+        cluster.up(3);
+        load.goes_on();
+    });
+}
+
+#[test]
+fn a_command_submits_its_sweep_again_if_the_ledger_forgets_it() {
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    let run = cluster.start("run scenario.toml --out o");
+    cluster.sweep_of(2);
+    cluster.down();
+    cluster.remove(&["server-1"], "etcd");
+
+    cluster.up(1);
+    run.wait().exits(0).complains("submitted again");
 }
 
 #[test]
