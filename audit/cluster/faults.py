@@ -315,6 +315,17 @@ def corrupt_stored_files(stage):
     stage.take_census("after damage", needs=3, patience=120)
 
 
+def lose_every_ledger(stage):
+    """Every server's etcd folder is lost, so only the stores know what was saved and deleted."""
+    team = stage.team
+    stage.note("power loss", *team.servers)
+    with powered_off(team.servers):
+        stage.take_census("after a power loss", needs=2)
+    stage.note("lost ledgers", *team.servers)
+    for server in team.servers:
+        server.disk.replace(team.data_of(server) / "etcd")
+
+
 def fill_a_servers_disk(stage):
     server = stage.servers()[0]
     stage.note("full disk", server)
@@ -363,6 +374,7 @@ FAULTS = [
     corrupt_stored_files,
     fill_a_servers_disk,
     leave_two_servers_no_room,
+    lose_every_ledger,
 ]
 
 

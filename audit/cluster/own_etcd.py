@@ -1,5 +1,8 @@
 """Three servers that keep their ledger in a team's own etcd, which fails apart from them."""
 
+import time
+
+from ..lab import disk
 from ..lab.etcd import Etcd
 from ..lab.machine import partitioned, paused, powered_off
 from . import faults
@@ -65,6 +68,20 @@ def etcd_and_servers_lose_power(stage):
         stage.take_census("after a power loss", needs=2)
 
 
+def restore_etcd_from_a_backup(stage):
+    """The servers keep running, and their stores have what has been saved and deleted since."""
+    etcd = stage.team.etcd
+    with paused(set().union(*(member.pids() for member in etcd.members))):
+        backups = [disk.keep_copy(member.disk.path / "data", f"backup-{member}") for member in etcd.members]
+    stage.await_results(90)
+    time.sleep(5)
+    stage.note("old disks", *etcd.members)
+    for member in etcd.members:
+        member.kill()
+    for member, backup in zip(etcd.members, backups):
+        member.disk.replace(member.disk.path / "data", backup)
+
+
 FAULTS = [
     etcds_leader_loses_power,
     pause_etcds_leader,
@@ -72,6 +89,7 @@ FAULTS = [
     cut_a_server_off_from_etcd,
     part_all_of_etcd,
     etcd_and_servers_lose_power,
+    restore_etcd_from_a_backup,
     faults.empty_disk,
     faults.old_disk,
 ]
