@@ -2,10 +2,10 @@
 //!
 //! A [`server`] has an etcd member, a store of files named by their checksums, and the [`api`]. All
 //! that must be agreed on is in etcd, as the ledger, and the stores put back whatever results and
-//! deletions it forgets. etcd provides consensus and the leases that
-//! detect failures. This crate manages etcd's membership, and decides whether a restarted member
-//! may vote with its own log. A [`worker`] pulls runs and keeps nothing. A [`Client`] asks
-//! whichever server answers, and [`Remote`] makes it a [`fabric_study::Runner`].
+//! deletions it forgets. etcd provides consensus and the leases that detect failures. This crate
+//! manages etcd's membership, and decides whether a restarted member may vote with its own log. A
+//! [`worker`] pulls runs and keeps nothing. A [`Client`] asks whichever server answers, and
+//! [`Remote`] makes it a [`fabric_study::Runner`].
 //!
 //! | Part | Holds |
 //! |---|---|

@@ -90,7 +90,7 @@ calls! {
     "checkpoints/list" ListCheckpoints => Vec<crate::Hash>, SHORT_DEADLINE;
     "peer/hold" StoreCopies => CopyLocation, LONG_DEADLINE;
     "peer/records/hold" StoreRecords => CopyLocation, LONG_DEADLINE;
-    "peer/records/list" ListRecords => BTreeSet<RecordName>, SHORT_DEADLINE;
+    "peer/records/list" ListRecords => BTreeSet<RecordName>, Duration::from_secs(8);
     "peer/records/read" ReadRecords => Vec<StoredRecord>, SHORT_DEADLINE;
     "peer/collect" CollectGarbage => (), SHORT_DEADLINE;
     "peer/standing" GetPeerStatus => PeerStatus, Duration::from_secs(1);

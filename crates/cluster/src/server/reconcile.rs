@@ -5,17 +5,23 @@
 //! across. Where a record has both a result and a deletion, the deletion holds.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tokio::time::timeout;
 
 use super::Server;
 use crate::Hash;
-use crate::api::{GetPeerStatus, ListRecords, MAX_RUNS, ReadRecords};
+use crate::api::{ListRecords, MAX_RUNS, ReadRecords};
 use crate::error::Result;
 use crate::ledger::{MAX_RESTORED_AT_ONCE, keys};
 use crate::record::{Deletion, RecordId};
 use crate::server_client::ServerClient;
 use crate::store::{RecordName, StoredRecord};
+
+/// A server that is stopped, or whose disk hangs, must not hold up the others for long.
+const WAIT_FOR_MORE_PEERS: Duration = Duration::from_secs(1);
 
 /// The names of the records in another server's store.
 type PeerRecords<'a> = (&'a ServerClient, BTreeSet<RecordName>);
@@ -34,7 +40,7 @@ impl Server {
         // Until there is a quorum, the other servers need not be troubled.
         self.ledger.etcd.get(keys::GC_REVISION.into()).await?;
         let comparison = loop {
-            let peers = self.records_of_peers().await?;
+            let peers = self.records_of_peers().await;
             let comparison = self.compare_records().await?;
             if self.put_back(&comparison, &peers).await? == 0 {
                 break comparison;
@@ -55,18 +61,22 @@ impl Server {
         Ok(comparison.deletions.into_values().flat_map(|deletion| deletion.files).collect())
     }
 
-    /// A server that is stopped or cut off is left out after a second. It puts back what only it
-    /// knows when it returns.
-    async fn records_of_peers(&self) -> Result<Vec<PeerRecords<'_>>> {
-        let others = self.other_servers().map(|peer| async move {
-            peer.call(&GetPeerStatus {}).await.ok()?;
-            match peer.call_although_unhealthy(&ListRecords {}).await {
-                // A server of an earlier build keeps no records.
-                Err(error) if error.kind.is_client_error() => None,
-                names => Some(names.map(|names| (peer, names))),
+    /// Once half of the other servers have answered, the rest get only a moment more. One that is
+    /// left out puts back what only it knows when it catches up itself.
+    async fn records_of_peers(&self) -> Vec<PeerRecords<'_>> {
+        let mut answers = FuturesUnordered::new();
+        for peer in self.other_servers() {
+            answers
+                .push(async move { (peer, peer.call_although_unhealthy(&ListRecords {}).await) });
+        }
+        let (half, mut peers) = (answers.len().div_ceil(2), Vec::new());
+        loop {
+            let patience = if peers.len() >= half { WAIT_FOR_MORE_PEERS } else { Duration::MAX };
+            match timeout(patience, answers.next()).await {
+                Ok(Some((peer, names))) => peers.extend(names.map(|names| (peer, names))),
+                _ => return peers,
             }
-        });
-        join_all(Vec::from_iter(others)).await.into_iter().flatten().collect()
+        }
     }
 
     async fn compare_records(&self) -> Result<Comparison> {
