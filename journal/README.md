@@ -203,3 +203,19 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [An incast of writes was not judged](bug-write-incast-is-not-judged.md)
 - [Paused incasts were said to need no pause](bug-paused-incasts-said-to-need-no-pause.md)
 - [A fault that was long past was named as the cause](bug-long-past-fault-named-as-cause.md)
+- [Servers whose ledger was lost deleted their intact stores](bug-lost-ledger-makes-servers-delete-their-stores.md)
+- [A second `cluster setup`, started on the same folders, deleted every result](bug-new-setup-on-old-folders-deletes-all-results.md)
+- [One start on the wrong folders, put right one server at a time, destroyed every result](bug-wrong-dir-then-right-dir-destroys-all-results.md)
+- [A server that was frozen during a delete later deleted results that were saved afterwards](bug-paused-server-repeats-an-old-delete.md)
+- [Restoring a team's own etcd from a backup destroyed newer results and revived deleted ones](bug-teams-etcd-from-backup-loses-and-revives-results.md)
+- [The last survivor deleted results of which it had the only copy](bug-last-survivor-with-stale-log-destroys-surviving-files.md)
+- [A worker simulated a damaged input, and the wrong result was saved](bug-worker-runs-damaged-input-and-saves-the-result.md)
+- [Containers on one host counted as separate machines](bug-containers-on-one-host-count-as-machines.md)
+- [`cluster server` and `cluster up` destroyed other people's files in `--dir`](bug-server-and-up-destroy-files-in-their-dir.md)
+- [`cluster setup` could lose `cluster.toml` in a power loss](bug-setup-files-are-not-flushed.md)
+- [A server of another build ended workers of the right build](bug-server-of-another-build-is-admitted.md)
+- [After a quick restore of a team's own etcd, healthy servers refused every run](bug-teams-etcd-restored-quickly-wedges-the-servers.md)
+- [A result with no sound copy raised no warning, and could not be run again](bug-result-with-no-copy-is-still-called-saved.md)
+- [A run's own checkpoints took the room that its result needed](bug-checkpoints-fill-the-room-that-their-result-needs.md)
+- [A run that crashed once waited for ever for a worker that took no runs](bug-crashed-run-waits-for-a-worker-that-takes-none.md)
+- [A run with 6,000 tags failed on a cluster, and could not be saved](bug-run-with-many-tags-fails-on-a-cluster.md)
