@@ -18,6 +18,8 @@ The same fault was in `config import --out`, `export --out`, the schema of `init
 `verdict.json` of `run` and `report`. They all use `Outputs` now. Pages, verdicts, the schema and the plots are also recognised by their contents if
 their names have no hash, so that `report` works on the folders of earlier builds.
 
+So does the `slurm/worker.sh` of `cluster up --slurm`, whose copy of the program is now synced before it gets its name.
+
 ## Test
 
 In `own_files`: `a_folder_is_refused_if_a_file_of_the_users_has_the_name_of_an_output`,

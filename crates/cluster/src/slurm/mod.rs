@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use fabric_durable::{AtomicFile, OutputError, Outputs};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{At, Kind, Result};
@@ -14,6 +15,8 @@ use crate::process::local;
 use crate::setup::cluster_file;
 use crate::{ClusterFile, Hash};
 
+const SCRIPT_NAME: &str = "worker.sh";
+const SCRIPT: &str = include_str!("worker.sh");
 /// Slurm kills a task that is still there 30 s after it was cancelled.
 const TIME_TO_END: Duration = Duration::from_secs(45);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -111,7 +114,7 @@ impl Array {
             std::thread::sleep(POLL_INTERVAL);
             tasks = self.tasks()?;
         }
-        _ = fs::remove_file(self.script());
+        _ = self.outputs().remove(&[SCRIPT_NAME]);
         Ok(count)
     }
 
@@ -120,18 +123,24 @@ impl Array {
         let program = self
             .dir
             .join(format!("fabric-bench-{}", Hash::of(fabric_study::BUILD.as_bytes()).short()));
-        fs::create_dir_all(&self.dir).at(&self.dir)?;
+        self.outputs().write(&[(SCRIPT_NAME, SCRIPT)]).map_err(|error| match error {
+            OutputError::Refused(..) => Kind::Invalid.because(error),
+            OutputError::Failed(..) => Kind::Local.because(error),
+        })?;
         if !program.exists() {
-            let staged = program.with_extension("part");
-            fs::copy(std::env::current_exe().map_err(local)?, &staged).at(&staged)?;
-            fs::rename(&staged, &program).at(&program)?;
+            let staged = AtomicFile::replacing(&program).at(&program)?;
+            fs::copy(std::env::current_exe().map_err(local)?, staged.staged_path()).at(&program)?;
+            staged.commit().at(&program)?;
         }
-        fs::write(self.script(), include_str!("worker.sh")).at(&self.script())?;
         Ok(program)
     }
 
     fn script(&self) -> PathBuf {
-        self.dir.join("worker.sh")
+        self.dir.join(SCRIPT_NAME)
+    }
+
+    fn outputs(&self) -> Outputs {
+        Outputs::new(&self.dir, "cluster up").recognising(|start| start == SCRIPT)
     }
 }
 
@@ -166,4 +175,19 @@ fn call(command: &mut Command) -> Result<String> {
         return Err(Kind::Local.because(String::from_utf8_lossy(&output.stderr).trim()));
     }
     Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_users_own_script_is_not_replaced() {
+        let dir = tempfile::tempdir().unwrap();
+        let (cluster_file, job_name) = Default::default();
+        let array = Array { dir: dir.path().to_owned(), cluster_file, job_name };
+        fs::write(array.script(), "mine").unwrap();
+        assert_eq!(array.install().unwrap_err().kind, Kind::Invalid);
+        assert_eq!(fs::read(array.script()).unwrap(), b"mine");
+    }
 }
