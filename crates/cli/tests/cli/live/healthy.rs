@@ -37,7 +37,7 @@ fn a_receipt_does_not_wait_behind_the_data_that_goes_the_same_way() {
         topology = { kind = 'star', hosts = 3, rate = '100Mbps', delay = '20us' }
         switch.buffer = '16MB'
         nic.give_up_after = '20ms'";
-    let live = Live::up(scenario, "--pace 4ms");
+    let live = Live::up(scenario, "--pace 4ms --silence 600s");
     let _large = [1, 2].map(|src| live.offer((src, 0), &[("large", 1_000_000)]));
     live.wait_for_simulated_time(live.clock_ns(0) / 1000 + 30_000);
     assert_delivered(&mut live.offer((0, 1), &[("small", 5)]));
@@ -50,7 +50,7 @@ fn a_message_that_is_crossing_is_not_overtaken_however_many_queue_pairs_there_ar
         let scenario = "schemes = ['pfc-only']
             topology = { kind = 'star', hosts = 2, rate = '100Mbps', delay = '20us' }
             nic.give_up_after = '20ms'";
-        let live = Live::up(scenario, &format!("--pace 4ms --set nic.qps={qps}"));
+        let live = Live::up(scenario, &format!("--pace 4ms --silence 600s --set nic.qps={qps}"));
         let mut client = live.offer((0, 1), &[("large", 400_000), ("small", 1)]);
         assert_delivered(&mut client);
         assert_delivered(&mut client);
