@@ -107,3 +107,18 @@ fn a_striped_write_may_begin_on_any_server() {
     let firsts = messages.iter().filter(|it| number(it, "id").is_multiple_of(5));
     assert_eq!(BTreeSet::from_iter(firsts.map(|it| number(it, "dst"))).len(), 8);
 }
+
+#[test]
+fn a_block_keeps_its_place_in_the_queue_until_its_slowest_replica_has_answered() {
+    let writes = "[[writes]]\nclients = '0'\nservers = '1-3'\nbytes = '2MB'\nblock = '100kB'\n\
+                  replicas = 3\ndepth = 4\n[[nic.slow_receivers]]\nhosts = '1'\nrate = '5Gbps'\n";
+    let (_, mut messages) = run(writes, "");
+    messages.sort_by_key(|it| number(it, "id"));
+    let span = |copies: &[Row]| {
+        let acked = copies.iter().map(|it| number(it, "acked_ns")).max().unwrap();
+        number(&copies[0], "start_ns")..acked
+    };
+    let spans = Vec::from_iter(messages.chunks(3).map(span));
+    let open_at = |at| spans.iter().filter(|span| span.contains(&at)).count();
+    assert_eq!(spans.iter().map(|span| open_at(span.start)).max(), Some(4));
+}

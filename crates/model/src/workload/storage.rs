@@ -112,7 +112,7 @@ impl Storage {
     }
 }
 
-/// The state of one write, which posts a message whenever an earlier one is acknowledged.
+/// The state of one write, which posts a block whenever all replicas of an earlier one are acknowledged.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Writer {
     pub host: NodeId,
@@ -123,16 +123,25 @@ pub(super) struct Writer {
     pub priority: Priority,
     pub tag: TagId,
     pub posted: u64,
-    pub acked: u64,
+    pub acks: BlockAcks,
     /// `Failed` once a message has failed. Those that are still to be posted then fail too.
     pub status: CompletionStatus,
+}
+
+/// Counts the blocks of one write whose replicas have all been acknowledged.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(super) struct BlockAcks {
+    complete: u64,
+    /// How many ACKs each of the other blocks has, if it has any.
+    partial: BTreeMap<u64, u32>,
 }
 
 impl Writer {
     /// Appends to `ready` as many messages as the queue depth allows.
     pub fn post(&mut self, storage: &Storage, ready: &mut Vec<ReadyMessage>) {
-        let depth = u64::from(storage.depth) * u64::from(storage.replicas);
-        let limit = storage.messages(self.bytes).min(self.acked + depth);
+        let blocks = self.acks.complete + u64::from(storage.depth);
+        let limit =
+            storage.messages(self.bytes).min(blocks.saturating_mul(storage.replicas.into()));
         for index in self.posted..limit {
             ready.push(ReadyMessage::new(self.first_leg(index, storage), self.status));
         }
@@ -144,13 +153,22 @@ impl Writer {
         id.0.checked_sub(self.first_id.0).is_some_and(|index| index < self.posted)
     }
 
-    pub fn on_acked(&mut self, status: CompletionStatus) {
-        self.acked += 1;
+    /// Handles the last ACK or the failure of the message `id`, to storage or to the relay.
+    pub fn on_acked(&mut self, id: MessageId, status: CompletionStatus, storage: &Storage) {
+        let index = (id.0 - self.first_id.0) % storage.messages(self.bytes);
+        let block = index / u64::from(storage.replicas);
+        let acks = self.acks.partial.remove(&block).unwrap_or(0) + 1;
+        if acks == storage.replicas {
+            self.acks.complete += 1;
+        } else {
+            self.acks.partial.insert(block, acks);
+        }
         self.status = self.status.max(status);
     }
 
     pub fn outcome(&self, storage: &Storage) -> Option<CompletionStatus> {
-        (self.acked == storage.messages(self.bytes)).then_some(self.status)
+        let acked = self.acks.complete * u64::from(storage.replicas);
+        (acked == storage.messages(self.bytes)).then_some(self.status)
     }
 
     /// Returns the messages that have not been handed to the NIC.
@@ -239,7 +257,7 @@ mod tests {
                 priority: Priority::default(),
                 tag: TagId(0),
                 posted: 0,
-                acked: 0,
+                acks: Default::default(),
                 status: CompletionStatus::Succeeded,
             };
             let messages = Vec::from_iter(writer.remaining(&storage));

@@ -107,7 +107,7 @@ impl Writes {
             priority: self.storage.priority.unwrap_or(load.priority),
             tag: load.tag,
             posted: 0,
-            acked: 0,
+            acks: Default::default(),
             status: CompletionStatus::Succeeded,
         }
     }
@@ -180,7 +180,7 @@ impl StorageClient {
     ) -> Option<CompletionStatus> {
         let index = self.writers.partition_point(|it| it.first_id.0 <= id.0).checked_sub(1)?;
         let writer = Some(&mut self.writers[index]).filter(|it| it.has_posted(id))?;
-        writer.on_acked(status);
+        writer.on_acked(id, status, &plan.storage);
         writer.post(&plan.storage, ready);
         let outcome = writer.outcome(&plan.storage)?;
         self.writers.remove(index);

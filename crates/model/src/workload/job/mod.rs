@@ -319,7 +319,7 @@ impl Job {
             priority: self.storage.priority.unwrap_or(load.priority),
             tag: self.tag(load, traffic),
             posted: 0,
-            acked: 0,
+            acks: Default::default(),
             status: CompletionStatus::Succeeded,
         })
     }

@@ -92,7 +92,7 @@ impl Executor {
                     participant.on_completion(now, completion, launch, cx.ready);
                 }
                 State::Writer(writer) => {
-                    writer.on_acked(completion.status);
+                    writer.on_acked(completion.id, completion.status, &job.storage);
                     writer.post(&job.storage, cx.ready);
                 }
             }
