@@ -220,3 +220,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A run that crashed once waited for ever for a worker that took no runs](bug-crashed-run-waits-for-a-worker-that-takes-none.md)
 - [A run with 6,000 tags failed on a cluster, and could not be saved](bug-run-with-many-tags-fails-on-a-cluster.md)
 - [A replicated write exceeded its depth](bug-replicated-write-exceeds-its-depth.md)
+- [A first rate of zero was simulated as the lowest rate, but exported as off](bug-zero-first-cnp-rate-is-exported-as-off.md)

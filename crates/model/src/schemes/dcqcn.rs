@@ -32,7 +32,7 @@ pub struct Dcqcn {
     /// Whether every cut lowers the target, not only the first after an increase:
     /// `clamp_tgt_rate`.
     pub clamp_target: bool,
-    /// The rate that the first CNP sets at once: `rate_to_set_on_first_cnp`.
+    /// The rate that the first CNP sets at once, or 0 for none: `rate_to_set_on_first_cnp`.
     pub rate_on_first_cnp: Option<Rate>,
     /// The time between increases: `rpg_time_reset`.
     pub increase_period: Duration,
@@ -227,7 +227,7 @@ impl Scheme for Dcqcn {
             let alpha = self.initial_alpha;
             state.congestion =
                 Some(Congestion { since: now, alpha, periods: 0, was_notified: false });
-            if let Some(rate) = self.rate_on_first_cnp {
+            if let Some(rate) = self.rate_on_first_cnp.filter(|&rate| rate > Rate::default()) {
                 state.rate = rate.within(self.min_rate, path.line_rate);
                 state.target = state.rate;
             }
@@ -363,6 +363,12 @@ mod tests {
         let mut flow = notified_at_zero(Dcqcn { rate_on_first_cnp, ..halving() });
         flow.expect_gbps(40.0);
         flow.at_micros(304).expect_gbps(35.0); // Cut to 40 × 3/4, then half way back to 40.
+    }
+
+    #[test]
+    fn a_first_rate_of_zero_is_off_as_it_is_on_a_nic() {
+        let rate_on_first_cnp = Some(Rate::default());
+        notified_at_zero(Dcqcn { rate_on_first_cnp, ..halving() }).expect_gbps(100.0);
     }
 
     #[test]
