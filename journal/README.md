@@ -221,3 +221,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A run with 6,000 tags failed on a cluster, and could not be saved](bug-run-with-many-tags-fails-on-a-cluster.md)
 - [A replicated write exceeded its depth](bug-replicated-write-exceeds-its-depth.md)
 - [A first rate of zero was simulated as the lowest rate, but exported as off](bug-zero-first-cnp-rate-is-exported-as-off.md)
+- [A full storage leaf cancelled the oversubscription of the other leaves](bug-storage-leaf-cancels-oversubscription.md)

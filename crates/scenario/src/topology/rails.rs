@@ -285,18 +285,17 @@ impl Rails {
 fn leaf_tier(layout: HostLayout, gpu_rate: Rate, storage_rate: Rate) -> LeafTier {
     let gpu_links = layout.gpu_links_per_leaf();
     let from_gpus = gpu_rate * f64::from(gpu_links);
-    let (downlinks, down_rate) = match layout.storage_per_leaf {
+    let (downlinks, down_rate, storage_down_rate) = match layout.storage_per_leaf {
         Some(per_leaf) => {
             let storage_links = per_leaf.min(layout.storage_hosts);
-            let from_storage = storage_rate * f64::from(storage_links);
-            let busiest = if from_storage > from_gpus { from_storage } else { from_gpus };
-            (gpu_links.max(storage_links), busiest)
+            (gpu_links.max(storage_links), from_gpus, storage_rate * f64::from(storage_links))
         }
         None => {
             let storage_links = layout.storage_hosts.div_ceil(layout.gpu_leaves());
-            (gpu_links + storage_links, from_gpus + storage_rate * f64::from(storage_links))
+            let from_both = from_gpus + storage_rate * f64::from(storage_links);
+            (gpu_links + storage_links, from_both, Rate::default())
         }
     };
     let (with_gpus, with_storage) = (layout.gpu_leaves(), layout.storage_leaves());
-    LeafTier { with_gpus, with_storage, downlinks, down_rate }
+    LeafTier { with_gpus, with_storage, downlinks, down_rate, storage_down_rate }
 }

@@ -14,8 +14,10 @@ pub(super) struct LeafTier {
     pub with_storage: u32,
     /// The most links that any leaf has to hosts.
     pub downlinks: u32,
-    /// The most that any leaf can receive from its hosts.
+    /// The most that a leaf with GPUs can receive from its hosts.
     pub down_rate: Rate,
+    /// The most that a leaf with only storage hosts can receive from them.
+    pub storage_down_rate: Rate,
 }
 
 impl LeafTier {
@@ -82,6 +84,8 @@ pub(super) struct UpperTiers {
     leaves: LeafTier,
     pods: u32,
     leaf_uplinks: u32,
+    /// A storage leaf has this many times the `leaf_uplinks`.
+    storage_factor: u32,
     pod_spines: u32,
     spine_uplinks: u32,
     core: u32,
@@ -95,8 +99,15 @@ impl UpperTiers {
         mut spines: Oversubscribed,
         mut core: Oversubscribed,
     ) -> Result<Self, Invalid> {
-        let mut plan =
-            Self { leaves, pods, leaf_uplinks: 0, pod_spines: 0, spine_uplinks: 0, core: 0 };
+        let mut plan = Self {
+            leaves,
+            pods,
+            leaf_uplinks: 0,
+            storage_factor: 1,
+            pod_spines: 0,
+            spine_uplinks: 0,
+            core: 0,
+        };
         if pods == 1 {
             let keys = ["spine_oversubscription", "spine_uplinks", "core"];
             core.require_unset(keys, "unset, or add `pods` for core switches to join")?;
@@ -113,12 +124,23 @@ impl UpperTiers {
         }
         let given = spines.switches.map_or(1, |count| count / pods);
         let keys = ["oversubscription", "leaf_uplinks"];
-        plan.leaf_uplinks = spines.settle_uplinks(leaves.down_rate, given, keys)?;
-        let leaf_ports = u64::from(leaves.downlinks) + u64::from(plan.leaf_uplinks);
+        let is_storage_busier = leaves.storage_down_rate > leaves.down_rate;
+        let down_rate = match spines.ratio {
+            // Without a ratio no leaf may block, so all get the uplinks that the busiest needs.
+            None if is_storage_busier => leaves.storage_down_rate,
+            _ => leaves.down_rate,
+        };
+        plan.leaf_uplinks = spines.settle_uplinks(down_rate, given, keys)?;
+        plan.storage_factor =
+            (leaves.storage_down_rate.ratio(down_rate) - 1e-9).ceil().max(1.0) as u32;
+        let most_uplinks = u64::from(plan.leaf_uplinks) * u64::from(plan.storage_factor);
+        let leaf_ports = u64::from(leaves.downlinks) + most_uplinks;
         check_ports(leaf_ports, "a leaf", &["leaf_uplinks", "servers_per_leaf"])?;
         require_positive(plan.leaf_uplinks, "leaf_uplinks")?;
         let radix = leaf_ports as u32;
-        let pod_leaves = leaves.with_gpus / pods + leaves.with_storage.div_ceil(pods);
+        // A storage leaf takes as many ports of the spines as several others do.
+        let for_storage = leaves.with_storage.div_ceil(pods).saturating_mul(plan.storage_factor);
+        let pod_leaves = (leaves.with_gpus / pods).saturating_add(for_storage);
         let for_leaves = if pods == 1 { radix } else { radix / 2 };
         let fewest = fewest_spines(pod_leaves, plan.leaf_uplinks, for_leaves);
         plan.pod_spines = *spines.switches.get_or_insert(pods * fewest) / pods;
@@ -179,7 +201,8 @@ impl UpperTiers {
 
     /// Returns the links between the switches of one network.
     pub fn links(self) -> u64 {
-        u64::from(self.leaves.count()) * u64::from(self.leaf_uplinks)
+        let for_storage = u64::from(self.leaves.with_storage) * u64::from(self.storage_factor);
+        (u64::from(self.leaves.with_gpus) + for_storage) * u64::from(self.leaf_uplinks)
             + u64::from(self.pods * self.pod_spines) * u64::from(self.spine_uplinks)
     }
 
@@ -192,12 +215,12 @@ impl UpperTiers {
         let [to_spine, to_core] = cables.map(|cables| wiring.add_group(cables.clone()));
         for position in 0..leaves.count {
             let (network, leaf) = (position / self.leaves.count(), position % self.leaves.count());
-            let pod = match leaf.checked_sub(self.leaves.with_gpus) {
-                Some(storage_leaf) => storage_leaf % self.pods,
-                None => leaf / (self.leaves.with_gpus / self.pods),
+            let (pod, factor) = match leaf.checked_sub(self.leaves.with_gpus) {
+                Some(storage_leaf) => (storage_leaf % self.pods, self.storage_factor),
+                None => (leaf / (self.leaves.with_gpus / self.pods), 1),
             };
             let peers = spines.part(network, network_spines).part(pod, self.pod_spines);
-            wiring.spread(to_spine, (leaves, position), self.leaf_uplinks, peers);
+            wiring.spread(to_spine, (leaves, position), factor * self.leaf_uplinks, peers);
         }
         if self.core == 0 {
             return;

@@ -241,3 +241,17 @@ fn absurd_counts_are_refused_or_built_but_never_panic() {
         }
     }
 }
+
+#[test]
+fn a_full_storage_leaf_is_oversubscribed_as_asked_and_so_are_the_others() {
+    let sets = ["storage.hosts=16", "storage.hosts_per_leaf=16", "topology.oversubscription=2"];
+    for pods in ["topology.pods=1", "topology.pods=2"] {
+        let scenario = load(RAILS, &[&sets[..], &[pods]].concat()).unwrap();
+        let again = topology(&scenario.resolved("dcqcn", 1).toml, &[]);
+        let fabric = first_run(Ok(scenario)).fabric.topology;
+        assert_eq!(links_down_and_up(&fabric, Tier::Leaf), (4, 2));
+        let storage_leaf = fabric.ports(fabric.storage_hosts()[0])[0].peer;
+        assert_eq!(fabric.ports(storage_leaf).len(), 16 + 8);
+        assert!(again == fabric);
+    }
+}
