@@ -222,3 +222,8 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A replicated write exceeded its depth](bug-replicated-write-exceeds-its-depth.md)
 - [A first rate of zero was simulated as the lowest rate, but exported as off](bug-zero-first-cnp-rate-is-exported-as-off.md)
 - [A full storage leaf cancelled the oversubscription of the other leaves](bug-storage-leaf-cancels-oversubscription.md)
+- [An import let a backup overrule a switch's real configuration](bug-import-prefers-a-backup-to-the-real-config.md)
+- [A small SONiC file made an import run out of memory](bug-import-takes-gigabytes-for-a-small-json.md)
+- [A Spectrum's pool was off by its shared headroom](bug-spectrum-pool-is-off-by-its-shared-headroom.md)
+- [An export omitted a job's algorithm and channels](bug-export-omits-a-jobs-algorithm-and-channels.md)
+- [The import of an export renumbered hosts and lost the links' loss](bug-export-then-import-gives-another-fabric.md)

@@ -229,3 +229,23 @@ fn a_malformed_file_is_refused_with_its_line_and_nothing_is_written() {
     test_dir.call("config import missing.json --out out.toml").exits(2).complains("missing.json");
     assert!(!test_dir.path("out.toml").exists());
 }
+
+#[test]
+fn devices_with_names_of_their_own_keep_their_ids_through_an_export() {
+    let test_dir = TestDir::with_scenario(
+        r#"schemes = ["dcqcn"]
+        reads = [{ servers = 2, clients = 1, bytes = "1kB" }]
+        [topology]
+        kind = "cables"
+        devices = [{ role = "switch", names = ["tor"] }, { role = "host", names = ["web", "db", "app"] }]
+        cables = [{ a = "web", b = "tor" }, { a = "db", b = "tor" }, { a = "app", b = "tor" }]"#,
+    );
+    test_dir.call("config export scenario.toml --out files").exits(0);
+    test_dir.call("config import files --out imported.toml").exits(0);
+    let names = |file| {
+        let request = Request { scenario: Some(test_dir.path(file)), ..Request::default() };
+        let topology = Scenario::load(&request).unwrap().build("dcqcn", 1).unwrap().fabric.topology;
+        Vec::from_iter(topology.nodes().map(|node| topology.name(node).to_string()))
+    };
+    assert_eq!(names("imported.toml"), names("scenario.toml"));
+}

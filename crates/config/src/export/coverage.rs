@@ -3,14 +3,17 @@
 //! The list of settings is read from [`Settings`] itself, so none can be left out. One that this file
 //! does not know is reported as missing from every format, and a test fails until it has been added.
 
+use std::collections::BTreeMap;
+
 use fabric_model::hardware::features;
 use fabric_model::ids::PrioritySet;
 use fabric_model::schemes::AnyScheme;
 use fabric_model::settings::{
-    Balance, CollectiveSchedule, Headroom, PathSelection, QpCount, Recovery, Settings,
-    TimeoutAction, TrimSelection, WatchdogAction,
+    Balance, CollectiveSchedule, Headroom, NcclSettings, PathSelection, QpCount, Recovery,
+    Settings, TimeoutAction, TrimSelection, WatchdogAction,
 };
 use fabric_model::units::Rate;
+use fabric_model::workload::{Algorithm, Call, Operation};
 use fabric_model::{Experiment, Fabric};
 use itertools::Itertools;
 use serde_json::Value as Json;
@@ -197,6 +200,15 @@ pub fn accounts(experiment: &Experiment, label: &str) -> Vec<Account> {
     }
     let rates = fabric.topology.switch_port_rates();
     add("topology.rate", rates.iter().join(", "), false, facts.rates());
+    let losses = fabric.topology.cables().map(|cable| cable.loss).filter(|&loss| loss > 0.0);
+    if let Some(loss) = losses.reduce(f64::max) {
+        let reason =
+            "No file makes a link lose packets, so the fabric will lose only what its cables do.";
+        add("topology.loss", loss.to_string(), false, missing(reason));
+    }
+    for (key, value, outcome) in choices_of_jobs(fabric) {
+        add(key, value, false, outcome);
+    }
 
     let of =
         |settings: &Settings| leaves(&serde_json::to_value(settings).expect("it is plain data"));
@@ -208,6 +220,48 @@ pub fn accounts(experiment: &Experiment, label: &str) -> Vec<Account> {
         add(&leaf.0, leaf.1.clone(), usual.contains(&leaf), outcome);
     }
     accounts
+}
+
+/// Returns each key by which `[[training]]` tables overrule NCCL's tuner, with its values and its outcome.
+fn choices_of_jobs(fabric: &Fabric) -> Vec<(&'static str, String, Outcome)> {
+    if fabric.settings.nccl.schedule != CollectiveSchedule::Nccl {
+        return Vec::new();
+    }
+    let priorities = nccl::jobs(fabric).map(|job| job.priority).unique();
+    let exported =
+        BTreeMap::from_iter(priorities.map(|it| (it, nccl::with_choices_of_jobs(fabric, it))));
+    // Each gives a call's value, if it has one, and whether the variables make NCCL choose that.
+    type Choice = fn(&Call, &NcclSettings) -> Option<(String, bool)>;
+    let choices: [(&str, Choice); 3] = [
+        ("training.algorithm", |call, variables| {
+            let algorithm = call.algorithm?;
+            let is_forced = match call.operation {
+                Operation::AllReduce => {
+                    nccl::of_nccl(algorithm).is_some_and(|it| variables.algo == Some(it))
+                }
+                _ => matches!(algorithm, Algorithm::Ring | Algorithm::Direct),
+            };
+            Some((algorithm.to_string(), is_forced))
+        }),
+        ("training.channels", |call, variables| {
+            let count = call.channels?;
+            Some((
+                count.to_string(),
+                [variables.min_nchannels, variables.max_nchannels] == [count; 2],
+            ))
+        }),
+        ("training.chunk", |call, _| Some((call.chunk?.to_string(), false))),
+    ];
+    let account = |(key, choice): (&'static str, Choice)| {
+        let calls = nccl::training_calls(fabric);
+        let found =
+            Vec::from_iter(calls.filter_map(|(priority, call)| choice(call, &exported[&priority])));
+        let reason = "NCCL's variables cannot choose this, or not for only some jobs of a priority, so its tuner will.";
+        let outcome = if found.iter().all(|it| it.1) { written(&[Nccl]) } else { missing(reason) };
+        (!found.is_empty())
+            .then(|| (key, found.iter().map(|it| &it.0).unique().join(", "), outcome))
+    };
+    choices.into_iter().filter_map(account).collect()
 }
 
 /// Returns the dotted key and the value of everything in `tree` that is not a table.

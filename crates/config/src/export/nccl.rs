@@ -3,7 +3,7 @@
 use fabric_model::Fabric;
 use fabric_model::ids::Priority;
 use fabric_model::settings::{Balance, CollectiveSchedule, NcclAlgorithm, NcclSettings};
-use fabric_model::workload::{Load, LoadKind};
+use fabric_model::workload::{Algorithm, Call, Load, LoadKind, Operation};
 use itertools::Itertools;
 
 use super::{Export, File, cabling, nic};
@@ -65,9 +65,51 @@ fn variables(fabric: &Fabric, priority: Priority) -> Vec<(&'static str, String)>
     if follows_nccl {
         // NCCL's defaults depend on the GPU, so only what the scenario changes is forced.
         let usual = overrides(&NcclSettings::default());
-        all.extend(overrides(nccl).into_iter().filter(|variable| !usual.contains(variable)));
+        all.extend(
+            overrides(&with_choices_of_jobs(fabric, priority))
+                .into_iter()
+                .filter(|variable| !usual.contains(variable)),
+        );
     }
     all
+}
+
+/// Iterates over the calls of the `[[training]]` tables, each of which may overrule NCCL's tuner.
+pub(super) fn training_calls(fabric: &Fabric) -> impl Iterator<Item = (Priority, &Call)> {
+    jobs(fabric).flat_map(|job| {
+        let plans = match &job.kind {
+            LoadKind::Collective(collective) => collective.plans(),
+            _ => &[],
+        };
+        plans.iter().map(|plan| (job.priority, plan.call()))
+    })
+}
+
+/// Returns NCCL's settings, with the algorithm and the channels that all jobs on `priority` ask for.
+pub(super) fn with_choices_of_jobs(fabric: &Fabric, priority: Priority) -> NcclSettings {
+    let mut nccl = fabric.settings.nccl.clone();
+    // A job of programs leaves every choice to the tuner, so no variable may force one.
+    if jobs(fabric).any(|job| job.priority == priority && matches!(job.kind, LoadKind::Job(_))) {
+        return nccl;
+    }
+    let calls = || training_calls(fabric).filter(|it| it.0 == priority).map(|it| it.1);
+    let all_reduces = calls().filter(|call| call.operation == Operation::AllReduce);
+    if let Ok(Some(algorithm)) = all_reduces.map(|call| call.algorithm).all_equal_value() {
+        nccl.algo = of_nccl(algorithm).or(nccl.algo);
+    }
+    if let Ok(Some(channels)) = calls().map(|call| call.channels).all_equal_value() {
+        (nccl.min_nchannels, nccl.max_nchannels) = (channels, channels);
+    }
+    nccl
+}
+
+/// Returns `algorithm` as `NCCL_ALGO` can name it, if it can.
+pub(super) fn of_nccl(algorithm: Algorithm) -> Option<NcclAlgorithm> {
+    match algorithm {
+        Algorithm::Ring => Some(NcclAlgorithm::Ring),
+        Algorithm::Tree => Some(NcclAlgorithm::Tree),
+        Algorithm::HalvingDoubling | Algorithm::Direct => None,
+    }
 }
 
 /// Returns the variables that override the choices of NCCL's tuner.

@@ -110,7 +110,8 @@ impl Patch<'_> {
         let (mut size, whole) = (shared, settings.buffer.0);
         if settings.shared_headroom.is_some() && !self.lossless().is_empty() {
             let headroom: u64 = slices.iter().map(|slice| slice.headroom.0).sum();
-            size += headroom;
+            // On NVIDIA's chips the shared headroom is memory beside the pool, and on others a part of it.
+            size += if is_spectrum(settings) { 0 } else { headroom };
             self.set("BUFFER_POOL", INGRESS_POOL, &[("xoff", &headroom)]);
         }
         let ingress_mode = if settings.xoff.is_some() { "static" } else { "dynamic" };

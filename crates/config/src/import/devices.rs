@@ -205,7 +205,11 @@ impl Devices {
                 }
             }
         }
-        let is_exported = |name: &String| is_generated(name) && cabling.declared.contains_key(name);
+        // An export declares every device, and gives every cable's delay, which real graphs do not.
+        let has_delays = cabling.cables.iter().all(|cable| cable.delay.is_some());
+        let is_exported = |name: &String| {
+            (has_delays || is_generated(name)) && cabling.declared.contains_key(name)
+        };
         let keeps_order = self.all.keys().all(is_exported);
         let order = self.all.iter().sorted_by_cached_key(|&(name, device)| {
             let declared = keeps_order.then(|| cabling.declared[name].0);

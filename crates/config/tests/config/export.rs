@@ -344,3 +344,39 @@ fn the_hosts_of_reads_are_listed_whatever_the_format() {
     assert!(packed.files(&[Format::Sonic]).iter().any(|it| it.path.ends_with("placement.csv")));
     assert!(packed.summary(&[Format::Sonic], "out").contains("placement.csv"));
 }
+
+#[test]
+fn the_pool_of_a_spectrum_is_written_without_its_shared_headroom() {
+    for (chip, includes_headroom) in [("spectrum-3", false), ("tomahawk-3", true)] {
+        let sets = [&format!("switch.preset={chip}")[..], "switch.shared_headroom=6MB"];
+        let pools = &leaf(&export("dcqcn", &sets))["BUFFER_POOL"];
+        let [ingress, lossy] = ["ingress_lossless_pool", "egress_lossy_pool"].map(|it| &pools[it]);
+        let headroom = if includes_headroom { number(&ingress["xoff"]) } else { 0 };
+        assert_eq!(number(&ingress["size"]), number(&lossy["size"]) + headroom, "{chip}");
+    }
+}
+
+#[test]
+fn the_algorithm_and_channels_of_the_jobs_are_written_if_they_agree_and_else_reported() {
+    let agreed = export("dcqcn", &["training.algorithm=tree", "training.channels=8"]);
+    let variables = text(&agreed, "nccl.env");
+    for line in ["NCCL_ALGO=allreduce:tree", "NCCL_MIN_NCHANNELS=8", "NCCL_MAX_NCHANNELS=8"] {
+        assert!(variables.lines().any(|it| it == line), "{variables}");
+    }
+    assert!(account(&agreed, "training.algorithm").gaps.is_empty());
+
+    let jobs = "training=[{ ranks = 2, bytes = '1MB', channels = 2, algorithm = 'tree', chunk = '8kB' }, \
+                { ranks = 2, bytes = '1MB' }]";
+    let differing = export("dcqcn", &[jobs]);
+    let variables = text(&differing, "nccl.env");
+    assert!(!variables.contains("ALGO") && !variables.contains("NCHANNELS"), "{variables}");
+    for key in ["training.algorithm", "training.channels", "training.chunk"] {
+        assert_eq!(account(&differing, key).gaps.len(), 1, "{key}");
+    }
+}
+
+#[test]
+fn the_loss_of_links_is_reported() {
+    let lossy = export("dcqcn", &["topology.loss=0.01"]);
+    assert!(lossy.summary(&Format::ALL, "out").contains("topology.loss"));
+}

@@ -303,3 +303,36 @@ fn a_variable_that_is_named_but_cannot_be_read_is_reported_with_its_line() {
     rack.notes(NoteKind::Check, "job.sh:3 names NCCL_IB_TC");
     assert!(!rack.import.toml.contains("NCCL_ALGO"), "{}", rack.import.toml);
 }
+
+#[test]
+fn two_whole_configurations_of_one_switch_are_refused_if_they_differ() {
+    let graph = ("a", GRAPH);
+    let earlier = CONFIG.replace("150000", "160000");
+    let files = [graph, ("tor/config_db.json", CONFIG), ("tor/config_db.json.bak", &earlier)];
+    let refusal = try_import(&files).unwrap_err().to_string();
+    assert!(refusal.contains("tor/config_db.json.bak") && refusal.contains("tor/config_db.json "));
+    try_import(&[graph, files[1], ("tor/copy.json", CONFIG)]).unwrap();
+}
+
+#[test]
+fn a_small_file_that_stands_for_millions_of_fields_is_refused() {
+    let ports = (0..3000).map(|it| format!("Ethernet{it}")).join(",");
+    let fields = (0..60).map(|it| format!(r#""f{it}": "1""#)).join(",");
+    let patch = format!(r#"{{"QUEUE": {{"{ports}|0-31": {{{fields}}}}}}}"#);
+    let refusal = try_import(&[("a", GRAPH), ("p.json", &patch)]).unwrap_err().to_string();
+    assert!(refusal.contains("p.json") && refusal.contains("too much"), "{refusal}");
+}
+
+#[test]
+fn the_shared_headroom_of_a_spectrum_is_beside_its_pool_and_that_of_a_tomahawk_in_it() {
+    let pool = |hwsku: &str| {
+        let patch = format!(
+            r#"{{"DEVICE_METADATA": {{"localhost": {{"hwsku": "{hwsku}"}}}},
+                "BUFFER_POOL": {{"ingress_lossless_pool": {{"size": "20000000", "xoff": "4000000"}}}}}}"#
+        );
+        let rack = Imported::rack_with("patch.json", &patch);
+        let slices = rack.fabric.buffer_layout(rack.node("tor-a"));
+        (slices.iter().map(|slice| slice.pool().as_f64()).sum::<f64>() / 1e6).round()
+    };
+    assert_eq!((pool("Mellanox-SN4600C-C64"), pool("DellEMC-Z9332f-O32")), (20.0, 16.0));
+}

@@ -213,12 +213,12 @@ pub(in crate::import) fn buffers(
         // The model takes reserves and headroom out of the buffer, and the rest is the pool.
         let headroom = switch.headrooms().filter(|_| !shares_headroom).unwrap_or_default();
         let reserved = (reserve * switch.ports.len() as u64 + headroom) * groups;
-        let shared = if shares_headroom {
-            Bytes::ZERO
-        } else {
-            switch.pool.shared_headroom.unwrap_or_default()
-        };
-        let size = switch.pool.size.map(|size| size.saturating_sub(shared) + reserved);
+        // On NVIDIA's chips the shared headroom is memory beside the pool, and on others a part of it.
+        let shared = switch.pool.shared_headroom.unwrap_or_default();
+        let pool =
+            |size: Bytes| if chip.is_spectrum() { size } else { size.saturating_sub(shared) };
+        let used_shared = if shares_headroom { shared } else { Bytes::ZERO };
+        let size = switch.pool.size.map(|size| pool(size) + used_shared + reserved);
         tally.add(switch.name, size.or(switch.pool.whole));
     }
     let what = "The size of the buffer, as the ingress pool and what the cabled ports reserve,";

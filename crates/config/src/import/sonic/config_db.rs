@@ -20,6 +20,16 @@ const PORT_TABLES: [&str; 5] = ["BUFFER_PG", "BUFFER_QUEUE", "QUEUE", "PORT_QOS_
 /// No chip has more queues on a port.
 const MAX_QUEUE: u8 = 31;
 
+/// A key may stand for many ports and queues, each of which gets a copy of the row. One switch's copies may
+/// take this many bytes, which is over a hundred times what the largest real one needs.
+const MAX_EXPANDED_BYTES: usize = 256 << 20;
+
+/// A key of this length can list several thousand ports.
+const MAX_KEY_BYTES: usize = 64 << 10;
+
+/// About what a row or a field takes in memory, beside its text.
+const ENTRY_BYTES: usize = 128;
+
 #[derive(Debug, Clone)]
 struct Field<'a> {
     text: String,
@@ -32,6 +42,7 @@ type Row<'a> = BTreeMap<String, Field<'a>>;
 #[derive(Debug, Clone, Default)]
 pub(super) struct ConfigDb<'a> {
     tables: BTreeMap<String, BTreeMap<String, Row<'a>>>,
+    expanded_bytes: usize,
 }
 
 /// A field that has been looked up.
@@ -147,8 +158,16 @@ impl<'a> ConfigDb<'a> {
         fields: impl Iterator<Item = (&'j str, &'j Json)> + Clone,
         source: &'a Source,
     ) -> Result<(), Error> {
+        let keys = keys_in(table, key, source)?;
+        let sizes =
+            fields.clone().map(|(name, json)| ENTRY_BYTES + name.len() + text_of(json).len());
+        let added = keys.len().saturating_mul(ENTRY_BYTES + sizes.sum::<usize>());
+        self.expanded_bytes = self.expanded_bytes.saturating_add(added);
+        if self.expanded_bytes > MAX_EXPANDED_BYTES {
+            return Err(too_much(table, key, source));
+        }
         let rows = self.tables.entry(table.to_owned()).or_default();
-        for key in keys_in(table, key, source)? {
+        for key in keys {
             let row = rows.entry(key).or_default();
             for (name, json) in fields.clone() {
                 match json {
@@ -231,12 +250,25 @@ fn text_of(json: &Json) -> String {
     }
 }
 
+fn too_much(table: &str, key: &str, source: &Source) -> Error {
+    let problem =
+        "with a row for each port and queue that its keys list, this is too much for one switch";
+    source.error(
+        source.line_of(&[table, key]),
+        problem,
+        "check that this is a switch's configuration",
+    )
+}
+
 /// Returns the keys that `key` stands for. In [`PORT_TABLES`] it may list ports and give a range, as
 /// `Ethernet0,Ethernet4|3-4` does.
 fn keys_in(table: &str, key: &str, source: &Source) -> Result<Vec<String>, Error> {
     // The line cards of a chassis have longer keys, which match no port here.
     if !PORT_TABLES.contains(&table) || key.matches('|').count() > 1 {
         return Ok(vec![key.to_owned()]);
+    }
+    if key.len() > MAX_KEY_BYTES {
+        return Err(too_much(table, key, source));
     }
     let Some((ports, range)) = key.split_once('|') else {
         return Ok(key.split(',').map(str::to_owned).collect());

@@ -110,6 +110,25 @@ impl<'a> File<'a> {
     }
 }
 
+/// Refuses two whole configurations that differ and have the same owner, such as a file and its backup.
+/// Nothing says which of them the switch runs.
+fn check_one_whole_each(files: &[File], owners: &[Option<String>]) -> Result<(), Error> {
+    let mut firsts = BTreeMap::new();
+    for (file, owner) in files.iter().zip(owners).filter(|(file, _)| file.is_whole) {
+        let first = *firsts.entry(owner).or_insert(file);
+        if first.json != file.json {
+            let (other, switch) =
+                (first.source.path.display(), owner.as_deref().unwrap_or("every switch"));
+            let problem = format!(
+                "this and {other} are both whole configurations of {switch}, and they differ"
+            );
+            let remedy = "leave out any backup, and give each switch a `hostname` or a folder of its own name";
+            return Err(file.source.error(1, problem, remedy));
+        }
+    }
+    Ok(())
+}
+
 /// Returns whether the folder of `path` is called `name`, or its file has that name as a word of its own.
 fn path_names(path: &Path, name: &str) -> bool {
     let stem = path.file_stem().unwrap_or_default().to_string_lossy();
@@ -139,6 +158,7 @@ impl<'a> Switches<'a> {
         let hostnames = files.iter().filter_map(|file| file.hostname.as_ref());
         let known = cabled.iter().copied().chain(hostnames).collect();
         let owners = Vec::from_iter(files.iter().map(|file| file.owner(&known, &cabled)));
+        check_one_whole_each(&files, &owners)?;
 
         let lookups = Vec::from_iter(lookups);
         let switch = |name: Option<&String>| {
