@@ -227,3 +227,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A Spectrum's pool was off by its shared headroom](bug-spectrum-pool-is-off-by-its-shared-headroom.md)
 - [An export omitted a job's algorithm and channels](bug-export-omits-a-jobs-algorithm-and-channels.md)
 - [The import of an export renumbered hosts and lost the links' loss](bug-export-then-import-gives-another-fabric.md)
+- [A sweep's plan won over --set, and read files from the working directory](bug-plan-file-wins-over-set-and-reads-another-folders-file.md)

@@ -1,6 +1,6 @@
 //! What to simulate.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
 
@@ -159,6 +159,14 @@ impl ScenarioBuilder {
     /// `--set`: as TOML, in which a string needs no quotes. A later change wins.
     pub fn set(self, key: &str, value: impl std::fmt::Display) -> Self {
         self.assignments([format!("{key}={value}")])
+    }
+
+    /// Takes the paths that are set or varied under these `keys` from `folder`, as the command does for a
+    /// sweep's plan.
+    #[doc(hidden)]
+    pub fn paths_from(mut self, folder: &Path, keys: Vec<String>) -> Self {
+        self.request.folders.extend(keys.into_iter().map(|key| (key, folder.to_owned())));
+        self
     }
 
     /// Changes settings, each of which is written as `key=value`.

@@ -68,13 +68,7 @@ impl LayerStack {
             );
             layers.replace(&FAULT_KEYS, name.under("fault_file"));
         }
-        for assignment in &request.sets {
-            let layer = assignment_layer(assignment)?;
-            layers
-                .varied
-                .extend(request.varied.contains(assignment).then(|| layer.location.clone()));
-            layers.tables.push(layer);
-        }
+        layers.add_assignments(request)?;
         if layers.tables.is_empty() {
             let remedy = "name a scenario file, or give --topology and --flows";
             return Err(Error::new("there is nothing to run", remedy));
@@ -98,10 +92,22 @@ impl LayerStack {
         }
         for assignment in &request.defaults {
             let location = layers.tables[0].location.clone();
-            layers.tables.insert(0, TomlNode { location, ..assignment_layer(assignment)? });
+            layers
+                .tables
+                .insert(0, TomlNode { location, ..assignment_layer(assignment, request)? });
         }
         aliases::resolve(&mut layers.tables)?;
         Ok(layers)
+    }
+
+    /// Adds a layer for each of the request's `sets`.
+    fn add_assignments(&mut self, request: &Request) -> Result<(), Error> {
+        for assignment in &request.sets {
+            let layer = assignment_layer(assignment, request)?;
+            self.varied.extend(request.varied.contains(assignment).then(|| layer.location.clone()));
+            self.tables.push(layer);
+        }
+        Ok(())
     }
 
     /// Returns whether any layer names a node.
@@ -187,9 +193,10 @@ fn file_table(flag: &str, path: &Path) -> TomlNode {
     TomlNode::text(&Location::flag(flag, path.display()), &path.to_string_lossy()).under("file")
 }
 
-fn assignment_layer(assignment: &str) -> Result<TomlNode, Error> {
+fn assignment_layer(assignment: &str, request: &Request) -> Result<TomlNode, Error> {
     const MAX_DEPTH: usize = 16;
-    let location = Location::flag("--set", assignment);
+    let folder = assignment.split_once('=').and_then(|(key, _)| request.folders.get(key));
+    let location = Location::flag_in(folder.map_or(Path::new(""), |it| it), "--set", assignment);
     let is_key = |key: &str| key.split('.').count() <= MAX_DEPTH && !key.trim().is_empty();
     let Some((key, value)) = assignment.split_once('=').filter(|(key, _)| is_key(key)) else {
         let remedy = "write KEY=VALUE, as in --set switch.buffer=16MB";

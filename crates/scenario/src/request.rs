@@ -1,5 +1,6 @@
 //! A scenario file, and the flags that change it.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 /// What the user asked to run.
@@ -19,6 +20,8 @@ pub struct Request {
     /// Those of the `sets` that name the run, as a sweep's values name its rows. It is an error if
     /// anything else overrides one of them.
     pub varied: Vec<String>,
+    /// For each key of the `sets` that came from a file, the folder that its paths are relative to.
+    pub folders: BTreeMap<String, PathBuf>,
     /// An HPCC topology file, in place of the scenario's topology.
     pub topology: Option<PathBuf>,
     /// A flow file, in place of all the scenario's loads.

@@ -17,6 +17,8 @@ pub(crate) const MAX_TOKENS: usize = 64;
 pub(crate) struct Source {
     /// `None` for a flag, and for a place in a binary file.
     path: Option<PathBuf>,
+    /// What the paths in it are relative to. It is empty for the working directory.
+    folder: PathBuf,
     text: String,
 }
 
@@ -38,7 +40,8 @@ pub(crate) struct Token<'a> {
 
 impl Source {
     pub fn file(path: &Path, text: String) -> Arc<Self> {
-        Arc::new(Self { path: Some(path.to_owned()), text })
+        let folder = path.parent().unwrap_or(Path::new("")).to_owned();
+        Arc::new(Self { path: Some(path.to_owned()), folder, text })
     }
 
     pub fn text(&self) -> &str {
@@ -76,14 +79,18 @@ impl Source {
 impl Location {
     /// A flag of the command line, such as `--set seed=2`.
     pub fn flag(name: &str, value: impl fmt::Display) -> Self {
-        let source = Arc::new(Source { path: None, text: format!("{name} {value}") });
-        source.location(0..0)
+        Self::flag_in(Path::new(""), name, value)
+    }
+
+    /// A flag whose paths are relative to `folder`.
+    pub fn flag_in(folder: &Path, name: &str, value: impl fmt::Display) -> Self {
+        let (folder, text) = (folder.to_owned(), format!("{name} {value}"));
+        Arc::new(Source { path: None, folder, text }).location(0..0)
     }
 
     /// A `place` in a binary file, such as "byte 120". There is no text to quote.
     pub fn in_binary(path: &Path, place: impl fmt::Display) -> Self {
-        let source = Arc::new(Source { path: None, text: format!("{}, {place}", path.display()) });
-        source.location(0..0)
+        Self::flag(&format!("{},", path.display()), place)
     }
 
     /// Records that the key at this location was written as `alias`.
@@ -106,8 +113,7 @@ impl Location {
 
     /// What a path written here refers to: it is relative to the file that names it.
     pub fn locate(&self, path: &Path) -> PathBuf {
-        let folder = self.source.path.as_deref().and_then(Path::parent);
-        folder.map_or_else(|| path.to_owned(), |folder| folder.join(path))
+        self.source.folder.join(path)
     }
 
     /// The file's text and the span in it, if that makes a readable quotation.
@@ -129,7 +135,7 @@ impl Location {
 
 impl fmt::Display for Location {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Source { path, text } = &*self.source;
+        let Source { path, text, .. } = &*self.source;
         let Some(path) = path else { return f.write_str(text) };
         let newlines = text.bytes().take(self.span.start).filter(|&byte| byte == b'\n').count();
         write!(f, "{}:{}", path.display(), newlines + 1)

@@ -250,3 +250,26 @@ fn a_point_that_could_not_have_a_value_that_it_names_is_refused() {
     }
     assert!(!test_dir.path("out").exists());
 }
+
+#[test]
+fn set_wins_over_a_plan_whose_paths_are_relative_to_itself() {
+    let test_dir = TestDir::new();
+    let flows = |bytes| format!("src,dst,bytes,start_ns\n0,1,{bytes},0\n");
+    std::fs::create_dir(test_dir.path("study")).unwrap();
+    test_dir.write("a.csv", flows(9000));
+    test_dir.write("study/a.csv", flows(1000));
+    let scenario = "topology = { kind = 'star', hosts = 2 }\nflows = [{ file = 'none.csv' }]";
+    test_dir.write("study/s.toml", scenario);
+    let vary = "[vary]\nswitch.buffer = ['8MB', '9MB']\n'flows.0.file' = ['a.csv']";
+    test_dir.write("study/plan.toml", format!("scenario = 's.toml'\n{vary}"));
+    let read = |flags: &str| {
+        let sweep = "sweep --plan study/plan.toml --scheme dcqcn --threads 1 --out out";
+        test_dir.call(&format!("{sweep} --set switch.buffer=64MB {flags}")).exits(0);
+        assert_eq!(simulated(&test_dir, "buffer"), ["64MB"]);
+        let run = test_dir.path("out/runs").join(&column(&test_dir, "run")[0]);
+        let file = names_in(&run).into_iter().find(|name| name.ends_with(".csv")).unwrap();
+        std::fs::read_to_string(run.join(file)).unwrap()
+    };
+    assert_eq!(read(""), flows(1000));
+    assert_eq!(read("--set flows.0.file=a.csv"), flows(9000));
+}

@@ -3,9 +3,10 @@
 mod detached;
 
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use fabric_bench::{Axis, MetricKey, Options, Sweep, SweepHandle, SweepStatus};
+use fabric_scenario::canonical_key;
 use fabric_study::sweep::SweepFile;
 
 use super::{RunnerArgs, ScenarioArgs};
@@ -99,17 +100,25 @@ fn print_ending(status: &SweepStatus) -> Outcome {
 
 /// Flags win over the `--plan` file, key by key.
 fn merge_flags_and_file(args: &Args) -> Result<(Sweep, Options), Failure> {
-    let file = args.plan.as_deref().map(SweepFile::read).transpose()?.unwrap_or_default();
+    let mut file = args.plan.as_deref().map(SweepFile::read).transpose()?.unwrap_or_default();
     let mut what = args.what.clone();
     what.scenario = what.scenario.or(file.scenario);
+    let key_of = |set: &String| set.split('=').next().unwrap_or_default().to_owned();
+    let of_flags = what.sets.iter().map(key_of).chain(args.vary.iter().map(|it| it.key.clone()));
+    let of_flags = Vec::from_iter(of_flags);
+    let is_kept =
+        |key: &str| of_flags.iter().all(|it| canonical_key(it.trim()) != canonical_key(key));
+    file.vary.retain(|axis| is_kept(&axis.key));
+    let of_file = file.set.iter().map(key_of).chain(file.vary.iter().map(|it| it.key.clone()));
+    let of_file = of_file.filter(|key| !of_flags.contains(key)).collect();
+    let folder = args.plan.as_deref().and_then(Path::parent).unwrap_or(Path::new(""));
     what.sets.splice(..0, file.set);
     what.seed = what.seed.or(file.seed);
     if what.schemes.is_empty() {
         what.schemes = file.schemes;
     }
-    let is_kept = |axis: &Axis| args.vary.iter().all(|flag| !flag.has_same_key(axis));
-    let mut sweep = Sweep::new(what.builder())
-        .axes(file.vary.into_iter().filter(is_kept).chain(args.vary.clone()))
+    let mut sweep = Sweep::new(what.builder().paths_from(folder, of_file))
+        .axes(file.vary.into_iter().chain(args.vary.clone()))
         .skip_invalid(args.skip_invalid)
         .metrics_only(args.metrics_only)
         .show(args.show.clone())
