@@ -228,3 +228,11 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [An export omitted a job's algorithm and channels](bug-export-omits-a-jobs-algorithm-and-channels.md)
 - [The import of an export renumbered hosts and lost the links' loss](bug-export-then-import-gives-another-fabric.md)
 - [A sweep's plan won over --set, and read files from the working directory](bug-plan-file-wins-over-set-and-reads-another-folders-file.md)
+- [Advice was confirmed on fewer seeds than were asked for](bug-advise-confirms-on-fewer-seeds-than-were-asked-for.md)
+- [Advice said that a failing scenario needs no change](bug-advise-says-no-change-needed-for-a-failing-scenario.md)
+- [Advice called a requirement impossible that a spread job meets](bug-advise-says-impossible-though-a-placement-meets-it.md)
+- [Advice bought hardware that only moved a fault](bug-advise-buys-hardware-that-only-moves-the-fault.md)
+- [Advice took hardware without a price for free](bug-advise-takes-unpriced-hardware-for-free.md)
+- [Advice changed keys that --set gave as a table](bug-advise-changes-a-key-that-set-gave-in-a-table.md)
+- [Tuning dropped a pinned value from the defaults](bug-tune-drops-a-pinned-value.md)
+- [The tuned scenario lost its profile and its chip](bug-tuned-scenario-loses-its-profile-and-chip.md)

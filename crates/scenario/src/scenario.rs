@@ -139,6 +139,11 @@ impl Scenario {
         &self.warnings
     }
 
+    /// The faults that the scenario lists, without those that a seed draws.
+    pub fn listed_faults(&self) -> &[Fault] {
+        &self.faults
+    }
+
     /// One run. Its load depends on `seed`; `label` can change only how transfers are split.
     pub fn build(&self, label: &str, seed: u64) -> Result<Experiment, Error> {
         let variant = self.variant(label)?;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fabric_scenario::{Loader, Request, Scenario};
+use toml::Value;
 
 use crate::changes::KeyPath;
 use crate::{Error, Job, JobFactory};
@@ -84,13 +85,36 @@ impl Planner {
         (&self.request, self.loader.files())
     }
 
-    /// Iterates over the keys that the request itself sets, as `--set` does.
-    pub(crate) fn keys_set(&self) -> impl Iterator<Item = &str> {
-        self.request.sets.iter().filter_map(|assignment| Some(assignment.split_once('=')?.0))
+    /// Returns the keys that the request's own assignments and these `further` ones set. An assignment of a
+    /// table sets each key in it.
+    pub(crate) fn keys_set(&self, further: &Overrides) -> Vec<String> {
+        let own = self.request.sets.iter().filter_map(|assignment| assignment.split_once('='));
+        let mut keys = Vec::new();
+        for (key, value) in own.chain(further.iter().map(|(key, value)| (&key[..], &value[..]))) {
+            add_keys(key.trim().to_owned(), value.trim().parse().ok().as_ref(), &mut keys);
+        }
+        keys
     }
 
     /// The runs of one scheme on each of the `seeds`, for a scenario that was loaded here.
     pub fn jobs(&self, scenario: &Scenario, label: &str, seeds: Range<u64>) -> Vec<Job> {
         seeds.map(|seed| self.factory.job(scenario, label, seed)).collect()
+    }
+}
+
+/// Adds `key` to `keys`, or the keys inside it if its `value` is a table or a list of tables.
+fn add_keys(key: String, value: Option<&Value>, keys: &mut Vec<String>) {
+    match value {
+        Some(Value::Table(table)) => {
+            for (name, value) in table {
+                add_keys(format!("{key}.{name}"), Some(value), keys);
+            }
+        }
+        Some(Value::Array(items)) if items.iter().any(Value::is_table) => {
+            for (index, item) in items.iter().enumerate() {
+                add_keys(format!("{key}.{index}"), Some(item), keys);
+            }
+        }
+        _ => keys.push(key),
     }
 }

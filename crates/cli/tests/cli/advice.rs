@@ -445,3 +445,22 @@ fn a_pass_that_rests_on_a_queue_limit_is_run_without_it_too() {
     assert_eq!((&test["kind"], &test["result"]["passes"]), (&json!("as_exported"), &json!(false)));
     ended.prints("with switch.queue_limit unset it does not pass");
 }
+
+#[test]
+fn an_answer_is_not_confirmed_on_fewer_seeds_than_were_asked_for() {
+    let test_dir = TestDir::with_scenario(READ);
+    let (advice, ended) = advise(&test_dir, "--scheme dcqcn --fresh-seeds 20 --budget 20");
+    assert_eq!(advice["outcome"], "not_found", "{}", ended.stdout);
+    assert!(advice["notes"][0].as_str().unwrap().contains("larger --budget"), "{advice:#}");
+
+    let (advice, _) = advise(&test_dir, "--scheme dcqcn --fresh-seeds 20 --budget 21");
+    assert_eq!(seeds(&advice["best"]["confirmation"]).len(), 20);
+}
+
+#[test]
+fn a_scenario_that_was_run_only_once_it_was_rounded_is_not_said_to_need_no_change() {
+    let test_dir = TestDir::with_scenario(&format!("{READ}switch.alpha = 0.024"));
+    let (advice, _) = advise(&test_dir, "--scheme dcqcn --fresh-seeds 2");
+    let headline = advice["headline"].as_str().unwrap();
+    assert!(headline.starts_with("With `switch.alpha` rounded"), "{headline}");
+}

@@ -41,9 +41,9 @@ fn tuning_does_not_buy_a_short_queue_with_dropped_packets() {
     let tune = "tune scenario.toml --scheme pfc-only --objective peak_queue --budget 4 --seeds 1 \
                 --fresh-seeds 2 --threads 2";
     test_dir
-        .call(&format!("{tune} --vary switch.headroom=5kB --out out"))
+        .call(&format!("{tune} --vary switch.headroom=5kB,6kB --out out"))
         .exits(0)
-        .prints("pfc-only (2 tried): nothing beat the defaults");
+        .prints("pfc-only (3 tried): nothing beat the defaults");
 
     test_dir
         .call(&format!("{tune} --set switch.headroom=5kB --out forced"))

@@ -42,7 +42,7 @@ pub struct Advice {
     pub search_seeds: Vec<u64>,
     /// No run of the search had this seed or a later one, so these are fit for checking the answer.
     pub first_unused_seed: u64,
-    /// Each scheme as the scenario has it. It is empty if a bound gave the answer before any run.
+    /// Each scheme without changes, but rounded to what hardware accepts. It is empty if a bound gave the answer before any run.
     pub baselines: Vec<Evaluation>,
     /// What `advised.toml` holds: the answer, or else the candidate that came closest. There is
     /// none if nothing was run.
@@ -79,7 +79,8 @@ pub struct Configuration {
     pub changes: Vec<AdvisedChange>,
     /// The sum of the user's prices for those changes, if any of them has one.
     pub price: Option<f64>,
-    /// The values that were rounded to what hardware accepts before it was run, a clause for each.
+    /// The values that were rounded to what hardware accepts before it was run, a clause for each,
+    /// which begins with its key and a colon.
     pub roundings: Vec<String>,
     /// What it was simulated with, but no format of `config export` can express.
     #[serde(default)]

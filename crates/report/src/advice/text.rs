@@ -49,7 +49,7 @@ fn answer_paragraphs(answer: &Configuration, currency: Option<&str>) -> [Vec<Str
 fn closest_paragraphs(closest: &Configuration, currency: Option<&str>) -> [Vec<String>; 3] {
     let Configuration { scheme, changes, result, .. } = closest;
     let mut what = vec![match changes.len() {
-        0 => format!("The closest was {scheme} as the scenario has it."),
+        0 => format!("The closest was {scheme} {}.", closest.unchanged_form()),
         count => format!("The closest was {scheme} with {}:", counted(count as u64, "change")),
     }];
     what.extend(change_lines(closest, currency));

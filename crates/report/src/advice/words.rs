@@ -18,10 +18,19 @@ impl Advice {
         let all =
             if self.requirements.len() == 1 { "the requirement" } else { "every requirement" };
         match (self.outcome, &self.best) {
-            (Outcome::Meets, Some(Configuration { scheme, changes, .. })) => match changes.len() {
-                0 => format!("No change is needed: {scheme} meets {all} as the scenario has it."),
-                count => format!("With {}, {scheme} meets {all}.", counted(count as u64, "change")),
-            },
+            (Outcome::Meets, Some(best @ Configuration { scheme, changes, .. })) => {
+                match (changes.len(), best.rounded_keys()) {
+                    (0, None) => {
+                        format!("No change is needed: {scheme} meets {all} as the scenario has it.")
+                    }
+                    (0, Some(keys)) => format!(
+                        "With {keys} rounded to what hardware accepts, and no other change, {scheme} meets {all}."
+                    ),
+                    (count, _) => {
+                        format!("With {}, {scheme} meets {all}.", counted(count as u64, "change"))
+                    }
+                }
+            }
             (Outcome::Impossible, _) => {
                 let titles = self.impossible.iter().map(|it| requirement_title(&it.requirement));
                 let titles = listed(titles).unwrap_or_default();
@@ -47,6 +56,20 @@ impl Impossibility {
 }
 
 impl Configuration {
+    /// The keys whose values were rounded before it was run, if any were.
+    fn rounded_keys(&self) -> Option<String> {
+        let keys = self.roundings.iter().filter_map(|clause| clause.split_once(": "));
+        listed(keys.map(|(key, _)| format!("`{key}`")))
+    }
+
+    /// Says in what form it was run, if it has no changes.
+    pub(crate) fn unchanged_form(&self) -> String {
+        match self.rounded_keys() {
+            Some(keys) => format!("with {keys} rounded to what hardware accepts"),
+            None => "as the scenario has it".to_owned(),
+        }
+    }
+
     /// What it needs beyond standard hardware, if anything.
     pub fn hardware_sentence(&self) -> Option<String> {
         let needs = listed(&self.hardware.needs)?;

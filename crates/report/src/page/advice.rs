@@ -97,7 +97,7 @@ fn first_page(advice: &Advice) -> Markup {
 /// What the `best` configuration is if it is not an answer, what it needs and what it costs.
 fn summary(advice: &Advice, best: &Configuration) -> String {
     let closest = (advice.outcome == Outcome::NotFound).then(|| match best.changes.len() as u64 {
-        0 => format!("The closest was {} as the scenario has it.", best.scheme),
+        0 => format!("The closest was {} {}.", best.scheme, best.unchanged_form()),
         count => format!("The closest was {} with {}.", best.scheme, counted(count, "change")),
     });
     let hardware = best.hardware_sentence().unwrap_or("It runs on standard hardware.".to_owned());

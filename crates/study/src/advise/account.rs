@@ -200,6 +200,7 @@ fn notes(trials: &Trials, best: TrialId, conclusion: &Conclusion) -> Vec<String>
                 notes.push(format!("With {with}, {scheme} is cheaper and failed on no seed, but it has less room and was not confirmed."));
             }
             notes.extend(on_sale_note(trials, best));
+            notes.extend(missing_price_note(&trials.catalogues[candidate.scheme], candidate));
         }
         Conclusion::NotFound(Reason::Unconfirmed(_)) => notes.push(
             "It failed on no seed, but the budget ended before it could be confirmed. Give a larger \
@@ -298,4 +299,13 @@ fn header(advice: &Advice) -> String {
     ));
     // A line break in a title would end the comment.
     lines.iter().map(|line| format!("# {}\n", line.replace(char::is_control, " "))).collect()
+}
+
+/// Warns of an answer that buys something without a price, if other hardware has one.
+fn missing_price_note(catalogue: &Catalogue, answer: &Candidate) -> Option<String> {
+    catalogue.changes().iter().find(|it| it.class == Class::Hardware && it.price.is_some())?;
+    let title = answer.purchase().into_iter().find(|it| it.price.is_none())?.title;
+    Some(format!(
+        "No price was given for {title}, so hardware that has a price may be cheaper. Give one in [advise]."
+    ))
 }

@@ -128,11 +128,13 @@ impl Confirmer {
             if count == 0 {
                 let is_convincing = done >= MIN_SEEDS_IF_MARGINAL
                     || !judge(trials, &runs, MIN_PROBABILITY).is_marginal;
-                if is_convincing {
+                let needed = if is_convincing { 0 } else { MIN_SEEDS_IF_MARGINAL };
+                let needed = needed.max(self.asked.unwrap_or(0));
+                if done >= needed {
                     return Ok(Finding::Confirmed(confirmation));
                 }
                 // The reserve is of no use without an answer.
-                count = trials.remaining().min(MIN_SEEDS_IF_MARGINAL - done);
+                count = trials.remaining().min(needed - done);
                 if count == 0 {
                     return Ok(Finding::Undecided);
                 }

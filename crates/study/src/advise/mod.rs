@@ -54,6 +54,7 @@ pub(crate) use driver::Driver;
 pub(crate) use evolution::{Evolution, STEP_SIZES};
 pub(crate) use goal::Goal;
 pub(crate) use proposer::{Proposer, Scope};
+pub(crate) use scenario_file::shortened;
 pub(crate) use trials::{TrialId, Trials};
 
 /// What a search for advice may change, and how hard it tries.

@@ -13,7 +13,7 @@ const MAX_ROUNDS: usize = 4;
 
 /// Returns a short scenario that resolves to exactly the one of this `job`, which is checked. If
 /// there is no such scenario, it returns the job's own, which has every default spelt out.
-pub(super) fn shortened(job: &Job) -> String {
+pub(crate) fn shortened(job: &Job) -> String {
     shorten(job).unwrap_or_else(|| job.scenario.clone())
 }
 

@@ -36,7 +36,7 @@ pub(crate) struct Trial {
 
 /// Every candidate of a search. All runs go through here, so that none exceeds the budget.
 pub(crate) struct Trials {
-    planner: Planner,
+    pub planner: Planner,
     pub catalogues: Vec<Catalogue>,
     /// For a scheme and the overrides of some hardware, the catalogue on that hardware.
     on_hardware: HashMap<(usize, Overrides), Arc<Catalogue>>,

@@ -1,6 +1,7 @@
 //! The scenario as it stands for one scheme, in the forms that changes are worked out from.
 
 use fabric_model::Experiment;
+use fabric_model::fault::Fault;
 use fabric_model::settings::Settings;
 use fabric_model::units::Rate;
 use fabric_scenario::{Scenario, canonical_key};
@@ -12,6 +13,8 @@ use crate::Error;
 pub(super) struct Baseline {
     pub label: String,
     pub experiment: Experiment,
+    /// The faults that no seed changes.
+    pub faults: Vec<Fault>,
     /// The resolved scenario, which spells out every key.
     pub resolved: Table,
 }
@@ -22,6 +25,7 @@ impl Baseline {
         Ok(Self {
             label: label.to_owned(),
             experiment: scenario.build(label, scenario.seed())?,
+            faults: scenario.listed_faults().to_vec(),
             resolved: resolved.parse().expect("a resolved scenario is TOML"),
         })
     }

@@ -67,10 +67,16 @@ impl Catalogue {
         table: String,
         axes: Vec<Axis>,
     ) -> Result<Self, Error> {
+        let (fixed, axes) = split_pinned(axes);
+        let in_table = Vec::from_iter(
+            fixed.iter().map(|(key, value)| (format!("{table}.{key}"), value.clone())),
+        );
+        let scenario =
+            planner.load(Some(label), &in_table).map_err(|it| Error::at(&in_table, it))?;
         Ok(Self {
             planner: planner.clone(),
-            baseline: Baseline::of(&planner.load(Some(label), &[])?, label)?,
-            fixed: Overrides::new(),
+            baseline: Baseline::of(&scenario, label)?,
+            fixed,
             pins: Pins::default(),
             listed_keys: Pins::default(),
             changes: Vec::new(),
@@ -86,14 +92,12 @@ impl Catalogue {
         choices: &Choices,
     ) -> Result<Self, Error> {
         let own = choices.vary.iter().filter(|axis| KeyPath::new(&axis.key).applies_to(label));
-        let (pinned, varied): (Vec<_>, Vec<_>) =
-            own.partition(|axis| matches!(&axis.values, Values::List(list) if list.len() == 1));
-        let fixed = Vec::from_iter(pinned.iter().map(|it| (it.key.clone(), it.values.at(0.0))));
+        let (fixed, varied) = split_pinned(own.cloned().collect());
         let scenario = planner.load(Some(label), &fixed).map_err(|it| Error::at(&fixed, it))?;
 
         let mut pins = Pins::default();
-        let keys = planner.keys_set().chain(fixed.iter().map(|(key, _)| &key[..]));
-        keys.filter(|key| KeyClass::for_change(key).is_ok()).for_each(|key| pins.add(key));
+        let keys = planner.keys_set(&fixed).into_iter();
+        keys.filter(|key| KeyClass::for_change(key).is_ok()).for_each(|key| pins.add(&key));
         choices.pins.iter().try_for_each(|pin| pins.add_checked(pin, labels))?;
         let mut in_table = listed::in_table(scenario.advise())?;
         in_table.retain(|change| change.keys().all(|key| key.applies_to(label)));
@@ -133,16 +137,17 @@ impl Catalogue {
     }
 
     /// Adds what the user has listed, and returns the keys whose values the user has thereby chosen.
-    fn add_listed(&mut self, varied: &[&Axis], mut changes: Vec<Change>) -> Result<Pins, Error> {
+    fn add_listed(&mut self, varied: &[Axis], mut changes: Vec<Change>) -> Result<Pins, Error> {
         let mut listed_keys = Pins::default();
-        for &axis in varied {
+        for axis in varied {
             let key = KeyPath::new(&axis.key);
             let is_same = |change: &Change| KeyPath::new(&change.group).overlaps(&key);
             let mut own = listed::for_values(&axis.key, &listed::steps(axis), &[])?;
             for change in &mut own {
-                let priced = changes.iter().find(|it| is_same(it) && it.title == change.title);
+                let priced = changes.iter().find(|it| is_same(it) && self.are_alike(it, change));
                 change.price = priced.and_then(|it| it.price);
             }
+            listed::bound_missing_prices(&mut own);
             changes.retain(|change| !is_same(change));
             if own[0].class == Class::Setting && matches!(axis.values, Values::Range(_)) {
                 self.axes.push(axis.clone());
@@ -170,6 +175,13 @@ impl Catalogue {
             }
         }
         Ok(listed_keys)
+    }
+
+    /// Returns whether two changes give the same scenario, however they spell their values.
+    fn are_alike(&self, a: &Change, b: &Change) -> bool {
+        let resolved =
+            |change: &Change| Some(self.load(change.parts()).ok()?.resolved(self.label(), 1).toml);
+        a.title == b.title || resolved(a).is_some_and(|it| Some(it) == resolved(b))
     }
 
     /// Returns whether a change that this scheme cannot run is sound without congestion control.
@@ -284,7 +296,11 @@ impl Catalogue {
         let scenario = scenario.map_err(|error| Error::at(&overrides, error))?;
         if let Some(change) = changes.iter().rfind(|change| change.class > Class::Setting) {
             let changed = scenario.build(label, scenario.seed())?;
-            if let Some(how) = same_load::difference(&self.baseline.experiment, &changed) {
+            let Baseline { experiment, faults, .. } = &self.baseline;
+            let after = (scenario.listed_faults(), &changed.fabric.topology);
+            let moved_fault =
+                || same_load::moved_fault((faults, &experiment.fabric.topology), after);
+            if let Some(how) = same_load::difference(experiment, &changed).or_else(moved_fault) {
                 let title = &change.title;
                 return Err(Error::Refused(format!(
                     "with {title}, {how}, and `advise` never changes the load"
@@ -293,6 +309,13 @@ impl Catalogue {
         }
         Ok(scenario)
     }
+}
+
+/// Returns the assignments of those `axes` that have only one value, and the other axes.
+fn split_pinned(axes: Vec<Axis>) -> (Overrides, Vec<Axis>) {
+    let is_pinned = |axis: &Axis| matches!(&axis.values, Values::List(list) if list.len() == 1);
+    let (pinned, varied): (Vec<_>, Vec<_>) = axes.into_iter().partition(is_pinned);
+    (pinned.iter().map(|axis| (axis.key.clone(), axis.values.at(0.0))).collect(), varied)
 }
 
 /// Returns the labels of `scheme=dcqcn,hpcc`. They may also be written as the list that `schemes` takes.

@@ -153,7 +153,7 @@ fn combinations(catalogue: &Catalogue) -> Option<Vec<Vec<Change>>> {
         };
         parts.retain(|part| !(part.keys().all(is_of_qps) && has_no_effect(part)));
     }
-    // The search does not move storage or background hosts unasked. But a user can, so a requirement
+    // The search neither spreads a job nor moves storage or background hosts unasked. But a user can, so a requirement
     // is not called impossible if that might meet it.
     parts.extend(offers::other_placements(&catalogue.baseline, |key| !catalogue.is_pinned(key)));
     // Nor does it overrule the protocol that NCCL's tuner picks, although the flags of LL and LL128 take some of a link.

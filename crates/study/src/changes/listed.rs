@@ -42,13 +42,25 @@ pub(super) fn in_table(table: &AdviseTable) -> Result<Vec<Change>, Error> {
     for varied in &table.vary {
         changes.extend(for_values(&varied.key, &varied.values(), &varied.prices)?);
     }
+    let first_option = changes.len();
     for (step, option) in (1..).zip(&table.options) {
         let assignments = option.set.iter().filter_map(|assignment| assignment.split_once('='));
         let overrides = assignments.map(|(key, value)| (key.trim().into(), value.trim().into()));
         let change = listed(&option.name, option.name.clone(), overrides.collect())?;
         changes.push(Change { price: option.price, step, ..change });
     }
+    bound_missing_prices(&mut changes[first_option..]);
     Ok(changes)
+}
+
+/// Lists go from the cheapest to the dearest. So hardware without a price costs at least as much as any
+/// that is listed before it.
+pub(super) fn bound_missing_prices(list: &mut [Change]) {
+    let mut dearest = 0.0_f64;
+    for change in list.iter_mut().filter(|change| change.class == Class::Hardware) {
+        change.min_price = dearest;
+        dearest = dearest.max(change.price.unwrap_or(0.0));
+    }
 }
 
 fn listed(group: &str, title: String, overrides: Overrides) -> Result<Change, Error> {

@@ -1,9 +1,12 @@
 //! The check that a change of placement or hardware leaves the load as it was.
 //!
 //! No change sets a key of the load, but some loads are defined by the fabric. One that runs on "all"
-//! hosts shrinks with the fabric, and background traffic is a share of each host's line rate.
+//! hosts shrinks with the fabric, and background traffic is a share of each host's line rate. A fault that
+//! gives a switch's id strikes another node if there are more hosts.
 
 use fabric_model::Experiment;
+use fabric_model::fault::{Fault, FaultKind};
+use fabric_model::topology::Topology;
 use fabric_model::workload::{Load, LoadKind};
 
 /// Offered rates are sums of floating-point numbers, so they are compared with this tolerance.
@@ -25,6 +28,30 @@ pub(super) fn difference(original: &Experiment, changed: &Experiment) -> Option<
         let is_lighter = offered(changed, after) < offered(original, before) * (1.0 - TOLERANCE);
         is_lighter.then(|| format!("`{tag}` is a share of line rate, so it would send less"))
     })
+}
+
+/// Returns how a listed fault would strike something else after a change than `before` it, if one would.
+pub(super) fn moved_fault(
+    before: (&[Fault], &Topology),
+    after: (&[Fault], &Topology),
+) -> Option<String> {
+    let targets = |(faults, topology): (&[Fault], &Topology)| {
+        let target = |fault: &Fault| match (topology.name(fault.node), fault.kind) {
+            (node, FaultKind::LinkDown { peer, .. }) => {
+                format!("the link from {node} to {}", topology.name(peer))
+            }
+            (node, _) => node.to_string(),
+        };
+        Vec::from_iter(faults.iter().map(target))
+    };
+    let (before, after) = (targets(before), targets(after));
+    if before.len() != after.len() {
+        return Some("the faults would strike another number of nodes".to_owned());
+    }
+    let (before, after) = before.into_iter().zip(after).find(|(before, after)| before != after)?;
+    Some(format!(
+        "the fault that strikes {before} would strike {after}, unless it is given by name"
+    ))
 }
 
 /// Returns the bits a second that a background load offers, or 0 for any other.

@@ -74,7 +74,7 @@ pub struct TunedScheme {
     pub scheme: String,
     /// How many candidates were run, the defaults included.
     pub candidates: usize,
-    /// What to change in its table, `[scheme.<label>]`. Empty if the defaults are kept.
+    /// What to change in its table, `[scheme.<label>]`. If the defaults are kept, only what was pinned.
     pub changes: Overrides,
     /// For DCQCN, what is kept as a table under NVIDIA's names.
     pub nvidia: Option<String>,
@@ -196,19 +196,22 @@ impl Tuner {
 fn effective_overrides(trials: &Trials, id: TrialId) -> Result<Overrides, Error> {
     let candidate = &trials[id].candidate;
     let catalogue = &trials.catalogues[candidate.scheme];
-    let resolved = |changes: &[Change]| {
-        catalogue.load(changes).map(|scenario| scenario.resolved(candidate.label(), 1).toml)
+    let label = candidate.label();
+    let resolved = |overrides: &Overrides| {
+        let overrides = for_label(label, overrides);
+        let scenario = trials.planner.load(Some(label), &overrides);
+        scenario.map(|it| it.resolved(label, 1).toml).map_err(|error| Error::at(&overrides, error))
     };
-    let mut changes = candidate.changes.clone();
-    let wanted = resolved(&changes)?;
-    for position in (0..changes.len()).rev() {
-        let mut fewer = changes.clone();
+    let mut overrides = catalogue.overrides(&candidate.changes);
+    let wanted = resolved(&overrides)?;
+    for position in (0..overrides.len()).rev() {
+        let mut fewer = overrides.clone();
         fewer.remove(position);
         if resolved(&fewer).is_ok_and(|it| it == wanted) {
-            changes = fewer;
+            overrides = fewer;
         }
     }
-    Ok(catalogue.overrides(&changes))
+    Ok(overrides)
 }
 
 /// The trials of one `scheme` that have been run.

@@ -7,7 +7,7 @@ use fabric_report::verdict::{RelativeRank, RequirementStatus};
 use super::{Gain, Tuned, TunedScheme, scenario};
 use crate::error::At;
 use crate::text::describe_ecn;
-use crate::{Error, SearchKind, name_seeds};
+use crate::{Error, JobFactory, SearchKind, name_seeds};
 
 impl Tuned {
     /// A scenario with every scheme as tuned. The files that it names belong beside it.
@@ -15,10 +15,10 @@ impl Tuned {
     /// The fresh seeds decided which winners to keep, so a run on them would flatter the result. Its
     /// seed is therefore the first after those.
     pub fn scenario(&self) -> String {
-        let resolved = self.schemes.iter().zip(&self.scenarios).map(|(tuned, scenario)| {
-            (tuned.scheme.as_str(), scenario.resolved(&tuned.scheme, self.fresh_seeds.end).toml)
-        });
-        scenario::combine(&resolved.collect::<Vec<_>>())
+        let job = |(tuned, scenario): (&TunedScheme, _)| {
+            JobFactory::default().job(scenario, &tuned.scheme, self.fresh_seeds.end)
+        };
+        scenario::combine(&Vec::from_iter(self.schemes.iter().zip(&self.scenarios).map(job)))
     }
 
     /// Writes `tuned.toml` with its files, and `tuning.json`. It replaces only what an earlier

@@ -1,70 +1,56 @@
 //! Several schemes' resolved scenarios as one short file.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use fabric_model::schemes::AnyScheme;
-use fabric_model::settings::Settings;
-use serde_json::Value as Json;
 use toml::{Table, Value};
 
-const UNSET: &str = "none";
+use crate::Job;
+use crate::advise::shortened;
+
 const PLAIN: &str = "a resolved scenario is plain TOML";
 
 /// The values in a tree of tables, by their paths.
 type Leaves = BTreeMap<Vec<String>, Value>;
 
-/// A scenario in which each label builds the run that its own resolved scenario does. It leaves out
-/// defaults, and gives a scheme a `set` table only for the settings on which they disagree.
-pub(super) fn combine(resolved: &[(&str, String)]) -> String {
-    let variants: Vec<_> = resolved.iter().map(|(_, toml)| read(toml)).collect();
-    let defaults = serde_json::to_value(Settings::default()).expect(PLAIN);
-    let paths: BTreeSet<_> = variants.iter().flat_map(Leaves::keys).collect();
-
-    let mut whole = Table::new();
-    for ((label, _), variant) in resolved.iter().zip(&variants) {
-        let table = ["scheme".to_owned(), label.to_string()];
-        let base = variant[&[&table[..], &["base".into()]].concat()].as_str().expect(PLAIN);
-        let scheme = AnyScheme::named(base).expect(PLAIN);
-        let parameters = scheme.write_parameters(serde_json::value::Serializer).expect(PLAIN);
-        // A label starts from its base's table, so then neither may leave anything to the defaults.
-        let inherits = base != *label && resolved.iter().any(|(other, _)| *other == base);
-        for (path, value) in paths.iter().filter_map(|&path| Some((path, variant.get(path)?))) {
-            let is_shared = variants.iter().all(|other| other.get(path) == Some(value));
-            let (path, is_default) = match path.strip_prefix(&table) {
-                Some([key]) if key == "base" => (path.clone(), base == *label),
-                Some(key) => (path.clone(), !inherits && is_at(&parameters, key, value)),
-                None if is_shared || *path == ["schemes"] => {
-                    (path.clone(), is_at(&defaults, path, value))
-                }
-                None => {
-                    let own = [&table[..], &["set".into()], path].concat();
-                    (own, !inherits && is_at(&defaults, path, value))
-                }
-            };
-            if !is_default {
-                insert(&mut whole, &path, value.clone());
-            }
-        }
-    }
-    whole.insert("schemes".into(), Vec::from_iter(resolved.iter().map(|(label, _)| *label)).into());
-    whole.to_string()
+/// A scenario in which the label of each of the `jobs` resolves to that job's scenario. It leaves out
+/// defaults where that is checked to be safe.
+pub(super) fn combine(jobs: &[Job]) -> String {
+    let short = merge(jobs, shortened);
+    let is_repeated = |job: &Job| {
+        let loaded = Job { scenario: short.clone(), ..job.clone() }.load();
+        loaded.is_ok_and(|it| it.resolved(&job.label, job.seed).toml == job.scenario)
+    };
+    if jobs.iter().all(is_repeated) { short } else { merge(jobs, |job| job.scenario.clone()) }
 }
 
-fn read(toml: &str) -> Leaves {
-    let mut variant = leaves(toml.parse().expect(PLAIN));
-    // What these two stand for is spelt out, and would be laid over the defaults left out here.
-    variant.retain(|path, _| *path != ["profile"] && *path != ["switch", "preset"]);
-    // Outside the settings and parameters, a key that is left out is unset.
-    variant.retain(|path, value| path[0] != "topology" || value.as_str() != Some(UNSET));
-    for load in variant
-        .values_mut()
-        .filter_map(Value::as_array_mut)
-        .flatten()
-        .filter_map(Value::as_table_mut)
-    {
-        load.retain(|_, value| value.as_str() != Some(UNSET));
+/// Merges the scenarios that `needed` gives the jobs. A scheme gets a `set` table only for the settings on
+/// which they disagree.
+fn merge(jobs: &[Job], needed: fn(&Job) -> String) -> String {
+    let read = |toml: &str| leaves(toml.parse().expect(PLAIN));
+    let variants = Vec::from_iter(jobs.iter().map(|job| read(&needed(job))));
+    let agree = |path: &[String]| variants.iter().all(|it| it.get(path) == variants[0].get(path));
+    // A preset in a `set` table replaces the sizes that the schemes share.
+    let has_one_chip = agree(&["switch".into(), "preset".into()]);
+    let is_shared = |path: &[String]| agree(path) && (has_one_chip || path[0] != "switch");
+
+    let mut whole = Table::new();
+    for (Job { label, scenario, .. }, variant) in jobs.iter().zip(&variants) {
+        let table = ["scheme".to_owned(), label.clone()];
+        let mut inherited = read(scenario);
+        // A label starts from its base's tables, so it must give its own value for every key in those.
+        let base = inherited[&[&table[..], &["base".into()]].concat()].as_str().expect(PLAIN);
+        let base = jobs.iter().position(|other| other.label == base && other.label != *label);
+        inherited.retain(|path, _| {
+            base.is_some_and(|base| path.starts_with(&table) || variants[base].contains_key(path))
+        });
+        for (path, value) in inherited.iter().chain(variant).filter(|it| *it.0 != ["schemes"]) {
+            let own = [&table[..], &["set".into()], path].concat();
+            let path = if path.starts_with(&table) || is_shared(path) { path } else { &own };
+            insert(&mut whole, path, value.clone());
+        }
     }
-    variant
+    whole.insert("schemes".into(), Vec::from_iter(jobs.iter().map(|job| &job.label[..])).into());
+    whole.to_string()
 }
 
 fn leaves(table: Table) -> Leaves {
@@ -76,13 +62,6 @@ fn leaves(table: Table) -> Leaves {
         leaf => vec![(vec![key], leaf)],
     };
     table.into_iter().flat_map(below).collect()
-}
-
-fn is_at(tree: &Json, path: &[String], value: &Value) -> bool {
-    match path.iter().try_fold(tree, |tree, key| tree.get(key)) {
-        Some(Json::Null) => value.as_str() == Some(UNSET),
-        found => found == serde_json::to_value(value).ok().as_ref(),
-    }
 }
 
 fn insert(table: &mut Table, path: &[String], value: Value) {

@@ -247,3 +247,38 @@ fn one_of_the_first_two_suggestions_cures_each_planted_problem() {
         assert!(suggested.iter().take(2).any(cures), "{text}\n{suggested:#?}");
     }
 }
+
+#[test]
+fn hardware_that_would_move_a_fault_to_another_node_is_refused() {
+    let with_fault = |node: &str| {
+        let text = format!("{MIXED}faults = [{{ kind = 'freeze', a = {node}, at = '1us' }}]");
+        catalogues(&text, &[], &["topology.leaves=4,8"])
+    };
+    // The first spine follows 32 hosts and 4 leaves.
+    let refusal = with_fault("36").unwrap_err().to_string();
+    assert!(refusal.contains("spine-0 would strike host-36"), "{refusal}");
+    with_fault("'spine-0'").unwrap();
+}
+
+#[test]
+fn a_table_that_set_gives_pins_each_of_its_keys() {
+    let sets = ["nic={ qps = 1 }", "switch={ ecn = { kmin = '20kB' } }"];
+    let jobs = "training=[{ ranks = 16, bytes = '1MiB', placement = 'random' }]";
+    let catalogue = catalogue(MIXED, &[sets[0], sets[1], jobs], &[]);
+    for key in ["nic.qps", "switch.ecn.kmin", "training.0.placement"] {
+        assert!(catalogue.is_pinned(key), "{key}");
+    }
+    assert!(!catalogue.is_pinned("switch.ecn.kmax"));
+}
+
+#[test]
+fn a_value_keeps_its_price_however_it_is_spelt_and_one_without_a_price_is_not_free() {
+    let shop = "[[advise.vary]]\nkey = 'topology.rate'\nvalues = ['200Gbps', '400Gbps']\n\
+                prices = [100, 300]";
+    let vary = "topology.rate=200Gbps,400G,800Gbps";
+    let catalogue = catalogue(&format!("{MIXED}{shop}"), &[], &[vary]);
+    let rates = catalogue.changes().iter().filter(|it| it.group == "topology.rate");
+    assert_eq!(Vec::from_iter(rates.clone().map(|it| it.price)), [Some(100.0), Some(300.0), None]);
+    let costs = Vec::from_iter(rates.map(|it| Cost::of(it.parts())));
+    assert!(costs.is_sorted_by(|a, b| a < b), "{costs:#?}");
+}

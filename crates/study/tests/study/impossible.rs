@@ -176,3 +176,13 @@ fn no_run_of_a_random_scenario_beats_its_bounds_and_some_come_close() {
     println!("{close} of {compared} figures are within 10% of their bounds");
     assert!(close * 10 > compared, "{close} of {compared}");
 }
+
+#[test]
+fn a_packed_job_is_not_ruled_out_if_it_could_be_spread() {
+    let all_to_all = r#"
+        topology = { kind = "clos", leaves = 8, hosts_per_leaf = 4, spines = 1, leaf_uplinks = 1 }
+        training = [{ ranks = 8, placement = "packed", collective = "all-to-all", bytes = "8MiB" }]
+        requirements.bus_bandwidth = "over 7GB/s""#;
+    assert_eq!(proofs(all_to_all, &[], &[]), []);
+    assert_eq!(proofs(all_to_all, &["advise.pin=['placement']"], &[]).len(), 1);
+}

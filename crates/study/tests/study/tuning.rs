@@ -125,3 +125,45 @@ fn a_value_that_is_the_default_anyway_is_not_listed_as_a_change() {
     let changes = &tuned.schemes[0].changes;
     assert!(!changes.is_empty() && changes.iter().all(|it| it.0 != "set.nic.qps"), "{changes:?}");
 }
+
+#[test]
+fn the_tuned_scenario_keeps_the_profile_and_the_chip() {
+    let own_chip = "scheme.hpcc.set.switch.preset = 'tomahawk-4'\nswitch.buffer = '20MB'";
+    for keys in ["profile = 'simai'", "switch.preset = 'tomahawk-3'", own_chip] {
+        let test_dir = TestDir::with(&format!("{INCAST}\nschemes = ['dcqcn', 'hpcc']\n{keys}"));
+        let planner = Planner::new(test_dir.request(&[]), Default::default());
+        let tuned = tune(&planner, &test_dir.runner(Retention::Metrics));
+        let written = TestDir::with(&tuned.scenario()).scenario(&[]);
+        for scheme in &tuned.schemes {
+            let label = &scheme.scheme;
+            let confirmed = planner.load(Some(label), &for_label(label, &scheme.changes)).unwrap();
+            assert_eq!(written.resolved(label, 3), confirmed.resolved(label, 3), "{keys}");
+        }
+        assert!(!tuned.scenario().contains("give_up_after"), "{}", tuned.scenario());
+    }
+}
+
+#[test]
+fn a_key_with_one_value_has_it_in_every_run_of_a_tuning() {
+    struct Checking(LocalRunner);
+    impl Runner for Checking {
+        fn run(&self, batch: &Batch, control: &BatchControl<'_>) -> Result<Vec<Outcome>, Error> {
+            assert!(batch.jobs.iter().all(|(job, _)| job.scenario.contains("\nqps = \"4\"")));
+            self.0.run(batch, control)
+        }
+
+        fn cancel(&self, batch: Key) -> Result<(), Error> {
+            self.0.cancel(batch)
+        }
+    }
+    let test_dir = TestDir::with(INCAST);
+    let planner = Planner::new(test_dir.request(&["schemes=['pfc-only']"]), Default::default());
+    let (objective, axes) = (Some(Metric::PeakQueue.into()), vec!["nic.qps=4".parse().unwrap()]);
+    let tuning = Tuning { budget: 4, fresh_seeds: 2, objective, axes };
+    let (scenario, seeds) = (planner.load(None, &[]).unwrap(), Seeds { first: None, count: 1 });
+    let tuner = tuning.plan(planner, &scenario, seeds).unwrap();
+    let control = BatchControl { on_progress: &|_| (), should_stop: &AtomicBool::new(false) };
+    let runner = Checking(test_dir.runner(Retention::Metrics));
+    let tuned = tuner.run(&mut SearchRuns::new("test".into(), &runner, &control)).unwrap();
+    assert!(tuned.scenario().contains("qps = \"4\""), "{}", tuned.scenario());
+}

@@ -15,12 +15,7 @@ pub(super) fn changes(baseline: &Baseline) -> Vec<Change> {
         let is_fragmented = table.get("fragmentation").and_then(Value::as_float) > Some(0.0);
         is_fragmented || matches!(placement(table).as_deref(), Some("random" | "spread"))
     };
-    let jobs = ["training", "jobs"].into_iter().flat_map(|list| {
-        let tables = baseline.items(list).iter().enumerate();
-        tables.map(move |(index, table)| (format!("{list}.{index}"), table))
-    });
-    let jobs =
-        Vec::from_iter(jobs.filter(|(_, it)| it.get("ranks").is_some_and(Value::is_integer)));
+    let jobs = drawn_jobs(baseline);
     let others = LOAD_LISTS[2..].iter().flat_map(|list| baseline.items(list));
     let has_spread_load = others.into_iter().any(|it| placement(it).as_deref() == Some("spread"));
 
@@ -65,22 +60,37 @@ pub(super) fn changes(baseline: &Baseline) -> Vec<Change> {
     [together(packed.collect(), 1), together(apart.collect(), 2)].into_iter().flatten().collect()
 }
 
-/// Returns the changes that pack or spread the hosts of storage and of background traffic. They are
-/// not offered, and serve only to test whether a bound depends on where those hosts are.
+/// Returns the changes that spread a job, or pack or spread one load of storage or background traffic.
+/// They are not offered, and serve only to test whether a bound depends on where those hosts are.
 pub(in crate::changes) fn other_placements(
     baseline: &Baseline,
     is_free: impl Fn(&str) -> bool,
 ) -> Vec<Change> {
-    let keys =
-        Vec::from_iter(other_placement_keys(baseline).into_iter().filter(|key| is_free(key)));
-    let change = |to: &str| {
-        let moved = keys.iter().filter(|key| baseline.value_of(key).as_deref() != Some(to));
-        let overrides = Vec::from_iter(moved.map(|key| (key.clone(), to.to_owned())));
-        let title = format!("the hosts of storage and background traffic {to}");
-        let change = Change::new(Remedy::Placement, "other placements", title, overrides);
-        (!change.overrides.is_empty()).then_some(Change { class: Class::Placement, ..change })
+    let jobs =
+        drawn_jobs(baseline).into_iter().map(|(key, _)| (format!("{key}.placement"), "spread"));
+    let others = other_placement_keys(baseline).into_iter();
+    let others = others.flat_map(|key| [(key.clone(), "packed"), (key, "spread")]);
+    let change = |(key, to): (String, &str)| {
+        let mut overrides = vec![(key.clone(), to.to_owned())];
+        let fragmentation = key.replace(".placement", ".fragmentation");
+        if baseline.value_of(&fragmentation).is_some_and(|it| it.parse() != Ok(0.0)) {
+            overrides.push((fragmentation, "0.0".to_owned()));
+        }
+        let change = Change::new(Remedy::Placement, &key, format!("`{key}` at {to}"), overrides);
+        Change { class: Class::Placement, ..change }
     };
-    ["packed", "spread"].into_iter().filter_map(change).collect()
+    let is_open =
+        |(key, to): &(String, &str)| is_free(key) && baseline.value_of(key).as_deref() != Some(to);
+    jobs.chain(others).filter(is_open).map(change).collect()
+}
+
+/// Returns the key and the table of each job that asks for a number of ranks.
+fn drawn_jobs(baseline: &Baseline) -> Vec<(String, &Value)> {
+    let jobs = ["training", "jobs"].into_iter().flat_map(|list| {
+        let tables = baseline.items(list).iter().enumerate();
+        tables.map(move |(index, table)| (format!("{list}.{index}"), table))
+    });
+    jobs.filter(|(_, it)| it.get("ranks").is_some_and(Value::is_integer)).collect()
 }
 
 /// Returns the key that places each load of storage or background traffic whose hosts are not listed.
