@@ -13,11 +13,11 @@ The rescued log was shorter than the one that was given up, and high-water marks
 Each rescue begins a *generation*, which is saved with the marks and which a server takes from the quorum that it rejoins. Marks are compared only within one, and a disk of an earlier one is old.
 `marks.json` has a checksum now, since a damaged number in it would make good disks look old in the same way.
 
-A ledger that all servers begin together, because every `etcd/` folder is gone, is generation 0 again. A disk from before that, which returns while the others have no quorum, can still make them wait for `--last-survivor`.
+The same hang followed when every `etcd/` folder had been removed, since all servers then began a ledger together, as a new cluster does. Over stores that have files, the first server now founds it, in a new generation.
 
 ## Test
 
-In `crates/cli/tests/cli/cluster/ledgers.rs`: `a_disk_from_before_a_rescue_counts_as_old_however_long_its_log`, which fails with the build from before the fix. `high_water_marks.rs` has tests of the rule and of the checksum.
+In `crates/cli/tests/cli/cluster/ledgers.rs`: `a_disk_from_before_a_rescue_counts_as_old_however_long_its_log`, and `a_disk_from_before_every_log_was_lost_counts_as_old`. Each fails without its fix. `high_water_marks.rs` has tests of the rule and of the checksum.
 
 ## Cost
 

@@ -16,8 +16,9 @@ A server that finds a quorum of [a later generation](bug-disk-from-before-a-resc
 
 ## Test
 
-In `crates/cli/tests/cli/cluster/ledgers.rs`: `last_survivor_is_refused_while_the_others_have_a_quorum_or_a_longer_log`, which fails with the build from before the fix. The audit's part `cluster` has the fault as well.
+In `crates/cli/tests/cli/cluster/ledgers.rs`: `last_survivor_is_refused_while_the_others_have_a_quorum_or_a_longer_log`, which fails with the build from before the fix. `servers_that_a_last_survivor_could_not_ask_join_its_ledger_and_bring_their_results` has the servers that cannot be reached.
+The audit's part `cluster` has the fault as well.
 
 ## Cost
 
-A rescue waits 5 s if some server is silent or is running etcd. `etcd/aside` holds one more copy of the ledger.
+A rescue waits 5 s if some server is silent or is running etcd. `etcd/aside` holds one more copy of the ledger. It is removed if the disk has no room for both.

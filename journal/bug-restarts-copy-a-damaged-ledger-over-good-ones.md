@@ -13,14 +13,16 @@ A server that rejoins is sent the leader's database. Nothing checked it, at eith
 etcd answers nothing until it has a quorum, and may lead by then. So a server reads the database's file before etcd starts from it (`etcd/database.rs`): both meta pages, the layout and order of every page
 in use, and every value's checksum. Data that fails counts as data that etcd cannot start from. For damage that comes later, a learner verifies every value that it was sent before it asks for its vote.
 
-Not checked are the keys of deletions, leases, and a place in the log that is too low.
+No checksum covers the keys of deletions, leases, or a place in the log that is too low. Such damage makes a member's revisions differ from the others' once it has an effect, so each server compares them every second,
+and rejoins if most differ. It may answer until then.
 
 ## Test
 
 In `crates/cli/tests/cli/cluster/ledgers.rs`: `a_damaged_database_neither_leads_nor_is_copied_to_servers_that_restart`, which fails with the build from before the fix.
+`a_member_that_applies_part_of_its_log_twice_is_outvoted_and_rejoins` fails without the comparison of revisions.
 By hand, one server's database was damaged 150 times, by a flipped bit or a zeroed sector. The check found 124, and after the other 26 the runs and sweeps in the ledger were unchanged.
 It found no fault in a sound database that was killed 60 times under puts, deletions and compactions, and grew to 105 MB.
 
 ## Cost
 
-A start without a quorum reads the database once, and a rejoin reads every value once. We now read a second format that is etcd's own. It was tried with etcd 3.4.23 only.
+A start without a quorum reads the database once, and a rejoin reads every value once. The comparison takes four small reads a second on each of three servers. We now read a second format that is etcd's own. It was tried with etcd 3.4.23 only.

@@ -56,6 +56,9 @@ pub(crate) struct PeerStatus {
     pub is_leader: bool,
     /// Why it has not started etcd.
     pub waiting_because: Option<String>,
+    /// Its store had files when it started, so the cluster is not new.
+    #[serde(default)]
+    pub had_files: bool,
     /// It is about to go on alone, and so to begin a new generation.
     #[serde(default)]
     pub is_rescuing: bool,

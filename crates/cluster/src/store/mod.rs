@@ -144,6 +144,11 @@ pub(crate) fn is_store(dir: &Path) -> bool {
     subdirectories(dir).all(|dir| dir.is_dir()) || files_in(dir).next().is_some()
 }
 
+/// Whether the store in `dir` holds any file.
+pub(crate) fn has_files(dir: &Path) -> bool {
+    files_in(dir).next().is_some()
+}
+
 fn files_in(dir: &Path) -> impl Iterator<Item = Hash> {
     let entries = subdirectories(dir).flat_map(|dir| fs::read_dir(dir).into_iter().flatten());
     entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())

@@ -238,6 +238,25 @@ fn a_damaged_database_neither_leads_nor_is_copied_to_servers_that_restart() {
 }
 
 #[test]
+fn a_member_that_applies_part_of_its_log_twice_is_outvoted_and_rejoins() {
+    let cluster = Cluster::with_workers(0);
+    cluster.queue_run();
+    cluster.wait_until_database_has("server-1", r#""queued""#);
+    cluster.kill_all_servers();
+    let (mut database, key) = (fs::read(cluster.database("server-1")).unwrap(), "consistent_index");
+    for place in places(&database, key) {
+        database[place + key.len()..][..8].copy_from_slice(&1_u64.to_be_bytes());
+    }
+    fs::write(cluster.database("server-1"), database).unwrap();
+    let aside = cluster.test_dir.path("c/server-1/etcd/aside");
+    _ = fs::remove_dir_all(&aside);
+
+    let _servers = SERVERS.map(|name| cluster.start_server(name));
+    wait_for("it to rejoin", || aside.exists().then_some(()));
+    cluster.assert_all_list(&[1], State::Queued);
+}
+
+#[test]
 fn a_disk_that_is_lost_while_another_server_rejoins_costs_no_queued_run() {
     let cluster = Cluster::with_workers(0);
     cluster.queue_run();
@@ -350,6 +369,50 @@ fn an_old_disk_from_the_moment_of_a_rejoin_does_not_outvote_the_longest_log() {
     let _forgetful = ["server-1", "server-3"].map(|name| cluster.start_server(name));
     let _slow = cluster.start_slow_server("server-2");
     cluster.assert_all_list(&[1], State::Finished);
+}
+
+#[test]
+fn servers_that_a_last_survivor_could_not_ask_join_its_ledger_and_bring_their_results() {
+    let cluster = Cluster::with_workers(1);
+    cluster.finish_run(7);
+    cluster.wait_until_all_hold_everything();
+    cluster.kill_server("server-3");
+    cluster.finish_run(8);
+    let away = ["server-1", "server-2"].map(|name| cluster.server(name, |it| it.name == name));
+    let pids = Vec::from_iter(away.iter().flat_map(|it| [it.pid, it.etcd_pid.unwrap()]));
+    pids.iter().for_each(|&pid| signal(pid, Signal::STOP));
+    fs::remove_dir_all(cluster.test_dir.path("c/server-3/etcd")).unwrap();
+    let _survivor = cluster.start_server_with("server-3", "--last-survivor");
+    wait_for("the survivor", || cluster.runs_at(2));
+
+    pids.iter().for_each(|&pid| signal(pid, Signal::CONT));
+    wait_for("their result", || cluster.runs_at(2).filter(|runs| runs.len() == 2));
+    for old in away {
+        cluster.server("a new member", |it| it.name == old.name && it.etcd_pid != old.etcd_pid);
+    }
+    cluster.assert_all_list(&[7, 8], State::Finished);
+}
+
+#[test]
+fn a_disk_from_before_every_log_was_lost_counts_as_old() {
+    let cluster = Cluster::with_workers(1);
+    cluster.finish_run(7);
+    let cancel = CancelSweep { sweep: cluster.sweep_of(1) };
+    (0..500).for_each(|_| cluster.remote.call(&cancel).unwrap());
+    cluster.wait_until_every_log_has_it();
+    cluster.snapshot("server-2");
+    cluster.kill_all_servers();
+    for server in SERVERS {
+        fs::remove_dir_all(cluster.test_dir.path(&format!("c/{server}/etcd"))).unwrap();
+    }
+    cluster.up(1);
+    cluster.finish_run(8);
+    cluster.wait_until_every_log_has_it();
+
+    cluster.kill_all_servers();
+    cluster.roll_back("server-2");
+    cluster.up(1);
+    cluster.assert_all_list(&[7, 8], State::Finished);
 }
 
 #[test]

@@ -10,6 +10,9 @@ use crate::etcd::{Database, log_end, member_id};
 use crate::process::run_blocking;
 use crate::server::high_water_marks::Marks;
 
+/// etcd makes two segments of 64 MB as it starts, and its database grows while it catches up.
+const ROOM_FOR_A_LOG: u64 = 256 << 20;
+
 pub(super) struct Folder {
     dir: PathBuf,
     /// What this process knows `marks.json` to hold.
@@ -82,6 +85,21 @@ impl Folder {
         replace(self.aside(), self.data()).await
     }
 
+    /// Removes what was set aside if a copy of the quorum's ledger would not fit beside it.
+    pub async fn make_room_for_data(&self) -> Result<()> {
+        let (dir, aside) = (self.dir.clone(), self.aside());
+        run_blocking(move || {
+            let disk = rustix::fs::statvfs(&dir).at(&dir)?;
+            let database = fs::metadata(aside.database()).map_or(0, |file| file.len());
+            if disk.f_bavail * disk.f_frsize >= database + ROOM_FOR_A_LOG {
+                return Ok(());
+            }
+            tracing::warn!("there is no room to keep {}", aside.0.display());
+            aside.remove()
+        })
+        .await
+    }
+
     pub async fn take_data_back(&self) -> Result<()> {
         replace(self.data(), self.aside()).await
     }
@@ -120,6 +138,10 @@ impl Data {
         self.0.join("member/wal")
     }
 
+    fn database(&self) -> PathBuf {
+        self.0.join("member/snap/db")
+    }
+
     pub fn has_log(&self) -> bool {
         self.log_dir().exists()
     }
@@ -128,8 +150,7 @@ impl Data {
     /// ends before its own high-water mark, or before its database, has lost entries. etcd would
     /// take that for a torn write, and go on without them.
     pub async fn check(&self, prefix: &str, high_water_mark: u64) -> Result<Checked> {
-        let (log, path, prefix) =
-            (self.log_dir(), self.0.join("member/snap/db"), prefix.to_owned());
+        let (log, path, prefix) = (self.log_dir(), self.database(), prefix.to_owned());
         run_blocking(move || {
             let end = log_end(&log).at(&log)?.unwrap_or(LogEnd { term: 0, index: 0 });
             let database = Database::check(&path, &prefix).at(&path)?;
@@ -185,6 +206,21 @@ mod tests {
     use futures_util::FutureExt;
 
     use super::*;
+
+    #[test]
+    fn data_that_was_set_aside_gives_way_when_the_disk_has_no_room_for_another_copy() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::open(dir.path().to_owned());
+        let (database, disk) =
+            (folder.aside().database(), rustix::fs::statvfs(dir.path()).unwrap());
+        fs::create_dir_all(database.parent().unwrap()).unwrap();
+        // It is sparse, and as large as the whole disk.
+        fs::File::create(&database).unwrap().set_len(disk.f_blocks * disk.f_frsize).unwrap();
+
+        let runtime = crate::process::single_threaded_runtime().unwrap();
+        runtime.block_on(folder.make_room_for_data()).unwrap();
+        assert!(!folder.aside().0.exists());
+    }
 
     #[test]
     fn a_disk_is_as_it_was_left_although_etcd_ended_while_a_mark_was_written() {

@@ -122,7 +122,9 @@ impl Member {
         let member = |url: &String| Etcd::new(http.clone(), vec![url.clone()], &file.etcd.prefix);
         let members = file.etcd.endpoints.iter().map(member).collect();
         let (file, dir, folder) = (file.clone(), dir.to_owned(), Folder::open(dir.join("etcd")));
-        let (peer_status, failures, hangs) = Default::default();
+        let had_files = crate::store::has_files(&dir.join("store"));
+        let peer_status = Mutex::new(PeerStatus { had_files, ..PeerStatus::default() });
+        let (failures, hangs) = Default::default();
         Ok(Self { file, dir, folder, server_clients, members, peer_status, failures, hangs })
     }
 
@@ -197,7 +199,8 @@ impl Member {
             let could_elect = 2 * running > self.server_clients.len();
             could_elect_since = could_elect.then(|| could_elect_since.unwrap_or(Instant::now()));
             let is_electing = could_elect_since.is_some_and(|at| at.elapsed() < TIME_TO_ELECT);
-            if verdict == Verdict::Bootstrap && is_first_try {
+            let had_files = self.lock().had_files || others.iter().flatten().any(|it| it.had_files);
+            if verdict == Verdict::Bootstrap && is_first_try && !had_files {
                 return self.with_first_members();
             }
             let quorum = self.quorum_of_others(&others).await;
@@ -220,6 +223,10 @@ impl Member {
                     Err(error) => format!("cannot rejoin yet: {error}"),
                 },
                 (None, Verdict::Wait(why)) => why,
+                (None, Verdict::Bootstrap) if had_files => match self.replace_lost_ledger().await {
+                    Ok(start) => return start,
+                    Err(error) => error.message,
+                },
                 (None, _) if is_electing => "the other servers are electing a leader".to_owned(),
                 (None, _) if is_broken => KEEPS_FAILING.to_owned(),
                 (None, _) if skips_gate => return self.with_first_members(),
@@ -298,6 +305,7 @@ impl Member {
             true => self.folder.discard_data().await?,
             false => self.folder.set_data_aside().await?,
         }
+        self.folder.make_room_for_data().await?;
         // The marks that it had may be those of a history that the quorum does not share.
         let mut marks = Marks { generation: quorum.generation, ..Marks::default() };
         marks.merge(self.file.index(), others);

@@ -3,7 +3,7 @@
 //! A rescue begins a new *generation* of the ledger, and the other servers rejoin it. It keeps the
 //! server's log if that is usable, so that queued sweeps go on. Otherwise it founds an empty ledger,
 //! which the servers fill from their stores. An operator asks for it with `--last-survivor`. The
-//! servers do it unasked only if they can show that it loses nothing.
+//! servers do it unasked only if they can show that it loses nothing that any of them has.
 
 use std::cmp::Reverse;
 use std::net::TcpListener;
@@ -60,6 +60,23 @@ impl Member {
         self.go_on_from(checked).await
     }
 
+    /// The first server founds a ledger when the stores have files and nobody has a log. If all began
+    /// one together, as a new cluster does, it would not be of a later generation than the lost one.
+    pub(super) async fn replace_lost_ledger(&self) -> Result<Start> {
+        let (_, logs) = self.ask_all().await?;
+        if logs.iter().any(|log| log.end.is_some()) {
+            let why = "this disk has no log, so the other servers must have a quorum";
+            return Err(Kind::Unavailable.because(why));
+        }
+        if self.file.index() > 0 {
+            let why = format!("no server has a log, so {} must found a new ledger", server_name(0));
+            return Err(Kind::Unavailable.because(why));
+        }
+        let start = self.found_ledger().await?;
+        self.lock().is_rescuing = true;
+        Ok(start)
+    }
+
     /// What to try next, when etcd has ended before the rescue that `--last-survivor` began was done.
     pub(super) async fn retry_rescue(&self, start: Start) -> Result<Start> {
         let (index, settings) = (self.file.index(), &self.file.etcd);
@@ -96,11 +113,7 @@ impl Member {
     }
 
     fn has_anything_to_rescue(&self) -> bool {
-        let store = std::fs::read_dir(self.dir.join("store")).into_iter().flatten().flatten();
-        let mut folders = store.filter_map(|entry| std::fs::read_dir(entry.path()).ok());
-        self.folder.data().has_log()
-            || self.folder.aside().has_log()
-            || folders.any(|mut folder| folder.next().is_some())
+        self.folder.data().has_log() || self.folder.aside().has_log() || self.lock().had_files
     }
 
     /// Servers that are starting, or electing a leader, get a moment to show that they are there.

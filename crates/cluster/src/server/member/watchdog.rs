@@ -1,13 +1,15 @@
-//! Ends an etcd that is running, but is damaged, hung, left behind or without a possible quorum.
+//! Ends an etcd that is running, but is damaged, hung, left behind, at odds with the others or without a possible quorum.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use tokio::time::sleep;
+use futures_util::future::join_all;
+use tokio::time::{sleep, timeout};
 
-use super::{FAILURES_OF_A_BROKEN_DISK, Member, Origin, QUORUM_KEY, Start};
+use super::{FAILURES_OF_A_BROKEN_DISK, Member, Origin, QUORUM_DEADLINE, QUORUM_KEY, Start};
+use crate::api::PeerStatus;
 use crate::config::server_name;
-use crate::etcd::Etcd;
+use crate::etcd::{Etcd, Range};
 
 const INTERVAL: Duration = Duration::from_secs(1);
 /// No round counts for more, since the whole server may have been paused in it.
@@ -47,6 +49,26 @@ impl Member {
         }
     }
 
+    /// Whether most servers' members are at another revision than this one. That shows damage which
+    /// no checksum covers, such as a wrong place in the log. Reads are linearizable, so in members
+    /// that agree, a later read never finds a lower revision.
+    async fn is_outvoted(&self, others: &[Option<PeerStatus>]) -> bool {
+        let revision_at = |server: usize| async move {
+            let range = Range::only(QUORUM_KEY.into());
+            let page = timeout(QUORUM_DEADLINE, self.members[server].range(&range)).await;
+            Some(page.ok()?.ok()?.revision())
+        };
+        let generation = self.folder.marks().generation;
+        let peers = self.others().zip(others).filter_map(|(server, status)| {
+            status.as_ref().is_some_and(|it| it.generation == generation).then_some(server)
+        });
+        let Some(before) = revision_at(self.file.index()).await else { return false };
+        let theirs = join_all(peers.map(revision_at)).await;
+        let Some(after) = revision_at(self.file.index()).await else { return false };
+        let differing = theirs.iter().flatten().filter(|it| !(before..=after).contains(it));
+        2 * differing.count() > self.members.len()
+    }
+
     async fn until_stuck(&self, start: &Start, own: &Etcd) -> Ending {
         let peer_url = &self.file.etcd.peers[self.file.index()];
         let [mut silent, mut left_behind, mut stranded] = [Duration::ZERO; 3];
@@ -66,6 +88,10 @@ impl Member {
             if let Some(later) = later {
                 let name = server_name(later.server);
                 return Ending::Failure(format!("etcd was ended, since {name} has a later ledger"));
+            }
+            if read.is_ok() && self.is_outvoted(&others).await {
+                let why = "etcd was ended, since its database differs from those of the others";
+                return Ending::Failure(why.into());
             }
             let patience = match read.is_err() && quorum.is_none() {
                 true => self.time_until_rescue().await,
