@@ -74,7 +74,8 @@ impl Default for Dcqcn {
 pub struct State {
     rate: Rate,
     target: Rate,
-    /// `None` until the first CNP, before which no timer runs.
+    /// `None` while the QP has no rate limiter, when no timer runs. A CNP allocates one, and
+    /// regaining the line rate releases it.
     congestion: Option<Congestion>,
     cut_at: Time,
     increase_at: Time,
@@ -134,6 +135,11 @@ impl Dcqcn {
         state.stage = state.stage.saturating_add(1);
         if state.rate == path.line_rate {
             state.increase_at = Time::NEVER;
+            // NVIDIA's NICs release the rate limiter at `rpg_max_rate`, so the next CNP is a first
+            // CNP again. A cut that is still to come needs the limiter.
+            if state.cut_at == Time::NEVER {
+                *state = self.start(path);
+            }
         }
     }
 }
@@ -378,5 +384,16 @@ mod tests {
             flow.deliver(CcEvent::Ack(&Ack { is_marked: true, ..Ack::default() }));
             flow.at_micros(4).expect_gbps(gbps);
         }
+    }
+
+    #[test]
+    fn a_qp_that_has_regained_its_line_rate_takes_its_next_cnp_for_its_first() {
+        let mut flow = notified_at_zero(Dcqcn::default());
+        flow.at_micros(20_001).deliver(Cnp).at_micros(20_005).expect_gbps(51.017_314_6);
+
+        let rate_on_first_cnp = Some(Rate::from_gbps(40.0));
+        let mut flow = notified_at_zero(Dcqcn { rate_on_first_cnp, ..halving() });
+        flow.at_micros(1_000_000).expect_gbps(100.0);
+        flow.deliver(Cnp).expect_gbps(40.0);
     }
 }
