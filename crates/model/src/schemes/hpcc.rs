@@ -95,6 +95,14 @@ fn utilisation(hop: &Hop, earlier: &Hop, base_rtt: Duration) -> f64 {
     queued + sent / hop.rate.bytes_in(hop.at - earlier.at)
 }
 
+/// Estimates one hop's utilisation from a single sample, which shows a queue but no sending rate. A
+/// link with a queue is fully used. One without counts as half used, so that a multiplicative
+/// increase at most doubles the window.
+fn utilisation_by_queue(hop: &Hop, base_rtt: Duration) -> f64 {
+    let queued = hop.queued.as_f64() / hop.rate.bytes_in(base_rtt);
+    if hop.queued > Bytes::ZERO { queued + 1.0 } else { 0.5 }
+}
+
 impl Scheme for Hpcc {
     const NAME: &'static str = "hpcc";
     const SUMMARY: &'static str = "HPCC: a window set from per-hop telemetry in every ACK";
@@ -131,6 +139,13 @@ impl Scheme for Hpcc {
 
     fn on_ack(&self, state: &mut State, path: &Path, _: Time, ack: &Ack<'_>) {
         let Some(telemetry) = ack.telemetry else { return };
+        if state.utilisation.is_new_path(telemetry) {
+            let measure = |hop: &Hop| utilisation_by_queue(hop, path.base_rtt);
+            if let Some(utilisation) = state.utilisation.change_path(telemetry, measure) {
+                state.window.adjust(self, path, utilisation, ack);
+            }
+            return;
+        }
         let measure = |hop: &Hop, earlier: &Hop| utilisation(hop, earlier, path.base_rtt);
         match state.utilisation.update(telemetry, path.base_rtt, measure) {
             Some(utilisation) => state.window.adjust(self, path, utilisation, ack),
@@ -240,5 +255,34 @@ mod tests {
         let mut flow = after_first_ack(&[hop(0, 0, 23_625_000)]);
         // U = 189 + 1, so the rate is 95 / 190 + 0.05 = 0.55 Gb/s.
         ack(&mut flow, 2, &[hop(10, 125_000, 23_625_000)]).expect_window(687.5);
+    }
+
+    #[test]
+    fn a_qp_whose_every_packet_takes_a_new_path_still_follows_the_load() {
+        for name in ["hpcc", "powertcp"] {
+            let mut flow = SchemeHarness::new(AnyScheme::named(name).unwrap());
+            let mut turns = 1..;
+            let mut gbps_after = |acks: usize, queued: u64| {
+                for turn in turns.by_ref().take(acks) {
+                    ack_on_path(&mut flow, 20 * turn, turn as u32, &[hop(10 * turn, 0, queued)]);
+                }
+                flow.send_limits.rate.as_bps() / 1e9
+            };
+            assert!(gbps_after(10, 2_000_000) < 1.0, "{name}");
+            assert_eq!(gbps_after(100, 0), 100.0, "{name}");
+        }
+    }
+
+    #[test]
+    fn a_change_of_path_does_not_put_off_the_end_of_a_round() {
+        // Two packets take each path, and all of them leave before the first is acknowledged.
+        for name in ["hpcc", "powertcp"] {
+            let mut flow = SchemeHarness::new(AnyScheme::named(name).unwrap());
+            for turn in 0..100 {
+                let full = hop(10 * turn, 125_000 * turn, 500_000);
+                ack_on_path(&mut flow, turn + 1, turn as u32 / 2, &[full]);
+            }
+            assert!(flow.send_limits.rate < Rate::from_gbps(1.0), "{name}");
+        }
     }
 }

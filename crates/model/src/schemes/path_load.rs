@@ -10,12 +10,14 @@ use crate::units::Duration;
 pub(super) struct PathLoad {
     smoothed: f64,
     previous: Telemetry,
+    /// Whether the previous ACK was the first on its path.
+    has_changed_path: bool,
 }
 
 impl PathLoad {
     /// Returns the initial state, which assumes that the path is exactly full.
     pub fn full() -> Self {
-        Self { smoothed: 1.0, previous: Telemetry::default() }
+        Self { smoothed: 1.0, previous: Telemetry::default(), has_changed_path: false }
     }
 
     /// Returns the load, or `None` before any telemetry has been seen.
@@ -40,24 +42,46 @@ impl PathLoad {
         Some(self.smoothed)
     }
 
+    /// Returns whether `telemetry` is from another path than the previous ACK's, so that their
+    /// counters cannot be compared.
+    pub fn is_new_path(&self, telemetry: &Telemetry) -> bool {
+        self.has_previous() && telemetry.path != self.previous.path
+    }
+
+    /// Starts afresh from the first ACK on a new path. Normally that ACK is only remembered, and the
+    /// next one gives a load. But with flowlets, each packet of a slow QP may take a new path, and
+    /// the QP would keep its rate for ever. So from the second change in a row, this returns the
+    /// load that `measure` finds in that one ACK.
+    pub fn change_path(
+        &mut self,
+        telemetry: &Telemetry,
+        measure: impl Fn(&Hop) -> f64,
+    ) -> Option<f64> {
+        if std::mem::replace(&mut self.has_changed_path, true) {
+            return self.start_from(telemetry, measure);
+        }
+        self.previous.copy_from(telemetry);
+        None
+    }
+
     /// Updates and returns the load, as a moving average over `base_rtt`. `measure` computes a
     /// hop's load from its current and previous INT entries.
     ///
-    /// Returns `None` for the first ACK, and for the first on a new path, which have no previous
-    /// entries.
+    /// The ACK must not be from a new path. Returns `None` if it has no earlier entries to be
+    /// compared with, as the first ACK has not.
     pub fn update(
         &mut self,
         telemetry: &Telemetry,
         base_rtt: Duration,
         measure: impl Fn(&Hop, &Hop) -> f64,
     ) -> Option<f64> {
-        let is_comparable = telemetry.path == self.previous.path;
+        self.has_changed_path = false;
         let busiest = (telemetry.hops().iter().zip(self.previous.hops()))
             .filter(|(hop, earlier)| hop.at > earlier.at)
             .map(|(hop, earlier)| (measure(hop, earlier), hop.at - earlier.at))
             .reduce(|busiest, next| if next.0 > busiest.0 { next } else { busiest });
         self.previous.copy_from(telemetry);
-        let (load, elapsed) = busiest.filter(|_| is_comparable)?;
+        let (load, elapsed) = busiest?;
         let weight = elapsed.min(base_rtt).ratio(base_rtt);
         self.smoothed = (1.0 - weight) * self.smoothed + weight * load;
         Some(self.smoothed)

@@ -104,14 +104,19 @@ impl Scheme for PowerTcp {
 
     fn on_ack(&self, state: &mut State, path: &Path, _: Time, ack: &Ack<'_>) {
         let Some(telemetry) = ack.telemetry else { return };
-        let power = if state.power.has_previous() {
+        // One ACK shows a queue but no arrival rate, so that counts as its floor.
+        let by_queue = |hop: &Hop| self.power(hop, 0.0, path.base_rtt);
+        let power = if state.power.is_new_path(telemetry) {
+            let Some(power) = state.power.change_path(telemetry, by_queue) else { return };
+            Some(power)
+        } else if state.power.has_previous() {
             state.power.update(telemetry, path.base_rtt, |hop, earlier| {
                 self.power(hop, arrival_share(hop, earlier), path.base_rtt)
             })
         } else {
-            // One ACK shows a queue but no arrival rate, so that counts as its floor. Ignoring this
-            // ACK, as HPCC does, would keep the reference at line rate for another round trip.
-            state.power.start_from(telemetry, |hop| self.power(hop, 0.0, path.base_rtt))
+            // Ignoring the first ACK, as HPCC does, would keep the reference at line rate for
+            // another round trip.
+            state.power.start_from(telemetry, by_queue)
         };
         let Some(power) = power else {
             state.round_ends_at = ack.sent;
