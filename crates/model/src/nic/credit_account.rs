@@ -43,12 +43,13 @@ impl CreditAccount {
         self.balance <= 0
     }
 
-    /// Raises the balance of an idle QP to `allowance`, so that it need not wait for a grant. The
-    /// first packet carries the request for credit, so the allowance is at least one packet.
+    /// Sets the balance of an idle QP to `allowance`, so that it need not wait for a grant. The
+    /// first packet carries the request for credit, so the allowance is at least one packet. Credit
+    /// beyond the allowance is lost, because it was granted unasked for a time that has passed.
     pub fn start_speculating(&mut self, allowance: Bytes) {
-        let added = (signed(allowance).max(self.packet) - self.balance).max(0);
-        self.balance += added;
-        self.speculative = Some(added);
+        let allowance = signed(allowance).max(self.packet);
+        self.speculative = Some((allowance - self.balance).max(0));
+        self.balance = allowance;
     }
 
     /// Gives up what is left of the speculative credit, because the receiver has been heard from
@@ -158,5 +159,14 @@ mod tests {
         assert_eq!(account.demand(PACKET * 100, 1).wanted, PACKET * 10);
         assert_eq!(account.demand(PACKET * 100, 4).wanted, PACKET * 4);
         assert_eq!(account.demand(PACKET * 2 + Bytes(1), 1).wanted, PACKET * 2 + CREDIT_UNIT);
+    }
+
+    #[test]
+    fn an_idle_qp_starts_a_message_with_no_more_than_its_allowance() {
+        let mut account = CreditAccount::new(PACKET * 10, PACKET);
+        account.on_grant(PACKET * 10);
+        account.start_speculating(Bytes::ZERO);
+        account.spend(PACKET);
+        assert!(account.is_exhausted());
     }
 }
