@@ -317,3 +317,17 @@ fn random_jobs_end_under_faults_with_one_result_on_any_number_of_threads() {
     }
     assert!(failures > 0, "these faults are too tame");
 }
+
+#[test]
+fn a_run_that_stops_early_lists_each_slice_once() {
+    let setup = Setup::star(6)
+        .set("nccl.schedule", "nccl")
+        .set("watchdog.action", "off")
+        .load("training", "ranks = '0-3', bytes = '1MiB', collective = 'all-gather'");
+    let ids = |results: Results| Vec::from_iter(results.messages().iter().map(|it| it.id));
+    let all = ids(setup.deliver());
+    for micros in (10..80).step_by(5) {
+        let storm = format!("kind = 'pause_storm', a = 2, at = '{micros}us'");
+        assert_eq!(ids(setup.clone().load("faults", &storm).run()), all, "{micros}");
+    }
+}

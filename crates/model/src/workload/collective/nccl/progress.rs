@@ -171,16 +171,22 @@ impl Progress {
         let transport = &Transport::new(launch);
         let mut messages = Vec::new();
         for number in 0..transport.pattern.thread_groups() {
-            let current = match self.thread_groups.get(number as usize) {
-                Some(Some(thread_group)) => thread_group.stage_index,
+            let (current, opened) = match self.thread_groups.get(number as usize) {
+                Some(Some(group)) => (group.stage_index, &group.stage.outbound[..]),
                 Some(None) => continue,
-                None => 0,
+                None => (0, &[][..]),
             };
             let stages =
                 (current..).map_while(|index| transport.pattern.stage(self.rank, number, index));
             for id in stages.flat_map(|stage| stage.outbound) {
                 let path = transport.path(id);
-                let posted = self.outbound.get(&id).map_or(0, |it| it.posted);
+                let posted = match self.outbound.get(&id) {
+                    Some(outbound) => outbound.posted,
+                    // A connection is closed when its last slice has been acknowledged, although its
+                    // stage may still be receiving.
+                    None if opened.contains(&id) => continue,
+                    None => 0,
+                };
                 for slice in posted..path.connection.slices {
                     let stripe =
                         |stripe| transport.data(&path, slice, 0, stripe, self.status).message;
