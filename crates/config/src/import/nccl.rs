@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use fabric_model::ids::Priority;
+use fabric_model::settings::NicSettings;
 use fabric_model::units::{Bytes, Duration};
 
 use super::draft::Draft;
@@ -15,6 +16,8 @@ const COUNTS: [&str; 4] =
     ["IB_QPS_PER_CONNECTION", "MIN_NCHANNELS", "MAX_NCHANNELS", "NCHANNELS_PER_NET_PEER"];
 const SIZES: [&str; 4] = ["BUFFSIZE", "LL_BUFFSIZE", "LL128_BUFFSIZE", "P2P_NET_CHUNKSIZE"];
 const FLAGS: [&str; 2] = ["IB_SPLIT_DATA_ON_QPS", "PXN_DISABLE"];
+/// How often a NIC sends a packet before it gives up, with NCCL's default of seven retries.
+const TRIES: u64 = 8;
 
 /// Each variable's value is sought in the rest of its word, so a hostile word could take very long.
 const MAX_IN_A_WORD: usize = 1000;
@@ -154,6 +157,11 @@ impl<'a> Variables<'a> {
                         rto,
                         "NCCL_IB_TIMEOUT, which is applied to every load",
                     );
+                    let all_tries = rto * TRIES;
+                    if all_tries > NicSettings::default().give_up_after {
+                        let origin = "NCCL_IB_TIMEOUT, for each of NCCL's eight tries";
+                        draft.set_text("nic.give_up_after", all_tries, origin);
+                    }
                 }
                 _ => unread.push(format!("NCCL_{name}={text:.40}")),
             }

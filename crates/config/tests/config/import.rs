@@ -336,3 +336,11 @@ fn the_shared_headroom_of_a_spectrum_is_beside_its_pool_and_that_of_a_tomahawk_i
     };
     assert_eq!((pool("Mellanox-SN4600C-C64"), pool("DellEMC-Z9332f-O32")), (20.0, 16.0));
 }
+
+#[test]
+fn a_long_timeout_leaves_a_sender_the_eight_tries_that_nccl_gives_it() {
+    for (exponent, micros) in [(14, 1_000_000), (20, 34_359_738), (31, 70_368_744_177)] {
+        let rack = Imported::rack_with("job.sh", &format!("NCCL_IB_TIMEOUT={exponent}"));
+        assert_eq!(rack.fabric.settings.nic.give_up_after.as_nanos() / 1000, micros);
+    }
+}
