@@ -4,7 +4,7 @@ use fabric_records::{
     DeliveryRow, DropCause, DropRow, FaultRow, NodeRow, Outcome, Status, WatchdogRow,
 };
 
-use crate::harness::{Results, Setup, assert_within, flow, latency_ns};
+use crate::harness::{Results, Setup, assert_within, flow, latency_ns, took_ns};
 
 const LEAF: u32 = 8;
 const SPINE: u32 = 10;
@@ -205,4 +205,46 @@ fn a_resend_after_a_timeout_does_not_wait_for_a_pacing_gap_that_would_outlast_th
 fn requests_for_credit_find_a_way_past_a_switch_that_swallows_them() {
     let freeze = format!("kind = 'freeze', a = {SPINE}, at = '0'");
     busy_clos().scheme("credit").load("faults", &freeze).deliver();
+}
+
+/// Seven hosts send 2 MB each to host 0, which crashes in the middle of that for this long.
+fn receiver_crashes_for(outage: &str) -> Setup {
+    Setup::clos("hosts_per_leaf = 4, leaves = 2, spines = 2")
+        .flows((1..8).map(|src| flow(src, 0, 2_000_000)))
+        .load("faults", &format!("kind = 'crash', a = 0, at = '150us', for = '{outage}'"))
+}
+
+#[test]
+fn messages_outlast_a_crash_of_their_receiver_that_ends_just_before_their_time_is_up() {
+    for scheme in ["dcqcn", "hpcc", "credit", "nscc", "rccc"] {
+        for delay in ["1us", "20us"] {
+            receiver_crashes_for("990ms").scheme(scheme).set("topology.delay", delay).deliver();
+        }
+    }
+}
+
+#[test]
+fn messages_outlast_a_crash_however_long_the_rto_is() {
+    for (rto, outage) in [("537ms", "600ms"), ("4295ms", "1ms"), ("4295ms", "990ms")] {
+        for scheme in ["dcqcn", "hpcc", "credit"] {
+            receiver_crashes_for(outage).scheme(scheme).set("nic.rto", rto).deliver();
+        }
+    }
+}
+
+#[test]
+fn a_scheme_goes_on_adjusting_its_rate_while_it_resends_to_a_receiver_that_has_restarted() {
+    // Three flows join a long one, which in the second run has had to begin again.
+    let last_of_three_ns = |setup: Setup, long_start_ns| {
+        let long = flow(1, 0, 100_000_000).start_ns(long_start_ns);
+        let late = (2..5).map(|src| flow(src, 0, 5_000_000).start_ns(7_000_000));
+        let messages = setup.flows([long].into_iter().chain(late)).deliver().messages();
+        messages[1..].iter().map(took_ns).max().unwrap()
+    };
+    for scheme in ["hpcc-pint", "powertcp", "timely"] {
+        let star = Setup::star(5).scheme(scheme).set("nic.rto", "1ms");
+        let crash = star.clone().load("faults", "kind = 'crash', a = 0, at = '5ms', for = '100us'");
+        let usual_ns = last_of_three_ns(star, 6_000_000);
+        assert_within(last_of_three_ns(crash, 0), ..usual_ns * 3 / 2);
+    }
 }

@@ -126,3 +126,15 @@ fn a_probing_sender_stays_on_a_plane_in_which_its_data_is_only_waiting() {
     assert!(timeouts("resend") > 0);
     assert_eq!(timeouts("probe"), 0);
 }
+
+#[test]
+fn the_last_try_finds_the_only_plane_that_works_however_few_timeouts_came_before() {
+    for scheme in ["dcqcn", "hpcc", "nscc", "rccc", "credit"] {
+        for action in ["resend", "probe"] {
+            for working in 0..4 {
+                let setup = one_plane_of_four(working).scheme(scheme).set("nic.rto", "600ms");
+                setup.set("nic.timeout_action", action).deliver();
+            }
+        }
+    }
+}

@@ -35,7 +35,7 @@ impl Nic {
             if packet.kind != Kind::Ack {
                 self.count_reply(port, &packet);
             }
-            self.sender.on_reply(&packet, &mut self.tx_ports, cx);
+            self.sender.on_reply(port, &packet, &mut self.tx_ports, cx);
             cx.out.packet_pool.recycle(packet);
             return;
         }

@@ -167,9 +167,18 @@ impl Sender {
         matches!(self.entries.get(id.index_from(self.first_id)), Some(Some(_)))
     }
 
-    /// Passes an ACK, a NAK, a CNP or a grant to its QP.
-    pub fn on_reply(&mut self, reply: &Packet, tx_ports: &mut [TxPort], cx: &mut Context<'_>) {
-        self.update(reply.qp, tx_ports, cx, |entry, _, cq, cx| {
+    /// Passes an ACK, a NAK, a CNP or a grant that has arrived on `port` to its QP.
+    pub fn on_reply(
+        &mut self,
+        port: PortId,
+        reply: &Packet,
+        tx_ports: &mut [TxPort],
+        cx: &mut Context<'_>,
+    ) {
+        self.update(reply.qp, tx_ports, cx, |entry, tx_ports, cq, cx| {
+            if entry.qp.is_answer_to_search(reply) {
+                entry.take_path_of(port, reply, tx_ports, cx);
+            }
             entry.qp.on_reply(reply, cq, cx);
             entry.qp.record_samples(cx);
         });
@@ -199,6 +208,7 @@ impl Sender {
                 let tx_port = &mut tx_ports[entry.qp.attrs.port.index()];
                 next_rto = entry.qp.on_rto_timer(tx_port, cq, cx);
                 entry.leave_failed_path(tx_ports, cx);
+                entry.search_for_path(tx_ports, cx);
                 entry.has_rto_timer = next_rto != Time::NEVER;
             });
             if next_rto != Time::NEVER {
@@ -395,27 +405,69 @@ impl QpEntry {
             let QpAttrs { port, entropy, .. } = self.qp.attrs;
             self.qp.repeat_credit_request(entropy, &mut tx_ports[port.index()], cx);
         }
-        if has_retried_repeatedly {
-            self.qp.search_for_path(&mut tx_ports[self.qp.attrs.port.index()], cx);
+    }
+
+    /// Tries several paths at once, if that is due. The timeouts before a last try may have been too
+    /// few to visit every plane, and a plane may have recovered since, so that try uses them all.
+    fn search_for_path(&mut self, tx_ports: &mut [TxPort], cx: &mut Context<'_>) {
+        if self.qp.is_idle() || !self.qp.begin_search(cx) {
+            return;
+        }
+        let mut ports = vec![self.qp.attrs.port];
+        if self.qp.is_making_last_try(cx.now) {
+            for port in self.ports_of_other_planes(tx_ports, cx) {
+                if !ports.iter().any(|&tried| share_plane(tried, port, cx)) {
+                    ports.push(port);
+                }
+            }
+        }
+        for port in ports {
+            self.qp.probe_paths(&mut tx_ports[port.index()], cx);
         }
     }
 
-    /// Returns the host's working ports in the next plane that has any, taking the planes in turn.
-    /// There are none if only the QP's own plane is left.
-    fn ports_of_next_plane(&self, tx_ports: &[TxPort], cx: &Context<'_>) -> Vec<PortId> {
+    /// Moves the QP to the path on which its search has been answered. An answer stays in its plane,
+    /// so the port on which it has `arrived` shows which plane works.
+    #[cold]
+    fn take_path_of(
+        &mut self,
+        arrived: PortId,
+        answer: &Packet,
+        tx_ports: &mut [TxPort],
+        cx: &Context<'_>,
+    ) {
+        let QpAttrs { id, port: old, priority, .. } = self.qp.attrs;
+        let others = self.ports_of_other_planes(tx_ports, cx);
+        let port = others.into_iter().find(|&port| share_plane(port, arrived, cx)).unwrap_or(old);
+        self.qp.take_path_of(port, answer, cx);
+        if self.qp.attrs.port != old {
+            if std::mem::take(&mut self.is_queued) {
+                tx_ports[old.index()].remove_qp(priority, id);
+            }
+            self.qp.repeat_credit_request(self.qp.attrs.entropy, &mut tx_ports[port.index()], cx);
+        }
+    }
+
+    /// Returns the host's working ports that lead to the QP's receiver in other planes than the QP's.
+    fn ports_of_other_planes(&self, tx_ports: &[TxPort], cx: &Context<'_>) -> Vec<PortId> {
         let QpAttrs { port: current, dst, .. } = self.qp.attrs;
         let topology = &cx.fabric.topology;
         if !topology.uses_all_planes() {
             return Vec::new();
         }
-        let leaf_at = |port: PortId| topology.ports(cx.node)[port.index()].peer;
-        let share_plane = |a, b| topology.in_one_network(leaf_at(a), leaf_at(b));
-        let mut ports = Vec::from_iter(topology.ports_towards(cx.node, dst));
-        ports
-            .retain(|&port| tx_ports[port.index()].link.is_usable() && !share_plane(port, current));
-        let in_turn = |port: &&PortId| (leaf_at(**port) < leaf_at(current), leaf_at(**port));
+        let ports = topology.ports_towards(cx.node, dst);
+        let is_usable = |port: PortId| tx_ports[port.index()].link.is_usable();
+        ports.filter(|&port| is_usable(port) && !share_plane(port, current, cx)).collect()
+    }
+
+    /// Returns the host's working ports in the next plane that has any, taking the planes in turn.
+    /// There are none if only the QP's own plane is left.
+    fn ports_of_next_plane(&self, tx_ports: &[TxPort], cx: &Context<'_>) -> Vec<PortId> {
+        let mut ports = self.ports_of_other_planes(tx_ports, cx);
+        let own_leaf = leaf_at(self.qp.attrs.port, cx);
+        let in_turn = |port: &&PortId| (leaf_at(**port, cx) < own_leaf, leaf_at(**port, cx));
         if let Some(&next) = ports.iter().min_by_key(in_turn) {
-            ports.retain(|&port| share_plane(port, next));
+            ports.retain(|&port| share_plane(port, next, cx));
         }
         ports
     }
@@ -464,4 +516,13 @@ impl QpEntry {
             pacing_timers.add(self.pacing_timer_at, id);
         }
     }
+}
+
+/// Returns the switch that a port of this host leads to.
+fn leaf_at(port: PortId, cx: &Context<'_>) -> NodeId {
+    cx.fabric.topology.ports(cx.node)[port.index()].peer
+}
+
+fn share_plane(a: PortId, b: PortId, cx: &Context<'_>) -> bool {
+    cx.fabric.topology.in_one_network(leaf_at(a, cx), leaf_at(b, cx))
 }

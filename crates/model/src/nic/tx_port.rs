@@ -90,6 +90,15 @@ impl TxPort {
         self.queues[priority.index()].qps.push_back(id);
     }
 
+    /// Takes a QP out of the queue, because it is moving to another port.
+    pub fn remove_qp(&mut self, priority: Priority, id: QpId) {
+        let queue = &mut self.queues[priority.index()];
+        queue.qps.retain(|&waiting| waiting != id);
+        if queue.replies.is_empty() && queue.qps.is_empty() {
+            self.link.backlog.remove(priority);
+        }
+    }
+
     /// Returns how many QPs of this priority are waiting for their turn.
     pub fn waiting_qps(&self, priority: Priority) -> usize {
         self.queues[priority.index()].qps.len()

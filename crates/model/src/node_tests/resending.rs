@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::harness::{NodeHarness, SPAN, packet, pause, resume};
 use crate::fault::FaultEvent;
-use crate::ids::Priority;
+use crate::ids::{Priority, PrioritySet};
 use crate::packet::{Frame, Kind, Packet, QpProbe};
 use crate::record::{Ending, Event};
 use crate::settings::{Balance, Recovery, Settings, TimeoutAction};
@@ -415,4 +415,74 @@ fn acks_of_its_own_duplicates_keep_a_message_from_failing_but_only_while_they_la
     // progress.
     host.at(10_000).receive(0, ack(1, 9500)).at(20_000);
     assert_eq!(endings(&host), [(12_500, Ending::Failed)]);
+}
+
+#[test]
+fn a_sender_whose_rto_is_longer_than_its_time_to_give_up_still_makes_a_last_try() {
+    for rto in [2000, 3500, 100_000] {
+        let mut host = sender(&[(0, 1)], |it| it.nic.rto = Duration::from_micros(rto));
+        host.at(3400).frames(0);
+        assert!(host.at(3490).sent_summary(0).contains("data#0"), "{rto}");
+    }
+}
+
+#[test]
+fn the_first_answer_of_a_restarted_receiver_is_progress_but_a_repeated_one_is_not() {
+    let mut host = sender(&[(0, 1), (0, 2)], |_| {});
+    host.at(10).receive(0, ack(2, 1)).at(3300).frames(0);
+    assert_eq!(host.receive(0, nak(0, 3200)).at(3310).sent_summary(0), "3300 data#1, 3301 data#2");
+    host.at(5000).receive(0, nak(0, 4900)).at(10_000);
+    assert_eq!(endings(&host), [(10, Ending::Acked), (6800, Ending::Failed)]);
+}
+
+#[test]
+fn an_answer_to_the_last_try_gives_a_message_more_time_but_only_once() {
+    let mut host = sender(&[(0, 2)], |_| {});
+    host.at(3400).frames(0);
+    for now in (3410..9000).step_by(10) {
+        for (sent_at, sent) in host.at(now).packets(0) {
+            if sent.probe() == Some(QpProbe::Path) {
+                let Packet { entropy, ext, .. } = sent;
+                let answer = Packet { entropy, ext, ..reply(Kind::Ack, 0, sent_at as u32) };
+                host.receive(0, Frame::Packet(Box::new(answer)));
+            }
+        }
+    }
+    assert!(matches!(endings(&host)[..], [(6900..7000, Ending::Failed)]), "{:?}", endings(&host));
+}
+
+#[test]
+fn a_back_off_leaves_a_message_half_of_its_time_and_ends_with_progress() {
+    let after_naks = || {
+        let mut host = sender(&[(0, 2)], |it| it.nic.base_rtt = Some(Duration::from_micros(200)));
+        (10..30).for_each(|now| _ = host.at(now).receive(0, nak(0, 0)));
+        host.frames(0);
+        host
+    };
+    assert!(after_naks().at(1800).sent_summary(0).contains("data#0"));
+    assert_eq!(after_naks().at(30).receive(0, ack(1, 0)).at(40).sent_summary(0), "30 data#1");
+}
+
+#[test]
+fn a_selective_ack_keeps_a_message_from_failing_though_its_first_packet_is_still_missing() {
+    let mut host = selective(2, |_| {});
+    host.at(3300).receive(0, sack(0, 1, 3200)).at(10_000);
+    assert_eq!(endings(&host), [(6800, Ending::Failed)]);
+}
+
+#[test]
+fn on_a_lossy_priority_the_rto_does_not_forget_selective_acks_while_new_ones_come() {
+    let mut host = selective(3, |it| it.priorities.lossless = PrioritySet::EMPTY);
+    host.at(11).receive(0, sack(0, 1, 1)).at(900).receive(0, sack(0, 2, 2)).frames(0);
+    assert!(!host.at(1800).sent_summary(0).contains("data#1"));
+}
+
+#[test]
+fn on_a_lossless_priority_answers_that_have_queued_for_an_rto_keep_a_message_from_failing() {
+    let mut host = sender(&[(0, 2)], |_| {});
+    host.at(1900).packets(0);
+    let Packet { entropy, ext, .. } = host.at(2100).packets(0).remove(0).1;
+    let answer = Packet { entropy, ext, ..reply(Kind::Ack, 0, 2000) };
+    host.at(3200).receive(0, Frame::Packet(Box::new(answer))).at(10_000);
+    assert_eq!(endings(&host), [(6700, Ending::Failed)]);
 }

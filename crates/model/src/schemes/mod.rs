@@ -127,7 +127,8 @@ impl Path {
 /// setting `nic.window_counts`.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Ack<'a> {
-    /// All the bytes of this QP that have been acknowledged so far.
+    /// All the bytes of this QP that have been acknowledged so far. It never falls: bytes that a
+    /// restarted receiver has lost count again when they are resent, both here and in `sent`.
     pub acked: Bytes,
     /// The bytes that this ACK acknowledges for the first time.
     pub newly_acked: Bytes,

@@ -109,9 +109,6 @@ impl QueuePair {
         // A grant shows that the receiver is alive. A QP that awaits no ACK is then only waiting
         // for its share of the receiver's link, which must not make a message fail.
         if !self.awaits_ack() {
-            if self.is_searching_for_path {
-                self.take_path_of(grant, cx);
-            }
             self.last_progress_at = cx.now;
         }
         if let Some(credit_requester) = &mut self.credit_requester {

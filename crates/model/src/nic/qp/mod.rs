@@ -37,6 +37,7 @@ use crate::units::{Bytes, Duration, Time};
 use crate::verbs::{Completion, WorkRequest};
 use crate::workload::{CompletionStatus, ReadyMessage};
 use ack_request::AckRequests;
+use path_search::PathSearch;
 use plane_check::PlaneCheck;
 use trim::TrimRecovery;
 
@@ -75,11 +76,15 @@ pub(super) struct QueuePair {
     /// its turn at the port. A message fails `nic.give_up_after` after this, or after it was posted
     /// if that is later.
     last_progress_at: Time,
-    /// The last time that the answer to a keepalive showed the QP's data to be only waiting. This
-    /// puts off giving up as progress does, but says nothing about whether a packet was lost.
+    /// The last time that a reply, such as the answer to a keepalive, showed that the QP's data can
+    /// still get through. This puts off giving up as progress does, but says nothing about whether a
+    /// packet was lost.
     kept_alive_at: Time,
     /// When `snd_una` last moved, in either direction.
     snd_una_moved_at: Time,
+    /// How far `snd_una` has moved back in all, because the receiver restarted. It is added to the
+    /// offsets that the scheme sees, because schemes count their rounds by offsets that only grow.
+    rewound: Bytes,
     /// How many times the QP has gone back to `snd_una` since `snd_una` last advanced.
     retry_count: u32,
     trim_recovery: TrimRecovery,
@@ -88,8 +93,8 @@ pub(super) struct QueuePair {
     went_back_at: Time,
     /// Whether the QP has ever resent after an RTO, in which case duplicates may be in flight.
     has_timed_out: bool,
-    /// Whether the QP has tried several paths at once, and has had no answer on any of them.
-    is_searching_for_path: bool,
+    /// Present only once the QP has tried several paths at once.
+    path_search: Option<Box<PathSearch>>,
     /// The QP sends no data before this time. It is set after repeated losses of the same packet,
     /// and when trims have starved the QP.
     backoff_until: Time,
@@ -129,11 +134,12 @@ impl QueuePair {
             last_progress_at: cx.now,
             kept_alive_at: Time::ZERO,
             snd_una_moved_at: cx.now,
+            rewound: Bytes::ZERO,
             retry_count: 0,
             trim_recovery: TrimRecovery::default(),
             went_back_at: Time::ZERO,
             has_timed_out: false,
-            is_searching_for_path: false,
+            path_search: None,
             backoff_until: Time::ZERO,
             last_rtt: Duration::ZERO,
             is_grant_limited: false,
@@ -289,20 +295,18 @@ impl QueuePair {
             Kind::TrimNack => return self.on_trim_nack(reply, cx),
             _ => {}
         }
+        let rtt = Duration::from_nanos((cx.now.as_nanos() as u32).wrapping_sub(reply.stamp).into());
         match reply.probe() {
             Some(QpProbe::Keepalive) => return self.on_keepalive(cx),
-            Some(QpProbe::Path) => return self.take_path_of(reply, cx),
+            Some(QpProbe::Path) => return self.note_sign_of_life(reply, rtt, cx),
             Some(QpProbe::Loss) | None => {}
         }
         self.stop_speculating();
-        let rtt = Duration::from_nanos((cx.now.as_nanos() as u32).wrapping_sub(reply.stamp).into());
         let mut newly_acked = self.send_queue.acknowledge(reply.offset, cx.fabric);
         if newly_acked > Bytes::ZERO {
-            self.rto_started_at = cx.now;
-            self.last_progress_at = cx.now;
-            self.retry_count = 0;
-            self.trim_recovery.on_progress();
-            self.snd_una_moved_at = cx.now;
+            self.note_progress(cx.now);
+        } else {
+            self.note_sign_of_life(reply, rtt, cx);
         }
         // An ACK or NAK below `snd_una` is normally stale. But if it answers a packet that was sent
         // after `snd_una` last moved, the receiver has lost its state, so rewind to the offset that
@@ -310,9 +314,7 @@ impl QueuePair {
         let is_below_snd_una = reply.offset < self.send_queue.snd_una();
         match reply.kind {
             Kind::Ack | Kind::Nak if is_below_snd_una && cx.now - rtt > self.snd_una_moved_at => {
-                self.send_queue.forget_acks_beyond(reply.offset);
-                self.go_back(cx);
-                self.snd_una_moved_at = cx.now;
+                self.rewind(reply.offset, cx);
             }
             Kind::Ack => {
                 if let Some(scoreboard) = &mut self.scoreboard {
@@ -320,6 +322,11 @@ impl QueuePair {
                     let early =
                         ext.flat_map(|ext| ext.early.iter().chain(&ext.also_early).copied());
                     newly_acked = scoreboard.on_ack(cx.now, rtt, reply.offset, early);
+                    // While a lossy queue lets new packets through, their ACKs show which ones to
+                    // resend. A timeout would forget that, and fill the queue with duplicates.
+                    if newly_acked > Bytes::ZERO && !cx.is_lossless(self.attrs.priority) {
+                        self.rto_started_at = cx.now;
+                    }
                     if let Some(selector) = &mut self.path_selector {
                         selector.on_ack(reply.entropy, reply.is_marked);
                     }
@@ -333,9 +340,9 @@ impl QueuePair {
                     self.last_progress_at = cx.now;
                 }
                 let ack = Ack {
-                    acked: self.send_queue.snd_una(),
+                    acked: self.send_queue.snd_una() + self.rewound,
                     newly_acked,
-                    sent: self.send_queue.snd_nxt(),
+                    sent: self.send_queue.snd_nxt() + self.rewound,
                     in_flight: self.in_flight(),
                     coalesced: reply.coalesced,
                     is_marked: reply.is_marked,
@@ -362,6 +369,18 @@ impl QueuePair {
         if self.has_work_requests && newly_acked > Bytes::ZERO && !has_completed_any {
             self.report_progress(cx);
         }
+    }
+
+    /// Restarts the QP's timers, and ends its retries, because `snd_una` has moved.
+    #[inline(always)]
+    fn note_progress(&mut self, now: Time) {
+        self.rto_started_at = now;
+        self.last_progress_at = now;
+        self.snd_una_moved_at = now;
+        if std::mem::take(&mut self.retry_count) > 0 {
+            self.backoff_until = self.backoff_until.min(now);
+        }
+        self.trim_recovery.on_progress();
     }
 
     /// Checks the QP's offsets and its count of bytes in flight. The text of an error lacks a

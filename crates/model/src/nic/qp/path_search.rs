@@ -5,12 +5,17 @@
 //! one for each RTO. One QP in forty would then fail although it has a working path, and each wrong
 //! draw would leave another window of data in the broken switch. So a stalled QP tries many values at
 //! once, with empty packets, and takes the first that is answered. journal/070 has the measurements.
+//!
+//! Every QP searches in its last try, and then on all the planes of its host.
+
+use serde::{Deserialize, Serialize};
 
 use super::QueuePair;
 use crate::context::Context;
+use crate::ids::PortId;
 use crate::nic::tx_port::TxPort;
-use crate::packet::{Packet, QpProbe};
-use crate::units::Bytes;
+use crate::packet::{Kind, Packet, QpProbe};
+use crate::units::{Bytes, Time};
 
 /// How many entropy values a QP tries at each RTO. If one value in four works, a search finds one
 /// 99 times in 100.
@@ -19,47 +24,97 @@ const PATHS_PER_SEARCH: u16 = 16;
 /// take the path that it finds.
 const ROUND_TRIPS_FOR_ANSWER: u64 = 2;
 
+/// What a QP remembers of its searches.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(super) struct PathSearch {
+    /// When the latest search began, unless it has had an answer.
+    unanswered_since: Option<Time>,
+    /// When the QP last made a last try.
+    pub last_try_at: Option<Time>,
+    /// When the answer to a last try last gave the QP more time.
+    extended_at: Option<Time>,
+}
+
 impl QueuePair {
-    /// Tries several paths from `tx_port` at once, if the RTO has just expired and the QP has been
-    /// stalled for long. A QP that awaits an ACK sends path probes. One that only lacks credit
-    /// repeats its request, because requests and grants have a priority of their own.
+    /// Returns whether the QP's timer, which has just fired, was that of its last try.
+    pub fn is_making_last_try(&self, now: Time) -> bool {
+        self.path_search.as_ref().is_some_and(|it| it.last_try_at == Some(now))
+    }
+
+    /// Decides whether the QP, whose timer has just fired, tries several paths. It does in its last
+    /// try, and before that at each RTO once it has retried repeatedly and been stalled for long. If
+    /// this returns true, the caller must call [`Self::probe_paths`].
     #[cold]
-    pub fn search_for_path(&mut self, tx_port: &mut TxPort, cx: &mut Context<'_>) {
-        // If a QP's packets take many paths anyway, its entropy value decides little.
-        let has_one_path = cx.fabric.settings.has_one_path_per_qp();
-        if !has_one_path || self.rto_started_at != cx.now || !self.is_stalled_for_long(cx) {
-            return;
+    pub fn begin_search(&mut self, cx: &Context<'_>) -> bool {
+        let has_gone_back = self.went_back_at == cx.now;
+        // If a QP's packets take many paths anyway, its entropy value decides little. A QP that is
+        // still backing off from an earlier timeout must stay silent.
+        let is_due = cx.fabric.settings.has_one_path_per_qp()
+            && self.rto_started_at == cx.now
+            && self.has_retried_repeatedly()
+            && self.is_stalled_for_long(cx)
+            && (has_gone_back || self.backoff_until <= cx.now);
+        if !is_due && !self.is_making_last_try(cx.now) {
+            return false;
         }
-        if self.went_back_at == cx.now {
-            let wait = self.limit_backoff(cx.fabric.base_rtt * ROUND_TRIPS_FOR_ANSWER);
+        if has_gone_back {
+            let wait = self.limit_backoff(cx.fabric.base_rtt * ROUND_TRIPS_FOR_ANSWER, cx);
             self.backoff_until = self.backoff_until.max(cx.now + wait);
-        } else if self.backoff_until > cx.now {
-            // The QP is still backing off from an earlier timeout, and so must stay silent.
-            return;
         }
-        self.is_searching_for_path = true;
+        self.path_search.get_or_insert_default().unanswered_since = Some(cx.now);
+        true
+    }
+
+    /// Tries several paths from `tx_port` at once. A QP that awaits an ACK sends path probes. One that
+    /// only lacks credit repeats its request, because requests and grants have a priority of their own.
+    pub fn probe_paths(&mut self, tx_port: &mut TxPort, cx: &mut Context<'_>) {
         // The QP's own value goes first, so that the QP keeps it if it works.
         for step in 0..PATHS_PER_SEARCH {
             let entropy = self.attrs.entropy.wrapping_add(step);
-            if self.awaits_ack() {
+            if self.lacks_credit() && !self.awaits_ack() {
+                self.repeat_credit_request(entropy, tx_port, cx);
+            } else {
                 let mut probe = self.make_probe(QpProbe::Path, cx);
                 probe.entropy = entropy;
                 tx_port.add_probe(probe);
-            } else {
-                self.repeat_credit_request(entropy, tx_port, cx);
             }
         }
     }
 
-    /// Moves a QP that is searching to the path of `answer`, which is a grant or the answer to a
-    /// path probe. Both echo an entropy value that has just worked in both directions.
+    /// Returns whether `reply` is the first answer to a search. That is a grant or the answer to a
+    /// path probe, both of which echo an entropy value that has just worked in both directions.
+    #[inline(always)]
+    pub fn is_answer_to_search(&self, reply: &Packet) -> bool {
+        self.path_search.as_ref().is_some_and(|it| it.unanswered_since.is_some())
+            && (reply.probe() == Some(QpProbe::Path)
+                || (reply.kind == Kind::Grant && !self.awaits_ack()))
+    }
+
+    /// Ends a search, and moves the QP to `port` and the path of `answer` if it still needs them.
     #[cold]
-    pub(super) fn take_path_of(&mut self, answer: &Packet, cx: &Context<'_>) {
+    pub fn take_path_of(&mut self, port: PortId, answer: &Packet, cx: &Context<'_>) {
+        let Some(search) = &mut self.path_search else { return };
+        let Some(began_at) = search.unanswered_since.take() else { return };
         // If the QP has made progress since it began to search, its present path works.
-        let is_wanted =
-            std::mem::take(&mut self.is_searching_for_path) && self.is_stalled_for_long(cx);
-        if is_wanted && answer.entropy != self.attrs.entropy {
-            self.change_path(self.attrs.port, answer.entropy);
+        if self.last_progress_at >= began_at {
+            return;
+        }
+        // All the senders to a receiver that has just returned resend together, so their data may
+        // queue for longer than they have left. But an answer shows only that empty packets get
+        // through, so it gives more time only once for each stall, and not to a QP that is being
+        // trimmed or whose receiver has forgotten it.
+        if search.last_try_at == Some(began_at)
+            && search.extended_at.is_none_or(|at| at <= self.last_progress_at)
+            && !self.trim_recovery.is_recovering
+            && answer.offset >= self.send_queue.head_offset()
+        {
+            search.extended_at = Some(cx.now);
+            self.kept_alive_at = cx.now;
+        }
+        let has_one_path = cx.fabric.settings.has_one_path_per_qp();
+        let entropy = if has_one_path { answer.entropy } else { self.attrs.entropy };
+        if (port, entropy) != (self.attrs.port, self.attrs.entropy) {
+            self.change_path(port, entropy);
             if self.send_queue.in_flight() > Bytes::ZERO {
                 self.go_back(cx);
             }

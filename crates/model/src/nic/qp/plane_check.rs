@@ -7,6 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::retry::last_try_margin;
 use super::{QpAttrs, QueuePair};
 use crate::context::Context;
 use crate::ids::PortId;
@@ -41,7 +42,7 @@ impl QueuePair {
     pub fn first_timer_delay(&self, cx: &Context<'_>) -> Duration {
         let settings = &cx.fabric.settings.nic;
         let delay = if self.plane_check.is_some() { self.check_delay(cx) } else { settings.rto };
-        delay.min(settings.give_up_after)
+        delay.min(settings.give_up_after - last_try_margin(cx))
     }
 
     /// Sends a keepalive if a check is due. Returns when the next check is due, which is never if

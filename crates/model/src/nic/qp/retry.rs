@@ -2,13 +2,12 @@
 //! back-off, and giving up on a message.
 
 use super::QueuePair;
-use super::starvation::short_rto;
 use crate::context::Context;
 use crate::ids::PortId;
 use crate::nic::completion_queue::CompletionQueue;
 use crate::nic::send_queue::Wqe;
 use crate::nic::tx_port::TxPort;
-use crate::packet::OutOfBandEvent;
+use crate::packet::{Kind, OutOfBandEvent, Packet};
 use crate::random::Random;
 use crate::schemes::CcEvent;
 use crate::units::{Bytes, Duration, Time};
@@ -17,6 +16,17 @@ use crate::workload::CompletionStatus;
 /// A QP that keeps losing the same packet waits a random time before each retry. The longest wait
 /// is 2 to this power base round trips.
 const MAX_BACKOFF_DOUBLINGS: u32 = 8;
+/// A QP makes its last try when the time of this many base round trips is left.
+const LAST_TRY_ROUND_TRIPS: u64 = 6;
+/// That time is at least the first of these shares of `nic.give_up_after`, and at most the second.
+const LAST_TRY_SHARES: [f64; 2] = [1.0 / 256.0, 1.0 / 16.0];
+
+/// Returns how long before a message's time is up its QP makes the last try. It is 3.9 ms by
+/// default, and does not depend on `nic.rto`, which may be longer than all the time that there is.
+pub(super) fn last_try_margin(cx: &Context<'_>) -> Duration {
+    let [least, most] = LAST_TRY_SHARES.map(|it| cx.fabric.settings.nic.give_up_after.scaled(it));
+    (cx.fabric.base_rtt * LAST_TRY_ROUND_TRIPS).clamp(least, most)
+}
 
 impl QueuePair {
     /// Runs when the QP's RTO timer fires. If the RTO has expired, the QP sends probes or goes back
@@ -36,7 +46,8 @@ impl QueuePair {
             self.last_progress_at = cx.now;
         }
         let last_try_at = self.last_try_at(cx);
-        if (self.rto_started_at + self.rto(cx)).min(last_try_at) <= cx.now {
+        let has_rto_expired = self.rto_started_at + self.rto(cx) <= cx.now;
+        if has_rto_expired || last_try_at <= cx.now {
             let is_plane_silent = self.is_plane_silent();
             self.rto_started_at = cx.now;
             // A receiver that is holding back its ACK is not late.
@@ -45,7 +56,7 @@ impl QueuePair {
                 self.rate_limiter.skip_pacing_delay();
             } else if !is_held_back && (is_plane_silent || !self.send_probes(tx_port, cx)) {
                 if self.send_queue.in_flight() > Bytes::ZERO {
-                    self.has_timed_out = true;
+                    self.has_timed_out |= has_rto_expired;
                     tx_port.link.counters(self.attrs.priority).timeouts += 1;
                     if let Some(path_selector) = &mut self.path_selector {
                         path_selector.on_timeout(cx.now);
@@ -61,8 +72,7 @@ impl QueuePair {
             }
         }
         if last_try_at <= cx.now {
-            // The answer must come before the time is up, so the QP cannot wait as long as usual.
-            self.backoff_until = self.backoff_until.min(cx.now + short_rto(cx).scaled(0.5));
+            self.path_search.get_or_insert_default().last_try_at = Some(cx.now);
             self.repeat_credit_request(self.attrs.entropy, tx_port, cx);
         }
         while let Some(oldest) = self.send_queue.oldest() {
@@ -85,15 +95,22 @@ impl QueuePair {
         Time::NEVER
     }
 
-    /// Returns when a QP that keeps retrying cuts its RTO short for a last try, just before it gives
+    /// Returns when a QP that makes no progress cuts its RTO short for a last try, just before it gives
     /// up. Without that try, an outage could make a message fail although it ended almost a whole RTO
     /// before the message's time was up. Returns never once the try has been made.
     fn last_try_at(&self, cx: &Context<'_>) -> Time {
-        let oldest = self.send_queue.oldest().filter(|_| self.has_retried_repeatedly());
-        let Some(oldest) = oldest else { return Time::NEVER };
+        let Some(oldest) = self.send_queue.oldest() else { return Time::NEVER };
         let deadline = self.deadline_of(oldest, cx);
-        let margin = short_rto(cx);
-        if self.rto_started_at + margin < deadline { deadline - margin } else { Time::NEVER }
+        let margin = last_try_margin(cx);
+        // A try that no answer could follow in time would only disturb what is in flight.
+        if margin < cx.fabric.base_rtt && !self.has_retried_repeatedly() {
+            return Time::NEVER;
+        }
+        // A QP that has just resent a trimmed packet has a working path, and is trying anyway.
+        let is_resending_trims = self.trim_recovery.is_recovering && self.retry_count == 0;
+        let is_needed =
+            self.rto_started_at + margin * (1 + u64::from(is_resending_trims)) < deadline;
+        if is_needed { deadline - margin } else { Time::NEVER }
     }
 
     /// Returns when the message `wqe` fails, unless the QP makes progress first.
@@ -127,6 +144,45 @@ impl QueuePair {
         }
     }
 
+    /// Goes back to `offset`, which is below `snd_una`, because the receiver has restarted and has
+    /// lost the rest. Its request is news, so it counts as progress, and the QP resends at once. A
+    /// request for what the QP no longer has does not count, since it could be repeated for ever.
+    #[cold]
+    pub(super) fn rewind(&mut self, offset: Bytes, cx: &Context<'_>) {
+        let snd_una = self.send_queue.snd_una();
+        self.send_queue.forget_acks_beyond(offset);
+        if self.send_queue.snd_una() < snd_una {
+            self.rewound += snd_una - self.send_queue.snd_una();
+            self.note_progress(cx.now);
+        }
+        self.go_back(cx);
+        self.snd_una_moved_at = cx.now;
+    }
+
+    /// Puts off giving up if a `reply` that has not advanced `snd_una` shows that the packet there
+    /// can still arrive. There are two such replies:
+    ///
+    /// - On a lossless priority, one whose round trip `rtt` took a whole RTO. The QP then times out
+    ///   only because its packets wait in queues, and those queues are draining.
+    /// - After an RTO without progress, a selective ACK of a packet that is no smaller than the missing
+    ///   one. A smaller packet might fit where that one never does, and the message would never end.
+    #[inline(never)]
+    pub(super) fn note_sign_of_life(&mut self, reply: &Packet, rtt: Duration, cx: &Context<'_>) {
+        let (queue, snd_una) = (&self.send_queue, self.send_queue.snd_una());
+        if reply.kind == Kind::Cnp || reply.offset < snd_una {
+            return;
+        }
+        let rto = cx.fabric.settings.nic.rto;
+        let has_waited = rtt >= rto && cx.is_lossless(self.attrs.priority);
+        let span_at = |offset| queue.resend_segment(offset, cx.fabric).span;
+        let early = reply.ext.as_ref().and_then(|ext| ext.early);
+        let is_as_large =
+            |at| (snd_una..queue.tail_offset()).contains(&at) && span_at(at) >= span_at(snd_una);
+        if has_waited || (cx.now - self.last_progress_at >= rto && early.is_some_and(is_as_large)) {
+            self.kept_alive_at = cx.now;
+        }
+    }
+
     /// Go-back-N: resumes sending from `snd_una`, and tells the scheme of the loss.
     pub(super) fn go_back(&mut self, cx: &Context<'_>) {
         self.went_back_at = cx.now;
@@ -146,14 +202,17 @@ impl QueuePair {
             let round_trips = 1 << self.retry_count.min(MAX_BACKOFF_DOUBLINGS);
             let max_backoff =
                 if self.is_starved(cx) { self.rto(cx) } else { cx.fabric.base_rtt * round_trips };
-            self.back_off_randomly(self.limit_backoff(max_backoff), cx);
+            self.back_off_randomly(self.limit_backoff(max_backoff, cx), cx);
         }
         self.retry_count += 1;
     }
 
-    /// Returns `backoff`, or the limit that the oldest message's work request sets if that is less.
-    pub(super) fn limit_backoff(&self, backoff: Duration) -> Duration {
-        let limit = self.oldest_work_request().and_then(|it| it.max_retry_backoff);
+    /// Returns `backoff`, but at most half of the time that the oldest message has left, so that a
+    /// retry can still be answered. That message's work request may set a limit too.
+    pub(super) fn limit_backoff(&self, backoff: Duration, cx: &Context<'_>) -> Duration {
+        let Some(oldest) = self.send_queue.oldest() else { return backoff };
+        let backoff = backoff.min((self.deadline_of(oldest, cx) - cx.now).scaled(0.5));
+        let limit = oldest.work_request.as_ref().and_then(|it| it.max_retry_backoff);
         limit.map_or(backoff, |limit| backoff.min(limit))
     }
 

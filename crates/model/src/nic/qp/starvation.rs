@@ -36,7 +36,7 @@ impl QueuePair {
 }
 
 /// Returns the RTO of a QP that is running out of time. It is 4.2 ms by default.
-pub(super) fn short_rto(cx: &Context<'_>) -> Duration {
+fn short_rto(cx: &Context<'_>) -> Duration {
     let nic = &cx.fabric.settings.nic;
     nic.give_up_after.scaled(SHORT_RTO_SHARE).clamp(nic.rto.scaled(MIN_SHARE_OF_RTO), nic.rto)
 }
