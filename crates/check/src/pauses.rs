@@ -83,7 +83,7 @@ fn check_reports(records: &Records, totals: &mut Totals, finding: &mut Finding) 
     for ports in rows.chunk_by(|a, b| a.report == b.report) {
         let WatchdogRow { at_ns, report, incident, .. } = *ports[0];
         totals.watchdog.count(incident);
-        if incident != Incident::Deadlock {
+        if !matches!(incident, Incident::Deadlock | Incident::SlowCycle) {
             continue;
         }
         if !ports.iter().all(|port| ports.iter().any(|next| next.node == port.peer)) {

@@ -24,7 +24,13 @@ pub(crate) enum Control {
     /// Says that the sender has frozen, and so would no longer send keepalives. Simulating every
     /// keepalive would leave no idle time to skip, so only their end is simulated.
     KeepalivesStopped,
-    /// Travels round a deadlock cycle that a probe has found, so that every switch on it breaks its
+    /// Asks whether the peer's pause waits only for queues that are stuck for good, on behalf of a
+    /// cycle that may yet drain. It is passed on along those queues. A node whose pause may end by
+    /// itself does not answer.
+    Query(PfcProbe),
+    /// Answers a `Query`: all that the pause waits for is stuck.
+    Stuck(PfcProbe),
+    /// Travels round a cycle that a probe has found, so that every switch on it breaks its
     /// own part. The path holds the ports that have yet to be told.
     Cycle(PfcProbe),
     /// A link-state advertisement, which switches flood to all other switches.
@@ -46,6 +52,8 @@ pub(crate) struct PfcProbe {
     /// When the first port of `path` sent the probe.
     pub sent_at: Time,
     pub path: Vec<PausedPort>,
+    /// Whether some pause on the path would end if the queues that are not on the path drained.
+    pub may_drain: bool,
 }
 
 /// A link-state advertisement (LSA): the neighbours that one switch can no longer reach.

@@ -56,7 +56,7 @@ pub enum Event {
     Metered { src: NodeId, since: Time, bytes: Bytes },
     /// Samples of a traced QP, which sends to `dst`. They were taken since its last such record.
     QpTraced { qp: QpId, dst: NodeId, samples: Vec<QpSample> },
-    /// A watchdog has found a deadlock among these ports, or a pause storm from the peer of this
+    /// A watchdog has found a cycle among these ports, or a pause storm from the peer of this
     /// one.
     Watchdog { incident: Incident, priority: Priority, ports: Vec<PausedPort> },
     /// A watchdog has acted at a port, because of a pause that began at `since`.
@@ -252,8 +252,11 @@ pub enum DropCause {
 /// What a watchdog reports.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Incident {
-    /// Paused queues wait for each other in a cycle.
+    /// Paused queues wait for each other in a cycle, and their pauses cannot end by themselves.
     Deadlock,
+    /// Paused queues have waited for each other in a cycle for long, but also wait for
+    /// something that drains, such as a slow receiver.
+    SlowCycle,
     /// A peer keeps a port paused indefinitely.
     Storm,
 }

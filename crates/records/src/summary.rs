@@ -91,6 +91,10 @@ pub struct Summary {
     pub lossless_priorities: Vec<u8>,
     /// The size on the wire of a data frame with a full payload.
     pub full_frame_bytes: u64,
+    /// The size on the wire of a PFC frame, and of the watchdog's control frames. It is 0 in runs that
+    /// were made before this was recorded.
+    #[serde(default)]
+    pub control_frame_bytes: u64,
     /// How long a port takes to obey a pause frame.
     pub pause_reaction_ns: u64,
     /// The latency of a switch's pipeline. Like the next two, it is rounded up.
@@ -274,7 +278,7 @@ pub struct PauseTotals {
 /// What the watchdogs found and did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WatchdogCounts {
-    /// Cycles of paused ports.
+    /// Cycles of paused ports that could not have ended by themselves.
     pub deadlocks: u64,
     /// Nodes that paused without end.
     pub storms: u64,
@@ -298,7 +302,7 @@ impl WatchdogCounts {
             Incident::TimedXon | Incident::EarlyXon | Incident::LinkCredit => self.releases += 1,
             Incident::Escape => self.escapes += 1,
             Incident::Flush => self.flushes += 1,
-            Incident::Restore | Incident::Overrun => {}
+            Incident::Restore | Incident::Overrun | Incident::SlowCycle => {}
         }
     }
 }

@@ -83,7 +83,7 @@ words! {
 words! {
     /// What a watchdog found, or what it did.
     Incident {
-        /// Paused ports wait for each other in a cycle.
+        /// Paused ports wait for each other in a cycle, and their pauses cannot end by themselves.
         Deadlock = "deadlock",
         /// A port was paused without end, and the watchdog gave up on its peer or its queue.
         Storm = "storm",
@@ -101,6 +101,9 @@ words! {
         Restore = "restore",
         /// The lossless watchdog failed to have a port released within the bound.
         Overrun = "overrun",
+        /// Paused ports had waited for each other in a cycle for long, but also for something
+        /// that drains, such as a slow receiver. The cycle was broken, and does not count as a deadlock.
+        SlowCycle = "slow_cycle",
     }
 }
 

@@ -41,6 +41,7 @@ impl Totals<'_> {
     ) -> Result<(), Error> {
         let incident = match incident {
             Incident::Deadlock => rows::Incident::Deadlock,
+            Incident::SlowCycle => rows::Incident::SlowCycle,
             Incident::Storm => rows::Incident::Storm,
         };
         self.write_watchdog_rows(at, incident, priority, ports)

@@ -315,3 +315,29 @@ fn assert_bounded_across_short_gaps(results: &Results) {
         assert_within(joined[joined.len() - 1].until_ns - joined[0].from_ns, ..=10_000_000);
     }
 }
+
+/// Two failed links make the routes of a Clos form a cycle, and two hosts take in only this `rate`.
+fn cycle_with_slow_receivers(seed: u64, rate: &str) -> Setup {
+    let cuts = "kind = 'link_down', a = 'leaf-0', b = 'spine-0', at = '0us' }, \
+                { kind = 'link_down', a = 'leaf-1', b = 'spine-1', at = '0us'";
+    let load = "hosts = 'all', start = '2ms', duration = '300us', load = 0.9, bytes = '128KiB'";
+    Setup::clos("hosts_per_leaf = 2, leaves = 4, spines = 2, leaf_uplinks = 2")
+        .scheme("dcqcn")
+        .set("seed", seed)
+        .set("switch.buffer", "4MB")
+        .load("faults", cuts)
+        .load("background", load)
+        .load("nic.slow_receivers", &format!("hosts = [0, 2], rate = '{rate}'"))
+}
+
+#[test]
+fn a_deadlock_is_reported_only_if_the_pauses_would_not_end_without_a_watchdog() {
+    for seed in 1..=20 {
+        let setup = cycle_with_slow_receivers(seed, "1Gbps");
+        let is_locked =
+            setup.clone().set("watchdog.action", "off").run().summary().reason.is_some();
+        let results = setup.deliver();
+        assert_bounded(&results);
+        assert_eq!(results.summary().watchdog.deadlocks > 0, is_locked, "seed {seed}");
+    }
+}

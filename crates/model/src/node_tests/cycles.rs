@@ -5,11 +5,11 @@ use crate::control::{Control, PfcProbe};
 use crate::fault::FaultEvent;
 use crate::ids::{NodeId, PortId, Priority};
 use crate::packet::Frame;
-use crate::record::Incident::Deadlock;
+use crate::record::Incident::{Deadlock, SlowCycle};
 use crate::record::{DropCause, PausedPort};
 use crate::settings::Headroom;
 use crate::settings::WatchdogAction::{self, Drop, Lossless};
-use crate::units::Bytes;
+use crate::units::{Bytes, Duration};
 
 /// A node, its port, and since when that is paused.
 type Paused = (u32, u16, u64);
@@ -28,6 +28,7 @@ fn chain(sent_at: u64, path: &[Paused]) -> PfcProbe {
         priority: Priority::ROCE,
         sent_at: time(sent_at),
         path: path.iter().map(port).collect(),
+        may_drain: false,
     }
 }
 
@@ -165,6 +166,46 @@ fn a_probe_that_comes_back_reports_the_cycle_tells_the_rest_of_it_and_frees_the_
         "270 probe[4], 280 cycle[6, 5], 280 data#0/escape, 281 data#1/escape"
     );
     assert_eq!(switch.sent_summary(2), "1 pause, 281 resume");
+}
+
+/// The cycle [`ROUND`], one of whose pauses also waits for queues that are not on it.
+fn may_drain(sent_at: u64) -> PfcProbe {
+    PfcProbe { may_drain: true, ..chain(sent_at, &ROUND) }
+}
+
+#[test]
+fn a_cycle_that_may_drain_is_a_deadlock_only_once_its_query_is_answered() {
+    let mut switch = holding(2, Lossless);
+    switch.at(280).receive(2, control(Control::Probe(may_drain(270))));
+    switch.at(290).receive(2, control(Control::Query(may_drain(270)))).at(300);
+    assert_eq!(switch.sent_summary(3), "270 probe[4], 280 query[4, 6, 5]");
+    assert_eq!(switch.sent_summary(2), "1 pause, 290 stuck[4, 6, 5]");
+    switch.receive(3, control(Control::Stuck(may_drain(270))));
+    assert_eq!(switch.incidents(), [(300, Deadlock)]);
+}
+
+#[test]
+fn a_pause_that_would_end_if_a_host_took_its_packets_is_no_deadlock_and_answers_no_query() {
+    for (for_cycle, is_deadlock) in [(1, false), (3, true)] {
+        let mut switch = holding(0, Lossless);
+        switch.fabric.settings.switch.xon_offset = Bytes::ZERO;
+        switch.receive(0, pause()).at(2).receive_data(for_cycle, 2, 3).receive_data(3, 2, 0);
+        switch.run_with_keepalives_until(270).receive(2, control(Control::Query(may_drain(260))));
+        assert_eq!(switch.at(280).sent_summary(3).contains("query"), is_deadlock);
+        assert!(!switch.sent_summary(2).contains("stuck"));
+        assert_eq!(!switch.receive(2, probe(270, &ROUND)).incidents().is_empty(), is_deadlock);
+    }
+}
+
+#[test]
+fn a_cycle_that_may_drain_is_broken_too_after_an_eighth_of_the_time_to_give_up() {
+    let mut switch = holding(2, Lossless);
+    switch.fabric.settings.nic.give_up_after = Duration::from_millis(16);
+    for at in [1990, 2000] {
+        switch.run_with_keepalives_until(at).receive(2, control(Control::Probe(may_drain(at))));
+    }
+    assert_eq!(switch.incidents(), [(2000, SlowCycle)]);
+    assert!(switch.at(2010).sent_summary(3).contains("data#0/escape"));
 }
 
 #[test]

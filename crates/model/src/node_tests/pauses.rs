@@ -16,7 +16,12 @@ fn alive() -> Frame {
 
 fn probe_from(node: u32) -> Frame {
     let path = vec![PausedPort { node: NodeId(node), port: PortId(0), since: time(0) }];
-    control(Control::Probe(PfcProbe { priority: Priority::ROCE, sent_at: time(0), path }))
+    control(Control::Probe(PfcProbe {
+        priority: Priority::ROCE,
+        sent_at: time(0),
+        path,
+        may_drain: false,
+    }))
 }
 
 /// When port 0 has first paused its peer since it was last asked.
@@ -254,5 +259,12 @@ fn a_storm_does_not_cut_short_an_ordinary_release_by_a_switch_that_has_been_ill(
     switch.at(2).inject_fault(FaultEvent::Freeze).at(3).inject_fault(FaultEvent::Unfreeze).at(10);
     // It resumes when only one of its 17 packets is left.
     assert!(switch.receive(2, resume()).at(26).sent_summary(0).ends_with("25 resume"));
+    assert_eq!(next_pause(switch.inject_fault(FaultEvent::StartStorm).at(100)), 27);
+}
+
+#[test]
+fn the_first_storm_of_a_switch_does_not_cut_short_an_ordinary_release_either() {
+    let mut switch = congested(100);
+    assert!(switch.at(10).receive(2, resume()).at(26).sent_summary(0).ends_with("25 resume"));
     assert_eq!(next_pause(switch.inject_fault(FaultEvent::StartStorm).at(100)), 27);
 }

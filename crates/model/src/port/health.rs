@@ -19,8 +19,6 @@ pub(super) struct Health {
     cuts: u32,
     freezes: u32,
     storms: u32,
-    /// Whether the node has ever frozen or sent a pause storm.
-    pub has_ever_hung: bool,
     /// How often the link has gone down.
     pub outages: u32,
     /// The packets that arrive until this time had left the cable when the link last went down.
@@ -101,7 +99,9 @@ impl Port {
             FaultEvent::EndStorm => health.storms -= 1,
             FaultEvent::Crash => {}
         }
-        health.has_ever_hung |= matches!(change, FaultEvent::Freeze | FaultEvent::StartStorm);
+        if change == FaultEvent::StartStorm {
+            self.hold_recent_xons(timers, cx);
+        }
         if change == FaultEvent::Freeze {
             self.stop_keepalives_if_frozen(cx);
         }
@@ -177,16 +177,18 @@ impl Port {
         }
         self.has_control_frames = true;
         // The watchdog's deadlines depend on some frames, so those go to the front. Otherwise a
-        // flood of LSAs or forwarded probes could make a healthy node seem hung.
+        // flood of LSAs or forwarded probes could make a healthy node seem hung. Nothing overtakes
+        // `Alive`, because a peer that has cut this node off drops its packets until that arrives.
+        let front = self.cold.controls.iter().take_while(|it| **it == Control::Alive).count();
         match control {
             Control::Alive => {
                 self.cold.controls.retain(|waiting| *waiting != Control::KeepalivesStopped);
                 self.cold.controls.push_front(control);
             }
             Control::Probe(ref probe) if probe.path.len() == 1 => {
-                self.cold.controls.push_front(control);
+                self.cold.controls.insert(front, control);
             }
-            Control::Credit { .. } => self.cold.controls.push_front(control),
+            Control::Credit { .. } => self.cold.controls.insert(front, control),
             _ => self.cold.controls.push_back(control),
         }
     }

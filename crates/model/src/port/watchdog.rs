@@ -55,6 +55,8 @@ struct PauseTimes {
     is_continued: bool,
     /// When the peer was sent XOFF, unless it has been sent XON since. Refreshes do not count.
     xoff_sent_at: Option<Time>,
+    /// When the peer was last sent an XON that ended a pause.
+    xon_sent_at: Option<Time>,
     /// When the peer was last given a link credit.
     credited_at: Time,
     /// How many timed XONs the peer has had since the last ordinary one.
@@ -147,7 +149,7 @@ impl Port {
 
     fn send_probe(&mut self, priority: Priority, cx: &Context<'_>) {
         if let Some(port) = self.as_waiting(priority, cx) {
-            let probe = PfcProbe { priority, sent_at: cx.now, path: vec![port] };
+            let probe = PfcProbe { priority, sent_at: cx.now, path: vec![port], may_drain: false };
             self.send_control(Control::Probe(probe));
         }
     }
@@ -256,15 +258,9 @@ impl Port {
                 self.cold.credits.forget_request(priority);
             }
             let pause_times = &mut self.cold.watchdog.pause_times[priority.index()];
-            let mut xon_duration = pause_times.xon_duration.take();
-            // A node that has hung before may start another storm at any moment. So even its
-            // ordinary XONs are held for two frames, or the peer might make no progress in them.
-            if !is_pause && xon_duration.is_none() && self.cold.health.has_ever_hung {
-                self.cold.watchdog.xon_held.insert(priority);
-                xon_duration = Some(
-                    self.byte_time.times(cx.fabric.largest_frame() + cx.fabric.settings.packet.gap)
-                        * 2,
-                );
+            let xon_duration = pause_times.xon_duration.take();
+            if !is_pause && pause_times.xoff_sent_at.is_some() {
+                pause_times.xon_sent_at = Some(cx.now);
             }
             pause_times.xoff_sent_at = is_pause.then(|| pause_times.xoff_sent_at.unwrap_or(cx.now));
             if is_pause && !std::mem::replace(&mut pause_times.has_pausing_check, true) {
@@ -273,6 +269,23 @@ impl Port {
             }
             if let Some(time) = xon_duration {
                 self.set_timer(cx.now + time, priority, Action::EndTimedXon, timers);
+            }
+        }
+    }
+
+    /// Holds back the XOFFs of a storm that is beginning, until each recent XON has lasted for two
+    /// frames. A peer makes no progress in a shorter gap, so its two pauses would in effect be one,
+    /// while the watchdog timed only the second.
+    pub(super) fn hold_recent_xons(&mut self, timers: &mut TimerQueue<PfcTimer>, cx: &Context<'_>) {
+        let two_frames = self.time_for(cx.fabric.largest_frame(), cx) * 2;
+        let resumed = PrioritySet::ALL.without(self.pausing).without(self.cold.watchdog.xon_held);
+        for priority in resumed.iter() {
+            let pause_times = self.cold.watchdog.pause_times[priority.index()];
+            if let (Some(xon_sent_at), None) = (pause_times.xon_sent_at, pause_times.xoff_sent_at)
+                && cx.now < xon_sent_at + two_frames
+            {
+                self.cold.watchdog.xon_held.insert(priority);
+                self.set_timer(xon_sent_at + two_frames, priority, Action::EndTimedXon, timers);
             }
         }
     }

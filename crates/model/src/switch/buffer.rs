@@ -333,6 +333,20 @@ impl SharedBuffer {
             && (in_pool == Bytes::ZERO || in_pool + settings.xon_offset <= threshold())
     }
 
+    /// Whether a PG that has paused its peer is sure to go on doing so for as long as it holds the
+    /// `remaining` bytes, even if everything else leaves the switch. A PG resumes only when one of
+    /// its own packets leaves.
+    pub fn stays_paused(&self, ingress: PgId, remaining: Bytes, settings: &SwitchSettings) -> bool {
+        let pg = &self.pgs[ingress];
+        let leaving = self.charged_to(ingress).saturating_sub(remaining);
+        let in_pool = remaining.saturating_sub(settings.reserve);
+        let most_free = self.slices[usize::from(pg.slice)].pool.saturating_sub(in_pool);
+        leaving == Bytes::ZERO
+            || leaving < pg.headroom_bytes.max(pg.over_limit_bytes)
+            || (in_pool > Bytes::ZERO
+                && in_pool + settings.xon_offset > pg.threshold(most_free, settings))
+    }
+
     /// What is unused of the shared pool that `pg` draws on.
     #[inline(always)]
     fn free_for(&self, pg: &IngressPg) -> Bytes {

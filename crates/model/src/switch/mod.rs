@@ -11,6 +11,7 @@
 //! `pause_release`), or they observe (`queue_monitor`, `path_log` and `invariants`).
 
 mod buffer;
+mod deadlock_query;
 mod ecn_and_int;
 mod failures;
 mod invariants;

@@ -2,8 +2,9 @@
 //!
 //! A port that has been paused for long sends a probe to its peer. The peer forwards it to the
 //! paused egress queues that hold that port's packets, and so on. A probe that returns to its first
-//! port has found a cycle. Each switch on the cycle then moves its queue to the escape class, whose
-//! routes cannot form a cycle.
+//! port has found a cycle. If the cycle is a deadlock, each switch on it then moves its queue to the
+//! escape class, whose routes cannot form a cycle. `deadlock_query.rs` decides that for a cycle that
+//! also waits for other queues.
 //!
 //! The switch uses only its own state and frames from its neighbours. The timers are in
 //! `port/watchdog.rs`.
@@ -13,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::Switch;
+use super::deadlock_query::Queries;
 use super::port_priority_table::{PgId, PortPriority, QueueId};
 use super::queues::QueuedPacket;
 use crate::context::Context;
@@ -21,6 +23,10 @@ use crate::ids::{NodeId, PortId, Priority};
 use crate::port::WatchdogRequest;
 use crate::record::{DropCause, Event, Incident, WatchdogStep};
 use crate::units::{Bytes, Time};
+
+/// A cycle that is not a deadlock is broken once it has lasted for this share of `nic.give_up_after`,
+/// or for the bound if that is longer.
+const SLOW_CYCLE_SHARE: f64 = 0.125;
 
 /// What a switch remembers about recent probes, so that it forwards each only once and does not
 /// walk its queues for every one.
@@ -32,6 +38,7 @@ pub(super) struct ProbeCache {
     /// For each stuck queue: when its packets were last counted, and how many bytes are from each
     /// ingress port.
     contents: BTreeMap<PortPriority, (Time, BTreeMap<PortId, Bytes>)>,
+    pub queries: Queries,
 }
 
 impl Switch {
@@ -53,7 +60,7 @@ impl Switch {
         }
     }
 
-    /// Forwards a probe along every paused queue that keeps its `ingress` port paused, or breaks
+    /// Forwards a probe along every paused queue that keeps its `ingress` port paused, or deals with
     /// the cycle if the probe has come back to where it began.
     pub(super) fn follow_probe(&mut self, ingress: PortId, probe: &PfcProbe, cx: &mut Context<'_>) {
         let (priority, origin) = (probe.priority, probe.path[0]);
@@ -69,16 +76,20 @@ impl Switch {
         while self.probe_cache.passed_on.first().is_some_and(|&(sent_at, ..)| sent_at < too_old) {
             self.probe_cache.passed_on.pop_first();
         }
-        for egress in self.stuck_ports_holding((ingress, priority), cx) {
+        let pg = (ingress, priority);
+        let holding = self.stuck_ports_holding(pg, cx);
+        if holding.iter().map(|&(_, bytes)| bytes).sum::<Bytes>() < self.buffer.charged_to(pg) {
+            // Some of the PG's packets are still moving.
+            return;
+        }
+        for (egress, bytes) in holding {
+            let may_drain =
+                probe.may_drain || !self.buffer.stays_paused(pg, bytes, &cx.fabric.settings.switch);
             let link = &mut self.ports[egress.index()].link;
             let Some(here) = link.as_waiting(priority, cx) else { continue };
             let key = (probe.sent_at, origin.node, origin.port, (egress, priority));
             if here == origin {
-                if link.note_cycle(priority) {
-                    let ports = probe.path.clone();
-                    cx.record(Event::Watchdog { incident: Incident::Deadlock, priority, ports });
-                }
-                return self.break_cycle(probe.clone(), cx);
+                return self.on_cycle(PfcProbe { may_drain, ..probe.clone() }, cx);
             }
             // Every port of a cycle sends probes. A probe is forwarded only through ports that are
             // lower than its origin, so only the highest gets its own back, and the cycle is
@@ -88,18 +99,54 @@ impl Switch {
                 && self.probe_cache.passed_on.insert(key)
             {
                 let path = probe.path.iter().copied().chain([here]).collect();
-                link.send_control(Control::Probe(PfcProbe { path, ..*probe }));
+                link.send_control(Control::Probe(PfcProbe { path, may_drain, ..*probe }));
                 self.serve(egress, cx);
             }
         }
     }
 
-    /// Returns the egress ports that have been paused for long and hold packets of `pg`, provided
-    /// that they hold all of its packets. Otherwise the PG may still drain by itself, and none is
-    /// returned.
-    fn stuck_ports_holding(&mut self, pg: PgId, cx: &Context<'_>) -> Vec<PortId> {
+    /// Deals with a cycle that a probe from this switch has gone round.
+    ///
+    /// A cycle that may drain is left alone unless a query shows that it cannot, because it would
+    /// dissolve on real switches, and escaping reorders packets. But the watchdog's own releases can
+    /// keep refilling such a cycle, so it is broken too before its messages are in danger of failing.
+    /// That is as late as is safe, because a cycle may turn into a deadlock once the rest has drained.
+    fn on_cycle(&mut self, cycle: PfcProbe, cx: &mut Context<'_>) {
+        let settings = &cx.fabric.settings.watchdog;
+        let too_long =
+            cx.fabric.settings.nic.give_up_after.scaled(SLOW_CYCLE_SHARE).max(settings.bound);
+        if !cycle.may_drain {
+            self.report_and_break(Incident::Deadlock, cycle, cx);
+        } else if settings.is_lossless() && cx.now - cycle.path[0].since >= too_long {
+            self.report_and_break(Incident::SlowCycle, cycle, cx);
+        } else {
+            self.begin_query(&cycle, cx);
+        }
+    }
+
+    /// Breaks a cycle that begins at this switch, and reports it unless that has been done already.
+    pub(super) fn report_and_break(
+        &mut self,
+        incident: Incident,
+        cycle: PfcProbe,
+        cx: &mut Context<'_>,
+    ) {
+        let priority = cycle.priority;
+        if self.ports[cycle.path[0].port.index()].link.note_cycle(priority) {
+            cx.record(Event::Watchdog { incident, priority, ports: cycle.path.clone() });
+        }
+        self.break_cycle(cycle, cx);
+    }
+
+    /// Returns the egress ports that have been paused for long and hold packets of `pg`, each with
+    /// the size of those packets.
+    pub(super) fn stuck_ports_holding(
+        &mut self,
+        pg: PgId,
+        cx: &Context<'_>,
+    ) -> Vec<(PortId, Bytes)> {
         let ((ingress, priority), long) = (pg, cx.fabric.settings.watchdog.stuck_after());
-        let (mut ports, mut stuck) = (Vec::new(), Bytes::ZERO);
+        let mut ports = Vec::new();
         for (egress, port) in (0..).map(PortId).zip(&self.ports) {
             if !port.link.is_stuck(priority, cx) {
                 continue;
@@ -114,12 +161,9 @@ impl Switch {
                     *contents.entry(queued.ingress).or_default() += queued.size;
                 }
             }
-            if let Some(&bytes) = contents.get(&ingress) {
-                ports.push(egress);
-                stuck += bytes;
-            }
+            ports.extend(contents.get(&ingress).map(|&bytes| (egress, bytes)));
         }
-        if stuck >= self.buffer.charged_to(pg) { ports } else { Vec::new() }
+        ports
     }
 
     /// Breaks this switch's part of a cycle, which is the first port of the path, and forwards the

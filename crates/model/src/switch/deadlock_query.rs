@@ -1,0 +1,124 @@
+//! How the PFC watchdog tells a deadlock from a cycle of pauses that will dissolve by itself.
+//!
+//! An ingress port's packets may wait in several queues, and its pause ends when enough of them
+//! drain. So a cycle is a deadlock only if the other queues that its pauses depend on are stuck for
+//! good too, and the queues that those depend on, and so on. One that waits for a slow or hung host
+//! is not.
+//!
+//! The port that has found the cycle learns this by a diffusing computation (Chandy, Misra and Haas,
+//! 1983). It sends a query, which each switch passes on along the stuck queues that keep the asking
+//! port paused. A switch answers once those have answered, and does not wait for a queue that the
+//! query has passed already. A node whose pause may end stays silent, so the first port gets its
+//! answer only if nothing can drain.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::Switch;
+use crate::context::Context;
+use crate::control::{Control, PfcProbe};
+use crate::ids::{NodeId, PortId, Priority};
+use crate::record::Incident;
+use crate::units::{Bytes, Time};
+
+/// Names a query by the probe that found its cycle: when that was sent, from which port, and for
+/// which priority.
+type QueryId = (Time, NodeId, PortId, Priority);
+
+/// The recent queries that have come through one switch.
+pub(super) type Queries = BTreeMap<QueryId, Query>;
+
+/// What a switch remembers of one query.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(super) struct Query {
+    /// The egress ports on which the query has been sent.
+    asked: BTreeSet<PortId>,
+    /// Those that have not had their answers, each with the ingress port that waits for it. That is
+    /// `None` for the port at which the query began.
+    unanswered: BTreeMap<PortId, Option<PortId>>,
+}
+
+fn id_of(cycle: &PfcProbe) -> QueryId {
+    (cycle.sent_at, cycle.path[0].node, cycle.path[0].port, cycle.priority)
+}
+
+impl Switch {
+    /// Asks whether a cycle that begins at this switch is a deadlock.
+    pub(super) fn begin_query(&mut self, cycle: &PfcProbe, cx: &mut Context<'_>) {
+        self.forget_old_queries(cx);
+        self.ask(cycle.path[0].port, None, cycle, cx);
+    }
+
+    /// Passes a query on along stuck queues that suffice to keep its `ingress` port paused. If there
+    /// are none, the query is not answered.
+    pub(super) fn follow_query(&mut self, ingress: PortId, cycle: &PfcProbe, cx: &mut Context<'_>) {
+        let too_old = self.forget_old_queries(cx);
+        let (pg, link) = ((ingress, cycle.priority), &self.ports[ingress.index()].link);
+        if cycle.sent_at < too_old || !link.is_pausing(cycle.priority) || !link.is_healthy() {
+            return;
+        }
+        let mut holding = self.stuck_ports_holding(pg, cx);
+        holding.retain(|(egress, _)| self.ports[egress.index()].link.joins_switches());
+        // Each further queue could lead to one that drains, so as few as possible are asked.
+        let is_on_cycle = |port| cycle.path.iter().any(|it| (it.node, it.port) == (cx.node, port));
+        holding.sort_by_key(|&(egress, bytes)| (!is_on_cycle(egress), Reverse(bytes)));
+        let mut held = Bytes::ZERO;
+        let Some(last) = holding.iter().position(|&(_, bytes)| {
+            held += bytes;
+            self.buffer.stays_paused(pg, held, &cx.fabric.settings.switch)
+        }) else {
+            return;
+        };
+        for &(egress, _) in &holding[..=last] {
+            self.ask(egress, Some(ingress), cycle, cx);
+        }
+        self.answer_if_all_are_stuck(ingress, cycle, cx);
+    }
+
+    /// Takes the answer to a query that was sent on the port `egress`.
+    pub(super) fn on_stuck(&mut self, egress: PortId, cycle: PfcProbe, cx: &mut Context<'_>) {
+        // The answer is out of date if the port has been resumed meanwhile.
+        let link = &self.ports[egress.index()].link;
+        let Some(here) = link.as_waiting(cycle.priority, cx) else { return };
+        let query = self.probe_cache.queries.get_mut(&id_of(&cycle));
+        let Some(asker) = query.and_then(|it| it.unanswered.remove(&egress)) else { return };
+        match asker {
+            Some(ingress) => self.answer_if_all_are_stuck(ingress, &cycle, cx),
+            None if here == cycle.path[0] => self.report_and_break(Incident::Deadlock, cycle, cx),
+            None => {}
+        }
+    }
+
+    /// Sends the query on `egress` for the ingress port `asker`, unless it has been sent there before.
+    fn ask(
+        &mut self,
+        egress: PortId,
+        asker: Option<PortId>,
+        cycle: &PfcProbe,
+        cx: &mut Context<'_>,
+    ) {
+        let query = self.probe_cache.queries.entry(id_of(cycle)).or_default();
+        if query.asked.insert(egress) {
+            query.unanswered.insert(egress, asker);
+            self.ports[egress.index()].link.send_control(Control::Query(cycle.clone()));
+            self.serve(egress, cx);
+        }
+    }
+
+    fn answer_if_all_are_stuck(&mut self, ingress: PortId, cycle: &PfcProbe, cx: &mut Context<'_>) {
+        let query = &self.probe_cache.queries[&id_of(cycle)];
+        if !query.unanswered.values().any(|&asker| asker == Some(ingress)) {
+            self.ports[ingress.index()].link.send_control(Control::Stuck(cycle.clone()));
+            self.serve(ingress, cx);
+        }
+    }
+
+    /// Forgets the queries whose probes were sent more than a bound ago, and returns that time.
+    fn forget_old_queries(&mut self, cx: &Context<'_>) -> Time {
+        let too_old = cx.now - cx.fabric.settings.watchdog.time_to_act();
+        self.probe_cache.queries.retain(|&(sent_at, ..), _| sent_at >= too_old);
+        too_old
+    }
+}
