@@ -50,10 +50,10 @@ impl<'a> Outages<'a> {
                 if node.is_none() && !is_named {
                     continue;
                 }
-                let is_storm = fault.kind == FaultKind::PauseStorm;
+                let is_hang = matches!(fault.kind, FaultKind::PauseStorm | FaultKind::Freeze);
                 for end in [end, link.far_end] {
                     let link = wiring.link(end).unwrap_or(link);
-                    let after_ns = if is_storm { link.news_ns } else { link.inbound_ns };
+                    let after_ns = if is_hang { link.news_ns } else { link.inbound_ns };
                     let last_ns = fault.until_ns.unwrap_or(u64::MAX).saturating_add(after_ns);
                     changes.extend([fault.from_ns, last_ns.saturating_add(1)]);
                     let outage = Outage { during_ns: fault.from_ns..=last_ns, node };

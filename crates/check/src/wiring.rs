@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use fabric_records::{Error, NodeNames, NodeRow, PortRow, Run, Summary, Table, Tier};
 
 const PICOS_PER_NANO: u64 = 1_000;
-/// The least that Ethernet sends, with its preamble and gap. A pause frame is this size.
+/// The least that Ethernet sends, with its preamble and gap. By default a pause frame is this size.
 const MIN_FRAME_BYTES: u64 = 84;
 
 /// A node and one of its ports.
@@ -21,7 +21,7 @@ pub(crate) struct Link {
     /// The longest from a frame's being scheduled at the far end until this end acts on it. It
     /// differs from `outbound_ns` on a host's link, because NICs and switches have other latencies.
     pub inbound_ns: u64,
-    /// The longest until this end can know that a storm has ended: the word waits for a frame
+    /// The longest until this end can know that a storm or a freeze has ended: the word waits for a frame
     /// and a PFC frame, and then takes its own time.
     pub news_ns: u64,
     /// For how long after a pause of this end begins the packets already sent may earn another.
@@ -45,13 +45,18 @@ impl Link {
         // On a short or slow link, a small packet can cross and earn the next pause in less time
         // than a full frame takes. That is progress too.
         let smallest_trip = port.delay_ps.saturating_add(picos_for(MIN_FRAME_BYTES));
+        let control_frame = summary.control_frame_bytes.max(MIN_FRAME_BYTES);
+        // If control frames are the longer ones, the frame in the way may be one of them. A timed
+        // XON of each priority may then end meanwhile too, and its XOFF goes first.
+        let is_longer = control_frame > summary.full_frame_bytes;
+        let more = if is_longer { 1 + summary.lossless_priorities.len() as u64 } else { 0 };
+        let news = picos_for(control_frame.saturating_mul(2 + more));
         Self {
             far_end: (port.peer, port.peer_port),
             is_lossy: port.loss_ppb > 0,
             outbound_ns: on_cable_ns.saturating_add(outbound_pipelines_ns),
             inbound_ns,
-            news_ns: inbound_ns
-                .saturating_add(picos_for(2 * MIN_FRAME_BYTES).div_ceil(PICOS_PER_NANO)),
+            news_ns: inbound_ns.saturating_add(news.div_ceil(PICOS_PER_NANO)),
             // A frame there, and the pause back behind a frame. The third flight is for the pause
             // frames themselves. Only the packet crosses the pipelines.
             echo_ns: (3 * on_cable_ns)

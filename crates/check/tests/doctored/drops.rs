@@ -56,12 +56,25 @@ fn a_fault_excuses_nothing_before_it_begins_or_once_the_wire_has_emptied() {
 }
 
 #[test]
-fn only_a_storm_excuses_the_few_more_nanoseconds_that_the_news_of_its_end_takes() {
-    for (kind, last_ns) in [(FaultKind::Crash, 21_335), (FaultKind::PauseStorm, 21_349)] {
+fn only_a_storm_or_a_freeze_excuses_the_few_more_nanoseconds_that_the_news_of_its_end_takes() {
+    let hangs = [FaultKind::PauseStorm, FaultKind::Freeze].map(|kind| (kind, 21_349));
+    for (kind, last_ns) in [(FaultKind::Crash, 21_335)].into_iter().chain(hangs) {
         let drop = |at_ns| drop_at(at_ns, DropCause::CrashedOrCut, &[fault(kind, FAR, None)]);
         assert!(drop(last_ns).keeps(1), "{kind}");
         assert_eq!(drop(last_ns + 1).violations(1), UNEXPLAINED);
     }
+}
+
+#[test]
+fn the_news_of_a_storms_end_takes_as_long_as_the_runs_own_control_frames() {
+    let drop = |at_ns| {
+        let storm = fault(FaultKind::PauseStorm, FAR, None);
+        let mut records = drop_at(at_ns, DropCause::CrashedOrCut, &[storm]);
+        records.summary.control_frame_bytes = 1_000;
+        records
+    };
+    assert!(drop(21_495).keeps(1));
+    assert_eq!(drop(21_496).violations(1), UNEXPLAINED);
 }
 
 #[test]
@@ -225,7 +238,7 @@ fn a_peer_may_be_cut_off_for_one_trip_in_each_direction_after_its_fault() {
             let faults = vec![fault(FaultKind::Freeze, peer, None)];
             with_latencies(Records { watchdog: vec![storm], faults, ..Records::clean() })
         };
-        assert!(storm_at(23_670).keeps(1), "{node}");
-        assert_eq!(storm_at(23_671).violations(1), ["storms blamed on a healthy node"], "{node}");
+        assert!(storm_at(23_684).keeps(1), "{node}");
+        assert_eq!(storm_at(23_685).violations(1), ["storms blamed on a healthy node"], "{node}");
     }
 }
