@@ -236,3 +236,17 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [Advice changed keys that --set gave as a table](bug-advise-changes-a-key-that-set-gave-in-a-table.md)
 - [Tuning dropped a pinned value from the defaults](bug-tune-drops-a-pinned-value.md)
 - [The tuned scenario lost its profile and its chip](bug-tuned-scenario-loses-its-profile-and-chip.md)
+- [`dcqcn` gave NVIDIA's reaction only to a QP's first congestion](bug-dcqcn-never-releases-its-rate-limiter.md)
+- [Under flowlet routing, a slowed `hpcc` or `powertcp` QP never regained its rate](bug-hpcc-rate-freezes-under-flowlet-routing.md)
+- [With a long retransmission timeout, messages were never resent](bug-long-timeout-never-resends.md)
+- [A sender gave up on a receiver that had restarted and had answered it](bug-receiver-crash-fails-messages-inside-the-retry-time.md)
+- [A storm just after an XON kept a port paused beyond the bound](bug-finished-run-overruns-the-pause-bound.md)
+- [A cycle of pauses that would have ended by itself failed a scheme as a deadlock](bug-false-deadlock-disqualifies-a-scheme.md)
+- [Five schemes stopped adjusting their rates after a receiver restarted](bug-schemes-freeze-after-a-receiver-restarts.md)
+- [With dead planes, messages failed although a plane worked](bug-dead-planes-fail-messages.md)
+- [On a long link, a sender's back-off outlasted its time to give up](bug-back-off-outlasts-the-time-to-give-up.md)
+- [A run that stopped early listed delivered messages twice](bug-incomplete-run-lists-delivered-messages-twice.md)
+- [`check` blamed drops that came just after a storm or a freeze](bug-check-blames-drops-just-after-a-hang.md)
+- [Most messages of a lossy incast to a slow receiver failed](bug-lossy-incast-at-a-slow-receiver-fails-messages.md)
+- [Messages between healthy hosts failed behind their own duplicates](bug-healthy-hosts-fail-messages-behind-their-duplicates.md)
+- [`rccc` without speculation avoided pauses only in a QP's first message](bug-rccc-without-speculation-bursts-on-later-reads.md)

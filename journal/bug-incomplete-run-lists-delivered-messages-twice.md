@@ -1,0 +1,22 @@
+# A run that stopped early listed delivered messages twice
+
+## How it showed
+
+An all-gather of 24 messages that a storm had stopped listed 30, and `check` reported promise 2 as broken.
+
+## Cause
+
+A rank forgets a connection when its last slice is acknowledged, although its stage may still be receiving. The list of what remains took a missing
+connection for one that had posted nothing.
+
+## Fix
+
+A connection of the current stage that is missing has finished, and is left out.
+
+## Test
+
+`a_run_that_stops_early_lists_each_slice_once` in the engine, which stops a run at 14 points.
+
+## Cost
+
+The digests of such incomplete runs change.
