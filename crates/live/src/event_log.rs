@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, anyhow};
-use fabric_model::ids::NodeId;
+use fabric_model::ids::{MessageId, NodeId};
 use fabric_model::record::{Event, PauseUnderWay, Record};
 use fabric_model::units::Time;
 use serde::{Deserialize, Serialize};
@@ -39,6 +39,12 @@ pub(crate) enum Entry {
     Started {
         at: Time,
     },
+    /// A restarted NIC has taken up its load. It has posted these messages, which were first due at
+    /// these times.
+    Resumed {
+        at: Time,
+        starts: Vec<(MessageId, Time)>,
+    },
 }
 
 pub(crate) struct EventLog {
@@ -60,6 +66,7 @@ impl Entry {
             Self::Record(Record { at, .. })
             | Self::Link { at, .. }
             | Self::StillPaused { at, .. }
+            | Self::Resumed { at, .. }
             | Self::Started { at } => at,
         }
     }

@@ -16,6 +16,7 @@ use crate::event_log::{Entry, EventLog};
 use crate::folder::Folder;
 use crate::gaps::Gaps;
 use crate::plan::{Origin, Plan};
+use crate::resent::Resent;
 use crate::{client_rows, totals};
 
 /// The tag of messages that only their receivers wrote down.
@@ -28,15 +29,18 @@ pub fn gather(folder: &Folder, plan: &Plan) -> Result<PathBuf> {
     let mut fabric = plan.fabric.clone();
     let (mut records, mut end, mut event_logs) = (Vec::new(), Time::ZERO, 0);
     let mut gaps = Gaps::default();
+    let mut resent = Resent::default();
     for node in plan.fabric.topology.nodes() {
         let entries = EventLog::read(&folder.node(node)).context("the record cannot be written")?;
         event_logs += usize::from(entries.is_some());
         let entries = entries.unwrap_or_default();
         end = entries.iter().map(Entry::at).fold(end, Time::max);
         gaps.add_event_log(node, &entries);
+        resent.add_event_log(node, &entries);
         fabric.faults.extend(outages(node, &entries));
         records.extend(totals::with_one_set(node, records_in(node, entries), &plan.fabric));
     }
+    resent.merge(&mut records);
     let history = client_rows::read(folder, plan).context("the record cannot be written")?;
     end = history.iter().map(|(_, entry)| client_rows::time(entry.at_ns)).fold(end, Time::max);
     let unrecorded = gaps.finish(&records, end, fabric.base_rtt * 2);

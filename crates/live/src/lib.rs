@@ -19,6 +19,7 @@ mod layout;
 mod node;
 mod plan;
 mod record_folder;
+mod resent;
 mod status;
 mod totals;
 mod tuning;

@@ -45,12 +45,14 @@ impl Context<'_> {
     ///
     /// A clear-to-send travels like any message, but it is a part of the transport of the slice that
     /// it is for. So it has no records of its own, and does not count among the messages of a run.
+    /// If NICs can restart, it has records all the same, from which a successor resumes the workload.
     #[inline]
     pub fn record(&mut self, event: Event) {
         if let Event::Ended { message: Message { id, .. }, .. }
         | Event::Delivered { id, .. }
         | Event::BackedOff { id, .. } = event
-            && id.cleared_message().is_some()
+            && id.is_clear_to_send()
+            && !self.fabric.nics_can_restart
         {
             return;
         }

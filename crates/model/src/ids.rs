@@ -271,6 +271,11 @@ impl MessageId {
         Self(!self.0)
     }
 
+    /// Returns whether this is the id of a clear-to-send, which has no row in a run's tables.
+    pub fn is_clear_to_send(self) -> bool {
+        self.cleared_message().is_some()
+    }
+
     /// Returns the message that this one lets be sent, if this is a clear-to-send.
     pub(crate) fn cleared_message(self) -> Option<Self> {
         (!self.0 < Self::COLLECTIVE_LIMIT).then_some(Self(!self.0))

@@ -6,16 +6,16 @@ use crate::context::{Context, Outbox};
 use crate::device::{Device, ProgressCounters, Timers};
 use crate::fabric::Fabric;
 use crate::fault::FaultEvent;
-use crate::ids::{NodeId, PortId};
+use crate::ids::{MessageId, NodeId, PortId};
 use crate::ingress_filter::IngressFilter;
 use crate::invariants::CheckDepth;
 use crate::nic::Nic;
 use crate::packet::{Arrival, Frame};
 use crate::port::Port;
-use crate::record::PauseUnderWay;
+use crate::record::{PauseUnderWay, Record};
 use crate::switch::Switch;
 use crate::units::Time;
-use crate::verbs::{Restart, WorkRequest};
+use crate::verbs::WorkRequest;
 use crate::workload::Workload;
 
 /// A switch, or a host with its NIC.
@@ -51,17 +51,37 @@ impl Node {
     }
 
     /// Creates node `id` as the replacement of one that has died. It remembers nothing of its
-    /// predecessor, and has no workload.
+    /// predecessor, and has no workload, until [`Self::resume`]. A NIC numbers its queue pairs from
+    /// `random`, which must be drawn afresh for each restart.
     ///
     /// # Panics
     /// Unless [`Fabric::nics_can_restart`], because peers would not send what a new NIC needs.
-    pub fn restarted(fabric: &Fabric, id: NodeId, restart: Restart) -> Self {
+    pub fn restarted(fabric: &Fabric, id: NodeId, random: u32) -> Self {
         assert!(fabric.nics_can_restart, "the fabric does not allow for restarts");
         let mut node = Self::new(fabric, id, Workload::default());
         if let AnyDevice::Nic(nic) = &mut node.device {
-            nic.mark_restarted(restart);
+            nic.mark_restarted(random);
         }
         node
+    }
+
+    /// Gives a restarted NIC, which has advanced to `now`, its `workload` as it was at the start of
+    /// the run, and the records that its predecessors have left. The NIC carries on from there, and
+    /// delivers nothing that they delivered. Returns the messages that were already due, and that
+    /// it has now posted, each with the time at which it first was.
+    ///
+    /// # Panics
+    /// If this node is a switch.
+    pub fn resume(
+        &mut self,
+        fabric: &Fabric,
+        now: Time,
+        workload: Workload,
+        history: &[Record],
+        out: &mut Outbox,
+    ) -> Vec<(MessageId, Time)> {
+        let AnyDevice::Nic(nic) = &mut self.device else { panic!("only hosts have workloads") };
+        nic.resume(workload, history, &mut Context { fabric, node: self.id, now, out })
     }
 
     /// Tells this node that whoever drives it will never deliver an out-of-band event. A host then

@@ -8,7 +8,7 @@ use crate::message::{CompletionStatus, Dependency, Subscribers};
 use crate::prefetch::{prefetch, prefetch_if};
 use crate::telemetry::Telemetry;
 use crate::units::{Bytes, Time};
-use crate::verbs::Payload;
+use crate::verbs::Fragment;
 
 /// An event that is on its way to a node: a frame on a link, or an out-of-band event. Nodes
 /// communicate in no other way.
@@ -120,8 +120,8 @@ pub(crate) struct PacketExt {
     pub escaped_from: Option<Priority>,
     /// How much credit the sender has and wants, if the scheme is receiver-driven.
     pub demand: CreditDemand,
-    /// On the data packets of a work request, and on all data packets if NICs can restart.
-    pub payload: Option<Box<Payload>>,
+    /// On the data packets of a work request.
+    pub payload: Option<Box<Fragment>>,
     /// Present on a probe, which carries no data, and on the reply to one unless that is a plain
     /// ACK.
     pub probe: Option<QpProbe>,

@@ -124,6 +124,13 @@ pub struct OperationRecord {
     pub ending: Ending,
 }
 
+impl OperationRecord {
+    /// Returns what tells this operation from every other of the run.
+    pub fn key(&self) -> [u32; 4] {
+        [self.load, self.rank, self.iteration, self.index]
+    }
+}
+
 /// Which data packets switches record the ports of. [`crate::Fabric::path_records`] says when.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PathRecords {

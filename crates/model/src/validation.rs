@@ -15,7 +15,6 @@ use crate::packet::{
 };
 use crate::record::{Ending, Event, OperationRecord, PathUse, Record, Waiting};
 use crate::units::{Bytes, Time};
-use crate::verbs::Payload;
 use crate::workload::LoadKind;
 
 /// The largest counter that is accepted. No real run reaches it, and hundreds of such counters can
@@ -102,12 +101,9 @@ fn is_valid_packet(packet: &Packet, at: NodeId, fabric: &Fabric) -> bool {
         false => topology.leads_to(at, packet.dst),
     };
     let is_valid_ext = |ext: &PacketExt| {
-        let fragment_fits = match ext.payload.as_deref() {
-            Some(Payload::Fragment(fragment)) => {
-                fragment.index < fragment.count && fragment.bytes.len() as u64 <= packet.frame().0
-            }
-            Some(Payload::Synthetic { .. }) | None => true,
-        };
+        let fragment_fits = ext.payload.as_deref().is_none_or(|fragment| {
+            fragment.index < fragment.count && fragment.bytes.len() as u64 <= packet.frame().0
+        });
         fragment_fits
             && ext.skip_to <= Bytes::MAX_INPUT
             && ext.trailer.iter().all(|it| is_valid_trailer(it, fabric))

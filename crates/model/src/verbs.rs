@@ -11,7 +11,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{MessageId, NodeId, Priority};
-use crate::units::{Duration, Time};
+use crate::units::Duration;
 
 /// A request to send one message with a payload to another host.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,27 +57,6 @@ pub enum Completion {
         /// True if the whole message was acknowledged, and false if the NIC gave up on it.
         is_acked: bool,
     },
-}
-
-/// What a NIC that has lost all its state needs in order not to be mistaken for its predecessor.
-#[derive(Debug, Clone, Copy)]
-pub struct Restart {
-    /// When the new NIC starts. This must not be earlier than the predecessor's last delivery.
-    pub at: Time,
-    /// A random number, drawn afresh for each restart, from which the new NIC numbers its queue
-    /// pairs.
-    pub random: u32,
-}
-
-/// What a data packet says about the message that it belongs to, beyond its size.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) enum Payload {
-    /// The packet belongs to a workload's message, which has no contents. It says when that message
-    /// was posted, so that a restarted receiver can refuse one that its predecessor may have
-    /// delivered. Packets carry this only if [`crate::Fabric::nics_can_restart`].
-    Synthetic { posted_at: Time },
-    /// The packet carries part of the payload of a [`WorkRequest`].
-    Fragment(Fragment),
 }
 
 /// The part of a [`WorkRequest`]'s payload that fits in one packet.

@@ -5,7 +5,6 @@ use fabric_messaging::Datagram;
 use fabric_model::fault::FaultEvent;
 use fabric_model::ids::{NodeId, PortId};
 use fabric_model::units::Time;
-use fabric_model::verbs::Restart;
 use fabric_model::{CheckDepth, Fabric, Node, Outbox};
 
 use super::links::Links;
@@ -29,7 +28,7 @@ pub(super) struct Device<'a> {
 }
 
 impl<'a> Device<'a> {
-    /// Switches it on at `now`. Only the first, which is there from the start, runs the load.
+    /// Switches it on at `now`. A NIC that replaces another takes up the load where that one left it.
     pub fn start(
         (folder, fabric): (&Folder, &'a Fabric),
         (id, now): (NodeId, Time),
@@ -41,11 +40,7 @@ impl<'a> Device<'a> {
         let mut node = if is_first {
             Node::new(fabric, id, plan::workload(folder, id)?)
         } else {
-            Node::restarted(
-                fabric,
-                id,
-                Restart { at: now, random: u32::from_le_bytes(crate::random()) },
-            )
+            Node::restarted(fabric, id, u32::from_le_bytes(crate::random()))
         };
         // Out-of-band events have no cable to travel on, so `send` discards them.
         node.expect_no_out_of_band_events();
@@ -59,8 +54,24 @@ impl<'a> Device<'a> {
             }
             // The scenario's faults that began before its time may still be in force.
             device.node.advance(fabric, std::iter::empty(), now, &mut Outbox::default());
+            if fabric.topology.is_host(id) {
+                device.resume_load(folder, now, event_log)?;
+            }
         }
         Ok(device)
+    }
+
+    fn resume_load(&mut self, folder: &Folder, now: Time, event_log: &mut EventLog) -> Result<()> {
+        let id = self.node.id();
+        let entries = EventLog::read(&folder.node(id))?.unwrap_or_default();
+        let history = Vec::from_iter(entries.into_iter().filter_map(|entry| match entry {
+            Entry::Record(record) => Some(record),
+            _ => None,
+        }));
+        let workload = plan::workload(folder, id)?;
+        let starts = self.node.resume(self.fabric, now, workload, &history, &mut self.out);
+        event_log.add(Entry::Resumed { at: now, starts });
+        Ok(())
     }
 
     /// Simulates from `now` to `until`, within which no cable comes up. It is an error if the node

@@ -8,8 +8,7 @@ use fabric_model::verbs::WorkRequest;
 
 use crate::client_rows;
 
-/// A restarted host refuses the workload's older messages, which then block their queue pairs until
-/// they fail. Clients' data has a channel of its own, so that it never waits behind them.
+/// Clients' data has a channel of its own, so that it never waits behind the workload's messages.
 const CLIENT_CHANNEL: u8 = u8::MAX;
 /// Receipts and queries have another channel, so that they wait behind no data at their NIC. They
 /// travel at the priority of CNPs, so that they wait behind none at a switch either.
@@ -35,7 +34,7 @@ pub(super) fn work_request_for(datagram: Datagram, fabric: &Fabric) -> Result<Wo
 
 /// Returns the id of the datagram that message `id` carries, or `None` if it is the workload's.
 pub(super) fn datagram_id_of(id: MessageId) -> Option<u64> {
-    id.0.checked_sub(MessageId::LIMIT)
+    id.0.checked_sub(MessageId::LIMIT).filter(|_| !id.is_clear_to_send())
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@ use super::Nic;
 use crate::context::Context;
 use crate::ids::TagId;
 use crate::units::Bytes;
-use crate::verbs::{Restart, WorkRequest};
+use crate::verbs::WorkRequest;
 use crate::workload::{CompletionStatus, Message, ReadyMessage, Role, Subscribers};
 
 impl Nic {
@@ -24,11 +24,10 @@ impl Nic {
     }
 
     /// Makes this NIC, which must not have sent anything yet, the replacement of one that has died.
-    pub fn mark_restarted(&mut self, restart: Restart) {
+    pub fn mark_restarted(&mut self, random: u32) {
         // Peers still hold state for the predecessor's QPs, so the new QPs need other numbers. These
         // start between 2^30 and 2^31: far from the first NIC's numbers, and from overflowing.
-        self.sender.first_id = 1 << 30 | restart.random >> 2;
-        self.started_at = restart.at;
+        self.sender.first_id = 1 << 30 | random >> 2;
     }
 
     /// See [`crate::Node::expect_no_out_of_band_events`].

@@ -42,6 +42,7 @@ mod reassembler;
 mod receiver;
 mod recent_map;
 mod reorder_buffer;
+mod resumption;
 mod rx_buffer;
 mod scale_up;
 mod scoreboard;
@@ -111,8 +112,6 @@ pub(crate) struct Nic {
     /// between CNPs. They are sorted by the time at which they become due.
     delayed_replies: VecDeque<(Time, PortId, Box<Packet>)>,
     out_of_band_events_handled: u64,
-    /// When this NIC replaced one that died, or zero if it has run from the start.
-    started_at: Time,
     /// Present if the host is in a scale-up domain.
     scale_up: Option<Box<ScaleUpLink>>,
 }
@@ -139,7 +138,6 @@ impl Nic {
             meter: (fabric.metered_host == Some(id)).then(Box::default),
             delayed_replies: VecDeque::new(),
             out_of_band_events_handled: 0,
-            started_at: Time::ZERO,
             scale_up: ScaleUpLink::of(id, fabric).map(Box::new),
         };
         nic.update_slow_path_timer();

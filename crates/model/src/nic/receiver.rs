@@ -37,6 +37,9 @@ struct ColdState {
     /// Messages that have been announced as failed, although their last packet could still arrive.
     /// If it does, the message is not announced a second time.
     known_failed: BTreeSet<MessageId>,
+    /// The workload's messages that have been delivered, if NICs can restart. A restarted sender may
+    /// post one of them again, on another QP.
+    delivered: BTreeSet<MessageId>,
     /// `None` if no sender can report a failure to this host, so that nothing would read it.
     skipped: Option<SkippedMessages>,
     /// Empty unless the interval between CNPs applies to the whole port.
@@ -108,6 +111,7 @@ impl Receiver {
     pub fn new() -> Self {
         let cold = ColdState {
             known_failed: BTreeSet::new(),
+            delivered: BTreeSet::new(),
             skipped: Some(SkippedMessages::default()),
             port_cnp_timers: BTreeMap::new(),
         };
@@ -117,6 +121,11 @@ impl Receiver {
     /// Stops remembering which messages were skipped. Only [`Self::accept_failure`] needs to know.
     pub fn stop_tracking_skipped_messages(&mut self) {
         self.cold.skipped = None;
+    }
+
+    /// Notes that this NIC's predecessor delivered a message, and returns whether that is news.
+    pub fn note_delivery(&mut self, id: MessageId) -> bool {
+        self.cold.delivered.insert(id)
     }
 
     /// Handles the common case of a data packet that is in order, has no ECN mark and no extension,
@@ -193,6 +202,11 @@ impl Receiver {
             }
             state.next_sequence = sequence + 1;
             state.last_message_end = end;
+            let is_tracked =
+                cx.fabric.nics_can_restart && (id.0 < MessageId::LIMIT || id.is_clear_to_send());
+            if is_tracked && !self.cold.delivered.insert(id) {
+                continue;
+            }
             cx.record(Event::Delivered { id, src, qp, sequence });
             to_report.extend((!self.cold.known_failed.remove(&id)).then_some(trailer));
         }

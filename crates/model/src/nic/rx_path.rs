@@ -7,7 +7,7 @@ use crate::context::Context;
 use crate::ids::PortId;
 use crate::packet::{Kind, Packet, QpProbe};
 use crate::units::Time;
-use crate::verbs::{Completion, Payload};
+use crate::verbs::Completion;
 
 impl Nic {
     /// Acts on a packet that has arrived on `port` and does not have to wait in the receive buffer.
@@ -65,14 +65,10 @@ impl Nic {
     #[inline(never)]
     fn receive_data(&mut self, port: PortId, mut data: Box<Packet>, cx: &mut Context<'_>) {
         let qp = (data.src, data.qp);
-        match data.ext.as_mut().and_then(|ext| ext.payload.take()).map(|payload| *payload) {
-            // This NIC's predecessor may or may not have delivered the message. Delivering it could
-            // be the second time, and acknowledging it could be false, so let its sender give up.
-            Some(Payload::Synthetic { posted_at }) if posted_at < self.started_at => return,
-            Some(Payload::Fragment(fragment)) if data.offset >= self.receiver.rcv_nxt(qp) => {
-                self.reassembler.get_or_insert_default().insert(qp, fragment, cx);
-            }
-            _ => {}
+        if let Some(fragment) = data.ext.as_mut().and_then(|ext| ext.payload.take())
+            && data.offset >= self.receiver.rcv_nxt(qp)
+        {
+            self.reassembler.get_or_insert_default().insert(qp, *fragment, cx);
         }
         let priority = data.priority;
         if data.is_marked && data.probe().is_none() {

@@ -4,8 +4,9 @@ use super::harness::{NodeHarness, PAYLOAD, time};
 use crate::Node;
 use crate::ids::{MessageId, NodeId, Priority};
 use crate::packet::{Frame, Packet};
+use crate::record::Event;
 use crate::units::Duration;
-use crate::verbs::{Completion, Restart, WorkRequest};
+use crate::verbs::{Completion, WorkRequest};
 use crate::workload::Workload;
 
 /// Returns host `id`, with no workload.
@@ -48,8 +49,9 @@ fn carry(packets: Vec<(u64, Packet)>, to: &mut NodeHarness) {
 }
 
 fn restart(receiver: &mut NodeHarness, at: u64) {
-    let restart = Restart { at: time(at), random: 7 };
-    receiver.node = Node::restarted(&receiver.fabric, NodeId(1), restart);
+    let NodeHarness { node, fabric, out, .. } = receiver.at(at);
+    *node = Node::restarted(fabric, NodeId(1), 7);
+    node.resume(fabric, time(at), Workload::default(), &out.records.clone(), out);
 }
 
 #[test]
@@ -97,14 +99,20 @@ fn a_receiver_that_has_restarted_does_not_wait_for_the_messages_that_it_had_befo
 }
 
 #[test]
-fn a_receiver_that_has_restarted_ignores_a_message_of_the_workload_that_was_posted_before() {
-    for (posted_at, expected_acks) in [(19, 0), (20, 1)] {
-        let mut sender = NodeHarness::host(&[(posted_at, 1)], |_| {});
+fn a_receiver_that_has_restarted_acknowledges_a_message_of_the_workload_and_delivers_it_once() {
+    for had_arrived in [false, true] {
+        let mut sender = NodeHarness::host(&[(0, 1)], |_| {});
         sender.fabric.nics_can_restart = true;
-        let mut receiver = host(1, true);
+        let (mut receiver, packets) = (host(1, true), sender.at(10).packets(0));
+        if had_arrived {
+            carry(packets.clone(), receiver.at(10));
+        }
+        receiver.at(20).packets(0);
         restart(&mut receiver, 20);
-        carry(sender.at(30).packets(0), receiver.at(30));
-        assert_eq!(receiver.at(40).packets(0).len(), expected_acks);
+        carry(packets, receiver.at(30));
+        assert_eq!(receiver.at(40).packets(0).len(), 1);
+        let is_delivery = |event: &Event| matches!(event, Event::Delivered { .. }).then_some(());
+        assert_eq!(receiver.recorded(is_delivery).len(), 1);
     }
 }
 

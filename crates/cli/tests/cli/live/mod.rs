@@ -4,6 +4,7 @@ mod confirming;
 mod disks;
 mod healthy;
 mod incast;
+mod load;
 mod own_files;
 mod record;
 
@@ -333,7 +334,7 @@ fn what_a_nic_does_again_after_losing_its_last_commit_is_recorded_once() {
 }
 
 #[test]
-fn a_restarted_nic_neither_sends_nor_takes_the_scenarios_load_again() {
+fn a_restarted_nic_has_none_of_the_scenarios_load_delivered_twice() {
     let load = "[[background]]\nhosts = 4\nbytes = \"50kB\"\nload = 0.5\nduration = \"400us\"\n";
     let live = Live::up(&format!("{TWO_RACKS}{load}"), "");
     for (micros, victim) in [(50, 0), (100, 2), (150, 0)] {

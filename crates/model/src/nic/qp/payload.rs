@@ -5,7 +5,7 @@ use super::QueuePair;
 use crate::fabric::Fabric;
 use crate::packet::Packet;
 use crate::units::Bytes;
-use crate::verbs::{Fragment, Payload};
+use crate::verbs::Fragment;
 
 impl QueuePair {
     /// Adds to a data packet, which [`Self::send`] has just made, whichever of the optional contents
@@ -26,10 +26,6 @@ impl QueuePair {
         let ext = packet.ext.get_or_insert_default();
         // A restarted receiver expects offset 0, which will never be sent again.
         ext.skip_to = self.send_queue.head_offset();
-        let (wqe, _) = self.send_queue.locate(packet.offset);
-        if wqe.work_request.is_none() {
-            ext.payload = Some(Box::new(Payload::Synthetic { posted_at: wqe.posted_at }));
-        }
     }
 
     /// Copies into `packet` its part of the payload, if it belongs to a work request.
@@ -44,6 +40,6 @@ impl QueuePair {
         let count = chunks.len().max(1) as u64;
         let bytes = chunks.nth(index as usize).unwrap_or_default().to_vec();
         let fragment = Fragment { sequence: wqe.sequence, index, count, bytes };
-        packet.ext.get_or_insert_default().payload = Some(Box::new(Payload::Fragment(fragment)));
+        packet.ext.get_or_insert_default().payload = Some(Box::new(fragment));
     }
 }

@@ -1,0 +1,98 @@
+//! The scenario's own load, while the NICs that carry it restart.
+
+use super::*;
+
+/// Each of three hosts sends host 0 a message that takes a third of a millisecond, and later another.
+const READS: &str = "[[reads]]
+    servers = '1-3'
+    clients = '0'
+    bytes = '1MB'
+    count = 2
+    every = '600us'";
+
+/// Every message but the first of each rank waits for another.
+const ALL_REDUCE: &str = "[[training]]
+    ranks = 4
+    bytes = '2MB'
+    iterations = 2";
+
+impl Live {
+    fn column(&self, table: &str, name: &str) -> Vec<String> {
+        let text = self.test_dir.call(&format!("export machine-0/record {table}")).exits(0).stdout;
+        column(&text, name)
+    }
+
+    /// Carries the fabric on until its record has every message of a measuring run as delivered,
+    /// and checks that each arrived once.
+    fn expect_whole_load(&self) {
+        self.test_dir.call("run scenario.toml --out out").exits(0);
+        let ids = column(&self.test_dir.run_folder("out", "pfc-only", 1).export("messages"), "id");
+        let mut micros = 400;
+        wait_for("the load to end", || {
+            micros *= 2;
+            let now_ns = self.node(0)["fabric_time_ns"].as_u64().unwrap();
+            self.wait_for_simulated_time(now_ns / 1000 + micros);
+            self.down_and_check();
+            let outcomes = self.column("messages", "outcome");
+            assert!(!outcomes.iter().any(|it| it == "failed"), "{outcomes:?}");
+            assert_eq!(self.column("messages", "id"), ids);
+            if outcomes.iter().all(|it| it == "delivered") {
+                return Some(());
+            }
+            self.call("up").exits(0);
+            None
+        });
+        assert_eq!(self.column("deliveries", "id"), ids);
+    }
+}
+
+/// The values in one column of a table, sorted.
+fn column(csv: &str, name: &str) -> Vec<String> {
+    let index = csv.lines().next().unwrap().split(',').position(|it| it == name).unwrap();
+    let rows = csv.lines().skip(1);
+    let mut values = Vec::from_iter(rows.map(|row| row.split(',').nth(index).unwrap().to_owned()));
+    values.sort_unstable();
+    values
+}
+
+#[test]
+fn the_load_is_delivered_once_though_its_senders_and_receivers_restart() {
+    for load in [READS, ALL_REDUCE] {
+        let live = Live::up(&format!("{TWO_RACKS}{load}"), "--pace 200us");
+        for (micros, victim) in [(30, 0), (100, 1), (150, 2), (200, 1), (250, 0)] {
+            live.wait_for_simulated_time(micros);
+            live.call(&format!("restart {victim}")).exits(0);
+        }
+        live.expect_whole_load();
+    }
+}
+
+#[test]
+fn the_load_carries_on_after_the_whole_fabric_was_down() {
+    for load in [READS, ALL_REDUCE] {
+        let live = Live::up(&format!("{TWO_RACKS}{load}"), "--pace 200us");
+        live.wait_for_simulated_time(30);
+        live.call("down").exits(0);
+        live.call("up").exits(0);
+        live.expect_whole_load();
+    }
+}
+
+#[test]
+fn a_rank_that_has_lost_its_disk_has_none_of_its_messages_delivered_twice() {
+    let live = Live::up(&format!("{TWO_RACKS}{ALL_REDUCE}"), "--pace 200us");
+    live.wait_for_simulated_time(150);
+    live.kill_and_empty(&[1]);
+    live.call("restart 1").exits(0);
+    live.wait_for_simulated_time(1200);
+    live.down_and_check();
+}
+
+#[test]
+fn a_sender_that_has_lost_its_disk_has_its_load_delivered_once() {
+    let live = Live::up(&format!("{TWO_RACKS}{READS}"), "--pace 200us");
+    live.wait_for_simulated_time(650);
+    live.kill_and_empty(&[1]);
+    live.call("restart 1").exits(0);
+    live.expect_whole_load();
+}

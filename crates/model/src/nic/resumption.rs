@@ -1,0 +1,119 @@
+//! How a NIC that replaces another takes up its predecessor's workload.
+//!
+//! A workload depends only on the time, and on which messages have arrived and have ended. So the
+//! predecessor's records are enough to bring a fresh one to where it was. The messages that it had
+//! released, and that have no record of an end, are posted again. Their receivers may have some of
+//! them already, and acknowledge those without delivering them twice.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Nic;
+use crate::context::Context;
+use crate::ids::MessageId;
+use crate::record::{Ending, Event, Record};
+use crate::units::Time;
+use crate::workload::{CompletionStatus, Workload};
+
+/// What the workload is told of a message.
+#[derive(Clone, Copy)]
+enum Outcome {
+    Delivered(MessageId),
+    Ended(MessageId, CompletionStatus),
+}
+
+/// The outcomes that the workload has yet to be told, by time and then in the order of adding.
+#[derive(Default)]
+struct Outcomes {
+    queue: BTreeMap<(Time, u64), Outcome>,
+    added: u64,
+}
+
+impl Outcomes {
+    fn add(&mut self, at: Time, outcome: Outcome) {
+        self.added += 1;
+        self.queue.insert((at, self.added), outcome);
+    }
+
+    fn take_due(&mut self, by: Time) -> Option<(Time, Outcome)> {
+        let ((at, _), outcome) =
+            self.queue.first_entry().filter(|it| it.key().0 <= by)?.remove_entry();
+        Some((at, outcome))
+    }
+}
+
+impl Nic {
+    /// See [`crate::Node::resume`].
+    pub fn resume(
+        &mut self,
+        mut workload: Workload,
+        history: &[Record],
+        cx: &mut Context<'_>,
+    ) -> Vec<(MessageId, Time)> {
+        let mut outcomes = Outcomes::default();
+        let (mut endings, mut ended_operations) = (BTreeMap::new(), BTreeSet::new());
+        for record in history {
+            let at = record.at.min(cx.now);
+            match &record.event {
+                &Event::Delivered { id, .. } if self.receiver.note_delivery(id) => {
+                    outcomes.add(at, Outcome::Delivered(id));
+                }
+                Event::Ended { message, ending: Ending::Acked, .. } => {
+                    endings.insert(message.id, (at, CompletionStatus::Succeeded));
+                }
+                Event::Ended { message, ending: Ending::Failed, .. } => {
+                    endings.insert(message.id, (at, CompletionStatus::Failed));
+                }
+                Event::OperationEnded(it) if !matches!(it.ending, Ending::Unfinished(_)) => {
+                    ended_operations.insert(it.key());
+                }
+                _ => {}
+            }
+        }
+
+        let (loads, mut unended, mut starts) = (&cx.fabric.loads, Vec::new(), Vec::new());
+        loop {
+            let (next_start, mut due) = (workload.next_start(), Vec::new());
+            let now = match outcomes.take_due(next_start) {
+                Some((at, Outcome::Delivered(id))) => {
+                    workload.on_message_completed(
+                        at,
+                        id,
+                        CompletionStatus::Succeeded,
+                        loads,
+                        &mut due,
+                    );
+                    at
+                }
+                Some((at, Outcome::Ended(id, status))) => {
+                    workload.on_message_acked(at, id, status, loads, &mut due);
+                    at
+                }
+                None if next_start <= cx.now => {
+                    workload.take_due(next_start, loads, &mut due);
+                    next_start
+                }
+                None => break,
+            };
+            for ready in due {
+                let id = ready.message.id;
+                if let Some(&(at, status)) = endings.get(&id) {
+                    outcomes.add(at.max(now), Outcome::Ended(id, status));
+                } else {
+                    starts.push((id, now));
+                    unended.push(ready);
+                }
+            }
+        }
+        for operation in workload.take_ended_operations() {
+            if !ended_operations.contains(&operation.key()) {
+                cx.record(Event::OperationEnded(Box::new(operation)));
+            }
+        }
+        self.workload = workload;
+        self.post_due_messages(unended, cx);
+        self.poll_completion_queue(cx);
+        self.update_slow_path_timer();
+        self.schedule_tx(cx);
+        starts
+    }
+}
