@@ -59,6 +59,7 @@ impl StateMachine {
     /// it.
     pub fn handle_peer_evidence(&mut self, peer: u32, evidence: PeerEvidence) {
         if self.config.hosts.contains(&peer) {
+            self.is_needed |= !evidence.streams.is_empty();
             self.peer_evidence.insert(peer, evidence);
         }
     }

@@ -108,7 +108,9 @@ impl StateMachine {
             let known = held.fold(leaf.progress.join(self.state.progress()), Progress::join);
             self.highest_epoch = self.highest_epoch.max(known.epoch);
         }
-        if self.has_caught_up() {
+        // What a peer knows may be in a copy that has been put back at a backup since it was asked.
+        let have_backups_answered = self.backups.iter().all(Backup::has_answered_or_is_unreachable);
+        if self.has_caught_up() && have_backups_answered {
             self.check_peer_evidence();
         }
         if self.state.found_behind.is_some() {
@@ -127,7 +129,7 @@ impl StateMachine {
         // put back.
         if self.stage == Stage::AskingPeers
             && self.has_heard_enough_peers()
-            && self.backups.iter().all(Backup::has_answered_or_is_unreachable)
+            && have_backups_answered
             && !is_clock_behind
         {
             self.reserve_epoch_after(self.highest_epoch);

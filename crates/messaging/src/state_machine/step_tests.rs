@@ -96,7 +96,7 @@ impl TestEndpoint {
         self
     }
 
-    fn gets(&mut self, datagrams: &[Datagram]) -> &mut Self {
+    pub fn gets(&mut self, datagrams: &[Datagram]) -> &mut Self {
         for datagram in datagrams {
             self.state_machine.handle_datagram(1 - datagram.dst, &datagram.bytes, self.now_ns);
         }

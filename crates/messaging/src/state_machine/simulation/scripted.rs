@@ -130,6 +130,8 @@ struct Trio {
     backups: [Backup; 3],
     is_down: [bool; 3],
     remote_backups: Vec<u32>,
+    /// Whether no client is waiting when a process starts.
+    is_idle: bool,
     now_ns: u64,
     processes: u64,
     replies: Vec<Reply>,
@@ -154,7 +156,7 @@ impl Trio {
         };
         self.processes += 1;
         let mut process = Process(StateMachine::new(config, disk), self.processes);
-        process.0.is_needed = true;
+        process.0.is_needed = !self.is_idle;
         self.settle(&mut process).unwrap();
         process
     }
@@ -266,4 +268,19 @@ fn a_backup_at_which_a_dead_process_reserved_a_later_epoch_is_won_back() {
     trio.is_down = [false, true, false];
     trio.post(&mut process, "b").unwrap();
     assert_eq!((trio.replies.len(), process.0.state().epoch), (2, 10));
+}
+
+#[test]
+fn a_peer_does_not_stop_an_unused_nic_before_it_has_looked_at_its_backups_again() {
+    let (mut sender, mut receiver) = (TestEndpoint::new(1), TestEndpoint::new(0));
+    let receipt = receiver.gets(&sender.posts(&["a"], 0).at(0)).at(0);
+    sender.gets(&receipt).at(0);
+
+    let mut trio = Trio { is_idle: true, ..Trio::default() };
+    let mut process = trio.start(DurableState::default());
+    assert!(process.0.is_unused());
+    trio.backups[0].disk.write(receiver.state_machine.state().clone());
+    process.0.handle_peer_evidence(1, sender.state_machine.evidence_about(0));
+    trio.settle(&mut process).unwrap();
+    assert_eq!(process.0.state().inbox.last_position(), 1);
 }
