@@ -193,6 +193,31 @@ def lose_every_copy_of_a_journal(stage):
     come_back_on(stage, "empty disk, and no copy", host, spoil, must="refuse")
 
 
+def three_old_disks_while_two_backups_are_down(stage):
+    """If one backup were enough to confirm a change, these disks would be the only ones that knew of it."""
+    fabric, host = stage.fabric, stage.host()
+    first, *others = fabric.description["nodes"][host]["backups"]
+    nodes = [host, leaf_of(host), first]
+    with paused(fabric.pids(*nodes)):
+        old = {node: disk.keep_copy(fabric.folder_of(node), f"old-{node}") for node in nodes}
+    stage.kill(*others)
+    stage.outage()
+    stage.kill(*nodes)
+    stage.note("old disks", *nodes)
+    for node in nodes:
+        fabric.machine_of(node).disk.replace(fabric.folder_of(node), old[node])
+
+
+def empty_disks_at_a_nic_and_its_leaf(stage):
+    """The two meet at time zero, as in a new fabric."""
+    fabric, host = stage.fabric, stage.host()
+    nodes = [host, leaf_of(host)]
+    stage.kill(*nodes)
+    stage.note("empty disks", *nodes)
+    for node in nodes:
+        fabric.machine_of(node).disk.replace(fabric.folder_of(node))
+
+
 def empty_nic_disk(stage):
     host = stage.host()
     come_back_on(stage, "empty disk", host, stage.fabric.machine_of(host).disk.replace)
@@ -244,6 +269,8 @@ FAULTS = [
     empty_switch_disk,
     old_disks_at_a_nic_and_its_leaf,
     lose_every_copy_of_a_journal,
+    three_old_disks_while_two_backups_are_down,
+    empty_disks_at_a_nic_and_its_leaf,
 ]
 
 
