@@ -1,5 +1,7 @@
 # 053: Replicating a NIC's journal
 
+A change now needs two backups, and no longer one: see [the bug that showed why](bug-three-old-disks-give-wrong-answers.md).
+
 ## The problem
 
 A message was `delivered` once it was on one disk, its receiver's. The leaf kept a note of how far that journal had got,

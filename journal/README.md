@@ -250,3 +250,15 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [Most messages of a lossy incast to a slow receiver failed](bug-lossy-incast-at-a-slow-receiver-fails-messages.md)
 - [Messages between healthy hosts failed behind their own duplicates](bug-healthy-hosts-fail-messages-behind-their-duplicates.md)
 - [`rccc` without speculation avoided pauses only in a QP's first message](bug-rccc-without-speculation-bursts-on-later-reads.md)
+- [On several machines, a star kept every copy of a journal on one disk](bug-all-backups-share-the-hosts-machine.md)
+- [A rolled-back NIC served its old inbox while the host that knew better was down](bug-old-inbox-served-while-sender-is-down.md)
+- [A replaced NIC that woke up overwrote all three backups](bug-zombie-nic-overwrites-all-backups.md)
+- [A NIC that returned with its leaf on empty disks took itself for new](bug-restarted-nic-reuses-its-queue-pairs.md)
+- [Putting back a backup's latest folder did not mend a NIC](bug-restored-backup-is-ignored.md)
+- [Three old disks undid a delivery, an `ack` and an `accepted`](bug-three-old-disks-give-wrong-answers.md)
+- [A key was told `failed`, and later `delivered`](bug-failed-message-later-delivered.md)
+- [One dead leaf stopped the hosts of a fabric with two planes](bug-one-dead-plane-stops-a-two-plane-fabric.md)
+- [An accepted message never ended while its sender's leaf was dead](bug-accepted-message-never-ends-without-leaf.md)
+- [A rolled-back sender passed its receiver's check once its new messages had failed](bug-rolled-back-sender-escapes-its-peers-check.md)
+- [A leaf with the disk of an earlier fabric stopped a healthy NIC](bug-leaf-disk-of-an-earlier-fabric-stops-a-nic.md)
+- [In a live fabric, a NIC's restart failed or lost the scenario's messages](bug-live-load-is-not-resent-after-restart.md)
