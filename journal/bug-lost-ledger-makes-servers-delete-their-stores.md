@@ -31,3 +31,14 @@ Each result takes one more request to each server, and a small file and two fsyn
 A server is unhealthy from the moment that its watch breaks until it has read the ledger's index and the stores' lists again. One with an empty disk writes every record before it serves.
 Deleting now needs two machines. Deletions are never dropped, and each scrub reads them all. An upload whose sender died before the commit is no longer removed.
 Sweeps whose command has ended are not put back.
+
+A sweep of 5,000 small runs was timed on a local cluster of 3 servers and 16 workers, on 32 idle cores with one disk. The release builds of `6757b25a` and `c60c3299` took turns, three times each.
+
+| | Before | After |
+|---|---|---|
+| Results a second | 190, 212, 231 | 207, 217, 205 |
+| Seconds for `cluster up` to restart the servers | 1.2, 1.3, 1.3 | 1.6, 1.4, 9.3 |
+| The same, with every `etcd/` removed | 1.4, 1.4, 2.7, with no result listed | 9.2, 7.2, 7.9, with all 5,000 |
+
+The change in throughput is within the spread between tries. A disk whose fsyncs are slow was not tried. The cause of the one restart of 9.3 s was not found:
+25 more restarts with 200 results, on a busy machine, took 0.7 to 2.9 s, and those of the earlier build 0.6 to 2.9 s.
