@@ -16,7 +16,7 @@ The thread that writes the file changes the memory too, under a lock that the co
 
 ## Test
 
-`a_disk_is_as_it_was_left_although_etcd_ended_while_a_mark_was_written` drops the task in the middle of the write. With the delayed fsyncs, 0 of 8 tries hang now. The test that first showed it is unchanged.
+`a_disk_is_as_it_was_left_although_etcd_ended_while_a_mark_was_written` drops the task in the middle of the write, and fails if the memory is changed by the task. With the delayed fsyncs, 0 of 8 tries hang now. The test that first showed it is unchanged.
 
 ## Cost
 

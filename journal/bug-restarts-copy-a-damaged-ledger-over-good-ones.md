@@ -25,4 +25,5 @@ It found no fault in a sound database that was killed 60 times under puts, delet
 
 ## Cost
 
-A start without a quorum reads the database once, and a rejoin reads every value once. The comparison takes four small reads a second on each of three servers. We now read a second format that is etcd's own. It was tried with etcd 3.4.23 only.
+A start without a quorum reads the database once, and a rejoin reads every value once. The comparison takes four small reads a second on each of three servers. With 500 results, on a busy machine, a restarted server answered after 0.9 to 1.2 s, against 0.9 to 1.3 s before. After a loss of all power it was 0.9 to 1.1 s, against 0.6 to 1.7 s.
+Larger ledgers were not timed. We now read a second format that is etcd's own. It was tried with etcd 3.4.23 only.
