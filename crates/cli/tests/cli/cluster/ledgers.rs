@@ -20,13 +20,15 @@ impl Cluster {
     }
 
     /// Starts a server that runs these shell commands whenever it starts etcd, before it does.
-    fn start_server_after(&self, name: &str, commands: &str) -> Running {
+    fn start_server_after(&self, name: &str, commands: &str, flag: &str) -> Running {
         let etcd = format!("#!/bin/sh\n[ $1 = --version ] || {{ {commands}; }}\n");
         self.test_dir.write("etcd", etcd + "PATH=${PATH#*:} exec etcd \"$@\"");
         fs::set_permissions(self.test_dir.path("etcd"), fs::Permissions::from_mode(0o755)).unwrap();
         self.test_dir.write("wrapper", "PATH=$PWD:$PATH exec \"$@\"");
-        self.test_dir
-            .start_under("sh wrapper", &format!("cluster server c/{name}.toml --dir c/{name}"))
+        self.test_dir.start_under(
+            "sh wrapper",
+            &format!("cluster server c/{name}.toml --dir c/{name} {flag}"),
+        )
     }
 
     /// Restarts server 1, and returns once it has given up its vote. Its etcd waits for a file `go`.
@@ -34,7 +36,7 @@ impl Cluster {
         self.kill_server("server-1");
         let wait = "touch added; while [ ! -e go ]; do sleep 0.05; done";
         wait_for("the others' quorum", || self.runs_at(1).and(self.runs_at(2)));
-        let server = self.start_server_after("server-1", wait);
+        let server = self.start_server_after("server-1", wait, "");
         wait_for("it to be a learner", || self.test_dir.path("added").exists().then_some(()));
         server
     }
@@ -307,6 +309,17 @@ fn a_last_survivor_with_a_damaged_log_founds_a_ledger_that_has_every_result() {
 }
 
 #[test]
+fn a_last_survivor_founds_a_ledger_if_etcd_keeps_ending_on_its_log() {
+    let cluster = Cluster::new("--servers 1 --workers 1");
+    cluster.finish_run(7);
+    cluster.kill_server("server-1");
+
+    let fail = r#"case "$*" in *force-new-cluster*) exit 1;; esac"#;
+    let _survivor = cluster.start_server_after("server-1", fail, "--last-survivor");
+    assert_eq!(wait_for("the survivor", || cluster.runs_at(0))[0].seed, 7);
+}
+
+#[test]
 fn a_log_that_ends_before_its_own_mark_is_not_started_from() {
     let cluster = Cluster::new("--servers 1 --workers 1");
     let run = cluster.finish_run(7);
@@ -343,7 +356,7 @@ fn an_etcd_that_hangs_on_the_longest_log_does_not_hold_up_the_others() {
     cluster.remove_high_water_marks();
 
     let hang = r#"case "$*" in *state=existing*) ;; *) exec sleep 1000;; esac"#;
-    let _longest = cluster.start_server_after("server-2", hang);
+    let _longest = cluster.start_server_after("server-2", hang, "");
     let _others = ["server-1", "server-3"].map(|name| cluster.start_server(name));
     wait_for("server 2", || cluster.runs_at(1));
     cluster.assert_all_list(&[1, 7], State::Finished);
