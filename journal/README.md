@@ -262,3 +262,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A rolled-back sender passed its receiver's check once its new messages had failed](bug-rolled-back-sender-escapes-its-peers-check.md)
 - [A leaf with the disk of an earlier fabric stopped a healthy NIC](bug-leaf-disk-of-an-earlier-fabric-stops-a-nic.md)
 - [In a live fabric, a NIC's restart failed or lost the scenario's messages](bug-live-load-is-not-resent-after-restart.md)
+- [Messages that had long failed were blamed for a later incast](bug-long-failed-messages-are-blamed-for-a-later-incast.md)

@@ -55,11 +55,11 @@ pub fn position(schema: &SchemaDescriptor, name: &str) -> Option<usize> {
 
 /// Returns what every cell holds if a table of an earlier version lacks the column `name`, or `None`
 /// if no table may lack it. Those versions trimmed no packets and had no servers, scale-up domains,
-/// names of nodes or clear-to-send.
+/// names of nodes, clear-to-send or times of failure.
 pub fn value_if_absent(name: &str) -> Option<Value<'static>> {
     match name {
         "trimmed_packets" => Some(Value::Number(0)),
-        "name" | "server" | "ready_ns" | "cleared_ns" => Some(Value::Null),
+        "name" | "server" | "ready_ns" | "cleared_ns" | "failed_ns" => Some(Value::Null),
         "via" => Some(Value::Text(b"network")),
         _ => None,
     }

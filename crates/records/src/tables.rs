@@ -203,6 +203,8 @@ tables! {
         ready_ns: Option<u64>,
         /// When the receiver posted the clear-to-send for this slice, if the slice needed one.
         cleared_ns: Option<u64>,
+        /// When the message failed, if it did.
+        failed_ns: Option<u64>,
     }
 
     /// A receiver handed a message over.
@@ -550,6 +552,12 @@ impl MessageRow {
     pub fn began_ns(&self) -> Option<u64> {
         let start_ns = self.start_ns?;
         Some([self.ready_ns, self.cleared_ns].into_iter().flatten().fold(start_ns, u64::min))
+    }
+
+    /// Returns when its sender was done with it, because it was acknowledged or failed. The run folders
+    /// of earlier versions do not say when a message failed.
+    pub fn ended_ns(&self) -> Option<u64> {
+        self.acked_ns.or(self.failed_ns)
     }
 
     /// Returns whether the message goes through NICs and switches, and not inside a scale-up domain.

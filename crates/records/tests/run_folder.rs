@@ -56,6 +56,7 @@ fn message(id: u64) -> MessageRow {
         via: started(0).map_or(fabric_records::Via::Network, |_| fabric_records::Via::ScaleUp),
         ready_ns: started(0),
         cleared_ns: None,
+        failed_ns: None,
     }
 }
 
@@ -91,9 +92,9 @@ fn csv_has_the_fixed_headers_and_empty_cells_for_nulls() {
 
     assert_eq!(
         csv(&run, "messages").unwrap(),
-        r#"id,src,dst,bytes,priority,tag,connection,sequence,start_ns,delivered_ns,acked_ns,ideal_ns,outcome,via,ready_ns,cleared_ns
-0,4294967295,7,36028797018963968,3,"a,""é""",,,,,,15,unfinished,network,,
-1,4294967295,7,36028797018963967,3,"a,""é""",5,1,10,20,30,15,delivered,scale_up,0,
+        r#"id,src,dst,bytes,priority,tag,connection,sequence,start_ns,delivered_ns,acked_ns,ideal_ns,outcome,via,ready_ns,cleared_ns,failed_ns
+0,4294967295,7,36028797018963968,3,"a,""é""",,,,,,15,unfinished,network,,,
+1,4294967295,7,36028797018963967,3,"a,""é""",5,1,10,20,30,15,delivered,scale_up,0,,
 "#
     );
     assert_eq!(

@@ -109,6 +109,7 @@ fn message(delivery: &DeliveryRow) -> MessageRow {
         via: fabric_records::Via::Network,
         ready_ns: None,
         cleared_ns: None,
+        failed_ns: None,
     }
 }
 

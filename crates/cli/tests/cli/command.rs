@@ -26,7 +26,7 @@ fn tables_have_the_promised_columns() {
     assert_eq!(
         header("messages"),
         "id,src,dst,bytes,priority,tag,connection,sequence,start_ns,delivered_ns,acked_ns,\
-         ideal_ns,outcome,via,ready_ns,cleared_ns"
+         ideal_ns,outcome,via,ready_ns,cleared_ns,failed_ns"
     );
     assert_eq!(header("deliveries"), "at_ns,host,id,connection,sequence");
     assert_eq!(header("drops"), "at_ns,node,port,priority,src,dst,cause");

@@ -128,6 +128,7 @@ impl<'a> Messages<'a> {
             via: if scale_up.is_some() { Via::ScaleUp } else { Via::Network },
             ready_ns: waits.ready.map(Time::as_nanos),
             cleared_ns: waits.cleared.map(Time::as_nanos),
+            failed_ns: (outcome(ending) == Outcome::Failed).then(|| at.as_nanos()),
         }
     }
 }

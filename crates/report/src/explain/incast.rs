@@ -39,7 +39,7 @@ pub struct Incast {
     pub start_ns: u64,
     /// When the last of its messages starts.
     pub last_start_after_ns: u64,
-    /// Until its last delivery, or until the run ended if a message was never delivered.
+    /// Until its last message was delivered or failed, or else until the run ended.
     pub duration_ns: u64,
     /// Whether an earlier incast to the same host was still under way when it started.
     pub overlaps_earlier: bool,
@@ -195,8 +195,9 @@ fn find(run_index: &RunIndex, loads: &Loads) -> Result<(Vec<Incast>, Backoffs), 
     const MESSAGE: u64 = 0;
     const BACKOFF: u64 = 1;
     let Records { messages, backoffs, .. } = run_index.records;
-    let end_of =
-        |delivered_ns: Option<u64>| delivered_ns.unwrap_or(run_index.summary.simulated_time_ns);
+    let end_of = |row: &MessageRow| {
+        delivered_ns(row).or(row.failed_ns).unwrap_or(run_index.summary.simulated_time_ns)
+    };
     let (mut incasts, mut by_id) = (Vec::<Incast>::new(), messages.sorter());
 
     // Every listed message with an incast's receiver and start belongs to it.
@@ -239,7 +240,7 @@ fn find(run_index: &RunIndex, loads: &Loads) -> Result<(Vec<Incast>, Backoffs), 
             incasts.len() - 1
         });
         let incast = &mut incasts[position];
-        let until_ns = incast.span().until_ns.max(end_of(delivered_ns(message)));
+        let until_ns = incast.span().until_ns.max(end_of(message));
         let last_start_ns = start_ns.max(incast.start_ns + incast.last_start_after_ns);
         incast.start_ns = incast.start_ns.min(start_ns);
         incast.last_start_after_ns = last_start_ns - incast.start_ns;

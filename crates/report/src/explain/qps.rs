@@ -27,7 +27,7 @@ pub(super) struct QpTraffic<'a> {
     pub path_before_faults: Box<[PortKey]>,
 }
 
-/// A message, from its start until it was acknowledged or the run ended.
+/// A message, from its start until it was acknowledged or failed, or the run ended.
 pub(super) struct PostedMessage<'a> {
     pub row: &'a MessageRow,
     pub span: Span,
@@ -302,11 +302,11 @@ fn port_key_of(&(node, port): &(NodeId, PortId)) -> PortKey {
     (node.0, port.number())
 }
 
-/// From a message's start until it was acknowledged or the run ended.
+/// From a message's start until it was acknowledged or failed, or the run ended.
 pub(super) fn span_of(row: &MessageRow, summary: &Summary) -> Option<Span> {
     Some(Span {
         from_ns: row.start_ns?,
-        until_ns: row.acked_ns.unwrap_or(summary.simulated_time_ns),
+        until_ns: row.ended_ns().unwrap_or(summary.simulated_time_ns),
     })
 }
 
@@ -323,7 +323,7 @@ pub(super) fn posted<'a>(
     let mut all: Vec<_> = rows.into_par_iter().map(|row| of_row(row).expect("as above")).collect();
     all.par_sort_unstable_by_key(|it| (it.connection, it.sequence));
     all.par_chunk_by_mut(|a, b| a.connection == b.connection).for_each(|messages| {
-        // The records do not say when a message failed, but it had before the next was delivered.
+        // Older records do not say when a message failed, but it had before the next was delivered.
         let mut next_end_ns = u64::MAX;
         for message in messages.iter_mut().rev() {
             next_end_ns = next_end_ns.min(message.span.until_ns);

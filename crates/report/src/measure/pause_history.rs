@@ -6,7 +6,7 @@ use fabric_records::MessageRow;
 /// happened to cover one tiny message would read as 100%.
 const MIN_DURATION_NS: u64 = 1_000_000;
 
-/// Stands for the end of a message that was never acknowledged.
+/// Stands for the end of a message that was never acknowledged, and is not known to have failed.
 pub const NEVER: u64 = u64::MAX;
 
 /// An interval of simulated time.
@@ -17,9 +17,9 @@ pub struct Interval {
 }
 
 impl Interval {
-    /// Returns the time from a message's start to its acknowledgement, if it started.
+    /// Returns the time from a message's start to its acknowledgement or failure, if it started.
     pub fn of(message: &MessageRow) -> Option<Self> {
-        Some(Self { from_ns: message.start_ns?, until_ns: message.acked_ns.unwrap_or(NEVER) })
+        Some(Self { from_ns: message.start_ns?, until_ns: message.ended_ns().unwrap_or(NEVER) })
     }
 
     /// Whether the two intervals have an instant in common.
@@ -79,7 +79,7 @@ impl PauseHistory {
         if operation.until_ns != NEVER {
             return Some(share_until(operation.until_ns)).filter(|&(share, _)| share > to_beat);
         }
-        // The records do not say when a message failed, and the end of the run depends on other
+        // The operation has no end that is known, and the end of the run depends on other
         // traffic. So the operation is taken to end with whichever pause gives the largest share.
         let remaining_ns = (self.total_ns - before_ns) as f64;
         let ends = self.pauses[first..].iter().map(|pause| pause.until_ns);

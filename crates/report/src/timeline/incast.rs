@@ -131,7 +131,8 @@ fn busy(host: u32, edges: &[u64], summary: &Summary, records: &Records) -> Resul
     records.messages.for_each(|message| {
         if message.dst == host && message.uses_network() {
             busy.entry(message.src).or_default();
-            let until_ns = message.delivered_ns.unwrap_or(summary.simulated_time_ns);
+            let until_ns =
+                message.delivered_ns.or(message.failed_ns).unwrap_or(summary.simulated_time_ns);
             spans.extend(message.start_ns.map(|from_ns| [message.src.into(), from_ns, until_ns]));
         }
     })?;

@@ -158,6 +158,7 @@ pub fn delivered(id: u64, start_ns: u64, delivered_ns: u64) -> MessageRow {
         via: fabric_records::Via::Network,
         ready_ns: None,
         cleared_ns: None,
+        failed_ns: None,
     }
 }
 

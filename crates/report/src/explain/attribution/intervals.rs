@@ -353,7 +353,7 @@ pub(super) fn busy_time(
             && loads.owner(message.id).is_none()
             && (host_group.is_none() || host_groups.group_of(tag, message.src) == host_group)
         {
-            let end_ns = message.acked_ns.unwrap_or(cx.run_index.summary.simulated_time_ns);
+            let end_ns = message.ended_ns().unwrap_or(cx.run_index.summary.simulated_time_ns);
             let until_ns = busy_until.entry(message.connection).or_insert(0);
             reservoir.offer(message, end_ns.saturating_sub(start_ns.max(*until_ns)) as f64);
             *until_ns = end_ns.max(*until_ns);
