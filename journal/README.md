@@ -263,3 +263,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A leaf with the disk of an earlier fabric stopped a healthy NIC](bug-leaf-disk-of-an-earlier-fabric-stops-a-nic.md)
 - [In a live fabric, a NIC's restart failed or lost the scenario's messages](bug-live-load-is-not-resent-after-restart.md)
 - [Messages that had long failed were blamed for a later incast](bug-long-failed-messages-are-blamed-for-a-later-incast.md)
+- [The scheme was blamed for paused ACKs](bug-scheme-is-blamed-for-paused-acks.md)

@@ -132,6 +132,13 @@ impl Incident {
     }
 }
 
+impl FaultKind {
+    /// Whether it takes links down, so that routes change.
+    pub fn cuts_links(self) -> bool {
+        matches!(self, Self::LinkDown | Self::Crash | Self::Isolate)
+    }
+}
+
 impl PathRow {
     /// The ports that the data was routed to, lowest first.
     pub fn ports(&self) -> impl Iterator<Item = u16> + use<> {

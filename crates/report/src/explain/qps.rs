@@ -25,6 +25,8 @@ pub(super) struct QpTraffic<'a> {
     pub recorded: PathRows<'a>,
     /// The path that the ECMP hash gave it before any fault, if the run also records paths.
     pub path_before_faults: Box<[PortKey]>,
+    /// Those ports on the path that the ECMP hash gives its ACKs which ever paused them.
+    pub paused_ack_ports: Box<[PortKey]>,
 }
 
 /// A message, from its start until it was acknowledged or failed, or the run ended.
@@ -87,8 +89,17 @@ impl<'a> QpTraffic<'a> {
     fn of(messages: &'a [PostedMessage<'a>]) -> Self {
         let PostedMessage { connection: number, row: &MessageRow { priority, src, .. }, .. } =
             messages[0];
-        let (path, recorded, path_before_faults) = Default::default();
-        Self { number, messages, priority, src, path, recorded, path_before_faults }
+        let (path, recorded, path_before_faults, paused_ack_ports) = Default::default();
+        Self {
+            number,
+            messages,
+            priority,
+            src,
+            path,
+            recorded,
+            path_before_faults,
+            paused_ack_ports,
+        }
     }
 
     fn uses_network(&self) -> bool {
@@ -197,6 +208,9 @@ impl<'a> Qps<'a> {
                 let trace = tracer.open(&mut history, hosts, class, MessageId(id))?;
                 qp.path = trace.data.iter().map(port_key_of).collect();
                 let ack_priority = ack_priority.map_or(priority, u8::from);
+                let ack_ports = trace.acks.iter().map(port_key_of);
+                qp.paused_ack_ports =
+                    ack_ports.filter(|&it| paused.contains(&(it, ack_priority))).collect();
                 for (hops, priority) in [(trace.data, priority), (trace.acks, ack_priority)] {
                     let all = hops.array_windows().map(|[from, to]| Traversal {
                         egress: (port_key_of(from), priority),

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use fabric_model::Fabric;
 use fabric_model::ecmp::{Hops, Trace, Tracer};
 use fabric_model::ids::NodeId;
-use fabric_records::{Error, FaultKind, FaultRow, PortRow, Records, Sorted, Tier};
+use fabric_records::{Error, FaultRow, PortRow, Records, Sorted, Tier};
 use itertools::Itertools;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -66,17 +66,13 @@ struct Routes<'a> {
     shortest: FxHashMap<(u32, u32), Vec<usize>>,
 }
 
-fn changes_routes(fault: &&FaultRow) -> bool {
-    matches!(fault.kind, FaultKind::LinkDown | FaultKind::Crash | FaultKind::Isolate)
-}
-
 impl<'a> Detours<'a> {
     pub fn new(
         records: &'a Records,
         fabric: Option<&'a Fabric>,
         paused: &'a PausedQueues<'a>,
     ) -> Self {
-        let faults = records.faults.iter().filter(changes_routes);
+        let faults = records.faults.iter().filter(|it| it.kind.cuts_links());
         let changes = faults.flat_map(|fault| [fault.from_ns, fault.until_ns.unwrap_or(NEVER)]);
         let changes = BTreeSet::from_iter(changes.chain([NEVER]));
         let lag_ns = fabric.map_or(0, |it| it.settings.routing.reconvergence.as_nanos());
@@ -153,8 +149,9 @@ impl<'a> Detours<'a> {
             let is_in_force = |fault: &&FaultRow| {
                 period > 0 && (fault.from_ns..fault.until_ns.unwrap_or(NEVER)).contains(&at_ns)
             };
-            let faults =
-                Vec::from_iter(records.faults.iter().filter(changes_routes).filter(is_in_force));
+            let faults = Vec::from_iter(
+                records.faults.iter().filter(|it| it.kind.cuts_links()).filter(is_in_force),
+            );
             let is_cut = |link: &&PortRow| {
                 faults.iter().any(|fault| {
                     fault.a == link.node

@@ -205,6 +205,17 @@ impl<'a> PathWalk<'a> {
         let mut wait = Transfer::of(self.cx, &message, Span { from_ns: start_ns, until_ns });
         if qps.are_whole() {
             wait.path = main_path(self.cx, qp, wait.span);
+            // ACKs keep to the path that the hash gave them if the data does, and no link is down.
+            let lead_ns = self.cx.fabric.settings.routing.reconvergence.as_nanos();
+            let is_unmoved = qps.are_traced_at(until_ns)
+                || (!qp.path_before_faults.is_empty()
+                    && wait.path.iter().all(|port| qp.path_before_faults.contains(port))
+                    && !self
+                        .cx
+                        .run_index
+                        .faults_during(wait.span.with_lead(lead_ns))
+                        .any(|it| it.kind.cuts_links()));
+            wait.paused_ack_ports = is_unmoved.then(|| qp.paused_ack_ports.clone());
         }
         let position = qp.messages.partition_point(|it| it.row.sequence < message.sequence);
         let before = qp.messages[..position].last().map(|it| it.row);

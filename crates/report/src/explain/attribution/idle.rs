@@ -156,18 +156,23 @@ fn add_paused_acks(analysis: &BottleneckAnalysis, idle_ns: f64, costs: &mut Cost
         way_back.iter().chain(&way_out).any(|&cut| cx.cuts.contains(cut, port.node, port.peer))
     };
     let paused_ns = |costs: &Costs| costs.amount(Cause::Pauses);
+    let by_time = |a: &Costs, b: &Costs| paused_ns(a).total_cmp(&paused_ns(b));
     let of_cut = |&cut| {
         let links = cx.cuts.links(cut);
         let step = links.len().div_ceil(MAX_LINKS_EXAMINED).max(1);
         let links = links.step_by(step).map(|port_key| of_transfer(cx, &acks, port_key, is_own));
         let mut links = Vec::from_iter(links);
-        links.sort_by(|a, b| paused_ns(a).total_cmp(&paused_ns(b)));
+        links.sort_by(by_time);
         // ACKs that keep to one unknown link met at least the pauses of the least paused one.
         let typical = if transfer.path.is_empty() { links.len() / 2 } else { 0 };
         links.into_iter().nth(typical)
     };
-    let worst =
-        way_back.iter().filter_map(of_cut).max_by(|a, b| paused_ns(a).total_cmp(&paused_ns(b)));
+    let worst = match &transfer.paused_ack_ports {
+        Some(ports) => {
+            ports.iter().map(|&port_key| of_transfer(cx, &acks, port_key, is_own)).max_by(by_time)
+        }
+        None => way_back.iter().filter_map(of_cut).max_by(by_time),
+    };
     if let Some(worst) = worst {
         let example = || worst.example(Cause::Pauses).to_owned();
         costs.add(Cause::Pauses, paused_ns(&worst).min(idle_ns), example);

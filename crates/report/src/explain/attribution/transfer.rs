@@ -26,6 +26,8 @@ pub(super) struct Transfer {
     pub span: Span,
     /// The ports that it left by. Empty if each packet may take another path.
     pub path: SmallVec<[PortKey; 6]>,
+    /// If the path of its ACKs is known, the ports on it that were ever paused.
+    pub paused_ack_ports: Option<Box<[PortKey]>>,
     pub serialisation_ns: f64,
     /// Zero if it followed straight behind another message.
     pub latency_ns: f64,
@@ -54,6 +56,7 @@ impl Transfer {
             message: message.clone(),
             span,
             path: SmallVec::new(),
+            paused_ack_ports: None,
             serialisation_ns: Self::bytes_of(cx, message) / bytes_per_ns,
             latency_ns,
             round_trip_ns,
