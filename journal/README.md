@@ -264,3 +264,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [In a live fabric, a NIC's restart failed or lost the scenario's messages](bug-live-load-is-not-resent-after-restart.md)
 - [Messages that had long failed were blamed for a later incast](bug-long-failed-messages-are-blamed-for-a-later-incast.md)
 - [The scheme was blamed for paused ACKs](bug-scheme-is-blamed-for-paused-acks.md)
+- [The line rate was blamed for path collisions](bug-line-rate-is-blamed-for-path-collisions.md)

@@ -255,7 +255,10 @@ fn analyse(cx: &Context, miss: &Miss) -> Result<Breakdown, Error> {
         LastDelivery => {
             let intervals = intervals::whole_run(cx, miss)?;
             let least = bounds::last_delivery(cx, miss.requirement.load.as_deref())?;
-            let costs = with_line_rate(time_shares(cx, &intervals)?, &least, miss.figure);
+            let mut costs = time_shares(cx, &intervals)?;
+            let needed = least.line_rate_ns / mean_time_ns(&intervals);
+            discount_knock_on(&mut costs, needed, Cause::CongestionControl);
+            let costs = with_line_rate(costs, &least, miss.figure);
             let whole = time_of(&intervals, "the run");
             Ok(Breakdown { costs, whole, bound: Some((least.time_ns(), least.reason)) })
         }
