@@ -265,3 +265,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [Messages that had long failed were blamed for a later incast](bug-long-failed-messages-are-blamed-for-a-later-incast.md)
 - [The scheme was blamed for paused ACKs](bug-scheme-is-blamed-for-paused-acks.md)
 - [The line rate was blamed for path collisions](bug-line-rate-is-blamed-for-path-collisions.md)
+- [The scheme was blamed for other traffic](bug-scheme-is-blamed-for-other-traffic.md)

@@ -22,6 +22,7 @@ mod costs;
 mod critical_path;
 mod cuts;
 mod demand;
+mod equal_shares;
 mod failures;
 mod idle;
 mod intervals;
@@ -360,7 +361,14 @@ fn of_operations(cx: &Context, miss: &Miss) -> Result<Breakdown, Error> {
     } else {
         discount_knock_on(&mut costs, least.line_rate_ns / mean_time_ns(&intervals), Cause::Pauses);
     }
-    let costs = with_line_rate(costs, &least, convert(miss.figure));
+    let mut costs = with_line_rate(costs, &least, convert(miss.figure));
+    let weightiest = intervals.iter().max_by(|a, b| a.weight.total_cmp(&b.weight));
+    if let Some(interval) = weightiest.filter(|_| miss.requirement.limit > 0.0)
+        && Cause::main(&costs.shares(), miss.requirement, miss.figure) == Cause::CongestionControl
+    {
+        let allowed = convert(miss.requirement.limit) / interval.time_ns;
+        equal_shares::charge_other_loads(cx, load, interval, allowed, &mut costs)?;
+    }
     let bound = (least.time_ns() > 1.0).then(|| (convert(least.time_ns()), least.reason));
     let whole = if is_storage && miss.figure.is_finite() {
         format!("the {} that {noun} takes", Nanos(miss.figure))
