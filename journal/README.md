@@ -266,3 +266,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [The scheme was blamed for paused ACKs](bug-scheme-is-blamed-for-paused-acks.md)
 - [The line rate was blamed for path collisions](bug-line-rate-is-blamed-for-path-collisions.md)
 - [The scheme was blamed for other traffic](bug-scheme-is-blamed-for-other-traffic.md)
+- [Sprayed messages beat their ideal time](bug-sprayed-messages-beat-their-ideal-time.md)

@@ -107,6 +107,17 @@ impl<'a> Latency<'a> {
     /// its start until its last ACK has been received. It is the same for all schemes, so it leaves
     /// out INT headers. It also leaves out `packet.timestamp` and `nic.reaction`.
     pub fn ideal_completion_time(self, path: &[LinkProperties], message: Bytes) -> Duration {
+        self.ideal_time_over(path, &[], message)
+    }
+
+    /// The same, if the packets can use several cables at once in place of each of `path`.
+    /// [`Paths::widths`] gives their numbers, and any that is left out is one.
+    pub fn ideal_time_over(
+        self,
+        path: &[LinkProperties],
+        widths: &[f64],
+        message: Bytes,
+    ) -> Duration {
         let sizes = &self.settings.packet;
         let full_packets = message.0.saturating_sub(1) / sizes.payload.0;
         let last_frame = message - sizes.payload * full_packets + sizes.header;
@@ -117,16 +128,24 @@ impl<'a> Latency<'a> {
         let mut last_done = Duration::ZERO;
         // Full packets follow each other at the pace of the slowest link so far.
         let mut spacing = Duration::ZERO;
-        for &cable in path {
+        for (hop, &cable) in path.iter().enumerate() {
             if full_packets > 0 {
                 let full = self.serialisation(cable, sizes.payload + sizes.header);
+                let pace = widths
+                    .get(hop)
+                    .filter(|&&it| it > 1.0)
+                    .map_or(full, |it| full.scaled(it.recip()));
+                spacing = spacing.max(pace);
+                // On another path, a short last packet may have overtaken all the others.
+                if last_done >= first_done {
+                    last_done = last_done.max(first_done + pace + spacing * (full_packets - 1));
+                }
                 first_done += full;
-                spacing = spacing.max(full);
-                last_done = last_done.max(first_done + spacing * (full_packets - 1));
             }
             last_done += self.serialisation(cable, last_frame);
         }
         let ack = path.iter().map(|&cable| self.serialisation(cable, sizes.ack));
-        last_done + ack.sum() + self.fixed_on_path(path) * 2
+        let full_done = first_done + spacing * full_packets.saturating_sub(1);
+        last_done.max(full_done) + ack.sum() + self.fixed_on_path(path) * 2
     }
 }

@@ -2,13 +2,15 @@
 //! times.
 
 use std::cmp::Reverse;
-use std::sync::OnceLock;
+use std::collections::BTreeSet;
+use std::sync::{Mutex, OnceLock};
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::{LinkProperties, Topology};
+use super::{LinkProperties, Routes, Topology};
 use crate::ids::{NodeId, PortId};
+use crate::settings::{Balance, Settings};
 use crate::units::Duration;
 
 /// A shortest-path tree from one routing node. For each other routing node it holds the previous
@@ -24,12 +26,70 @@ pub struct Paths<'a> {
     topology: &'a Topology,
     /// The tree from each routing node, computed when first needed.
     trees: Vec<OnceLock<Tree>>,
+    /// The forwarding table of each routing node, computed when first needed.
+    routes: Vec<OnceLock<Routes>>,
+    /// What [`Self::capacities`] has found so far.
+    capacities: Mutex<FxHashMap<(NodeId, NodeId), ForEachHop>>,
 }
+
+/// A figure for each hop of a path.
+type ForEachHop = SmallVec<[f64; 8]>;
 
 impl<'a> Paths<'a> {
     /// Creates an empty cache of paths.
     pub fn new(topology: &'a Topology) -> Self {
-        Self { topology, trees: vec![OnceLock::new(); topology.routing_nodes.len()] }
+        let count = topology.routing_nodes.len();
+        let (trees, routes) = (vec![OnceLock::new(); count], vec![OnceLock::new(); count]);
+        Self { topology, trees, routes, capacities: Mutex::default() }
+    }
+
+    /// Returns, for each of the `cables` [between](Self::between) two hosts, how many of its kind the
+    /// packets of one message can use at once. That is more than one only if they take many paths. A QP
+    /// keeps to one port of its host, so it is worked out only if a later cable is slower than that.
+    pub fn widths(
+        &self,
+        (src, dst): (NodeId, NodeId),
+        cables: &[LinkProperties],
+        settings: &Settings,
+    ) -> SmallVec<[f64; 8]> {
+        let mut widths = SmallVec::from_elem(1.0, cables.len());
+        let max_width = match settings.routing.balance {
+            balance if balance.is_per_packet() => f64::INFINITY,
+            Balance::Ecmp if !settings.has_one_path_per_qp() => settings.nic.entropy_values.into(),
+            _ => return widths,
+        };
+        if cables.iter().all(|cable| cable.rate.as_bps() >= cables[0].rate.as_bps()) {
+            return widths;
+        }
+        for port in self.topology.ports_towards(src, dst) {
+            let capacities = self.capacities(self.topology.ports(src)[port.index()].peer, dst);
+            for ((width, cable), bps) in widths.iter_mut().zip(cables).skip(1).zip(capacities) {
+                *width = (bps / cable.rate.as_bps()).min(max_width).max(*width);
+            }
+        }
+        widths
+    }
+
+    /// Returns, for each hop from the switch `first` to the host `dst`, the bits a second of all the
+    /// links that shortest paths take there.
+    fn capacities(&self, first: NodeId, dst: NodeId) -> ForEachHop {
+        let topology = self.topology;
+        let walk = || {
+            let (mut capacities, mut reached) = (ForEachHop::new(), BTreeSet::from([first]));
+            while !reached.is_empty() && !reached.contains(&dst) {
+                let links = Vec::from_iter(reached.iter().flat_map(|&node| {
+                    let routes = &self.routes[topology.route_target(node).routing_node as usize];
+                    let ports =
+                        routes.get_or_init(|| Routes::of(node, topology)).ports_to(dst, topology);
+                    ports.iter().map(move |port| topology.ports(node)[port.index()])
+                }));
+                capacities.push(links.iter().map(|link| link.cable.rate.as_bps()).sum());
+                reached = links.iter().map(|link| link.peer).collect();
+            }
+            capacities
+        };
+        let mut known = self.capacities.lock().expect("no walk panics");
+        known.entry((first, dst)).or_insert_with(walk).clone()
     }
 
     /// Returns the cables from host `src` to host `dst`, in order. The list is empty if the hosts

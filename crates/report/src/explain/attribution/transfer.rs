@@ -84,7 +84,9 @@ impl Transfer {
             _ => SmallVec::new(),
         };
         let rates = || cables.iter().map(|cable| cable.rate.as_bps() / 8e9);
-        let slowest = rates().fold(f64::INFINITY, f64::min);
+        let widths = cx.paths.widths(hosts.into(), &cables, &cx.fabric.settings);
+        let slowest =
+            rates().zip(widths).map(|(rate, width)| rate * width).fold(f64::INFINITY, f64::min);
         let ns_per_byte: f64 = rates().map(f64::recip).sum();
         let delay_ns = cx.fabric.latency().fixed_on_path(&cables).as_picos() as f64 / 1e3;
         // Every link but the slowest adds the time to store and forward one packet.
