@@ -114,7 +114,6 @@ impl Measures {
         flows::offer_throughputs(&mut of_loads, run, messages, &traffic, backgrounds, host_groups)?;
         flows::offer_fairnesses(&mut of_loads, run, messages, &traffic, host_groups, tags)?;
         flows::offer_write_fairnesses(&mut of_loads, run, messages, &mut traffic)?;
-        flows::offer_victim_share(&mut of_loads, &traffic);
 
         let (mut metrics, mut sources) = (Metrics::default(), Provenances::new());
         for (key, figure, source) in of_loads.into_figures().chain(paused?.into_figures()) {

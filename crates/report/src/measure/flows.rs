@@ -9,7 +9,8 @@ use fabric_records::{Error, LoadKind, LongTable, MessageRow, NodeNames, Summary}
 use super::by_load::{FAIRNESS_METRICS, backgrounds_that_share_tags, offer_fairness};
 use super::worst::WorstLoads;
 use super::{
-    Backgrounds, HostGroups, JainSums, Loads, Traffic, for_each_listed_incast, throughput,
+    Backgrounds, HostGroups, JainSums, Loads, Throughput, Traffic, for_each_listed_incast,
+    throughput,
 };
 use crate::{Metric, Provenance};
 
@@ -70,7 +71,8 @@ fn source_of(
     }
 }
 
-/// Offers the throughput of each background load, and of each group of hosts in the flow files.
+/// Offers the throughput of each background load, and of each group of hosts in the flow files, and
+/// the victims' share that follows from those.
 pub fn offer_throughputs(
     worst: &mut WorstLoads,
     summary: &Summary,
@@ -96,6 +98,7 @@ pub fn offer_throughputs(
         };
         throughput::by_key(messages, part_of, summary.simulated_time_ns)?
     };
+    offer_victim_share(worst, &parts, |part| part.source(&names, &host_groups.names));
     for (part, throughput) in parts {
         let source = part.source(&names, &host_groups.names);
         if throughput.undelivered > 0 {
@@ -190,16 +193,22 @@ fn offer_incasts(worst: &mut WorstLoads, incasts: &[JainSums], source: &Provenan
     }
 }
 
-/// Offers the throughput of the tag `victim` over that of the tag `control`, if both exist.
-pub fn offer_victim_share(worst: &mut WorstLoads, traffic: &Traffic) {
-    let [Some(victim), Some(control)] = ["victim", "control"].map(|it| traffic.throughput.get(it))
-    else {
-        return;
-    };
-    let undelivered = victim.undelivered + control.undelivered;
+/// Offers the throughput of each of the `parts` with the tag `victim`, over that of the best with the tag
+/// `control`, if there are both. Added traffic can thus neither hide a victim nor lower its control.
+fn offer_victim_share(
+    worst: &mut WorstLoads,
+    parts: &BTreeMap<Part, Throughput>,
+    source_of: impl Fn(&Part) -> Provenance,
+) {
+    let tagged = |tag: &'static str| parts.iter().filter(move |(part, _)| *part.tag == *tag);
+    let best = tagged("control").map(|(_, it)| it.rate().0).reduce(f64::max);
+    let Some(control) = best.filter(|_| tagged("victim").next().is_some()) else { return };
+    let undelivered = tagged("victim").chain(tagged("control")).map(|(_, it)| it.undelivered).sum();
     if undelivered > 0 {
         worst.offer_never_finished(&[Metric::VictimShare], undelivered, &Provenance::default());
-    } else if let Some(share) = traffic.victim_share() {
-        worst.offer(Metric::VictimShare, None, share, None, || None);
+    }
+    for (part, victim) in tagged("victim").filter(|(_, it)| it.undelivered == 0 && control > 0.0) {
+        let source = || Provenance { load: None, ..source_of(part) };
+        worst.offer_from(Metric::VictimShare, None, victim.rate().0 / control, source);
     }
 }

@@ -280,7 +280,10 @@ fn analyse(cx: &Context, miss: &Miss) -> Result<Breakdown, Error> {
             bound: bounds::connection_rate(cx, miss.tag)?,
         }),
         VictimShare => {
-            let costs = message_time_shares(cx, &intervals::busy_time(cx, Some("victim"), None)?)?;
+            let costs = message_time_shares(
+                cx,
+                &intervals::busy_time(cx, Some("victim"), miss.host_group)?,
+            )?;
             Ok(unbounded(costs, "the time for which the victims had data to send"))
         }
         Undelivered => of_undelivered(),

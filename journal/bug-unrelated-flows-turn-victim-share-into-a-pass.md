@@ -1,0 +1,23 @@
+# Unrelated flows turned the victims' share into a pass
+
+## How it showed
+
+A victim had 8.8% of its control's throughput. One easy `victim` flow under another leaf made that 99%, and congested `control` flows there made it
+89%.
+
+## Cause
+
+The metric divided the totals of the two tags, and ignored the groups of hosts by which the other metrics are measured.
+
+## Fix
+
+It is now the throughput of the worst group of victims over that of the best group of controls. The table of `--verbose` still pools them, as it does
+all traffic.
+
+## Test
+
+`flows_between_other_hosts_do_not_improve_the_victims_share`, in `crates/cli/tests/cli/verdicts.rs`, failed without the fix. The bug's script passes.
+
+## Cost
+
+The metric is lower wherever victims or controls differ among themselves, as in `scenarios/victim.toml`.
