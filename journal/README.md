@@ -268,3 +268,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [The scheme was blamed for other traffic](bug-scheme-is-blamed-for-other-traffic.md)
 - [Sprayed messages beat their ideal time](bug-sprayed-messages-beat-their-ideal-time.md)
 - [Unrelated flows turned the victims' share into a pass](bug-unrelated-flows-turn-victim-share-into-a-pass.md)
+- [One tiny flow turned failed requirements into passes](bug-one-tiny-flow-turns-failed-requirements-into-passes.md)
