@@ -336,3 +336,156 @@ fn a_fault_that_ended_before_a_load_began_is_not_the_cause_of_its_time_paused() 
     assert!(causes[0].is_object());
     assert_eq!(causes[1], causes[0]);
 }
+
+/// Runs a `scenario` with these `rows` of a flow file, each `src,dst,bytes,start_ns,tag`.
+fn run_with_flows(scenario: &str, rows: &str, flags: &str) -> (TestDir, Value) {
+    let test_dir =
+        TestDir::with_scenario(&format!("flows = [{{ file = 'flows.csv' }}]\n{scenario}"));
+    test_dir.write("flows.csv", format!("src,dst,bytes,start_ns,tag\n{rows}"));
+    let results = run(&test_dir, flags);
+    (test_dir, results)
+}
+
+/// A flow from each of the `senders`. The `rest` of each row begins with its receiver.
+fn flows_from(senders: std::ops::Range<u32>, rest: &str) -> String {
+    senders.map(|src| format!("{src},{rest}\n")).collect()
+}
+
+fn first_requirement(results: &Value) -> &Value {
+    &results["verdict"]["standings"][0]["requirements"][0]
+}
+
+#[test]
+fn messages_that_failed_long_before_have_no_part_in_a_later_incast() {
+    let scenario = "schemes = ['pfc-only']
+        nic = { give_up_after = '1ms', rto = '200us' }
+        switch.queue_limit = '200kB'
+        topology = { kind = 'star', hosts = 32 }
+        faults = [{ kind = 'isolate', a = 0, at = '0us', for = '2ms' }]
+        requirements.backup.paused_share = 'under 1%'";
+    let rows = flows_from(16..32, "0,100000000,0,backup")
+        + &flows_from(1..9, "0,1000000,50000000,storage");
+    let (test_dir, results) = run_with_flows(scenario, &rows, "");
+    let failed = &results["verdict"]["incasts"][0];
+    assert!(failed["tag"] == "backup" && failed["first_pause_after_ns"].is_null(), "{failed}");
+    assert_eq!(first_requirement(&results)["worst"], 0.0);
+
+    let explained = unwrapped(&test_dir.call("explain o --message 16").exits(0).stdout);
+    assert!(explained.contains("7 other QPs"), "{explained}");
+}
+
+#[test]
+fn acks_that_are_hashed_onto_a_paused_link_are_not_blamed_on_the_scheme() {
+    let scenario = "schemes = ['dctcp']
+        nic = { slow_receivers = [{ hosts = [1], rate = '2Gbps' }], receive_buffer = '32kB' }
+        switch.queue_limit = '20kB'
+        topology = { kind = 'clos', hosts_per_leaf = 4, leaves = 3, spines = 2, leaf_uplinks = 2 }
+        requirements.judged.throughput = 'over 50Gbps'\n";
+    // A fault that is long over changes nothing, although switches then record the paths.
+    for faults in ["", "faults = [{ kind = 'freeze', a = 11, at = '0us', for = '1us' }]"] {
+        let rows = "0,4,2000000,50000,judged\n8,1,4000000,0,other\n";
+        let (_, results) = run_with_flows(&[scenario, faults].concat(), rows, "--seeds 8");
+        assert_eq!(
+            first_requirement(&results)["cause"],
+            "pauses",
+            "{}",
+            first_requirement(&results)
+        );
+    }
+}
+
+#[test]
+fn transfers_that_follow_each_other_because_paths_collide_do_not_count_as_line_rate() {
+    let scenario = "seed = 612
+        schemes = ['hpcc-pint']
+        topology = { kind = 'clos', leaves = 4, hosts_per_leaf = 8, spines = 8, rate = '400Gbps', delay = '544ns' }
+        switch = { buffer = '37MB', queue_limit = '4MB' }
+        requirements.last_delivery = 'under 3.9ms'
+        [[training]]
+        bytes = '27904500B'
+        algorithm = 'halving-doubling'
+        ranks = '0,8,16,24,1,9,17,25,2,10,18,26,3,11,19,27'
+        jobs = 2
+        iterations = 3
+        channels = 1
+        stragglers = { ranks = 1, delay = '1ns' }";
+    let results = run(&TestDir::with_scenario(scenario), "");
+    let missed = first_requirement(&results);
+    assert!(missed["best_possible"]["figure"].as_f64() < Some(3.9e6));
+    assert_eq!(missed["cause"], "path_collisions", "{missed}");
+}
+
+#[test]
+fn a_scheme_is_not_blamed_if_equal_shares_with_another_load_would_miss_too() {
+    let scenario = "schemes = ['timely']
+        topology = { kind = 'star', hosts = 12, rate = '200Gbps', delay = '246ns' }
+        training = [{ ranks = '0-7', collective = 'all-gather', algorithm = 'ring', bytes = '8MB', channels = 1 }]
+        requirements.bus_bandwidth = 'over 13GB/s'";
+    assert_eq!(
+        first_requirement(&run_with_flows(scenario, "8,9,1,0,other\n", "").1)["mark"],
+        "pass"
+    );
+    let (_, results) = run_with_flows(scenario, &flows_from(8..12, "0,8000000,0,other"), "");
+    assert_eq!(
+        first_requirement(&results)["cause"],
+        "other_traffic",
+        "{}",
+        first_requirement(&results)
+    );
+}
+
+#[test]
+fn a_sprayed_message_that_is_alone_takes_about_its_ideal_time() {
+    let clos = "topology = { kind = 'clos', hosts_per_leaf = 4, leaves = 2, spines = 4, leaf_uplinks = 16, \
+                rate = '100Gbps', host_leaf = { rate = '400Gbps' } }";
+    let planes =
+        "servers = { count = 2, gpus = 4 }\ntopology = { kind = 'multi-plane', planes = 4 }";
+    for (fabric, sets) in [
+        (clos, "routing.balance=spray"),
+        (clos, "routing.balance=adaptive-packet"),
+        (clos, "nic.path_selection=oblivious"),
+        (clos, "routing.balance=ecmp"),
+        (planes, "nic.path_selection=oblivious"),
+        (planes, "routing.balance=spray"),
+    ] {
+        let scenario =
+            format!("schemes = ['pfc-only']\nnic.recovery = 'selective-repeat'\n{fabric}");
+        let rows = "4,0,4000000,0,long\n4,0,9000,1000000,short\n";
+        let (_, results) = run_with_flows(&scenario, rows, &format!("--set {sets}"));
+        for tag in ["long", "short"] {
+            let slowdown =
+                results["runs"][0]["metrics"][format!("{tag}.slowdown_p99")].as_f64().unwrap();
+            assert!((0.999..1.3).contains(&slowdown), "{fabric}, {sets}, {tag}: {slowdown}");
+        }
+    }
+}
+
+#[test]
+fn flows_between_other_hosts_do_not_improve_the_victims_share() {
+    let scenario = "schemes = ['pfc-only']
+        switch.queue_limit = '200kB'
+        topology = { kind = 'clos', leaves = 4, hosts_per_leaf = 16, spines = 1, leaf_uplinks = 1, leaf_spine.rate = '400Gbps' }";
+    let base = flows_from(16..28, "0,2000000,0,incast")
+        + "30,1,1000000,50000,victim\n40,41,1000000,50000,control\n";
+    let share = |added: &str| {
+        let (_, results) = run_with_flows(scenario, &[&base, added].concat(), "");
+        results["runs"][0]["metrics"]["victim_share"].as_f64().unwrap()
+    };
+    let alone = share("");
+    assert!(alone < 0.5);
+    assert_eq!(share("50,51,20000000,0,victim\n"), alone);
+    assert_eq!(share(&flows_from(48..60, "60,1000000,0,control")), alone);
+}
+
+#[test]
+fn a_flow_that_meets_no_other_does_not_pool_a_congested_group_with_an_easy_one() {
+    let scenario = "schemes = ['pfc-only']\ntopology = { kind = 'star', hosts = 64 }";
+    let easy =
+        |turn: u32| format!("{},{},100000,{},flow\n", 32 + turn % 8, 33 + turn % 8, turn * 20_000);
+    let base = flows_from(1..9, "0,100000,0,flow") + &String::from_iter((0..1_000).map(easy));
+    for bridge in ["1,32,1,30000000,flow\n", "32,1,1,30000000,flow\n"] {
+        let (_, results) = run_with_flows(scenario, &[&base, bridge].concat(), "");
+        let figure = |metric| results["runs"][0]["metrics"][metric].as_f64().unwrap();
+        assert!(figure("slowdown_p99") > 3.0 && figure("throughput") < 15.0, "{bridge}");
+    }
+}
