@@ -143,6 +143,11 @@ impl<'a> Context<'a> {
         matches!(kind, Some(LoadKind::Writes(Writes { starts: WriteStarts::Checkpoints(_), .. })))
     }
 
+    /// Whether a message belongs to a job whose ranks run programs.
+    pub fn is_of_programs(&self, id: u64) -> bool {
+        self.owner(id).is_some_and(|load| matches!(load.kind, LoadKind::Job(_)))
+    }
+
     /// Whether a message belongs to a collective or a send, of a job of any kind.
     pub fn is_of_collective(&self, id: u64) -> bool {
         launch_of(&self.fabric.loads, MessageId(id)).is_some()

@@ -222,8 +222,7 @@ impl<'a> PathWalk<'a> {
         let unqueued_ns = start_ns + wait.latency_ns as u64;
         // A message of another load has no critical path that leads to this one's start. Waiting
         // behind it is part of this transfer, and its bytes are found on the links.
-        let before =
-            before.filter(|row| self.interval.tag.as_ref().is_none_or(|own| *own == row.tag));
+        let before = before.filter(|row| self.cx.is_under(&row.tag, self.interval.tag.as_deref()));
         let blocker = before.and_then(|row| Some((row, delivered_ns(row)?)));
         match blocker.filter(|&(_, at_ns)| at_ns > unqueued_ns && at_ns <= until_ns) {
             Some((blocker, at_ns)) => {
@@ -338,7 +337,7 @@ impl<'a> PathWalk<'a> {
         let Some((at_ns, trigger)) = last_delivery(qps, searched, made_room) else {
             return if self.interval.is_checkpoint {
                 self.late_checkpoint(host)
-            } else if self.cx.is_checkpoint(message.id) {
+            } else if self.cx.is_checkpoint(message.id) || self.cx.is_of_programs(message.id) {
                 // It began when an iteration ended, and so not at a time that the scenario fixes.
                 Cursor::Done
             } else {

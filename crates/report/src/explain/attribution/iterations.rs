@@ -69,6 +69,42 @@ fn of_iteration(
     mean: &MeanIteration,
 ) -> Result<Breakdown, Error> {
     let path = &mean.critical_path;
+    let whole = format!("the {} that an iteration takes", Nanos(mean.iteration_time_ns));
+    Ok(Breakdown { costs: costs_of_path(cx, path)?, whole, bound: least_iteration(cx, job, path)? })
+}
+
+/// If the `run` ends with a message of a job of programs that finished, divides its time among the
+/// causes, out of 1. Messages do not show a job's computations, but its critical path does.
+pub(super) fn shares_of_run(cx: &Context, run: &MeasuredInterval) -> Result<Option<Costs>, Error> {
+    let job = cx.jobs.iter().find(|job| job.load.operation_of(run.last.id).is_some());
+    let job = job.filter(|_| delivered_ns(&run.last).is_some());
+    let Some((job, mean)) = job.and_then(|job| Some((job, job.mean.as_ref()?))) else {
+        return Ok(None);
+    };
+    let fabric_records::LoadKind::Job { start_ns, .. } = job.load.kind else { return Ok(None) };
+    let (mut costs, iterations) = (Costs::default(), job.load.operations as f64);
+    costs.add(Cause::LateStart, start_ns as f64, || {
+        format!(
+            "The run ends with a job that the scenario starts only at {}.",
+            Nanos::from(start_ns)
+        )
+    });
+    costs.add_scaled(&costs_of_path(cx, &mean.critical_path)?, iterations);
+    // A job may compute after its last message, and an asynchronous write may outlast it.
+    let rest_ns = run.time_ns - start_ns as f64 - iterations * mean.iteration_time_ns;
+    costs.take(Cause::Compute, -rest_ns);
+    if rest_ns >= 1.0 {
+        let rest =
+            MeasuredInterval::new(cx, &run.last, IntervalKind::Operation, rest_ns as u64, 1.0);
+        costs.add_scaled(&time_shares(cx, &[rest])?, rest_ns);
+    }
+    let mut shares = Costs::default();
+    shares.add_scaled(&costs, costs.total().recip());
+    Ok(Some(shares))
+}
+
+/// Divides the time of the mean iteration among the causes, in nanoseconds.
+fn costs_of_path(cx: &Context, path: &CriticalPath) -> Result<Costs, Error> {
     let mut costs = communication_costs(cx, path.steps.values())?;
     let mut compute_ns = path.compute_ns;
     for (step, weight) in &path.computations.0 {
@@ -92,8 +128,7 @@ fn of_iteration(
     costs.add(Cause::Straggler, path.late_start_ns, || {
         format!("Ranks on the critical path begin an iteration {} late.", Nanos(path.late_start_ns))
     });
-    let whole = format!("the {} that an iteration takes", Nanos(mean.iteration_time_ns));
-    Ok(Breakdown { costs, whole, bound: least_iteration(cx, job, path)? })
+    Ok(costs)
 }
 
 fn faults_that_stop_computation<'a>(cx: &Context<'a>) -> impl Iterator<Item = &'a FaultRow> {

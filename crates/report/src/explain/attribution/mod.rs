@@ -112,7 +112,7 @@ impl<'a> Miss<'a> {
         use Metric::*;
         matches!(
             self.requirement.metric,
-            IterationTime | ExposedCommunication | CriticalCollectiveTime
+            IterationTime | ExposedCommunication | CriticalCollectiveTime | LastDelivery
         )
     }
 
@@ -256,7 +256,11 @@ fn analyse(cx: &Context, miss: &Miss) -> Result<Breakdown, Error> {
         LastDelivery => {
             let intervals = intervals::whole_run(cx, miss)?;
             let least = bounds::last_delivery(cx, miss.requirement.load.as_deref())?;
-            let mut costs = time_shares(cx, &intervals)?;
+            let of_job = intervals.first().map(|run| iterations::shares_of_run(cx, run));
+            let mut costs = match of_job.transpose()?.flatten() {
+                Some(shares) => shares,
+                None => time_shares(cx, &intervals)?,
+            };
             let needed = least.line_rate_ns / mean_time_ns(&intervals);
             discount_knock_on(&mut costs, needed, Cause::CongestionControl);
             let costs = with_line_rate(costs, &least, miss.figure);
