@@ -486,3 +486,21 @@ fn on_a_lossless_priority_answers_that_have_queued_for_an_rto_keep_a_message_fro
     host.at(3200).receive(0, Frame::Packet(Box::new(answer))).at(10_000);
     assert_eq!(endings(&host), [(6700, Ending::Failed)]);
 }
+
+#[test]
+fn a_message_that_a_pause_holds_does_not_fail_while_its_receiver_answers_the_last_try() {
+    // The first message has left before the pause, and its ACK may be waiting. The second has not.
+    for (start, fails_at) in [(0, Some(6950)), (100, None)] {
+        let mut host = sender(&[(start, 1)], |_| {});
+        host.at(10).receive(0, pause());
+        for now in (20..15_000).step_by(10) {
+            for (_, sent) in host.run_with_keepalives_until(now).packets(0) {
+                if sent.probe() == Some(QpProbe::Keepalive) {
+                    let answer = Packet { ext: sent.ext, ..reply(Kind::Ack, 0, now as u32) };
+                    host.receive(0, Frame::Packet(Box::new(answer)));
+                }
+            }
+        }
+        assert_eq!(endings(&host).first().map(|&(at, _)| at), fails_at);
+    }
+}

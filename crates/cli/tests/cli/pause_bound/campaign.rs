@@ -80,21 +80,11 @@ fn try_scenario(test_dir: &TestDir, drawn: &Drawn) -> Result<Troubles, String> {
     };
     keeps_every_promise(&last)?;
 
-    // No fault is permanent, so the watchdog must let every message through. But behind a very slow
-    // receiver, senders time out on packets that were never lost, and can fill the queues with more
-    // duplicates than drain before they give up, as real NICs do. If that is the reason for a
-    // failure, then senders that ask before they resend lose nothing.
-    let has_collapsed = undelivered(&last) > 0;
-    if has_collapsed {
-        let text = format!("nic.timeout_action = 'probe'\n{}", drawn.text);
-        let last_bound_us = last.summary.pause.bound_ns.unwrap() / 1000;
-        let probing = run(load_with_limits(test_dir, &text, last_bound_us, buffer_kb)?, "probing");
-        if let failed @ 1.. = undelivered(&probing) {
-            return Err(format!("{failed} messages on lossless priorities were not delivered."));
-        }
+    // No fault is permanent, so the watchdog must let every message through.
+    if let failed @ 1.. = undelivered(&last) {
+        return Err(format!("{failed} messages on lossless priorities were not delivered."));
     }
     Ok(vec![
-        ("messages failed behind their senders' duplicates", has_collapsed),
         ("refused", is_refused),
         (
             "refused, though one round of frames fits in the bound",

@@ -297,7 +297,7 @@ impl QueuePair {
         }
         let rtt = Duration::from_nanos((cx.now.as_nanos() as u32).wrapping_sub(reply.stamp).into());
         match reply.probe() {
-            Some(QpProbe::Keepalive) => return self.on_keepalive(cx),
+            Some(QpProbe::Keepalive) => return self.on_keepalive(reply, cx),
             Some(QpProbe::Path) => return self.note_sign_of_life(reply, rtt, cx),
             Some(QpProbe::Loss) | None => {}
         }

@@ -99,18 +99,7 @@ impl QueuePair {
         if self.last_progress_at >= began_at {
             return;
         }
-        // All the senders to a receiver that has just returned resend together, so their data may
-        // queue for longer than they have left. But an answer shows only that empty packets get
-        // through, so it gives more time only once for each stall, and not to a QP that is being
-        // trimmed or whose receiver has forgotten it.
-        if search.last_try_at == Some(began_at)
-            && search.extended_at.is_none_or(|at| at <= self.last_progress_at)
-            && !self.trim_recovery.is_recovering
-            && answer.offset >= self.send_queue.head_offset()
-        {
-            search.extended_at = Some(cx.now);
-            self.kept_alive_at = cx.now;
-        }
+        self.extend_after_last_try(answer, cx);
         let has_one_path = cx.fabric.settings.has_one_path_per_qp();
         let entropy = if has_one_path { answer.entropy } else { self.attrs.entropy };
         if (port, entropy) != (self.attrs.port, self.attrs.entropy) {
@@ -118,6 +107,24 @@ impl QueuePair {
             if self.send_queue.in_flight() > Bytes::ZERO {
                 self.go_back(cx);
             }
+        }
+    }
+
+    /// Gives the QP's messages their whole time again, if `answer` is to a last try.
+    ///
+    /// The QP's data may queue for longer than it has left, for instance because all the senders to a
+    /// receiver that has just returned resend together. But an answer shows only that empty packets get
+    /// through, so it gives more time only once for each stall, and not to a QP that is being trimmed
+    /// or whose receiver has forgotten it.
+    pub(super) fn extend_after_last_try(&mut self, answer: &Packet, cx: &Context<'_>) {
+        let Some(search) = &mut self.path_search else { return };
+        if search.last_try_at.is_some_and(|at| at > self.last_progress_at)
+            && search.extended_at.is_none_or(|at| at <= self.last_progress_at)
+            && !self.trim_recovery.is_recovering
+            && answer.offset >= self.send_queue.head_offset()
+        {
+            search.extended_at = Some(cx.now);
+            self.kept_alive_at = cx.now;
         }
     }
 

@@ -51,6 +51,17 @@ impl QueuePair {
         is_probing
     }
 
+    /// Sends a keepalive with the last try of a QP that does not probe otherwise, if pauses may be what
+    /// holds it up. They would hold up the rest of that try too.
+    pub(super) fn send_last_keepalive(&self, tx_port: &mut TxPort, cx: &mut Context<'_>) {
+        if cx.fabric.settings.nic.timeout_action == TimeoutAction::Resend
+            && is_waiting_bounded(cx)
+            && cx.is_lossless(self.attrs.priority)
+        {
+            tx_port.add_probe(self.make_probe(QpProbe::Keepalive, cx));
+        }
+    }
+
     /// Returns the time from which `nic.give_up_after` is counted.
     pub(super) fn stalled_since(&self) -> Time {
         self.last_progress_at.max(self.kept_alive_at)
@@ -60,13 +71,15 @@ impl QueuePair {
     /// recovering from a loss or a trim, its data is only waiting in a queue, so its messages get
     /// more time.
     #[cold]
-    pub(super) fn on_keepalive(&mut self, cx: &mut Context<'_>) {
+    pub(super) fn on_keepalive(&mut self, answer: &Packet, cx: &mut Context<'_>) {
         if let Some(plane_check) = &mut self.plane_check {
             plane_check.is_unanswered = false;
         }
         if is_waiting_bounded(cx) && self.retry_count == 0 && !self.trim_recovery.is_recovering {
             self.kept_alive_at = cx.now;
             self.report_progress(cx);
+        } else if is_waiting_bounded(cx) {
+            self.extend_after_last_try(answer, cx);
         }
     }
 

@@ -73,6 +73,7 @@ impl QueuePair {
         }
         if last_try_at <= cx.now {
             self.path_search.get_or_insert_default().last_try_at = Some(cx.now);
+            self.send_last_keepalive(tx_port, cx);
             self.repeat_credit_request(self.attrs.entropy, tx_port, cx);
         }
         while let Some(oldest) = self.send_queue.oldest() {
