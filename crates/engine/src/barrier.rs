@@ -27,6 +27,9 @@ pub(crate) enum EndReason {
     /// A pause has exceeded the watchdog's bound, which is too tight for this load. The value is
     /// the bound that the load needs.
     Refused(SafeBound),
+    /// A pause has exceeded the bound under the watchdog that drops. That watchdog does nothing for a
+    /// host that a healthy switch has paused, so no bound can be named that it is sure to keep.
+    HostNotReleased,
     /// The caller cancelled the run.
     Interrupted,
 }

@@ -41,7 +41,7 @@ impl Coordinator<'_> {
             let report = executor.advance(barrier.from, now)?;
             report.ensure_no_violation(&experiment.fabric, now)?;
             began.get_or_insert_with(|| UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64());
-            let refused = bound_check.check(&report.records).map(EndReason::Refused);
+            let refused = bound_check.check(&report.records);
             let end = refused.or(barrier.advance(&report, quiet_periods));
             let progress = report.progress;
             batcher.add(report.records)?;

@@ -7,6 +7,8 @@ use fabric_model::Experiment;
 use fabric_model::pause_bound::SafeBound;
 use fabric_model::record::{Event, Record, WatchdogStep};
 
+use crate::barrier::EndReason;
+
 /// Looks in a run's records for a pause that has exceeded a bound which was too tight for the load.
 ///
 /// If the bound was long enough for the load, a longer pause is a defect of the watchdog and not of
@@ -23,15 +25,19 @@ impl<'a> PauseBoundCheck<'a> {
         Self { experiment, safe: OnceCell::new() }
     }
 
-    /// Returns the bound that the user should set instead, if `records` show that the run must be
-    /// refused.
-    pub fn check(&self, records: &[Vec<Record>]) -> Option<SafeBound> {
+    /// Returns why the run ends, if `records` show that it must be refused.
+    pub fn check(&self, records: &[Vec<Record>]) -> Option<EndReason> {
         let is_overrun = |record: &Record| {
             matches!(record.event, Event::WatchdogActed { step: WatchdogStep::Overrun, .. })
         };
         if !records.iter().flatten().any(is_overrun) {
             return None;
         }
-        *self.safe.get_or_init(|| SafeBound::if_above_requested(self.experiment))
+        if !self.experiment.fabric.settings.watchdog.is_lossless() {
+            return Some(EndReason::HostNotReleased);
+        }
+        self.safe
+            .get_or_init(|| SafeBound::if_above_requested(self.experiment))
+            .map(EndReason::Refused)
     }
 }

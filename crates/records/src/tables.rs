@@ -99,7 +99,7 @@ words! {
         Flush = "flush",
         /// A queue that had been flushed, or a peer that had been cut off, was used again.
         Restore = "restore",
-        /// The lossless watchdog failed to have a port released within the bound.
+        /// The watchdog failed to have a port released within the bound.
         Overrun = "overrun",
         /// Paused ports had waited for each other in a cycle for long, but also for something
         /// that drains, such as a slow receiver. The cycle was broken, and does not count as a deadlock.

@@ -109,10 +109,12 @@ impl Simulated {
     /// Refuses the scenario if any of its runs found that the watchdog's bound cannot be kept.
     ///
     /// Each refused run names a bound for its own scheme and seed, so the longest of those is given.
+    /// Under the watchdog that drops, none can be named.
     fn ensure_accepted(&self) -> Result<()> {
         let summaries = self.runs.iter().map(|run| &run.summary);
-        let refused = summaries.filter_map(|summary| Some((summary.pause.safe_bound_ns?, summary)));
-        let Some((safe_bound_ns, summary)) = refused.max_by_key(|&(bound, _)| bound) else {
+        let refused = summaries
+            .filter(|it| it.reason.as_deref() == Some(fabric_records::Summary::BOUND_TOO_TIGHT));
+        let Some(summary) = refused.max_by_key(|it| it.pause.safe_bound_ns) else {
             return Ok(());
         };
         let message = format!(
@@ -122,7 +124,10 @@ impl Simulated {
             summary.seed,
             Nanos::from(summary.simulated_time_ns),
         );
-        Err(Error::PauseBoundTooTight { safe_bound_ns, message })
+        Err(match summary.pause.safe_bound_ns {
+            Some(safe_bound_ns) => Error::PauseBoundTooTight { safe_bound_ns, message },
+            None => Error::InvalidInput(message),
+        })
     }
 }
 

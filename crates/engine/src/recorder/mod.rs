@@ -117,7 +117,7 @@ impl<'a> Recorder<'a> {
             EndReason::Drained => None,
             EndReason::Deadlock => Some(Summary::DEADLOCK),
             EndReason::Stalled => Some(Summary::STALLED),
-            EndReason::Refused(_) => Some(Summary::BOUND_TOO_TIGHT),
+            EndReason::Refused(_) | EndReason::HostNotReleased => Some(Summary::BOUND_TOO_TIGHT),
             EndReason::Interrupted => Some(Summary::INTERRUPTED),
         };
         let is_stuck = matches!(end, EndReason::Deadlock | EndReason::Stalled);
@@ -132,6 +132,18 @@ impl<'a> Recorder<'a> {
         }
         if is_stuck && Workload::limit_on_listed(&fabric.loads).is_some() {
             lines.push("only the first of the unsent messages are listed and counted".into());
+        }
+        if end == EndReason::HostNotReleased {
+            lines.push(format!(
+                "a pause bound of {} cannot be kept under this load: the watchdog that drops \
+                 releases no host that a healthy switch has paused, so it can promise no bound",
+                fabric.promised_bound
+            ));
+            lines.push(
+                "raise `watchdog.bound`, or give your switches' `watchdog.detection_time`, such as \
+                 \"200ms\", to let such pauses last and have `check` report them"
+                    .to_owned(),
+            );
         }
         if let EndReason::Refused(SafeBound { bound, limit }) = end {
             summary.pause.safe_bound_ns = Some(bound.as_nanos());

@@ -167,12 +167,12 @@ impl Port {
             was_long.then_some(cx.now);
     }
 
-    /// Records, once for each pause, that the lossless watchdog has not kept its bound.
+    /// Records, once for each pause, that the watchdog has not kept its bound.
     fn record_if_overrun(&mut self, priority: Priority, since: Time, cx: &mut Context<'_>) {
         // The tables have whole nanoseconds, and `check` must come to the same conclusion from them.
         let is_overrun = cx.now.as_nanos() - since.as_nanos() > cx.fabric.promised_bound.as_nanos();
         if is_overrun
-            && cx.fabric.settings.watchdog.is_lossless()
+            && cx.fabric.settings.watchdog.enforces_bound()
             && self.cold.watchdog.pause_times[priority.index()].overrun.replace(since)
                 != Some(since)
         {

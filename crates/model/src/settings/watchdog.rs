@@ -86,6 +86,12 @@ impl WatchdogSettings {
         self.action == WatchdogAction::Lossless
     }
 
+    /// Whether a run in which a pause exceeds the bound must not finish. If the timers of the "drop"
+    /// action are given, they and not the bound decide how long a pause lasts.
+    pub fn enforces_bound(&self) -> bool {
+        self.is_on() && self.detection_time.is_none()
+    }
+
     /// Returns how long the "drop" action lets a queue stay paused before it flushes the queue.
     pub fn detection(&self) -> Duration {
         self.probe_period() * 2

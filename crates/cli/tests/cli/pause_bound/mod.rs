@@ -92,6 +92,17 @@ fn an_impossible_bound_is_refused_with_one_that_holds() {
 }
 
 #[test]
+fn the_dropping_watchdog_refuses_a_bound_that_it_cannot_keep_unless_its_timers_are_given() {
+    let test_dir = TestDir::with_scenario(IMPOSSIBLE);
+    let run = "run scenario.toml --set watchdog.action=drop --set watchdog.bound=10ms";
+    let refused = test_dir.call(&format!("{run} --out a")).exits(2);
+    assert_eq!(refused.stdout, "", "a refused scenario has no verdict");
+    refused.complains("releases no host").complains("watchdog.detection_time");
+    assert_eq!(test_dir.run_folder("a", "pfc-only", 1).summary()["reason"], "bound_too_tight");
+    test_dir.call(&format!("{run} --set watchdog.detection_time=200ms --out b")).exits(0);
+}
+
+#[test]
 fn a_refusal_names_the_slow_receiver_though_a_link_could_need_a_longer_bound() {
     let test_dir = TestDir::with_scenario(IMPOSSIBLE);
     let clos =
