@@ -269,3 +269,5 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [Sprayed messages beat their ideal time](bug-sprayed-messages-beat-their-ideal-time.md)
 - [Unrelated flows turned the victims' share into a pass](bug-unrelated-flows-turn-victim-share-into-a-pass.md)
 - [One tiny flow turned failed requirements into passes](bug-one-tiny-flow-turns-failed-requirements-into-passes.md)
+- [While the watchdog broke deadlocks, a healthy host's messages failed](bug-deadlocks-starve-a-healthy-sender.md)
+- [Under the `drop` watchdog, hosts stayed paused beyond the bound in a finished run](bug-drop-watchdog-does-not-keep-the-bound.md)

@@ -18,7 +18,7 @@ Under go-back-N a real NIC would give up too. `docs/model.md` no longer says tha
 
 ## Test
 
-`a_selective_ack_keeps_a_message_from_failing_though_its_first_packet_is_still_missing` failed before.
+`a_selective_ack_keeps_a_message_from_failing_though_its_first_packet_is_still_missing` in the model.
 `on_a_lossy_priority_the_rto_does_not_forget_selective_acks_while_new_ones_come` pins the other rule.
 
 ## Cost
