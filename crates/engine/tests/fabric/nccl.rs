@@ -255,6 +255,21 @@ fn a_collective_inside_one_domain_takes_a_few_messages_and_the_time_of_all_its_s
     }
 }
 
+#[test]
+fn a_collective_inside_a_domain_of_many_servers_takes_the_time_of_all_its_steps() {
+    for (operation, bytes, channels) in
+        [("broadcast", "4MiB", 32), ("reduce", "1MiB", 32), ("all-to-all", "200KiB", 2)]
+    {
+        let job = format!("ranks = '0-35', bytes = '{bytes}', collective = '{operation}'");
+        let setup = servers("rail-optimised", 18).set("servers.gpu", "gb200");
+        let setup = setup.set("nccl.max_nchannels", channels).load("training", &job);
+        let usual = setup.deliver();
+        let stepwise = setup.set("nccl.collapse_in_domain", false).deliver();
+        let ratio = usual.last_delivery_ns() as f64 / stepwise.last_delivery_ns() as f64;
+        assert!((0.96..1.04).contains(&ratio), "{ratio} for {job}");
+    }
+}
+
 /// Draws servers, a job on some of their GPUs, NCCL's settings, and for every second seed some faults.
 fn random_job(seed: u64) -> Setup {
     let rng = &mut Rng::with_seed(seed);

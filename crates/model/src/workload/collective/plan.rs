@@ -95,7 +95,8 @@ impl Plan {
             let stepwise = nccl::Schedule::new(&call, communicator, topology, settings)?;
             match topology.scale_up() {
                 Some(link)
-                    if settings.nccl.collapse_in_domain && stepwise.can_collapse(communicator) =>
+                    if settings.nccl.collapse_in_domain
+                        && stepwise.can_collapse(&call, communicator, link) =>
                 {
                     let ring = nccl::Collapsed::new(&stepwise, &call, communicator, link)?;
                     (

@@ -26,6 +26,12 @@ const DATA: u64 = 0;
 const HAS_BEGUN: u64 = 1;
 const ALL_HAVE_BEGUN: u64 = 2;
 
+/// The share by which a collapsed ring's time may differ from that of its steps.
+const MAX_ERROR: f64 = 0.04;
+
+/// The channels of a broadcast or a reduce over up to this many ranks stay in step.
+const MAX_CHAIN_IN_STEP: usize = 8;
+
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(in crate::workload::collective) struct Collapsed {
     pub protocol: Protocol,
@@ -64,6 +70,22 @@ impl Collapsed {
         let messages = (ranks - usize::from(call.operation.has_root())) as f64;
         Volume { messages, scale_up_bytes: messages * self.bytes.as_f64(), ..Volume::default() }
     }
+}
+
+/// Returns whether [`stepwise_time`] is within [`MAX_ERROR`] of the time that the steps of `ring` take.
+///
+/// Along a long chain the channels fall out of step. A hop may then take as little as one channel's chunk
+/// does, and only the steps can tell.
+pub(super) fn is_time_known(ring: Ring<'_>, link: ScaleUp) -> bool {
+    let Ring { communicator, call, schedule } = ring;
+    if !call.operation.has_root() || communicator.ranks() <= MAX_CHAIN_IN_STEP {
+        return true;
+    }
+    let chunk = piece(schedule.share(call.bytes, 0), 0, ring.round_bytes());
+    let of_others = schedule.with_flags(chunk) * (u64::from(schedule.channels) - 1);
+    let doubt = link.time_to_send(of_others) * (communicator.ranks() as u64 - 2);
+    let least = stepwise_time(ring, link).saturating_sub(doubt);
+    doubt.as_nanos() as f64 <= least.as_nanos() as f64 * MAX_ERROR
 }
 
 /// Returns the time from when all ranks begin until the last slice of the `ring` has arrived. The

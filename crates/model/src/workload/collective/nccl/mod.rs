@@ -22,11 +22,11 @@ pub(super) use progress::Progress;
 pub use transport::CLEAR_TO_SEND_BYTES;
 pub(super) use transport::Transport;
 
-use super::{Algorithm, Call, Communicator};
+use super::{Algorithm, Call, Communicator, Operation};
 use crate::ids::Priority;
 use crate::invalid::{Invalid, require};
 use crate::settings::{NcclSettings, Protocol, Settings};
-use crate::topology::Topology;
+use crate::topology::{ScaleUp, Topology};
 use crate::units::{Bytes, Duration};
 use pattern::{Pattern, part};
 use tuner::Tuner;
@@ -147,7 +147,12 @@ impl Schedule {
     ) {
         let (per_peer, peers) =
             (direct::bytes_per_peer(call, communicator.ranks()), communicator.ranks() as u32 - 1);
-        if communicator.is_in_one_domain() && nccl.collapse_in_domain {
+        let most = call.channels.unwrap_or(nccl.nchannels_per_net_peer.min(all_channels));
+        let all_channels = u32::from(all_channels.max(most).next_power_of_two());
+        self.concurrent_rounds = (SENDS_PER_CHANNEL * all_channels / u32::from(most)).min(peers);
+        // Rounds that must wait for earlier ones take longer than one message for each peer would.
+        let is_one_wave = self.concurrent_rounds == peers || call.operation == Operation::Send;
+        if communicator.is_in_one_domain() && nccl.collapse_in_domain && is_one_wave {
             self.is_collapsed = true;
             self.channels = 1;
             self.chunk = per_peer;
@@ -156,18 +161,17 @@ impl Schedule {
             return;
         }
         self.chunk = self.chunk.min(nccl.p2p_net_chunksize);
-        let most = call.channels.unwrap_or(nccl.nchannels_per_net_peer.min(all_channels));
         let needed = per_peer.0.div_ceil(self.chunk.0).min(most.into()) as u8;
         self.channels = call.channels.unwrap_or(needed);
-        let all_channels = u32::from(all_channels.max(most).next_power_of_two());
-        self.concurrent_rounds = (SENDS_PER_CHANNEL * all_channels / u32::from(most)).min(peers);
         let per_channel = (self.concurrent_rounds * u32::from(most)).div_ceil(all_channels);
         self.window = SLOTS.min(SHARED_SLOTS / u64::from(per_channel));
     }
 
     /// Returns whether the ring of this schedule can be replaced by a [`Collapsed`] one.
-    pub fn can_collapse(&self, communicator: &Communicator) -> bool {
-        self.algorithm == Algorithm::Ring && communicator.is_in_one_domain()
+    pub fn can_collapse(&self, call: &Call, communicator: &Communicator, link: ScaleUp) -> bool {
+        self.algorithm == Algorithm::Ring
+            && communicator.is_in_one_domain()
+            && collapsed::is_time_known(ring::Ring { communicator, call, schedule: self }, link)
     }
 
     /// Returns whether any slice may pass through a host between its sender and its receiver.
