@@ -27,7 +27,7 @@ pub(super) struct Background {
     #[serde(default)]
     placement: Placement,
     /// Whether hosts send only to a partner: the first with the second, and so on. Otherwise each
-    /// message goes to any of the others. Hosts that are drawn get partners in other scale-up domains.
+    /// message goes to any of the others. Hosts that are not listed get partners in other scale-up domains.
     #[serde(default)]
     pairs: bool,
     /// The size of every message. Give this or `sizes`.
@@ -93,7 +93,7 @@ impl Background {
         require(hosts.len() >= 2, "hosts", "at least 2 hosts")?;
         let group = if self.pairs { 2 } else { hosts.len() };
         require(hosts.len().is_multiple_of(group), "hosts", "an even number, to make pairs")?;
-        if self.pairs && matches!(self.hosts, Hosts::Count(_)) {
+        if self.pairs && !matches!(self.hosts, Hosts::Listed(_)) {
             placement::separate_partners(&mut hosts, builder.topology);
         }
         hosts.chunks(group).try_for_each(|group| reach::check_all(builder.topology, group))?;

@@ -55,6 +55,44 @@ pub(super) fn count_leaves(units: &[Unit], topology: &Topology) -> usize {
     BTreeSet::from_iter(units.iter().map(|unit| leaf_of(unit, topology))).len()
 }
 
+/// Exchanges `servers` for `spare` ones until no scale-up domain has more than half of them, if that can be
+/// done. Every host can then have a partner in another domain.
+///
+/// If `is_even`, no exchange makes the servers less evenly spread over the leaves.
+pub(super) fn vary_domains(
+    servers: &mut [Unit],
+    spare: &mut [Unit],
+    is_even: bool,
+    topology: &Topology,
+) {
+    let (domain, leaf) = (|it: &Unit| topology.domain_of(it[0]), |it: &Unit| leaf_of(it, topology));
+    let most = (servers.len() / 2).max(1);
+    let (mut in_domain, mut on_leaf) = (BTreeMap::<_, usize>::new(), BTreeMap::<_, usize>::new());
+    for server in &*servers {
+        *in_domain.entry(domain(server)).or_default() += 1;
+        *on_leaf.entry(leaf(server)).or_default() += 1;
+    }
+    for server in servers.iter_mut().filter(|it| domain(it).is_some()) {
+        if in_domain[&domain(server)] <= most {
+            continue;
+        }
+        let suits = |other: &&mut Unit| {
+            let keeps_even = leaf(other) == leaf(server)
+                || on_leaf.get(&leaf(other)).unwrap_or(&0) < &on_leaf[&leaf(server)];
+            let nics = |unit: &Unit| unit.iter().filter(|&&it| topology.has_nic(it)).count();
+            in_domain.get(&domain(other)).unwrap_or(&0) < &most
+                && (keeps_even || !is_even)
+                && (other.len(), nics(other)) == (server.len(), nics(server))
+        };
+        let Some(other) = spare.iter_mut().find(suits) else { continue };
+        *in_domain.entry(domain(server)).or_default() -= 1;
+        *on_leaf.entry(leaf(server)).or_default() -= 1;
+        std::mem::swap(server, other);
+        *in_domain.entry(domain(server)).or_default() += 1;
+        *on_leaf.entry(leaf(server)).or_default() += 1;
+    }
+}
+
 /// Takes `count` hosts from the `servers`, one from each in turn. They must have that many.
 ///
 /// If `is_even`, each server gives a host on the leaf that has had the fewest, and otherwise any.

@@ -186,6 +186,18 @@ impl FreeHosts {
         random.shuffle(&mut free);
         Self { packed, spread, scheduled, shuffled: free.into(), is_connected: false, sizing }
     }
+
+    /// Keeps the next `count` units, spread or random, from lying mostly in one scale-up domain.
+    fn vary_domains(&mut self, count: usize, is_spread: bool, topology: &Topology) {
+        let (spread, shuffled) = (self.spread.make_contiguous(), self.shuffled.make_contiguous());
+        let next = match is_spread {
+            true => spread.get_mut(..count).zip(Some(shuffled)),
+            false => shuffled.split_at_mut_checked(count),
+        };
+        if let Some((units, spare)) = next {
+            placement::vary_domains(units, spare, is_spread, topology);
+        }
+    }
 }
 
 impl<'a> HostPool<'a> {
@@ -251,6 +263,9 @@ impl<'a> HostPool<'a> {
             free.is_connected = true;
         }
         let units_each = free.sizing.units_each(request);
+        if request.role == Role::Peer && !request.fills_servers() {
+            free.vary_domains(units_each, request.placement == Placement::Spread, topology);
+        }
         let free = match request.placement {
             Placement::Packed => &mut free.packed,
             Placement::Spread => &mut free.spread,

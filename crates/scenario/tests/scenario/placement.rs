@@ -139,3 +139,31 @@ fn the_hosts_that_a_flow_file_lists_are_not_drawn() {
                 [[training]]\nranks = 4\nbytes = '1MB'\nplacement = 'packed'\n";
     assert_eq!(hosts(&first_run(folder.load(toml, &[])).fabric.loads), [2, 3, 4, 5]);
 }
+
+#[test]
+fn all_hosts_are_paired_with_those_of_other_servers() {
+    for hosts in ["background.hosts=all", "background.hosts=gpus"] {
+        let fabric = first_run(load(&format!("{CLOS}{BYSTANDERS}"), &[hosts])).fabric;
+        assert_eq!(BTreeSet::from_iter(&fabric.loads[0].hosts).len(), 256);
+        let mut pairs = fabric.loads[0].hosts.chunks(2);
+        assert!(pairs.all(|pair| !fabric.topology.share_domain(pair[0], pair[1])));
+    }
+}
+
+#[test]
+fn partners_are_in_different_domains_on_every_seed_where_a_domain_has_many_servers() {
+    let fabric = "servers = { gpu = 'gb200', count = 54 }\n\
+                  topology = { kind = 'rail-optimised', servers_per_leaf = 6 }\n";
+    let toml = BYSTANDERS.replace("[servers]\ngpus = 8\n", fabric);
+    for (placement, hosts) in ["random", "spread"].into_iter().flat_map(|it| [(it, 2), (it, 6)]) {
+        let sets =
+            [format!("background.placement={placement}"), format!("background.hosts={hosts}")];
+        let scenario = load(&toml, &[&sets[0], &sets[1]]).unwrap();
+        for seed in 1..=20 {
+            let fabric = scenario.build(&scenario.labels()[0], seed).unwrap().fabric;
+            let mut pairs = fabric.loads[0].hosts.chunks(2);
+            let is_apart = |pair: &[NodeId]| !fabric.topology.share_domain(pair[0], pair[1]);
+            assert!(pairs.all(is_apart), "{sets:?} on seed {seed}");
+        }
+    }
+}
