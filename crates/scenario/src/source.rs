@@ -20,6 +20,8 @@ pub(crate) struct Source {
     /// What the paths in it are relative to. It is empty for the working directory.
     folder: PathBuf,
     text: String,
+    /// Whether it is one of the program's own profiles, which a user's file may be named like.
+    is_profile: bool,
 }
 
 /// Where something was written.
@@ -41,7 +43,12 @@ pub(crate) struct Token<'a> {
 impl Source {
     pub fn file(path: &Path, text: String) -> Arc<Self> {
         let folder = path.parent().unwrap_or(Path::new("")).to_owned();
-        Arc::new(Self { path: Some(path.to_owned()), folder, text })
+        Arc::new(Self { path: Some(path.to_owned()), folder, text, is_profile: false })
+    }
+
+    pub fn profile(name: &str, text: &str) -> Arc<Self> {
+        let path = Some(format!("profiles/{name}.toml").into());
+        Arc::new(Self { path, folder: "profiles".into(), text: text.to_owned(), is_profile: true })
     }
 
     pub fn text(&self) -> &str {
@@ -85,7 +92,7 @@ impl Location {
     /// A flag whose paths are relative to `folder`.
     pub fn flag_in(folder: &Path, name: &str, value: impl fmt::Display) -> Self {
         let (folder, text) = (folder.to_owned(), format!("{name} {value}"));
-        Arc::new(Source { path: None, folder, text }).location(0..0)
+        Arc::new(Source { path: None, folder, text, is_profile: false }).location(0..0)
     }
 
     /// A `place` in a binary file, such as "byte 120". There is no text to quote.
@@ -105,6 +112,10 @@ impl Location {
     /// Returns whether both are in one file, or in one flag.
     pub fn has_source_of(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.source, &other.source)
+    }
+
+    pub fn is_in_profile(&self) -> bool {
+        self.source.is_profile
     }
 
     pub fn is_flag(&self) -> bool {

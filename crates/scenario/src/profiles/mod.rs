@@ -4,8 +4,6 @@
 
 pub(crate) mod uet_htsim;
 
-use std::path::Path;
-
 use crate::document::TomlNode;
 use crate::error::Error;
 use crate::source::{Location, Source};
@@ -29,7 +27,7 @@ pub(crate) fn layers(root: &TomlNode) -> Result<Vec<TomlNode>, Error> {
         let known: Vec<_> = PROFILES.iter().map(|(known, _)| *known).collect();
         return Err(Error::unknown("profile", name, &known).at(root.location_of("profile")));
     };
-    let profile = TomlNode::parse(&Source::file(Path::new(&path_of(name)), (*text).to_owned()))?;
+    let profile = TomlNode::parse(&Source::profile(name, text))?;
     let mut layers = layers(&profile)?;
     layers.push(profile);
     Ok(layers)
@@ -37,10 +35,5 @@ pub(crate) fn layers(root: &TomlNode) -> Result<Vec<TomlNode>, Error> {
 
 /// Whether a value at `location` comes from a profile, and not from the user.
 pub(crate) fn contains(location: &Location) -> bool {
-    let location = location.to_string();
-    PROFILES.iter().any(|(name, _)| location.starts_with(&path_of(name)))
-}
-
-fn path_of(name: &str) -> String {
-    format!("profiles/{name}.toml")
+    location.is_in_profile()
 }

@@ -41,3 +41,14 @@ fn the_ideal_profile_holds_the_ideal_settings_of_the_model() {
     let run = first_run(load(SMALL, &["profile=ideal", "schemes=['pfc-only']"]));
     assert_eq!(run.fabric.settings, Settings::ideal());
 }
+
+#[test]
+fn a_users_file_is_not_taken_for_a_profile_because_of_its_name() {
+    let warnings = |path: &str| {
+        let toml = format!("switch.headroom = '2kB'\n{}", crate::SMALL);
+        let loader = fabric_scenario::Loader::sealed([(path.into(), toml.into())]);
+        loader.load(&crate::request(path.into(), &[])).unwrap().warnings().len()
+    };
+    assert!(warnings("s.toml") > 0);
+    assert_eq!(warnings("profiles/uet-htsim.toml"), warnings("s.toml"));
+}
