@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use fabric_model::topology::Topology;
+use fabric_model::units::Rate;
 
 use crate::document::{TomlNode, Value};
 use crate::ecn::{self, LegacyThresholds};
@@ -171,6 +172,26 @@ impl LayerStack {
                 let problem =
                     "this value would not be simulated, because another key or flag replaces it";
                 return Err(Error::new(problem, "leave out one of the two").at(location));
+            }
+        }
+        Ok(())
+    }
+
+    /// Refuses a varied ECN threshold for all speeds if each of the `rates` of the switches' ports has its own.
+    pub fn check_varied_ecn(&self, in_force: &TomlNode, rates: &[Rate]) -> Result<(), Error> {
+        let Some(tables) = in_force.get("switch.ecn.by_rate") else { return Ok(()) };
+        let tables = tables.entries()?;
+        for key in ["kmin", "kmax", "pmax"] {
+            let Some(value) = in_force.get(&format!("switch.ecn.{key}")) else { continue };
+            let has_its_own = |rate: &Rate| {
+                tables
+                    .iter()
+                    .any(|(name, it)| name.parse().ok() == Some(*rate) && it.get(key).is_some())
+            };
+            let is_varied = self.varied.iter().any(|it| it.has_source_of(&value.location));
+            if is_varied && !rates.is_empty() && rates.iter().all(has_its_own) {
+                let problem = "this value would not be simulated, because `by_rate` replaces it at every speed";
+                return Err(Error::new(problem, "leave out one of the two").at(&value.location));
             }
         }
         Ok(())

@@ -90,9 +90,7 @@ impl Scenario {
                 let fabric = variant.experiment(topology, generated.clone(), file.seed)?.fabric;
                 uet_htsim::scale_to_fabric(variant, &fabric);
             }
-            for warning in
-                variant.resolve(topology, generated, file.seed, layers.legacy_ecn.as_ref())?
-            {
+            for warning in variant.resolve(topology, generated, file.seed, &layers)? {
                 if !warnings.contains(&warning) {
                     warnings.push(warning);
                 }

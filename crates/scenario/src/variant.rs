@@ -12,7 +12,6 @@ use fabric_model::topology::Topology;
 use fabric_model::workload::Traffic;
 
 use crate::document::TomlNode;
-use crate::ecn::LegacyThresholds;
 use crate::error::Error;
 use crate::keys::{keys_of, read_part};
 use crate::layers::LayerStack;
@@ -104,11 +103,13 @@ impl Variant {
         topology: &Topology,
         traffic: Traffic,
         seed: u64,
-        legacy_ecn: Option<&LegacyThresholds>,
+        layers: &LayerStack,
     ) -> Result<Vec<String>, Error> {
         let Experiment { mut fabric, tags, .. } = self.experiment(topology, traffic, seed)?;
+        let rates = Vec::from_iter(fabric.ecn.by_rate().iter().map(|it| it.rate));
+        layers.check_varied_ecn(&self.written, &rates)?;
         let mut found = Vec::new();
-        if let Some((legacy, defaults)) = legacy_ecn.zip(fabric.needs.marking) {
+        if let Some((legacy, defaults)) = layers.legacy_ecn.as_ref().zip(fabric.needs.marking) {
             let defaults = Some(legacy.instead_of(defaults));
             let in_force = EcnTable::new(defaults, &self.settings.switch.ecn, topology);
             fabric.ecn = in_force.map_err(|invalid| self.written.locate_error(invalid))?;

@@ -47,14 +47,24 @@ impl Planner {
         Self { request, loader, factory: Arc::default() }
     }
 
-    /// The scenario with `changes`, checked under all of its schemes or else `only` one.
+    /// The scenario with `changes`, checked under all of its schemes or else `only` one. A preset among
+    /// the changes goes below the sizes that the request sets, which would otherwise be lost.
     pub fn load(
         &self,
         only: Option<&str>,
         changes: &[(String, String)],
     ) -> Result<Scenario, fabric_scenario::Error> {
         let mut request = self.request.clone();
-        request.sets.extend(changes.iter().map(|(key, value)| format!("{key}={value}")));
+        for (key, value) in changes {
+            let mut position = request.sets.len();
+            if KeyPath::new(key).is_in("switch.preset") {
+                let is_preset = |set: &String| {
+                    keys_of(set).iter().any(|key| KeyPath::new(key).is_in("switch.preset"))
+                };
+                position = request.sets.iter().rposition(is_preset).map_or(0, |last| last + 1);
+            }
+            request.sets.insert(position, format!("{key}={value}"));
+        }
         if let Some(label) = only {
             request.schemes = vec![label.to_owned()];
         }
@@ -67,7 +77,6 @@ impl Planner {
     /// others, such as a preset, goes below any of those that is set or varied beside it.
     pub fn load_point(&self, point: &Overrides) -> Result<Scenario, fabric_scenario::Error> {
         let mut request = self.request.clone();
-        let key_of = |set: &str| KeyPath::new(set.split_once('=').map_or(set, |it| it.0).trim());
         for (key, value) in point {
             let (path, assignment) = (KeyPath::new(key), format!("{key}={value}"));
             let first_covered = request.sets.iter().position(|set| path.stands_for(&key_of(set)));
@@ -88,18 +97,28 @@ impl Planner {
     /// Returns the keys that the request's own assignments and these `further` ones set. An assignment of a
     /// table sets each key in it.
     pub(crate) fn keys_set(&self, further: &Overrides) -> Vec<String> {
-        let own = self.request.sets.iter().filter_map(|assignment| assignment.split_once('='));
-        let mut keys = Vec::new();
-        for (key, value) in own.chain(further.iter().map(|(key, value)| (&key[..], &value[..]))) {
-            add_keys(key.trim().to_owned(), value.trim().parse().ok().as_ref(), &mut keys);
-        }
-        keys
+        let further = Vec::from_iter(further.iter().map(|(key, value)| format!("{key}={value}")));
+        self.request.sets.iter().chain(&further).flat_map(|it| keys_of(it)).collect()
     }
 
     /// The runs of one scheme on each of the `seeds`, for a scenario that was loaded here.
     pub fn jobs(&self, scenario: &Scenario, label: &str, seeds: Range<u64>) -> Vec<Job> {
         seeds.map(|seed| self.factory.job(scenario, label, seed)).collect()
     }
+}
+
+/// Returns the key of an `assignment`.
+fn key_of(assignment: &str) -> KeyPath {
+    KeyPath::new(assignment.split_once('=').map_or(assignment, |it| it.0).trim())
+}
+
+/// Returns the keys that an `assignment` sets, which are several if its value is a table.
+fn keys_of(assignment: &str) -> Vec<String> {
+    let mut keys = Vec::new();
+    if let Some((key, value)) = assignment.split_once('=') {
+        add_keys(key.trim().to_owned(), value.trim().parse().ok().as_ref(), &mut keys);
+    }
+    keys
 }
 
 /// Adds `key` to `keys`, or the keys inside it if its `value` is a table or a list of tables.

@@ -230,10 +230,15 @@ fn a_varied_chip_or_threshold_does_not_replace_the_values_that_are_given_beside_
     assert_eq!(simulated(&test_dir, "buffer"), ["9MB", "9MB"]);
     assert_eq!(simulated(&test_dir, "preset"), column(&test_dir, "switch.preset"));
 
+    let test_dir = TestDir::with_scenario(
+        "[topology]\nkind = 'clos'\nhosts_per_leaf = 2\nleaves = 2\nspines = 1\n\
+         leaf_spine.rate = '400Gbps'\n[[reads]]\nservers = 2\nclients = 1\nbytes = '1kB'\n",
+    );
     let thresholds = "--vary switch.ecn.by_rate.100Gbps.kmin=7kB --vary switch.ecn.kmin=9kB";
     test_dir.call(&format!("{sweep} {thresholds}")).exits(0);
     let run = format!("out/runs/{}/scenario.toml", column(&test_dir, "run")[0]);
-    assert!(std::fs::read_to_string(test_dir.path(&run)).unwrap().contains("kmin = \"7kB\""));
+    let scenario = std::fs::read_to_string(test_dir.path(&run)).unwrap();
+    assert!(scenario.contains("kmin = \"7kB\"") && scenario.contains("kmin = \"9kB\""));
 }
 
 #[test]
@@ -244,6 +249,7 @@ fn a_point_that_could_not_have_a_value_that_it_names_is_refused() {
         ("--vary profile=ideal,none --profile ideal", "profile=ideal"),
         ("--vary reads.bytes=1kB --vary reads.0.bytes=2kB", "reads.bytes=1kB"),
         ("--vary switch.buffer=8MB --vary scheme.hpcc.set.switch.buffer=9MB", "switch.buffer=8MB"),
+        ("--set switch.ecn.by_rate.100Gbps.kmin=7kB --vary switch.ecn.kmin=8kB,9kB", "kmin=8kB"),
     ] {
         let sweep = format!("sweep scenario.toml --out out {flags}");
         test_dir.call(&sweep).exits(2).complains("would not be simulated").complains(lost);

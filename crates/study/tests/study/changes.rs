@@ -282,3 +282,17 @@ fn a_value_keeps_its_price_however_it_is_spelt_and_one_without_a_price_is_not_fr
     let costs = Vec::from_iter(rates.map(|it| Cost::of(it.parts())));
     assert!(costs.is_sorted_by(|a, b| a < b), "{costs:#?}");
 }
+
+#[test]
+fn a_chip_that_a_search_tries_keeps_the_buffer_that_set_gave() {
+    for chips in ["switch.preset=tomahawk-3", "switch.preset=tomahawk-3,tomahawk-4"] {
+        let catalogue = catalogue(MIXED, &["switch.buffer=8MB"], &[chips]);
+        let chip = catalogue.changes().iter().rfind(|it| it.group == "switch.preset");
+        let scenario = catalogue.load(chip.map_or(&[], |it| it.parts())).unwrap();
+        let toml = scenario.resolved(catalogue.label(), 1).toml;
+        assert!(
+            toml.contains("preset = \"tomahawk-") && toml.contains("\nbuffer = \"8MB\""),
+            "{toml}"
+        );
+    }
+}
