@@ -83,6 +83,9 @@ impl Cable {
         match name {
             "rate" | "speed" => {
                 // SONiC counts Mb/s, and Cumulus Linux writes 100G.
+                if value.parse().is_ok_and(|number: f64| number < 1000.0) {
+                    return Err(refuse("give it a unit, as in 400Gbps"));
+                }
                 let spellings = [value.to_owned(), format!("{value}Mbps"), format!("{value}bps")];
                 let rate = spellings.iter().find_map(|it| it.parse::<Rate>().ok());
                 let rate = rate.filter(|&rate| rate >= Rate::from_mbps(0.001));

@@ -161,7 +161,7 @@ pub(super) fn recognise(files: &[InputFile], notes: &mut Notes) -> Result<Vec<So
     for InputFile { path, contents, is_optional } in files {
         let text = String::from_utf8_lossy(contents).trim_start_matches('\u{feff}').to_owned();
         let is_plausible = contents.len() as u64 <= MAX_BYTES && !contents.contains(&0);
-        let has_nvue = lines_of(&text).any(|(_, line)| line.starts_with("nv set "));
+        let has_nvue = lines_of(&text).any(|(_, line)| calls_nvue(line));
         nvue.extend(has_nvue.then(|| path.display()));
         if let Some(kind) = kind_of(&text).filter(|_| is_plausible) {
             sources.push(Source { path: path.clone(), text, kind });
@@ -192,6 +192,13 @@ pub(super) fn recognise(files: &[InputFile], notes: &mut Notes) -> Result<Vec<So
         ));
     }
     Ok(sources)
+}
+
+/// Returns whether `line` has an `nv set` command, perhaps after `sudo` or `ssh`.
+fn calls_nvue(line: &str) -> bool {
+    let starts_word =
+        |before: &str| before.is_empty() || before.ends_with([' ', '\t', ';', '"', '\'']);
+    line.match_indices("nv set ").any(|(at, _)| starts_word(&line[..at]))
 }
 
 fn kind_of(text: &str) -> Option<Kind> {

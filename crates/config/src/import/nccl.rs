@@ -57,19 +57,30 @@ pub(super) fn recognises(text: &str) -> bool {
 
 /// Returns the variables that `source` leaves set, and notes any that it names in some other way.
 fn variables_of<'a>(source: &'a Source, notes: &mut Notes) -> Variables<'a> {
-    let (mut set, mut unread) = (BTreeMap::new(), BTreeMap::new());
+    let (mut set, mut unread, mut changes) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
     for command in shell::commands(&source.text) {
         let unsets = shell::arguments(&command, &["unset"]).is_some();
         for Word { text, line } in command {
             for (name, value) in mentions(text) {
                 match value {
-                    Some(value) => _ = set.insert(name, (value, source, line)),
+                    Some(value) => {
+                        if let Some((text, _, at)) = set.insert(name, (value, source, line)) {
+                            let values = (Word { text, line: at }, Word { text: value, line });
+                            shell::note_change(
+                                &format!("NCCL_{name:.40}"),
+                                values,
+                                source,
+                                &mut changes,
+                            );
+                        }
+                    }
                     None if unsets => _ = set.remove(name),
                     None => _ = unread.entry(name).or_insert(line),
                 }
             }
         }
     }
+    shell::report_changes(changes, notes);
     unread.retain(|name, _| !set.contains_key(name));
     if !unread.is_empty() {
         let path = source.path.display();

@@ -31,6 +31,34 @@ const ROCE_PREFIXES: [&str; 12] = [
     "DCBX_",
 ];
 
+const FIRMWARE_TOOLS: [&str; 2] = ["mlxconfig", "mstconfig"];
+
+/// The options of `mlnx_qos` that have a value for each priority or class, with their short forms.
+const LIST_OPTIONS: [[&str; 2]; 4] =
+    [["--pfc", "-f"], ["--prio_tc", "-p"], ["--tcbw", "-t"], ["--tsa", "-s"]];
+
+/// Programs that can set up a NIC's RoCE, and whose commands are not read.
+const OTHER_TOOLS: [&str; 11] = [
+    "cma_roce_mode",
+    "cma_roce_tos",
+    "dcb",
+    "dcbtool",
+    "devlink",
+    "ethtool",
+    "ifconfig",
+    "lldptool",
+    "mlxreg",
+    "mstreg",
+    "tc_wrap.py",
+];
+
+/// Parts of the paths of the kernel's files that can do the same.
+const KERNEL_FILES: [&str; 5] =
+    ["/traffic_class", "/ecn/roce_", "/cc_params", "/rdma_cm/", "/qos/"];
+
+/// The names of settings or options, each with the word that gives its value.
+type Assignments<'a> = Vec<(&'a str, Word<'a>)>;
+
 /// One value of a setting, on one port of one NIC.
 struct Reading<'a> {
     text: &'a str,
@@ -73,23 +101,90 @@ fn queried(line: &str) -> Option<(&str, &str)> {
 }
 
 /// Returns the arguments of a `command` that calls one of these `programs`. Prose that only names one has
-/// neither an option nor `set` after it.
+/// no option, variable or `set` after it.
 fn arguments<'c, 'a>(command: &'c [Word<'a>], programs: &[&str]) -> Option<&'c [Word<'a>]> {
-    let is_call = |first: &Word| first.text.starts_with('-') || ["set", "s"].contains(&first.text);
+    let is_call =
+        |first: &Word| first.text.starts_with(['-', '$']) || ["set", "s"].contains(&first.text);
     shell::arguments(command, programs).filter(|words| words.first().is_some_and(is_call))
 }
 
+/// Returns the name and the value in a `word` such as `CNP_DSCP_P1=48`.
+fn firmware_setting<'a>(word: &Word<'a>) -> Option<(&'a str, Word<'a>)> {
+    let (name, value) = word.text.split_once('=').filter(|(name, _)| is_name(name))?;
+    Some((name, Word { text: unquoted(value), ..*word }))
+}
+
 /// Returns the settings that a `command` gives the firmware, with their values.
-fn firmware_settings<'a>(command: &[Word<'a>]) -> Option<Vec<(&'a str, Word<'a>)>> {
-    let setting = |word: &Word<'a>| {
-        let (name, value) = word.text.split_once('=').filter(|(name, _)| is_name(name))?;
-        Some((name, Word { text: unquoted(value), ..*word }))
+fn firmware_settings<'a>(command: &[Word<'a>]) -> Option<Assignments<'a>> {
+    Some(arguments(command, &FIRMWARE_TOOLS)?.iter().filter_map(firmware_setting).collect())
+}
+
+/// Returns whether a `command` may set something on a NIC that is not read from it.
+fn has_unread_part(command: &[Word]) -> bool {
+    let is_expanded = |word: &Word| word.text.contains(['$', '`']) && !word.text.contains('>');
+    if let Some(words) = arguments(command, &FIRMWARE_TOOLS) {
+        let settings = words.iter().skip_while(|it| !["set", "s"].contains(&it.text));
+        return settings.take_while(|it| !it.text.contains('>')).any(|it| {
+            firmware_setting(it).is_none() && (is_expanded(it) || it.text.contains('='))
+        });
+    }
+    if let Some(words) = arguments(command, &["mlnx_qos"]) {
+        let mut is_value = false;
+        return words.iter().any(|word| {
+            let is_option = word.text.starts_with('-') && !word.text.contains('=');
+            let is_unread = !is_value && is_expanded(word) && !word.text.starts_with("--");
+            is_value = is_option || word.text.contains('>');
+            is_unread || (is_option && word.text.contains(','))
+        });
+    }
+    let is_setting = |word: &Word| {
+        word.text.starts_with("--pfc") || KERNEL_FILES.iter().any(|it| word.text.contains(it))
     };
-    Some(arguments(command, &["mlxconfig", "mstconfig"])?.iter().filter_map(setting).collect())
+    shell::arguments(command, &OTHER_TOOLS).is_some() || command.iter().any(is_setting)
+}
+
+/// Returns the values that the `commands` of a `source` leave in force, of those that `read` finds in each.
+/// A command replaces what an earlier one gave the same device.
+fn in_force<'a>(
+    commands: &[Vec<Word<'a>>],
+    read: fn(&[Word<'a>]) -> Option<Assignments<'a>>,
+    source: &Source,
+    notes: &mut Notes,
+) -> Assignments<'a> {
+    let (mut values, mut changes) = (Vec::<(&str, Word)>::new(), Vec::new());
+    let (mut devices, mut positions) = (BTreeMap::new(), BTreeMap::new());
+    for command in commands {
+        let Some(settings) = read(command) else { continue };
+        // The words before the setting name the device, and perhaps the host.
+        let is_device =
+            |word: &Word| ["-d", "--dev", "-i", "--int"].iter().any(|it| word.text.starts_with(it));
+        let end = command.iter().rposition(is_device).map_or(0, |at| {
+            command.len().min(at + if command[at].text.contains('=') { 1 } else { 2 })
+        });
+        let (device, count) = (command[..end].iter().map(|it| it.text).join(" "), devices.len());
+        let device = *devices.entry(device).or_insert(count);
+        for (name, value) in settings {
+            let long = LIST_OPTIONS.iter().find(|it| it.contains(&name)).map(|it| it[0]);
+            let name = long.unwrap_or(name);
+            let position = match long.is_some() || is_name(name) {
+                true => *positions.entry((device, name)).or_insert(values.len()),
+                false => values.len(),
+            };
+            match values.get_mut(position) {
+                Some((_, earlier)) => {
+                    shell::note_change(name, (*earlier, value), source, &mut changes);
+                    *earlier = value;
+                }
+                None => values.push((name, value)),
+            }
+        }
+    }
+    shell::report_changes(changes, notes);
+    values
 }
 
 /// Returns the options of an `mlnx_qos` command, or the MTU that an `ip` command sets.
-fn port_options<'a>(command: &[Word<'a>]) -> Option<Vec<(&'a str, Word<'a>)>> {
+fn port_options<'a>(command: &[Word<'a>]) -> Option<Assignments<'a>> {
     let pairs = |words: &[Word<'a>], is_option: fn(&str) -> bool| {
         let parts = words.iter().flat_map(|&word| {
             word.text.split('=').map(move |part| Word { text: unquoted(part), ..word })
@@ -121,10 +216,13 @@ impl<'a> Nics<'a> {
     ) -> Result<Self, Error> {
         let mut nics = Self::default();
         let mut options = BTreeMap::<&str, Vec<Reading>>::new();
+        let mut unread = Vec::new();
         for source in sources {
             let reading = |Word { text, line }| Reading { text, source, line };
             let commands = shell::commands(&source.text);
-            let assigned = commands.iter().filter_map(|it| firmware_settings(it)).flatten();
+            let lines = commands.iter().filter(|it| has_unread_part(it)).map(|it| it[0].line);
+            unread.extend(lines.map(|line| format!("{}:{line}", source.path.display())));
+            let assigned = in_force(&commands, firmware_settings, source, notes).into_iter();
             let listed = lines_of(&source.text).filter_map(|(line, text)| {
                 queried(text).map(|(name, text)| (name, Word { text, line }))
             });
@@ -133,9 +231,15 @@ impl<'a> Nics<'a> {
                 let name = port_less.map_or(name, |it| it.0);
                 nics.firmware.entry(name).or_default().push(reading(value));
             }
-            for (option, value) in commands.iter().filter_map(|it| port_options(it)).flatten() {
+            for (option, value) in in_force(&commands, port_options, source, notes) {
                 options.entry(option).or_default().push(reading(value));
             }
+        }
+        if !unread.is_empty() {
+            let places = first_of(12, unread);
+            notes.check(format!(
+                "These commands may set up a NIC, but could not be read: {places}."
+            ));
         }
         nics.read_options(options, notes)?;
         Ok(nics)
@@ -146,26 +250,25 @@ impl<'a> Nics<'a> {
         mut options: BTreeMap<&str, Vec<Reading>>,
         notes: &mut Notes,
     ) -> Result<(), Error> {
-        // Returns the eight values of the option that has these names, each of which `parse` reads.
-        let mut eight = |names: [&str; 2], parse: fn(&str) -> Option<u16>| {
+        // Returns the eight values of the option that has this `name`, each of which `parse` reads.
+        let mut eight = |name: &str, parse: fn(&str) -> Option<u16>| {
             let mut tally = Tally::of("NIC");
-            for reading in names.iter().filter_map(|name| options.remove(*name)).flatten() {
+            for reading in options.remove(name).into_iter().flatten() {
                 let values = reading.text.split(',').map(parse).collect::<Option<Vec<_>>>();
                 let values = values.filter(|values| values.len() == Priority::COUNT);
-                let refuse =
-                    || reading.error(names[0], "give eight values with commas between them");
+                let refuse = || reading.error(name, "give eight values with commas between them");
                 tally.add(reading.place(), Some(values.ok_or_else(refuse)?));
             }
             Ok::<_, Error>(tally.decide_showing(
-                &format!("mlnx_qos {}", names[0]),
+                &format!("mlnx_qos {name}"),
                 |it| it.iter().join(","),
                 notes,
             ))
         };
-        let pfc = eight(["--pfc", "-f"], |it| it.parse().ok().filter(|&flag| flag <= 1))?;
-        let class_of = eight(["--prio_tc", "-p"], |it| it.parse().ok().filter(|&class| class < 8))?;
-        let shares = eight(["--tcbw", "-t"], |it| it.parse().ok().filter(|&share| share <= 100))?;
-        let strict = eight(["--tsa", "-s"], |it| {
+        let pfc = eight("--pfc", |it| it.parse().ok().filter(|&flag| flag <= 1))?;
+        let class_of = eight("--prio_tc", |it| it.parse().ok().filter(|&class| class < 8))?;
+        let shares = eight("--tcbw", |it| it.parse().ok().filter(|&share| share <= 100))?;
+        let strict = eight("--tsa", |it| {
             ["strict", "ets", "vendor"].contains(&it).then_some((it == "strict").into())
         })?;
         let by_priority = |by_class: Vec<u16>| match &class_of {
@@ -270,6 +373,10 @@ impl<'a> Nics<'a> {
             notes.assumed(
                 "The switches trim packets, so the NICs answer those and use selective repeat.",
             );
+        }
+        let routing = self.firmware.get("ROCE_ADAPTIVE_ROUTING_EN");
+        if routing.is_some_and(|all| all.iter().all(|it| it.number() == Some(0))) {
+            read.insert("ROCE_ADAPTIVE_ROUTING_EN".to_owned());
         }
         self.note_unread(&read, notes);
         Ok(())

@@ -1,6 +1,7 @@
 //! Divides a script into commands and words. It expands nothing and runs nothing.
 
-use super::input::lines_of;
+use super::input::{Source, lines_of};
+use super::notes::{Notes, first_of};
 
 /// A word of a command, without the quotes around it.
 #[derive(Debug, Clone, Copy)]
@@ -16,34 +17,158 @@ pub(super) fn unquoted(text: &str) -> &str {
 
 /// Returns the words of each command of a `script`. A line that ends in a backslash goes on in the
 /// next. Quotes do not group words, so the commands that are given to `ssh` or `bash -c` are found too.
+/// A substitution is a command of its own, and only its start stays in the command around it.
 pub(super) fn commands(script: &str) -> Vec<Vec<Word<'_>>> {
-    let (mut commands, mut words) = (Vec::new(), Vec::new());
+    let mut splitter = Splitter::default();
     for (line, text) in lines_of(script) {
+        let text = without_comment(text);
         let continued = text.strip_suffix('\\');
-        let pieces = continued.unwrap_or(text).split_whitespace();
-        for piece in pieces.take_while(|piece| !piece.starts_with('#')) {
-            for (position, part) in piece.split([';', '&', '|']).map(unquoted).enumerate() {
-                if position > 0 {
-                    commands.push(std::mem::take(&mut words));
-                }
-                words.extend((!part.is_empty()).then_some(Word { text: part, line }));
-            }
+        for text in continued.unwrap_or(text).split_whitespace() {
+            splitter.add(Word { text, line });
         }
         if continued.is_none() {
-            commands.push(std::mem::take(&mut words));
+            splitter.end_all();
         }
     }
-    commands.push(words);
-    commands
+    splitter.end_all();
+    splitter.commands
+}
+
+/// Cuts a `line` at the first `#` that begins a word outside quotes.
+fn without_comment(line: &str) -> &str {
+    let mut quote = None;
+    for (at, character) in line.char_indices() {
+        match (character, quote) {
+            ('#', None) if line[..at].ends_with(char::is_whitespace) => return &line[..at],
+            ('"' | '\'', None) => quote = Some(character),
+            _ if quote == Some(character) => quote = None,
+            _ => {}
+        }
+    }
+    line
+}
+
+#[derive(Default)]
+struct Splitter<'a> {
+    commands: Vec<Vec<Word<'a>>>,
+    /// The command that is being read.
+    words: Vec<Word<'a>>,
+    /// The commands around it, outermost first, each with the character at which it goes on.
+    outer: Vec<(u8, Vec<Word<'a>>)>,
+}
+
+impl<'a> Splitter<'a> {
+    /// Adds a `piece` of the script that has no white space.
+    fn add(&mut self, piece: Word<'a>) {
+        let Word { text, line } = piece;
+        let (mut start, mut next, mut literal_brackets) = (0, 0, 0_usize);
+        while let Some(&byte) = text.as_bytes().get(next) {
+            let (at, before) = (next, &text.as_bytes()[start..next]);
+            next += 1;
+            let up_to = |end: usize| Word { text: &text[start..end], line };
+            let closes = self.outer.last().is_some_and(|it| it.0 == byte);
+            match (before.last(), byte) {
+                (Some(b'='), b'"' | b'\'') => next += plain_value_length(&text[next..], byte),
+                (Some(b'<' | b'>'), b'&') => {}
+                (_, b';' | b'&' | b'|') => {
+                    self.push(up_to(at));
+                    self.end_command();
+                    start = next;
+                }
+                (None | Some(b'$'), b'(') => {
+                    self.push(up_to(if before.is_empty() { at } else { next }));
+                    self.outer.push((b')', std::mem::take(&mut self.words)));
+                    start = next;
+                }
+                // These are part of a word, as in `True(1)`.
+                (_, b'(') => literal_brackets += 1,
+                (_, b')') if literal_brackets > 0 => literal_brackets -= 1,
+                // Prose also has backquotes. They stay on their words, so that those are not taken for settings.
+                (_, b')' | b'`') if closes => {
+                    self.push(up_to(if byte == b'`' { next } else { at }));
+                    self.end_inner();
+                    start = next;
+                }
+                (_, b'`') => {
+                    self.push(up_to(next));
+                    self.outer.push((b'`', std::mem::take(&mut self.words)));
+                    start = at;
+                }
+                _ => {}
+            }
+        }
+        self.push(Word { text: &text[start..], line });
+    }
+
+    fn push(&mut self, word: Word<'a>) {
+        let text = unquoted(word.text);
+        self.words.extend((!text.is_empty()).then_some(Word { text, ..word }));
+    }
+
+    fn end_command(&mut self) {
+        if !self.words.is_empty() {
+            self.commands.push(std::mem::take(&mut self.words));
+        }
+    }
+
+    /// Ends the command that is being read, and goes on with the one around it.
+    fn end_inner(&mut self) {
+        self.end_command();
+        self.words = self.outer.pop().unwrap_or_default().1;
+    }
+
+    fn end_all(&mut self) {
+        while !self.outer.is_empty() {
+            self.end_inner();
+        }
+        self.end_command();
+    }
+}
+
+/// Returns the length of the quoted value at the start of `rest`, with its closing `quote`. It is 0 if the
+/// value has a space or a substitution.
+fn plain_value_length(rest: &str, quote: u8) -> usize {
+    let end = rest.find([char::from(quote), '(', '`']);
+    end.filter(|&end| rest.as_bytes()[end] == quote).map_or(0, |end| end + 1)
+}
+
+/// Notes that `source` gives the setting `name` another value than it did `earlier`, if it does. The two
+/// may be in branches of which only one runs.
+pub(super) fn note_change(
+    name: &str,
+    (earlier, later): (Word, Word),
+    source: &Source,
+    changes: &mut Vec<String>,
+) {
+    if earlier.text != later.text {
+        let given =
+            |Word { text, line }: Word| format!("{text:.40} at {}:{line}", source.path.display());
+        changes.push(format!("{name:.40} ({}, then {})", given(earlier), given(later)));
+    }
+}
+
+/// Reports the `changes` that [`note_change`] has found.
+pub(super) fn report_changes(changes: Vec<String>, notes: &mut Notes) {
+    if !changes.is_empty() {
+        let changes = first_of(12, changes);
+        notes.check(format!(
+            "A script gives these more than one value, and the last is used: {changes}."
+        ));
+    }
 }
 
 /// Returns the arguments of the first of these `programs` that `command` calls, through `sudo`, `ssh`
-/// or the like.
+/// or the like. A variable such as `$MLNX_QOS` counts as the program of that name.
 pub(super) fn arguments<'c, 'a>(
     command: &'c [Word<'a>],
     programs: &[&str],
 ) -> Option<&'c [Word<'a>]> {
-    let is_program =
-        |word: &Word| word.text.rsplit('/').next().is_some_and(|it| programs.contains(&it));
+    let is_program = |word: &Word| match word.text.rsplit('/').next().unwrap_or_default() {
+        name if name.starts_with('$') => {
+            let name = name.trim_matches(['$', '{', '}']);
+            programs.iter().any(|it| it.eq_ignore_ascii_case(name))
+        }
+        name => programs.contains(&name),
+    };
     Some(&command[command.iter().position(is_program)? + 1..])
 }

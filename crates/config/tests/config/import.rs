@@ -344,3 +344,81 @@ fn a_long_timeout_leaves_a_sender_the_eight_tries_that_nccl_gives_it() {
         assert_eq!(rack.fabric.settings.nic.give_up_after.as_nanos() / 1000, micros);
     }
 }
+
+#[test]
+fn a_command_goes_on_past_a_substitution_a_redirection_or_a_quoted_sign() {
+    let spellings: [&[&str]; 3] = [
+        &[
+            "mlnx_qos -i eth2 --pfc 0,0,0,0,1,0,0,0",
+            "mlnx_qos -i $(ibdev2netdev | awk -f port.awk) --pfc 0,0,0,0,1,0,0,0",
+            "mlnx_qos -i `ls /dev/mst | head -1` --pfc 0,0,0,0,1,0,0,0",
+            "(mlnx_qos -i eth2 2>&1 --pfc 0,0,0,0,1,0,0,0) &",
+            "said=$(mlnx_qos -i eth2 --pfc 0,0,0,0,1,0,0,0)",
+            "$MLNX_QOS $PORT --pfc 0,0,0,0,1,0,0,0",
+            "echo \"step # 1\"; mlnx_qos -i eth2 --pfc 0,0,0,0,1,0,0,0",
+            "mlnx_qos -i eth2 --pfc 0,0,0,0,1,0,0,0 # or \\\ntail -f log",
+        ],
+        &[
+            "mlxconfig -d mlx5_0 set ROCE_CC_PRIO_MASK_P1=0",
+            "mlxconfig -d \"$(mst status | grep -o 'mt.*')\" set 'ROCE_CC_PRIO_MASK_P1=False(0)'",
+        ],
+        &["NCCL_IB_TIMEOUT=16", "NCCL_IB_TIMEOUT=16 NCCL_ALGO=\"ring;allreduce:tree\""],
+    ];
+    for scripts in spellings {
+        let plain = settings_from(&[("s.sh", scripts[0])]);
+        assert_ne!(plain, settings_from(&[]));
+        for script in scripts {
+            assert_eq!(settings_from(&[("s.sh", script)]), plain, "{script}");
+        }
+    }
+}
+
+#[test]
+fn a_script_that_changes_a_setting_leaves_the_last_value_and_gets_a_note() {
+    for (first, last) in [
+        ("mlnx_qos -i eth2 -f 0,0,0,1,0,0,0,0", "mlnx_qos -i eth2 --pfc 0,0,0,0,1,0,0,0"),
+        ("mlxconfig -d a set RPG_AI_RATE_P1=5", "mlxconfig -d a set RPG_AI_RATE_P1=50"),
+        ("if big; then NCCL_IB_TIMEOUT=20", "else NCCL_IB_TIMEOUT=16; fi"),
+    ] {
+        let script = format!("{first}\n{last}");
+        assert_eq!(settings_from(&[("s.sh", &script)]), settings_from(&[("s.sh", last)]));
+        let imported = Imported::of(&[("a", GRAPH), ("s.sh", &script)]);
+        imported.notes(NoteKind::Check, "at s.sh:1").notes(NoteKind::Check, "at s.sh:2");
+    }
+}
+
+#[test]
+fn a_command_that_may_set_up_a_nic_but_cannot_be_read_is_reported_with_its_line() {
+    for command in [
+        "for p in 1 2; do mlxconfig -d mlx5_0 set RPG_AI_RATE_P$p=50; done",
+        "mlxconfig -d mlx5_0 set $SETTINGS",
+        "mlnx_qos -i eth2 $PFC",
+        "mlnx_qos -i eth2 -f0,0,0,0,0,0,0,0",
+        "$QOS -i eth2 --pfc 0,0,0,0,0,0,0,0",
+        "cma_roce_tos -d mlx5_0 -t 138",
+        "sudo dcb pfc set dev eth2 prio-pfc all:off",
+        "ifconfig eth2 mtu 1500",
+        "echo 138 > /sys/class/infiniband/mlx5_0/tc/1/traffic_class",
+        "echo 0 | tee /sys/class/net/eth2/ecn/roce_rp/enable/3",
+    ] {
+        let rack = Imported::rack_with("s.sh", &format!("export NCCL_DEBUG=INFO\n{command}"));
+        rack.notes(NoteKind::Check, "could not be read: s.sh:2");
+    }
+    let rack = Imported::rack_with("s.sh", "NCCL_DEBUG=INFO\nssh tor-a sudo nv set qos roce");
+    rack.notes(NoteKind::LeftOut, "NVUE commands cannot be imported: s.sh");
+}
+
+#[test]
+fn a_patch_for_one_of_several_chips_is_refused() {
+    let patch = r#"[{"op": "replace", "path": "/asic0/PORT/Ethernet0/speed", "value": "400000"}]"#;
+    let error = try_import(&[&RACK[..], &[("e", patch)]].concat()).unwrap_err().to_string();
+    assert!(error.starts_with("e:1: this operation is for a switch of several chips"), "{error}");
+}
+
+#[test]
+fn a_rate_without_a_unit_is_refused_if_it_could_be_in_gigabits() {
+    let graph = |rate| format!("graph {{ h1 -- s [rate={rate}]; h2 -- s [rate={rate}] }}");
+    assert_eq!(Imported::of(&[("a", &graph(400_000))]).ports("h1"), ["s 400Gbps 5m"]);
+    let error = try_import(&[("a", &graph(400))]).unwrap_err().to_string();
+    assert!(error.starts_with("a:1: `400` cannot be the rate"), "{error}");
+}

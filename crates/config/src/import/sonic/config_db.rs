@@ -96,7 +96,13 @@ impl<'a> ConfigDb<'a> {
                 pointer.split('/').skip(1).map(|it| it.replace("~1", "/").replace("~0", "~"));
             let path = Vec::from_iter(path);
             let path = Vec::from_iter(path.iter().map(String::as_str));
+            let is_namespace = |name: &&str| name.starts_with("asic") || *name == "localhost";
             match kind {
+                _ if path.first().is_some_and(is_namespace) => {
+                    return Err(refuse(
+                        "this operation is for a switch of several chips, which cannot be imported",
+                    ));
+                }
                 // Below a field there are only the items of lists, and no list is modelled.
                 _ if path.len() > 3 => {}
                 Some("test") => {}

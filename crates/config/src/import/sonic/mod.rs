@@ -122,7 +122,7 @@ fn check_one_whole_each(files: &[File], owners: &[Option<String>]) -> Result<(),
             let problem = format!(
                 "this and {other} are both whole configurations of {switch}, and they differ"
             );
-            let remedy = "leave out any backup, and give each switch a `hostname` or a folder of its own name";
+            let remedy = "leave out any backup, and give each switch a `hostname`, or a folder with its name in the graph";
             return Err(file.source.error(1, problem, remedy));
         }
     }
