@@ -52,3 +52,23 @@ fn files_that_another_export_left_get_a_warning_and_the_scenario_is_never_overwr
     other.exits(0).complains("is left from another export");
     dir.call("config export out/rounded.toml --out out").exits(2).complains("would overwrite");
 }
+
+#[test]
+fn a_file_of_a_load_that_the_scenario_no_longer_has_gets_a_warning() {
+    let job = |priority| format!("[[training]]\nranks = 2\nbytes = '1MB'\npriority = {priority}\n");
+    let read = "[[reads]]\nservers = 2\nclients = 1\nbytes = '1kB'\n";
+    for (earlier, later, left) in [
+        (job(3) + &job(4), job(3), "nccl-priority-4.env"),
+        (job(3) + read, job(3), "placement.csv"),
+        (job(3) + read, read.to_owned(), "ranks.csv"),
+    ] {
+        let dir = TestDir::with_scenario("topology = { kind = 'star', hosts = 8 }\n");
+        let fabric = std::fs::read_to_string(dir.path("scenario.toml")).unwrap();
+        let export = |loads: &str| {
+            std::fs::write(dir.path("scenario.toml"), format!("{fabric}{loads}")).unwrap();
+            dir.call("config export scenario.toml --scheme dcqcn --out out")
+        };
+        export(&earlier).exits(0);
+        export(&later).exits(0).complains(&format!("{left} is left from another export"));
+    }
+}

@@ -39,12 +39,11 @@ fn firmware(export: &Export) -> File {
             |(name, value): &(&str, u32)| format!("{}_P{port}={value}", name.to_uppercase());
         assignments.extend(of_port.iter().map(spelt));
     }
-    if nic.recovery == Recovery::SelectiveRepeat {
-        assignments.push("RDMA_SELECTIVE_REPEAT_EN=1".to_owned());
-    }
-    if fabric.settings.routing.balance == Balance::AdaptivePacket {
-        assignments.push("ROCE_ADAPTIVE_ROUTING_EN=1".to_owned());
-    }
+    let features = [
+        ("RDMA_SELECTIVE_REPEAT_EN", nic.recovery == Recovery::SelectiveRepeat),
+        ("ROCE_ADAPTIVE_ROUTING_EN", fabric.settings.routing.balance == Balance::AdaptivePacket),
+    ];
+    assignments.extend(features.iter().filter(|it| it.1).map(|(name, _)| format!("{name}=1")));
 
     let mut lines = vec!["#!/bin/sh -e".to_owned()];
     lines.extend(export.heading("The firmware settings of every NIC"));
@@ -59,6 +58,14 @@ fn firmware(export: &Export) -> File {
     lines.push(r#"device=${1:?"name the NIC, as in mlx5_0"}"#.to_owned());
     lines
         .push(format!("mlxconfig -y -d \"$device\" set \\\n    {}", assignments.join(" \\\n    ")));
+    for (name, _) in features.iter().filter(|it| !it.1) {
+        lines.extend([
+            "# An older NIC does not have this setting.".to_owned(),
+            format!(r#"if mlxconfig -d "$device" query | grep -q {name}; then"#),
+            format!(r#"    mlxconfig -y -d "$device" set {name}=0"#),
+            "fi".to_owned(),
+        ]);
+    }
     File::of_lines("mlxconfig.sh", &lines)
 }
 

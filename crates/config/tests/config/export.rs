@@ -380,3 +380,12 @@ fn the_loss_of_links_is_reported() {
     let lossy = export("dcqcn", &["topology.loss=0.01"]);
     assert!(lossy.summary(&Format::ALL, "out").contains("topology.loss"));
 }
+
+#[test]
+fn firmware_features_that_were_not_simulated_are_turned_off() {
+    let plain = text(&export("dcqcn", &[]), "mlxconfig.sh");
+    assert!(plain.contains("set RDMA_SELECTIVE_REPEAT_EN=0"), "{plain}");
+    assert!(plain.contains("set ROCE_ADAPTIVE_ROUTING_EN=0"), "{plain}");
+    let selective = text(&export("dcqcn", &["nic.recovery=selective-repeat"]), "mlxconfig.sh");
+    assert!(selective.contains("REPEAT_EN=1") && !selective.contains("REPEAT_EN=0"), "{selective}");
+}

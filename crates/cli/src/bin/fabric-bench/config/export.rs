@@ -73,9 +73,15 @@ fn warn_of_stale_files(dir: &Path, current: &[File]) {
         |file: &&File| fs::read(dir.join(&file.path)).is_ok_and(|it| it != file.contents);
     let outdated = current.iter().filter(is_outdated).map(|file| dir.join(&file.path));
     let entries = ["sonic", "nvue"].into_iter().flat_map(|name| fs::read_dir(dir.join(name)));
+    let is_of_a_load = |entry: &fs::DirEntry| {
+        let name = entry.file_name().to_string_lossy().into_owned();
+        name.starts_with("nccl-priority-") || ["ranks.csv", "placement.csv"].contains(&&name[..])
+    };
+    let of_loads = fs::read_dir(dir).into_iter().flatten().flatten().filter(is_of_a_load);
     let is_unknown =
         |path: &PathBuf| !current.iter().any(|it| dir.join(&it.path).starts_with(path));
-    let unknown = entries.flatten().flatten().map(|entry| entry.path()).filter(is_unknown);
+    let unknown =
+        entries.flatten().flatten().chain(of_loads).map(|entry| entry.path()).filter(is_unknown);
     if let Some(path) = outdated.chain(unknown).min() {
         eprint_line(format_args!(
             "warning: {} is left from another export, and there may be more; use an empty folder",
