@@ -271,3 +271,9 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [One tiny flow turned failed requirements into passes](bug-one-tiny-flow-turns-failed-requirements-into-passes.md)
 - [While the watchdog broke deadlocks, a healthy host's messages failed](bug-deadlocks-starve-a-healthy-sender.md)
 - [Under the `drop` watchdog, hosts stayed paused beyond the bound in a finished run](bug-drop-watchdog-does-not-keep-the-bound.md)
+- [A collapsed collective was far from the time of its steps in a large domain](bug-collapsed-ring-is-off-in-a-large-domain.md)
+- [An import ignored a patch for a switch of several chips](bug-import-ignores-a-patch-for-one-of-several-chips.md)
+- [An import read `rate=400` as 400 Mb/s](bug-import-reads-a-bare-rate-as-megabits.md)
+- [An export never turned selective repeat or adaptive routing off](bug-export-leaves-firmware-features-on.md)
+- [An export left the files of an earlier load without a warning](bug-export-leaves-stale-files-of-loads.md)
+- [A user's file was taken for a profile because of its name](bug-users-file-is-taken-for-a-profile.md)

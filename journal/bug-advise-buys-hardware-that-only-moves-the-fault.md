@@ -20,3 +20,7 @@ faults are drawn afresh on every seed, so they are not compared.
 ## Cost
 
 Such a fault must be written with a name before that hardware can be searched.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes, but tried no other case.

@@ -19,3 +19,7 @@ Every key inside a table, or inside a list of tables, is pinned.
 ## Cost
 
 None.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes, but tried no other case.

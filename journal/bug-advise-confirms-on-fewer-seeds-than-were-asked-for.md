@@ -20,3 +20,7 @@ with the note to raise the budget.
 ## Cost
 
 Such a search needs a larger budget to give an answer.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes, but tried no other case.

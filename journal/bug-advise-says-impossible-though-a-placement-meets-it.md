@@ -20,3 +20,7 @@ together. The outcome for that scenario is `not_found`.
 ## Cost
 
 A proof has more combinations to try, and is not attempted beyond 2,000 of them. The search still does not spread a job unless that is listed.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes, but tried no other case.

@@ -20,3 +20,7 @@ documents no longer say that `baselines` are unrounded.
 ## Cost
 
 None. The unrounded scenario is still not run, since no hardware could have it.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes, but tried no other case.

@@ -20,3 +20,7 @@ scenario that it gives. If the answer buys something without a price while other
 ## Cost
 
 None.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes, but tried no other case.

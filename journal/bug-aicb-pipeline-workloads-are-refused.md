@@ -20,3 +20,7 @@ A closing record stays in the last micro-batch if a record of the same name come
 ## Cost
 
 None.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes, but tried no other case.

@@ -27,3 +27,17 @@ one, gets a warning. All 246 messages now cross the network, from 8 of 8 leaves.
 
 Digests change where a fabric has `[servers]` and draws hosts for background traffic, or for reads or writes without `[storage]`. If jobs fill all
 other servers, spread hosts lie on only as many leaves as their own servers reach.
+
+## Review
+
+A reviewer drew 2, 6, 16 and all hosts, at random, spread and packed, on a Clos, on rails with two planes, with fewer NICs than GPUs and with a
+storage network, on a rail-only fabric, and on three NVL72 domains. Nothing was refused that the earlier build accepts. Two flaws were found and
+fixed, each with a test in `placement` that failed first.
+
+With `hosts = "all"` or `"gpus"`, every pair was still inside a server. Now only listed hosts keep their order
+(`all_hosts_are_paired_with_those_of_other_servers`).
+
+Where a domain has many servers, most of the drawn servers could lie in one domain on some seeds, and the warning looks only at the first. Such
+servers are now exchanged for free ones of other domains (`partners_are_in_different_domains_on_every_seed_where_a_domain_has_many_servers`).
+
+Packed hosts that fit into one server stay there, as that placement says, and get the warning.

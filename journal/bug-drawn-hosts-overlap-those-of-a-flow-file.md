@@ -19,3 +19,7 @@ Those lists are set aside first, like any other list. A `[[flows]]` table withou
 ## Cost
 
 Digests change where `flows.hosts` stands beside a drawn load. If too few hosts are left for that load, it is refused.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes, but tried no other case.

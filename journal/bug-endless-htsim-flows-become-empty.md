@@ -20,3 +20,7 @@ stop.
 ## Cost
 
 A matrix with such flows must be given sizes before it runs.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes, but tried no other case.

@@ -20,3 +20,7 @@ If all jobs of a priority agree, `nccl.env` has the algorithm and the channels. 
 ## Cost
 
 None.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes, but tried no other case.

@@ -21,3 +21,7 @@ in those of `config`. Both failed before the fix.
 ## Cost
 
 None.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes, but tried no other case.

@@ -20,3 +20,10 @@ that could be read, and so was an MTU beside NCCL's variables. Both are fixed to
 ## Cost
 
 None.
+
+## Review
+
+A reviewer found that a script was still read only in part, in silence, if it set up the NIC in another way beside NCCL's variables: with
+`cma_roce_tos`, `dcb`, `ifconfig` or a file of the kernel, or with a setting in a shell variable, such as `RPG_AI_RATE_P$p=50`. Each such command now
+gets a note with its file and line, and `nv set` is also noticed after `sudo` or `ssh`.
+`import::a_command_that_may_set_up_a_nic_but_cannot_be_read_is_reported_with_its_line` failed first.

@@ -22,3 +22,14 @@ found anywhere in a word, and `unset` removes it. One that is named in any other
 ## Cost
 
 None. Nothing is expanded, so a number that is given as `$N` is refused as before.
+
+## Review
+
+A reviewer found that `mlnx_qos -i $(ibdev2netdev | awk ...) --pfc ...` still lost its PFC in silence, because the pipe ended the command.
+Substitutions, subshells, `2>&1`, and a quoted `#` or `;` are now read as a shell reads them.
+
+A script that set one NIC twice counted as two NICs. Now its last value counts. Since that may be in a branch that does not run, a note gives both
+lines, for NCCL's variables too.
+
+`a_command_goes_on_past_a_substitution_a_redirection_or_a_quoted_sign` and `a_script_that_changes_a_setting_leaves_the_last_value_and_gets_a_note`
+both failed first.

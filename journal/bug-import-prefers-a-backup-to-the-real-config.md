@@ -20,3 +20,8 @@ also covers several switches that all call themselves `sonic`, which used to bec
 ## Cost
 
 A folder with a stale backup must be tidied, or its files named one by one.
+
+## Review
+
+A reviewer read the fix and reran the bug's script. The refusal suggested a folder for each switch, which names it only if the graph has that name, so
+it now says so.

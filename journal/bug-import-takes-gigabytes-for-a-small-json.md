@@ -19,3 +19,7 @@ One switch's rows may take 256 MiB once they are expanded, and a key that lists 
 ## Cost
 
 None.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes, but tried no other case.

@@ -19,3 +19,7 @@ Only `--vary` removed a plan's axis, and a plan's keys became flags, whose paths
 ## Cost
 
 A plan whose paths relied on the working directory must be corrected.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes, but tried no other case.

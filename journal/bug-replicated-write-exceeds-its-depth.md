@@ -19,3 +19,7 @@ A writer counts the blocks whose replicas have all been acknowledged. Checkpoint
 ## Cost
 
 The digests of writes and checkpoints with several replicas change.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes, but tried no other case.

@@ -20,3 +20,7 @@ For a Spectrum, `size` is the shared pool alone, in both directions.
 ## Cost
 
 An earlier export of a Spectrum with shared headroom has too large a pool, and should be made again.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes, but tried no other case.

@@ -19,3 +19,7 @@ Each job takes its own turn round the leaves, and is shuffled only within itself
 ## Cost
 
 The digests of tables with `jobs` above 1 and the placement `"spread"` change.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes, but tried no other case.

@@ -20,3 +20,9 @@ more oversubscribed than was asked. Without a ratio the fabric is as before.
 ## Cost
 
 Such fabrics and their digests change. A resolved scenario of one from an earlier build is refused, since its `leaf_uplinks` contradicts its ratio.
+
+## Review
+
+A reviewer ran eight fabrics with a full storage leaf: with no ratio, with three ratios, with given uplinks or spines, and with pods and planes. Each
+run's resolved scenario repeated its digest, and the full leaf was never more oversubscribed than was asked. Absurd counts are refused, and `report`
+reads a run that the earlier build made of such a fabric.

@@ -20,3 +20,9 @@ of background traffic that `describe` gives. The bug's script now finds 3,968 me
 ## Cost
 
 The digests of collectives on fabrics with `storage.attach = "own-network"` change.
+
+## Review
+
+A reviewer ran four collectives, a drawn job and background traffic under HPCC on four fabrics, with and without an idle storage network. The fabrics
+were a Clos, two planes, two NICs for four GPUs, and rail-only. All 24 pairs of runs had the same number of messages, the same bytes and the same last
+delivery.

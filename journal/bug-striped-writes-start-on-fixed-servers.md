@@ -20,3 +20,7 @@ A writer now holds its offset in the list of servers. A checkpoint works that ou
 ## Cost
 
 The digests of `[[writes]]` with `stripes` above 1 change. Those of checkpoints do not.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes, but tried no other case.

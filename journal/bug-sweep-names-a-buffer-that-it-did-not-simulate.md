@@ -24,3 +24,15 @@ in `sweep` of the command's tests. Both failed before the fix.
 ## Cost
 
 Sweeps whose keys contradict each other, such as a cable's length and its delay, are now refused. The library's `Request` has one more field.
+
+## Review
+
+A reviewer ran 30 small sweeps of presets, profiles, thresholds, aliases, tables, lists and faults, and compared each row with its run's scenario. Two
+flaws were found and fixed.
+
+With `--set` of the Kmin of 100 Gb/s ports on a fabric that has no others, a varied `switch.ecn.kmin` now held on no port, but named the rows. Such a
+point is refused. That case of `a_point_that_could_not_have_a_value_that_it_names_is_refused` failed first. The other test had run such a point, so it
+now uses a fabric of two speeds, and demands both values.
+
+`advise --set switch.buffer=8MB --vary switch.preset=tomahawk-3` ran with the chip's own buffer. A preset that a search tries now goes below what
+`--set` gives. `changes::a_chip_that_a_search_tries_keeps_the_buffer_that_set_gave` in the tests of `study` failed first.

@@ -22,3 +22,9 @@ the defaults to win without it. It now offers two such values, and expects the s
 ## Cost
 
 None.
+
+## Review
+
+A reviewer reran the bug's script, took the fix out, and saw `a_key_with_one_value_has_it_in_every_run_of_a_tuning` fail. The change to
+`tuning_does_not_buy_a_short_queue_with_dropped_packets` was needed, since one value now holds for the defaults too. The test is as strict: the
+defaults must beat two candidates that drop packets, in place of one.

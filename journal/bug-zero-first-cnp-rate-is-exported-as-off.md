@@ -19,3 +19,7 @@ Zero is off under both names, and that incast takes 4.1 ms.
 ## Cost
 
 Digests change where that key is zero.
+
+## Review
+
+A reviewer reran the bug's script, took the fix out, and saw the test fail with a rate of 1 Mb/s.
