@@ -92,10 +92,16 @@ impl IntoResponse for Error {
 
 /// The API shares its origin with the pages, and its files may have been written by anyone. So it
 /// refuses the password that a browser repeats unasked, and no answer may be shown as a page.
+///
+/// A browser is known by two headers that no script can remove. It sends `Origin` with all but a
+/// `GET` or a `HEAD`, and `Sec-Fetch-Site` with every request over TLS or to loopback.
 async fn keep_from_browsers(request: Request, next: Next) -> Result<Response> {
-    let credentials = request.headers().get(header::AUTHORIZATION);
-    if credentials.is_some_and(|it| !it.as_bytes().starts_with(b"Bearer ")) {
-        return Err(Kind::Unauthorized.because("the API takes the token only as a bearer token"));
+    let headers = request.headers();
+    let is_browser = headers.contains_key(header::ORIGIN) || headers.contains_key("sec-fetch-site");
+    let credentials = headers.get(header::AUTHORIZATION);
+    if is_browser && credentials.is_some_and(|it| !it.as_bytes().starts_with(b"Bearer ")) {
+        let problem = "from a browser, the API takes the token only as a bearer token";
+        return Err(Kind::Unauthorized.because(problem));
     }
     let mut response = next.run(request).await;
     for (name, value) in [

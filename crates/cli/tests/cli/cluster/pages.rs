@@ -63,9 +63,11 @@ fn an_uploaded_file_is_never_served_as_a_page_or_to_a_browsers_sign_in() {
     wait_for("the upload", || is_taken().then_some(()));
 
     let password = BASE64_STANDARD.encode(format!("me:{}", file.token));
-    let sign_in = format!("Authorization: Basic {password}\r\n");
+    let basic = format!("Authorization: Basic {password}\r\n");
+    let sign_in = format!("{basic}Sec-Fetch-Site: cross-site\r\n");
     assert_status(&site.ask("GET /theme.css", &sign_in), 200);
     assert_status(&site.ask("POST /api/runs/delete", &sign_in), 401);
+    assert_status(&site.ask("POST /api/runs/delete", &format!("{basic}Origin: null\r\n")), 401);
     for path in [format!("/api/files/{hash}"), format!("/api/peer/files/{hash}")] {
         assert_status(&site.ask(&format!("GET {path}"), &sign_in), 401);
         let answer = wait_for("the file", || Some(site.get(&path)).filter(|it| it.contains(page)));
@@ -78,4 +80,32 @@ fn an_uploaded_file_is_never_served_as_a_page_or_to_a_browsers_sign_in() {
             assert!(answer.contains(header), "{answer}");
         }
     }
+
+    // A script in the pages' own origin has the browser's sign-in, and gets nothing for it.
+    let post =
+        "{method: 'POST', headers: {'content-type': 'application/json'}, body: '{\"limit\": 1}'}";
+    for (path, options) in [("runs/list".to_owned(), post), (format!("files/{hash}"), "{}")] {
+        let call = format!("fetch(location.origin + '/api/{path}', {options})");
+        // A browser forgets a sign-in that was refused, so each call has a new one.
+        let answer = site.open_in_browser().eval(&format!("{call}.then(it => it.text())"));
+        assert!(answer.to_string().contains("only as a bearer token"), "{answer}");
+    }
+}
+
+#[test]
+fn a_program_may_give_the_api_its_token_by_basic_authentication() {
+    let cluster = Cluster::with_workers(0);
+    let file = ClusterFile::read(&cluster.test_dir.path("c/cluster.toml")).unwrap();
+    let site = Site::at(&file.servers[0], &file.token);
+    let list = |password: &str| {
+        let (basic, body) = (BASE64_STANDARD.encode(format!("me:{password}")), r#"{"limit": 1}"#);
+        let json = format!("Content-Type: application/json\r\nContent-Length: {}", body.len());
+        site.ask(
+            "POST /api/runs/list",
+            &format!("Authorization: Basic {basic}\r\n{json}\r\n\r\n{body}"),
+        )
+    };
+    let is_healthy = |answer: &String| !answer.starts_with("HTTP/1.0 503");
+    assert_status(&wait_for("a quorum", || Some(list(&file.token)).filter(is_healthy)), 200);
+    assert_status(&list("guess"), 401);
 }
