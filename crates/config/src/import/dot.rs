@@ -26,16 +26,17 @@ pub(super) fn recognises(text: &str) -> bool {
 }
 
 /// Iterates over the characters that are in no comment, string or HTML label, with their offsets.
+/// Each of those must end exactly where the parser ends it, or it could hide subgraphs from the count.
 fn outside_quotes(text: &str) -> impl Iterator<Item = (usize, char)> {
     let mut offset = 0;
     std::iter::from_fn(move || {
         loop {
             let rest = &text[offset..];
             let character = rest.chars().next()?;
-            let past = |end: &str| rest[1..].find(end).map_or(rest.len(), |at| 1 + at + end.len());
+            let past_line = || rest.find(['\r', '\n']).map_or(rest.len(), |at| at + 1);
             offset += match character {
-                '#' => past("\n"),
-                '/' if rest.starts_with("//") => past("\n"),
+                '#' => past_line(),
+                '/' if rest.starts_with("//") => past_line(),
                 '/' if rest.starts_with("/*") => {
                     rest[2..].find("*/").map_or(rest.len(), |at| at + 4)
                 }
@@ -50,7 +51,8 @@ fn outside_quotes(text: &str) -> impl Iterator<Item = (usize, char)> {
                 }
                 '<' => {
                     let mut ends = rest.match_indices('>').map(|(at, _)| at + 1);
-                    ends.find(|&at| rest[at..].trim_start().starts_with('>')).unwrap_or(rest.len())
+                    ends.find(|&at| after_white_space(&rest[at..]).starts_with('>'))
+                        .unwrap_or(rest.len())
                 }
                 _ => {
                     offset += character.len_utf8();
@@ -59,6 +61,14 @@ fn outside_quotes(text: &str) -> impl Iterator<Item = (usize, char)> {
             };
         }
     })
+}
+
+/// Skips only what the parser takes for white space.
+fn after_white_space(mut text: &str) -> &str {
+    while let Some(rest) = text.strip_prefix([' ', '\t', '\n']).or(text.strip_prefix("\r\n")) {
+        text = rest;
+    }
+    text
 }
 
 pub(super) fn read<'a>(source: &'a Source, notes: &mut Notes) -> Result<Plan<'a>, Error> {

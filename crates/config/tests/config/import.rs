@@ -207,6 +207,17 @@ fn traffic_follows_the_switches_map_from_dscp_even_into_a_lossy_class() {
 }
 
 #[test]
+fn no_comment_or_label_hides_how_deeply_subgraphs_are_nested() {
+    let nested = "subgraph {".repeat(40) + &"}".repeat(40);
+    // A carriage return ends a comment, and only plain white space may divide the end of a label.
+    for before in ["# a\r", "// a\r", "a [b=<c>\u{a0}> \" >>]", "a [b=<c>\r> \" >>]"] {
+        let graph = format!("graph {{ {before} {nested} }}");
+        let error = try_import(&[("a", &graph)]).expect_err(before).to_string();
+        assert!(error.starts_with("a:1: subgraphs are nested"), "{error}");
+    }
+}
+
+#[test]
 fn a_mistake_is_refused_with_its_file_its_line_and_the_reason() {
     let nested = format!("rack {{{}", "subgraph {".repeat(40));
     for (file, from, to, expected) in [
