@@ -75,6 +75,11 @@ impl Client {
     pub async fn save(&self, run: &Run, owner: &str) -> Result<RunRecord> {
         let is_sound = ensure_plain_folder(&run.dir).and_then(|()| run.verify());
         is_sound.map_err(|error| Kind::Invalid.because(error))?;
+        // A folder of an earlier version has no hashes, but every version wrote a scenario.
+        if !run.scenario().metadata().is_ok_and(|it| it.len() > 0) {
+            let problem = format!("{} is missing or empty", run.scenario().display());
+            return Err(Kind::Invalid.because(problem));
+        }
         let measured = MeasuredRun::of(run).map_err(|error| Kind::Invalid.because(error))?;
         if !measured.is_result() {
             let problem = format!("{} was interrupted, so it is no result", run.dir.display());

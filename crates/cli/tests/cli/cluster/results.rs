@@ -106,6 +106,23 @@ fn a_damaged_run_is_not_saved() {
 }
 
 #[test]
+fn a_run_without_hashes_is_not_saved_if_it_has_lost_its_scenario() {
+    let cluster = Cluster::with_workers(0);
+    cluster.test_dir.call("run scenario.toml --scheme hpcc --out o").exits(0);
+    let run = cluster.test_dir.run_folder("o", "hpcc", 1);
+    run.make_as_before_hashes();
+    let (path, aside) = (run.path("scenario.toml"), cluster.test_dir.path("aside"));
+    std::fs::rename(&path, &aside).unwrap();
+    cluster.call("save o").exits(2).complains("scenario.toml");
+    std::fs::write(&path, "").unwrap();
+    cluster.call("save o").exits(2).complains("scenario.toml");
+    assert!(cluster.runs().is_empty());
+
+    std::fs::rename(aside, path).unwrap();
+    cluster.call("save o").exits(0);
+}
+
+#[test]
 fn saving_uploads_nothing_that_a_link_leads_to() {
     let cluster = Cluster::with_workers(0);
     cluster.test_dir.call("run scenario.toml --scheme hpcc --out o").exits(0);
