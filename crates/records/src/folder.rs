@@ -18,6 +18,13 @@ pub fn run_dir(out: &Path, scheme: &str, seed: u64) -> PathBuf {
     out.join(scheme).join(format!("seed-{seed}"))
 }
 
+/// Whether `dir` is named as by [`run_dir`], or by a key as the runs of a sweep are.
+pub(crate) fn has_name_of_run(dir: &Path) -> bool {
+    let name = dir.file_name().and_then(|name| name.to_str()).unwrap_or_default();
+    name.strip_prefix("seed-").is_some_and(|seed| seed.parse::<u64>().is_ok())
+        || blake3::Hash::from_hex(name).is_ok()
+}
+
 pub(crate) fn table_file(table: &str) -> String {
     format!("{table}.parquet")
 }

@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use crate::error::{Error, WithPath};
-use crate::folder::{SCENARIO, SUMMARY, is_table_file, read_plain, table_file, table_path};
+use crate::folder::{
+    SCENARIO, SUMMARY, has_name_of_run, is_table_file, read_plain, table_file, table_path,
+};
 use crate::hashes::{Hashes, summary_json};
 use crate::tables::open::export_by_name;
 use crate::{
@@ -115,12 +117,17 @@ impl Run {
         Ok(folders)
     }
 
-    /// Whether a run wrote `dir`, even if its summary has since been lost. A user's own folder may
-    /// well hold a scenario or one copied table, so without a summary it takes half of the tables.
+    /// Whether a run wrote `dir`, even if its summary has since been lost.
     pub fn is_run_folder(dir: &Path) -> bool {
-        let has = |name: &str| dir.join(name).symlink_metadata().is_ok();
-        let tables = || TABLES.iter().filter(|table| has(&table_file(table))).count();
-        has(SUMMARY) || tables() >= TABLES.len() / 2
+        dir.join(SUMMARY).symlink_metadata().is_ok() || Self::has_tables(dir)
+    }
+
+    /// Whether `dir` holds what is left of a run's tables. A user's own folder may well hold a copy
+    /// of one table, so it takes half of them unless the folder has the name of a run.
+    pub fn has_tables(dir: &Path) -> bool {
+        let is_there = |table: &&&str| table_path(dir, table).symlink_metadata().is_ok();
+        let enough = if has_name_of_run(dir) { 1 } else { TABLES.len() / 2 };
+        TABLES.iter().filter(is_there).count() >= enough
     }
 
     /// Whether `dir` is one that a command had not yet put in place. If it was killed, that stays.
