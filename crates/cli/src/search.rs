@@ -75,7 +75,7 @@ fn question(
 /// Reads the `advice.json` that a search left in `dir`, and makes its `report.html` again.
 pub fn rewrite_advice_report(dir: &Path) -> Result<advice::Advice> {
     let source = dir.join("advice.json");
-    let json = std::fs::read(&source).map_err(|error| error.to_string());
+    let json = SearchKind::Advise.read_answer(dir).map_err(|error| error.to_string());
     let advice: advice::Advice = json
         .and_then(|json| serde_json::from_slice(&json).map_err(|error| error.to_string()))
         .map_err(|why| Error::InvalidInput(format!("cannot read {}: {why}", source.display())))?;

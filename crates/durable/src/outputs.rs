@@ -133,6 +133,12 @@ impl Outputs {
         paths.try_for_each(|path| crate::remove_file(&path).map_err(failed(&path)))
     }
 
+    /// Whether something was written under this `name`, and it never had these `contents`.
+    pub fn has_changed(&self, name: &Path, contents: &[u8]) -> bool {
+        let receipts = Receipts::read(&self.dir);
+        receipts.has(name) && receipts.owners(name, blake3::hash(contents)).is_empty()
+    }
+
     /// The names of the files directly in the folder that the owner wrote and nobody has changed.
     pub fn written(&self) -> Result<Vec<PathBuf>> {
         let receipts = Receipts::read(&self.dir);

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind, Read};
 use std::path::Path;
 
-use fabric_records::FolderLock;
+use fabric_records::{FolderLock, read_plain};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -21,7 +21,7 @@ pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<(), Erro
 
 /// `None` if there is no such file.
 pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, Error> {
-    match std::fs::read(path) {
+    match read_plain(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         read => serde_json::from_slice(&read.at(path)?).at(path),
     }

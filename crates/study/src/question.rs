@@ -5,10 +5,11 @@
 
 use std::fmt::Debug;
 use std::fs;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use fabric_durable::Outputs;
+use fabric_records::read_plain;
 use fabric_scenario::{Resolved, Scenario};
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +55,17 @@ impl SearchKind {
     /// The kind of the search that was last begun in `dir`, if that was no sweep.
     pub fn latest_in(dir: &Path) -> Option<Self> {
         SweepFolder(dir.to_owned()).state::<SearchState>().ok()??.search
+    }
+
+    /// Reads the JSON of the answer in `dir`, unless that has changed since a search wrote it.
+    pub fn read_answer(self, dir: &Path) -> io::Result<Vec<u8>> {
+        let name = Path::new(self.files()[0]);
+        let json = read_plain(&dir.join(name))?;
+        if self.outputs(dir).has_changed(name, &json) {
+            let remedy = "move it away, and give the same search again";
+            return Err(io::Error::other(format!("it has changed since it was written; {remedy}")));
+        }
+        Ok(json)
     }
 
     /// The name of the page that plots the runs, once the search has its answer.
