@@ -10,7 +10,7 @@ use fabric_study::{
     JobFactory, Plan, PlanFile, PlannedRun, ensure_resumable, other_input, reports,
 };
 
-use super::selection::run_folders_in;
+use super::selection::runs_in;
 use super::{Simulated, find_runs};
 use crate::backend::Backend;
 use crate::output::OutputDir;
@@ -54,9 +54,10 @@ impl ComparisonPlan {
         for run in &runs {
             ensure_usable(&run.dir, options.resume)?;
         }
+        let present = runs_in(out.path(), Error::InvalidInput)?;
         if options.resume {
             ensure_all_resumable(&runs)?;
-            ensure_begun_with(&runs, out.path())?;
+            ensure_begun_with(&runs, &present, out.path())?;
         }
         let mut warnings = Vec::new();
         if let (Some(first), Some(processes)) = (runs.first(), options.processes) {
@@ -148,7 +149,7 @@ fn ensure_all_resumable(planned: &[PlannedRun]) -> Result<()> {
 /// Refuses to resume in a folder whose runs all had other inputs than the `planned` ones, although
 /// they are of other schemes or seeds. A folder may hold the runs of several commands, so it is
 /// enough that one run has these inputs.
-fn ensure_begun_with(planned: &[PlannedRun], out: &Path) -> Result<()> {
+fn ensure_begun_with(planned: &[PlannedRun], present: &[Run], out: &Path) -> Result<()> {
     let has_begun = planned.iter().any(|run| run.dir.exists());
     let Some(first) = planned.first().filter(|_| !has_begun) else { return Ok(()) };
     let (scenario, factory) = (&first.scenario, JobFactory::default());
@@ -160,7 +161,6 @@ fn ensure_begun_with(planned: &[PlannedRun], out: &Path) -> Result<()> {
             has_fabric_and_load(run, &scenario.resolved(&first.label, *seed))
         }
     };
-    let present = Vec::from_iter(run_folders_in(out).filter_map(|dir| Run::open(&dir).ok()));
     if present.is_empty() || present.iter().any(has_these_inputs) {
         return Ok(());
     }

@@ -65,19 +65,10 @@ impl Selection {
     }
 
     /// The `runs` that were just made in `out`, and the comparable ones that were there before.
-    pub fn with_earlier_runs(runs: &[Run], out: &Path) -> Self {
-        let (mut present, mut notes) = (Vec::new(), Vec::new());
-        for dir in run_folders_in(out) {
-            match Run::open(&dir) {
-                Ok(run) => present.push(run),
-                Err(error) => notes.push(format!("A run in this folder is left out: {error}.")),
-            }
-        }
+    pub fn with_earlier_runs(runs: &[Run], out: &Path) -> Result<Self> {
+        let mut present = runs_in(out, Error::Incomplete)?;
         present.sort_by_key(scheme_and_seed);
-        let mut selection = Self::with_comparable(runs, present);
-        notes.sort();
-        selection.notes.append(&mut notes);
-        selection
+        Ok(Self::with_comparable(runs, present))
     }
 
     /// The `runs`, and those `others` that are comparable with them.
@@ -113,13 +104,28 @@ impl Selection {
     }
 }
 
-/// The run folders that commands have made in `out`. That may be any folder, such as a home folder,
-/// so only the places of runs are searched.
-pub(super) fn run_folders_in(out: &Path) -> impl Iterator<Item = PathBuf> {
+/// The runs that commands have made in `out`. That may be any folder, such as a home folder, so only
+/// the places of runs are searched, and another program's `summary.json` is passed over.
+///
+/// A verdict that lacked a damaged run could name another winner, so such a run is a `failure`.
+pub(super) fn runs_in(out: &Path, failure: fn(String) -> Error) -> Result<Vec<Run>> {
     let below =
         |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.path());
     let places = below(out.to_owned()).flat_map(below);
-    places.filter(|dir| !Run::is_staged(dir) && Run::is_run_folder(dir))
+    let mut runs = Vec::new();
+    for dir in places.filter(|dir| !Run::is_staged(dir) && Run::is_run_folder(dir)) {
+        match Run::open(&dir) {
+            Ok(run) => runs.push(run),
+            Err(error) if Run::has_tables(&dir) => {
+                let out = out.display();
+                return Err(failure(format!(
+                    "{error}; the verdict covers the runs in {out}, so move that run out of it"
+                )));
+            }
+            Err(_) => {}
+        }
+    }
+    Ok(runs)
 }
 
 fn scheme_and_seed(run: &Run) -> (String, u64) {

@@ -66,7 +66,7 @@ impl Simulated {
         self.ensure_accepted()?;
         let ComparisonPlan { runs: planned, ended_before, out, options, .. } = &self.plan;
         let selection = match ended_before {
-            None => Selection::with_earlier_runs(&self.runs, out.path()),
+            None => Selection::with_earlier_runs(&self.runs, out.path())?,
             // The folder may hold the runs of several commands, which must not share a verdict.
             Some(ended) => match &self.runs[ended.len()..] {
                 [] => Selection::like_the_latest(&self.runs, &self.runs),

@@ -1,9 +1,12 @@
 //! No command reads a run folder that was damaged, or that has lost a file, as if it were sound.
 
 use std::fs;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, symlink};
+
+use serde_json::json;
 
 use crate::harness::{INCAST, TestDir, flip_after, names_in};
+use crate::report::covered;
 
 const CHANGED: &str = "has changed since it was written";
 
@@ -44,13 +47,75 @@ fn one_flipped_bit_in_any_file_is_noticed_although_the_file_can_still_be_read() 
 }
 
 #[test]
-fn an_earlier_run_with_a_damaged_summary_is_named_when_it_is_left_out() {
+fn run_gives_no_verdict_that_lacks_a_damaged_earlier_run() {
     let test_dir = with_runs();
-    flip_after(&test_dir.run_folder("o", "hpcc", 1).path("summary.json"), "\"seed\": ");
-    test_dir
-        .call("run scenario.toml --flows flows.csv --scheme swift --out o --verbose")
-        .exits(0)
-        .prints("o/hpcc/seed-1/summary.json");
+    let run = test_dir.run_folder("o", "hpcc", 1);
+    let add = "run scenario.toml --flows flows.csv --scheme swift --out o";
+    for (name, marker) in [
+        ("summary.json", "\"seed\": "),
+        ("scenario.toml", "queue_limit = \""),
+        ("input-1.csv", "0,1,"),
+    ] {
+        flip_after(&run.path(name), marker);
+        let before = test_dir.contents();
+        for flags in ["", "--resume"] {
+            let refused = test_dir.call(&format!("{add} {flags}")).exits(2);
+            refused.complains(&format!("o/hpcc/seed-1/{name}"));
+            assert!(test_dir.contents() == before, "{name} {flags}");
+        }
+        flip_after(&run.path(name), marker);
+    }
+
+    // A table is verified only as it is read, which is after the new runs have been done.
+    flip_after(&run.path("messages.parquet"), "parquet-rs version ");
+    assert_eq!(test_dir.call(add).exits(3).complains(CHANGED).stdout, "");
+    assert_eq!(covered(&test_dir), json!({"dcqcn": [1], "hpcc": [1]}));
+
+    // Another program's summary is no damaged run.
+    fs::rename(run.path(""), test_dir.path("aside")).unwrap();
+    fs::create_dir_all(test_dir.path("o/training/seed-1")).unwrap();
+    test_dir.write("o/training/seed-1/summary.json", r#"{"loss": 0.1}"#);
+    let ended = test_dir.call(&format!("{add} --resume --verbose")).exits(0);
+    assert!(!ended.stdout.contains("in this folder"), "{}", ended.stdout);
+    assert_eq!(covered(&test_dir), json!({"dcqcn": [1], "swift": [1]}));
+}
+
+#[test]
+fn a_run_that_is_damaged_while_others_are_done_leaves_them_without_a_verdict() {
+    use fabric_bench::{ComparisonPlan, Options, Scenario};
+
+    let test_dir = TestDir::with_scenario(INCAST);
+    let (scenario, out): (Scenario, _) = (INCAST.parse().unwrap(), test_dir.path("o"));
+    test_dir.call("run scenario.toml --scheme hpcc --seed 2 --out o").exits(0);
+    let plan = ComparisonPlan::new(&scenario, &Options::new().threads(1).out(out)).unwrap();
+    flip_after(&test_dir.run_folder("o", "hpcc", 2).path("summary.json"), "\"seed\": ");
+
+    let error = plan.simulate().unwrap().judge().unwrap_err().to_string();
+    assert!(error.contains("hpcc/seed-2/summary.json"), "{error}");
+}
+
+#[test]
+fn report_refuses_advice_that_has_changed_or_is_not_a_plain_file() {
+    let test_dir = TestDir::with_scenario(&format!("{INCAST}[requirements]\nread_p99 = '1s'\n"));
+    test_dir.call("advise scenario.toml --scheme hpcc --budget 10 --threads 2 --out o").exits(0);
+    let advice = test_dir.path("o/advice.json");
+    flip_after(&advice, "\"runs\": ");
+    let before = test_dir.contents();
+    test_dir.call("report o").exits(2).complains(&format!("advice.json: it {CHANGED}"));
+    assert!(test_dir.contents() == before);
+    flip_after(&advice, "\"runs\": ");
+    test_dir.call("report o").exits(0);
+
+    // Earlier versions listed no hashes of their outputs.
+    fs::remove_file(test_dir.path("o/.fabric-bench-outputs")).unwrap();
+    test_dir.call("report o").exits(0);
+
+    for (name, command) in [("advice.json", "report o"), ("state.json", "sweep --watch o")] {
+        let (inside, outside) = (test_dir.path("o").join(name), test_dir.path(name));
+        fs::rename(&inside, &outside).unwrap();
+        symlink(outside, inside).unwrap();
+        test_dir.call(command).complains(&format!("{name}: it is not a plain file"));
+    }
 }
 
 #[test]
@@ -76,6 +141,21 @@ fn a_run_that_has_lost_its_summary_counts_as_unreadable() {
 }
 
 #[test]
+fn a_run_whose_copy_was_cut_short_after_one_table_counts_as_unreadable() {
+    let test_dir = with_runs();
+    let run = test_dir.run_folder("o", "hpcc", 1);
+    for name in names_in(&run.path("")).iter().filter(|name| *name != "drops.parquet") {
+        fs::remove_file(run.path(name)).unwrap();
+    }
+    test_dir.call("check o").exits(2).prints("1 unreadable");
+    test_dir.call("report o").exits(2).complains("hpcc/seed-1/summary.json");
+
+    // A table that a user has copied to another place is no run.
+    fs::rename(run.path("drops.parquet"), test_dir.path("o/drops.parquet")).unwrap();
+    test_dir.call("check o").exits(0);
+}
+
+#[test]
 fn a_folder_without_hashes_is_read_and_check_says_that_it_could_not_be_verified() {
     let test_dir = with_runs();
     assert!(!test_dir.call("check o").exits(0).stdout.contains("could not be verified"));
@@ -84,7 +164,7 @@ fn a_folder_without_hashes_is_read_and_check_says_that_it_could_not_be_verified(
     }
     test_dir.call("check o").exits(0).prints("could not be verified");
     test_dir.call("report o").exits(0);
-    assert_eq!(crate::report::covered(&test_dir), serde_json::json!({"dcqcn": [1], "hpcc": [1]}));
+    assert_eq!(covered(&test_dir), json!({"dcqcn": [1], "hpcc": [1]}));
 }
 
 #[test]
