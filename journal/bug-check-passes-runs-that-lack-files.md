@@ -10,7 +10,7 @@ A missing table was taken for one that an earlier version did not write, and a f
 
 ## Fix
 
-A table that the summary lists under `files` is never taken for an earlier version's. A folder that has at least half of the tables is a run folder even without a summary.
+A table that the summary lists under `files` is never taken for an earlier version's. A folder is a run folder even without a summary if it has half of the tables, or the name of a run and any table.
 `check` counts it as unreadable and goes on to the other runs, and `report` refuses the folder.
 
 ## Test
@@ -21,3 +21,9 @@ A table that the summary lists under `files` is never taken for an earlier versi
 ## Cost
 
 None. In a folder without hashes, the loss of those two tables still cannot be told from an earlier version, and `check` says that it could not verify the folder.
+
+## Review
+
+A copy that was cut short after fewer than half of its tables was still passed over, and `check` exited with 0. One table is now enough in a folder that is named
+`seed-<n>` or by a sweep's key. `a_run_whose_copy_was_cut_short_after_one_table_counts_as_unreadable` failed before. A folder with neither a summary nor a table is still no run.
+The two tests that imitate an earlier version now take the table out of the summary's list, and assert what they did.

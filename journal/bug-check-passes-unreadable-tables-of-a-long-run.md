@@ -19,3 +19,7 @@ Of a table that is too long to hold, only the footer was read, unless a promise 
 ## Cost
 
 `check` reads every byte of a long run, where it read five tables before.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes. No other case was run, and nothing was found.

@@ -19,3 +19,7 @@ Every fabric has nodes, so an incomplete run without any has no records. `check`
 ## Cost
 
 None.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes. No other case was run, and nothing was found.

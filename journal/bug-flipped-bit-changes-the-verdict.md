@@ -29,3 +29,15 @@ The hashes are not part of `Summary`, so they do not go into a cluster's ledger.
 
 The summary has two new fields. Each file is hashed when it is written, and once by each command that reads it. A run whose files were edited on purpose is
 refused until `files` and `checksum` are taken out of its summary. No digest changes.
+
+## Review
+
+A reviewer reran the bug's script, and read a folder of the build from before the fix with `check`, `report`, `explain`, `export` and `run --resume`. Two flaws were found and fixed.
+
+- `run` left an earlier run with a damaged summary or input out of its verdict, with a note, overwrote `verdict.json` and exited with 0. So one flipped bit could still change the winner.
+  It now refuses before any run begins, as `report` does, and looks again before it judges. That costs one more reading of the earlier runs' summaries and inputs.
+  `run_gives_no_verdict_that_lacks_a_damaged_earlier_run` replaces the test that pinned the note. It and `a_run_that_is_damaged_while_others_are_done_leaves_them_without_a_verdict` failed before.
+- `report` made its answer from a changed `advice.json`, with exit code 0. It now compares that file with the hash in the folder's list of outputs, if there is one.
+  `report_refuses_advice_that_has_changed_or_is_not_a_plain_file` failed before.
+
+The reviewer read the changes to existing tests and fuzz targets. Each renews or drops the hashes and keeps its assertions, so it is as strict. `assert_same_result_as` leaves out only the two new fields.

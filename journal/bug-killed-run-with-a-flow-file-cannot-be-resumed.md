@@ -19,3 +19,8 @@ The folder was renamed into place first, and the files that its scenario names w
 ## Cost
 
 A run begins only once its input files are on the disk. A folder that an earlier version left in that state still needs the whole command.
+
+## Review
+
+A reviewer killed a comparison of 12 runs with a flow file 30 times, at random instants after its first folder appeared. Each time `run --resume DIR`, the whole command and `check` then exited with 0.
+The test of `attach` became one of `create_with_inputs` with the same names and assertions, and is as strict.

@@ -20,3 +20,12 @@ It guards scenarios, the values of `--set`, a sweep's file and a cluster's files
 ## Cost
 
 TOML is split into tokens twice.
+
+## Review
+
+A reviewer gave `describe` 52 files that mix deep keys with stray brackets, commas and line breaks, on a stack of 1 MiB. Input of 30,000 levels or more went to `--set`, `--vary`, a sweep's keys,
+SONiC's JSON, a host's script, a chain of GOAL dependencies and every call of a cluster's API. Nothing aborted.
+
+The reader of `topology.dot` did abort. It counts subgraphs outside comments and labels before it parses, but did not end those where the parser does. The parser ends a comment at a carriage return, and
+takes less for white space at the end of a label. Behind such a comment, 5,000 subgraphs overflowed the stack of `config import`, and 40 unclosed ones had not ended after 15 s.
+The count now follows the parser's grammar. `no_comment_or_label_hides_how_deeply_subgraphs_are_nested` in `crates/config/tests/config/import.rs` failed before.

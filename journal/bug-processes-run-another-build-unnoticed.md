@@ -19,3 +19,7 @@ The launcher passes `--build` with its id, and a node of another build exits at 
 ## Cost
 
 The runs that begin after the program was replaced are left `incomplete`.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes. No other case was run, and nothing was found.

@@ -20,3 +20,7 @@ of those must have the command's inputs. It need not be all of them, because sev
 ## Cost
 
 The inputs of the runs that are there are read before the first run begins.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes. No other case was run, and nothing was found.

@@ -21,3 +21,11 @@ and the checkpoint store refuses a link and removes only files that are named by
 ## Cost
 
 `checkpoints` can no longer be a link to another disk.
+
+## Review
+
+A reviewer put a link, and then a pipe, in the place of nine files in and above a finished run, and gave each folder to `run --resume`, `report`, `check` and three kinds of `export`. Nothing outside it changed, and nothing hung.
+The `advice.json` and `state.json` of a received search were still read through links, and a pipe there hung `report` and `sweep --watch`. Both are now read only if they are plain files, which
+`report_refuses_advice_that_has_changed_or_is_not_a_plain_file` shows.
+
+A link above a run's folder, such as a sweep's `runs`, is still followed by a command that is given that `--out`, as a link to a larger disk must be. The sweep added its runs there, and left the file that was there alone.

@@ -23,3 +23,7 @@ The build's id left out code that decides what is stored: most of `study`, which
 ## Cost
 
 After an upgrade, finished runs must be done again to be compared with new ones, even if their digests would not change. The record of a live fabric names no build.
+
+## Review
+
+A reviewer reran the bug's scripts, and used a folder of the build from before the fix. It was read, `run SCENARIO --resume` refused it with the reason, and another scheme could be added to it. Nothing was found.

@@ -18,4 +18,9 @@ Five folders with one bit of `messages.parquet` flipped, and one with an empty `
 
 ## Cost
 
-The folder is read once more. A folder of an earlier version has no hashes, and is saved as before if its tables can be read.
+The folder is read once more. A folder of an earlier version has no hashes, and is saved if it has a scenario and its tables can be read.
+
+## Review
+
+A reviewer emptied the `scenario.toml` of a folder from the build before the fix, and `save` still took it, since it has no hashes. A missing or empty scenario is now refused in any folder.
+`a_run_without_hashes_is_not_saved_if_it_has_lost_its_scenario` failed before. Other damage that leaves such a folder readable cannot be known. A run that was saved, and runs that were fetched, passed `check`.

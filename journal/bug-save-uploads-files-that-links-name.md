@@ -20,3 +20,7 @@ Packing a folder followed links, and so did the readers of tables and summaries.
 ## Cost
 
 A run's tables can no longer be links. The folder itself may still be one.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes. No other case was run, and nothing was found.

@@ -20,3 +20,7 @@ The page counts the planned runs that are missing, so it also has a total while 
 ## Cost
 
 One small durable write for each comparison of more than one run. `run --resume DIR` still begins no new runs, so the comparison stays `cut short` after it.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes. No other case was run, and nothing was found.

@@ -20,3 +20,7 @@ its run folder, or else run again. If the run folder is kept, all its files are 
 ## Cost
 
 A repeated sweep reads every kept run folder once, to hash it. With `--metrics-only` there is none to read.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes. No other case was run, and nothing was found.

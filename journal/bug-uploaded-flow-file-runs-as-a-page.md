@@ -10,7 +10,7 @@ Files were served with no type, so the browser guessed HTML. They shared the pag
 
 ## Fix
 
-Every route of the API goes through `keep_from_browsers` in `cluster/server/routes.rs`. It refuses basic authentication, so no script in a browser can call the API with the
+Every route of the API goes through `keep_from_browsers` in `cluster/server/routes.rs`. It refuses basic authentication from a browser, so no script in a browser can call the API with the
 sign-in. It also marks each answer as an attachment, with `nosniff` and a sandbox, and files as `application/octet-stream`. Either half stops the attack.
 
 ## Test
@@ -19,4 +19,13 @@ sign-in. It also marks each answer as an attachment, with `nosniff` and a sandbo
 
 ## Cost
 
-A script that used basic authentication with the API must send a bearer token. The clients, workers and servers always did.
+A request that has `Origin` or `Sec-Fetch-Site` must have a bearer token. Other programs may still use basic authentication.
+
+## Review
+
+The first fix refused basic authentication from everybody, as the bug's description proposes. That took a documented feature away from programs such as `curl -u`,
+which repeat no password unasked and so were never the danger. It is now refused only if the request has `Origin` or `Sec-Fetch-Site`. A browser adds those itself, and no script can remove them.
+A browser that is too old for the second still sends the first with every call that changes anything, and gets files only as attachments.
+
+`a_program_may_give_the_api_its_token_by_basic_authentication` failed with the first fix. The fix's own test now gives its imitated sign-in those headers, and also has a script in
+Chromium call the API from the pages' origin, with `POST` and with `GET`. Both are refused. The bug's script still passes.
