@@ -88,20 +88,24 @@ impl Outputs {
         let (present, receipts) =
             self.examine(hashes.iter().map(|&(name, it)| (name, Some(it))))?;
         let (mut staged, mut owned, mut folders) = (Vec::new(), Vec::new(), BTreeSet::new());
+        let mut unsynced = Vec::new();
         for ((&(name, hash), (_, contents)), present) in hashes.iter().zip(files).zip(present) {
             let path = self.dir.join(name);
             folders.insert(folder_of(&path).to_owned());
             if present != Some(hash) {
                 let file = stage(&path).and_then(|file| file.with(contents.as_ref()));
                 staged.push((file.map_err(failed(&path))?.close(), path));
+            } else {
+                // Whoever put it there may not have synced it.
+                unsynced.push(path);
             }
             // A user's file does not become ours by holding what we would have written.
             if present != Some(hash) || !receipts.owners(name, hash).is_empty() {
                 owned.push((name, hash));
             }
         }
-        let staged_paths = Vec::from_iter(staged.iter().map(|(staged, _)| staged.to_path_buf()));
-        sync_together(&staged_paths).map_err(failed(self.dir()))?;
+        unsynced.extend(staged.iter().map(|(staged, _)| staged.to_path_buf()));
+        sync_together(&unsynced).map_err(failed(self.dir()))?;
         self.add_receipts(&receipts, &owned)?;
         for (staged, path) in staged {
             staged.persist(&path).map_err(io::Error::from).map_err(failed(&path))?;
@@ -157,7 +161,8 @@ impl Outputs {
         };
         let names = entries.map_err(failed(self.dir()))?.into_iter().map(|it| it.file_name());
         let names = names.filter(|name| {
-            name != receipts::FILE && !name.to_string_lossy().starts_with(STAGING_PREFIX)
+            let name = name.to_string_lossy();
+            !name.starts_with(receipts::FILE) && !name.starts_with(STAGING_PREFIX)
         });
         Ok(Vec::from_iter(BTreeSet::from_iter(names.map(PathBuf::from))))
     }

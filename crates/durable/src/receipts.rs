@@ -2,12 +2,13 @@
 //!
 //! Each line is a receipt: a hash of a file's contents, its owner and its name. A receipt is made
 //! durable before its file gets its name, so no crash leaves a file without one. Receipts are only
-//! ever appended, so commands that share a folder need no lock.
+//! ever appended, so commands that share a folder need no lock. In a folder that several users share,
+//! one who may not write that file keeps receipts in the next, whose name ends in a number.
 
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use blake3::Hash;
 
@@ -23,9 +24,9 @@ impl Receipts {
     /// Reads the receipts in `dir`. One that cannot be read only makes a command refuse to replace
     /// its file, so it is passed over.
     pub fn read(dir: &Path) -> Self {
-        let path = dir.join(FILE);
-        let is_plain = path.symlink_metadata().is_ok_and(|it| it.is_file());
-        let bytes = is_plain.then(|| fs::read(path).ok()).flatten().unwrap_or_default();
+        let is_plain = |path: &PathBuf| path.symlink_metadata().is_ok_and(|it| it.is_file());
+        let files = paths(dir).take_while(is_plain).filter_map(|path| fs::read(path).ok());
+        let bytes = Vec::from_iter(files).concat();
         let mut receipts = HashMap::<_, Vec<_>>::new();
         for line in String::from_utf8_lossy(&bytes).lines() {
             if let [hash, owner, name] = Vec::from_iter(line.split('\t'))[..]
@@ -54,20 +55,33 @@ impl Receipts {
         // A full disk may have cut the last line short, so each receipt begins a line itself.
         let lines: String =
             new.map(|(name, hash)| format!("\n{hash}\t{owner}\t{}", escaped(name))).collect();
-        let path = dir.join(FILE);
-        if lines.is_empty() || path.symlink_metadata().is_ok_and(|it| !it.is_file()) {
+        if lines.is_empty() {
             return Ok(());
         }
-        match File::options().append(true).create(true).open(path) {
-            // In a folder such as /tmp the receipts may be another user's, and ours are not kept.
-            Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(()),
-            opened => {
-                let mut file = opened?;
-                file.write_all(lines.as_bytes())?;
-                sync_open(&file).and_then(|()| sync(dir))
+        for path in paths(dir) {
+            let present = path.symlink_metadata().ok();
+            match &present {
+                Some(present) if !present.is_file() => break,
+                Some(present) if present.permissions().readonly() => continue,
+                _ => {}
+            }
+            match File::options().append(true).create(true).open(path) {
+                Err(error) if error.kind() == ErrorKind::PermissionDenied && present.is_some() => {}
+                opened => {
+                    let mut file = opened?;
+                    file.write_all(lines.as_bytes())?;
+                    return sync_open(&file).and_then(|()| sync(dir));
+                }
             }
         }
+        Ok(())
     }
+}
+
+/// The files that may hold the receipts of `dir`. They are made in this order.
+fn paths(dir: &Path) -> impl Iterator<Item = PathBuf> {
+    let further = (2..).map(|number: u32| format!("{FILE}-{number}"));
+    [FILE.to_owned()].into_iter().chain(further).map(|name| dir.join(name))
 }
 
 /// A name without tabs and line breaks.

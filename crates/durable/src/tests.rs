@@ -145,3 +145,25 @@ fn receipts_are_not_written_through_a_link() {
     Outputs::new(dir.path(), "owner").write(&[("file", "text")]).unwrap();
     assert_eq!(names_in(dir.path()), ".fabric-bench-outputs file");
 }
+
+#[test]
+fn a_user_who_may_not_write_the_receipts_can_still_replace_their_own_outputs() {
+    let dir = TempDir::new().unwrap();
+    let outputs = Outputs::new(dir.path(), "owner");
+    outputs.write(&[("file", "first")]).unwrap();
+    let read_only = fs::Permissions::from_mode(0o444);
+    fs::set_permissions(dir.path().join(".fabric-bench-outputs"), read_only).unwrap();
+    for text in ["second", "third"] {
+        outputs.write(&[("file", text)]).unwrap();
+    }
+    assert_eq!(names_in(dir.path()), ".fabric-bench-outputs .fabric-bench-outputs-2 file");
+    assert_eq!(outputs.names().unwrap(), [Path::new("file")]);
+}
+
+#[test]
+fn an_output_that_is_there_already_is_synced_too() {
+    let dir = TempDir::new().unwrap();
+    fs::write(dir.path().join("file"), "text").unwrap();
+    Outputs::new(dir.path(), "owner").write(&[("file", "text")]).unwrap();
+    assert_eq!(syncs_under(&dir), ["/file: text", "/: file"]);
+}
