@@ -79,6 +79,10 @@ pub(crate) fn check(
         counts.failed,
         counts.unfinished()
     );
+    if summary.unlisted() > 0 {
+        finding.evidence +=
+            &format!("; {} more were never sent, and have no rows", summary.unlisted());
+    }
     if unjudged > 0 {
         finding.evidence +=
             &format!("; {unjudged} not judged, because their receivers have lost their rows");

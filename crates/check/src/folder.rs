@@ -67,7 +67,9 @@ pub(crate) fn check_totals(run: &Run, totals: &Totals) -> Finding {
             });
         }
     };
-    compare("messages.total", messages.total, totals.messages.total);
+    // A run that finished has a row for every message.
+    let unlisted = if summary.status == Status::Finished { 0 } else { summary.unlisted() };
+    compare("messages.total", messages.total, totals.messages.total.saturating_add(unlisted));
     compare("messages.delivered", messages.delivered, totals.messages.delivered);
     compare("messages.failed", messages.failed, totals.messages.failed);
     compare("messages.delivered_bytes", messages.delivered_bytes, totals.messages.delivered_bytes);

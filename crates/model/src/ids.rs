@@ -283,5 +283,5 @@ impl MessageId {
 }
 
 /// Identifies the label of a message, by its index in [`crate::workload::Traffic::tags`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TagId(pub u32);

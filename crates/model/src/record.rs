@@ -6,7 +6,7 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 
 pub use crate::control::PausedPort;
-use crate::ids::{MessageId, NodeId, PortId, Priority, QpId};
+use crate::ids::{MessageId, NodeId, PortId, Priority, QpId, TagId};
 use crate::message::Message;
 pub use crate::message::Waiting;
 use crate::tap::CapturedFrame;
@@ -70,6 +70,9 @@ pub enum Event {
     NodeTotals { buffer: Bytes, peak_buffer: Bytes, resent_packets: u64 },
     /// A frame arrived over the link that [`crate::Fabric::tap`] names.
     FrameCaptured(Box<CapturedFrame>),
+    /// A long run has ended early, and the host has so many more `messages` with this `tag` that it
+    /// has not sent. They get no [`Event::Ended`].
+    Unlisted { tag: TagId, messages: u64 },
 }
 
 /// A pause that a port is still obeying. It gets an [`Event::PauseEnded`] when it ends.

@@ -203,6 +203,9 @@ impl Record {
                 Event::Blocked { ingress, egress, .. } => is_own(ingress) && is_own(egress),
                 Event::Held { since, .. } => since <= self.at,
                 Event::Cleared { first, .. } => first.0 < MessageId::COLLECTIVE_LIMIT,
+                Event::Unlisted { tag, messages } => {
+                    (tag.0 as usize) < experiment.tags.len() && messages <= MAX_COUNTED
+                }
                 Event::BackedOff { .. } | Event::NodeTotals { .. } => true,
                 // Frames are captured only in a replay, which runs in a single process.
                 Event::FrameCaptured(_) => false,

@@ -1,5 +1,7 @@
 //! `summary.json`: a run's status and totals.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{DropCause, Incident, Tier};
@@ -21,6 +23,10 @@ pub struct Summary {
     pub link_transmissions: u64,
     /// Messages, by outcome.
     pub messages: MessageCounts,
+    /// If a long run ended early, how many of each tag's unsent messages have no row. They count
+    /// among the unfinished `messages`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub unlisted_messages: BTreeMap<String, u64>,
     /// Dropped packets, by cause.
     pub drops: DropCounts,
     /// Data packets that switches cut to their headers. They are not drops, unless the headers were
@@ -166,6 +172,11 @@ impl Summary {
         }
         let ecn = self.ecn.iter().find(|ecn| ecn.rate_bps == rate_bps)?;
         Some((ecn.kmin_bytes, ecn.kmax_bytes))
+    }
+
+    /// How many unsent messages have no row, whatever their tags.
+    pub fn unlisted(&self) -> u64 {
+        self.unlisted_messages.values().copied().fold(0, u64::saturating_add)
     }
 
     /// Whether it was cut short, rather than ending with a result, as even a deadlock does.

@@ -35,6 +35,40 @@ fn no_watchdog_breaks_promise_3() {
         .prints("promise 3 (bounded pauses): BROKEN");
 }
 
+/// Runs `load` in a fabric that freezes at once. Returns the verdict on its scheme, and its check.
+fn freeze(load: &str) -> (serde_json::Value, Ended) {
+    let test_dir = TestDir::with_scenario(&format!(
+        r#"schemes = ["pfc-only"]
+        topology = {{ kind = "star", hosts = 4 }}
+        watchdog.action = "off"
+        faults = [{{ kind = "pause_storm", a = 1, at = "0us" }}]
+        {load}
+        [requirements]
+        training.undelivered = "under 1000000""#
+    ));
+    test_dir.call("run scenario.toml --threads 2 --out o").exits(3).prints("deadlock");
+    let verdict = std::fs::read(test_dir.path("o/verdict.json")).unwrap();
+    let verdict: serde_json::Value = serde_json::from_slice(&verdict).unwrap();
+    (verdict["standings"][0].clone(), test_dir.call("check o"))
+}
+
+#[test]
+fn unsent_messages_count_as_undelivered_even_if_they_have_no_rows() {
+    let job = r#"ranks = "0-3", bytes = "4MB", algorithm = "ring", channels = 1, compute = "10ms""#;
+    let undelivered = |iterations: u64| {
+        let (standing, checked) =
+            freeze(&format!("training = [{{ {job}, iterations = {iterations} }}]"));
+        checked.prints("promise 4 (honest status): kept");
+        (standing["undelivered"].as_u64().unwrap(), standing["requirements"][0]["mark"].clone())
+    };
+    let [(of_one, _), (of_two, _)] = [1, 2].map(undelivered);
+    // The second has far more iterations than rows.
+    for iterations in [500_000, 3_000_000] {
+        let expected = of_one + (iterations - 1) * (of_two - of_one);
+        assert_eq!(undelivered(iterations), (expected, "fail".into()));
+    }
+}
+
 #[test]
 fn the_exit_code_is_that_of_the_worst_run() {
     let test_dir = TestDir::with_scenario(INCAST);

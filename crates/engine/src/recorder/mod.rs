@@ -14,7 +14,6 @@ use fabric_model::pause_bound::SafeBound;
 use fabric_model::record::Record;
 use fabric_model::settings::TimeoutAction;
 use fabric_model::units::Time;
-use fabric_model::workload::Workload;
 use fabric_model::{Experiment, ProgressCounters};
 use fabric_records::{Error, RunWriter, Status, Summary};
 use rayon::prelude::*;
@@ -50,8 +49,8 @@ impl<'a> Recorder<'a> {
         initial_summary: Summary,
     ) -> Result<Self, Error> {
         let (fabric, diagnosis) = (&experiment.fabric, StallDiagnosis::default());
-        let mut totals =
-            Totals { fabric, writer, summary: initial_summary, diagnosis, watchdog_reports: 0 };
+        let (tags, summary) = (&experiment.tags, initial_summary);
+        let mut totals = Totals { fabric, tags, writer, summary, diagnosis, watchdog_reports: 0 };
         totals.write_faults()?;
         Ok(Self {
             experiment,
@@ -130,8 +129,8 @@ impl<'a> Recorder<'a> {
         if end == EndReason::Stalled && lines.is_empty() {
             lines.push("no message waits, but a step of a schedule does, such as a receive".into());
         }
-        if is_stuck && Workload::limit_on_listed(&fabric.loads).is_some() {
-            lines.push("only the first of the unsent messages are listed and counted".into());
+        if is_stuck && summary.unlisted() > 0 {
+            lines.push(format!("{} more unsent messages are not listed", summary.unlisted()));
         }
         if end == EndReason::HostNotReleased {
             lines.push(format!(

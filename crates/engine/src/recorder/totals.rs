@@ -15,6 +15,8 @@ use super::diagnosis::StallDiagnosis;
 
 pub(super) struct Totals<'a> {
     pub fabric: &'a Fabric,
+    /// The name of each tag.
+    pub tags: &'a [String],
     pub writer: &'a RunWriter,
     pub summary: Summary,
     pub diagnosis: StallDiagnosis,
@@ -31,6 +33,14 @@ impl Totals<'_> {
         match record.event {
             Event::Ended { ref message, ending, .. } => {
                 self.count_message(node, message, ending);
+                Ok(())
+            }
+            Event::Unlisted { tag, messages } => {
+                let Summary { messages: counts, unlisted_messages, .. } = &mut self.summary;
+                let of_tag = unlisted_messages.entry(self.tags[tag.0 as usize].clone());
+                for count in [&mut counts.total, of_tag.or_default()] {
+                    *count = count.saturating_add(messages);
+                }
                 Ok(())
             }
             Event::Delivered { .. }
@@ -74,7 +84,7 @@ impl Totals<'_> {
 
     fn count_message(&mut self, src: NodeId, message: &Message, ending: Ending) {
         let counts = &mut self.summary.messages;
-        counts.total += 1;
+        counts.total = counts.total.saturating_add(1);
         match ending {
             Ending::Acked => {
                 counts.delivered += 1;

@@ -62,7 +62,8 @@ fn a_long_job_that_is_caught_in_it_lists_only_the_first_of_its_unsent_messages()
     let summary = results.summary();
     assert_eq!(summary.reason.as_deref(), Some("deadlock"));
     assert_eq!(summary.cycle.len(), 7);
-    let unfinished = summary.messages.unfinished();
-    assert!((100_000..300_000).contains(&unfinished), "{unfinished}");
-    assert!(summary.diagnosis.last().unwrap().contains("only the first of the unsent"));
+    let listed = results.messages().len() as u64;
+    assert!((100_000..300_000).contains(&listed), "{listed}");
+    assert_eq!([summary.messages.total, listed + summary.unlisted()], [4_400_008; 2]);
+    assert!(summary.diagnosis.last().unwrap().contains("more unsent messages are not listed"));
 }

@@ -368,8 +368,12 @@ impl Device for Nic {
         for operation in self.workload.unfinished_operations(&cx.fabric.loads) {
             cx.record(Event::OperationEnded(Box::new(operation)));
         }
-        for (message, waiting) in self.workload.into_remaining(&cx.fabric.loads) {
+        let unsent = self.workload.into_remaining(&cx.fabric.loads);
+        for (message, waiting) in unsent.listed {
             cx.record(Event::Ended { message, posting: None, ending: Ending::Unfinished(waiting) });
+        }
+        for (tag, messages) in unsent.unlisted {
+            cx.record(Event::Unlisted { tag, messages });
         }
         for (port, tx_port) in (0..).map(PortId).zip(&mut self.tx_ports) {
             let totals = Box::new(tx_port.link.finish(cx));

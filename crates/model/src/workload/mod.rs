@@ -22,6 +22,7 @@ mod step;
 mod storage;
 mod traced;
 mod traffic;
+mod unsent;
 mod writes;
 
 use serde::{Deserialize, Serialize};
@@ -58,6 +59,7 @@ use downtime::Downtime;
 use flow_schedule::FlowSchedule;
 use job::{Executor, JobContext};
 use reads::StorageServer;
+use unsent::Unsent;
 use writes::StorageClient;
 
 /// A message that is ready to be posted, because its start time has come and its dependencies are
@@ -375,56 +377,32 @@ impl Workload {
         records
     }
 
-    /// Returns how many of its unsent messages a host lists for each load when a run ends early, if
-    /// the `loads` have so many that listing them all at once would exhaust the memory.
-    pub fn limit_on_listed(loads: &[Load]) -> Option<usize> {
-        const MAX_LISTED_IN_FULL: u64 = 1 << 22;
-        const LISTED_OF_MORE: usize = 1 << 18;
-        let planned = loads.iter().map(Load::messages).fold(0, u64::saturating_add);
-        let members: usize = loads.iter().map(|load| load.hosts.len()).sum();
-        (planned > MAX_LISTED_IN_FULL).then(|| LISTED_OF_MORE.div_ceil(members.max(1)))
-    }
-
-    /// Returns the messages that have not started, up to [`Self::limit_on_listed`], so that a run
-    /// which ends early can list them.
+    /// Returns the messages that have not started, so that a run which ends early can list them.
     /// Background traffic is left out, because there is no bound on how much of it is still to
     /// come. So are the operations of jobs that have not begun, which have records of their own.
-    pub(crate) fn into_remaining(self, loads: &[Load]) -> Vec<(Message, Waiting)> {
-        let most = Self::limit_on_listed(loads).unwrap_or(usize::MAX);
-        let mut remaining: Vec<_> = self.schedule.remaining().collect();
-        for mut member in self
-            .memberships
-            .into_iter()
-            .filter(|member| !matches!(member.generator, Generator::BackgroundSource(_)))
-        {
+    pub(crate) fn into_remaining(self, loads: &[Load]) -> Unsent {
+        let mut unsent = Unsent::new(self.schedule.remaining().collect(), loads);
+        for mut member in self.memberships {
             let load = &loads[member.load];
-            let steps = match (&member.generator, &load.kind) {
+            unsent.begin_part();
+            match (&member.generator, &load.kind) {
+                (Generator::BackgroundSource(_), _) => continue,
                 (Generator::Rank(rank), LoadKind::Collective(job)) => {
-                    rank.remaining(load, job, most)
+                    rank.add_remaining(load, job, &mut unsent);
                 }
                 (Generator::Executor(executor), LoadKind::Job(job)) => {
-                    executor.remaining(load, job, most)
+                    executor.add_remaining(load, job, &mut unsent);
                 }
-                _ => Vec::new(),
-            };
-            remaining.extend(steps.into_iter().map(|message| (message, Waiting::ForEarlierStep)));
-            if let (Generator::StorageClient(client), LoadKind::Writes(plan)) =
-                (&member.generator, &load.kind)
-            {
-                let waiting = match plan.starts {
-                    WriteStarts::Planned(_) => Waiting::ForItsStart,
-                    WriteStarts::Checkpoints(_) => Waiting::ForEarlierStep,
-                };
-                let [begun, later] = client.clone().remaining(load, plan, most);
-                remaining.extend(begun.into_iter().map(|it| (it, Waiting::ForEarlierStep)));
-                remaining.extend(later.into_iter().map(|it| (it, waiting)));
+                (Generator::StorageClient(client), LoadKind::Writes(plan)) => {
+                    client.clone().add_remaining(load, plan, &mut unsent);
+                }
+                _ => {}
             }
-            for _ in 0..most {
-                let Some(message) = member.upcoming else { break };
-                remaining.push((message, Waiting::ForItsStart));
+            while let Some(message) = member.upcoming {
+                unsent.add([message], Waiting::ForItsStart);
                 member.prepare_next(load);
             }
         }
-        remaining
+        unsent
     }
 }

@@ -4,8 +4,9 @@
 use serde::{Deserialize, Serialize};
 
 use super::storage::{Storage, Writer};
-use super::{CompletionStatus, Load, Message, ReadyMessage};
+use super::{CompletionStatus, Load, ReadyMessage, Unsent};
 use crate::ids::MessageId;
+use crate::message::Waiting;
 use crate::units::{Bytes, Time};
 
 /// A series of writes by the hosts of a load.
@@ -187,19 +188,22 @@ impl StorageClient {
         Some(outcome)
     }
 
-    /// Returns the messages that this host has not handed to the NIC: first those of the writes that
-    /// have begun, and then those of later writes. It stops after `most` of one write, or of the later ones.
-    pub fn remaining(mut self, load: &Load, plan: &Writes, most: usize) -> [Vec<Message>; 2] {
-        // A write with no unfinished message would pass for complete, so each has its own limit.
-        let begun = self.writers.iter().flat_map(|it| it.remaining(&plan.storage).take(most));
-        let begun = begun.collect();
-        let mut later = Vec::new();
-        while self.next_write < plan.count_and_writers(load.hosts.len()).0 && later.len() < most {
+    /// Adds the messages that this host has not handed to the NIC: first those of the writes that
+    /// have begun, and then those of later writes.
+    pub fn add_remaining(mut self, load: &Load, plan: &Writes, unsent: &mut Unsent) {
+        for writer in &self.writers {
+            unsent.add(writer.remaining(&plan.storage), Waiting::ForEarlierStep);
+            unsent.begin_part();
+        }
+        let waiting = match plan.starts {
+            WriteStarts::Planned(_) => Waiting::ForItsStart,
+            WriteStarts::Checkpoints(_) => Waiting::ForEarlierStep,
+        };
+        while self.next_write < plan.count_and_writers(load.hosts.len()).0 {
             let writer = plan.writer(load, self.next_write, self.position);
-            later.extend(writer.remaining(&plan.storage).take(most));
+            unsent.add(writer.remaining(&plan.storage), waiting);
             self.next_write += 1;
             self.skip_writes_of_others(plan);
         }
-        [begun, later]
     }
 }

@@ -77,6 +77,15 @@ pub fn of_messages<'a>(
         }
     })?;
 
+    for (tag, &unlisted) in &summary.unlisted_messages {
+        // Only their tag is known, so they count with those of its messages that fared worst.
+        let of_tag = groups.iter_mut().filter(|(group, _)| *group.part.tag == **tag);
+        if let Some((_, counts)) = of_tag.max_by_key(|(_, counts)| counts.undelivered) {
+            counts.on_network = counts.on_network.saturating_add(unlisted);
+            counts.undelivered = counts.undelivered.saturating_add(unlisted);
+        }
+    }
+
     let mut worst = WorstLoads::new(reported_tags);
     let mut names = offer_operations(&mut worst, operations, fabric, summary.status);
     names.extend(backgrounds_that_share_tags(summary));
@@ -174,7 +183,8 @@ fn offer_operations(
         };
         let never_ends = |it: &&Operation| it.time(status) == Some(Nanos::NEVER);
         let unfinished = part.iter().flat_map(|(_, operations)| operations).filter(never_ends);
-        let never_finished = unfinished.count() as u64;
+        let left_out = part.iter().map(|(load, kept)| load.operations - kept.len() as u64);
+        let never_finished = left_out.fold(unfinished.count() as u64, u64::saturating_add);
         let compute_ns = fabric.and_then(|fabric| compute_between(fabric, load));
         if matches!(load.kind, LoadKind::Job { .. }) {
             // The iterations of a job of programs are measured from its operations.
@@ -283,7 +293,7 @@ fn offer_deliveries<'a>(
     for (group, counts) in groups {
         let Some(tag) = tag_of(&group.part) else { continue };
         let total = by_tag.entry(tag).or_default();
-        total.undelivered += counts.undelivered;
+        total.undelivered = total.undelivered.saturating_add(counts.undelivered);
         total.last_delivery_ns = total.last_delivery_ns.max(counts.last_delivery_ns);
     }
     for (tag, DeliveryCounts { undelivered, last_delivery_ns, .. }) in by_tag {

@@ -98,6 +98,21 @@ impl<'a> Loads<'a> {
         self.owner(message.id).is_none() || self.writes_of(message).is_some()
     }
 
+    /// For each load, how many of its operations and of its checkpoints there are, up to the last
+    /// of which a message has started.
+    fn begun(&self, messages: &LongTable<MessageRow>) -> Result<Vec<[u64; 2]>, Error> {
+        let mut begun = vec![[0; 2]; self.0.len()];
+        messages.for_each(|message| {
+            if let Some((load, operation)) = message.start_ns.and(self.locate(message.id)) {
+                let numbers = [Some(operation), checkpoint_number(self.0[load], message)];
+                for (begun, number) in begun[load].iter_mut().zip(numbers) {
+                    *begun = number.map_or(0, |it| it + 1).max(*begun);
+                }
+            }
+        })?;
+        Ok(begun)
+    }
+
     /// Like [`Self::owner`], with the load's place.
     fn locate(&self, id: u64) -> Option<(usize, u64)> {
         let place = self.0.partition_point(|load| load.first_id <= id).checked_sub(1)?;
@@ -120,30 +135,39 @@ pub struct Operations<'a> {
 }
 
 impl<'a> Operations<'a> {
-    /// Refuses a summary that would have it make room for far more than there are `messages`.
+    /// Refuses a summary that would have it make room for far more than there are `messages`. Of a
+    /// long run that ended early, it keeps only the first of the operations that never began.
     pub fn of(summary: &'a Summary, messages: &LongTable<MessageRow>) -> Result<Self, Error> {
         const MAX_WITHOUT_MESSAGES: u64 = 1 << 20;
         let loads = Loads::of(summary);
         let checkpoints_of = |load: &Load| load.checkpoints().map_or(0, |it| it.writes.operations);
-        let counts = loads.0.iter().flat_map(|it| [it.operations, checkpoints_of(it)]);
-        let count = counts.fold(0, u64::saturating_add);
-        if count.saturating_sub(messages.len() as u64) > MAX_WITHOUT_MESSAGES {
-            let problem = format!("it has too few rows for {count} reads and iterations");
+        let mut kept = Vec::from_iter(loads.0.iter().map(|it| [it.operations, checkpoints_of(it)]));
+        let sum = |kept: &[[u64; 2]]| kept.iter().flatten().copied().fold(0, u64::saturating_add);
+        let most = messages.len() as u64 + MAX_WITHOUT_MESSAGES;
+        if sum(&kept) > most && summary.status == Status::Incomplete {
+            let (begun, kept) = (loads.begun(messages)?, kept.as_flattened_mut());
+            let spare = (MAX_WITHOUT_MESSAGES / kept.len() as u64).max(1);
+            for (kept, begun) in kept.iter_mut().zip(begun.as_flattened()) {
+                *kept = begun.saturating_add(spare).min(*kept);
+            }
+        }
+        if sum(&kept) > most {
+            let problem = format!("it has too few rows for {} reads and iterations", sum(&kept));
             return Err(messages.inconsistency(problem));
         }
         let empty = |count: u64| vec![Operation::default(); count as usize];
-        let by_load = loads.0.iter().map(|it| empty(it.operations)).collect();
-        let checkpoints = loads.0.iter().map(|it| empty(checkpoints_of(it))).collect();
+        let by_load = kept.iter().map(|&[operations, _]| empty(operations)).collect();
+        let checkpoints = kept.iter().map(|&[_, checkpoints]| empty(checkpoints)).collect();
         Ok(Self { loads, by_load, checkpoints })
     }
 
-    /// Adds a message to its operation, if it has one.
+    /// Adds a message to its operation, if it has one and that is kept.
     pub fn add(&mut self, message: &MessageRow) {
         if let Some((load, operation)) = self.loads.locate(message.id) {
-            self.by_load[load][operation as usize].add(message);
-            if let Some(number) = checkpoint_number(self.loads.0[load], message) {
-                self.checkpoints[load][number as usize].add(message);
-            }
+            let checkpoint = checkpoint_number(self.loads.0[load], message);
+            let checkpoint = checkpoint.and_then(|it| self.checkpoints[load].get_mut(it as usize));
+            let operation = self.by_load[load].get_mut(operation as usize);
+            operation.into_iter().chain(checkpoint).for_each(|it| it.add(message));
         }
     }
 

@@ -3,9 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Collective, Completion, Participant};
+use crate::message::Waiting;
 use crate::units::Time;
 use crate::workload::downtime::Downtime;
-use crate::workload::{CompletionStatus, Load, Message, ReadyMessage};
+use crate::workload::{CompletionStatus, Load, ReadyMessage, Unsent};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(in crate::workload) struct Rank {
@@ -111,16 +112,26 @@ impl Rank {
         }
     }
 
-    /// Returns the first `most` of the messages that this rank has not yet handed to the NIC.
-    pub fn remaining(&self, load: &Load, job: &Collective, most: usize) -> Vec<Message> {
-        let of_iteration = |iteration| {
+    /// Adds the messages that this rank has not yet handed to the NIC.
+    pub fn add_remaining(&self, load: &Load, job: &Collective, unsent: &mut Unsent) {
+        let mut iteration = self.iteration;
+        while iteration < job.iterations() {
             let launch = job.launch(load, iteration);
-            match &self.participant {
-                Some(participant) if iteration == self.iteration => participant.remaining(launch),
-                _ => Participant::new(self.rank, launch.plan).remaining(launch),
+            let participant = self.participant.as_ref().filter(|_| iteration == self.iteration);
+            let messages = match participant {
+                Some(participant) => participant.remaining(launch),
+                None => Participant::new(self.rank, launch.plan).remaining(launch),
+            };
+            let count = messages.len() as u64;
+            unsent.add(messages, Waiting::ForEarlierStep);
+            iteration += 1;
+            if participant.is_none() && !unsent.has_room() {
+                // The other iterations of this size have as many messages.
+                let next_size = iteration.next_multiple_of(job.iterations_per_size);
+                unsent.count(launch.tag, count * u64::from(next_size - iteration));
+                iteration = next_size;
             }
-        };
-        (self.iteration..job.iterations()).flat_map(of_iteration).take(most).collect()
+        }
     }
 
     fn end_iteration_if_complete(&mut self, now: Time, job: &Collective) {

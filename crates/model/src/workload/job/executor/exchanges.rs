@@ -4,12 +4,12 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Executor, JobContext, Task, Timer};
-use crate::message::Message;
+use crate::message::Waiting;
 use crate::units::Time;
 use crate::workload::collective::{Completion, CompletionKind, Participant};
 use crate::workload::job::Job;
 use crate::workload::storage::Writer;
-use crate::workload::{Launch, Load};
+use crate::workload::{Launch, Load, Unsent};
 
 /// An operation that has begun to communicate and has not ended.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -36,17 +36,18 @@ impl Communication {
 }
 
 impl Executor {
-    /// Returns the messages of the operations under way that have not been handed to the NIC.
-    /// It gives the first `most` of each operation.
-    pub fn remaining(&self, load: &Load, job: &Job, most: usize) -> Vec<Message> {
-        let of_one = |communication: &Communication| match &communication.state {
-            State::Participant(state) => {
-                let messages = state.remaining(communication.launch(load, job));
-                Vec::from_iter(messages.into_iter().take(most))
+    /// Adds the messages of the operations under way that have not been handed to the NIC.
+    pub fn add_remaining(&self, load: &Load, job: &Job, unsent: &mut Unsent) {
+        let waiting = Waiting::ForEarlierStep;
+        for communication in self.communications.values() {
+            unsent.begin_part();
+            match &communication.state {
+                State::Participant(state) => {
+                    unsent.add(state.remaining(communication.launch(load, job)), waiting);
+                }
+                State::Writer(writer) => unsent.add(writer.remaining(&job.storage), waiting),
             }
-            State::Writer(writer) => writer.remaining(&job.storage).take(most).collect(),
-        };
-        self.communications.values().flat_map(of_one).collect()
+        }
     }
 
     pub(super) fn begin_communication(&mut self, mut task: Task, cx: &mut JobContext<'_>) {

@@ -1,0 +1,64 @@
+//! The messages that a host has not sent when a run ends early.
+
+use std::collections::BTreeMap;
+
+use super::{Load, Message};
+use crate::ids::TagId;
+use crate::message::Waiting;
+
+/// Loads with more messages than this would exhaust the memory if they were all listed at once.
+const MAX_LISTED_IN_FULL: u64 = 1 << 22;
+/// About how many are listed of such loads, by all hosts together.
+const LISTED_OF_MORE: usize = 1 << 18;
+
+/// Lists the first messages of each part of a host's work, and counts the others.
+pub(crate) struct Unsent {
+    pub listed: Vec<(Message, Waiting)>,
+    /// How many of each tag are not listed.
+    pub unlisted: BTreeMap<TagId, u64>,
+    most_of_a_part: usize,
+    /// How many more of the current part may be listed.
+    room: usize,
+}
+
+impl Unsent {
+    /// Begins with these `listed` messages. The limit on further ones depends only on the `loads`,
+    /// so it is the same in every placement.
+    pub(super) fn new(listed: Vec<(Message, Waiting)>, loads: &[Load]) -> Self {
+        let planned = loads.iter().map(Load::messages).fold(0, u64::saturating_add);
+        let members: usize = loads.iter().map(|load| load.hosts.len()).sum();
+        let most_of_a_part = match planned {
+            ..=MAX_LISTED_IN_FULL => usize::MAX,
+            _ => LISTED_OF_MORE.div_ceil(members.max(1)),
+        };
+        Self { listed, unlisted: BTreeMap::new(), most_of_a_part, room: 0 }
+    }
+
+    /// Begins a load, or an operation that is under way. One without an unfinished message would
+    /// pass for complete, so each has its own limit.
+    pub(super) fn begin_part(&mut self) {
+        self.room = self.most_of_a_part;
+    }
+
+    pub(super) fn has_room(&self) -> bool {
+        self.room > 0
+    }
+
+    /// Adds `messages` to the current part. They must have one tag, and an exact size hint.
+    pub(super) fn add(&mut self, messages: impl IntoIterator<Item = Message>, waiting: Waiting) {
+        let (mut messages, before) = (messages.into_iter(), self.listed.len());
+        self.listed.extend(messages.by_ref().take(self.room).map(|message| (message, waiting)));
+        self.room -= self.listed.len() - before;
+        let left = messages.size_hint().0 as u64;
+        if let Some(next) = messages.next() {
+            self.count(next.tag, left);
+        }
+    }
+
+    /// Counts so many `messages` without listing them.
+    pub(super) fn count(&mut self, tag: TagId, messages: u64) {
+        if messages > 0 {
+            *self.unlisted.entry(tag).or_default() += messages;
+        }
+    }
+}
