@@ -72,6 +72,10 @@ impl Folder {
             let entries = fs::read_dir(dir).into_iter().flatten().flatten();
             paths.extend(entries.map(|entry| entry.path()).filter(|path| !path.is_dir()));
         }
+        // A node removes its marker from this folder when it starts. Markers are empty.
+        let markers = fs::read_dir(self.path(GONE)).into_iter().flatten().flatten();
+        let markers = markers.filter(|marker| marker.metadata().is_ok_and(|it| it.len() > 0));
+        paths.extend(markers.map(|marker| marker.path()));
         match paths.into_iter().find(is_taken) {
             None => Ok(()),
             Some(path) => bail!(

@@ -16,7 +16,8 @@ fn plant(live: &Live, name: &str) -> std::path::PathBuf {
 
 #[test]
 fn up_refuses_a_folder_in_which_it_would_replace_a_users_file() {
-    for name in ["workloads", "origin", "fabric.json", "nodes/1/log", "record/notes.txt"] {
+    for name in ["workloads", "origin", "fabric.json", "nodes/1/log", "gone/1", "record/notes.txt"]
+    {
         let live = Live::new(PAIR, 1);
         plant(&live, name);
         let before = live.test_dir.contents();
