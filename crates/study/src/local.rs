@@ -6,13 +6,14 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use fabric_records::{FolderLock, Run, ensure_plain_folder};
+use fabric_records::{FolderLock, Run, TABLES, ensure_plain_folder, read_plain};
 
-use crate::error::Error;
+use crate::error::{At, Error};
+use crate::job::InputFile;
 use crate::scheduler::{Slot, Task};
 use crate::{
     BUILD, Batch, BatchControl, Job, Key, MeasuredRun, Outcome, Recovery, RunCounts, RunStage,
-    Runner, Scheduler, files,
+    Runner, Scheduler, files, progress_file,
 };
 
 const VARIED: &str = "varied";
@@ -95,7 +96,7 @@ impl LocalRunner {
         files::remove(&result)?;
         let run =
             || MeasuredRun::of(&slot.simulate(&job.load()?, &job.label, job.seed, &folder)?);
-        let measured = match measure_leftover(&folder)?.map_or_else(run, Ok) {
+        let measured = match measure_leftover(&folder, job)?.map_or_else(run, Ok) {
             // A load can be sound on one seed and not on another. Only this job fails.
             Err(Error::Scenario(error)) => return Ok(Outcome::Failed(error.to_string())),
             measured => measured?,
@@ -105,15 +106,15 @@ impl LocalRunner {
         }
         measured.store(&result)?;
         if self.retention == Retention::Metrics {
-            files::remove(&folder)?;
+            discard(&folder, job)?;
         }
         Ok(Outcome::Done(measured.into()))
     }
 }
 
 /// The result in `folder`, if a command was lost between a run's end and its measuring. Whatever
-/// can be neither measured nor resumed is removed.
-fn measure_leftover(folder: &Path) -> Result<Option<MeasuredRun>, Error> {
+/// can be neither measured nor resumed is discarded.
+fn measure_leftover(folder: &Path, job: &Job) -> Result<Option<MeasuredRun>, Error> {
     let measured = match Run::open(folder) {
         Ok(run) if run.summary.can_resume() && ensure_plain_folder(folder).is_ok() => {
             return Ok(None);
@@ -121,9 +122,46 @@ fn measure_leftover(folder: &Path) -> Result<Option<MeasuredRun>, Error> {
         run => run.ok().and_then(|run| MeasuredRun::of(&run).ok()).filter(MeasuredRun::is_result),
     };
     if measured.is_none() {
-        files::remove(folder)?;
+        discard(folder, job)?;
     }
     Ok(measured)
+}
+
+/// Removes a `job`'s run folder. If a user has added a file there, or edited an input, only the rest
+/// is removed, and the folder becomes `<key>.kept-<n>`.
+fn discard(folder: &Path, job: &Job) -> Result<(), Error> {
+    if !folder.symlink_metadata().is_ok_and(|it| it.is_dir()) {
+        return files::remove(folder);
+    }
+    let mut has_files_of_user = false;
+    for entry in fs::read_dir(folder).at(folder)? {
+        let entry = entry.at(folder)?;
+        let (path, name) = (entry.path(), entry.file_name());
+        let input = match &*name.to_string_lossy() {
+            "scenario.toml" => Some(job.scenario.as_bytes()),
+            name => job.files.get(name).map(InputFile::contents),
+        };
+        let is_unchanged = |input: &[u8]| read_plain(&path).is_ok_and(|it| it == input);
+        if input.map_or_else(|| is_made_by_run(&path), is_unchanged) {
+            files::remove(&path)?;
+        } else {
+            has_files_of_user = true;
+        }
+    }
+    if !has_files_of_user {
+        return files::remove(folder);
+    }
+    let mut names = (1_u32..).map(|number| folder.with_extension(format!("kept-{number}")));
+    let kept = names.find(|it| it.symlink_metadata().is_err()).expect("some name is free");
+    fabric_durable::rename(folder, &kept).at(folder)
+}
+
+/// Whether this entry of a run folder is one that running the job makes again.
+fn is_made_by_run(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    ["summary.json", "checkpoints", "processes", progress_file::NAME].contains(&&*name)
+        || name.strip_suffix(".parquet").is_some_and(|table| TABLES.contains(&table))
+        || Run::is_staged(path)
 }
 
 impl Task for MissingJob<'_> {

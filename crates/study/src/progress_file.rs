@@ -5,7 +5,7 @@ use std::fs::{self, File, TryLockError};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-const NAME: &str = ".progress";
+pub(crate) const NAME: &str = ".progress";
 
 /// A file in a run's folder that holds a percentage. It is locked for as long as the run is alive,
 /// so one that a killed run has left says nothing.

@@ -190,3 +190,28 @@ fn a_report_of_an_earlier_version_is_replaced_but_an_edited_one_is_not() {
     edit(&test_dir, "out/report.html");
     assert_refused(&test_dir, "report out", "out/report.html");
 }
+
+#[test]
+fn a_sweep_that_does_a_run_again_keeps_what_a_user_wrote_in_its_folder() {
+    let test_dir = with_inputs();
+    let names = |dir: &str| Vec::from_iter(names_in(&test_dir.path(dir)));
+    let sweep = |flags: &str| {
+        test_dir.call(&format!("sweep scenario.toml --out out {flags}")).exits(0);
+        names("out/runs")
+    };
+    let run = format!("out/runs/{}", sweep("")[0]);
+    plant(&test_dir, &format!("{run}/notes.txt"));
+    edit(&test_dir, &format!("{run}/scenario.toml"));
+    let edited = read(&test_dir, &format!("{run}/scenario.toml"));
+    sweep("");
+    assert_eq!(names(&format!("{run}.kept-1")), ["notes.txt", "scenario.toml"]);
+    assert_eq!(read(&test_dir, &format!("{run}.kept-1/scenario.toml")), edited);
+    test_dir.call("check out").exits(0);
+
+    plant(&test_dir, &format!("{run}/notes.txt"));
+    fs::remove_file(test_dir.path(&format!("{run}.json"))).unwrap();
+    let stored = sweep("--metrics-only");
+    let endings = Vec::from_iter(stored.iter().map(|name| &name[64..]));
+    assert_eq!(endings, [".json", ".kept-1", ".kept-2"]);
+    assert_eq!(names(&format!("{run}.kept-2")), ["notes.txt"]);
+}
