@@ -23,4 +23,5 @@ None.
 
 ## Review
 
-A reviewer read the fix and reran the bug's script, which passes, but tried no other case.
+A reviewer read the fix and reran the bug's script, which passes, but tried no other case. Hardware under a key that has no prices at all still counts
+as costing nothing, with the note that says so, since nothing bounds its price.

@@ -23,5 +23,9 @@ A folder with a stale backup must be tidied, or its files named one by one.
 
 ## Review
 
-A reviewer read the fix and reran the bug's script. The refusal suggested a folder for each switch, which names it only if the graph has that name, so
-it now says so.
+A reviewer found two cases that were still silent. The backup of a partial file, such as `qos.json.bak`, still overruled it. That is now refused, and
+any other file that changes a value of another gets a note, unless it is a JSON patch. A second `pg_profile_lookup.ini` that differs, and that no
+switch uses, also gets a note. `a_file_that_overrules_another_gets_a_note_and_a_backup_that_does_is_refused` and
+`a_table_of_headrooms_that_no_switch_uses_gets_a_note` both failed first.
+
+The refusal of two whole configurations suggested a folder for each switch, which names it only if the graph has that name. It now says so.

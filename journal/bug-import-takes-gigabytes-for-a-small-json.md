@@ -22,4 +22,6 @@ None.
 
 ## Review
 
-A reviewer read the fix and reran the bug's script, which passes, but tried no other case.
+A reviewer gave one file that is for every switch, just under the limit, beside twelve that each name a switch. The import still aborted under a limit
+of 3 GB, since each switch had a limit of its own and a row was counted as too small. All switches now share the 256 MiB, with 24 MiB more for each,
+and a row counts as 896 bytes. `import::a_small_file_that_is_for_every_switch_is_not_expanded_without_bound` failed first.

@@ -21,3 +21,8 @@ what each scheme ran. If it does not, every key is written out.
 ## Cost
 
 None.
+
+## Review
+
+A reviewer read the fix, reran the bug's script, and tuned three schemes of which one is based on another and has a chip of its own. `tuned.toml` gave
+each scheme its chip and its buffer.

@@ -433,3 +433,34 @@ fn a_rate_without_a_unit_is_refused_if_it_could_be_in_gigabits() {
     let error = try_import(&[("a", &graph(400))]).unwrap_err().to_string();
     assert!(error.starts_with("a:1: `400` cannot be the rate"), "{error}");
 }
+
+#[test]
+fn a_small_file_that_is_for_every_switch_is_not_expanded_without_bound() {
+    let ports = (0..3000).map(|port| format!("E{port}")).join(",");
+    let shared = format!(r#"{{"QUEUE": {{"{ports}|0-31": {{"a": "b"}}}}}}"#);
+    let named = |it| format!(r#"{{"DEVICE_METADATA": {{"localhost": {{"hostname": "s{it}"}}}}}}"#);
+    let own = Vec::from_iter((0..20).map(|it| (format!("{it}.json"), named(it))));
+    let own = own.iter().map(|(path, text)| (&path[..], &text[..]));
+    let error = try_import(&Vec::from_iter(own.chain([("all", &shared[..])]))).unwrap_err();
+    assert!(error.to_string().starts_with("all:1: with a row for each port"), "{error}");
+}
+
+#[test]
+fn a_file_that_overrules_another_gets_a_note_and_a_backup_that_does_is_refused() {
+    let part =
+        |kmin| format!(r#"{{"WRED_PROFILE": {{"roce": {{"green_min_threshold": "{kmin}"}}}}}}"#);
+    let (real, old) = (part(20_000), part(30_000));
+    let files = |name| [&RACK[..], &[("qos.json", &real[..]), (name, &old[..])]].concat();
+    Imported::of(&files("z.json")).notes(NoteKind::Check, "z.json over qos.json");
+    let error = try_import(&files("qos.json.bak")).unwrap_err().to_string();
+    assert!(error.starts_with("qos.json.bak:1: this seems to be a backup of qos.json"), "{error}");
+}
+
+#[test]
+fn a_table_of_headrooms_that_no_switch_uses_gets_a_note() {
+    let rack = Imported::rack_with("e", &LOOKUP.replace("230000", "240000"));
+    rack.notes(
+        NoteKind::Check,
+        "No switch uses these tables of headroom, which differ from those that are used: e.",
+    );
+}

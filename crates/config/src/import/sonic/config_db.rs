@@ -4,9 +4,10 @@
 //! for errors, and whether it has been read, so that the others can be reported.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::ops::RangeInclusive;
+use std::path::Path;
 use std::str::FromStr;
 
 use fabric_model::units::Bytes;
@@ -20,15 +21,19 @@ const PORT_TABLES: [&str; 5] = ["BUFFER_PG", "BUFFER_QUEUE", "QUEUE", "PORT_QOS_
 /// No chip has more queues on a port.
 const MAX_QUEUE: u8 = 31;
 
-/// A key may stand for many ports and queues, each of which gets a copy of the row. One switch's copies may
-/// take this many bytes, which is over a hundred times what the largest real one needs.
+/// A key may stand for many ports and queues, each of which gets a copy of the row. The copies of all
+/// switches may take this many bytes, and [`EXPANDED_BYTES_PER_SWITCH`] more for each.
 const MAX_EXPANDED_BYTES: usize = 256 << 20;
+
+/// Enough for a switch of 512 ports with 30 rows for each.
+const EXPANDED_BYTES_PER_SWITCH: usize = 24 << 20;
 
 /// A key of this length can list several thousand ports.
 const MAX_KEY_BYTES: usize = 64 << 10;
 
-/// About what a row or a field takes in memory, beside its text.
-const ENTRY_BYTES: usize = 128;
+/// About what a row and a field take in memory, beside their text.
+const ROW_BYTES: usize = 896;
+const FIELD_BYTES: usize = 128;
 
 #[derive(Debug, Clone)]
 struct Field<'a> {
@@ -42,7 +47,10 @@ type Row<'a> = BTreeMap<String, Field<'a>>;
 #[derive(Debug, Clone, Default)]
 pub(super) struct ConfigDb<'a> {
     tables: BTreeMap<String, BTreeMap<String, Row<'a>>>,
+    /// What its rows take, with what the switches before it took beyond their allowances.
     expanded_bytes: usize,
+    /// The paths of each two files that give a field different values. The second file's is in force.
+    pub overruled: BTreeSet<(&'a Path, &'a Path)>,
 }
 
 /// A field that has been looked up.
@@ -81,6 +89,12 @@ pub(super) fn parse(source: &Source) -> Result<Json, Error> {
 }
 
 impl<'a> ConfigDb<'a> {
+    /// Returns an empty database for the next switch, which shares the limit on memory with this one.
+    pub fn for_next_switch(&self) -> Self {
+        let expanded_bytes = self.expanded_bytes.saturating_sub(EXPANDED_BYTES_PER_SWITCH);
+        Self { expanded_bytes, ..Self::default() }
+    }
+
     /// Lays the `json` of `source` over what is there. As in `config load`, other fields stay.
     pub fn apply(&mut self, json: &Json, source: &'a Source) -> Result<(), Error> {
         let Some(operations) = json.as_array() else { return self.write(&[], json, source) };
@@ -166,8 +180,8 @@ impl<'a> ConfigDb<'a> {
     ) -> Result<(), Error> {
         let keys = keys_in(table, key, source)?;
         let sizes =
-            fields.clone().map(|(name, json)| ENTRY_BYTES + name.len() + text_of(json).len());
-        let added = keys.len().saturating_mul(ENTRY_BYTES + sizes.sum::<usize>());
+            fields.clone().map(|(name, json)| FIELD_BYTES + name.len() + text_of(json).len());
+        let added = keys.len().saturating_mul(ROW_BYTES + sizes.sum::<usize>());
         self.expanded_bytes = self.expanded_bytes.saturating_add(added);
         if self.expanded_bytes > MAX_EXPANDED_BYTES {
             return Err(too_much(table, key, source));
@@ -176,13 +190,17 @@ impl<'a> ConfigDb<'a> {
         for key in keys {
             let row = rows.entry(key).or_default();
             for (name, json) in fields.clone() {
-                match json {
-                    Json::Null => row.remove(name),
-                    _ => row.insert(
-                        name.to_owned(),
-                        Field { text: text_of(json), source, is_read: false.into() },
-                    ),
-                };
+                if json.is_null() {
+                    row.remove(name);
+                    continue;
+                }
+                let field = Field { text: text_of(json), source, is_read: false.into() };
+                if let Some(earlier) = row.insert(name.to_owned(), field)
+                    && earlier.text != row[name].text
+                    && !std::ptr::eq(earlier.source, source)
+                {
+                    self.overruled.insert((&earlier.source.path, &source.path));
+                }
             }
         }
         Ok(())

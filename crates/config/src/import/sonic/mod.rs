@@ -129,6 +129,57 @@ fn check_one_whole_each(files: &[File], owners: &[Option<String>]) -> Result<(),
     Ok(())
 }
 
+/// Notes the `pairs` of files in which the second changes a value of the first. It refuses a second file
+/// that is named like a backup of the first.
+fn report_overruled(
+    pairs: &BTreeSet<(&Path, &Path)>,
+    files: &[File],
+    notes: &mut Notes,
+) -> Result<(), Error> {
+    for &(first, second) in pairs {
+        let [name, other] = [first, second].map(|it| it.to_string_lossy());
+        if name.ends_with(".json")
+            && other.strip_prefix(&*name).is_some_and(|rest| !rest.is_empty())
+            && let Some(file) = files.iter().find(|file| file.source.path == second)
+        {
+            let problem = format!("this seems to be a backup of {name}, and would overrule it");
+            return Err(file.source.error(1, problem, "leave it out, or rename it"));
+        }
+    }
+    if !pairs.is_empty() {
+        let pairs = pairs.iter().map(|it| format!("{} over {}", it.1.display(), it.0.display()));
+        notes.check(format!(
+            "Where two files give a switch different values, the later one counts: {}.",
+            some_of(pairs)
+        ));
+    }
+    Ok(())
+}
+
+/// Returns the table of headroom that is named after the switch `name`, or else is in one of the `folders`
+/// of its files, or else comes first.
+fn lookup_for<'a>(
+    name: Option<&String>,
+    folders: &[Option<&Path>],
+    lookups: &[&'a Source],
+) -> Option<&'a Source> {
+    let is_its_own = |it: &&&Source| name.is_some_and(|name| path_names(&it.path, name));
+    let is_beside = |it: &&&Source| folders.contains(&it.path.parent());
+    lookups.iter().find(is_its_own).or(lookups.iter().find(is_beside)).or(lookups.first()).copied()
+}
+
+/// Notes those of the `lookups` whose text is not among the `used` ones.
+fn note_unused(lookups: &[&Source], used: &BTreeSet<&String>, notes: &mut Notes) {
+    let unused = lookups.iter().filter(|source| !used.contains(&source.text));
+    let unused = Vec::from_iter(unused.map(|source| source.path.display()));
+    if !unused.is_empty() {
+        notes.check(format!(
+            "No switch uses these tables of headroom, which differ from those that are used: {}.",
+            some_of(unused)
+        ));
+    }
+}
+
 /// Returns whether the folder of `path` is called `name`, or its file has that name as a word of its own.
 fn path_names(path: &Path, name: &str) -> bool {
     let stem = path.file_stem().unwrap_or_default().to_string_lossy();
@@ -161,8 +212,10 @@ impl<'a> Switches<'a> {
         check_one_whole_each(&files, &owners)?;
 
         let lookups = Vec::from_iter(lookups);
-        let switch = |name: Option<&String>| {
-            let mut db = ConfigDb::default();
+        let (mut next, mut overruled, mut used) =
+            (ConfigDb::default(), BTreeSet::new(), BTreeSet::new());
+        let mut switch = |name: Option<&String>| {
+            let mut db = std::mem::take(&mut next);
             let mut folders = Vec::new();
             for (file, owner) in
                 files.iter().zip(&owners).filter(|it| it.1.is_none() || it.1.as_ref() == name)
@@ -170,14 +223,11 @@ impl<'a> Switches<'a> {
                 db.apply(&file.json, file.source)?;
                 folders.extend(owner.as_ref().map(|_| file.source.path.parent()));
             }
-            let is_its_own = |it: &&&Source| name.is_some_and(|name| path_names(&it.path, name));
-            let is_beside = |it: &&&Source| folders.contains(&it.path.parent());
-            let lookup = lookups
-                .iter()
-                .find(is_its_own)
-                .or(lookups.iter().find(is_beside))
-                .or(lookups.first());
-            Ok(Switch::new(db, lookup.map(|source| Lookup::read(source)).transpose()?))
+            next = db.for_next_switch();
+            overruled.append(&mut db.overruled);
+            let lookup = lookup_for(name, &folders, &lookups);
+            used.extend(lookup.map(|source| &source.text));
+            Ok(Switch::new(db, lookup.map(Lookup::read).transpose()?))
         };
         let mut own = BTreeMap::new();
         for name in owners.iter().flatten().unique() {
@@ -190,6 +240,8 @@ impl<'a> Switches<'a> {
         let shared = Vec::from_iter(shared.map(|(file, _)| file.source.path.display()));
         let is_common = !shared.is_empty() || (own.is_empty() && !lookups.is_empty());
         let mut common = is_common.then(|| switch(None)).transpose()?;
+        report_overruled(&overruled, &files, notes)?;
+        note_unused(&lookups, &used, notes);
 
         let is_planned = plans.iter().any(|plan| !plan.cables.is_empty());
         if own.is_empty() && !is_planned {
