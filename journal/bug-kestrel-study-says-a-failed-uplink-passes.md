@@ -29,3 +29,8 @@ loses packets.
 ## Cost
 
 The study takes up to ten more runs.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which judges the page. With the study's earlier scripts put back, the new assertion of
+`kestrel_study` failed, and with the new ones it passes. The reviewer did not run the full study, nor the row's run.
