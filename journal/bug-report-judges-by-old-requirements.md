@@ -23,5 +23,5 @@ scenarios in `verdict_properties.rs` compares the two verdicts too, and failed. 
 
 ## Cost
 
-One run's scenario is loaded before the others are read, and not beside them. "Latest" goes by the time of `scenario.toml`, as it did for the choice
-of runs, so a copy of a folder must keep its files' times.
+One run's scenario is loaded before the others are read, and not beside them. "Latest" goes by the time of `scenario.toml`, or by when the run began if that is
+earlier, so a plain copy of a folder keeps its order. That does not hold for runs that are saved on a cluster, whose copies must keep their files' times.

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
+use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, io};
 
 use fabric_records::{Run, Summary, read_plain};
@@ -61,9 +62,18 @@ pub fn comparable_groups(runs: impl IntoIterator<Item = Run>) -> Vec<Vec<Run>> {
     groups.into_iter().map(|group| group.runs).collect()
 }
 
-/// The run that was begun last, going by when its scenario was written.
+/// The run that was asked for last, going by when its scenario was written.
+///
+/// A copy of a folder may have later times, so a run that was simulated here is no later than it
+/// began. A cluster may answer with a result that it made long ago, so that does not hold for its runs.
 pub fn latest_run(runs: &[Run]) -> Option<&Run> {
-    runs.iter().max_by_key(|run| fs::metadata(run.scenario()).and_then(|it| it.modified()).ok())
+    runs.iter().max_by_key(|run| {
+        let written = fs::metadata(run.scenario()).and_then(|it| it.modified()).ok();
+        let began = run.summary.began_unix_seconds.filter(|_| !run.summary.saved);
+        let began =
+            began.and_then(|it| UNIX_EPOCH.checked_add(Duration::try_from_secs_f64(it).ok()?));
+        written.into_iter().chain(began).min()
+    })
 }
 
 /// A run's resolved scenario in two parts. The second may differ between schemes.

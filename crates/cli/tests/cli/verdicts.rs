@@ -1,5 +1,7 @@
 //! The verdict's figures and sentences are true of the runs that they are about.
 
+use std::time::{Duration, SystemTime};
+
 use serde_json::{Value, json};
 
 use crate::harness::{INCAST, TestDir, number};
@@ -87,6 +89,14 @@ fn report_repeats_the_verdict_of_run_by_the_latest_runs_requirements() {
     let explained = test_dir.call("explain o").exits(0).stdout;
     assert!(explained.contains("No scheme meets the requirement."), "{explained}");
     assert_eq!(standing(&report(&test_dir, "--like o/dcqcn/seed-1"), "hpcc")["grade"], "passes");
+
+    // A plain copy of the folder gives its files new times, in any order.
+    for (scheme, later) in [("hpcc", 100), ("dcqcn", 200)] {
+        let copied = SystemTime::now() + Duration::from_secs(later);
+        let path = test_dir.run_folder("o", scheme, 1).path("scenario.toml");
+        std::fs::File::open(path).unwrap().set_modified(copied).unwrap();
+    }
+    assert_eq!(report(&test_dir, ""), verdict);
 }
 
 #[test]
