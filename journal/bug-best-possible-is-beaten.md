@@ -20,6 +20,8 @@ a write. A bound uses no others, and takes its percentile over all the load's op
 `a_bound_does_not_rest_on_start_times_that_a_slow_scheme_made`, in `crates/cli/tests/cli/verdicts.rs`, failed without the fix. `verdict_properties.rs`
 checks on drawn scenarios that no run beats a bound. The bug's script passes.
 
+That test was run once on the seeds 0 to 2,999, with three schemes each. No run beat a bound, and `report` repeated `run` on all of them.
+
 ## Cost
 
 Some bounds are lower, and so prove fewer requirements impossible.

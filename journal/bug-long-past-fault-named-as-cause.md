@@ -12,10 +12,17 @@ Every pause of the worst port was weighed, whenever it was.
 
 The figure's source now says which time it is a share of, and only the pauses within that time count.
 
+A test on drawn scenarios found a sibling. The ACK that a write's next block waits for was examined only if the run had ever had a fault, and otherwise counted as
+latency. It is now always examined.
+
 ## Test
 
 `a_fault_that_ended_before_a_load_began_is_not_the_cause_of_its_time_paused`, in `crates/cli/tests/cli/verdicts.rs`, failed without the fix. The bug's
 script passes.
+
+`a_fault_that_ends_before_the_load_begins_changes_no_figure_and_no_cause`, in `verdict_properties.rs`, failed on seed 15 because of the sibling. We then ran it on
+six ranges of 500 seeds. Three passed, and each of the others stopped at a seed on which the figures were equal but a cause differed, although neither cause was
+the fault. Those are `VERDICT_SEEDS=1402..1403`, `1537..1538` and `2820..2821`. We have not found why.
 
 ## Cost
 

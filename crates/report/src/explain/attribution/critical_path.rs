@@ -345,17 +345,8 @@ impl<'a> PathWalk<'a> {
             };
         };
         let ack = Transfer::of_reply(self.cx, trigger, Span { from_ns: at_ns, until_ns: start_ns });
-        // An ACK that was lost or held up by a fault is no part of the latency.
-        if self.cx.run_index.faults_during(Span { from_ns: 0, until_ns: start_ns }).next().is_some()
-        {
-            self.add_transfer(ack);
-            return Cursor::Transfer(trigger.clone());
-        }
-        let (gap_ns, name) = (start_ns - at_ns, self.cx.node(host));
-        self.spend(Cause::Latency, gap_ns as f64, || {
-            let gap = Nanos::from(gap_ns);
-            format!("{name} waits {gap} for an ACK before it may write another block.")
-        });
+        // An ACK that was lost or held up is no part of the latency.
+        self.add_transfer(ack);
         Cursor::Transfer(trigger.clone())
     }
 
