@@ -104,6 +104,7 @@ impl Folder {
         is_local: bool,
         flags: &[String],
     ) -> Result<ClusterStatus> {
+        Array::check_folder(&self.0)?;
         let are_machines = if is_local || !self.has_servers_elsewhere() {
             self.up(&UpOptions { workers: 0, ..*options })?;
             ServerFile::read(&server_file(&self.0, 0))?.machine.is_some()

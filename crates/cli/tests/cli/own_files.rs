@@ -215,3 +215,11 @@ fn a_sweep_that_does_a_run_again_keeps_what_a_user_wrote_in_its_folder() {
     assert_eq!(endings, [".json", ".kept-1", ".kept-2"]);
     assert_eq!(names(&format!("{run}.kept-2")), ["notes.txt"]);
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_users_script_for_slurm_is_refused_before_any_server_is_started() {
+    let test_dir = TestDir::new();
+    plant(&test_dir, "c/slurm/worker.sh");
+    assert_refused(&test_dir, "cluster up --slurm --dir c", "worker.sh");
+}

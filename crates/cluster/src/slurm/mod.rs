@@ -15,6 +15,7 @@ use crate::process::local;
 use crate::setup::cluster_file;
 use crate::{ClusterFile, Hash};
 
+const FOLDER: &str = "slurm";
 const SCRIPT_NAME: &str = "worker.sh";
 const SCRIPT: &str = include_str!("worker.sh");
 /// Slurm kills a task that is still there 30 s after it was cancelled.
@@ -50,7 +51,12 @@ impl Array {
     pub fn of(folder: &Path) -> Result<Self> {
         let cluster_file = cluster_file(folder);
         let cluster = Hash::of(ClusterFile::read(&cluster_file)?.token.as_bytes()).short();
-        Ok(Self { dir: folder.join("slurm"), cluster_file, job_name: format!("fabric-{cluster}") })
+        Ok(Self { dir: folder.join(FOLDER), cluster_file, job_name: format!("fabric-{cluster}") })
+    }
+
+    /// Refuses a cluster's `folder` in which the script would replace a user's own.
+    pub fn check_folder(folder: &Path) -> Result<()> {
+        outputs(&folder.join(FOLDER)).check(&[SCRIPT_NAME]).map_err(of_output)
     }
 
     /// Submits those of the tasks from 1 to `workers` that are not in the queue.
@@ -114,7 +120,7 @@ impl Array {
             std::thread::sleep(POLL_INTERVAL);
             tasks = self.tasks()?;
         }
-        _ = self.outputs().remove(&[SCRIPT_NAME]);
+        _ = outputs(&self.dir).remove(&[SCRIPT_NAME]);
         Ok(count)
     }
 
@@ -123,10 +129,7 @@ impl Array {
         let program = self
             .dir
             .join(format!("fabric-bench-{}", Hash::of(fabric_study::BUILD.as_bytes()).short()));
-        self.outputs().write(&[(SCRIPT_NAME, SCRIPT)]).map_err(|error| match error {
-            OutputError::Refused(..) => Kind::Invalid.because(error),
-            OutputError::Failed(..) => Kind::Local.because(error),
-        })?;
+        outputs(&self.dir).write(&[(SCRIPT_NAME, SCRIPT)]).map_err(of_output)?;
         if !program.exists() {
             let staged = AtomicFile::replacing(&program).at(&program)?;
             fs::copy(std::env::current_exe().map_err(local)?, staged.staged_path()).at(&program)?;
@@ -138,9 +141,16 @@ impl Array {
     fn script(&self) -> PathBuf {
         self.dir.join(SCRIPT_NAME)
     }
+}
 
-    fn outputs(&self) -> Outputs {
-        Outputs::new(&self.dir, "cluster up").recognising(|start| start == SCRIPT)
+fn outputs(dir: &Path) -> Outputs {
+    Outputs::new(dir, "cluster up").recognising(|start| start == SCRIPT)
+}
+
+fn of_output(error: OutputError) -> crate::error::Error {
+    match error {
+        OutputError::Refused(..) => Kind::Invalid.because(error),
+        OutputError::Failed(..) => Kind::Local.because(error),
     }
 }
 
