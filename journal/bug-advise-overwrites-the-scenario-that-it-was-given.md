@@ -25,3 +25,9 @@ of the same name is now [set aside](bug-stopped-advise-leaves-the-answer-to-an-e
 
 Going on from `advised.toml` needs another `--out`. A folder that an earlier build's search wrote has no hashes, so it is refused as `--out`. Its
 files can still be read.
+
+## Review
+
+A reviewer reran the script and read the fix. In a folder that several users share, one who could not write the hashes kept none, and so could not replace
+their own outputs. They now go in a further file, `.fabric-bench-outputs-2`. The crate's test
+`a_user_who_may_not_write_the_receipts_can_still_replace_their_own_outputs` failed before.

@@ -13,7 +13,7 @@ When a run ends, every host makes a record of each message that it has not sent,
 
 If a run's generated loads have more than 2²² messages, each host lists only the first of those that it has not sent for each load, about 2¹⁸ in all.
 Every load and every operation under way still has unfinished messages, so none passes for complete. The limit depends only on the scenario, so every
-placement gives the same rows. A deadlock's diagnosis says that the list is cut. The bug's deadlock now peaks at 294 MB and ends in 1.2 s, with its
+placement gives the same rows. The others are counted by tag, in the summary's `unlisted_messages`, and a deadlock's diagnosis says how many they are. The bug's deadlock now peaks at 294 MB and ends in 1.2 s, with its
 report.
 
 ## Test
@@ -23,5 +23,20 @@ messages.
 
 ## Cost
 
-Such a run's digest changes, and its counts and percentiles leave out the messages that are not listed. The verdict rejects it for its deadlock or its
-refusal in any case. Runs that finish are not affected. One rank's messages of one collective are still made at once.
+Such a run's digest changes. Its counts of undelivered messages are exact, for the run and for each tag, but distributions and timelines cover only the
+rows. Where the messages of one tag are of several sizes or parts, those without rows count with the one that has most undelivered. The verdict rejects
+the run for its deadlock or its refusal in any case. Runs that finish are not affected. One rank's messages of one collective are still made at once.
+
+## Review
+
+A reviewer found two faults in the first fix, which simply left the other messages out.
+
+- Counts were wrong. A job with 23,999,997 undelivered messages was said to have 262,147, and met `undelivered = "under 1000000"`.
+  Each host now counts what it does not list, and `check` allows for that in an incomplete run's totals.
+- A job of 3 million iterations got no report at all, because its table had "too few rows". The report now keeps only the first of the iterations that
+  never began, and counts the rest as unfinished.
+
+`check::unsent_messages_count_as_undelivered_even_if_they_have_no_rows` has both cases. It failed on the first before the change, and the second was
+seen by hand. The engine's test had pinned the low count, and now demands the exact one and as few rows as before. In three frozen runs of 5 to 6 million
+messages, with several sizes, checkpoints, trees, writes and NCCL's schedule, the totals equal those of 95afe40e. The bug's script passes. The storage
+proptest only collects an iterator, and is as strict.

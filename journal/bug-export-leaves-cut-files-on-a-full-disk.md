@@ -19,3 +19,7 @@ All files are written under temporary names and synced before any is renamed. So
 ## Cost
 
 Replacing an export needs room for both. A script's mode now follows the umask, and is not always 755.
+
+## Review
+
+A reviewer reran the script and read the fix, and found nothing.

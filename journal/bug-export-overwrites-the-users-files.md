@@ -31,3 +31,9 @@ In `own_files`: `a_folder_is_refused_if_a_file_of_the_users_has_the_name_of_an_o
 
 A hidden file appears beside every output. An earlier build's export is not replaced until the user removes it. An edited page or verdict whose folder
 has no hashes is taken for the program's own.
+
+## Review
+
+A reviewer reran the script, killed an export over an earlier one at successive syncs and renames, and ran six into one folder at once. A further export always
+succeeded. `init` and `report` worked in folders of 95afe40e. `cluster up --slurm` came to the user's `worker.sh` only after it had started the servers, as was seen by hand, and now refuses first:
+`own_files::a_users_script_for_slurm_is_refused_before_any_server_is_started`. The listing in `report`'s test is still exact, with the hidden file added.

@@ -20,3 +20,7 @@ contents and the name of every file and folder. It needs no root, and failed wit
 ## Cost
 
 Each fetched run waits for the disk about two more times. That time was not measured.
+
+## Review
+
+A reviewer reran the script and read the fix, and found nothing.

@@ -21,3 +21,8 @@ build. It was run against the libraries of the dev profile, with its flag for li
 ## Cost
 
 Only callers on rayon's threads pay, with one more pool for each run.
+
+## Review
+
+A reviewer read the fix, and did not run the script, which needs a release build. A call from a plain thread still uses rayon's global pool, as
+`docs/library.md` says, and so waits for as long as the caller keeps all of that pool's threads blocked.

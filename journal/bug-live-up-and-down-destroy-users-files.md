@@ -22,4 +22,9 @@ The three tests in `live::own_files`. The tests failed with the build of 95afe40
 
 ## Cost
 
-For a moment the disk holds two records. A record whose summary `save` has changed must be moved before another `down`.
+For a moment the disk holds two records.
+
+## Review
+
+A reviewer reran the script, and used `check`, `report`, `explain` and `export` between two `down`s, which both succeeded. A starting node deleted a user's
+`gone/1`, which it took for its own marker. `up` now refuses that folder. The name was added to the test of `up`, which failed before.

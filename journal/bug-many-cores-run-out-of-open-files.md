@@ -21,3 +21,7 @@ fix. By hand, the same runs also ended well with limits from 120 down to 40.
 ## Cost
 
 Under a limit of 1,024 that cannot be raised, a batch of more than 34 runs uses at most 34 cores.
+
+## Review
+
+A reviewer reran the script and read the fix, and found nothing.

@@ -25,3 +25,10 @@ the order of the syncs, and that a sync reaches the kernel.
 
 A report waits for the disk four times: for its files, for their hashes and the name of those, and for the files' names. A run's summary is synced
 once more, and each new folder once.
+
+## Review
+
+A reviewer reran the script, and replayed the system calls of `run`, `sweep`, the three searches, `report`, `export`, `init` and both `config` commands. Only the
+`.varied` labels of a sweep's runs and the notes in `processes/` were left unsynced, and neither is a result. An output that already held the right bytes was
+not synced, and now is: `an_output_that_is_there_already_is_synced_too` failed before. The test of layers is as strict, since `durable` may depend on no other crate
+of the project.

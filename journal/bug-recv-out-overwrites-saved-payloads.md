@@ -20,3 +20,7 @@ same bytes, as it does after a kill. Otherwise `recv` exits with 2 before it ack
 ## Cost
 
 Each host and each fabric needs a folder of its own. A `recv` that is killed may leave a hidden `.staging-` file.
+
+## Review
+
+A reviewer reran the script and read the fix, and found nothing.

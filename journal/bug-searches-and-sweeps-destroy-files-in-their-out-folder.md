@@ -29,3 +29,14 @@ with the build of 95afe40e.
 
 The folder of an earlier build's sweep is refused as `--out`, unless its tables are moved. This build cannot cancel a sweep that an earlier build is
 still running.
+
+## Review
+
+A reviewer reran the script, and killed `advise`, `tune`, `sweep` and `config export` at successive syncs, renames and removals in a used folder. The same
+command then always succeeded. Three commands in one folder at once damaged nothing that a later one needed.
+
+One loss remained. A sweep that found a run folder changed removed it whole, with a user's notes and an edited `scenario.toml` in it. It now removes only what
+the run makes again, and renames the rest to `<run>.kept-<n>`. `own_files::a_sweep_that_does_a_run_again_keeps_what_a_user_wrote_in_its_folder` failed before.
+
+The refusal of an earlier build's folder stays. Nothing shows whether its tables or its answer were edited, and no work is lost: a run's key includes the build,
+so its runs would not be reused in any case. `check` and `sweep --watch` worked on a sweep of 95afe40e, and `report` on its advice.

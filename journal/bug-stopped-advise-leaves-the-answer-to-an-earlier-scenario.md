@@ -23,3 +23,8 @@ build of 95afe40e.
 ## Cost
 
 Each new question leaves a folder with the earlier answer and a copy of its inputs, until the user removes it.
+
+## Review
+
+A reviewer reran the script, and killed a second `advise` at each rename and removal of its main thread. `report` gave the earlier answer only while that was still
+being copied aside, before any run or table of the new question. After that it exited with 3. Nothing was changed.

@@ -21,3 +21,7 @@ so `--threads` limits the runs under way.
 ## Cost
 
 One more thread is started for each run.
+
+## Review
+
+A reviewer reran the script, and ran `validate hardware`, `uet-htsim` and `simai` with `--threads 1`. All passed.
