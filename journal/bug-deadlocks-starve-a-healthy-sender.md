@@ -15,7 +15,8 @@ Under the lossless watchdog, the last try on a lossless priority includes a keep
 its own port keeps waiting for as long as those are answered. One whose data is in flight gets `nic.give_up_after` once more. Every message is now
 delivered.
 
-The campaign of pause bounds no longer excuses failed messages that a second run with probes delivers.
+The campaign of pause bounds no longer excuses failed messages that a second run with probes delivers. Of seeds 0 to 2,099, three then fail: 604, 909
+and 1529. Each has a receiver of about 50 Mb/s. We did not trace them.
 
 ## Test
 

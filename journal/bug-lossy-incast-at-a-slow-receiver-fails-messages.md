@@ -10,17 +10,22 @@ Only the cumulative ACK restarted the RTO or counted as progress. Each timeout f
 
 ## Fix
 
-On a lossy priority, a selective ACK of a new packet restarts the RTO. After an RTO without progress it also puts off giving up, if that packet is no
-smaller than the missing one. Putting off giving up alone left one message failing, after 3.96 s and 80 million drops. With both rules all arrive,
-after 1.58 s and 23 million drops.
+On a lossy priority, a timeout resends only what is missing. It forgets the selective ACKs only if the cumulative ACK has stopped at a packet that had
+been reported, which shows that the receiver has restarted. A selective ACK of a new packet restarts the RTO. After an RTO without progress it also
+puts off giving up, if that packet is no smaller than the missing one.
+
+Putting off giving up alone left one message failing, after 3.96 s. With the restart of the RTO too, all arrived, but after 1.6 s in one build and 17
+s in another. With all three rules, three seeds take 0.44 to 0.45 s, and the client needs 0.44 s in any case.
 
 Under go-back-N a real NIC would give up too. `docs/model.md` no longer says that the rule for starved senders keeps all messages from failing.
 
 ## Test
 
+`on_a_lossy_priority_a_timeout_resends_what_has_arrived_only_if_the_receiver_has_lost_it`,
+`on_a_lossy_priority_the_rto_does_not_forget_selective_acks_while_new_ones_come` and
 `a_selective_ack_keeps_a_message_from_failing_though_its_first_packet_is_still_missing` in the model.
-`on_a_lossy_priority_the_rto_does_not_forget_selective_acks_while_new_ones_come` pins the other rule.
 
 ## Cost
 
-Digests change under selective repeat on a lossy priority, where the RTO used to expire while selective ACKs came.
+Digests change under selective repeat on a lossy priority, wherever an RTO expires. If a receiver restarts while the first packet of a message is
+missing, its sender may need one more RTO.

@@ -199,6 +199,20 @@ impl Scoreboard {
         if may_probe { self.detector.probe_at(fabric) } else { Time::NEVER }
     }
 
+    /// Counts every packet in flight as lost after an RTO, but remembers those that have arrived. Does
+    /// nothing and returns false if none has, or if the oldest one had: the cumulative ACK would have
+    /// passed that, so the receiver has restarted and lost what it reported.
+    pub fn lose_all_in_flight(&mut self) -> bool {
+        if self.packets.iter().position(|it| it.has_arrived).is_none_or(|index| index == 0) {
+            return false;
+        }
+        self.lost.extend(self.packets.iter().filter(|it| !it.has_arrived).map(|it| it.offset));
+        self.send_order.clear();
+        self.in_flight = Bytes::ZERO;
+        self.is_probing = false;
+        true
+    }
+
     /// Forgets all packets, because the QP is going back to `snd_una`.
     pub fn reset(&mut self) {
         self.packets.clear();

@@ -504,3 +504,11 @@ fn a_message_that_a_pause_holds_does_not_fail_while_its_receiver_answers_the_las
         assert_eq!(endings(&host).first().map(|&(at, _)| at), fails_at);
     }
 }
+
+#[test]
+fn on_a_lossy_priority_a_timeout_resends_what_has_arrived_only_if_the_receiver_has_lost_it() {
+    let mut host = selective(2, |it| it.priorities.lossless = PrioritySet::EMPTY);
+    host.at(11).receive(0, sack(0, 1, 1)).frames(0);
+    assert!(!host.at(1500).sent_summary(0).contains("data#1"));
+    assert!(host.receive(0, ack(1, 1490)).at(2600).sent_summary(0).contains("data#1"));
+}

@@ -61,7 +61,16 @@ impl QueuePair {
                     if let Some(path_selector) = &mut self.path_selector {
                         path_selector.on_timeout(cx.now);
                     }
-                    self.go_back(cx);
+                    // A full lossy queue drops the missing packet again and again. Resending what has
+                    // arrived behind it would only keep that queue full.
+                    let is_lossy = !cx.is_lossless(self.attrs.priority);
+                    if is_lossy
+                        && self.scoreboard.as_mut().is_some_and(|it| it.lose_all_in_flight())
+                    {
+                        self.begin_retry(cx);
+                    } else {
+                        self.go_back(cx);
+                    }
                 }
                 // A scheme may have cut the rate so far that the message would fail before the
                 // pacer allowed a retransmission, so the retransmission does not wait for the
@@ -186,11 +195,16 @@ impl QueuePair {
 
     /// Go-back-N: resumes sending from `snd_una`, and tells the scheme of the loss.
     pub(super) fn go_back(&mut self, cx: &Context<'_>) {
-        self.went_back_at = cx.now;
         self.send_queue.go_back(cx.fabric);
         if let Some(scoreboard) = &mut self.scoreboard {
             scoreboard.reset();
         }
+        self.begin_retry(cx);
+    }
+
+    /// Tells the scheme of a loss at `snd_una`, counts the retry, and decides when it may begin.
+    fn begin_retry(&mut self, cx: &Context<'_>) {
+        self.went_back_at = cx.now;
         self.rate_limiter.signal(cx.now, CcEvent::Loss, cx.fabric);
         if let Some(credit_requester) = &mut self.credit_requester {
             credit_requester.on_loss();
