@@ -32,7 +32,9 @@ def same_answer(history):
     """Every result has the digest that it has on one machine, and a fetched one has its tables too."""
     digests = {row.case: row.digest for row in history["reference"]}
     for row in history["confirmed"] + history["told"] + history["fetched"]:
-        if row.digest != digests[row.case]:
+        if row.case not in digests:
+            yield f"nobody asked for {row}"
+        elif row.digest != digests[row.case]:
             yield f"{row} should have {digests[row.case]}"
     tables = functools.cache(lambda path: fingerprints(history.folder / path))
     yield from (

@@ -61,4 +61,7 @@ def _(history):
 
 @pages_tell_the_truth.forgery
 def _(history):
-    first(history["no_quorum"], lambda spell: not spell.may_relay).since = 0
+    def follows_a_page(spell):
+        return any(page.server in spell.servers and page.at < spell.at for page in history["page"])
+
+    first(history["no_quorum"], lambda spell: not spell.may_relay and follows_a_page(spell)).since = 0
