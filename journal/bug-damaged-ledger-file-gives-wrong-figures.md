@@ -13,13 +13,15 @@ Figures are served from the ledger. Neither our values nor etcd's database had a
 Each value is followed by a CRC-32C of its key and itself (`etcd/checksum.rs`), which every read and watch verifies. A server that meets a bad one ends its etcd, and rejoins.
 It also reads its whole ledger through in the background. A value checksum cannot show that a key has gone, so [the database's pages are checked too](bug-restarts-copy-a-damaged-ledger-over-good-ones.md).
 
-Values of earlier builds have no checksum, and are accepted if they are JSON. They are not rewritten, since a server with a damaged one would then overwrite the good copies.
+Values of earlier builds get their checksums before any server answers (`server/member/agreement.rs`). One of them may be damaged already, so each is read from every member, and written as most have it.
 
 ## Test
 
 In `crates/cli/tests/cli/cluster/ledgers.rs`: `a_changed_bit_in_one_ledger_is_never_served_whether_its_server_was_down_or_running`, which fails with the build from before the fix.
-`any_changed_bit_of_a_key_or_its_value_is_noticed` tries every bit. The audit's part `cluster` has the fault as well.
+`any_changed_bit_of_a_key_or_its_value_is_noticed` tries every bit.
+`a_value_of_an_earlier_build_gets_a_checksum_and_the_text_that_most_members_have` fails without the rewriting. The audit's part `cluster` has the fault as well.
 
 ## Cost
 
 9 bytes for each value, and about 5% of the time spent reading. An earlier build cannot read a ledger that this one has written to.
+With 2,000 results, on a busy machine, the first start after an upgrade took 11.3 s, against 3.9 s without the rewriting.

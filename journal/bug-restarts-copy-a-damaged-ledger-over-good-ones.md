@@ -13,8 +13,8 @@ A server that rejoins is sent the leader's database. Nothing checked it, at eith
 etcd answers nothing until it has a quorum, and may lead by then. So a server reads the database's file before etcd starts from it (`etcd/database.rs`): both meta pages, the layout and order of every page
 in use, and every value's checksum. Data that fails counts as data that etcd cannot start from. For damage that comes later, a learner verifies every value that it was sent before it asks for its vote.
 
-No checksum covers the keys of deletions, leases, or a place in the log that is too low. Such damage makes a member's revisions differ from the others' once it has an effect, so each server compares them every second,
-and rejoins if most differ. It may answer until then.
+No checksum covers a deletion, so the check requires that each names a key that is there. None covers leases or the member's place in the log either. Such damage makes a member's revisions differ from the others'
+once it has an effect, so each server compares them before it first answers and then every second (`server/member/agreement.rs`), and rejoins if most differ.
 
 ## Test
 
@@ -25,5 +25,5 @@ It found no fault in a sound database that was killed 60 times under puts, delet
 
 ## Cost
 
-A start without a quorum reads the database once, and a rejoin reads every value once. The comparison takes four small reads a second on each of three servers. With 500 results, on a busy machine, a restarted server answered after 0.9 to 1.2 s, against 0.9 to 1.3 s before. After a loss of all power it was 0.9 to 1.1 s, against 0.6 to 1.7 s.
+A start without a quorum reads the database once, and a rejoin reads every value once. The comparison takes six small reads a second on each of three servers. If two members differ and no third is up, neither server answers. With 500 results, on a busy machine, a restarted server answered after 0.9 to 1.2 s, against 0.9 to 1.3 s before. After a loss of all power it was 0.9 to 1.1 s, against 0.6 to 1.7 s.
 Larger ledgers were not timed. We now read a second format that is etcd's own. It was tried with etcd 3.4.23 only.

@@ -35,10 +35,21 @@ pub(crate) struct Database {
     members: BTreeSet<Vec<u8>>,
 }
 
+/// Follows the keys through their revisions, in order.
+#[derive(Default)]
+struct History {
+    live_keys: BTreeSet<Vec<u8>>,
+    /// The last revision that deletes a key which is not there. Unless a compaction was removing
+    /// both, that deletion is damaged, and etcd would bring back the key that it was meant for.
+    last_stray_deletion: u64,
+}
+
 #[derive(Message)]
 struct KeyValue {
     #[prost(bytes, tag = "1")]
     key: Vec<u8>,
+    #[prost(uint64, tag = "2")]
+    created_at: u64,
     #[prost(uint64, tag = "3")]
     revision: u64,
     #[prost(bytes, tag = "5")]
@@ -57,15 +68,16 @@ impl Database {
         })?;
         let has = |name: &[u8]| buckets.contains_key(name);
         require(has(b"key") == has(b"meta"), "a bucket is missing")?;
-        let mut has_keys = false;
+        let (mut history, mut has_keys, mut compacted_to) = (History::default(), false, 0);
         for (name, bucket) in &buckets {
             pages.visit_bucket(bucket, &mut |key, value| {
                 match (&name[..], key) {
                     (b"key", _) => {
                         has_keys = true;
-                        check_key_value(key, value, prefix)?;
+                        history.check_next(key, value, prefix)?;
                     }
                     (b"meta", b"consistent_index") => database.applied_index = big_endian(value)?,
+                    (b"meta", b"scheduledCompactRev") => compacted_to = big_endian(value)?,
                     (b"members", _) => _ = database.members.insert(key.to_vec()),
                     _ => {}
                 }
@@ -73,6 +85,7 @@ impl Database {
             })?;
         }
         require(!has_keys || database.applied_index > 0, "its place in the log is missing")?;
+        require(history.last_stray_deletion <= compacted_to, "a deletion names no key")?;
         Ok(database)
     }
 
@@ -81,16 +94,25 @@ impl Database {
     }
 }
 
-fn check_key_value(revision: &[u8], bytes: &[u8], prefix: &str) -> io::Result<()> {
-    let KeyValue { key, revision: written_at, value } = KeyValue::decode(bytes)?;
-    if revision.get(REVISION_BYTES..) == Some(b"t") {
-        return require(!key.is_empty() && value.is_empty(), "a deletion is malformed");
+impl History {
+    fn check_next(&mut self, revision: &[u8], bytes: &[u8], prefix: &str) -> io::Result<()> {
+        let KeyValue { key, created_at, revision: written_at, value } = KeyValue::decode(bytes)?;
+        if revision.get(REVISION_BYTES..) == Some(b"t") {
+            if !self.live_keys.remove(&key) {
+                self.last_stray_deletion = big_endian(revision)?;
+            }
+            return require(!key.is_empty() && value.is_empty(), "a deletion is malformed");
+        }
+        let is_ours = key.starts_with(prefix.as_bytes()) || has_checksum(&value);
+        let is_sound = revision.len() == REVISION_BYTES
+            && big_endian(revision)? == written_at
+            // A watch would report each write of a key that was never created as a deletion.
+            && (1..=written_at).contains(&created_at)
+            && (!is_ours || verified(&key, &value).is_some());
+        require(is_sound, format_args!("the value of {} is damaged", key.escape_ascii()))?;
+        self.live_keys.insert(key);
+        Ok(())
     }
-    let is_ours = key.starts_with(prefix.as_bytes()) || has_checksum(&value);
-    let is_sound = revision.len() == REVISION_BYTES
-        && big_endian(revision)? == written_at
-        && (!is_ours || verified(&key, &value).is_some());
-    require(is_sound, format_args!("the value of {} is damaged", key.escape_ascii()))
 }
 
 struct Pages {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Value, json};
 use serde_with::{DisplayFromStr, serde_as};
 
-use super::checksum::{verified, with_checksum};
+use super::checksum::{has_checksum, verified, with_checksum};
 use crate::error::{Kind, Result};
 
 /// A page of small values is then a megabyte or two, and well within the deadline.
@@ -39,7 +39,7 @@ pub(crate) enum Op {
 }
 
 #[serde_as]
-#[derive(Deserialize)]
+#[derive(PartialEq, Deserialize)]
 pub(crate) struct Entry {
     #[serde(deserialize_with = "text")]
     pub key: String,
@@ -48,6 +48,9 @@ pub(crate) struct Entry {
     #[serde_as(as = "DisplayFromStr")]
     #[serde(rename = "mod_revision")]
     pub revision: i64,
+    /// Builds from before the checksums wrote none.
+    #[serde(skip)]
+    pub has_checksum: bool,
 }
 
 #[derive(Default, Deserialize)]
@@ -206,7 +209,13 @@ impl Entry {
         Kind::Local.because(format!("cannot read {} in the ledger: {why}", self.key))
     }
 
-    pub(super) fn bytes(&self) -> usize {
+    /// Writes it again as it is, with a checksum and without a lease, unless it has changed.
+    pub fn rewrite(&self) -> (Guard, Op) {
+        let (key, value) = (self.key.clone(), self.value.clone());
+        (Guard::Unchanged(key.clone(), self.revision), Op::Put { key, value, lease: 0 })
+    }
+
+    pub fn bytes(&self) -> usize {
         self.key.len() + self.value.len()
     }
 
@@ -216,6 +225,7 @@ impl Entry {
         let json =
             if is_deletion { Some(&[][..]) } else { verified(self.key.as_bytes(), &self.value) };
         let Some(json) = json.filter(|_| self.key.starts_with(prefix)) else { return false };
+        self.has_checksum = has_checksum(&self.value);
         self.value.truncate(json.len());
         self.key.drain(..prefix.len());
         true

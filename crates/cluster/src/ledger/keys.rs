@@ -23,6 +23,8 @@ pub const RUNS: &str = "run/";
 pub const LISTINGS: &str = "listing/";
 /// A `Deletion` for each record that was ever deleted, by run and then newest first.
 pub const DELETIONS: &str = "deleted/";
+/// Written once every value that outlasts a restart has a checksum.
+pub const CHECKSUMMED: &str = "checksummed";
 /// A `Sweep` for each sweep.
 pub const SWEEPS: &str = "sweep/";
 /// `use/<file>/<run or sweep>` keeps a file in the stores.

@@ -141,6 +141,7 @@ impl Server {
 
     async fn watch(&self) -> Result<()> {
         let (etcd, live, own_key) = (&self.ledger.etcd, Range::under(keys::LIVE), self.own_key());
+        self.member.vouch_for(etcd).await?;
         self.catch_up().await?;
         let (page, mut fresh) = (etcd.whole_range(live.clone()).await?, Mirror::default());
         page.entries.iter().try_for_each(|entry| fresh.apply(entry, false))?;

@@ -5,7 +5,7 @@ use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use fabric_cluster::api::{CancelSweep, GetStatus, ListRuns};
+use fabric_cluster::api::{CancelSweep, FindRun, GetStatus, ListRuns};
 use fabric_cluster::{Client, ClusterFile, RunRecord, State};
 use rustix::process::Signal;
 
@@ -129,6 +129,18 @@ impl Cluster {
         let place = places(&log[..1 << 20], &run.key.to_string())[0];
         log[place - place % SECTOR_BYTES..][..SECTOR_BYTES].fill(0);
         fs::write(self.first_segment(name), log).unwrap();
+    }
+
+    /// Leaves JSON alone in every value, as builds from before the checksums did.
+    fn blank_out_checksums(&self, name: &str) {
+        let mut database = fs::read(self.database(name)).unwrap();
+        for place in places(&database, "\n") {
+            let checksum = database.get_mut(place + 1..place + 9);
+            if checksum.is_some_and(|it| it.iter().all(u8::is_ascii_hexdigit)) {
+                database[place..place + 9].fill(b' ');
+            }
+        }
+        fs::write(self.database(name), database).unwrap();
     }
 
     fn kill_all_servers(&self) {
@@ -256,6 +268,91 @@ fn a_member_that_applies_part_of_its_log_twice_is_outvoted_and_rejoins() {
     let _servers = SERVERS.map(|name| cluster.start_server(name));
     wait_for("it to rejoin", || aside.exists().then_some(()));
     cluster.assert_all_list(&[1], State::Queued);
+}
+
+#[test]
+fn a_member_that_skips_part_of_its_log_never_answers() {
+    let cluster = Cluster::with_workers(0);
+    cluster.wait_until_every_log_has_it();
+    cluster.snapshot("server-1");
+    cluster.queue_run();
+    cluster.wait_until_database_has("server-1", r#""queued""#);
+    cluster.kill_all_servers();
+    // The database from before the run, with the place in the log that it has after it.
+    let (key, new) = ("consistent_index", fs::read(cluster.database("server-1")).unwrap());
+    let index = places(&new, key).into_iter().map(|at| &new[at + key.len()..][..8]).max().unwrap();
+    let mut old = fs::read(cluster.test_dir.path("snapshot/etcd/data/member/snap/db")).unwrap();
+    for place in places(&old, key) {
+        old[place + key.len()..][..8].copy_from_slice(index);
+    }
+    fs::write(cluster.database("server-1"), old).unwrap();
+
+    let _servers = SERVERS.map(|name| cluster.start_server(name));
+    cluster.assert_all_list(&[1], State::Queued);
+}
+
+#[test]
+fn a_changed_bit_in_the_key_of_a_deletion_does_not_bring_its_result_back() {
+    let cluster = Cluster::with_workers(1);
+    let run = cluster.finish_run(7);
+    cluster.call(&format!("runs delete {}", run.key)).exits(0);
+    cluster.wait_until_database_has("server-1", "/deleted/");
+    cluster.kill_all_servers();
+    // A deletion is a revision that ends in `t`, and then a tag, a length and the key.
+    let (mut database, key) =
+        (fs::read(cluster.database("server-1")).unwrap(), format!("run/{}", run.key));
+    for end in places(&database, &key).into_iter().map(|place| place + key.len()) {
+        let is_start =
+            |length: usize| database[..end - length].ends_with(&[b't', 10, length as u8]);
+        if (key.len()..128).any(is_start) {
+            database[end - 1] ^= 1;
+        }
+    }
+    fs::write(cluster.database("server-1"), database).unwrap();
+
+    cluster.up(1);
+    for (index, name) in SERVERS.iter().enumerate() {
+        wait_for(name, || cluster.runs_at(index));
+        let (client, find) = (cluster.client_of(index), FindRun { key: run.key.to_string() });
+        wait_for("its answer", || {
+            let error = cluster.remote.wait(client.call(&find)).expect_err("it is back");
+            error.message.contains("there is no run").then_some(())
+        });
+    }
+}
+
+#[test]
+fn a_value_of_an_earlier_build_gets_a_checksum_and_the_text_that_most_members_have() {
+    let cluster = Cluster::with_workers(1);
+    cluster.finish_run(7);
+    SERVERS.iter().for_each(|name| cluster.wait_until_database_has(name, r#""finished""#));
+    cluster.kill_all_servers();
+    SERVERS.iter().for_each(|name| cluster.blank_out_checksums(name));
+    // The first change is from before the upgrade, and the second from after it.
+    for name in ["server-1", "server-2"] {
+        cluster.change_a_seed(name);
+        cluster.up(1);
+        cluster.assert_all_list(&[7], State::Finished);
+        cluster.wait_until_every_log_has_it();
+        cluster.kill_all_servers();
+    }
+}
+
+#[test]
+fn a_member_whose_database_makes_heartbeats_look_like_deletions_rejoins() {
+    let cluster = Cluster::with_workers(0);
+    // The tag of the revision that created a key follows it. Without one, etcd reports it deleted.
+    let key = "live/server/0\x10";
+    cluster.wait_until_database_has("server-1", key);
+    cluster.kill_all_servers();
+    let mut database = fs::read(cluster.database("server-1")).unwrap();
+    for place in places(&database, key) {
+        database[place + key.len() - 1] ^= 8;
+    }
+    fs::write(cluster.database("server-1"), database).unwrap();
+
+    cluster.up(0);
+    cluster.assert_all_list(&[], State::Finished);
 }
 
 #[test]

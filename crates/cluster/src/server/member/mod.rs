@@ -5,9 +5,10 @@
 //! does not trust its log at all: it is removed, added as a learner, and promoted once it has
 //! caught up. Only when they have none does it vote with its own log, and then every server's
 //! [`high_water_marks`] must agree, and the [`election_gate`] must let it vote. Its
-//! data is checked first. The [`watchdog`] ends an etcd that is of no use, and a [`rescue`] goes on
-//! when no quorum is possible.
+//! data is checked first. Its server answers only when it is in [`agreement`] with the others. The
+//! [`watchdog`] ends an etcd that is of no use, and a [`rescue`] goes on when no quorum is possible.
 
+mod agreement;
 mod folder;
 mod rescue;
 mod watchdog;

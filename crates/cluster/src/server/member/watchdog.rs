@@ -3,13 +3,11 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use futures_util::future::join_all;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use super::{FAILURES_OF_A_BROKEN_DISK, Member, Origin, QUORUM_DEADLINE, QUORUM_KEY, Start};
-use crate::api::PeerStatus;
+use super::{FAILURES_OF_A_BROKEN_DISK, Member, Origin, QUORUM_KEY, Start};
 use crate::config::server_name;
-use crate::etcd::{Etcd, Range};
+use crate::etcd::Etcd;
 
 const INTERVAL: Duration = Duration::from_secs(1);
 /// No round counts for more, since the whole server may have been paused in it.
@@ -47,26 +45,6 @@ impl Member {
             ending = self.until_stuck(start, ledger) => ending,
             never = scrub => never,
         }
-    }
-
-    /// Whether most servers' members are at another revision than this one. That shows damage which
-    /// no checksum covers, such as a wrong place in the log. Reads are linearizable, so in members
-    /// that agree, a later read never finds a lower revision.
-    async fn is_outvoted(&self, others: &[Option<PeerStatus>]) -> bool {
-        let revision_at = |server: usize| async move {
-            let range = Range::only(QUORUM_KEY.into());
-            let page = timeout(QUORUM_DEADLINE, self.members[server].range(&range)).await;
-            Some(page.ok()?.ok()?.revision())
-        };
-        let generation = self.folder.marks().generation;
-        let peers = self.others().zip(others).filter_map(|(server, status)| {
-            status.as_ref().is_some_and(|it| it.generation == generation).then_some(server)
-        });
-        let Some(before) = revision_at(self.file.index()).await else { return false };
-        let theirs = join_all(peers.map(revision_at)).await;
-        let Some(after) = revision_at(self.file.index()).await else { return false };
-        let differing = theirs.iter().flatten().filter(|it| !(before..=after).contains(it));
-        2 * differing.count() > self.members.len()
     }
 
     async fn until_stuck(&self, start: &Start, own: &Etcd) -> Ending {

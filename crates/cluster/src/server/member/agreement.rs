@@ -1,0 +1,129 @@
+//! Compares a member with the others, which shows the damage that no checksum covers.
+
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use tokio::time::timeout;
+
+use super::{Member, QUORUM_KEY};
+use crate::api::{MAX_TEXT_BYTES, PeerStatus};
+use crate::error::{Kind, Result};
+use crate::etcd::{Entry, Etcd, Op, Range};
+use crate::ledger::keys;
+
+/// It takes three reads.
+const TIME_TO_COMPARE: Duration = Duration::from_secs(3);
+/// Each has a guard, and one transaction takes this many.
+const MAX_REWRITTEN_AT_ONCE: usize = 64;
+
+impl Member {
+    /// Fails unless the server may answer from `ledger`, the client through which it reads its member.
+    ///
+    /// If two members differ and no third answers, nothing shows which is right, so both wait.
+    pub async fn vouch_for(&self, ledger: &Etcd) -> Result<()> {
+        self.add_checksums(ledger).await?;
+        if !self.file.runs_etcd() {
+            return Ok(());
+        }
+        let mut answers = FuturesUnordered::from_iter(self.others().map(|it| self.agrees_with(it)));
+        let (voters, mut agreeing, mut differing) = (count_voters(ledger).await?, 1, 0);
+        while 2 * agreeing <= voters
+            && let Some(answer) = answers.next().await
+        {
+            match answer? {
+                Some(true) => agreeing += 1,
+                Some(false) => differing += 1,
+                None => {}
+            }
+        }
+        // A member that is part of a quorum may reach no other but the leader.
+        if agreeing > differing && agreeing >= voters.min(2) {
+            return Ok(());
+        }
+        Err(Kind::Unavailable.because("too few other servers have the same database as this one"))
+    }
+
+    /// Whether most servers' members are of this generation, and differ from this one.
+    pub(super) async fn is_outvoted(&self, others: &[Option<PeerStatus>]) -> bool {
+        let generation = self.folder.marks().generation;
+        let peers = self.others().zip(others).filter_map(|(server, status)| {
+            status.as_ref().is_some_and(|it| it.generation == generation).then_some(server)
+        });
+        let answers = peers.map(|server| timeout(TIME_TO_COMPARE, self.agrees_with(server)));
+        let answers = join_all(answers).await;
+        2 * answers.iter().filter(|it| matches!(it, Ok(Ok(Some(false))))).count()
+            > self.members.len()
+    }
+
+    /// Whether the member of `server` is at the same revision as this one, unless it is silent. A
+    /// member with a wrong place in its log is not. Reads are linearizable, so in members that
+    /// agree, a later read never finds a lower revision.
+    async fn agrees_with(&self, server: usize) -> Result<Option<bool>> {
+        let (own, range) = (&self.members[self.file.index()], Range::only(QUORUM_KEY.into()));
+        let before = own.range(&range).await?.revision();
+        let Ok(theirs) = self.members[server].range(&range).await else { return Ok(None) };
+        let after = own.range(&range).await?.revision();
+        Ok(Some((before..=after).contains(&theirs.revision())))
+    }
+
+    /// Gives the values of earlier builds their checksums. One may be damaged already, so what is
+    /// written is what most members have. Live keys are left out, since none outlasts an upgrade.
+    async fn add_checksums(&self, ledger: &Etcd) -> Result<()> {
+        if ledger.get(keys::CHECKSUMMED.into()).await?.is_some_and(|it| it.has_checksum) {
+            return Ok(());
+        }
+        let is_due = |entry: &&Entry| !entry.has_checksum && !entry.key.starts_with(keys::LIVE);
+        let mut range = Range::under("").at_most(MAX_REWRITTEN_AT_ONCE);
+        loop {
+            let page = ledger.range(&range).await?;
+            let (revision, mut entries) = (page.revision(), page.entries);
+            if entries.iter().any(|it| is_due(&it)) {
+                let mut then = range.clone();
+                then.at_revision = revision;
+                entries = self.as_most_have_it(&then, ledger).await?;
+                let longest = entries.iter().map(Entry::bytes).max().unwrap_or(1);
+                entries.truncate((MAX_TEXT_BYTES / longest).max(1));
+                let (guards, ops): (Vec<_>, Vec<_>) =
+                    entries.iter().filter(is_due).map(Entry::rewrite).unzip();
+                // Another server may have got there first, with all of them or with some.
+                if !ops.is_empty() && !ledger.transact(&guards, &ops).await? {
+                    continue;
+                }
+            }
+            let Some(last) = entries.last() else { break };
+            range = range.after(&last.key);
+        }
+        ledger.apply(&[Op::put(keys::CHECKSUMMED.into(), &())]).await
+    }
+
+    /// The entries that most voters have in `range`. A team's own etcd may have members that the
+    /// servers cannot reach, so there most of those that answer are enough.
+    async fn as_most_have_it(&self, range: &Range, ledger: &Etcd) -> Result<Vec<Entry>> {
+        let mut voters = match self.file.runs_etcd() {
+            true => count_voters(ledger).await?,
+            false => self.members.len(),
+        };
+        let mut answers =
+            FuturesUnordered::from_iter(self.members.iter().map(|it| it.range(range)));
+        let mut pages = Vec::new();
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Ok(page) => pages.push(page.entries),
+                Err(_) => voters -= usize::from(!self.file.runs_etcd()),
+            }
+            let votes = |page| pages.iter().filter(|other| *other == page).count();
+            if let Some(place) = pages.iter().position(|page| 2 * votes(page) > voters) {
+                return Ok(pages.swap_remove(place));
+            }
+        }
+        let why =
+            "most servers must agree on the values of an earlier build, which have no checksum";
+        Err(Kind::Unavailable.because(why))
+    }
+}
+
+async fn count_voters(ledger: &Etcd) -> Result<usize> {
+    Ok(ledger.members().await?.iter().filter(|member| !member.is_learner).count())
+}
