@@ -277,3 +277,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [An export never turned selective repeat or adaptive routing off](bug-export-leaves-firmware-features-on.md)
 - [An export left the files of an earlier load without a warning](bug-export-leaves-stale-files-of-loads.md)
 - [A user's file was taken for a profile because of its name](bug-users-file-is-taken-for-a-profile.md)
+- [A live NIC panicked once its journal's snapshot reached 4 GiB](bug-journal-of-4-gib-panics.md)

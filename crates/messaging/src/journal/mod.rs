@@ -19,7 +19,7 @@ use crate::{Error, frame};
 
 /// The extension of a journal that is being rewritten.
 const NEXT: &str = "new";
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 /// A journal is rewritten when it is this much more than twice its durable state's weight.
 const SLACK_BYTES: usize = 8 << 20;
 

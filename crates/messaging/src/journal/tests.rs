@@ -115,6 +115,27 @@ fn a_journal_that_has_been_closed_is_no_longer_being_rewritten() {
 }
 
 #[test]
+#[ignore = "it takes 9 GB of memory"]
+fn a_snapshot_of_more_than_4_gib_is_written_and_read() {
+    let (mut state, payload) = (DurableState::default(), vec![1; 8 << 20].into());
+    let mut message = state.outbox.next_message(0, STREAM, "key", &payload);
+    for _ in 0..513 {
+        state.apply(Entry::Received { stream: STREAM, message: message.clone(), at_ns: 0 });
+        message.sequence += 1;
+    }
+    let bytes = frame::encode(&(OWNER, &state));
+    assert!(replay(&bytes).is_ok_and(|read| read == (state, bytes.len())));
+}
+
+#[test]
+fn an_epoch_has_room_for_more_entries_than_any_memory_holds_messages() {
+    let mut state = DurableState::default();
+    [Entry::ReserveEpoch(1), Entry::BeginEpoch].into_iter().for_each(|entry| state.apply(entry));
+    state.lsn += 50_000_000_000;
+    assert!(replay(&frame::encode(&(OWNER, &state))).is_ok());
+}
+
+#[test]
 #[cfg(target_os = "linux")]
 fn a_full_disk_fails_the_commit() {
     let dir = TempDir::new().unwrap();

@@ -10,7 +10,7 @@
 mod link;
 mod store;
 
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::net::TcpStream;
 
 use serde::de::DeserializeOwned;
@@ -80,10 +80,6 @@ fn send(mut socket: &TcpStream, message: &impl Serialize) -> io::Result<()> {
     socket.write_all(&frame::encode(message))
 }
 
-fn receive<T: DeserializeOwned>(mut socket: &TcpStream) -> io::Result<T> {
-    let mut bytes = vec![0; frame::HEADER_BYTES];
-    socket.read_exact(&mut bytes)?;
-    let length = frame::length(&bytes).ok_or(io::ErrorKind::InvalidData)?;
-    socket.take((length - frame::HEADER_BYTES) as u64).read_to_end(&mut bytes)?;
-    Ok(frame::decode(&bytes).ok_or(io::ErrorKind::InvalidData)?.0)
+fn receive<T: DeserializeOwned>(socket: &TcpStream) -> io::Result<T> {
+    frame::read(socket)
 }

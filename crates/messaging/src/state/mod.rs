@@ -17,7 +17,9 @@ use crate::limits::{self, MESSAGE_BYTES, OVERHEAD_BYTES};
 use crate::protocol::{Outcome, check_key};
 
 /// The LSNs of an epoch start at this multiple of its number, so they are above all earlier ones.
-const LSNS_PER_EPOCH: u64 = 1_000_000_000;
+/// No run of a NIC writes so many entries, since the history of their messages would take terabytes
+/// of memory.
+const LSNS_PER_EPOCH: u64 = 100_000_000_000;
 
 /// About what a [`HistoryEntry`] takes in a journal.
 const HISTORY_ENTRY_BYTES: usize = 32;
