@@ -31,7 +31,7 @@ enum Contents {
     Query {
         sent: u64,
     },
-    /// The answer if they have not. If they have, it is a plain receipt.
+    /// The answer if they have not, and the inbox has room for them. Any other is a plain receipt.
     Gap(Receipt),
 }
 
@@ -72,7 +72,8 @@ impl StateMachine {
             Contents::Receipt(receipt) => self.handle_receipt(stream, receipt, now_ns),
             Contents::Query { sent } => {
                 let receipt = self.state.inbox.receipt(stream);
-                let answer = if receipt.next < sent { Contents::Gap } else { Contents::Receipt };
+                let wants_copies = receipt.next < sent && self.state.inbox.has_room();
+                let answer = if wants_copies { Contents::Gap } else { Contents::Receipt };
                 self.send(stream, &answer(receipt));
             }
             Contents::Gap(receipt) => {

@@ -7,6 +7,7 @@
 //! a sender that hears nothing first sends a small query, and goes back only if the answer says
 //! that a message is missing, or if the transport has given a datagram up.
 
+use std::mem;
 use std::ops::Range;
 
 use crate::limits::{self, WINDOW_BYTES};
@@ -32,7 +33,8 @@ pub struct Retransmitter {
     has_lost: bool,
     /// Since when an accepted message has waited without any moving or being confirmed.
     stuck_since_ns: Option<u64>,
-    /// Whether a message has crossed whole since the last was confirmed.
+    /// Whether the receiver has been queried, and has since neither confirmed a message nor asked
+    /// for one again.
     is_owed_a_receipt: bool,
 }
 
@@ -44,15 +46,15 @@ impl Retransmitter {
     /// The transport is done with a datagram. If its message is still pending, that needs a receipt
     /// by `deadline_ns`.
     pub fn handle_sent(&mut self, deadline_ns: Option<u64>, is_acked: bool) {
-        self.is_owed_a_receipt |= is_acked && deadline_ns.is_some();
         self.has_lost |= !is_acked && deadline_ns.is_some();
         self.in_transport -= 1;
         self.deadline_ns = self.deadline_ns.into_iter().chain(deadline_ns).min();
     }
 
-    /// The receiver has answered a query, and lacks a message that was sent before it.
+    /// The receiver has answered a query, and has room for an earlier message that it lacks.
     pub fn handle_gap(&mut self, now_ns: u64) {
         self.has_lost = true;
+        self.is_owed_a_receipt = false;
         self.deadline_ns = Some(now_ns);
     }
 
@@ -63,8 +65,8 @@ impl Retransmitter {
         self.is_owed_a_receipt = false;
     }
 
-    /// A message that is slow to cross is not stuck. But copies for a receiver that will not take
-    /// it could go on crossing for ever.
+    /// A message that is slow to cross is not stuck. But queries and later messages could go on
+    /// crossing for ever to a receiver that will not take it.
     pub fn handle_send_progress(&mut self) {
         if !self.is_owed_a_receipt {
             self.stuck_since_ns = None;
@@ -89,7 +91,8 @@ impl Retransmitter {
                 return Due::Messages(0..0);
             }
             self.deadline_ns = None;
-            if !std::mem::take(&mut self.has_lost) && self.next > stream.floor() {
+            self.is_owed_a_receipt = !mem::take(&mut self.has_lost) && self.next > stream.floor();
+            if self.is_owed_a_receipt {
                 self.in_transport += 1;
                 return Due::Query(self.next);
             }
@@ -102,6 +105,7 @@ impl Retransmitter {
             }
             self.deadline_ns = None;
             self.has_lost = false;
+            self.is_owed_a_receipt = false;
             self.next = stream.floor();
         }
         let mut weight = 0;

@@ -214,7 +214,7 @@ fn a_message_has_its_time_afresh_when_the_one_before_is_confirmed() {
 }
 
 #[test]
-fn a_message_that_is_crossing_does_not_fail_unless_a_copy_has_crossed_whole_and_got_no_receipt() {
+fn a_message_that_is_crossing_does_not_fail_unless_its_receiver_has_left_a_query_unanswered() {
     for (has_crossed, outcomes) in [(false, &[][..]), (true, &[Failed])] {
         let mut sender = TestEndpoint::new(0);
         let first = sender.posts(&["a"], 0).at(0);
@@ -223,6 +223,52 @@ fn a_message_that_is_crossing_does_not_fail_unless_a_copy_has_crossed_whole_and_
         sender.at(600);
         sender.at(GIVE_UP_NS);
         assert_eq!(sender.outcomes(), outcomes);
+    }
+}
+
+#[test]
+fn a_message_that_a_restart_has_lost_does_not_fail_while_its_copy_or_a_later_one_is_crossing() {
+    for is_copy in [true, false] {
+        let (mut sender, mut receiver) = (TestEndpoint::new(0), TestEndpoint::new(1));
+        let lost = sender.posts(&["a"], 0).at(0);
+        sender.has_sent(&lost, true);
+        let crossing = if is_copy {
+            let query = sender.at(RESEND_NS);
+            sender.gets(&receiver.gets(&query).at(RESEND_NS)).has_sent(&query, true).at(RESEND_NS)
+        } else {
+            sender.posts(&["b"], 0).at(1)
+        };
+        for now_ns in (1..6).map(|step| step * GIVE_UP_NS / 2) {
+            sender.state_machine.handle_send_progress(crossing[0].datagram_id);
+            sender.at(now_ns);
+        }
+        assert_eq!(sender.outcomes(), []);
+    }
+}
+
+#[test]
+fn a_message_for_a_full_inbox_goes_again_only_once_there_is_room_or_else_fails_in_time() {
+    for gets_room in [true, false] {
+        let (stream, mut disk) = (StreamId { peer: 0, priority: 0 }, DurableState::default());
+        let mut message = disk.outbox.next_message(0, stream, "old", &weighing(8 * MIB));
+        while disk.inbox.has_room() {
+            disk.apply(Entry::Received { stream, message: message.clone(), at_ns: 0 });
+            message.sequence += 1;
+        }
+        let (mut sender, mut receiver) = (TestEndpoint::new(0), TestEndpoint::with_disk(1, disk));
+        sender.posts(&["a"], MIB);
+        let mut copies = 0;
+        for now_ns in (0..=GIVE_UP_NS + RESEND_NS).step_by(10) {
+            if gets_room && now_ns == GIVE_UP_NS / 2 {
+                receiver.asks(Request::Acknowledge { position: 1 });
+            }
+            let sent = sender.at(now_ns);
+            copies += sent.iter().filter(|it| it.bytes.len() > MIB / 2).count();
+            sent.iter().for_each(|it| sender.state_machine.handle_send_progress(it.datagram_id));
+            sender.has_sent(&sent, true).gets(&receiver.gets(&sent).at(now_ns));
+        }
+        let expected = if gets_room { (vec![Delivered], 2) } else { (vec![Failed], 1) };
+        assert_eq!((sender.outcomes(), copies), expected);
     }
 }
 
