@@ -20,3 +20,11 @@ at the last time at which it was logged.
 ## Cost
 
 The event log grows by eight entries for each bound's worth of an unbroken pause. A measuring run is not affected.
+
+## Review
+
+A reviewer reran the bug's script, and found the opposite error in `check`. It allows a port only as many brief releases as it sent packets, and a killed node leaves no such count.
+So its brief pauses were joined into one, which could exceed the bound. The peer's count of received packets now stands in, and if both ends have lost theirs, there is no limit.
+
+`the_packets_of_a_live_node_that_was_killed_are_counted_by_its_peer_or_not_at_all` in `crates/check/tests/doctored/pauses.rs` failed before.
+Five incasts with real processes and killed senders did not have such pauses, and `check` rightly said that they kept the bound.

@@ -28,8 +28,12 @@ impl<'a> Gaps<'a> {
 
     /// Whether earlier messages of the same connection may have lost their rows at both ends.
     pub fn may_hide_earlier_messages(self, message: &MessageRow) -> bool {
-        let has_gap = |node| self.0.iter().any(|gap| gap.node == node);
-        message.id < CLIENT_IDS && has_gap(message.src) && has_gap(message.dst)
+        message.id < CLIENT_IDS && self.has_any_at(message.src) && self.has_any_at(message.dst)
+    }
+
+    /// Whether any of the rows or counts of `node` may be missing.
+    pub fn has_any_at(self, node: u32) -> bool {
+        self.0.iter().any(|gap| gap.node == node)
     }
 
     /// What to add to the evidence for a promise that is judged from the nodes' own rows.

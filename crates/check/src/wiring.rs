@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use fabric_records::{Error, NodeNames, NodeRow, PortRow, Run, Summary, Table, Tier};
 
+use crate::unrecorded::Gaps;
+
 const PICOS_PER_NANO: u64 = 1_000;
 /// The least that Ethernet sends, with its preamble and gap. By default a pause frame is this size.
 const MIN_FRAME_BYTES: u64 = 84;
@@ -103,6 +105,15 @@ impl Wiring {
                 ..Link::new(port, [far, near], summary)
             };
             links.entry(link.far_end).or_insert(reverse);
+        }
+        // A live node that was killed has lost its count, so its peer's must stand in for it. If
+        // both have, nothing shows that a port sent too few packets.
+        let gaps = Gaps::of(summary);
+        for port in ports.into_iter().filter(|port| gaps.has_any_at(port.peer)) {
+            let received =
+                if gaps.has_any_at(port.node) { u64::MAX } else { port.received_packets };
+            let link = links.entry((port.peer, port.peer_port));
+            link.and_modify(|link| link.sent_packets = link.sent_packets.max(received));
         }
         Self { links, hosts, names: NodeNames::from_rows(nodes) }
     }

@@ -1,4 +1,4 @@
-use fabric_records::{Incident, PauseRow, Status, WatchdogRow};
+use fabric_records::{Incident, PauseRow, Status, Summary, Unrecorded, WatchdogRow};
 
 use crate::records::{BOUND_NS, FAR, NEAR, Records};
 
@@ -81,6 +81,22 @@ fn only_the_latency_of_the_paused_port_s_own_packets_makes_a_longer_pause_brief(
 #[test]
 fn a_port_that_sends_nothing_between_brief_pauses_is_stuck() {
     assert_eq!(sending(10, &brief(0, 200)).violations(3), TOO_LONG);
+}
+
+#[test]
+fn the_packets_of_a_live_node_that_was_killed_are_counted_by_its_peer_or_not_at_all() {
+    let times = brief(0, 200);
+    let keeps = |killed: &[u32], received: usize| {
+        let mut records = sending(0, &times);
+        records.ports.iter_mut().for_each(|port| port.received_packets = received as u64);
+        records.summary.status = Status::Incomplete;
+        records.summary.reason = Some(Summary::LIVE.to_owned());
+        let gap = |&node| Unrecorded { node, from_ns: 2 * BOUND_NS, until_ns: 3 * BOUND_NS };
+        records.summary.unrecorded = killed.iter().map(gap).collect();
+        records.keeps(3)
+    };
+    assert!(keeps(&[NEAR], times.len()) && keeps(&[NEAR, FAR], 0));
+    assert!(!keeps(&[NEAR], 10) && !keeps(&[FAR], 0));
 }
 
 #[test]
