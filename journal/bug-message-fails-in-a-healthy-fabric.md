@@ -21,3 +21,22 @@ It has an incast on the sender, so that both the receiver's send queue and the s
 ## Cost
 
 Receipts now count in the ports' totals for `nic.cnp_priority`. That priority is lossy by default, so a full buffer can drop one, which the transport then resends.
+
+## Review
+
+A reviewer reran the bug's script, and ran an incast with small messages the other way under `dcqcn`, `credit`, `timely`, `hpcc` and `swift`. Nothing failed there.
+Three other ways of failing with no fault showed with real processes, all with `nic.give_up_after` set to 20 ms on links of 100 Mb/s, and were fixed.
+
+- A message failed while its own NIC sent another at a strict priority. The NIC did not count that wait, but did not tell the messaging layer so. It now reports it as progress.
+- Messages to and from a slow receiver failed, because keepalives and receipts waited in its buffer. They are now urgent, and a slow receiver takes them at once.
+  Only work requests are affected, so no measuring run changes.
+- The default `nic.rto` could be over half of the scenario's `nic.give_up_after`, so that a sender resent where it should have probed, and its keepalives no longer counted.
+  The default is now at most a quarter of it, though never under two round trips.
+
+`a_message_does_not_fail_while_its_nic_serves_a_strict_priority` shows the first. `messages_to_and_from_a_slow_receiver_do_not_fail_while_it_empties_its_buffer` shows the other two,
+and still failed when only the second was fixed. Both are in `crates/cli/tests/cli/live/healthy.rs`.
+
+These cases were seen too, and are still open. Each needs data that takes longer than `nic.give_up_after` to drain.
+
+- Clients' data at `nic.cnp_priority`, or at a strict priority above it, holds up keepalives and receipts.
+- Keepalives count only under the lossless watchdog, and not while a lost packet is being resent. Otherwise a sender cannot tell a long queue from a deadlock or from endless loss.

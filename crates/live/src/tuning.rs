@@ -29,6 +29,10 @@ const TIMEOUTS: [(&str, WallTime, u64); 4] = [
 /// a packet up, in a pause or at a slow receiver.
 const WAITS_BEFORE_GIVING_UP: f64 = 10.0;
 
+/// By default, this many timeouts fit into a `nic.give_up_after` that the scenario sets. A sender
+/// probes only at a timeout, and only in the first half of that time.
+const TIMEOUTS_BEFORE_GIVING_UP: f64 = 4.0;
+
 /// How simulated time stands to the wall clock.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Timing {
@@ -81,11 +85,13 @@ impl Timing {
             safe_bound,
             longest_wait.scaled(WAITS_BEFORE_GIVING_UP),
         ];
-        let assign = |(&(key, wall, round_trips), least): (&(&str, _, _), Duration)| {
-            let usual = rounded(self.in_simulated_time(wall).max(base_rtt * round_trips));
-            format!("{key}={}", usual.max(least.min(Duration::MAX_INPUT)))
-        };
-        let mut assignments: Vec<_> = TIMEOUTS.iter().zip(least).map(assign).collect();
+        let most = [None, longest_rto(fabric), None, None];
+        let mut assignments = Vec::new();
+        for (((key, wall, round_trips), least), most) in TIMEOUTS.into_iter().zip(least).zip(most) {
+            let usual = self.in_simulated_time(wall).max(base_rtt * round_trips);
+            let usual = rounded(usual.min(most.unwrap_or(usual)));
+            assignments.push(format!("{key}={}", usual.max(least.min(Duration::MAX_INPUT))));
+        }
         // A real NIC's timeout outlasts any queue. Ours is hundreds of times shorter, so that a
         // loss costs seconds of wall time, and senders must not take its expiry for a loss. A
         // scenario that chooses its own timeout gets what it would get in a measuring run.
@@ -106,8 +112,16 @@ impl Timing {
     }
 }
 
-/// How long the slowest receiver takes to process a full receive buffer. Even keepalives and
-/// receipts wait in that buffer.
+/// The longest timeout at which a sender still probes in time, if the scenario sets
+/// `nic.give_up_after`. It is never less than two round trips.
+fn longest_rto(fabric: &Fabric) -> Option<Duration> {
+    let give_up_after = fabric.settings.nic.give_up_after;
+    (give_up_after != NicSettings::default().give_up_after)
+        .then(|| give_up_after.scaled(1.0 / TIMEOUTS_BEFORE_GIVING_UP).max(fabric.base_rtt * 2))
+}
+
+/// How long the slowest receiver takes to process a full receive buffer. The keepalives of the
+/// scenario's load wait in that buffer too.
 fn slowest_drain(fabric: &Fabric) -> Duration {
     let nic = &fabric.settings.nic;
     let drains =

@@ -122,6 +122,9 @@ pub(crate) struct PacketExt {
     pub demand: CreditDemand,
     /// On the data packets of a work request.
     pub payload: Option<Box<Fragment>>,
+    /// Whether a slow receiver takes the packet at once. It is set on the packets of an urgent work
+    /// request, and on the keepalives of any work request.
+    pub is_urgent: bool,
     /// Present on a probe, which carries no data, and on the reply to one unless that is a plain
     /// ACK.
     pub probe: Option<QpProbe>,
@@ -275,6 +278,11 @@ impl Packet {
     #[inline(always)]
     pub(crate) fn probe(&self) -> Option<QpProbe> {
         self.ext.as_ref()?.probe
+    }
+
+    /// Returns whether a slow receiver must keep this packet in its buffer until its turn comes.
+    pub(crate) fn waits_at_slow_receiver(&self) -> bool {
+        self.kind == Kind::Data && !self.ext.as_ref().is_some_and(|ext| ext.is_urgent)
     }
 
     /// Returns what is known of the trim, if this packet was trimmed or is the NACK of one that was.

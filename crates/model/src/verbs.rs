@@ -31,6 +31,9 @@ pub struct WorkRequest {
     /// doubles with each retry. If this is set, it limits that range while this message is the
     /// oldest on its queue pair.
     pub max_retry_backoff: Option<Duration>,
+    /// Whether a slow receiver takes the message at once, ahead of the data in its buffer. All the
+    /// requests of a channel must agree in this, or their packets would overtake each other.
+    pub is_urgent: bool,
     /// The contents of the message.
     #[serde(with = "serde_bytes")]
     pub payload: Vec<u8>,
@@ -48,7 +51,8 @@ pub enum Completion {
         payload: Vec<u8>,
     },
     /// At the sender: this message is unfinished, but it is getting through. Either more of it has
-    /// been acknowledged, or an answered keepalive shows that its packets are only queued.
+    /// been acknowledged, or it waits for its turn to be sent, or an answered keepalive shows that
+    /// its packets are only queued.
     Progress(MessageId),
     /// At the sender: the NIC has finished with a message. Each request gets one such completion.
     Sent {

@@ -35,6 +35,7 @@ fn run(input: &[u8]) {
                 priority: Priority::ROCE,
                 channel: u8::MAX,
                 max_retry_backoff: Some(fabric.settings.nic.rto),
+                is_urgent: false,
                 payload: vec![0x80; 2500],
             };
             nodes[src].post_send(fabric, now, request, &mut out);

@@ -11,7 +11,8 @@ use crate::client_rows;
 /// Clients' data has a channel of its own, so that it never waits behind the workload's messages.
 const CLIENT_CHANNEL: u8 = u8::MAX;
 /// Receipts and queries have another channel, so that they wait behind no data at their NIC. They
-/// travel at the priority of CNPs, so that they wait behind none at a switch either.
+/// travel at the priority of CNPs, so that they wait behind none at a switch either, and are
+/// urgent, so that they wait behind none at a slow receiver.
 const CONTROL_CHANNEL: u8 = u8::MAX - 1;
 
 /// Returns the work request that carries `datagram`. Its id lies above those of the workload.
@@ -28,6 +29,7 @@ pub(super) fn work_request_for(datagram: Datagram, fabric: &Fabric) -> Result<Wo
         // The NIC's own limit is hundreds of round trips, which is a minute of a client's wall
         // time.
         max_retry_backoff: Some(fabric.settings.nic.rto),
+        is_urgent: channel == CONTROL_CHANNEL,
         payload: datagram.bytes,
     })
 }

@@ -63,7 +63,7 @@ use crate::device::{Device, ProgressCounters, Timers};
 use crate::fabric::Fabric;
 use crate::fault::{self, FaultEvent};
 use crate::ids::{NodeId, PortId};
-use crate::packet::{Frame, Kind, OutOfBandEvent, Packet};
+use crate::packet::{Frame, OutOfBandEvent, Packet};
 use crate::port::{PfcTimer, Port};
 use crate::record::{Ending, Event};
 use crate::timer_queue::TimerQueue;
@@ -296,7 +296,7 @@ impl Device for Nic {
         let link = &mut self.tx_ports[port.index()].link;
         if link.accept_packet(&packet, cx) {
             match &mut self.rx_buffer {
-                Some(rx_buffer) if rx_buffer.delays(packet.kind == Kind::Data) => {
+                Some(rx_buffer) if rx_buffer.delays(&packet) => {
                     rx_buffer.add(port, link, packet, cx);
                     self.update_slow_path_timer();
                 }

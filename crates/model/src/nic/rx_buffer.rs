@@ -85,9 +85,9 @@ impl RxBuffer {
     }
 
     /// Returns whether a packet has to wait in this buffer. A frozen NIC holds every packet, but a
-    /// slow one holds only data.
-    pub fn delays(&self, is_data: bool) -> bool {
-        self.is_frozen || (is_data && self.byte_time.is_some())
+    /// slow one holds only data that is not urgent.
+    pub fn delays(&self, packet: &Packet) -> bool {
+        self.is_frozen || (self.byte_time.is_some() && packet.waits_at_slow_receiver())
     }
 
     pub fn set_frozen(&mut self, is_frozen: bool, cx: &Context<'_>) {

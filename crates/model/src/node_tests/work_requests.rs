@@ -25,6 +25,7 @@ fn request(number: u64) -> WorkRequest {
         priority: Priority::ROCE,
         channel: u8::MAX,
         max_retry_backoff: None,
+        is_urgent: false,
         payload: (0..PAYLOAD.0 * 5 / 2).map(|at| ((at + number) % 251) as u8).collect(),
     }
 }

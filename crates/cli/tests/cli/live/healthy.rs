@@ -44,6 +44,35 @@ fn a_receipt_does_not_wait_behind_the_data_that_goes_the_same_way() {
 }
 
 #[test]
+fn messages_to_and_from_a_slow_receiver_do_not_fail_while_it_empties_its_buffer() {
+    // At 20 Mb/s, 200 kB take 80 ms.
+    let scenario = "schemes = ['pfc-only']
+        topology = { kind = 'star', hosts = 3, rate = '100Mbps', delay = '20us' }
+        switch.buffer = '16MB'
+        nic = { give_up_after = '20ms', slow_receivers = [{ hosts = '0', rate = '20Mbps' }] }";
+    let live = Live::up(scenario, "--pace 4ms --silence 600s");
+    let _large = live.offer((1, 0), &[("large", 200_000)]);
+    live.wait_for_simulated_time(live.clock_ns(0) / 1000 + 16_000);
+    for mut client in [(0, 2), (2, 0)].map(|ends| live.offer(ends, &[("small", 5)])) {
+        assert_delivered(&mut client);
+    }
+}
+
+#[test]
+fn a_message_does_not_fail_while_its_nic_serves_a_strict_priority() {
+    // At 100 Mb/s, 600 kB take 48 ms.
+    let scenario = "schemes = ['pfc-only']
+        topology = { kind = 'star', hosts = 3, rate = '100Mbps', delay = '20us' }
+        nic.give_up_after = '20ms'";
+    let live = Live::up(scenario, "--pace 4ms --silence 600s");
+    let (key, payload) = ("large".to_owned(), vec![0; 600_000].into());
+    let mut large = Client::connect(&live.nic(0)).unwrap();
+    large.request(&Request::Send(Outgoing { key, dst: 1, priority: 6, payload })).unwrap();
+    assert!(matches!(large.reply().unwrap(), Reply::Accepted { .. }));
+    assert_delivered(&mut live.offer((0, 2), &[("small", 5)]));
+}
+
+#[test]
 fn a_message_that_is_crossing_is_not_overtaken_however_many_queue_pairs_there_are() {
     for qps in ["2", "per-message"] {
         // At 100 Mb/s, 400 kB take 32 ms.

@@ -40,6 +40,7 @@ impl QueuePair {
         let count = chunks.len().max(1) as u64;
         let bytes = chunks.nth(index as usize).unwrap_or_default().to_vec();
         let fragment = Fragment { sequence: wqe.sequence, index, count, bytes };
-        packet.ext.get_or_insert_default().payload = Some(Box::new(fragment));
+        let ext = packet.ext.get_or_insert_default();
+        (ext.payload, ext.is_urgent) = (Some(Box::new(fragment)), request.is_urgent);
     }
 }

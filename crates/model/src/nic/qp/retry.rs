@@ -44,6 +44,7 @@ impl QueuePair {
         // its pacer or its turn. That must not make a message fail.
         if !self.awaits_ack() && !is_port_blocked && !self.lacks_credit() {
             self.last_progress_at = cx.now;
+            self.report_progress(cx);
         }
         let last_try_at = self.last_try_at(cx);
         let has_rto_expired = self.rto_started_at + self.rto(cx) <= cx.now;
