@@ -24,3 +24,7 @@ Its lines for drops and pauses say that they do not cover the gaps. It believes 
 ## Cost
 
 A live record's summary has a new field. The lost rows are not brought back, so a drop or a pause that only a lost disk knew of stays unknown.
+
+## Review
+
+A reviewer read the fix and reran the bug's script. `check` also called nothing broken after six sequences of pauses, kills and lost disks under load. Nothing was found.

@@ -23,3 +23,7 @@ the Rust client only up to 1,024 of them. Both now do.
 ## Cost
 
 A client that does not ignore blank lines can now meet them, if it waits for room at a NIC with 128 connections.
+
+## Review
+
+A reviewer only read the fix and reran the bug's script. Nothing was found.

@@ -19,3 +19,7 @@ A node writes its totals each time that it is shut down, and each process counts
 ## Cost
 
 None.
+
+## Review
+
+A reviewer only read the fix and reran the bug's script. Nothing was found.

@@ -41,3 +41,6 @@ A reviewer reran the bug's script, and read a folder of the build from before th
   `report_refuses_advice_that_has_changed_or_is_not_a_plain_file` failed before.
 
 The reviewer read the changes to existing tests and fuzz targets. Each renews or drops the hashes and keeps its assertions, so it is as strict. `assert_same_result_as` leaves out only the two new fields.
+
+A second reviewer read and ran `run_gives_no_verdict_that_lacks_a_damaged_earlier_run`. The test that it replaces demanded exit code 0 for a verdict that lacked a run, which is the bug, so the change was needed.
+The new test is stricter: it still demands that the damaged file is named, covers four files, and also demands that the folder or its verdict is unchanged.

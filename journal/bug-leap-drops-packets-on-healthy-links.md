@@ -24,3 +24,9 @@ A leap used to restart the timers of clients' messages, since their receivers co
 ## Cost
 
 The part that is ahead waits until the other has simulated all the time between them. That wait grows with the gap, where a leap took a moment.
+
+## Review
+
+A reviewer reran the bug's script, and ran two racks under load through six sequences of faults. A leaf was paused alone and with its hosts. A rack was killed, and returned with and without its spines.
+A leaf and a host lost their disks. Both spines were paused, and a host meanwhile. Every link that the record lists as down ends at a node that was struck,
+and every client's message was delivered. The outages lasted under 20 s, so the wait after a very long one was not measured. The renamed test has the same body.

@@ -22,3 +22,8 @@ A message must outlast such pauses, and its keepalives wait in a slow receiver's
 ## Cost
 
 `live up` refuses some bounds that a light load would have kept. In a fabric with a slow receiver, a message for a dead host takes longer to fail.
+
+## Review
+
+A reviewer reran the bug's script. Five clients in two racks then sent to a slow receiver at two lossless priorities and at that of CNPs, with the bound that `up` chose.
+The longest pause took 28 ms of the 40 ms allowed, and no lossless packet was dropped.

@@ -25,3 +25,8 @@ The CRC-32 stays, as the checksum that a receiving client is given.
 
 The journal's format is now 4. A journal of format 3 has no strong hashes to read, so it is refused with a reason and left as it is.
 Every copy of a journal hashes each payload that it is given, twice at the sender and once at the receiver.
+
+## Review
+
+A reviewer read the fix and reran the bug's script. With real processes, a known key was sent again after its NIC and leaf had been paused, killed, or had lost their disks.
+The same message was `delivered` and stayed in the inbox once, and another payload or another receiver was refused. Nothing was found.

@@ -19,3 +19,7 @@ The map has an entry for each `send`, and each gets its outcome. Beyond 8,192 re
 ## Cost
 
 None.
+
+## Review
+
+A reviewer only read the fix and reran the bug's script. Nothing was found.

@@ -22,3 +22,8 @@ The audit now repeats all of its 110,000 keys, and not only the last 100,000.
 
 A journal already grew by a row for each message. It now grows by two hashes and four small numbers more for each message that its host sends, which is about 40 bytes.
 The journal's format changes.
+
+## Review
+
+A reviewer reran the bug's script, and read the replaced test and the change to the audit. The old test demanded the bug, and both replacements are stricter. The audit was not run.
+Since keys are kept for ever, a journal reaches [4 GiB](bug-journal-of-4-gib-panics.md) sooner, so that limit was removed.

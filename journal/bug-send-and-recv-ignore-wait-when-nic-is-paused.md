@@ -21,3 +21,7 @@ No test has a disk that hangs.
 ## Cost
 
 A client that waits opens one short connection a second. A greeting is waited for for 5 s, so a command can end up to 7 s later than `--wait` says.
+
+## Review
+
+A reviewer only read the fix and reran the bug's script. Nothing was found.

@@ -29,3 +29,6 @@ A browser that is too old for the second still sends the first with every call t
 
 `a_program_may_give_the_api_its_token_by_basic_authentication` failed with the first fix. The fix's own test now gives its imitated sign-in those headers, and also has a script in
 Chromium call the API from the pages' origin, with `POST` and with `GET`. Both are refused. The bug's script still passes.
+
+A second reviewer read and ran the changed test, and accepts it. It no longer demands the refusal of basic authentication with neither header, which is the feature that was given back.
+Every other assertion stands, and the calls from Chromium make it stricter about browsers. The API's only `GET` routes are the health check and the files, so a request without `Origin` changes nothing.
