@@ -40,3 +40,7 @@ A reviewer found two faults in the first fix, which simply left the other messag
 seen by hand. The engine's test had pinned the low count, and now demands the exact one and as few rows as before. In three frozen runs of 5 to 6 million
 messages, with several sizes, checkpoints, trees, writes and NCCL's schedule, the totals equal those of 95afe40e. The bug's script passes. The storage
 proptest only collects an iterator, and is as strict.
+
+A second reviewer read the change to the engine's test. It was needed, because the old test demanded a count of unfinished messages that was itself the
+wrong answer. It is stricter: the scenario, the reason and the cycle are the same, the same bound now applies to the rows that were written, and both
+the total and the sum of listed and unlisted messages must be exactly 4,400,008.

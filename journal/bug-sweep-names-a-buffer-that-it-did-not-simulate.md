@@ -36,3 +36,7 @@ now uses a fabric of two speeds, and demands both values.
 
 `advise --set switch.buffer=8MB --vary switch.preset=tomahawk-3` ran with the chip's own buffer. A preset that a search tries now goes below what
 `--set` gives. `changes::a_chip_that_a_search_tries_keeps_the_buffer_that_set_gave` in the tests of `study` failed first.
+
+A second reviewer read the change to `a_varied_chip_or_threshold_…`. It was needed: on a fabric of one speed, its point named a Kmin of 9 kB that no port
+had, which is the bug. It is stricter: the flags and the parts on chips are the same, the threshold of one speed must still survive, and the general
+one must now be there too. The point on one speed is still covered, by the test of refusals.
