@@ -278,3 +278,5 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [An export left the files of an earlier load without a warning](bug-export-leaves-stale-files-of-loads.md)
 - [A user's file was taken for a profile because of its name](bug-users-file-is-taken-for-a-profile.md)
 - [A live NIC panicked once its journal's snapshot reached 4 GiB](bug-journal-of-4-gib-panics.md)
+- [`--processes` killed healthy processes that were busy](bug-busy-processes-are-taken-for-dead.md)
+- [With `--processes`, SIGTERM took no checkpoint if a step was long](bug-sigterm-takes-no-checkpoint-with-processes.md)

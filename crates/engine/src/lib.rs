@@ -69,6 +69,7 @@ mod control;
 mod coordinator;
 mod error;
 mod executor;
+mod heartbeat;
 mod initial_state;
 mod lookahead;
 mod machines;

@@ -296,3 +296,32 @@ fn a_node_program_of_another_build_simulates_nothing() {
     let log = |index| std::fs::read_to_string(run.path(&format!("processes/{index}/log")));
     assert!((0..2).flat_map(log).any(|text| text.contains("0123456789abcdef")));
 }
+
+#[test]
+fn a_cancelled_run_waits_for_processes_that_make_progress_and_takes_a_checkpoint() {
+    use fabric_bench::{CancellationToken, Options, Scenario};
+
+    let test_dir = TestDir::new();
+    // This stands for a step of 8 s, during which the processes send heartbeats and no reply.
+    let script = format!(
+        "#!/bin/bash\nwhile [ $SECONDS -lt 8 ]; do printf .; sleep 0.1; done\nexec '{}' \"$@\"\n",
+        env!("CARGO_BIN_EXE_fabric-bench"),
+    );
+    test_dir.write("text", script);
+    let mut install = std::process::Command::new("install");
+    assert!(install.args(["text", "slow"].map(|it| test_dir.path(it))).status().unwrap().success());
+    let token = CancellationToken::new();
+    let options = Options::new().processes("2".parse().unwrap()).out(test_dir.path("o"));
+    let options = options.node_program(test_dir.path("slow")).cancellation(&token);
+    let options = options.on_progress(move |progress| {
+        if progress.run.is_some() {
+            token.cancel();
+        }
+    });
+
+    BUSY.parse::<Scenario>().unwrap().compare(&options).unwrap_err();
+
+    let run = test_dir.run_folder("o", "dcqcn", 1);
+    assert_incomplete(&run, "interrupted");
+    assert!(run.path("checkpoints/latest").exists());
+}

@@ -60,7 +60,7 @@ pub fn run_subprocesses_as_threads(
         let assignments = partitioning.split(InitialState::of_all_nodes(experiment)).into_iter();
         for (partition, (states, channels)) in assignments.zip(channels).enumerate() {
             let sockets = Sockets::over(&plan.tree, partition, channels);
-            scope.spawn(move || serve(plan, Assignment { partition, states }, sockets));
+            scope.spawn(move || serve(plan, Assignment { partition, states }, sockets, None));
         }
         let sync_mode = SyncModeSelector::new(plan);
         // This executor has no folder. It deletes a file in `dir` when it is dropped, and no file
@@ -69,6 +69,7 @@ pub fn run_subprocesses_as_threads(
         let mut executor = ProcessExecutor {
             experiment,
             root,
+            heartbeats: None,
             sync_mode,
             subprocesses: Vec::new(),
             dir,

@@ -18,7 +18,7 @@ mod tree;
 
 use std::ffi::OsString;
 use std::fs;
-use std::io;
+use std::io::{self, Read};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::net::UnixStream;
@@ -45,9 +45,12 @@ use channel::Channel;
 use protocol::{ASSIGNMENT_FILE, Assignment, Command, PLAN_FILE, Plan, Reply, write_file};
 use sync_mode::SyncModeSelector;
 
-/// A window takes milliseconds of wall time, so no reply for this long means that a subprocess has
-/// stopped.
-const REPLY_TIMEOUT_SECONDS: u32 = 30;
+/// Subprocesses send heartbeats while they make progress. If one of them stops or spins, the others
+/// soon wait for it, so this long with neither a reply nor a heartbeat means that one is lost.
+const MAX_SILENT_SECONDS: u32 = 30;
+
+/// Once the run has been cancelled, a silence of this length is enough.
+const MAX_SILENT_SECONDS_WHEN_STOPPING: u32 = 4;
 
 /// How long to wait for a subprocess to exit after it has closed its sockets.
 const EXIT_TIMEOUT_MILLIS: u32 = 2_000;
@@ -58,6 +61,8 @@ pub(crate) struct ProcessExecutor<'a> {
     experiment: &'a Experiment,
     /// The channel to the subprocess at the root of the tree.
     root: Channel,
+    /// The other end of every subprocess's standard output, to which it sends its heartbeats.
+    heartbeats: Option<UnixStream>,
     sync_mode: SyncModeSelector,
     /// Each subprocess, with the number of its partition.
     subprocesses: Vec<(usize, Child)>,
@@ -78,12 +83,13 @@ impl<'a> ProcessExecutor<'a> {
         let launch = || {
             let (near_end, far_end) = UnixStream::pair()?;
             near_end.set_read_timeout(Some(std::time::Duration::from_secs(
-                REPLY_TIMEOUT_SECONDS.into(),
+                MAX_SILENT_SECONDS.into(),
             )))?;
             let plan = Plan::new(&experiment.fabric, partitioning);
             let mut executor = Self {
                 experiment,
                 root: Channel::new(near_end.try_clone()?, near_end),
+                heartbeats: None,
                 sync_mode: SyncModeSelector::new(&plan),
                 subprocesses: Vec::new(),
                 dir: dir.to_owned(),
@@ -117,6 +123,9 @@ impl<'a> ProcessExecutor<'a> {
         let _aslr_disabled = aslr::AslrDisabled::begin();
         let affinity = RackAffinity::plan(&plan.fabric.topology, plan.partitioning.partitions());
         let mut root_input = Some(Stdio::from(OwnedFd::from(to_launcher)));
+        let (heartbeats, output) = UnixStream::pair()?;
+        heartbeats.set_nonblocking(true)?;
+        self.heartbeats = Some(heartbeats);
         let mut states = plan.partitioning.split(states);
         for &partition in &plan.tree.top_down {
             let folder = self.dir.join(partition.to_string());
@@ -128,7 +137,7 @@ impl<'a> ProcessExecutor<'a> {
                 .args(&program[1..])
                 .arg(&folder)
                 .stdin(root_input.take().unwrap_or_else(Stdio::null))
-                .stdout(Stdio::null())
+                .stdout(OwnedFd::from(output.try_clone()?))
                 .stderr(fs::File::create(folder.join("log"))?)
                 // In a process group of its own, a subprocess does not get Ctrl-C. Only the
                 // launcher does, and it ends the run cleanly.
@@ -152,7 +161,9 @@ impl<'a> ProcessExecutor<'a> {
         self.try_request(command).map_err(|error| {
             let logs =
                 format!("a process failed ({error}); see the logs in {}", self.dir.display());
-            Error::ProcessLost(self.find_killed().unwrap_or(logs))
+            let is_silent = error.kind() == io::ErrorKind::TimedOut;
+            let killed = if is_silent { None } else { self.find_killed() };
+            Error::ProcessLost(killed.unwrap_or(logs))
         })
     }
 
@@ -179,16 +190,14 @@ impl<'a> ProcessExecutor<'a> {
 
     fn try_request(&mut self, command: Command) -> io::Result<BarrierReport> {
         self.root.send(&(command, Vec::<Arrival>::new()))?;
-        for waited in 0..REPLY_TIMEOUT_SECONDS {
+        let mut silent_seconds = 0;
+        loop {
             if self.root.is_readable() {
                 let report = self.root.receive::<Reply>()?.report;
                 if let Command::RunWindow { until, .. } = command {
                     ensure(report.next_event >= until, "an event is in the past")?;
                 }
                 return report.validated_for(self.experiment);
-            }
-            if waited > 0 && self.should_stop.load(Ordering::Relaxed) {
-                return Err(io::ErrorKind::Interrupted.into());
             }
             // A subprocess that dies before it has connected closes no socket, so its neighbours
             // would not notice.
@@ -199,8 +208,25 @@ impl<'a> ProcessExecutor<'a> {
                     )));
                 }
             }
+            silent_seconds = if self.take_heartbeats() { 0 } else { silent_seconds + 1 };
+            let is_stopping = self.should_stop.load(Ordering::Relaxed);
+            let limit =
+                if is_stopping { MAX_SILENT_SECONDS_WHEN_STOPPING } else { MAX_SILENT_SECONDS };
+            if silent_seconds >= limit {
+                let problem = format!("no answer for {silent_seconds} s");
+                return Err(io::Error::new(io::ErrorKind::TimedOut, problem));
+            }
         }
-        Err(io::Error::other(format!("no answer for {REPLY_TIMEOUT_SECONDS} s")))
+    }
+
+    /// Reads the heartbeats that have arrived, and returns whether there were any.
+    fn take_heartbeats(&mut self) -> bool {
+        let mut beats = Vec::new();
+        if let Some(socket) = &mut self.heartbeats {
+            // This ends with an error as soon as the socket is empty.
+            _ = socket.read_to_end(&mut beats);
+        }
+        !beats.is_empty()
     }
 }
 

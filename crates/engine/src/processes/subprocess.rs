@@ -2,7 +2,9 @@
 //! children, executes it on its own partition, and replies for its whole subtree.
 
 use std::io;
+use std::os::fd::AsFd;
 use std::path::Path;
+use std::time::Duration;
 
 use fabric_model::packet::Arrival;
 use fabric_model::units::Time;
@@ -12,8 +14,12 @@ use super::protocol::{
 };
 use super::sockets::{Relation, Sockets};
 use crate::barrier_report::BarrierReport;
+use crate::heartbeat::{Heartbeat, beat};
 use crate::scheduler::Scheduler;
 use crate::validator::Validator;
+
+/// The launcher looks for heartbeats once a second.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 
 const CHILDREN: &[Relation] = &[Relation::Inner, Relation::Terminal];
 /// The neighbours with which a subprocess synchronises in pairs. Terminal children, such as NICs,
@@ -26,6 +32,7 @@ struct Subprocess<'a> {
     scheduler: Scheduler<'a>,
     validator: Validator<'a>,
     sockets: Sockets<'a>,
+    heartbeat: Option<&'a Heartbeat<'a>>,
     /// Whether each sibling sent a message in the last window, which has not been read yet.
     have_siblings_written: bool,
 }
@@ -35,24 +42,36 @@ pub fn serve_as_subprocess(dir: &Path) -> io::Result<()> {
     // The path of a Unix socket is limited to about 100 bytes, so all socket paths are relative to
     // `dir`.
     std::env::set_current_dir(dir)?;
+    let to_launcher = io::stdout();
+    let heartbeat = Some(&Heartbeat::new(to_launcher.as_fd(), HEARTBEAT_INTERVAL));
+    beat(heartbeat);
     let plan: Plan<'_> = read_file(&Path::new("..").join(PLAN_FILE))?;
     die_with(plan.launcher)?;
     let assignment: Assignment = read_file(Path::new(ASSIGNMENT_FILE))?;
     std::fs::remove_file(ASSIGNMENT_FILE)?;
+    beat(heartbeat);
     let sockets = Sockets::connect(&plan.tree, assignment.partition)?;
-    serve(&plan, assignment, sockets)
+    serve(&plan, assignment, sockets, heartbeat)
 }
 
 /// Executes commands from the parent until the run ends or a neighbour is lost.
-pub(super) fn serve(
-    plan: &Plan<'_>,
+pub(super) fn serve<'a>(
+    plan: &'a Plan<'a>,
     Assignment { partition, states }: Assignment,
-    sockets: Sockets<'_>,
+    sockets: Sockets<'a>,
+    heartbeat: Option<&'a Heartbeat<'a>>,
 ) -> io::Result<()> {
-    let scheduler = Scheduler::new(&plan.fabric, &plan.partitioning, states);
+    let scheduler = Scheduler::with_heartbeat(&plan.fabric, &plan.partitioning, states, heartbeat);
     let validator = Validator::new(&plan.fabric, &plan.partitioning, partition);
-    let mut subprocess =
-        Subprocess { plan, partition, scheduler, validator, sockets, have_siblings_written: false };
+    let mut subprocess = Subprocess {
+        plan,
+        partition,
+        scheduler,
+        validator,
+        sockets,
+        heartbeat,
+        have_siblings_written: false,
+    };
     loop {
         let (command, arrivals) = subprocess.sockets.parent().channel.receive()?;
         let reply = subprocess.execute(command, arrivals)?;
@@ -178,6 +197,7 @@ impl Subprocess<'_> {
     fn receive_arrivals(&mut self, relations: &[Relation]) -> io::Result<()> {
         for neighbour in self.sockets.all(relations) {
             self.validator.deliver(neighbour.channel.receive()?, &mut self.scheduler)?;
+            beat(self.heartbeat);
         }
         Ok(())
     }
@@ -217,6 +237,7 @@ impl Subprocess<'_> {
                 partition => self.sockets.forward(partition, arrival, Route::Tree),
             }
         }
+        beat(self.heartbeat);
         Ok(())
     }
 }

@@ -16,8 +16,8 @@ use super::protocol::{Command, Plan, Route};
 const SOCKETS_PER_TRANSMISSION: usize = 32;
 
 /// The largest number of windows in one pairwise command. The launcher gets no reply until the
-/// command is complete, and treats a long silence as a lost subprocess. With short cables, one
-/// epoch can be a hundred thousand windows.
+/// command is complete, and only then can idle time be skipped. With short cables, one epoch can be
+/// a hundred thousand windows.
 const MAX_PAIRWISE_WINDOWS: u64 = 256;
 
 /// Produces the commands that take the subprocesses from one barrier to the next.

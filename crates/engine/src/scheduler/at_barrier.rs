@@ -6,6 +6,7 @@ use fabric_model::units::Time;
 
 use super::{NodeSlot, Scheduler};
 use crate::barrier_report::BarrierReport;
+use crate::heartbeat::beat;
 use crate::initial_state::{InitialState, MigratingNode, Snapshot};
 use crate::lookahead::HOST_LP;
 use crate::violation::{Violation, catching_panics};
@@ -42,6 +43,7 @@ impl Scheduler<'_> {
             let progress = slot.node.progress(scheduler.fabric);
             scheduler.progress = scheduler.progress + progress - std::mem::replace(last, progress);
             slot.is_unchanged = true;
+            beat(scheduler.heartbeat);
             Ok(())
         });
         indices.clear();
@@ -52,6 +54,7 @@ impl Scheduler<'_> {
     /// sent must already have been accepted, or the snapshots would lack it.
     pub fn save(&self) -> BarrierReport {
         let snapshot = |(index, NodeSlot { node, far_future, .. }): (usize, &NodeSlot)| {
+            beat(self.heartbeat);
             Snapshot::of(node, self.inboxes[index].iter().chain(far_future.iter()))
         };
         let snapshots = self.slots.iter().enumerate().map(snapshot).collect();
@@ -82,6 +85,7 @@ impl Scheduler<'_> {
             });
             let violation = outcome.err().map(|problem| Box::new(Violation { node: id, problem }));
             Violation::keep_least(&mut self.violation, violation);
+            beat(self.heartbeat);
         }
         self.report(now)
     }

@@ -20,6 +20,7 @@ use fabric_model::packet::Arrival;
 use fabric_model::units::Time;
 use fabric_model::{Fabric, Node, Outbox, ProgressCounters};
 
+use crate::heartbeat::{Heartbeat, beat};
 use crate::initial_state::InitialState;
 use crate::lookahead::{HOST_LP, InputChannel, LP_TIERS, inputs, lp_of};
 use crate::partitioning::Partitioning;
@@ -32,6 +33,10 @@ use sorter::Sorter;
 /// A packet's in-band telemetry (INT) is prefetched this many arrivals before the node handles the
 /// packet.
 const TELEMETRY_PREFETCH_DISTANCE: usize = 6;
+
+/// A host's window can be as short as a look at the clock, so only one in this many is followed by
+/// a heartbeat.
+const HOSTS_PER_HEARTBEAT: usize = 32;
 
 /// The nodes of one partition, with their pending arrivals and the clocks of their LPs.
 pub(crate) struct Scheduler<'a> {
@@ -59,6 +64,8 @@ pub(crate) struct Scheduler<'a> {
     /// allocation.
     due_indices: Vec<usize>,
     violation: Option<Box<Violation>>,
+    /// Set only in a subprocess.
+    heartbeat: Option<&'a Heartbeat<'a>>,
 }
 
 /// A node, and the scheduler's state for it.
@@ -93,7 +100,17 @@ impl<'a> Scheduler<'a> {
     pub fn new(
         fabric: &'a Fabric,
         partitioning: &Partitioning,
+        nodes: Vec<(NodeId, InitialState)>,
+    ) -> Self {
+        Self::with_heartbeat(fabric, partitioning, nodes, None)
+    }
+
+    /// Does as [`Self::new`], for a scheduler that tells `heartbeat` of its progress.
+    pub fn with_heartbeat(
+        fabric: &'a Fabric,
+        partitioning: &Partitioning,
         mut nodes: Vec<(NodeId, InitialState)>,
+        heartbeat: Option<&'a Heartbeat<'a>>,
     ) -> Self {
         nodes.sort_by_key(|&(id, _)| (lp_of(id, fabric), id));
         let partition = partitioning.partition_of(nodes[0].0);
@@ -123,6 +140,7 @@ impl<'a> Scheduler<'a> {
             has_new_arrivals: false,
             due_indices: Vec::new(),
             violation: None,
+            heartbeat,
         };
         for (index, (id, state)) in nodes.into_iter().enumerate() {
             let (node, arrivals) = state.into_node(fabric, id);
@@ -135,6 +153,7 @@ impl<'a> Scheduler<'a> {
                 has_failed: false,
             });
             arrivals.into_iter().for_each(|arrival| scheduler.accept(arrival));
+            beat(heartbeat);
         }
         scheduler
     }
@@ -247,9 +266,11 @@ impl<'a> Scheduler<'a> {
             if lp == HOST_LP {
                 scheduler.prefetch_hosts(&due[position + 1..]);
                 scheduler.run_node::<true>(due[position], window);
+                beat(scheduler.heartbeat.filter(|_| position % HOSTS_PER_HEARTBEAT == 0));
             } else {
                 scheduler.prefetch_switches(&due[position..]);
                 scheduler.run_node::<false>(due[position], window);
+                beat(scheduler.heartbeat);
             }
             Ok(())
         });
