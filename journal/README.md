@@ -280,3 +280,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A live NIC panicked once its journal's snapshot reached 4 GiB](bug-journal-of-4-gib-panics.md)
 - [`--processes` killed healthy processes that were busy](bug-busy-processes-are-taken-for-dead.md)
 - [With `--processes`, SIGTERM took no checkpoint if a step was long](bug-sigterm-takes-no-checkpoint-with-processes.md)
+- [`run` panicked when it could not start a thread](bug-thread-limit-makes-run-panic.md)

@@ -61,6 +61,10 @@ impl Error {
         Self::Incomplete(problem.to_string())
     }
 
+    pub(crate) fn no_thread(cause: impl ToString) -> Self {
+        Self::incomplete(fabric_engine::Error::no_thread(cause))
+    }
+
     /// For a write that failed with `cause`. A wrong place to write is invalid input. A full disk is
     /// not, because the same request will succeed once there is room.
     #[doc(hidden)]

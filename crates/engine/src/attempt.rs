@@ -41,7 +41,7 @@ impl Attempts<'_> {
     pub fn run(&self, output: RunOutput) -> Result<Summary, Error> {
         let RunOutput { mut writer, summary: initial_summary } = output;
         let started = Instant::now();
-        let pool = &self.pool();
+        let pool = &self.pool()?;
         let last = self.checkpoints.and_then(|checkpoints| checkpoints.list().next());
         let earlier_wall_time = last.map(|last| last.manifest.wall_time).unwrap_or_default();
         let earlier_attempts = initial_summary.attempts;
@@ -75,7 +75,7 @@ impl Attempts<'_> {
 
     /// Builds the thread pool that creates workloads, restores checkpoints and writes records. The
     /// pool works only while no node runs, so it can use the cores that the placement was given.
-    fn pool(&self) -> ThreadPool {
+    fn pool(&self) -> Result<ThreadPool, Error> {
         let wanted = match *self.placement {
             Placement::Threads(count)
             | Placement::Growing { threads: count, .. }
@@ -84,7 +84,7 @@ impl Attempts<'_> {
             Placement::ScriptedThreadCounts(_) | Placement::Machines(_) => 1,
         };
         let count = wanted.min(threads::cores()).clamp(1, MAX_POOL_THREADS);
-        ThreadPoolBuilder::new().num_threads(count).build().expect("threads can be started")
+        ThreadPoolBuilder::new().num_threads(count).build().map_err(Error::no_thread)
     }
 
     /// Makes one attempt, from the newest checkpoint that can be restored, or else from time zero.
@@ -125,8 +125,8 @@ impl Attempts<'_> {
         let barrier =
             from.as_ref().map_or_else(BarrierState::default, |from| from.manifest.barrier);
         std::thread::scope(|scope| {
-            let checkpointer =
-                self.checkpoints.map(|checkpoints| Checkpointer::start(scope, checkpoints, from));
+            let start = |checkpoints| Checkpointer::start(scope, checkpoints, from);
+            let checkpointer = self.checkpoints.map(start).transpose()?;
             let batcher = RecordBatcher::new(recorder, checkpointer, pool);
             self.execute(states, Coordinator { experiment, batcher, control, barrier })
         })

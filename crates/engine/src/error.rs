@@ -2,13 +2,16 @@
 
 /// Why a run could not be completed. The summary in its folder then says `incomplete`.
 ///
-/// [`run`](crate::run) returns only `Records` and `MachineLost`. It reports the others as the
-/// reason in the summary.
+/// [`run`](crate::run) returns only `Records`, `NoThread` and `MachineLost`. It reports the others
+/// as the reason in the summary.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The run folder could not be written.
     #[error(transparent)]
     Records(#[from] fabric_records::Error),
+    /// The system refused a thread that the run needs, for this reason.
+    #[error("cannot start a thread: {0}; lower --threads, or raise the limit on tasks (ulimit -u)")]
+    NoThread(String),
     /// A subprocess could not be started, died, stopped answering or sent an invalid message.
     #[error("{0}")]
     ProcessLost(String),
@@ -22,4 +25,11 @@ pub enum Error {
     /// A node broke an invariant of the model or panicked, which is a bug in the simulator.
     #[error("{0}")]
     InvariantViolated(String),
+}
+
+impl Error {
+    /// The error for a thread that could not be started, because of `cause`.
+    pub fn no_thread(cause: impl ToString) -> Self {
+        Self::NoThread(cause.to_string())
+    }
 }

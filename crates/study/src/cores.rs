@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Condvar, Mutex, MutexGuard};
 
 use fabric_engine::{Placement, SpareCores};
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use rustix::process::{Resource, getrlimit};
 
 const NOT_POISONED: &str = "nothing panics while it is locked";
@@ -91,30 +92,36 @@ pub fn run_on_cores<Task: Sync, Done: Send, Failure: Send>(
     // A caller that is one of rayon's threads does none of its pool's work while it waits here, and
     // all the others may be waiting too. So its tasks get pools of their own for their parallel parts.
     let is_called_from_rayon = rayon::current_thread_index().is_some();
-    let work = |task, allocation: &mut CoreAllocation<'_>| {
-        if !is_called_from_rayon {
-            return work(task, allocation);
-        }
-        let own_pool = rayon::ThreadPoolBuilder::new().num_threads(allocation.cores).build();
-        own_pool.expect("threads can be started").install(|| work(task, allocation))
+    let execute = &|position: usize, cores, own_pool: Option<ThreadPool>| {
+        let mut allocation = CoreAllocation { pool, cores };
+        let mut work = || work(&tasks[position], &mut allocation);
+        let result = catch_unwind(AssertUnwindSafe(|| match own_pool {
+            Some(own_pool) => own_pool.install(work),
+            None => work(),
+        }));
+        should_stop.fetch_or(!matches!(result, Ok(Ok(_))), Ordering::Relaxed);
+        results.lock().expect("pushing does not panic").push((position, result));
     };
-    let (work, shared) = (&work, &results);
     std::thread::scope(|scope| {
-        for (position, task) in tasks.iter().enumerate() {
+        for position in 0..tasks.len() {
             let mut free =
                 pool.freed.wait_while(pool.free(), |free| *free == 0).expect(NOT_POISONED);
             if should_stop.load(Ordering::Relaxed) {
                 break;
             }
-            let mut allocation =
-                CoreAllocation { pool, cores: share(position, tasks.len(), *free, cores) };
-            *free -= allocation.cores;
+            let taken = share(position, tasks.len(), *free, cores);
+            *free -= taken;
             drop(free);
-            scope.spawn(move || {
-                let result = catch_unwind(AssertUnwindSafe(|| work(task, &mut allocation)));
-                should_stop.fetch_or(!matches!(result, Ok(Ok(_))), Ordering::Relaxed);
-                shared.lock().expect("pushing does not panic").push((position, result));
+            let own_pool =
+                is_called_from_rayon.then(|| ThreadPoolBuilder::new().num_threads(taken).build());
+            let is_started = own_pool.transpose().is_ok_and(|own_pool| {
+                let execute = move || execute(position, taken, own_pool);
+                std::thread::Builder::new().spawn_scoped(scope, execute).is_ok()
             });
+            // If the system allows no more threads, the task is done on this one.
+            if !is_started {
+                execute(position, taken, None);
+            }
         }
         let (mut free, mut left) = (pool.free(), 0);
         while *free + left < cores {

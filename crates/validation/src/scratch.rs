@@ -32,7 +32,10 @@ impl ScratchRun {
         };
         // A run waits for a pool of its own. One of rayon's threads would meanwhile begin the next
         // run on the same stack, and so on without limit. It begins nothing while it joins a thread.
-        let run = thread::scope(|scope| scope.spawn(simulate).join());
+        let run = thread::scope(|scope| {
+            thread::Builder::new().spawn_scoped(scope, simulate).map(|thread| thread.join())
+        });
+        let run = run.map_err(fabric_engine::Error::no_thread)?;
         Ok(Self { run: run.unwrap_or_else(|panic| resume_unwind(panic))?, _folder: folder })
     }
 
@@ -51,7 +54,10 @@ impl Deref for ScratchRun {
 }
 
 /// Does `work`, whose parallel iterators share this many threads. With 0, each core has one.
-pub(crate) fn on_threads<T: Send>(threads: usize, work: impl FnOnce() -> T + Send) -> T {
+pub(crate) fn on_threads<T: Send>(
+    threads: usize,
+    work: impl FnOnce() -> Result<T, Error> + Send,
+) -> Result<T, Error> {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build();
-    pool.expect("threads can be started").install(work)
+    pool.map_err(fabric_engine::Error::no_thread)?.install(work)
 }

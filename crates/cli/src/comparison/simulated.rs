@@ -138,7 +138,7 @@ fn within_threads<T: Send>(threads: usize, work: impl FnOnce() -> Result<T> + Se
         return work();
     }
     let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build();
-    pool.map_err(Error::incomplete)?.install(work)
+    pool.map_err(Error::no_thread)?.install(work)
 }
 
 impl MissingRun {

@@ -186,3 +186,24 @@ fn no_more_runs_are_under_way_than_the_limit_on_open_files_allows() {
         test_dir.start_under("prlimit --nofile=160", &args).wait().exits(0);
     }
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_command_that_cannot_start_a_thread_does_without_it_or_says_so() {
+    // The limit on tasks does not hold for root, so threads are limited by the room for their stacks.
+    const GIB: u64 = 1 << 30;
+    let test_dir = TestDir::with_scenario(INCAST);
+    for command in ["run", "sweep"] {
+        for threads in [0, 1, 2, 3, 4, 5, 6, 8, 10, 14] {
+            let (stack, room) = (4 * GIB, (4 * threads + 3) * GIB);
+            let limit =
+                format!("env MALLOC_ARENA_MAX=1 RUST_MIN_STACK={stack} prlimit --as={room}");
+            let args = format!("{command} scenario.toml --threads 4 --out {command}-{threads}");
+            let ended = test_dir.start_under(&limit, &args).wait();
+            assert!(!ended.stderr.contains("panicked"), "{args}: {}", ended.stderr);
+            if ended.code != Some(0) {
+                ended.exits(3).complains("cannot start a thread").complains("--threads");
+            }
+        }
+    }
+}

@@ -49,13 +49,15 @@ pub fn run_attempt(dir: &Path) -> Result<()> {
 }
 
 fn cause_of(error: &fabric_study::Error) -> Cause {
-    use fabric_engine::Error::{MachineLost, Records as EnginesRecords};
+    use fabric_engine::Error::{MachineLost, NoThread, Records as EnginesRecords};
     use fabric_records::Error::Write;
     use fabric_study::Error::{Engine, Folder, Records, Scenario};
     match error {
         Scenario(_) => Cause::InvalidScenario,
         Engine(MachineLost(_)) => Cause::Lost,
-        Folder(_) | Records(Write(..)) | Engine(EnginesRecords(Write(..))) => Cause::WorkerFault,
+        Folder(_) | Records(Write(..)) | Engine(EnginesRecords(Write(..)) | NoThread(_)) => {
+            Cause::WorkerFault
+        }
         _ => Cause::Crashed,
     }
 }

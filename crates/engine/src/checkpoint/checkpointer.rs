@@ -3,7 +3,7 @@
 
 use std::io;
 use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
-use std::thread::Scope;
+use std::thread::{self, Scope};
 use std::time::{Duration, Instant};
 
 use blake3::Hash;
@@ -63,19 +63,20 @@ impl Checkpointer {
         scope: &'scope Scope<'scope, '_>,
         checkpoints: Checkpoints<'scope>,
         last: Option<Checkpoint>,
-    ) -> Self {
+    ) -> Result<Self, Error> {
         let (tasks, to_do) = sync_channel(MAX_TASKS);
         let (done, next_due) = channel();
         let (log, earlier_wall_time) = match &last {
             Some(last) => (last.manifest.log.clone(), last.manifest.wall_time),
             None => Default::default(),
         };
-        scope.spawn(move || {
+        let write = move || {
             CheckpointWriter { checkpoints, log, tail: Vec::new(), last }.work(to_do, &done)
-        });
+        };
+        thread::Builder::new().spawn_scoped(scope, write).map_err(Error::no_thread)?;
         let (began, interval) = (Instant::now(), checkpoints.interval);
         let due = began.checked_add(interval.unwrap_or(checkpoints.store.min_interval()));
-        Self { interval, due, began, earlier_wall_time, tasks, next_due }
+        Ok(Self { interval, due, began, earlier_wall_time, tasks, next_due })
     }
 
     /// Appends `records` to the log. They must be in the order in which the recorder gets them.

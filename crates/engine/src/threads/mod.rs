@@ -74,14 +74,16 @@ struct ThreadState<'a> {
     has_peer_panicked: &'a AtomicBool,
 }
 
+type ThreadChannels = (Sender<Command>, Receiver<Reply>);
+
 /// The [`Executor`] on the caller's thread.
 struct ThreadExecutor<'a> {
     own: ThreadState<'a>,
     /// The ends of the command and reply channels of every other thread, whether or not it is
     /// active.
-    others: Vec<(Sender<Command>, Receiver<Reply>)>,
+    others: Vec<ThreadChannels>,
     /// Starts another thread, and returns the ends of its channels.
-    spawn: &'a dyn Fn() -> (Sender<Command>, Receiver<Reply>),
+    spawn: &'a dyn Fn() -> Result<ThreadChannels, Error>,
     borrowed: BorrowedCores,
     /// The number of threads that have a partition, including the caller's. The others are idle.
     active: usize,
@@ -125,12 +127,12 @@ pub(crate) struct Growth<'a> {
 
 /// Starts the threads, distributes the nodes among them, and calls `coordinate` with the executor.
 /// The threads end when that call returns.
-pub(crate) fn with_executor<T>(
+pub(crate) fn with_executor<T, E: From<Error>>(
     fabric: &Fabric,
     ThreadBudget { threads, growth, script }: ThreadBudget<'_>,
     states: Vec<InitialState>,
-    coordinate: impl FnOnce(&mut dyn Executor) -> T,
-) -> T {
+    coordinate: impl FnOnce(&mut dyn Executor) -> Result<T, E>,
+) -> Result<T, E> {
     let partitioning = Partitioning::by_rack(&fabric.topology, threads);
     let active = partitioning.partitions();
     let has_peer_panicked = &AtomicBool::new(false);
@@ -151,16 +153,17 @@ pub(crate) fn with_executor<T>(
             let (commands, command_receiver) = channel();
             let (reply_sender, replies) = channel();
             let mut thread = thread();
-            scope.spawn(move || {
+            let serve = move || {
                 while let Some(command) = receive(&command_receiver) {
                     _ = reply_sender.send(thread.execute(command));
                 }
-            });
-            (commands, replies)
+            };
+            std::thread::Builder::new().spawn_scoped(scope, serve).map_err(Error::no_thread)?;
+            Ok((commands, replies))
         };
         let mut executor = ThreadExecutor {
             own: thread(),
-            others: (1..active).map(|_| spawn()).collect(),
+            others: (1..active).map(|_| spawn()).collect::<Result<_, Error>>()?,
             spawn,
             borrowed,
             active,
@@ -232,10 +235,13 @@ impl ThreadExecutor<'_> {
     /// tuner use them.
     fn grow(&mut self) {
         let cores = self.borrowed.spare.take(self.borrowed.max - self.borrowed.taken);
-        if cores > 0 {
-            self.borrowed.taken += cores;
-            self.others.extend((0..cores).map(|_| (self.spawn)()));
-            self.next_active = self.tuner.allow_more(cores).or(self.next_active);
+        self.borrowed.taken += cores;
+        let before = self.others.len();
+        // If the system allows no more threads, the run goes on with those that it has.
+        self.others.extend((0..cores).map_while(|_| (self.spawn)().ok()));
+        let started = self.others.len() - before;
+        if started > 0 {
+            self.next_active = self.tuner.allow_more(started).or(self.next_active);
         }
     }
 

@@ -85,7 +85,7 @@ pub fn validate(plan: &Plan, on_progress: &(dyn Fn(f64) + Sync)) -> Result<Vec<C
         on_progress((done.fetch_add(1, Ordering::Relaxed) + 1) as f64 / chosen.len() as f64);
         result
     };
-    let results: Vec<_> = on_threads(plan.threads, || chosen.par_iter().map(run).collect());
+    let results: Vec<_> = on_threads(plan.threads, || Ok(chosen.par_iter().map(run).collect()))?;
     results.into_iter().collect()
 }
 

@@ -40,6 +40,10 @@ impl Failure {
         Self::plain(Exit::Incomplete, problem.to_string())
     }
 
+    pub fn no_thread(cause: impl ToString) -> Self {
+        Self::incomplete(fabric_engine::Error::no_thread(cause))
+    }
+
     /// A wrong place to write is bad input. A full disk is not: the same command will do later.
     pub fn bad_input_or_full_disk(problem: impl Display, cause: Option<&io::Error>) -> Self {
         fabric_bench::Error::of_write(problem, cause).into()

@@ -11,6 +11,7 @@ mod exit;
 mod explain;
 mod export;
 mod folders;
+mod global_pool;
 mod init;
 mod live;
 mod memory;
@@ -45,6 +46,23 @@ fn main() -> ExitCode {
     // Each run under way keeps about twenty files open, and the usual soft limit is only 1,024.
     let maximum = getrlimit(Resource::Nofile).maximum;
     _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    // `run` sizes the pool itself. The commands of nodes and their clients should not have one.
+    let needs_pool = matches!(
+        command,
+        Command::Describe(_)
+            | Command::Advise(_)
+            | Command::Sweep(_)
+            | Command::Explain(_)
+            | Command::Tune(_)
+            | Command::Buffer(_)
+            | Command::Report(_)
+            | Command::Export(_)
+            | Command::Check { .. }
+            | Command::Validate(_)
+    );
+    if needs_pool && let Err(failure) = global_pool::start(None) {
+        return failure.print().into();
+    }
     let outcome = match command {
         Command::Init(args) => init::init(&args),
         Command::Describe(args) => describe::describe(&args),

@@ -20,9 +20,8 @@ use crate::progress::ProgressDisplay;
 use crate::signals::Interrupts;
 
 pub fn run(args: &Args) -> Outcome {
-    // The global pool reads the inputs and measures the runs. This fails only if it exists already.
     let threads = fabric_study::usable_cores(args.threads).min(fabric_study::usable_cores(None));
-    _ = rayon::ThreadPoolBuilder::new().num_threads(threads).build_global();
+    crate::global_pool::start(Some(threads))?;
 
     let cluster = if args.recovery.resume {
         choice::note_that_resuming_is_local();
