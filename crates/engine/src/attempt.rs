@@ -8,6 +8,7 @@ use fabric_model::Experiment;
 use fabric_records::{RunWriter, Summary};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
+use crate::activity::RunUnderWay;
 use crate::barrier::BarrierState;
 use crate::batcher::RecordBatcher;
 use crate::checkpoint::{Checkpoint, Checkpointer, Checkpoints};
@@ -40,6 +41,7 @@ impl Attempts<'_> {
     /// Makes attempts until the run has an outcome, then writes the final summary and returns it.
     pub fn run(&self, output: RunOutput) -> Result<Summary, Error> {
         let RunOutput { mut writer, summary: initial_summary } = output;
+        let _under_way = RunUnderWay::begin();
         let started = Instant::now();
         let pool = &self.pool()?;
         let last = self.checkpoints.and_then(|checkpoints| checkpoints.list().next());

@@ -60,6 +60,7 @@
 //!    allows. It builds each node from an `initial_state`, and reports a broken invariant as a
 //!    `violation`.
 
+mod activity;
 mod attempt;
 mod barrier;
 mod barrier_report;
@@ -90,6 +91,7 @@ use fabric_model::Experiment;
 use fabric_model::record::Record;
 use fabric_records::Summary;
 
+pub use activity::cpu_time_between_runs;
 pub use checkpoint::{CheckpointFolder, CheckpointStore, Checkpoints};
 pub use control::{RunControl, RunOutput};
 pub use error::Error;

@@ -94,16 +94,19 @@ impl LocalRunner {
         let folder = self.folder(key);
         let result = folder.with_extension("json");
         files::remove(&result)?;
-        let run =
-            || MeasuredRun::of(&slot.simulate(&job.load()?, &job.label, job.seed, &folder)?);
-        let measured = match measure_leftover(&folder, job)?.map_or_else(run, Ok) {
+        let run = || {
+            let run = slot.simulate(&job.load()?, &job.label, job.seed, &folder)?;
+            // A run that was cut short has no result, and measuring it would only delay the stop.
+            (!run.summary.can_resume()).then(|| MeasuredRun::of(&run)).transpose()
+        };
+        let measured = match measure_leftover(&folder, job)?.map_or_else(run, |it| Ok(Some(it))) {
             // A load can be sound on one seed and not on another. Only this job fails.
             Err(Error::Scenario(error)) => return Ok(Outcome::Failed(error.to_string())),
             measured => measured?,
         };
-        if !measured.is_result() {
+        let Some(measured) = measured.filter(MeasuredRun::is_result) else {
             return Ok(Outcome::Pending);
-        }
+        };
         measured.store(&result)?;
         if self.retention == Retention::Metrics {
             discard(&folder, job)?;

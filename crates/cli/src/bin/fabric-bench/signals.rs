@@ -1,16 +1,25 @@
 //! Ctrl-C. The first ends the runs in good order, and a second ends the command at once.
+//!
+//! Measuring a large run can take minutes, and can be done again later. So after the first signal,
+//! whatever follows the runs gets only a few seconds.
 
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use fabric_bench::CancellationToken;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
-use crate::exit::{Exit, Failure};
+use crate::exit::{Exit, Failure, eprint_line};
 
 const SIGNALS: [i32; 2] = [SIGINT, SIGTERM];
+
+/// How long a cancelled command may compute after its runs have ended. It gets this much of both wall
+/// time and CPU time, so that a small report is not lost to a busy machine or a slow disk.
+const GRACE: Duration = Duration::from_secs(4);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Turns Ctrl-C into the cancellation of a token.
 #[derive(Default)]
@@ -26,9 +35,38 @@ impl Interrupts {
         // Cancelling takes a lock, which a signal handler must not do, so a thread does it.
         let mut signals = Signals::new(SIGNALS).map_err(Failure::incomplete)?;
         let token = self.0.clone();
-        let cancel = move || signals.forever().for_each(|_| token.cancel());
-        std::thread::Builder::new().spawn(cancel).map_err(Failure::incomplete)?;
+        let cancel = move || {
+            signals.forever().next();
+            token.cancel();
+            wait_out_grace(|| {
+                std::thread::sleep(POLL_INTERVAL);
+                fabric_engine::cpu_time_between_runs()
+            });
+            eprint_line(
+                "Stopped before the results were written. The runs are kept: to go on, give the \
+                 command again, with --resume if it was `run`.",
+            );
+            signal_hook::low_level::exit(Exit::Incomplete as i32);
+        };
+        std::thread::Builder::new().spawn(cancel).map_err(Failure::no_thread)?;
         stop_on_signals().map(drop).map_err(Failure::incomplete)
+    }
+}
+
+/// Returns once the command has used up its [`GRACE`]. `poll` waits for one [`POLL_INTERVAL`], and gives
+/// the CPU time so far, or `None` while a run is under way.
+fn wait_out_grace(mut poll: impl FnMut() -> Option<Duration>) {
+    let (mut cpu_time_at_start, mut waited) = (None, Duration::ZERO);
+    loop {
+        let Some(cpu_time) = poll() else {
+            (cpu_time_at_start, waited) = (None, Duration::ZERO);
+            continue;
+        };
+        let computed = cpu_time.saturating_sub(*cpu_time_at_start.get_or_insert(cpu_time));
+        if computed >= GRACE && waited >= GRACE {
+            return;
+        }
+        waited += POLL_INTERVAL;
     }
 }
 
@@ -41,4 +79,27 @@ pub fn stop_on_signals() -> io::Result<Arc<AtomicBool>> {
         signal_hook::flag::register(signal, should_stop.clone())?;
     }
     Ok(should_stop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The seconds until a command is ended, whose runs take `stopping` seconds to end, and which
+    /// then computes on so many `cores`.
+    fn seconds_until_exit(stopping: u64, cores: f64) -> u64 {
+        let mut now = Duration::ZERO;
+        wait_out_grace(|| {
+            now += POLL_INTERVAL;
+            (now.as_secs() >= stopping).then(|| now.mul_f64(cores))
+        });
+        now.as_secs()
+    }
+
+    #[test]
+    fn a_cancelled_command_waits_for_its_runs_and_then_computes_for_only_a_few_seconds() {
+        assert_eq!(seconds_until_exit(0, 32.0), 4);
+        assert_eq!(seconds_until_exit(60, 32.0), 64);
+        assert_eq!(seconds_until_exit(0, 0.25), 16);
+    }
 }
