@@ -282,3 +282,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [With `--processes`, SIGTERM took no checkpoint if a step was long](bug-sigterm-takes-no-checkpoint-with-processes.md)
 - [`run` panicked when it could not start a thread](bug-thread-limit-makes-run-panic.md)
 - [A command went on measuring long after SIGTERM](bug-sigterm-waits-for-a-long-report.md)
+- [`sweep --cancel` did not stop a search](bug-cancel-waits-for-a-search.md)

@@ -27,6 +27,7 @@ pub use fabric_study::tune::{Confirmation, Gain, Tuned, TunedScheme, Tuning};
 
 use crate::backend::Backend;
 use crate::output::OutputDir;
+use crate::sweep::WatchedRunner;
 use crate::{Error, Options, Result, Scenario};
 
 type StudyResult<T> = Result<T, fabric_study::Error>;
@@ -140,7 +141,8 @@ impl<Answer> Search<Answer> {
             on_progress: &|progress| options.report(progress),
             should_stop: &options.cancellation.stop_flag(),
         };
-        let mut runs = SearchRuns::new(name, &*runner, &control);
+        let runner = WatchedRunner { runner: &*runner, lock: &lock, on_poll: &|| () };
+        let mut runs = SearchRuns::new(name, &runner, &control);
         let answer = strategy(&mut runs);
         if !out.is_kept() {
             return Ok(answer?);

@@ -86,12 +86,18 @@ impl SweepHandle {
         self.last_status()
     }
 
-    /// Stops the sweep, also on its cluster, and waits until it has ended. Its results are kept.
-    pub fn cancel(&self) -> Result<SweepStatus> {
+    /// Cancels the sweep or search that a process is running here, if any, and waits for its end.
+    pub fn stop(&self) -> Result<()> {
         while self.0.is_locked() {
             self.0.ask_to_cancel()?;
             sleep(Self::POLL_INTERVAL);
         }
+        Ok(())
+    }
+
+    /// Stops the sweep, also on its cluster, and waits until it has ended. Its results are kept.
+    pub fn cancel(&self) -> Result<SweepStatus> {
+        self.stop()?;
         // A cluster goes on with a sweep whose process has been lost, so it is told as well.
         let status = self.last_status()?;
         if let Some(cluster) = &status.runner.cluster {

@@ -3,10 +3,12 @@
 mod handle;
 mod plan;
 mod results;
+mod watched;
 
 pub use handle::{SweepHandle, SweepStatus};
 pub use plan::SweepPlan;
 pub use results::{SweepResults, SweepRun};
+pub(crate) use watched::WatchedRunner;
 
 use fabric_study::Retention;
 

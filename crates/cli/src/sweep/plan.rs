@@ -2,13 +2,11 @@
 
 use std::path::PathBuf;
 use std::sync::Mutex;
-use std::sync::atomic::Ordering;
-use std::sync::mpsc::{RecvTimeoutError, channel};
 
 use fabric_study::sweep::{Plan, SweepFolder, SweepLock};
 use fabric_study::{BatchControl, Outcome, Runner};
 
-use super::{Sweep, SweepHandle, SweepResults, SweepStatus};
+use super::{Sweep, SweepResults, SweepStatus, WatchedRunner};
 use crate::backend::Backend;
 use crate::output::OutputDir;
 use crate::{Options, Progress, Result};
@@ -41,7 +39,8 @@ impl SweepPlan {
     /// Does the runs that have no result yet. If it is cancelled, it returns the results so far.
     ///
     /// If the caller named the output folder, `sweep.csv`, `sweep.parquet` and `report.html` are
-    /// written into it. Other processes can follow the sweep there with a [`SweepHandle`].
+    /// written into it. Other processes can follow the sweep there with a
+    /// [`SweepHandle`](super::SweepHandle).
     pub fn simulate(self) -> Result<SweepResults> {
         let out = OutputDir::of(&self.options)?;
         let folder = SweepFolder(out.path().to_owned());
@@ -51,9 +50,6 @@ impl SweepPlan {
         let status = SweepStatus::at_start(batch_id, &self.options)?;
         lock.publish(&status)?;
         let (outcomes, reused) = self.run_and_publish(&*runner, &lock, status.clone())?;
-        if lock.is_cancelled() {
-            runner.cancel(batch_id)?;
-        }
         let results = SweepResults::new(self, outcomes, reused, status, out.clone());
         if out.is_kept() {
             results.write_files()?;
@@ -68,7 +64,7 @@ impl SweepPlan {
         &self,
         runner: &dyn Runner,
         lock: &SweepLock<'_>,
-        mut status: SweepStatus,
+        status: SweepStatus,
     ) -> Result<(Vec<Outcome>, usize)> {
         let should_stop = &*self.options.cancellation.stop_flag();
         let latest = Mutex::new(None);
@@ -77,23 +73,18 @@ impl SweepPlan {
             self.options.report(progress);
             *latest() = Some(progress.counts);
         };
-        let outcomes = std::thread::scope(|scope| {
-            // Dropping the sender, however this closure ends, ends the publishing thread.
-            let (_running, ended) = channel::<()>();
-            scope.spawn(move || {
-                let interval = SweepHandle::POLL_INTERVAL;
-                while ended.recv_timeout(interval) == Err(RecvTimeoutError::Timeout) {
-                    should_stop.fetch_or(lock.is_cancelled(), Ordering::Relaxed);
-                    let counts = *latest();
-                    if status.counts != counts {
-                        status.counts = counts;
-                        // If this fails, followers see old counts, which is no reason to end the runs.
-                        _ = lock.publish(&status);
-                    }
-                }
-            });
-            runner.run(&self.jobs.batch, &BatchControl { on_progress, should_stop })
-        })?;
+        let status = Mutex::new(status);
+        let on_poll = &|| {
+            let mut status = status.lock().expect("nothing panics while it is locked");
+            let counts = *latest();
+            if status.counts != counts {
+                status.counts = counts;
+                // If this fails, followers see old counts, which is no reason to end the runs.
+                _ = lock.publish(&*status);
+            }
+        };
+        let runner = WatchedRunner { runner, lock, on_poll };
+        let outcomes = runner.run(&self.jobs.batch, &BatchControl { on_progress, should_stop })?;
         Ok((outcomes, latest().map_or(0, |counts| counts.reused)))
     }
 }

@@ -165,6 +165,22 @@ fn a_detached_sweep_outlives_its_command_and_can_be_watched_and_cancelled() {
 }
 
 #[test]
+fn a_search_can_be_cancelled_as_a_sweep_can() {
+    let test_dir = TestDir::with_scenario(
+        "topology = { kind = 'star', hosts = 4 }\n\
+         reads = [{ servers = 2, clients = 1, bytes = '1kB' }]\n\
+         background = [{ hosts = 'all', bytes = '10MB', load = 0.5, duration = '1000s' }]",
+    );
+    let search = test_dir
+        .start("tune scenario.toml --scheme dcqcn --objective read_p99 --threads 1 --out out");
+    wait_for("the search to begin", || test_dir.path("out/state.json").exists().then_some(()));
+
+    test_dir.call("sweep --cancel out").exits(0).prints("The search has ended");
+
+    search.wait().exits(3).complains("give the same command again");
+}
+
+#[test]
 fn a_run_that_broke_a_promise_is_marked_in_the_table_and_the_verdict() {
     let test_dir = TestDir::with_scenario(INCAST);
     let args = "sweep scenario.toml --out out --scheme hpcc --metrics-only --verdicts \

@@ -5,6 +5,7 @@ use std::thread::sleep;
 
 use fabric_bench::{RunCounts, SweepHandle};
 use fabric_durable::AtomicFile;
+use fabric_study::SearchKind;
 
 use crate::exit::{Failure, Outcome, print_line};
 use crate::progress::BatchBar;
@@ -60,6 +61,10 @@ pub fn watch(sweep: &SweepHandle) -> Outcome {
 
 pub fn cancel(sweep: &SweepHandle) -> Outcome {
     crate::cluster::print_client_warnings();
+    sweep.stop()?;
+    if SearchKind::latest_in(sweep.dir()).is_some() {
+        return print_line("The search has ended. Give its command again to go on.");
+    }
     let counts = RunCounts { running: 0, ..sweep.cancel()?.counts.unwrap_or_default() };
     print_line(format_args!("The sweep has ended: {counts}."))
 }

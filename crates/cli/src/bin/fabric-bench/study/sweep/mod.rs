@@ -52,7 +52,7 @@ pub struct Args {
     /// Follow the sweep in this folder to its end, and print its table
     #[arg(long, value_name = "DIR", exclusive = true)]
     watch: Option<PathBuf>,
-    /// Cancel the sweep in this folder. Its finished runs are kept
+    /// Cancel the sweep or search in this folder. Its finished runs are kept
     #[arg(long, value_name = "DIR", exclusive = true)]
     cancel: Option<PathBuf>,
     /// Be the process that --detach leaves behind
