@@ -25,5 +25,5 @@ The journal's format changes.
 
 ## Review
 
-A reviewer reran the bug's script, and read the replaced test and the change to the audit. The old test demanded the bug, and both replacements are stricter. The audit was not run.
+A reviewer reran the bug's script, and read the replaced test and the change to the audit. The old test demanded the bug, and both replacements are stricter. That part of the audit was run, and every check that it tried was kept.
 Since keys are kept for ever, a journal reaches [4 GiB](bug-journal-of-4-gib-panics.md) sooner, so that limit was removed.
