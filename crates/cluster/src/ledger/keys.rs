@@ -13,6 +13,8 @@ pub const WORKERS: &str = "live/worker/";
 pub const SERVERS: &str = "live/server/";
 /// The machine that each server was last on.
 pub const MACHINES: &str = "live/machine/";
+/// The build that each server last ran.
+pub const BUILDS: &str = "live/build/";
 /// Written before any file is removed from any store.
 pub const GC_REVISION: &str = "live/collection";
 /// The `Rendezvous` of the split run that is gathering workers, if one is.

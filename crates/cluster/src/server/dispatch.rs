@@ -95,6 +95,7 @@ impl Server {
 
     pub(super) async fn heartbeat(self: Arc<Self>, beat: Heartbeat) -> Result<Vec<AttemptId>> {
         let Heartbeat { worker, attempts, next_claim, trouble } = beat;
+        self.check_admission()?;
         check_report(&attempts, trouble.as_deref())?;
         self.ledger.renew(worker).await?;
         let held: Vec<_> = attempts.iter().map(|&(id, _)| id).collect();
@@ -164,6 +165,9 @@ impl Server {
     pub(super) async fn detect_lost_workers(&self) {
         loop {
             sleep(POLL_INTERVAL).await;
+            if self.check_admission().is_err() {
+                continue;
+            }
             let mut lost: Vec<_> = {
                 let mut mirror = self.mirror();
                 mirror.queue.release_forgotten();

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use tokio::time::sleep;
 
 use super::Server;
+use super::builds::Builds;
 use super::queue::Queue;
 use super::rendezvous::RendezvousSlots;
 use crate::WorkerId;
@@ -34,6 +35,9 @@ pub(super) struct Mirror {
     pub servers: BTreeMap<usize, ServerStatus>,
     pub machines: BTreeMap<usize, String>,
     pub gc_revision: GcRevision,
+    builds: Builds,
+    /// Why this server was refused when the watch began, if it was.
+    refusal: Option<String>,
     last_own_heartbeat: Option<Instant>,
     /// Why the last heartbeat failed.
     last_error: Option<crate::Error>,
@@ -43,6 +47,7 @@ pub(super) struct Mirror {
 
 impl Mirror {
     fn apply(&mut self, entry: &Entry, is_gone: bool) -> Result<()> {
+        self.builds.apply(entry)?;
         let is_in = |folder| entry.key.starts_with(folder);
         if is_in(keys::PENDING_RUNS) {
             let pending_run = (!is_gone).then(|| entry.parse()).transpose()?;
@@ -67,9 +72,18 @@ impl Mirror {
 }
 
 impl Server {
+    pub(super) fn check_health(&self) -> Result<()> {
+        self.check_admission().and_then(|()| self.check_quorum())
+    }
+
+    /// Fails if this server is not of the cluster's build.
+    pub(super) fn check_admission(&self) -> Result<()> {
+        self.mirror().refusal.as_ref().map_or(Ok(()), |why| Err(Kind::Unavailable.because(why)))
+    }
+
     /// A heartbeat that comes back shows that etcd has a quorum, takes writes, and that the mirror has
     /// caught up with it.
-    pub(super) fn check_health(&self) -> Result<()> {
+    fn check_quorum(&self) -> Result<()> {
         let mirror = self.mirror();
         if mirror.last_own_heartbeat.is_some_and(|seen| seen.elapsed() < HEARTBEAT_TIMEOUT) {
             return Ok(());
@@ -86,7 +100,7 @@ impl Server {
         let mut lease = None;
         loop {
             let last_error = self.send_heartbeat(&mut lease).await.err();
-            let is_healthy = last_error.is_none() && self.check_health().is_ok();
+            let is_healthy = last_error.is_none() && self.check_quorum().is_ok();
             self.mirror().last_error = last_error;
             sleep(if is_healthy { HEARTBEAT_INTERVAL } else { RETRY_AFTER }).await;
         }
@@ -118,7 +132,8 @@ impl Server {
             unnamed: self.unnamed.load(Relaxed),
         };
         let machine = Op::put(format!("{}{index}", keys::MACHINES), &self.machine);
-        etcd.apply(&[machine, Op::put_for(held, self.own_key(), &status)]).await
+        let build = Op::put(format!("{}{index}", keys::BUILDS), &fabric_study::BUILD);
+        etcd.apply(&[build, machine, Op::put_for(held, self.own_key(), &status)]).await
     }
 
     fn own_key(&self) -> String {
@@ -139,11 +154,17 @@ impl Server {
         }
     }
 
+    /// It also ends when this server is admitted or refused. One that is refused leaves the ledger
+    /// and its store as they are, since another build may record things otherwise.
     async fn watch(&self) -> Result<()> {
         let (etcd, live, own_key) = (&self.ledger.etcd, Range::under(keys::LIVE), self.own_key());
-        self.member.vouch_for(etcd).await?;
-        self.catch_up().await?;
-        let (page, mut fresh) = (etcd.whole_range(live.clone()).await?, Mirror::default());
+        let refusal = Builds::read(etcd).await?.refusal(self.file.index());
+        if refusal.is_none() {
+            self.member.vouch_for(etcd).await?;
+            self.catch_up().await?;
+        }
+        let page = etcd.whole_range(live.clone()).await?;
+        let mut fresh = Mirror { refusal, ..Mirror::default() };
         page.entries.iter().try_for_each(|entry| fresh.apply(entry, false))?;
         *self.mirror() = fresh;
         let mut watch = etcd.watch(&live, page.revision()).await?;
@@ -154,6 +175,10 @@ impl Server {
                 if event.entry.key == own_key && !event.is_deletion() {
                     mirror.last_own_heartbeat = Some(Instant::now());
                 }
+            }
+            if mirror.builds.refusal(self.file.index()) != mirror.refusal {
+                mirror.last_own_heartbeat = None;
+                break;
             }
             self.mirror_changed.notify_one();
         }

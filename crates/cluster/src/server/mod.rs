@@ -1,6 +1,7 @@
 //! A server: an etcd member, a store and the API. Any server can answer anything, and none keeps
 //! state that the others lack.
 
+mod builds;
 mod checkpoints;
 mod copies;
 mod dispatch;

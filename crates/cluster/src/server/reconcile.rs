@@ -15,7 +15,7 @@ use super::Server;
 use crate::Hash;
 use crate::api::{ListRecords, MAX_RUNS, ReadRecords};
 use crate::error::Result;
-use crate::ledger::{MAX_RESTORED_AT_ONCE, keys};
+use crate::ledger::MAX_RESTORED_AT_ONCE;
 use crate::record::{Deletion, RecordId};
 use crate::server_client::ServerClient;
 use crate::store::{RecordName, StoredRecord};
@@ -37,8 +37,6 @@ impl Server {
     /// Puts back what the ledger has forgotten, from every store that answers. A server does this
     /// whenever it has lost sight of the ledger, and answers nobody until it has.
     pub(super) async fn catch_up(&self) -> Result<()> {
-        // Until there is a quorum, the other servers need not be troubled.
-        self.ledger.etcd.get(keys::GC_REVISION.into()).await?;
         let comparison = loop {
             let peers = self.records_of_peers().await;
             let comparison = self.compare_records().await?;

@@ -8,6 +8,7 @@ use futures_util::future::join_all;
 use tokio::time::timeout;
 
 use super::Server;
+use super::builds::describe_refusal;
 use crate::api::{ClusterStatus, GetPeerStatus, GetStatus, ServerStatus};
 use crate::config::server_name;
 use crate::error::Result;
@@ -54,6 +55,11 @@ impl Server {
         let mut warnings = Vec::new();
         for (index, name) in (0..self.server_clients.len()).map(|index| (index, server_name(index)))
         {
+            let build = self.mirror().servers.get(&index).map(|server| server.build.clone());
+            if let Some(build) = build.filter(|build| build != fabric_study::BUILD) {
+                warnings.push(describe_refusal(index, &build, fabric_study::BUILD));
+                continue;
+            }
             let Some(server) = up.get(&index) else {
                 warnings.push(format!("{name} is down, or catching up"));
                 continue;
@@ -63,14 +69,6 @@ impl Server {
             }
             if server.unobtainable > 0 {
                 warnings.push(format!("{name} lacks files that it cannot get; see its log"));
-            }
-            if server.build != fabric_study::BUILD {
-                let (own_name, ours) = (server_name(self.file.index()), fabric_study::BUILD);
-                let theirs = match server.build.as_str() {
-                    "" => "an earlier build".to_owned(),
-                    build => format!("build {build}"),
-                };
-                warnings.push(format!("{name} is {theirs}, and {own_name} is build {ours}"));
             }
             if server.machine == crate::machine::UNKNOWN {
                 warnings.push(format!(
