@@ -8,7 +8,7 @@ use axum::body::Bytes;
 use futures_util::{Stream, TryStreamExt};
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 
-use crate::api::{Call, FILES, HEALTH, LONG_DEADLINE, OWN_FILES};
+use crate::api::{AS_OF, Call, FILES, GetRevision, HEALTH, LONG_DEADLINE, OWN_FILES};
 use crate::config::http;
 use crate::error::{Error, Kind, Result};
 use crate::store::Store;
@@ -43,8 +43,20 @@ impl ServerClient {
 
     /// For a call that a server answers without a quorum too. Only its deadline ends the wait.
     pub async fn call_although_unhealthy<C: Call>(&self, call: &C) -> Result<C::Reply> {
-        let request = self.request(Method::POST, C::PATH, C::DEADLINE).json(call);
+        let mut request = self.post(call);
+        if C::IS_DATED {
+            match send(self.post(&GetRevision {})).await {
+                Ok(answer) => request = request.header(AS_OF, answer.json::<i64>().await?),
+                // A server of an earlier build has no such call.
+                Err(error) if error.kind == Kind::Invalid => {}
+                Err(error) => return Err(error),
+            }
+        }
         Ok(send(request).await?.json().await?)
+    }
+
+    fn post<C: Call>(&self, call: &C) -> RequestBuilder {
+        self.request(Method::POST, C::PATH, C::DEADLINE).json(call)
     }
 
     pub async fn upload(&self, hash: Hash, body: reqwest::Body) -> Result<()> {

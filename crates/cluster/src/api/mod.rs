@@ -34,6 +34,9 @@ pub(crate) const FILES: &str = "/api/files";
 /// Serves a server's own copy, without looking for a better one.
 pub(crate) const OWN_FILES: &str = "/api/peer/files";
 
+/// The header in which a request gives the answer to [`GetRevision`].
+pub(crate) const AS_OF: &str = "as-of-revision";
+
 /// For requests that touch only the ledger.
 const SHORT_DEADLINE: Duration = Duration::from_secs(20);
 /// For requests that copy files. A server that stops is noticed long before: see
@@ -46,15 +49,19 @@ pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     const PATH: &str;
     /// How long one server gets.
     const DEADLINE: Duration;
+    /// Whether it could undo what was asked for after it, if a pause or a partition held it up until
+    /// its caller had gone on. It then says which revision the ledger had when it was sent.
+    const IS_DATED: bool = false;
     /// The answer.
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
 
 macro_rules! calls {
-    ($($path:literal $request:ty => $reply:ty, $deadline:expr;)*) => {$(
+    ($($path:literal $request:ty => $reply:ty, $deadline:expr $(, dated: $is_dated:literal)?;)*) => {$(
         impl Call for $request {
             const PATH: &str = concat!("/api/", $path);
             const DEADLINE: Duration = $deadline;
+            $(const IS_DATED: bool = $is_dated;)?
             type Reply = $reply;
         }
     )*};
@@ -62,19 +69,20 @@ macro_rules! calls {
 
 calls! {
     "status" GetStatus => ClusterStatus, SHORT_DEADLINE;
-    "sweeps/open" OpenSweep => (), LONG_DEADLINE;
-    "sweeps/submit" Submit => Submitted, LONG_DEADLINE;
+    "revision" GetRevision => i64, SHORT_DEADLINE;
+    "sweeps/open" OpenSweep => (), LONG_DEADLINE, dated: true;
+    "sweeps/submit" Submit => Submitted, LONG_DEADLINE, dated: true;
     "sweeps/follow" Follow => SweepUpdate, SHORT_DEADLINE;
     "sweeps/list" ListSweeps => Vec<SweepStatus>, SHORT_DEADLINE;
     "sweeps/find" FindSweep => Sweep, SHORT_DEADLINE;
-    "sweeps/cancel" CancelSweep => (), LONG_DEADLINE;
-    "sweeps/forget" ForgetSweep => (), SHORT_DEADLINE;
+    "sweeps/cancel" CancelSweep => (), LONG_DEADLINE, dated: true;
+    "sweeps/forget" ForgetSweep => (), SHORT_DEADLINE, dated: true;
     "runs/list" ListRuns => RunPage, SHORT_DEADLINE;
     "runs/find" FindRun => crate::RunRecord, SHORT_DEADLINE;
     "runs/read" ReadRuns => Vec<Option<crate::RunRecord>>, SHORT_DEADLINE;
     "runs/verify" VerifyRun => crate::RunRecord, LONG_DEADLINE;
-    "runs/save" SaveRun => crate::RunRecord, LONG_DEADLINE;
-    "runs/delete" DeleteRuns => usize, LONG_DEADLINE;
+    "runs/save" SaveRun => crate::RunRecord, LONG_DEADLINE, dated: true;
+    "runs/delete" DeleteRuns => usize, LONG_DEADLINE, dated: true;
     "workers/join" Join => crate::WorkerId, SHORT_DEADLINE;
     // Two servers can fail to answer, and the third still be in time for the lease.
     "workers/heartbeat" Heartbeat => Vec<crate::AttemptId>, Duration::from_millis(2500);

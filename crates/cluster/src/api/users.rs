@@ -185,6 +185,10 @@ pub struct FindSweep {
     pub id: String,
 }
 
+/// Ask for the ledger's revision, with which to date a request. See [`super::Call::IS_DATED`].
+#[derive(Serialize, Deserialize)]
+pub struct GetRevision {}
+
 /// Stop those of a sweep's runs that no other sweep waits for.
 #[derive(Serialize, Deserialize)]
 pub struct CancelSweep {

@@ -16,18 +16,25 @@ pub(crate) enum Files {
 }
 
 impl Ledger {
-    /// Deletes exactly these records, and leaves any later record of the same run alone. It returns
-    /// the deletions that it made.
-    pub async fn delete(&self, ids: &BTreeSet<RecordId>, files: Files) -> Result<Vec<Deletion>> {
-        let runs = Vec::from_iter(BTreeSet::from_iter(ids.iter().map(|id| id.key)));
+    /// Deletes exactly these records, and leaves any later record or result of the same run alone.
+    /// It returns the deletions that it made.
+    pub async fn delete(&self, seen: &[RunRecord], files: Files) -> Result<Vec<Deletion>> {
+        let runs = Vec::from_iter(BTreeSet::from_iter(seen.iter().map(|record| record.key)));
+        let had_result = BTreeMap::from_iter(seen.iter().map(|it| (it.id(), it.result.is_some())));
         let delete = |records: &mut [Option<RunRecord>], ops: &mut Vec<Op>| {
-            let named = records.iter_mut().filter_map(|it| it.take_if(|it| ids.contains(&it.id())));
+            let named = records
+                .iter_mut()
+                .filter_map(|it| it.take_if(|it| had_result.contains_key(&it.id())));
             let mut deletions = Vec::new();
             for record in named {
                 if record.state.is_pending() {
                     let (run, state) = (record.key.short(), record.state);
                     let problem = format!("run {run} is {state}; cancel its sweep first");
                     return Err(Kind::Invalid.because(problem));
+                }
+                // A run that failed or was cancelled keeps its record when it is asked for again.
+                if record.result.is_some() && !had_result[&record.id()] {
+                    return Err(Kind::Unavailable.because("a run has got a result meanwhile"));
                 }
                 match files {
                     Files::Remove => deletions.extend(record.deletions()),

@@ -68,13 +68,45 @@ impl From<GcRevision> for Fence {
     }
 }
 
+/// The ledger's revision when a request was sent. A request that is held up may be taken up long
+/// after its caller has gone on through another server, and must not undo what was done since.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct AsOf(pub i64);
+
+impl AsOf {
+    /// Stands for a request that does not say.
+    pub const UNDATED: Self = Self(i64::MAX);
+
+    /// Fails if `revision` came after the request. A caller that still waits then sends it afresh.
+    pub fn check(self, revision: i64) -> Result<()> {
+        let overtaken = || Kind::Unavailable.because("another request has overtaken this one");
+        (revision <= self.0).then_some(()).ok_or_else(overtaken)
+    }
+
+    /// Fails if anything may have been deleted after the request, since each deletion ends with a
+    /// garbage collection. The fence that `at` makes carries this on to the transaction.
+    pub fn check_nothing_deleted(self, at: GcRevision) -> Result<()> {
+        self.check(at.0)
+    }
+}
+
 impl Ledger {
     pub fn new(etcd: Etcd) -> Self {
         Self { etcd, worker_permits: Semaphore::new(WORKERS_AT_ONCE) }
     }
 
+    pub async fn revision(&self) -> Result<i64> {
+        Ok(self.etcd.range(&Range::only(keys::GC_REVISION.into())).await?.revision())
+    }
+
     pub async fn read(&self, runs: &[Hash]) -> Result<Vec<Option<RunRecord>>> {
+        self.read_as_of(runs, AsOf::UNDATED).await
+    }
+
+    /// Fails if one of the records was written after the request.
+    pub async fn read_as_of(&self, runs: &[Hash], as_of: AsOf) -> Result<Vec<Option<RunRecord>>> {
         let entries = self.entries(runs).await?;
+        entries.iter().flatten().try_for_each(|entry| as_of.check(entry.revision))?;
         entries.iter().map(|entry| entry.as_ref().map(Entry::parse).transpose()).collect()
     }
 

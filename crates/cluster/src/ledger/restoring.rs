@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Fence, Ledger, deletions, json_bytes, keys};
+use super::{AsOf, Fence, Ledger, deletions, json_bytes, keys};
 use crate::RunRecord;
 use crate::api::{MAX_TEXT_BYTES, Sweep};
 use crate::error::{Kind, Result};
@@ -21,8 +21,8 @@ impl Ledger {
         for entry in self.etcd.first_of_each(sweeps.collect()).await?.iter().flatten() {
             let sweep: Sweep = entry.parse()?;
             if ids.contains(&sweep.record_id()) {
-                self.cancel(sweep.id).await?;
-                self.forget(sweep.id).await?;
+                let cancelled_at = self.cancel(sweep.id, AsOf(entry.revision)).await?;
+                self.forget(sweep.id, cancelled_at).await?;
             }
         }
         self.change(&keys, &[], |records, ops| {

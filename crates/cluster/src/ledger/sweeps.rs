@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use futures_util::future::try_join_all;
 
-use super::{Fence, GcRevision, Ledger, MAX_RUNS_IN_A_CHANGE, deletions, json_bytes, keys};
+use super::{AsOf, Fence, GcRevision, Ledger, MAX_RUNS_IN_A_CHANGE, deletions, json_bytes, keys};
 use crate::api::{JobSpec, MAX_TEXT_BYTES, Sweep};
 use crate::error::{Kind, Result};
 use crate::etcd::{Entry, Guard, Op, Range};
@@ -16,20 +16,30 @@ const MAX_VARIED_CHARS: usize = 400;
 
 impl Ledger {
     /// A sweep that is there already keeps its owner, and its place in the queue.
-    pub async fn open_sweep(&self, fresh: &Sweep, at: GcRevision) -> Result<()> {
+    pub async fn open_sweep(&self, fresh: &Sweep, at: GcRevision, as_of: AsOf) -> Result<()> {
         let key = keys::sweep(fresh.id);
-        let known = self.etcd.get(key.clone()).await?.map(|it| it.parse::<Sweep>()).transpose()?;
+        let entry = self.etcd.get(key.clone()).await?;
+        let known = entry.as_ref().map(Entry::parse::<Sweep>).transpose()?;
         if known.as_ref().is_some_and(|sweep| !sweep.is_cancelled) {
             return Ok(());
         }
+        let revision = entry.map_or(0, |entry| entry.revision);
+        as_of.check(revision).and(as_of.check_nothing_deleted(at))?;
         let sweep = Sweep { is_cancelled: false, ..known.unwrap_or(fresh.clone()) };
         let ops = [Op::put(key, &sweep), Op::put(keys::use_by(sweep.outline, sweep.id), &())];
-        let fence = Fence::from(at);
-        if self.etcd.transact(&[fence.guard], &ops).await? { Ok(()) } else { Err(fence.broken) }
+        self.apply_within([unchanged(sweep.id, revision), at.into()], &ops).await
     }
 
-    pub async fn sweep(&self, id: Hash) -> Result<Sweep> {
-        self.find(keys::SWEEPS, &id.to_string()).await
+    /// Returns a sweep, and the revision at which it was last written.
+    async fn sweep(&self, id: Hash) -> Result<(Sweep, i64)> {
+        let missing = || Kind::NotFound.because(format!("there is no sweep `{id}`"));
+        let entry = self.etcd.get(keys::sweep(id)).await?.ok_or_else(missing)?;
+        Ok((entry.parse()?, entry.revision))
+    }
+
+    async fn apply_within<const N: usize>(&self, fences: [Fence; N], ops: &[Op]) -> Result<()> {
+        let is_done = self.etcd.transact(&fences.map(|fence| fence.guard), ops).await?;
+        is_done.then_some(()).ok_or(Kind::Unavailable.because("the ledger changed meanwhile"))
     }
 
     /// Reads a sweep that the caller has seen before. It fails with [`Kind::Gone`] if the sweep was
@@ -62,9 +72,7 @@ impl Ledger {
         if sweep.is_cancelled {
             return Err(cancelled);
         }
-        let broken = Kind::Unavailable.because("the sweep changed meanwhile");
-        let fences =
-            [Fence { guard: Guard::Unchanged(entry.key, entry.revision), broken }, at.into()];
+        let fences = [unchanged(id, entry.revision), at.into()];
 
         let mut runs: Vec<_> = jobs.keys().copied().collect();
         runs.sort_by_key(|run| jobs[run].0);
@@ -92,24 +100,45 @@ impl Ledger {
         Ok((members.collect::<Result<_>>()?, page.revision()))
     }
 
-    pub async fn cancel(&self, id: Hash) -> Result<()> {
+    /// Gives the revision at which the sweep was marked as cancelled.
+    pub async fn cancel(&self, id: Hash, as_of: AsOf) -> Result<AsOf> {
+        let (mut sweep, mut revision) = self.sweep(id).await?;
         // This comes first, so that a submission that is still going on adds nothing more.
-        let sweep = Sweep { is_cancelled: true, ..self.sweep(id).await? };
-        self.etcd.apply(&[Op::put(keys::sweep(id), &sweep)]).await?;
+        if !sweep.is_cancelled {
+            as_of.check(revision)?;
+            let mark = Op::put(keys::sweep(id), &Sweep { is_cancelled: true, ..sweep });
+            self.apply_within([unchanged(id, revision)], &[mark]).await?;
+            (sweep, revision) = self.sweep(id).await?;
+        }
+        if sweep.is_cancelled {
+            match self.withdraw_requests(id, revision).await {
+                // The sweep has been submitted again, and so wants its runs.
+                Err(error) if error.kind == Kind::Gone => {}
+                withdrawn => withdrawn?,
+            }
+        }
+        Ok(if sweep.is_cancelled { AsOf(revision) } else { as_of })
+    }
+
+    async fn withdraw_requests(&self, id: Hash, cancelled_at: i64) -> Result<()> {
+        let broken = Kind::Gone.because("the sweep is no longer cancelled");
+        let fences = [Fence { broken, ..unchanged(id, cancelled_at) }];
         let stop = |records: &mut [Option<RunRecord>], _: &mut Vec<Op>| {
             records.iter_mut().flatten().for_each(|record| record.withdraw_request(id));
             Ok(())
         };
         for wave in self.pending(id).await?.chunks(4 * MAX_RUNS_IN_A_CHANGE) {
-            let changes = wave.chunks(MAX_RUNS_IN_A_CHANGE).map(|it| self.change(it, &[], stop));
+            let changes =
+                wave.chunks(MAX_RUNS_IN_A_CHANGE).map(|it| self.change(it, &fences, stop));
             try_join_all(changes.collect::<Vec<_>>()).await?;
         }
         Ok(())
     }
 
     /// Gives the sweep's outline, which it no longer uses.
-    pub async fn forget(&self, id: Hash) -> Result<Hash> {
-        let sweep = self.sweep(id).await?;
+    pub async fn forget(&self, id: Hash, as_of: AsOf) -> Result<Hash> {
+        let (sweep, revision) = self.sweep(id).await?;
+        as_of.check(revision)?;
         if !self.pending(id).await?.is_empty() {
             return Err(Kind::Invalid.because("the sweep has runs left; cancel it first"));
         }
@@ -119,13 +148,19 @@ impl Ledger {
             Op::Delete(Range::under(&keys::members(id))),
             deletions::put(&Deletion { id: sweep.record_id(), files: [sweep.outline].into() }),
         ];
-        self.etcd.apply(&ops).await.map(|()| sweep.outline)
+        self.apply_within([unchanged(id, revision)], &ops).await.map(|()| sweep.outline)
     }
 
     async fn pending(&self, sweep: Hash) -> Result<Vec<Hash>> {
         let (members, _) = self.members(sweep, 0).await?;
         Ok(members.iter().filter(|(_, state)| state.is_pending()).map(|&(run, _)| run).collect())
     }
+}
+
+/// Holds for as long as nobody opens, cancels or forgets the sweep after `revision`.
+fn unchanged(sweep: Hash, revision: i64) -> Fence {
+    let broken = Kind::Unavailable.because("the sweep changed meanwhile");
+    Fence { guard: Guard::Unchanged(keys::sweep(sweep), revision), broken }
 }
 
 fn add(

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::{DefaultBodyLimit, Path, Request, State};
-use axum::http::{HeaderValue, header};
+use axum::http::{HeaderMap, HeaderValue, header};
 use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -13,8 +13,11 @@ use futures_util::TryStreamExt;
 
 use super::Server;
 use crate::Hash;
-use crate::api::{Call, FILES, GetLog, GetPeerStatus, HEALTH, MAX_REQUEST_BYTES, OWN_FILES};
+use crate::api::{
+    AS_OF, Call, FILES, GetLog, GetPeerStatus, GetRevision, HEALTH, MAX_REQUEST_BYTES, OWN_FILES,
+};
 use crate::error::{Error, Kind, Result};
+use crate::ledger::AsOf;
 use crate::transfer::chunks_of;
 
 type Shared = State<Arc<Server>>;
@@ -25,19 +28,20 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
         .route(&format!("{FILES}/{{hash}}"), get(download).put(upload))
         .route(&format!("{OWN_FILES}/{{hash}}"), get(download_own))
         .answer(Server::status)
-        .answer(Server::open_sweep)
-        .answer(Server::submit)
+        .answer(|server, _: GetRevision| async move { server.ledger.revision().await })
+        .answer_dated(Server::open_sweep)
+        .answer_dated(Server::submit)
         .answer(Server::follow)
         .answer(Server::list_sweeps)
         .answer(Server::find_sweep)
-        .answer(Server::cancel_sweep)
-        .answer(Server::forget_sweep)
+        .answer_dated(Server::cancel_sweep)
+        .answer_dated(Server::forget_sweep)
         .answer(Server::list_runs)
         .answer(Server::find_run)
         .answer(Server::read_runs)
         .answer(Server::verify_run)
-        .answer(Server::save_run)
-        .answer(Server::delete_runs)
+        .answer_dated(Server::save_run)
+        .answer_dated(Server::delete_runs)
         .answer(Server::join)
         .answer(Server::claim)
         .answer(Server::commit)
@@ -70,6 +74,11 @@ trait Answer {
         self,
         method: fn(Arc<Server>, C) -> F,
     ) -> Self;
+
+    fn answer_dated<C: Call, F: Future<Output = Result<C::Reply>> + Send + 'static>(
+        self,
+        method: fn(Arc<Server>, C, AsOf) -> F,
+    ) -> Self;
 }
 
 impl Answer for Router<Arc<Server>> {
@@ -82,6 +91,22 @@ impl Answer for Router<Arc<Server>> {
         };
         self.route(C::PATH, post(handler))
     }
+
+    fn answer_dated<C: Call, F: Future<Output = Result<C::Reply>> + Send + 'static>(
+        self,
+        method: fn(Arc<Server>, C, AsOf) -> F,
+    ) -> Self {
+        let handler = move |State(server): Shared, headers: HeaderMap, Json(call): Json<C>| async move {
+            method(server, call, as_of(&headers)?).await.map(Json)
+        };
+        self.route(C::PATH, post(handler))
+    }
+}
+
+fn as_of(headers: &HeaderMap) -> Result<AsOf> {
+    let Some(header) = headers.get(AS_OF) else { return Ok(AsOf::UNDATED) };
+    let revision = header.to_str().ok().and_then(|text| text.parse().ok());
+    revision.map(AsOf).ok_or_else(|| Kind::Invalid.because(format!("`{AS_OF}` is not a revision")))
 }
 
 impl IntoResponse for Error {

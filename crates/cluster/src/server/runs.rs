@@ -9,7 +9,7 @@ use crate::api::{
 };
 use crate::bundle::is_plain_name;
 use crate::error::{Kind, Result};
-use crate::ledger::{Files, json_bytes, keys};
+use crate::ledger::{AsOf, Files, json_bytes, keys};
 use crate::record::RecordId;
 use crate::store::StoredRecord;
 use crate::{Hash, RunRecord, RunResult};
@@ -64,11 +64,12 @@ impl Server {
         Ok(record)
     }
 
-    pub(super) async fn save_run(self: Arc<Self>, save: SaveRun) -> Result<RunRecord> {
+    pub(super) async fn save_run(self: Arc<Self>, save: SaveRun, as_of: AsOf) -> Result<RunRecord> {
         let SaveRun { owner, mut result } = save;
         check_result(&result)?;
         check_name(&owner)?;
         let copies = self.replicate(result.files()).await?;
+        as_of.check_nothing_deleted(copies.made_after)?;
         copies.record_in(&mut result);
         let mut record = self.ledger.import(&owner, result, copies.made_after).await?;
         if record.result.is_some() {
@@ -79,17 +80,24 @@ impl Server {
         Ok(record)
     }
 
-    pub(super) async fn delete_runs(self: Arc<Self>, delete: DeleteRuns) -> Result<usize> {
+    pub(super) async fn delete_runs(
+        self: Arc<Self>,
+        delete: DeleteRuns,
+        as_of: AsOf,
+    ) -> Result<usize> {
         let DeleteRuns { runs, submitted } = delete;
         check_limit("runs", runs.len(), MAX_RUNS)?;
-        let ids = match submitted {
-            None => self.ledger.read(&runs).await?.iter().flatten().map(RunRecord::id).collect(),
-            Some(times) if times.len() == runs.len() => {
-                BTreeSet::from_iter(runs.iter().zip(times).map(|(&run, at)| RecordId::new(run, at)))
-            }
-            Some(_) => return Err(Kind::Invalid.because("`submitted` needs a time for each run")),
-        };
-        let mut deletions = self.ledger.delete(&ids, Files::Remove).await?;
+        if submitted.as_ref().is_some_and(|times| times.len() != runs.len()) {
+            return Err(Kind::Invalid.because("`submitted` needs a time for each run"));
+        }
+        let mut seen =
+            Vec::from_iter(self.ledger.read_as_of(&runs, as_of).await?.into_iter().flatten());
+        if let Some(times) = submitted {
+            let ids = runs.iter().zip(times).map(|(&run, at)| RecordId::new(run, at));
+            let ids = BTreeSet::from_iter(ids);
+            seen.retain(|record| ids.contains(&record.id()));
+        }
+        let mut deletions = self.ledger.delete(&seen, Files::Remove).await?;
         let deleted = BTreeSet::from_iter(deletions.iter().map(|deletion| deletion.id.key));
         // This may repeat a request that changed the ledger, and got no further.
         let others = &BTreeSet::from_iter(runs) - &deleted;
@@ -113,7 +121,8 @@ impl Server {
             for &file in files.intersection(&unsound) {
                 if self.is_lost(file).await? {
                     tracing::warn!("run {} has no sound copy, and is done again", record.key);
-                    let deletions = self.ledger.delete(&[record.id()].into(), Files::Keep).await?;
+                    let deletions =
+                        self.ledger.delete(std::slice::from_ref(record), Files::Keep).await?;
                     let deletions = deletions.into_iter().map(StoredRecord::Deletion);
                     self.record(&Vec::from_iter(deletions)).await?;
                 }

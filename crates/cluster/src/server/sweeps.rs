@@ -11,17 +11,17 @@ use crate::api::{
     MAX_TEXT_BYTES, OpenSweep, Submit, Submitted, Sweep, SweepStatus, SweepUpdate,
 };
 use crate::error::Result;
-use crate::ledger::{json_bytes, keys};
+use crate::ledger::{AsOf, json_bytes, keys};
 
 impl Server {
-    pub(super) async fn open_sweep(self: Arc<Self>, open: OpenSweep) -> Result<()> {
+    pub(super) async fn open_sweep(self: Arc<Self>, open: OpenSweep, as_of: AsOf) -> Result<()> {
         check_build(&open.build)?;
         check_name(&open.sweep.name).and(check_name(&open.sweep.owner))?;
         let copies = self.replicate_or_request_upload([open.sweep.outline].into()).await?;
-        self.ledger.open_sweep(&open.sweep, copies.made_after).await
+        self.ledger.open_sweep(&open.sweep, copies.made_after, as_of).await
     }
 
-    pub(super) async fn submit(self: Arc<Self>, submit: Submit) -> Result<Submitted> {
+    pub(super) async fn submit(self: Arc<Self>, submit: Submit, as_of: AsOf) -> Result<Submitted> {
         check_build(&submit.build)?;
         check_limit("jobs", submit.jobs.len(), MAX_RUNS)?;
         let (mut jobs, mut inputs) = (BTreeMap::new(), BTreeSet::new());
@@ -35,6 +35,7 @@ impl Server {
             true => self.mirror().gc_revision,
             false => self.replicate_or_request_upload(inputs).await?.made_after,
         };
+        as_of.check_nothing_deleted(made_after)?;
         Ok(Submitted { reused: self.ledger.submit(submit.sweep, &jobs, made_after).await? })
     }
 
@@ -58,12 +59,20 @@ impl Server {
         self.ledger.find(keys::SWEEPS, &find.id).await
     }
 
-    pub(super) async fn cancel_sweep(self: Arc<Self>, cancel: CancelSweep) -> Result<()> {
-        self.ledger.cancel(cancel.sweep).await
+    pub(super) async fn cancel_sweep(
+        self: Arc<Self>,
+        cancel: CancelSweep,
+        as_of: AsOf,
+    ) -> Result<()> {
+        self.ledger.cancel(cancel.sweep, as_of).await.map(drop)
     }
 
-    pub(super) async fn forget_sweep(self: Arc<Self>, forget: ForgetSweep) -> Result<()> {
-        let outline = self.ledger.forget(forget.sweep).await?;
+    pub(super) async fn forget_sweep(
+        self: Arc<Self>,
+        forget: ForgetSweep,
+        as_of: AsOf,
+    ) -> Result<()> {
+        let outline = self.ledger.forget(forget.sweep, as_of).await?;
         self.collect_garbage_everywhere([outline].into()).await;
         Ok(())
     }

@@ -100,6 +100,7 @@ impl Session<'_> {
     fn browse(&mut self, sweep: &Value, run: &Value) {
         let bundle = &self.rig.result["bundle"];
         self.call("status", json!({}));
+        self.call("revision", json!({}));
         self.call("sweeps/follow", json!({"sweep": sweep, "since": 0}));
         self.call("sweeps/list", json!({"limit": 5}));
         self.call("sweeps/find", json!({"id": sweep}));

@@ -2,6 +2,7 @@
 
 mod faults;
 mod folders;
+mod late;
 mod ledgers;
 mod library;
 mod load;

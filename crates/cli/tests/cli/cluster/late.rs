@@ -1,0 +1,166 @@
+//! Requests that a pause or a partition holds up until long after their callers have gone on.
+
+use std::fs;
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::mpsc;
+use std::time::Duration;
+
+use fabric_cluster::api::{CancelSweep, DeleteRuns, ListSweeps};
+use fabric_cluster::{Client, ClusterFile, State};
+
+use super::{Cluster, bundle};
+
+/// Stands between callers and a cluster's first server. It holds back the first request for one
+/// path, and hangs up on its caller. The file `relayed.toml` leads to it.
+struct Relay {
+    server: String,
+    held: mpsc::Receiver<Vec<u8>>,
+}
+
+impl Relay {
+    fn holding(cluster: &Cluster, path: &str) -> Self {
+        let text = fs::read_to_string(cluster.test_dir.path("c/cluster.toml")).unwrap();
+        let url = &ClusterFile::read(&cluster.test_dir.path("c/cluster.toml")).unwrap().servers[0];
+        let server = url.trim_start_matches("http://").to_owned();
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let own = listener.local_addr().unwrap().to_string();
+        cluster.test_dir.write("relayed.toml", text.replace(&server, &own));
+
+        let (hold, held) = mpsc::channel();
+        let (target, start) = (server.clone(), format!("POST /api/{path} "));
+        let hold = std::sync::Mutex::new(Some(hold));
+        std::thread::spawn(move || {
+            let (target, start, hold) = (&target, &start, &hold);
+            std::thread::scope(|scope| {
+                for near in listener.incoming().flatten() {
+                    let Ok(mut far) = TcpStream::connect(target) else { continue };
+                    let mut answers = (far.try_clone().unwrap(), near.try_clone().unwrap());
+                    scope.spawn(move || io::copy(&mut answers.0, &mut answers.1));
+                    scope.spawn(move || {
+                        let mut requests = BufReader::new(&near);
+                        while let Ok(bytes @ [_, ..]) = requests.fill_buf() {
+                            if bytes.starts_with(start.as_bytes())
+                                && let Some(hold) = hold.lock().unwrap().take()
+                            {
+                                hold.send(read_message(&mut requests)).unwrap();
+                                break;
+                            }
+                            let count = bytes.len();
+                            _ = far.write_all(bytes);
+                            requests.consume(count);
+                        }
+                        _ = [&near, &far].map(|link| link.shutdown(Shutdown::Both));
+                    });
+                }
+            });
+        });
+        Self { server, held }
+    }
+
+    /// Gives the server the request that was held back, and waits for its answer.
+    fn deliver(self) {
+        let mut link = TcpStream::connect(&self.server).unwrap();
+        link.write_all(&self.held.try_recv().expect("a request was held back")).unwrap();
+        read_message(&mut BufReader::new(link));
+    }
+}
+
+/// Reads one HTTP request or answer.
+fn read_message(from: &mut impl BufRead) -> Vec<u8> {
+    let mut head = String::new();
+    while !head.ends_with("\r\n\r\n") {
+        assert!(from.read_line(&mut head).unwrap() > 0, "it ends early: {head}");
+    }
+    let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));
+    let mut message = head.clone().into_bytes();
+    from.take(length.map_or(0, |it| it.parse().unwrap())).read_to_end(&mut message).unwrap();
+    message
+}
+
+const RUN: &str = "run scenario.toml --scheme hpcc";
+const RELAYED: &str = "--cluster relayed.toml";
+
+#[test]
+fn a_save_that_arrives_late_brings_back_no_deleted_result() {
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    let relay = Relay::holding(&cluster, "runs/save");
+    cluster.test_dir.call(&format!("{RUN} --out o")).exits(0);
+    cluster.test_dir.call(&format!("save o {RELAYED}"));
+    let saved = cluster.runs().remove(0);
+    let path = cluster.stored("server-1", bundle(&saved));
+    let upload = fs::read(&path).unwrap();
+    cluster.call(&format!("runs delete {}", saved.key)).exits(0);
+
+    // A server that was away for the deletion still has the file.
+    fs::write(path, upload).unwrap();
+    relay.deliver();
+    assert_eq!(cluster.runs(), []);
+}
+
+#[test]
+fn a_submission_that_arrives_late_brings_back_no_deleted_run() {
+    let cluster = Cluster::new("--servers 1 --workers 1");
+    let relay = Relay::holding(&cluster, "sweeps/submit");
+    cluster.test_dir.call(&format!("{RUN} --out o {RELAYED}")).exits(0);
+    cluster.call(&format!("runs delete {}", cluster.runs()[0].key)).exits(0);
+
+    relay.deliver();
+    assert_eq!(cluster.runs(), []);
+}
+
+#[test]
+fn an_opening_that_arrives_late_leaves_a_sweep_cancelled() {
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    let relay = Relay::holding(&cluster, "sweeps/open");
+    let run = cluster.test_dir.start(&format!("{RUN} --out o {RELAYED}"));
+    cluster.remote.call(&CancelSweep { sweep: cluster.sweep_of(1) }).unwrap();
+    run.wait();
+
+    relay.deliver();
+    assert!(cluster.remote.call(&ListSweeps { limit: 1 }).unwrap()[0].sweep.is_cancelled);
+}
+
+#[test]
+fn a_cancel_that_arrives_late_leaves_a_sweep_that_was_submitted_again() {
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    let relay = Relay::holding(&cluster, "sweeps/cancel");
+    let first = cluster.start(&format!("{RUN} --out first"));
+    cluster.test_dir.call(&format!("sweeps cancel {} {RELAYED}", cluster.sweep_of(1))).exits(0);
+    first.wait();
+    let _again = cluster.start(&format!("{RUN} --out again"));
+    cluster.run_where("it to be queued again", |run| run.state == State::Queued);
+
+    relay.deliver();
+    assert_eq!(cluster.runs()[0].state, State::Queued);
+}
+
+#[test]
+fn a_sweep_that_was_submitted_again_outlasts_a_late_request_to_forget_it() {
+    let cluster = Cluster::new("--servers 1 --workers 1");
+    let relay = Relay::holding(&cluster, "sweeps/forget");
+    cluster.call(&format!("{RUN} --out first")).exits(0);
+    let delete = format!("runs delete --sweep {} {RELAYED}", cluster.sweep_of(1));
+    cluster.test_dir.call(&delete).exits(0);
+    cluster.call(&format!("{RUN} --out again")).exits(0);
+
+    relay.deliver();
+    assert_eq!(cluster.remote.call(&ListSweeps { limit: 9 }).unwrap().len(), 1);
+}
+
+#[test]
+fn a_late_delete_of_a_cancelled_run_leaves_the_result_that_it_has_since_got() {
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    let relay = Relay::holding(&cluster, "runs/delete");
+    let first = cluster.start(&format!("{RUN} --out first"));
+    cluster.remote.call(&CancelSweep { sweep: cluster.sweep_of(1) }).unwrap();
+    first.wait();
+    let relayed = ClusterFile::read(&cluster.test_dir.path("relayed.toml")).unwrap();
+    let impatient = Client::new(&relayed).unwrap().with_retry_timeout(Duration::ZERO);
+    cluster.remote.wait(impatient.call(&DeleteRuns::of(&cluster.runs()))).unwrap_err();
+    cluster.up(1);
+    cluster.call(&format!("{RUN} --out again")).exits(0);
+
+    relay.deliver();
+    assert_eq!(Vec::from_iter(cluster.runs().iter().map(|run| run.state)), [State::Finished]);
+}
