@@ -65,13 +65,15 @@ impl Ledger {
         Ok(begun.await?.map(|role| (job, role)))
     }
 
-    /// An attempt has a new checkpoint, so the losses before it no longer count against its run.
-    /// Only the oldest open attempt may say so, and so a run's checkpoints have one writer.
+    /// Only a run's oldest open attempt may store checkpoints, and so they have one writer.
+    pub async fn check_may_checkpoint(&self, id: AttemptId) -> Result<()> {
+        checkpointed_by(id, &mut self.read(&[id.run]).await?[0]).map(drop)
+    }
+
+    /// An attempt has stored a checkpoint, so the losses before it no longer count against its run.
     pub async fn note_progress(&self, id: AttemptId) -> Result<()> {
         self.change(&[id.run], &[], |records, _| {
-            let record = records[0].as_mut().filter(|it| it.open_attempts().first() == Some(&id));
-            let record = record
-                .ok_or(Kind::Gone.because("the attempt has ended, or is a backup attempt"))?;
+            let record = checkpointed_by(id, &mut records[0])?;
             record.attempts_forgiven = record.attempts.iter().take_while(|it| it.id != id).count();
             Ok(())
         })
@@ -102,6 +104,11 @@ impl Ledger {
         })
         .await
     }
+}
+
+fn checkpointed_by(id: AttemptId, record: &mut Option<RunRecord>) -> Result<&mut RunRecord> {
+    let record = record.as_mut().filter(|it| it.open_attempts().first() == Some(&id));
+    record.ok_or(Kind::Gone.because("the attempt has ended, or is a backup attempt"))
 }
 
 fn leased(worker: WorkerId) -> Fence {

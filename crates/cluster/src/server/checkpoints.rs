@@ -40,9 +40,9 @@ impl Server {
         self: Arc<Self>,
         PublishCheckpoints { attempt, checkpoints, needed }: PublishCheckpoints,
     ) -> Result<Vec<Hash>> {
-        self.ledger.note_progress(attempt).await?;
+        self.ledger.check_may_checkpoint(attempt).await?;
         let folder = self.checkpoints_of(attempt.run);
-        run_blocking(move || {
+        let lacking = run_blocking(move || {
             let lacking =
                 Vec::from_iter(needed.iter().copied().filter(|&it| !folder.has(it.into())));
             if lacking.is_empty() {
@@ -52,7 +52,11 @@ impl Server {
             }
             Ok(lacking)
         })
-        .await
+        .await?;
+        if lacking.is_empty() {
+            self.ledger.note_progress(attempt).await?;
+        }
+        Ok(lacking)
     }
 
     pub(super) async fn list_checkpoints(

@@ -1,7 +1,10 @@
 //! Who gets which run, and what becomes of attempts.
 
-use fabric_cluster::api::{Assignment, Claim, Commit, GetStatus, Heartbeat, Join, WorkerStatus};
-use fabric_cluster::{Error, Kind, RunRecord, RunResult, State, WorkerId};
+use fabric_cluster::api::{
+    Assignment, Blob, Claim, Commit, GetStatus, Heartbeat, Interrupt, Join, PublishCheckpoints,
+    PutBlob, WorkerStatus,
+};
+use fabric_cluster::{Cause, Error, Hash, Kind, RunRecord, RunResult, State, WorkerId};
 use fabric_records::Run;
 use fabric_study::{BUILD, MeasuredRun};
 use rustix::process::Signal;
@@ -287,7 +290,7 @@ fn a_run_that_crashed_does_not_wait_for_a_worker_that_takes_no_runs() {
 }
 
 #[test]
-fn a_server_of_another_build_is_named_and_turns_no_caller_away() {
+fn a_server_of_another_build_is_refused_until_most_servers_are_of_its_build() {
     let cluster = Cluster::with_workers(0);
     let mut program = std::fs::read(env!("CARGO_BIN_EXE_fabric-bench")).unwrap();
     let (ours, mut at) = (BUILD.as_bytes(), 0);
@@ -297,20 +300,52 @@ fn a_server_of_another_build_is_named_and_turns_no_caller_away() {
     }
     cluster.test_dir.write("patched", program);
     // This process may not run a file that another of its threads could still hold open.
-    let script = "install patched other && shift && exec ./other \"$@\"";
+    let script = "install patched other-$$ && shift && exec ./other-$$ \"$@\"";
     cluster.test_dir.write("other.sh", script);
-    cluster.kill_server("server-3");
-    let _other = cluster
-        .test_dir
-        .start_under("sh other.sh", "cluster server c/server-3.toml --dir c/server-3");
-    let status = wait_for("all three", || {
-        cluster.remote.call(&GetStatus {}).ok().filter(|status| status.servers.len() == 3)
-    });
-
+    let upgrade = |name: &str| {
+        cluster.kill_server(name);
+        let server = format!("cluster server c/{name}.toml --dir c/{name}");
+        cluster.test_dir.start_under("sh other.sh", &server)
+    };
+    let wait_until_named = |text: &str| {
+        let warnings = || cluster.remote.call(&GetStatus {}).map_or(Vec::new(), |it| it.warnings);
+        wait_for(text, || warnings().into_iter().find(|warning| warning.contains(text)));
+    };
     // Each new client begins at a server that it chooses at random.
-    for _ in 0..30 {
-        let remote = fabric_cluster::Remote::open(&cluster.test_dir.path("c")).unwrap();
-        remote.call(&Join { build: BUILD.into(), status: WorkerStatus::default() }).unwrap();
-    }
-    assert!(status.warnings.iter().any(|it| it.contains("server-3 is build 0000")), "{status:?}");
+    let admits_only = |right: &str, wrong: &str| {
+        let join = |build: &str| {
+            let remote = fabric_cluster::Remote::open(&cluster.test_dir.path("c")).unwrap();
+            remote.call(&Join { build: build.into(), status: WorkerStatus::default() })
+        };
+        for _ in 0..30 {
+            join(right).unwrap();
+            assert_eq!(join(wrong).unwrap_err().kind, Kind::OtherBuild);
+        }
+    };
+    let other = "0".repeat(BUILD.len());
+
+    let _third = upgrade("server-3");
+    wait_until_named(&format!("server-3 is build {other}"));
+    admits_only(BUILD, &other);
+
+    let _second = upgrade("server-2");
+    wait_until_named(&format!("server-1 is build {BUILD}"));
+    admits_only(&other, BUILD);
+}
+
+#[test]
+fn a_checkpoint_that_is_not_stored_forgives_no_crash() {
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    let _run = cluster.start("run scenario.toml --scheme hpcc --out o");
+    let (attempt, reason) = (cluster.take_a_run().attempt, "it crashed".into());
+    cluster.remote.call(&Interrupt { attempt, cause: Cause::Crashed, reason }).unwrap();
+    let (attempt, blob) = (cluster.take_a_run().attempt, Hash::of(b"state"));
+    let publish = PublishCheckpoints { attempt, checkpoints: vec![blob], needed: vec![blob] };
+
+    assert_eq!(cluster.remote.call(&publish).unwrap(), [blob]);
+    assert_eq!(cluster.runs()[0].attempts_forgiven, 0);
+
+    cluster.remote.call(&PutBlob { run: attempt.run, blob: Blob(b"state".into()) }).unwrap();
+    assert_eq!(cluster.remote.call(&publish).unwrap(), []);
+    assert_eq!(cluster.runs()[0].attempts_forgiven, 1);
 }
