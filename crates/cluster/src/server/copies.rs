@@ -179,6 +179,10 @@ impl Server {
                 Ok(()) => return Ok(true),
                 Err(error) if error.kind == Kind::DiskFull => return Err(error),
                 Err(error) if error.kind == Kind::MissingFile => {}
+                // What a peer has against this server, such as its token, is not the caller's fault.
+                Err(error) if error.kind.is_client_error() => {
+                    last_error = Kind::Unavailable.because(format!("a peer says: {error}"))
+                }
                 Err(error) => last_error = error,
             }
         }

@@ -25,6 +25,7 @@ struct AttemptFailure(Cause, String);
 impl From<Error> for AttemptFailure {
     fn from(error: Error) -> Self {
         let cause = match error.kind {
+            Kind::Unauthorized => Cause::Released,
             kind if kind.is_client_error() => Cause::InvalidScenario,
             Kind::DiskFull | Kind::Local => Cause::WorkerFault,
             _ => Cause::Crashed,

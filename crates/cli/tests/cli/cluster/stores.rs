@@ -332,6 +332,30 @@ fn running_servers_put_right_a_teams_etcd_that_is_restored_from_a_backup() {
 }
 
 #[test]
+fn a_peer_that_has_another_token_is_not_blamed_on_the_caller() {
+    let (test_dir, [first, second, host]) = (TestDir::new(), own_addresses());
+    let _etcd = TeamEtcd::start(&test_dir, &host);
+    let flags = format!("--etcd http://{host}:7471 --as-separate-machines");
+    test_dir.call(&format!("cluster setup --servers {first},{second} --dir c {flags}")).exits(0);
+    let mut file = ClusterFile::read(&test_dir.path("c/cluster.toml")).unwrap();
+    let settings = fs::read_to_string(test_dir.path("c/server-2.toml")).unwrap();
+    test_dir.write("c/server-2.toml", settings.replace(&file.token, "another-token-of-its-own"));
+    let remote = Remote::open(&test_dir.path("c/cluster.toml")).unwrap();
+    let cluster = Cluster { remote, test_dir };
+    let _servers: [Running; 2] = ["server-1", "server-2"].map(|name| cluster.start_server(name));
+    file.servers.truncate(1);
+    let client = Client::new(&file).unwrap().with_retry_timeout(Duration::ZERO);
+
+    // A worker takes a client's error for a wrong scenario, and fails the run for good.
+    let (lacking, to) = (Hash::of(b"an input"), cluster.test_dir.path("input"));
+    let error = wait_for("server 1 to ask server 2", || {
+        let error = cluster.remote.wait(client.download(lacking, &to)).unwrap_err();
+        error.message.contains("token").then_some(error)
+    });
+    assert!(!error.kind.is_client_error(), "{error:?}");
+}
+
+#[test]
 fn a_result_with_no_sound_copy_is_reported_and_is_simulated_again_when_asked_for() {
     let cluster = Cluster::new("--servers 1 --workers 1");
     cluster.call("run scenario.toml --scheme hpcc --out first").exits(0);
