@@ -14,7 +14,7 @@ use tokio::time::timeout;
 use super::Server;
 use crate::Hash;
 use crate::api::{ListRecords, MAX_RUNS, ReadRecords};
-use crate::error::Result;
+use crate::error::{Kind, Result};
 use crate::ledger::MAX_RESTORED_AT_ONCE;
 use crate::record::{Deletion, RecordId};
 use crate::server_client::ServerClient;
@@ -39,6 +39,7 @@ impl Server {
     pub(super) async fn catch_up(&self) -> Result<()> {
         let comparison = loop {
             let peers = self.records_of_peers().await;
+            self.check_enough_stores(1 + peers.len())?;
             let comparison = self.compare_records().await?;
             if self.put_back(&comparison, &peers).await? == 0 {
                 break comparison;
@@ -57,6 +58,20 @@ impl Server {
         }
         self.fill_store(&comparison, |records| async move { self.record(&records).await }).await;
         Ok(comparison.deletions.into_values().flat_map(|deletion| deletion.files).collect())
+    }
+
+    /// A server's own store may be from before anything that the ledger has forgotten. Where the
+    /// servers run etcd, its quorum shows that most are up, but a team's etcd says nothing of them.
+    fn check_enough_stores(&self, answering: usize) -> Result<()> {
+        // Each record is in two stores, so all but one will always do.
+        let servers = self.server_clients.len();
+        let needed = (servers / 2 + 1).min(servers - 1);
+        if self.file.runs_etcd() || answering >= needed {
+            return Ok(());
+        }
+        Err(Kind::Unavailable.because(format!(
+            "it must compare the ledger with {needed} servers' stores, and can read {answering}"
+        )))
     }
 
     /// Once half of the other servers have answered, the rest get only a moment more. One that is

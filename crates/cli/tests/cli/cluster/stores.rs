@@ -332,6 +332,34 @@ fn running_servers_put_right_a_teams_etcd_that_is_restored_from_a_backup() {
 }
 
 #[test]
+fn a_server_that_was_away_does_not_answer_alone_from_a_teams_etcd() {
+    let (test_dir, [host, ..]) = (TestDir::with_scenario(INCAST), own_addresses());
+    let etcd = TeamEtcd::start(&test_dir, &host);
+    let (hosts, flags) = (own_addresses().join(","), format!("--etcd http://{host}:7471"));
+    let setup = format!("cluster setup --servers {hosts} --dir c {flags} --as-separate-machines");
+    test_dir.call(&setup).exits(0);
+    let remote = Remote::open(&test_dir.path("c/cluster.toml")).unwrap();
+    let cluster = Cluster { remote, test_dir };
+    let servers = ["server-1", "server-2"].map(|name| cluster.start_server(name));
+    let both = || cluster.remote.call(&GetStatus {}).ok().filter(|it| it.servers.len() == 2);
+    wait_for("both servers", both);
+    let saved = cluster.save_seed(1);
+    drop((servers, etcd));
+    fs::remove_dir_all(cluster.test_dir.path("etcd")).unwrap();
+
+    let _etcd = TeamEtcd::start(&cluster.test_dir, &host);
+    let _third = cluster.start_server("server-3");
+    let client = cluster.remote.client.with_retry_timeout(Duration::ZERO);
+    let list = || cluster.remote.wait(client.list(ListRuns { limit: 9, ..ListRuns::default() }));
+    wait_for("it to say why it waits", || {
+        list().map(|page| page.runs).unwrap_err().message.contains("stores").then_some(())
+    });
+
+    let _first = cluster.start_server("server-1");
+    assert_eq!(wait_for("an answer", || list().ok()).runs, [saved]);
+}
+
+#[test]
 fn a_peer_that_has_another_token_is_not_blamed_on_the_caller() {
     let (test_dir, [first, second, host]) = (TestDir::new(), own_addresses());
     let _etcd = TeamEtcd::start(&test_dir, &host);
