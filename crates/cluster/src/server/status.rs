@@ -73,7 +73,7 @@ impl Server {
             if server.machine == crate::machine::UNKNOWN {
                 warnings.push(format!(
                     "{name} cannot tell which machine it is on, so it does not count as a second \
-                     one; set `machine` in its file"
+                     one; set `machine` in every server's file"
                 ));
             }
         }
