@@ -86,7 +86,7 @@ fn a_save_that_arrives_late_brings_back_no_deleted_result() {
     let cluster = Cluster::new("--servers 1 --workers 0");
     let relay = Relay::holding(&cluster, "runs/save");
     cluster.test_dir.call(&format!("{RUN} --out o")).exits(0);
-    cluster.test_dir.call(&format!("save o {RELAYED}")).exits(0);
+    cluster.test_dir.call(&format!("save o {RELAYED}")).exits(3).prints("all one machine");
     let saved = cluster.runs().remove(0);
     let path = cluster.stored("server-1", bundle(&saved));
     let upload = fs::read(&path).unwrap();
