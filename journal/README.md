@@ -283,3 +283,7 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [`run` panicked when it could not start a thread](bug-thread-limit-makes-run-panic.md)
 - [A command went on measuring long after SIGTERM](bug-sigterm-waits-for-a-long-report.md)
 - [`sweep --cancel` did not stop a search](bug-cancel-waits-for-a-search.md)
+- [A save or a submission that arrived late brought back a deleted result](bug-late-requests-undo-later-ones.md)
+- [With a team's etcd, a server that had been away denied results after a restore](bug-lone-server-denies-results-after-a-restore.md)
+- [A checkpoint that no server stored forgave a run's crashes](bug-unstored-checkpoint-forgives-crashes.md)
+- [A peer with another token could fail a run as a wrong scenario](bug-peers-token-is-blamed-on-the-run.md)

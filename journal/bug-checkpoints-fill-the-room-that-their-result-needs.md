@@ -19,3 +19,7 @@ In `crates/cli/tests/cli/cluster/folders.rs`: `checkpoints_that_fill_a_disk_give
 ## Cost
 
 On a full disk, other runs may lose their checkpoints on that server too.
+
+## Review
+
+A reviewer read the fix and reran the script, and found nothing. No other case was tried.

@@ -19,3 +19,8 @@ In `crates/cli/tests/cli/cluster/folders.rs`: `containers_that_have_boot_ids_of_
 ## Cost
 
 Such containers on different hosts call nothing saved until `machine` is set. A sandbox with a kernel of its own still counts as a machine, as a virtual machine does.
+
+## Review
+
+A reviewer read the fix and reran the script. A name and a boot id always count as two machines, so naming only the server in the container, as `status` advised, would
+count a server beside it on the host as a second machine. `status` and docs/cluster.md now say to set `machine` in every server's file.

@@ -19,3 +19,7 @@ In `crates/cli/tests/cli/cluster/workers.rs`: `a_run_that_crashed_does_not_wait_
 ## Cost
 
 None.
+
+## Review
+
+A reviewer read the fix and reran the script, and found nothing. No other case was tried.

@@ -19,3 +19,7 @@ In `crates/cli/tests/cli/cluster/stores.rs`: `the_last_survivor_serves_what_its_
 ## Cost
 
 That of the records.
+
+## Review
+
+A reviewer read the stores' part of the fix and reran the script, and found nothing. No other case was tried.

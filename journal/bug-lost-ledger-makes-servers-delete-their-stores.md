@@ -42,3 +42,13 @@ A sweep of 5,000 small runs was timed on a local cluster of 3 servers and 16 wor
 
 The change in throughput is within the spread between tries. A disk whose fsyncs are slow was not tried. The cause of the one restart of 9.3 s was not found:
 25 more restarts with 200 results, on a busy machine, took 0.7 to 2.9 s, and those of the earlier build 0.6 to 2.9 s.
+
+## Review
+
+A reviewer ran 90 random rounds on three real servers. Each had saves, runs and deletes, mostly with one server down, and ended by killing all three.
+Every `etcd/` was then wiped, made old or left alone. One `store/` was wiped, made old, swapped, replaced by another server's old one, or had its records damaged or removed, or was left alone.
+Every server's first listing was exact, and every result could be fetched. A cluster of commit 95afe40e that was upgraded and then lost every `etcd/` kept its results too.
+Clocks that go back were only considered by reading. The changes to existing tests only add fields, and are sound.
+
+One hole was found, [with a team's etcd](bug-lone-server-denies-results-after-a-restore.md), and fixed. Results of commit 95afe40e whose ledger is lost before a later build
+has ever served them are still denied: their files are kept, and must be saved again by hand.

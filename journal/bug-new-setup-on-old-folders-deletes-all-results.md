@@ -20,3 +20,7 @@ In `crates/cli/tests/cli/cluster/folders.rs`: `a_server_refuses_another_clusters
 ## Cost
 
 Two more files in a server's folder. An earlier build's folder of a cluster with a team's own etcd has no certificate in it, so it is marked for whichever cluster starts on it first. Its files are then kept, but its marks must be removed by hand to go back.
+
+## Review
+
+A reviewer read the fix and reran the script. The way back from a wrong mark on an earlier build's folder was only in this file, and is now in docs/cluster.md too.

@@ -19,3 +19,8 @@ In `crates/cli/tests/cli/cluster/stores.rs`: `a_delete_that_arrives_late_leaves_
 ## Cost
 
 The request has one more field, which is optional. A caller that leaves it out is not protected if the server freezes before its first read.
+
+## Review
+
+A reviewer delivered each kind of request late. The fix held for a delete of a result, but six other cases [undid later requests](bug-late-requests-undo-later-ones.md). They are fixed.
+The change to `a_deletion_never_takes_the_files_from_under_a_commit` only adds the new field, and is sound.

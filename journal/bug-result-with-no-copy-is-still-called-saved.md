@@ -19,3 +19,8 @@ In `crates/cli/tests/cli/cluster/stores.rs`: `a_result_with_no_sound_copy_is_rep
 ## Cost
 
 The repair is tried again at every comparison with the ledger. A listing still gives `saved` as it was at the commit. A run is done again only once the scrub has found the damage.
+
+## Review
+
+A reviewer read the fix and reran the script. The old record is deleted when the run is asked for, not when the new result is there. If every store was only
+out of reach, and that sweep is then cancelled, the run must be asked for once more. That was left as it is.

@@ -19,3 +19,7 @@ In `crates/cli/tests/cli/cluster/stores.rs`: `a_run_with_more_figures_than_the_l
 ## Cost
 
 A record has one more field, which is absent for all other results. Each answer about such a result reads and checks that file.
+
+## Review
+
+A reviewer read the fix and reran the script, and found nothing. No other case was tried.

@@ -19,3 +19,7 @@ In `crates/cli/tests/cli/cluster/folders.rs`: `neither_a_server_nor_up_touches_f
 ## Cost
 
 A new server can no longer share its folder with anything, not even its own `server-N.toml`.
+
+## Review
+
+A reviewer read the server's part of the fix and reran the script, and found nothing. No other case was tried.

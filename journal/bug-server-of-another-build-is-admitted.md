@@ -6,17 +6,27 @@ One of three servers was restarted with another build. `status` showed it as up,
 
 ## Cause
 
-A caller took one server's refusal of its build as final, and servers did not say which build they were.
+Servers did not say which build they were, so none was ever refused. A caller took one server's refusal of its build as final.
 
 ## Fix
 
-A caller tries the next server, and gives up only when a majority refuse its build. A majority, and not all that answer, because a server of the right build may be catching up just then. `status` names a server whose build differs from that of the one that answers.
-Such a server still holds copies and a vote, so that servers can be upgraded one at a time, and docs/cluster.md now says so.
+Each server writes its build in the ledger. One whose build is not the commonest answers no caller, holds no copy that counts, and changes no run (`server/builds.rs`).
+`status` names it. Its etcd member keeps its vote, so that servers can be upgraded one at a time.
+A caller tries the next server, and gives up only when a majority refuse its build. A majority, and not all that answer, because a server of the right build may be catching up just then.
 
 ## Test
 
-In `crates/cli/tests/cli/cluster/workers.rs`: `a_server_of_another_build_is_named_and_turns_no_caller_away`. It fails without the fix. The bug's script now exits with 0.
+In `crates/cli/tests/cli/cluster/workers.rs`: `a_server_of_another_build_is_refused_until_most_servers_are_of_its_build`. It fails without the fix. The bug's script now exits with 0.
 
 ## Cost
 
+A refused server is as good as down for saving, so an upgrade of three servers saves nothing while the second one restarts. Two servers of two builds are both refused.
 A worker of the wrong build keeps trying, and says why, for as long as only a minority of the servers answer.
+A server of commit 95afe40e cannot be refused, since it does not look. docs/cluster.md says to stop every server for that upgrade.
+
+## Review
+
+The first fix only named the server, and reworded the promise. A reviewer started a worker of the odd server's build. It now tried every server, was admitted by that one,
+and failed most of 12 sound runs as "submitted for another build". The refusal above is the reviewer's, and the promise has its old words again. In the same case the worker
+now exits with 2 and all 12 runs finish. The first fix's test waited for the odd server to be up, and so was replaced by one that also demands the refusal of its workers.
+An upgrade from commit 95afe40e, one server at a time, kept every result.

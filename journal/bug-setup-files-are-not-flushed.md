@@ -19,3 +19,7 @@ In `crates/cli/tests/cli/cluster/folders.rs`: `setup_syncs_its_folder_after_the_
 ## Cost
 
 One more fsync for each file and each new folder.
+
+## Review
+
+A reviewer read the fix and reran the script, and found nothing. No other case was tried.

@@ -20,3 +20,8 @@ The audit has a new fault, `restore_etcd_from_a_backup`. The part `own_etcd` ran
 ## Cost
 
 That of the records. A sweep that was cancelled after the backup is queued again.
+
+## Review
+
+A reviewer reran the script, and started a server that had missed a result before the others. It [denied the result](bug-lone-server-denies-results-after-a-restore.md), which is now fixed.
+A backup also brings back sweeps that were cancelled since, and docs/cluster.md now says so.

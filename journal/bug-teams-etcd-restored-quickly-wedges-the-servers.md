@@ -19,3 +19,7 @@ In `crates/cli/tests/cli/cluster/stores.rs`: `running_servers_put_right_a_teams_
 ## Cost
 
 Every break of a watch costs a read of all pending runs and workers, during which that server sends its callers to another.
+
+## Review
+
+A reviewer read the fix and reran the script, and found nothing. No other case was tried.

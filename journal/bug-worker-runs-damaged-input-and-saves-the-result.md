@@ -19,3 +19,7 @@ In `crates/cli/tests/cli/cluster/workers.rs`: `a_worker_whose_copy_of_an_input_i
 ## Cost
 
 Each attempt hashes its inputs once. An attempt that finds damage counts as a fault of its worker.
+
+## Review
+
+A reviewer read the fix and reran the script, and found nothing. No other case was tried.

@@ -19,3 +19,7 @@ In `crates/cli/tests/cli/cluster/stores.rs`: `a_start_on_the_wrong_folders_that_
 ## Cost
 
 That of the records. While every server is on an empty folder, the cluster cannot know of the results, and denies them.
+
+## Review
+
+A reviewer read the fix and reran the script, and found nothing. No other case was tried.
