@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, anyhow};
 use fabric_model::ids::{MessageId, NodeId};
-use fabric_model::record::{Event, PauseUnderWay, Record};
+use fabric_model::record::{Ending, Event, PauseUnderWay, Record};
 use fabric_model::units::Time;
 use serde::{Deserialize, Serialize};
 
@@ -39,12 +39,28 @@ pub(crate) enum Entry {
     Started {
         at: Time,
     },
-    /// A restarted NIC has taken up its load. It has posted these messages, which were first due at
-    /// these times.
+    /// A restarted NIC has taken up its load.
     Resumed {
         at: Time,
-        starts: Vec<(MessageId, Time)>,
     },
+    /// An outcome that a neighbour has passed on. It may be this node's own, from a disk that it
+    /// has lost.
+    Copy(Record),
+}
+
+/// The host, the message, whether the host received it, and the time.
+pub(crate) type OutcomeKey = (NodeId, MessageId, bool, Time);
+
+/// What tells `record` from every other, if it is an outcome: the delivery of a message, its
+/// acknowledgement or its failure.
+pub(crate) fn outcome_key(record: &Record) -> Option<OutcomeKey> {
+    match record.event {
+        Event::Delivered { id, .. } => Some((record.node, id, true, record.at)),
+        Event::Ended { message, ending: Ending::Acked | Ending::Failed, .. } => {
+            Some((record.node, message.id, false, record.at))
+        }
+        _ => None,
+    }
 }
 
 pub(crate) struct EventLog {
@@ -64,6 +80,7 @@ impl Entry {
     pub fn at(&self) -> Time {
         match *self {
             Self::Record(Record { at, .. })
+            | Self::Copy(Record { at, .. })
             | Self::Link { at, .. }
             | Self::StillPaused { at, .. }
             | Self::Resumed { at, .. }

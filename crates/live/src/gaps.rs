@@ -44,6 +44,8 @@ impl Gaps {
                 Entry::Started { at } if last.is_some() || at > Time::ZERO => {
                     gaps.push(gap(last, at));
                 }
+                // A NIC on an empty disk may meet its leaf at time zero again.
+                Entry::Resumed { at } if gaps.is_empty() => gaps.push(gap(None, at)),
                 Entry::Record(Record { at, event: Event::Delivered { .. }, .. }) => {
                     let open = gaps.iter_mut().rev();
                     open.take_while(|gap| gap.next_delivery == Time::NEVER)

@@ -33,8 +33,9 @@ pub fn gather(folder: &Folder, plan: &Plan) -> Result<PathBuf> {
     for node in plan.fabric.topology.nodes() {
         let entries = EventLog::read(&folder.node(node)).context("the record cannot be written")?;
         event_logs += usize::from(entries.is_some());
-        let entries = entries.unwrap_or_default();
+        let mut entries = entries.unwrap_or_default();
         end = entries.iter().map(Entry::at).fold(end, Time::max);
+        resent.take_copies(&mut entries);
         gaps.add_event_log(node, &entries);
         resent.add_event_log(node, &entries);
         fabric.faults.extend(outages(node, &entries));

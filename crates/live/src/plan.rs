@@ -19,7 +19,7 @@ use crate::tuning::{Timing, check_pause_bound, scaled_down};
 
 pub(crate) const PLAN: &str = "plan";
 /// The version of a fabric's folder. It changes with the nodes' files, and with the choice of backups.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 /// Every machine must choose the same pace, and none knows what the others have.
 const CORES_ASSUMED: usize = 2;
 
@@ -53,6 +53,8 @@ pub struct Plan {
     pub(crate) token: Option<String>,
     /// What clients' messages are called in the record.
     pub(crate) client_tag: TagId,
+    /// Whether the scenario has messages of its own.
+    pub(crate) has_load: bool,
     format: u32,
 }
 
@@ -210,6 +212,7 @@ impl Plan {
             layout,
             token: token.clone(),
             client_tag: TagId(tags.len() as u32),
+            has_load: !(flows.is_empty() && fabric.loads.is_empty()),
             format: FORMAT,
         };
         Ok((plan, experiment, origin))

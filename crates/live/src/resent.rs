@@ -6,11 +6,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use fabric_model::ids::{MessageId, NodeId, QpId};
+use fabric_model::ids::{NodeId, QpId};
 use fabric_model::record::{Event, Posting, Record};
 use fabric_model::units::Time;
 
-use crate::event_log::Entry;
+use crate::event_log::{Entry, OutcomeKey, outcome_key};
 
 /// A message's sender, its queue pair, and its sequence number there.
 type Place = (NodeId, QpId, u64);
@@ -19,24 +19,36 @@ type Place = (NodeId, QpId, u64);
 pub(crate) struct Resent {
     /// The hosts that have resumed their load.
     hosts: BTreeSet<NodeId>,
-    /// When each message that they posted again was first due.
-    starts: BTreeMap<MessageId, Time>,
+    /// The outcomes that nodes have had from their neighbours.
+    copies: BTreeMap<OutcomeKey, Record>,
 }
 
 impl Resent {
-    pub fn add_event_log(&mut self, node: NodeId, entries: &[Entry]) {
-        for entry in entries {
-            let Entry::Resumed { starts, .. } = entry else { continue };
-            self.hosts.insert(node);
-            for &(id, start) in starts {
-                self.starts.entry(id).or_insert(start);
+    /// Takes the copies of outcomes out of a node's `entries`, which leaves what the node itself saw.
+    pub fn take_copies(&mut self, entries: &mut Vec<Entry>) {
+        for entry in entries.extract_if(.., |entry| matches!(entry, Entry::Copy(_))) {
+            if let Entry::Copy(record) = entry {
+                self.copies.extend(outcome_key(&record).map(|key| (key, record)));
             }
+        }
+    }
+
+    pub fn add_event_log(&mut self, node: NodeId, entries: &[Entry]) {
+        if entries.iter().any(|entry| matches!(entry, Entry::Resumed { .. })) {
+            self.hosts.insert(node);
         }
     }
 
     /// Merges what the processes of each restarted host say of its messages. `records` must have
     /// each node's in the order in which they were written, and none about clients' messages.
-    pub fn merge(&self, records: &mut Vec<Record>) {
+    pub fn merge(mut self, records: &mut Vec<Record>) {
+        // The copies that are left stand in for the rows of lost disks.
+        records.iter().filter_map(outcome_key).for_each(|key| _ = self.copies.remove(&key));
+        self.hosts.extend(self.copies.values().map(|record| record.node));
+        records.extend(std::mem::take(&mut self.copies).into_values());
+        let is_end = |record: &&Record| matches!(record.event, Event::Ended { .. });
+        let ends = records.iter().filter(is_end).filter_map(place_and_start);
+        let ended = BTreeSet::from_iter(ends.map(|(place, _)| place));
         // A clear-to-send is in an event log only for the sake of a restart.
         records.retain(|record| match record.event {
             Event::Ended { message, .. } => !message.id.is_clear_to_send(),
@@ -45,7 +57,7 @@ impl Resent {
         });
         self.drop_repeats(records);
         self.move_to_deliveries(records);
-        self.close_gaps(records);
+        self.close_gaps(records, &ended);
     }
 
     /// Keeps the last word on each message and operation, since `down` ends those that are under
@@ -82,17 +94,19 @@ impl Resent {
             let Event::Ended { message, posting, .. } = &mut record.event else { continue };
             let delivery = deliveries.get(&message.id).copied();
             if let Some(place) = delivery.or(*posting) {
-                let first_due = self.starts.get(&message.id).copied();
-                let others = posting.map(|it| it.start).into_iter().chain(first_due);
-                *posting = Some(Posting { start: others.fold(place.start, Time::min), ..place });
+                let start = posting.map_or(place.start, |it| it.start.min(place.start));
+                *posting = Some(Posting { start, ..place });
             }
         }
     }
 
-    /// A copy that was not delivered leaves a gap in its queue pair's numbers, so these are counted
-    /// afresh. A sender that has lost its rows can only estimate when a message was first due, so
+    /// A copy that was not delivered leaves a gap in its queue pair's numbers, which is closed. That
+    /// is a place at which a message has `ended`, or one after the last such, where a sender that was
+    /// killed had yet to say what it had posted. Any other gap stays, for `check` to find.
+    ///
+    /// A sender that has lost its rows can only estimate when a message was first due, so
     /// none is said to start later than the next on its queue pair.
-    fn close_gaps(&self, records: &mut [Record]) {
+    fn close_gaps(&self, records: &mut [Record], ended: &BTreeSet<Place>) {
         let mut places: BTreeMap<Place, (u64, Time)> = BTreeMap::new();
         for (place, start) in records.iter().filter_map(place_and_start) {
             if self.hosts.contains(&place.0) {
@@ -102,10 +116,20 @@ impl Resent {
         }
         let mut in_order = Vec::from_iter(places.iter_mut());
         for qp in in_order.chunk_by_mut(|(a, _), (b, _)| (a.0, a.1) == (b.0, b.1)) {
+            let (mut next_old, mut next_new) = (0, 0);
+            for (place, (sequence, _)) in &mut *qp {
+                let (host, id, old) = **place;
+                let later_end =
+                    ended.range((host, id, next_old)..=(host, id, u64::MAX)).next_back();
+                let known_until = later_end.map_or(next_old, |place| place.2.min(old));
+                let copies = ended.range((host, id, next_old)..(host, id, known_until)).count();
+                *sequence = next_new + (known_until - next_old - copies as u64);
+                (next_old, next_new) = (old.saturating_add(1), sequence.saturating_add(1));
+            }
             let mut next_start = Time::NEVER;
-            for (index, (_, (sequence, start))) in qp.iter_mut().enumerate().rev() {
+            for (_, (_, start)) in qp.iter_mut().rev() {
                 next_start = next_start.min(*start);
-                (*sequence, *start) = (index as u64, next_start);
+                *start = next_start;
             }
         }
         for record in records {
@@ -129,5 +153,50 @@ fn place_and_start(record: &Record) -> Option<(Place, Time)> {
             Some(((record.node, qp, sequence), start))
         }
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use fabric_model::ids::{MessageId, Priority, TagId};
+    use fabric_model::record::Ending;
+    use fabric_model::units::Bytes;
+    use fabric_model::workload::Message;
+
+    use super::*;
+
+    const SENDER: NodeId = NodeId(0);
+    const RECEIVER: NodeId = NodeId(1);
+
+    fn delivered(id: u64, qp: u32, sequence: u64) -> Record {
+        let event = Event::Delivered { id: MessageId(id), src: SENDER, qp: QpId(qp), sequence };
+        Record { at: Time::ZERO, node: RECEIVER, event }
+    }
+
+    fn acked(id: u64, qp: u32, sequence: u64) -> Record {
+        let (bytes, priority) = (Bytes::ZERO, Priority::default());
+        let message = Message { id: MessageId(id), dst: RECEIVER, bytes, priority, tag: TagId(0) };
+        let posting = Some(Posting { start: Time::ZERO, qp: QpId(qp), sequence });
+        let event = Event::Ended { message, posting, ending: Ending::Acked };
+        Record { at: Time::ZERO, node: SENDER, event }
+    }
+
+    #[test]
+    fn only_the_gaps_that_second_copies_leave_are_closed() {
+        let mut resent = Resent::default();
+        resent.add_event_log(SENDER, &[Entry::Resumed { at: Time::ZERO }]);
+        // On the second queue pair, number 0 is a copy, and number 2 has vanished. Number 4 is a copy
+        // whose sender was killed before it heard of it.
+        let mut records = vec![delivered(10, 0, 0), acked(10, 1, 0)];
+        records.extend([
+            delivered(11, 1, 1),
+            acked(11, 1, 1),
+            delivered(13, 1, 3),
+            acked(13, 1, 3),
+        ]);
+        records.push(delivered(15, 1, 5));
+        resent.merge(&mut records);
+        let sequences = records.iter().filter_map(place_and_start).map(|(place, _)| place.2);
+        assert_eq!(Vec::from_iter(sequences), [0, 0, 0, 0, 2, 2, 3]);
     }
 }

@@ -1,9 +1,12 @@
 //! The model's switch or NIC, kept in step with the real state of its links.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, anyhow};
 use fabric_messaging::Datagram;
 use fabric_model::fault::FaultEvent;
-use fabric_model::ids::{NodeId, PortId};
+use fabric_model::ids::{MessageId, NodeId, PortId};
+use fabric_model::record::{Event, Record};
 use fabric_model::units::Time;
 use fabric_model::{CheckDepth, Fabric, Node, Outbox};
 
@@ -24,6 +27,8 @@ pub(super) struct Device<'a> {
     cables_up: Vec<bool>,
     /// Whether it joined a fabric that was already under way, or is known to replace another.
     pub has_restarted: bool,
+    /// When each message of the load that it has posted on resuming was first due.
+    first_due: BTreeMap<MessageId, Time>,
     pub out: Outbox,
 }
 
@@ -45,8 +50,14 @@ impl<'a> Device<'a> {
         // Out-of-band events have no cable to travel on, so `send` discards them.
         node.expect_no_out_of_band_events();
         let cables_up = vec![is_first; links.neighbours.len()];
-        let mut device =
-            Self { fabric, node, cables_up, has_restarted: !is_first, out: Outbox::default() };
+        let mut device = Self {
+            fabric,
+            node,
+            cables_up,
+            has_restarted: !is_first,
+            first_due: BTreeMap::new(),
+            out: Outbox::default(),
+        };
         if !is_first {
             for neighbour in &links.neighbours {
                 device.switch(neighbour, Time::ZERO, false);
@@ -65,12 +76,13 @@ impl<'a> Device<'a> {
         let id = self.node.id();
         let entries = EventLog::read(&folder.node(id))?.unwrap_or_default();
         let history = Vec::from_iter(entries.into_iter().filter_map(|entry| match entry {
-            Entry::Record(record) => Some(record),
+            Entry::Record(record) | Entry::Copy(record) if record.node == id => Some(record),
             _ => None,
         }));
         let workload = plan::workload(folder, id)?;
         let starts = self.node.resume(self.fabric, now, workload, &history, &mut self.out);
-        event_log.add(Entry::Resumed { at: now, starts });
+        self.first_due.extend(starts);
+        event_log.add(Entry::Resumed { at: now });
         Ok(())
     }
 
@@ -116,10 +128,14 @@ impl<'a> Device<'a> {
         }
     }
 
+    pub fn take_records(&mut self) -> Vec<Record> {
+        backdate(std::mem::take(&mut self.out.records), &self.first_due)
+    }
+
     /// Switches it off, and returns its last records.
-    pub fn finish(mut self, now: Time) -> Outbox {
+    pub fn finish(mut self, now: Time) -> Vec<Record> {
         self.node.finish(self.fabric, now, &mut self.out);
-        self.out
+        backdate(self.out.records, &self.first_due)
     }
 
     /// The model records a pause only when it ends. So that a node which is killed cannot hide one,
@@ -142,4 +158,16 @@ impl<'a> Device<'a> {
         let change = if is_up { FaultEvent::LinkUp } else { FaultEvent::LinkDown };
         neighbour.ports.iter().for_each(|&port| self.node.schedule(at, change(port)));
     }
+}
+
+/// Makes each message that was posted on resuming start when it was `first_due`.
+fn backdate(mut records: Vec<Record>, first_due: &BTreeMap<MessageId, Time>) -> Vec<Record> {
+    for record in &mut records {
+        if let Event::Ended { message, posting: Some(posting), .. } = &mut record.event
+            && let Some(&due) = first_due.get(&message.id)
+        {
+            posting.start = posting.start.min(due);
+        }
+    }
+    records
 }

@@ -7,6 +7,7 @@ use std::time::Duration as WallTime;
 use anyhow::Result;
 use fabric_messaging::{LeafProgress, PeerEvidence, Progress};
 use fabric_model::ids::NodeId;
+use fabric_model::record::Record;
 use fabric_model::units::{Duration, Time};
 use rustix::event::{Timespec, poll};
 
@@ -33,6 +34,7 @@ pub(super) enum LinkEvent {
     Joined,
     Progress(Progress),
     LeafProgress(LeafProgress),
+    Outcomes { records: Vec<Record>, is_all: bool },
 }
 
 pub(super) struct Links<'a> {
@@ -236,6 +238,9 @@ impl<'a> Links<'a> {
                 }
                 Message::LeafProgress(known) => {
                     self.events.push((peer, LinkEvent::LeafProgress(known)))
+                }
+                Message::Outcomes { records, is_all } => {
+                    self.events.push((peer, LinkEvent::Outcomes { records, is_all }))
                 }
                 _ => return Err(protocol_error("a message is out of place")),
             }

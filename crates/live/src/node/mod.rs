@@ -11,7 +11,8 @@
 //! A few other nodes keep copies of the endpoint's journal (`backups`), and the host's `leaves` store
 //! how far that journal has got, to detect a disk that was rolled back (`rollback_guard`). A
 //! restarted host also compares its journal with the other hosts' (`peer_check`), and tells its
-//! operator if it cannot prove that the journal is the latest (`rollback_warning`).
+//! operator if it cannot prove that the journal is the latest (`rollback_warning`). What has
+//! become of the scenario's messages is copied to the nodes near each host (`outcomes`).
 
 mod acceptor;
 mod backups;
@@ -21,6 +22,7 @@ mod leaves;
 mod links;
 mod neighbour;
 mod nic_adapter;
+mod outcomes;
 mod pacer;
 mod peer_check;
 mod rollback_guard;
@@ -34,7 +36,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration as WallTime, Instant};
 
 use anyhow::Result;
-use fabric_model::Outbox;
 use fabric_model::ids::NodeId;
 
 use fabric_model::record::{Event, Record};
@@ -50,6 +51,7 @@ use device::Device;
 use links::{LinkEvent, Links};
 use neighbour::Neighbour;
 use nic_adapter::NicAdapter;
+use outcomes::Outcomes;
 use pacer::Pacer;
 use rollback_guard::RollbackGuard;
 use syncer::Syncer;
@@ -82,6 +84,7 @@ pub struct Process<'a> {
     backups: Backups<'a>,
     nic_adapter: Option<NicAdapter<'a>>,
     event_log: EventLog,
+    outcomes: Outcomes<'a>,
     status_report: (File, StatusReport, Instant),
 }
 
@@ -154,6 +157,7 @@ impl<'a> Process<'a> {
             backups: Backups::new(&dir, plan, id),
             nic_adapter,
             event_log,
+            outcomes: Outcomes::new(plan, id, &entries),
             status_report: (
                 StatusReport::file(folder, id)?,
                 StatusReport::default(),
@@ -186,7 +190,13 @@ impl<'a> Process<'a> {
         self.pacer.accrue(passed, self.now, self.links.frontier);
         for (peer, event) in std::mem::take(&mut self.links.events) {
             match event {
-                LinkEvent::Joined => self.rollback_guard.handle_report(peer, None),
+                LinkEvent::Joined => {
+                    self.rollback_guard.handle_report(peer, None);
+                    self.outcomes.handle_join(peer);
+                }
+                LinkEvent::Outcomes { ref records, is_all } => {
+                    self.outcomes.handle_copies(peer, (records, is_all), &mut self.event_log)
+                }
                 LinkEvent::Progress(progress) => {
                     self.rollback_guard.handle_report(peer, Some(progress))
                 }
@@ -197,6 +207,8 @@ impl<'a> Process<'a> {
             }
         }
         self.rollback_guard.answer(&mut self.links)?;
+        self.event_log.flush()?;
+        self.outcomes.share(&mut self.links);
         for (host, socket) in self.links.replication_calls.drain(..) {
             self.backups.serve(host, socket);
         }
@@ -205,10 +217,17 @@ impl<'a> Process<'a> {
                 nic_adapter.answer_peer(peer, socket, evidence);
             }
         }
-        if self.has_started_too_early() {
+        let forgotten = self.outcomes.take_latest_forgotten();
+        if self.has_started_too_early() || (forgotten.is_some() && self.device.is_some()) {
             self.switch_off();
         }
-        if let Some(start_time) = self.start_time().filter(|_| self.device.is_none()) {
+        if let Some(time) = forgotten {
+            self.links.leap_to(time.next_multiple(self.plan.timing.step));
+        }
+        if self.device.is_none()
+            && (self.nic_adapter.is_none() || self.outcomes.has_caught_up(&self.links))
+            && let Some(start_time) = self.start_time()
+        {
             self.switch_on(start_time)?;
         }
         let until = self.next_stop();
@@ -225,7 +244,8 @@ impl<'a> Process<'a> {
                 nic_adapter.check_with_peers(self.plan, device, &self.links)?;
                 nic_adapter.serve(self.plan, self.now, device, &mut self.links)?;
             }
-            log_records(&mut device.out, &mut self.event_log)?;
+            log_records(device.take_records(), &mut self.event_log, &mut self.outcomes)?;
+            self.outcomes.share(&mut self.links);
             device.send(&mut self.links);
         }
         // A journal that came from a backup may be later than the clock. The NIC does not serve
@@ -239,7 +259,7 @@ impl<'a> Process<'a> {
     }
 
     fn switch_on(&mut self, now: Time) -> Result<()> {
-        let has_run_before = self.folder.has_started(self.id);
+        let has_run_before = self.folder.has_started(self.id) || self.outcomes.has_any_own();
         if self.nic_adapter.is_some() {
             self.folder.mark_started(self.id)?;
         }
@@ -361,7 +381,7 @@ impl<'a> Process<'a> {
     pub fn finish(mut self) -> Result<()> {
         self.write_status(true)?;
         let Some(device) = self.device else { return Ok(()) };
-        log_records(&mut device.finish(self.now), &mut self.event_log)?;
+        log_records(device.finish(self.now), &mut self.event_log, &mut self.outcomes)?;
         self.event_log.sync()
     }
 }
@@ -369,14 +389,20 @@ impl<'a> Process<'a> {
 /// Moves the model's records to the event log. Those about datagrams are left out, because the
 /// run's record has rows for the clients' messages that they carry. So are the traces of QPs, which
 /// would grow the log with every round trip.
-fn log_records(out: &mut Outbox, event_log: &mut EventLog) -> Result<()> {
+fn log_records(
+    records: Vec<Record>,
+    event_log: &mut EventLog,
+    outcomes: &mut Outcomes<'_>,
+) -> Result<()> {
     let is_left_out = |record: &Record| match record.event {
         Event::Ended { message, .. } => datagram_id_of(message.id).is_some(),
         Event::Delivered { id, .. } | Event::BackedOff { id, .. } => datagram_id_of(id).is_some(),
         Event::QpTraced { .. } => true,
         _ => false,
     };
-    let records = out.records.drain(..).filter(|record| !is_left_out(record));
-    records.for_each(|record| event_log.add(Entry::Record(record)));
+    for record in records.into_iter().filter(|record| !is_left_out(record)) {
+        outcomes.keep(&record);
+        event_log.add(Entry::Record(record));
+    }
     event_log.flush()
 }

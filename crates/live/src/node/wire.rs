@@ -7,6 +7,7 @@ use std::time::Duration as WallTime;
 use fabric_messaging::{LeafProgress, PeerEvidence, Progress};
 use fabric_model::ids::NodeId;
 use fabric_model::packet::Arrival;
+use fabric_model::record::Record;
 use fabric_model::units::Time;
 use rustix::event::{PollFd, PollFlags};
 use rustix::io::Errno;
@@ -60,6 +61,11 @@ pub(super) enum Message {
     },
     /// The answer to `Compare`, which ends the connection.
     PeerEvidence(PeerEvidence),
+    /// Outcomes of the load's messages, and whether the sender has now sent all that it had.
+    Outcomes {
+        records: Vec<Record>,
+        is_all: bool,
+    },
 }
 
 pub(super) struct Socket {
@@ -68,6 +74,8 @@ pub(super) struct Socket {
     /// How much of `received` has been taken.
     taken: usize,
     unsent: Vec<u8>,
+    /// How much of `unsent` may be outcomes, of which a new connection is sent any number at once.
+    outcome_bytes: usize,
     pub is_trusted: bool,
     /// When it was opened or, once trusted, last heard from, by the node's waking time.
     pub heard_at: WallTime,
@@ -82,7 +90,15 @@ impl Socket {
         stream.set_nonblocking(true)?;
         stream.set_nodelay(true)?;
         let (received, unsent) = Default::default();
-        Ok(Self { stream, received, taken: 0, unsent, is_trusted: false, heard_at: uptime })
+        Ok(Self {
+            stream,
+            received,
+            taken: 0,
+            unsent,
+            outcome_bytes: 0,
+            is_trusted: false,
+            heard_at: uptime,
+        })
     }
 
     /// Begins to connect. A failure shows later, as on any socket.
@@ -137,6 +153,9 @@ impl Socket {
     /// Queues a message for the next flush.
     pub fn put(&mut self, message: &Message) {
         let body = postcard::to_stdvec(message).expect("messages are plain data");
+        if matches!(message, Message::Outcomes { .. }) {
+            self.outcome_bytes += body.len();
+        }
         self.unsent.extend((body.len() as u32).to_le_bytes());
         self.unsent.extend(body);
     }
@@ -151,7 +170,8 @@ impl Socket {
             Err(error) if is_transient(&error) => {}
             Err(error) => return Err(error),
         }
-        if self.unsent.len() > MAX_MESSAGE_BYTES * 64 {
+        self.outcome_bytes = self.outcome_bytes.min(self.unsent.len());
+        if self.unsent.len() - self.outcome_bytes > MAX_MESSAGE_BYTES * 64 {
             return Err(protocol_error("it does not read what it is sent"));
         }
         Ok(())

@@ -25,7 +25,7 @@ impl Live {
     /// Carries the fabric on until its record has every message of a measuring run as delivered,
     /// and checks that each arrived once.
     fn expect_whole_load(&self) {
-        self.test_dir.call("run scenario.toml --out out").exits(0);
+        self.test_dir.call("run scenario.toml --out out --resume").exits(0);
         let ids = column(&self.test_dir.run_folder("out", "pfc-only", 1).export("messages"), "id");
         let mut micros = 400;
         wait_for("the load to end", || {
@@ -95,4 +95,34 @@ fn a_sender_that_has_lost_its_disk_has_its_load_delivered_once() {
     live.kill_and_empty(&[1]);
     live.call("restart 1").exits(0);
     live.expect_whole_load();
+}
+
+#[test]
+fn a_collective_ends_though_a_rank_returns_with_an_old_or_empty_disk_alone_or_with_its_leaf() {
+    for (ids, is_emptied) in [(&[1][..], true), (&[1], false), (&[1, 4], true)] {
+        let live = Live::up(&format!("{TWO_RACKS}{ALL_REDUCE}"), "--pace 200us");
+        let image = |&id| (id, if is_emptied { Default::default() } else { live.copy_disk(id) });
+        let images = Vec::from_iter(ids.iter().map(image));
+        live.wait_for_simulated_time(250);
+        ids.iter().for_each(|&id| live.kill(id));
+        images.iter().for_each(|(id, image)| live.replace_disk(*id, image));
+        live.call("up").exits(0);
+        live.expect_whole_load();
+    }
+}
+
+#[test]
+fn the_load_is_not_delivered_again_when_both_its_ends_have_lost_their_disks() {
+    let star = super::disks::star(4);
+    for (topology, ids) in
+        [(TWO_RACKS, &[0, 1, 2, 3][..]), (TWO_RACKS, &[0, 1, 4]), (&star, &[0, 1, 4])]
+    {
+        let live = Live::up(&format!("{topology}{READS}"), "--pace 500us");
+        live.expect_whole_load();
+        let before = ["messages", "deliveries"].map(|table| live.rows(table));
+        ids.iter().for_each(|&id| live.replace_disk(id, &Default::default()));
+        live.call("up").exits(0);
+        live.expect_whole_load();
+        assert_eq!(["messages", "deliveries"].map(|table| live.rows(table)), before);
+    }
 }

@@ -48,17 +48,24 @@ fn a_pause_beyond_the_bound_is_in_the_record_once_whether_or_not_its_node_is_kil
 #[test]
 fn messages_whose_receiver_has_lost_its_rows_are_not_called_lost() {
     let scenario = "schemes = ['pfc-only']
-        topology = { kind = 'star', hosts = 4 }
+        topology = { kind = 'clos', hosts_per_leaf = 4, leaves = 2, spines = 2 }
         reads = [{ servers = '1-3', clients = '0', bytes = '10kB', within = '1us' }]";
-    for does_return in [true, false] {
-        let live = Live::up(scenario, "--silence 600s");
-        live.wait_for_simulated_time(100);
-        live.kill(0);
-        std::fs::remove_dir_all(live.disk(0)).unwrap();
-        if does_return {
-            live.call("restart 0").exits(0);
+    // The receiver's leaf and the spines have copies of its rows.
+    for lost in [&[0, 8, 10, 11][..], &[0]] {
+        for does_return in [true, false] {
+            let live = Live::up(scenario, "--silence 600s");
+            live.wait_for_simulated_time(100);
+            lost.iter().for_each(|&id| live.kill(id));
+            lost.iter().for_each(|&id| std::fs::remove_dir_all(live.disk(id)).unwrap());
+            if does_return {
+                live.call("up").exits(0);
+            }
+            live.down_and_check();
+            if lost.len() > 1 {
+                live.test_dir.call("check machine-0/record").prints("; 3 not judged");
+            } else {
+                assert_eq!(live.rows("deliveries").len(), 3);
+            }
         }
-        live.down_and_check();
-        live.test_dir.call("check machine-0/record").prints("; 3 not judged");
     }
 }

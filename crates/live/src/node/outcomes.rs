@@ -1,0 +1,169 @@
+//! Copies of what has become of the load's messages, from which a NIC that has lost its disk resumes.
+//!
+//! An *outcome* is a host's record that it has delivered a message of the scenario's load, or that one
+//! of its own has been acknowledged or has failed. It is kept by the host, by its leaves, and by the
+//! switches and the host's backups among the leaves' neighbours. Each passes an outcome on ahead of any
+//! later frame on the same connection. So nobody learns of a delivery from an ACK before the switches
+//! on its way have a copy, and no node ever waits for another to store one.
+//!
+//! Outcomes are never taken back, so neighbours that meet simply tell each other all that they have.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use fabric_model::ids::NodeId;
+use fabric_model::record::{Event, Record};
+use fabric_model::units::{Bytes, Duration, Time};
+
+use super::links::Links;
+use super::wire::Message;
+use crate::event_log::{Entry, EventLog, OutcomeKey, outcome_key};
+use crate::plan::Plan;
+use crate::wiring::neighbours;
+
+/// So many fit in one message between neighbours, with room to spare.
+const OUTCOMES_PER_MESSAGE: usize = 4096;
+
+pub(super) struct Outcomes<'a> {
+    plan: &'a Plan,
+    node: NodeId,
+    /// In the order in which this node learnt of them.
+    kept: Vec<Record>,
+    keys: BTreeSet<OutcomeKey>,
+    peers: BTreeMap<NodeId, Peer>,
+    /// The time of this host's latest outcome that it has had to learn from a neighbour.
+    latest_forgotten: Option<Time>,
+}
+
+struct Peer {
+    /// The hosts whose outcomes it keeps, of those that this node may have.
+    hosts: BTreeSet<NodeId>,
+    exchange: Exchange,
+}
+
+/// What has been said on the present connection.
+#[derive(Default)]
+struct Exchange {
+    /// How many of the outcomes that are kept have been considered for sending.
+    shared: usize,
+    has_been_told_all: bool,
+    has_told_all: bool,
+}
+
+impl<'a> Outcomes<'a> {
+    pub fn new(plan: &'a Plan, node: NodeId, entries: &[Entry]) -> Self {
+        let (fabric, topology) = (&plan.fabric, &plan.fabric.topology);
+        let hosts_at = |id| neighbours(fabric, id).into_iter().filter(|&it| topology.is_host(it));
+        let backups = BTreeMap::from_iter(hosts_at(node).map(|it| (it, plan.backups_of(it))));
+        let peer = |id| {
+            let is_keeper = |backups: &[NodeId]| !topology.is_host(id) || backups.contains(&id);
+            let ours = backups.iter().filter(|(_, it)| is_keeper(it)).map(|(&host, _)| host);
+            let hosts = ours.chain(hosts_at(id)).chain([id]).collect();
+            (id, Peer { hosts, exchange: Exchange::default() })
+        };
+        let peers = neighbours(fabric, node).into_iter().filter(|_| plan.has_load).map(peer);
+        let mut outcomes = Self {
+            plan,
+            node,
+            kept: Vec::new(),
+            keys: BTreeSet::new(),
+            peers: peers.collect(),
+            latest_forgotten: None,
+        };
+        for entry in entries {
+            if let Entry::Record(record) | Entry::Copy(record) = entry {
+                outcomes.keep(record);
+            }
+        }
+        outcomes
+    }
+
+    /// Keeps `record` if it is an outcome, and returns whether it is a new one.
+    pub fn keep(&mut self, record: &Record) -> bool {
+        let is_new = outcome_key(record).is_some_and(|key| self.keys.insert(key));
+        self.kept.extend(is_new.then(|| record.clone()));
+        is_new
+    }
+
+    /// Whether any shows that a NIC has run as this host.
+    pub fn has_any_own(&self) -> bool {
+        self.kept.iter().any(|record| record.node == self.node)
+    }
+
+    pub fn handle_join(&mut self, peer: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&peer) {
+            peer.exchange = Exchange::default();
+        }
+    }
+
+    /// Takes in what `peer` has sent, which `is_all` that it had if it says so.
+    pub fn handle_copies(
+        &mut self,
+        peer: NodeId,
+        (records, is_all): (&[Record], bool),
+        event_log: &mut EventLog,
+    ) {
+        let Some(peer) = self.peers.get_mut(&peer) else { return };
+        peer.exchange.has_told_all |= is_all;
+        for record in records {
+            if self.is_well_formed(record) && self.keep(record) {
+                event_log.add(Entry::Copy(record.clone()));
+                if record.node == self.node {
+                    self.latest_forgotten = self.latest_forgotten.max(Some(record.at));
+                }
+            }
+        }
+    }
+
+    /// The time of the latest of this host's own outcomes that it has learnt since the last call.
+    pub fn take_latest_forgotten(&mut self) -> Option<Time> {
+        self.latest_forgotten.take()
+    }
+
+    /// Whether every neighbour has told all that it has, but for those that have had their time to
+    /// connect and have not.
+    pub fn has_caught_up(&self, links: &Links<'_>) -> bool {
+        let is_overdue = links.uptime >= self.plan.timing.silence;
+        links.neighbours.iter().all(|neighbour| {
+            self.peers.get(&neighbour.id).is_none_or(|peer| {
+                peer.exchange.has_told_all || (is_overdue && neighbour.joined_at().is_none())
+            })
+        })
+    }
+
+    /// Sends each connected neighbour the outcomes that it keeps and has not been sent. A leaf tells
+    /// a host that these are all only once it has caught up itself.
+    pub fn share(&mut self, links: &mut Links<'_>) {
+        let is_untold = self.peers.values().any(|peer| !peer.exchange.has_been_told_all);
+        let has_caught_up = is_untold && self.has_caught_up(links);
+        for neighbour in links.neighbours.iter_mut().filter(|it| it.joined_at().is_some()) {
+            let Some(Peer { hosts, exchange }) = self.peers.get_mut(&neighbour.id) else {
+                continue;
+            };
+            let unshared = &self.kept[std::mem::replace(&mut exchange.shared, self.kept.len())..];
+            let wanted = Vec::from_iter(unshared.iter().filter(|it| hosts.contains(&it.node)));
+            for chunk in wanted.chunks(OUTCOMES_PER_MESSAGE) {
+                let records = chunk.iter().copied().cloned().collect();
+                neighbour.send_message(&Message::Outcomes { records, is_all: false });
+            }
+            let is_all = has_caught_up || !self.plan.fabric.topology.is_host(neighbour.id);
+            if is_all && !std::mem::replace(&mut exchange.has_been_told_all, true) {
+                neighbour.send_message(&Message::Outcomes { records: Vec::new(), is_all });
+            }
+        }
+    }
+
+    fn is_well_formed(&self, record: &Record) -> bool {
+        let topology = &self.plan.fabric.topology;
+        let is_possible = match record.event {
+            Event::Delivered { src, .. } => topology.is_host(src),
+            Event::Ended { message, posting, .. } => {
+                topology.is_host(message.dst)
+                    && message.bytes <= Bytes::MAX_INPUT
+                    && message.tag < self.plan.client_tag
+                    && posting.is_none_or(|it| it.start <= record.at)
+            }
+            _ => false,
+        };
+        is_possible && topology.is_host(record.node) && record.at.elapsed() < Duration::MAX_INPUT
+    }
+}
