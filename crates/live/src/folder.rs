@@ -153,7 +153,7 @@ impl Folder {
 }
 
 /// Makes an empty file, and the folder that it is in.
-fn mark(path: &Path) -> Result<()> {
+pub(crate) fn mark(path: &Path) -> Result<()> {
     fabric_durable::create_dir_all(fabric_durable::folder_of(path))
         .and_then(|()| fabric_durable::write(path, &[]))
         .with_context(|| format!("cannot write {}", path.display()))

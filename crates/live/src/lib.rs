@@ -16,6 +16,7 @@ mod folder;
 mod gaps;
 mod gather;
 mod layout;
+mod lineage;
 mod node;
 mod plan;
 mod record_folder;

@@ -15,6 +15,7 @@ use serde_json::json;
 use crate::checksum;
 use crate::folder::Folder;
 use crate::layout::{Layout, Spread};
+use crate::lineage::{Birth, Lineage};
 use crate::tuning::{Timing, check_pause_bound, scaled_down};
 
 pub(crate) const PLAN: &str = "plan";
@@ -55,6 +56,8 @@ pub struct Plan {
     pub(crate) client_tag: TagId,
     /// Whether the scenario has messages of its own.
     pub(crate) has_load: bool,
+    /// That of this machine's folder, if there are several machines.
+    pub(crate) birth: Option<Birth>,
     format: u32,
 }
 
@@ -193,7 +196,9 @@ impl Plan {
         let hash = blake3::hash(&postcard::to_stdvec(&asked)?);
         let fingerprint = u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32"));
         let is_alone = layout.machines.len() == 1;
-        let id = if is_alone { u128::from_le_bytes(crate::random()) } else { fingerprint };
+        let random = u128::from_le_bytes(crate::random());
+        let id = if is_alone { random } else { fingerprint };
+        let birth = (!is_alone).then_some(Birth { machine: layout.this_machine, random });
 
         let label = scenario.labels()[0].clone();
         let resolved = scenario.resolved(&label, scenario.seed());
@@ -213,6 +218,7 @@ impl Plan {
             token: token.clone(),
             client_tag: TagId(tags.len() as u32),
             has_load: !(flows.is_empty() && fabric.loads.is_empty()),
+            birth,
             format: FORMAT,
         };
         Ok((plan, experiment, origin))
@@ -250,6 +256,7 @@ impl Plan {
         let nodes: Vec<_> = self.fabric.topology.nodes().map(node).collect();
         let directory = json!({ "token": self.token, "nodes": nodes });
         folder.write("fabric.json", format!("{directory:#}\n").as_bytes())?;
+        Lineage::read(folder, self).adopt_local_nodes()?;
         folder.write(PLAN, &checksum::encode(self))
     }
 }

@@ -35,7 +35,7 @@ use std::fs::File;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration as WallTime, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use fabric_model::ids::NodeId;
 
 use fabric_model::record::{Event, Record};
@@ -44,6 +44,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::event_log::{Entry, EventLog};
 use crate::folder::Folder;
+use crate::lineage::Lineage;
 use crate::plan::Plan;
 use crate::status::StatusReport;
 use backups::Backups;
@@ -53,8 +54,9 @@ use neighbour::Neighbour;
 use nic_adapter::NicAdapter;
 use outcomes::Outcomes;
 use pacer::Pacer;
-use rollback_guard::RollbackGuard;
+use rollback_guard::{RollbackGuard, of_another_fabric};
 use syncer::Syncer;
+use wire::Message;
 use work_requests::datagram_id_of;
 
 /// A node sleeps no longer than this, so that clients, timeouts and signals are served in time.
@@ -80,6 +82,7 @@ pub struct Process<'a> {
     started_from_zero_at: Option<Instant>,
     links: Links<'a>,
     pacer: Pacer,
+    lineage: Lineage<'a>,
     rollback_guard: RollbackGuard,
     backups: Backups<'a>,
     nic_adapter: Option<NicAdapter<'a>>,
@@ -132,7 +135,10 @@ impl<'a> Process<'a> {
     pub fn open(folder: &'a Folder, plan: &'a Plan, id: NodeId) -> Result<Self> {
         let dir = folder.node(id);
         std::fs::create_dir_all(&dir)?;
+        let mut lineage = Lineage::read(folder, plan);
+        ensure!(!lineage.is_foreign(id), of_another_fabric(&dir));
         let rollback_guard = RollbackGuard::open(&dir, plan, id)?;
+        lineage.stamp(id)?;
         let (event_log, entries) = EventLog::open(&dir)?;
         let is_host = plan.fabric.topology.is_host(id);
         let nic_adapter = is_host.then(|| NicAdapter::open(folder, plan, id)).transpose()?;
@@ -153,6 +159,7 @@ impl<'a> Process<'a> {
             started_from_zero_at: None,
             links: Links::open(plan, id, now)?,
             pacer: Pacer::new(plan.timing, now),
+            lineage,
             rollback_guard,
             backups: Backups::new(&dir, plan, id),
             nic_adapter,
@@ -188,12 +195,15 @@ impl<'a> Process<'a> {
     fn take_turn(&mut self, passed: WallTime) -> Result<()> {
         self.links.maintain(passed);
         self.pacer.accrue(passed, self.now, self.links.frontier);
+        let mut is_lineage_owed = false;
         for (peer, event) in std::mem::take(&mut self.links.events) {
             match event {
                 LinkEvent::Joined => {
                     self.rollback_guard.handle_report(peer, None);
                     self.outcomes.handle_join(peer);
+                    is_lineage_owed |= self.plan.birth.is_some();
                 }
+                LinkEvent::Lineage(ref births) => is_lineage_owed |= self.lineage.learn(births)?,
                 LinkEvent::Outcomes { ref records, is_all } => {
                     self.outcomes.handle_copies(peer, (records, is_all), &mut self.event_log)
                 }
@@ -205,6 +215,10 @@ impl<'a> Process<'a> {
             if let Some(nic_adapter) = &mut self.nic_adapter {
                 nic_adapter.handle_link_event(peer, &event);
             }
+        }
+        if is_lineage_owed {
+            let message = Message::Lineage(self.lineage.births());
+            self.links.neighbours.iter_mut().for_each(|it| it.send_message(&message));
         }
         self.rollback_guard.answer(&mut self.links)?;
         self.event_log.flush()?;

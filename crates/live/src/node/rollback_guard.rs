@@ -30,6 +30,13 @@ pub(super) struct RollbackGuard {
     is_saved: bool,
 }
 
+pub(super) fn of_another_fabric(dir: &Path) -> String {
+    format!(
+        "the folder {} belongs to another fabric. Move it away, and restart this node",
+        dir.display()
+    )
+}
+
 impl RollbackGuard {
     /// Every node has the file, so this also refuses a folder that is from another fabric.
     pub fn open(dir: &Path, plan: &Plan, node: NodeId) -> Result<Self> {
@@ -39,11 +46,7 @@ impl RollbackGuard {
         let fabric_id = [plan.id as u64, (plan.id >> 64) as u64];
         let saved_id = fabric_id.map(|half| saved.next().unwrap_or(Some(half)));
         let is_id_intact = !saved_id.contains(&None);
-        ensure!(
-            !is_id_intact || saved_id == fabric_id.map(Some),
-            "the folder {} belongs to another fabric. Move it away, and restart this node",
-            dir.display()
-        );
+        ensure!(!is_id_intact || saved_id == fabric_id.map(Some), of_another_fabric(dir));
         let mut hosts = neighbours(&plan.fabric, node);
         hosts.retain(|&host| plan.fabric.topology.is_host(host));
         let mut hosts_progress = BTreeMap::new();

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use socket2::{Domain, Type};
 
 use super::credentials::{Nonce, Proof};
+use crate::lineage::Birth;
 
 /// The longest message from someone who has yet to prove who they are, and from a neighbour.
 const MAX_HANDSHAKE_BYTES: usize = 256;
@@ -66,6 +67,8 @@ pub(super) enum Message {
         records: Vec<Record>,
         is_all: bool,
     },
+    /// Every birth that the sender knows to belong to the fabric.
+    Lineage(Vec<Birth>),
 }
 
 pub(super) struct Socket {

@@ -275,3 +275,33 @@ fn a_switch_refuses_the_folder_of_an_earlier_fabric_and_its_nic_runs_on() {
     live.call("restart 5").exits(0);
     live.expect_unread(2, 0..1);
 }
+
+#[test]
+fn on_several_machines_a_node_refuses_an_earlier_fabrics_folder_but_not_a_replaced_machines() {
+    let folders = [("machine-0", 0), ("machine-1", 1)];
+    let up = |messages| {
+        let (live, addresses) = (Live::new(TWO_RACKS, 2), addresses(2));
+        live.up_on_machines(&addresses, &folders, "");
+        live.deliver((0, 2), 0..messages);
+        (live, addresses)
+    };
+    // Leaf 4 and host 2 are both on the first machine.
+    let (earlier, _) = up(3);
+    let foreign = [4, 2].map(|id| (id, earlier.copy_disk(id)));
+    drop(earlier);
+
+    let (live, addresses) = up(1);
+    let own = [4, 2].map(|id| live.copy_disk(id));
+    live.call("down").exits(0);
+    fs::remove_dir_all(live.test_dir.path("machine-0")).unwrap();
+    live.up_on_machines(&addresses, &folders[..1], "");
+    for ((id, foreign), own) in foreign.into_iter().zip(own) {
+        live.kill(id);
+        live.replace_disk(id, &foreign);
+        live.call(&format!("restart {id}")).exits(3).complains("belongs to another fabric");
+        live.replace_disk(id, &own);
+        live.call(&format!("restart {id}")).exits(0);
+    }
+    live.deliver((0, 2), 1..2);
+    live.expect_unread(2, 0..2);
+}

@@ -1,0 +1,98 @@
+//! Tells apart fabrics that were started on several machines with the same options.
+//!
+//! Their machines start apart, so such fabrics have the same id. But each machine's folder has a
+//! random *birth*, with which it stamps its nodes' folders, and neighbours tell each other every birth
+//! that they know. A machine that replaces another thus learns its predecessor's. A node's folder is
+//! from another fabric if its stamp is unknown, although every other machine has been heard of.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use anyhow::{Context, Result};
+use fabric_model::ids::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::checksum;
+use crate::folder::{self, Folder};
+use crate::plan::Plan;
+
+/// The folder that has an empty file for each birth that this machine knows.
+const LINEAGE: &str = "lineage";
+/// The file in a node's folder that names the birth under which the node last ran.
+const STAMP: &str = "birth";
+
+/// Names one folder that has been made for one of a fabric's machines.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Birth {
+    pub machine: usize,
+    pub random: u128,
+}
+
+/// The births that belong to a fabric, as far as one machine knows. There are none if the fabric has
+/// only one machine, since its id is then random.
+pub(crate) struct Lineage<'a> {
+    folder: &'a Folder,
+    plan: &'a Plan,
+    births: BTreeSet<Birth>,
+}
+
+impl<'a> Lineage<'a> {
+    pub fn read(folder: &'a Folder, plan: &'a Plan) -> Self {
+        let parse = |name: &str| {
+            let (machine, random) = name.split_once('-')?;
+            Some(Birth { machine: machine.parse().ok()?, random: random.parse().ok()? })
+        };
+        let markers = fs::read_dir(folder.path(LINEAGE)).into_iter().flatten().flatten();
+        let births = markers.filter_map(|marker| parse(marker.file_name().to_str()?));
+        Self { folder, plan, births: births.chain(plan.birth).collect() }
+    }
+
+    /// Takes the nodes' folders that were put in place before the plan for this fabric's own.
+    pub fn adopt_local_nodes(&mut self) -> Result<()> {
+        let stamps = Vec::from_iter(self.plan.local_nodes().filter_map(|id| self.stamp_of(id)));
+        self.learn(&stamps).map(drop)
+    }
+
+    pub fn births(&self) -> Vec<Birth> {
+        self.births.iter().copied().collect()
+    }
+
+    /// Stores these births, and returns whether any was new.
+    pub fn learn(&mut self, births: &[Birth]) -> Result<bool> {
+        let count = self.births.len();
+        for &birth in births {
+            let is_possible = birth.machine < self.plan.layout.machines.len();
+            if self.plan.birth.is_some() && is_possible && self.births.insert(birth) {
+                let name = format!("{}-{}", birth.machine, birth.random);
+                let marker = self.folder.path(LINEAGE).join(name);
+                if !marker.exists() {
+                    folder::mark(&marker)?;
+                }
+            }
+        }
+        Ok(self.births.len() > count)
+    }
+
+    /// Whether the folder of `node` is known to be from another fabric.
+    pub fn is_foreign(&self, node: NodeId) -> bool {
+        let is_heard_of = |home: &usize| self.births.iter().any(|birth| birth.machine == *home);
+        self.stamp_of(node).is_some_and(|stamp| !self.births.contains(&stamp))
+            && self.plan.layout.homes.iter().all(is_heard_of)
+    }
+
+    /// Makes the folder of `node` this fabric's own.
+    pub fn stamp(&mut self, node: NodeId) -> Result<()> {
+        let stamp = self.stamp_of(node);
+        let Some(birth) = self.plan.birth.filter(|&birth| Some(birth) != stamp) else {
+            return Ok(());
+        };
+        self.learn(stamp.as_slice())?;
+        let path = self.folder.node(node).join(STAMP);
+        fabric_durable::write(&path, &checksum::encode(&birth))
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    fn stamp_of(&self, node: NodeId) -> Option<Birth> {
+        checksum::decode(&fs::read(self.folder.node(node).join(STAMP)).ok()?)
+    }
+}
