@@ -212,8 +212,11 @@ impl StateMachine {
         let held = self.backups.iter().filter_map(|backup| Some(backup.held?.lsn));
         let best = held.fold(self.state.lsn, u64::max);
         let mut backups = self.config.backups.iter().zip(&self.backups);
-        let have_all_answered =
-            backups.all(|(id, backup)| backup.held.is_some() || self.gone_hosts.contains(id));
+        // A host that was said to be gone may have returned on another machine.
+        let have_all_answered = backups.all(|(id, backup)| {
+            backup.held.is_some()
+                || (self.gone_hosts.contains(id) && backup.has_answered_or_is_unreachable())
+        });
         if best < leaf.progress.lsn && have_all_answered {
             return Err(every_copy_is_lost(leaf.progress.lsn, best));
         }

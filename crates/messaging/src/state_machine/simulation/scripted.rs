@@ -284,3 +284,22 @@ fn a_peer_does_not_stop_an_unused_nic_before_it_has_looked_at_its_backups_again(
     trio.settle(&mut process).unwrap();
     assert_eq!(process.0.state().inbox.last_position(), 1);
 }
+
+#[test]
+fn a_backup_that_was_said_to_be_gone_is_awaited_unless_it_is_really_out_of_reach() {
+    let mut trio = Trio::default();
+    let mut process = trio.start(DurableState::default());
+    trio.post(&mut process, "a").unwrap();
+
+    // Only the third backup still has a copy, and its answer is the last to come.
+    let mut successor = StateMachine::new(process.0.config.clone(), DurableState::default());
+    successor.set_gone_hosts([4].into());
+    successor.handle_leaf_progress(trio.leaf.leaf_progress()).unwrap();
+    for index in 0..2 {
+        let empty = BackupRequest::Query.apply_to(&mut DurableState::default()).unwrap();
+        successor.handle_backup_response(index, empty);
+    }
+    successor.decide(0).unwrap();
+    successor.handle_backup_disconnect(2);
+    assert!(matches!(successor.decide(0), Err(Error::Behind { .. })));
+}
