@@ -80,7 +80,7 @@ impl Launcher<'_> {
                 Instant::now() < deadline,
                 "{} nodes still lack links; {first} has reached {neighbours_up} of its \
                  {neighbours} neighbours. They keep trying. Every machine needs the same scenario, \
-                 options and token",
+                 options and token, and a folder that is not from another fabric",
                 waiting.len()
             );
             sleep(POLL_INTERVAL * 5);

@@ -4,9 +4,11 @@
 //! random *birth*, with which it stamps its nodes' folders, and neighbours tell each other every birth
 //! that they know. A machine that replaces another thus learns its predecessor's. A node's folder is
 //! from another fabric if its stamp is unknown, although every other machine has been heard of.
+//! A whole machine is if both its lineage and ours are that complete, and have no birth in common.
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::{Context, Result};
 use fabric_model::ids::NodeId;
@@ -20,6 +22,8 @@ use crate::plan::Plan;
 const LINEAGE: &str = "lineage";
 /// The file in a node's folder that names the birth under which the node last ran.
 const STAMP: &str = "birth";
+/// So many tags fit in a handshake.
+const MAX_TAGS: usize = 32;
 
 /// Names one folder that has been made for one of a fabric's machines.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -34,6 +38,29 @@ pub(crate) struct Lineage<'a> {
     folder: &'a Folder,
     plan: &'a Plan,
     births: BTreeSet<Birth>,
+    kin: Kin,
+}
+
+/// A short tag for each birth of a lineage, once every machine has been heard of, and until then none.
+/// All of a node's threads share it for their handshakes.
+#[derive(Clone, Default)]
+pub(crate) struct Kin(Arc<Mutex<Vec<u32>>>);
+
+impl Kin {
+    /// What a node shows when it calls another.
+    pub fn tags(&self) -> Vec<u32> {
+        self.lock().iter().copied().take(MAX_TAGS).collect()
+    }
+
+    /// Whether a caller that shows these `tags` may belong to this fabric.
+    pub fn admits(&self, tags: &[u32]) -> bool {
+        let ours = self.lock();
+        ours.is_empty() || tags.is_empty() || tags.iter().any(|tag| ours.contains(tag))
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Vec<u32>> {
+        self.0.lock().expect("nothing panics while it is locked")
+    }
 }
 
 impl<'a> Lineage<'a> {
@@ -44,7 +71,14 @@ impl<'a> Lineage<'a> {
         };
         let markers = fs::read_dir(folder.path(LINEAGE)).into_iter().flatten().flatten();
         let births = markers.filter_map(|marker| parse(marker.file_name().to_str()?));
-        Self { folder, plan, births: births.chain(plan.birth).collect() }
+        let births = births.chain(plan.birth).collect();
+        let lineage = Self { folder, plan, births, kin: Kin::default() };
+        lineage.update_kin();
+        lineage
+    }
+
+    pub fn kin(&self) -> Kin {
+        self.kin.clone()
     }
 
     /// Takes the nodes' folders that were put in place before the plan for this fabric's own.
@@ -70,14 +104,13 @@ impl<'a> Lineage<'a> {
                 }
             }
         }
+        self.update_kin();
         Ok(self.births.len() > count)
     }
 
     /// Whether the folder of `node` is known to be from another fabric.
     pub fn is_foreign(&self, node: NodeId) -> bool {
-        let is_heard_of = |home: &usize| self.births.iter().any(|birth| birth.machine == *home);
-        self.stamp_of(node).is_some_and(|stamp| !self.births.contains(&stamp))
-            && self.plan.layout.homes.iter().all(is_heard_of)
+        self.stamp_of(node).is_some_and(|stamp| !self.births.contains(&stamp)) && self.is_complete()
     }
 
     /// Makes the folder of `node` this fabric's own.
@@ -90,6 +123,17 @@ impl<'a> Lineage<'a> {
         let path = self.folder.node(node).join(STAMP);
         fabric_durable::write(&path, &checksum::encode(&birth))
             .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    fn is_complete(&self) -> bool {
+        let is_heard_of = |home: &usize| self.births.iter().any(|birth| birth.machine == *home);
+        self.plan.layout.homes.iter().all(is_heard_of)
+    }
+
+    fn update_kin(&self) {
+        if self.is_complete() {
+            *self.kin.lock() = self.births.iter().map(|birth| birth.random as u32).collect();
+        }
     }
 
     fn stamp_of(&self, node: NodeId) -> Option<Birth> {

@@ -110,8 +110,9 @@ impl Acceptor {
         socket.fill(scratch, uptime)?;
         while let Some(message) = socket.take()? {
             match (message, *claim) {
-                (Message::Hello { from, nonce, hello_proof }, None)
-                    if hello_proof == self.key.hello_proof(from, self.node, nonce) =>
+                (Message::Hello { from, nonce, hello_proof, kin }, None)
+                    if hello_proof == self.key.hello_proof(from, self.node, nonce)
+                        && self.key.admits(&kin) =>
                 {
                     let nonces = [nonce, crate::random()];
                     let proof = self.key.proof(self.node, from, nonces);

@@ -56,30 +56,26 @@ impl<'a> Backups<'a> {
 }
 
 /// Makes the function with which `host` connects to its backups.
-pub(super) fn dialer(plan: &Plan, host: NodeId) -> Dialer {
-    let (key, patience) = (Key::of(plan), plan.timing.silence);
+pub(super) fn dialer(plan: &Plan, host: NodeId, key: Key) -> Dialer {
+    let patience = plan.timing.silence;
     let backups = plan.backups_of(host).into_iter();
     let addresses: Vec<_> = backups.map(|id| (id, plan.layout.link_address(id))).collect();
     Arc::new(move |id| {
         let found = addresses.iter().find(|(backup, _)| backup.0 == id);
         let &(backup, address) = found.ok_or(io::ErrorKind::NotFound)?;
-        dial(key, host, backup, address, Instant::now() + patience)
+        dial(&key, host, backup, address, Instant::now() + patience)
     })
 }
 
 fn dial(
-    key: Key,
+    key: &Key,
     host: NodeId,
     backup: NodeId,
     address: SocketAddr,
     deadline: Instant,
 ) -> io::Result<TcpStream> {
     let (mut socket, ours) = (Socket::dial(address, WallTime::ZERO)?, crate::random());
-    let hello = Message::Hello {
-        from: host,
-        nonce: ours,
-        hello_proof: key.hello_proof(host, backup, ours),
-    };
+    let hello = key.hello(host, backup, ours);
     let nonces = match exchange(&mut socket, &hello, deadline)? {
         Message::Challenge { nonce, proof } if proof == key.proof(backup, host, [ours, nonce]) => {
             [ours, nonce]

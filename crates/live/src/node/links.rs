@@ -65,14 +65,14 @@ pub(super) struct Links<'a> {
 }
 
 impl<'a> Links<'a> {
-    pub fn open(plan: &'a Plan, node: NodeId, now: Time) -> Result<Self> {
-        let (key, peers) = (Key::of(plan), neighbours(&plan.fabric, node));
+    pub fn open(plan: &'a Plan, node: NodeId, key: Key, now: Time) -> Result<Self> {
+        let peers = neighbours(&plan.fabric, node);
         let callers = peers.iter().filter(|&&peer| peer < node).count();
         let address = plan.layout.listening_address(plan.layout.link_address(node));
         Ok(Self {
             plan,
             node,
-            key,
+            key: key.clone(),
             acceptor: Acceptor::open(address, node, key, callers)?,
             neighbours: peers.iter().map(|&id| Neighbour::new(&plan.fabric, node, id)).collect(),
             frontier: now,
@@ -151,8 +151,7 @@ impl<'a> Links<'a> {
                     let address = self.plan.layout.link_address(neighbour.id);
                     if let Ok(mut socket) = Socket::dial(address, self.uptime) {
                         let nonce = crate::random();
-                        let hello_proof = self.key.hello_proof(self.node, neighbour.id, nonce);
-                        socket.put(&Message::Hello { from: self.node, nonce, hello_proof });
+                        socket.put(&self.key.hello(self.node, neighbour.id, nonce));
                         neighbour.connection = Some((socket, Stage::Greeting(nonce)));
                     }
                 }

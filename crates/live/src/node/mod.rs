@@ -48,6 +48,7 @@ use crate::lineage::Lineage;
 use crate::plan::Plan;
 use crate::status::StatusReport;
 use backups::Backups;
+use credentials::Key;
 use device::Device;
 use links::{LinkEvent, Links};
 use neighbour::Neighbour;
@@ -139,9 +140,11 @@ impl<'a> Process<'a> {
         ensure!(!lineage.is_foreign(id), of_another_fabric(&dir));
         let rollback_guard = RollbackGuard::open(&dir, plan, id)?;
         lineage.stamp(id)?;
+        let key = Key::of(plan, lineage.kin());
         let (event_log, entries) = EventLog::open(&dir)?;
         let is_host = plan.fabric.topology.is_host(id);
-        let nic_adapter = is_host.then(|| NicAdapter::open(folder, plan, id)).transpose()?;
+        let nic_adapter =
+            is_host.then(|| NicAdapter::open(folder, plan, id, key.clone())).transpose()?;
         let last_reported = StatusReport::read(folder, id).unwrap_or_default().now;
         let times =
             entries.iter().map(Entry::at).chain(nic_adapter.as_ref().map(NicAdapter::latest_time));
@@ -157,7 +160,7 @@ impl<'a> Process<'a> {
             now,
             device: None,
             started_from_zero_at: None,
-            links: Links::open(plan, id, now)?,
+            links: Links::open(plan, id, key, now)?,
             pacer: Pacer::new(plan.timing, now),
             lineage,
             rollback_guard,

@@ -15,6 +15,7 @@ use fabric_model::verbs::Completion;
 
 use super::acceptor::listen;
 use super::backups::dialer;
+use super::credentials::Key;
 use super::device::Device;
 use super::leaves::Leaves;
 use super::links::{LinkEvent, Links};
@@ -35,6 +36,7 @@ const CANNOT_WARN: &str = "cannot record whether the journal is known to be the 
 pub(super) struct NicAdapter<'a> {
     folder: &'a Folder,
     host: NodeId,
+    key: Key,
     endpoint: Endpoint,
     /// Whether anything has shown that an earlier process may have run as this NIC.
     may_have_restarted: bool,
@@ -49,7 +51,7 @@ pub(super) struct NicAdapter<'a> {
 }
 
 impl<'a> NicAdapter<'a> {
-    pub fn open(folder: &'a Folder, plan: &Plan, host: NodeId) -> Result<Self> {
+    pub fn open(folder: &'a Folder, plan: &Plan, host: NodeId, key: Key) -> Result<Self> {
         let (topology, nic) = (&plan.fabric.topology, &plan.fabric.settings.nic);
         let (dir, backups) = (&folder.node(host), plan.backups_of(host));
         let remote_backups = backups.iter().filter(|&&id| !plan.layout.is_here(id));
@@ -75,7 +77,7 @@ impl<'a> NicAdapter<'a> {
         if !had_journal {
             warning.note_lost_journal().context(CANNOT_WARN)?;
         }
-        let endpoint = Endpoint::open(config, listener, &dialer(plan, host))?;
+        let endpoint = Endpoint::open(config, listener, &dialer(plan, host, key.clone()))?;
         if let Some(damage) = endpoint.damage() {
             crate::log(format_args!(
                 "At the start, {damage}. It was set aside, to catch up afresh."
@@ -85,6 +87,7 @@ impl<'a> NicAdapter<'a> {
         Ok(Self {
             folder,
             host,
+            key,
             endpoint,
             may_have_restarted: had_journal,
             peer_check: None,
@@ -170,7 +173,9 @@ impl<'a> NicAdapter<'a> {
         }
         self.may_have_restarted |= device.has_restarted || self.has_predecessor();
         if self.may_have_restarted && self.endpoint.is_in_use() {
-            let check = self.peer_check.get_or_insert_with(|| PeerCheck::new(plan, self.host));
+            let check = self
+                .peer_check
+                .get_or_insert_with(|| PeerCheck::new(plan, self.host, self.key.clone()));
             check.advance(plan, &mut self.endpoint, links.uptime);
         }
         let is_gone = |id| self.gone_hosts.contains(&id);

@@ -51,7 +51,7 @@ struct Call {
 }
 
 impl PeerCheck {
-    pub fn new(plan: &Plan, host: NodeId) -> Self {
+    pub fn new(plan: &Plan, host: NodeId, key: Key) -> Self {
         let others = plan.fabric.topology.hosts().filter(|&id| id != host);
         let peer =
             |id| Peer { id, first_dialled_at: None, dial_at: WallTime::ZERO, is_down: false };
@@ -59,14 +59,7 @@ impl PeerCheck {
         // NICs that restart together would otherwise all call the same host first.
         let first = host.index().min(queue.len());
         queue.rotate_left(first);
-        Self {
-            host,
-            key: Key::of(plan),
-            silence: plan.timing.silence,
-            is_waiting: true,
-            queue,
-            calls: Vec::new(),
-        }
+        Self { host, key, silence: plan.timing.silence, is_waiting: true, queue, calls: Vec::new() }
     }
 
     /// Whether every host has either answered or been found to be down.
@@ -114,8 +107,7 @@ impl PeerCheck {
         match Socket::dial(plan.layout.link_address(peer.id), uptime) {
             Ok(mut socket) => {
                 let nonce = crate::random();
-                let hello_proof = self.key.hello_proof(self.host, peer.id, nonce);
-                socket.put(&Message::Hello { from: self.host, nonce, hello_proof });
+                socket.put(&self.key.hello(self.host, peer.id, nonce));
                 let call =
                     Call { peer, socket, nonce, dialled_at: uptime, has_proved_itself: false };
                 self.calls.push(call);

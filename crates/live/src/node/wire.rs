@@ -28,6 +28,8 @@ pub(super) enum Message {
         from: NodeId,
         nonce: Nonce,
         hello_proof: Proof,
+        /// See [`crate::lineage::Kin`].
+        kin: Vec<u32>,
     },
     Challenge {
         nonce: Nonce,

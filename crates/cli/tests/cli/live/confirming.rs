@@ -305,3 +305,34 @@ fn on_several_machines_a_node_refuses_an_earlier_fabrics_folder_but_not_a_replac
     live.deliver((0, 2), 1..2);
     live.expect_unread(2, 0..2);
 }
+
+#[test]
+fn a_machine_that_returns_with_the_whole_folder_of_an_earlier_fabric_is_not_let_in() {
+    let (live, addresses) = (Live::new(TWO_RACKS, 2), addresses(2));
+    let down = |dir| live.test_dir.call(&format!("live down --dir {dir}")).exits(0);
+    let swap = |one: &str, other: &str| {
+        let [one, other, spare] = [one, other, "spare"].map(|dir| live.test_dir.path(dir));
+        for (from, to) in [(&one, &spare), (&other, &one), (&spare, &other)] {
+            fs::rename(from, to).unwrap();
+        }
+    };
+    let folders = [("machine-0", 0), ("machine-1", 1)];
+    live.up_on_machines(&addresses, &folders, "");
+    live.deliver((0, 2), 0..3);
+    for (dir, machine) in folders {
+        down(dir);
+        fs::rename(live.test_dir.path(dir), live.test_dir.path(&format!("earlier-{machine}")))
+            .unwrap();
+    }
+
+    live.up_on_machines(&addresses, &folders, "");
+    live.deliver((0, 2), 0..1);
+    down("machine-0");
+    swap("machine-0", "earlier-0");
+    live.call("up --wait 3s").exits(3).complains("from another fabric");
+    down("machine-0");
+    swap("machine-0", "earlier-0");
+    live.call("up").exits(0);
+    live.deliver((0, 2), 1..2);
+    live.expect_unread(2, 0..2);
+}
