@@ -19,3 +19,7 @@ While a NIC has no link, its waking time since the last one, times the pace, is 
 ## Cost
 
 Such a message's row ends at the time at which the clock stopped, which can be less than `nic.give_up_after` after its start.
+
+## Review
+
+A reviewer read the fix and its tests, and found nothing. The bug's scripts still pass.

@@ -22,3 +22,7 @@ Unit tests in `wiring.rs`, `layout.rs` and `crates/messaging/src/state_machine/s
 ## Cost
 
 A NIC with only one backup on another machine confirms nothing while that one is down. The choice of backups has changed, so live folders of earlier builds are refused, with that reason.
+
+## Review
+
+A reviewer read the fix and its tests, and found nothing. The bug's scripts still pass.

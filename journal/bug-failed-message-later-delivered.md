@@ -20,3 +20,11 @@ A restarted NIC therefore hears every backup that is up, and at least two, and t
 ## Cost
 
 No `failed` comes while two backups are down.
+
+## Review
+
+A reviewer read the fix. The bug's scripts still pass. One case remains. A message fails while its sender's leaf is paused and one backup is down. The NIC and a second backup then lose their disks, and the NIC restarts while the third is down.
+The leaf has kept running, so the NIC has proof, hears two backups that lack the failure, and sends the message again.
+
+The reviewer weighed two cures and built neither. If `failed` waited for a leaf or for all three backups, it would never come in a small star whose switch and receiver are dead. If a NIC with pending messages heard all three backups,
+one dead backup would hold up every ordinary restart under load. `docs/live.md` now states the case.

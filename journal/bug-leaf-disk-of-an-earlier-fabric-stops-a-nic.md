@@ -11,7 +11,7 @@ The leaf's file `marks` did not say which fabric it was from.
 ## Fix
 
 Every node writes the fabric's id at the start of `marks`, and refuses a folder that has another, before it touches any other file. Setting only `marks` aside would have left that fabric's clock, rows and copies of journals in use.
-Fabrics that are started on several machines with the same scenario and options have the same id, and still cannot be told apart.
+Fabrics that are started on several machines with the same scenario and options have the same id, and are told apart as [the review](#review) says.
 
 ## Test
 
@@ -20,3 +20,12 @@ Fabrics that are started on several machines with the same scenario and options 
 ## Cost
 
 The format of `marks` has changed, and a node syncs that file once more when it starts.
+
+## Review
+
+A reviewer repeated the case on two machines, where the id is a hash of the options, and the leaf took the earlier fabric's folder. Each machine's folder now has a random birth, with which it stamps its nodes' folders,
+and neighbours tell each other all the births that they know (`crates/live/src/lineage.rs`). A machine that has heard of all the others refuses a folder whose stamp it does not know, and a caller that has no birth in common with it.
+A replaced machine learns its predecessor's birth, so it still takes that one's folders.
+
+`on_several_machines_a_node_refuses_an_earlier_fabrics_folder_but_not_a_replaced_machines` and `a_machine_that_returns_with_the_whole_folder_of_an_earlier_fabric_is_not_let_in` fail without this.
+A `Hello` is a byte longer for it, so the two tests that forge or replay one have its new length. It costs a small file for each node, and one on each machine for each birth. A machine that has not yet heard of all the others cannot tell, and believes the folders that it is given.

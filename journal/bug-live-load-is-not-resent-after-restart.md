@@ -14,7 +14,7 @@ The event log already had every delivery and every end of a message, fsynced bef
 and posts what was due and has not ended. Every live NIC keeps the ids that it has delivered, and acknowledges a second copy without delivering it.
 The record gives such a message one row, at the place where it was delivered and with the time at which it was first due.
 
-A NIC that has lost its disk sends its load from the beginning, and the receivers drop what they have. What it had received is not sent again, so a collective in which it has a rank stops, as it did before.
+A NIC that has lost its disk gets that part of its event log back from the nodes near it, which [the review](#review) added.
 
 ## Test
 
@@ -24,4 +24,25 @@ A test of the model pinned the refusal of older messages. It now demands one ack
 ## Cost
 
 A live NIC keeps an id in memory for each message of the load that it has received, fsyncs for clear-to-sends too, and reads its event log twice at a restart.
-A sender that has lost its disk puts its whole past load on the wire again. Measuring runs are not affected.
+Measuring runs are not affected.
+
+## Review
+
+A reviewer took up the three limits that the first fix had left.
+
+- A rank that lost its disk stopped its collective for ever, with every node up.
+- When both ends of a message lost their disks, it was delivered again, and the record showed only the second delivery.
+- The record numbered a restarted host's messages afresh, so `check` could not have seen one that had no row at all.
+
+A host's deliveries and the ends of its messages are now copied to its leaves, and to the switches and its own backups next to those (`crates/live/src/node/outcomes.rs`). A copy travels ahead of the ACK on the same connection,
+so nobody waits for it. A NIC resumes from the copies too, and starts again if it hears of one late. The record takes lost rows from them. It closes only those gaps in a connection's numbers that second copies can have left.
+
+`a_collective_ends_though_a_rank_returns_with_an_old_or_empty_disk_alone_or_with_its_leaf` had not ended after five minutes without this, and `the_load_is_not_delivered_again_when_both_its_ends_have_lost_their_disks` failed. Both are in `load.rs`.
+`only_the_gaps_that_second_copies_leave_are_closed` is in `resent.rs`. The reviewer then ran 60 random sequences of six faults each: kills, pauses, `down` and `up`, and old or empty disks at one or two nodes. They used stars of two to four hosts,
+a Clos and two planes, with collectives, reads and background loads. Every load ended with one delivery for each message, every client's message arrived once, and `check` found no promise broken.
+
+This costs a copy of each outcome, in memory and on disk, at the leaf and at every spine next to it. All are sent again when a link returns. A NIC that starts while one of its leaves is down, or a neighbour of a restarted leaf,
+holds the fabric up for one `--silence`. A fabric without a load pays nothing. The format of a live folder has changed again. If the NIC and every node with a copy lose their disks together, the old limits return.
+
+The model's changed test is as strict as the old one, which pinned the bug. `messages_whose_receiver_has_lost_its_rows_are_not_called_lost` relied on one lost disk taking the rows with it. It now loses every copy to demand the same verdict,
+and also demands the three deliveries after one lost disk. That showed that the record named no gap for a NIC which had met its leaf at time zero again, so that `check` called its messages lost. It now does.

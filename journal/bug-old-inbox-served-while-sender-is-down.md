@@ -24,3 +24,10 @@ Two tests in `disks.rs` expected service while the sender was dead. One now star
 
 One dead host holds up every NIC that has restarted together with a leaf, or before its first message, until that host is started or said to be gone. That includes all NICs after `down` and `up`,
 and a NIC that has no journal asks only when it is first used. A NIC that has ended because every copy of its journal is lost counts as such a dead host.
+
+## Review
+
+A reviewer read the fix. The bug's scripts still pass. `live gone` lapses only on the machines that the host calls, and a NIC did not wait for a backup so marked even when it was up. It could then stop, saying that every copy was lost,
+just before that backup answered. It now passes over such a backup only once it is out of reach. `a_backup_that_was_said_to_be_gone_is_awaited_unless_it_is_really_out_of_reach` in `scripted.rs` failed before.
+
+Both changed tests had to change, since they expected the service that was the bug. They keep every assertion, and one has gained another.

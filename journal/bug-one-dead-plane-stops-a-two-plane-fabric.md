@@ -20,3 +20,7 @@ A host with several planes has at most one backup in each, so that a whole dead 
 ## Cost
 
 A NIC that restarts while one of its leaves is down waits one `--silence` for it, and then has no proof. It must hear all its backups and all hosts, so it waits for a dead plane that holds one of its backups.
+
+## Review
+
+A reviewer read the fix, and ran [random faults](bug-live-load-is-not-resent-after-restart.md#review) on two planes, with old and empty disks at NICs and switches. Nothing was found. The bug's scripts still pass.

@@ -21,3 +21,8 @@ Receivers also [deliver each message of the load once](bug-live-load-is-not-rese
 ## Cost
 
 A NIC that learns only late that it has restarted has one more short outage in the record.
+
+## Review
+
+A reviewer read the fix, and ran [random faults](bug-live-load-is-not-resent-after-restart.md#review) that emptied NICs alone and with other nodes, with and without the marker. No client's message failed. The bug's scripts still pass.
+The copies of the load's outcomes are now a further sign that a NIC has run before.

@@ -21,3 +21,7 @@ It also failed once with the first version of the fix, where a peer could answer
 ## Cost
 
 A NIC that restarts before its first message must hear all its backups and all hosts. A backup that is paused delays any start by the 2 s after which it counts as unreachable.
+
+## Review
+
+A reviewer read the fix and its tests, and found nothing. The bug's scripts still pass.

@@ -20,3 +20,7 @@ The bug's own case no longer gets that far, since the sender [waits for its rece
 ## Cost
 
 A journal has 8 more bytes for each failed message, until the next one of its stream is delivered.
+
+## Review
+
+A reviewer only ran the bug's scripts again, and they pass.

@@ -23,3 +23,8 @@ Four tests in `disks.rs` delivered with two backups down. They now have one down
 
 Replies wait while two backups are down, where they used to wait only for all three. In a fabric of two leaves that includes the loss of both spines, and on three machines the loss of the one that has two of a host's backups.
 A change is still lost unnoticed if every disk that knew of it goes back together, and no other host has heard of it. That takes four disks, or fewer where the leaf is a backup.
+
+## Review
+
+A reviewer read the fix, and ran [random faults](bug-live-load-is-not-resent-after-restart.md#review) with up to two old or empty disks at a time, which contradicted nothing. The bug's scripts still pass.
+The four changed tests could not stay, because they delivered with two backups down. Each keeps its assertions. Three still leave one copy or none. The fourth, `two_backups_are_enough_...`, has the most backups down that the new rule allows.

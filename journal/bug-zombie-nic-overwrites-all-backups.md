@@ -24,3 +24,7 @@ Every reply waits until a quorum has answered a request made after it, which is 
 ## Cost
 
 `status`, `recv` and a repeated `send` take a round trip to two backups, with no write, and wait while two are down.
+
+## Review
+
+A reviewer read the fix and its tests, and found nothing. The bug's scripts still pass.
