@@ -329,7 +329,9 @@ fn a_machine_that_returns_with_the_whole_folder_of_an_earlier_fabric_is_not_let_
     live.deliver((0, 2), 0..1);
     down("machine-0");
     swap("machine-0", "earlier-0");
-    live.call("up --wait 3s").exits(3).complains("from another fabric");
+    let up = live.call("up --wait 3s");
+    assert_eq!([0, 1].map(|id| live.node(id)["state"].clone()), ["up", "up"]);
+    up.exits(3).complains("from another fabric");
     down("machine-0");
     swap("machine-0", "earlier-0");
     live.call("up").exits(0);
