@@ -23,8 +23,11 @@ No `failed` comes while two backups are down.
 
 ## Review
 
-A reviewer read the fix. The bug's scripts still pass. One case remains. A message fails while its sender's leaf is paused and one backup is down. The NIC and a second backup then lose their disks, and the NIC restarts while the third is down.
+A reviewer read the fix. The bug's scripts still pass. It found another case. A message fails while its sender's leaf is paused and one backup is down. The NIC and a second backup then lose their disks, and the NIC restarts while the third is down.
 The leaf has kept running, so the NIC has proof, hears two backups that lack the failure, and sends the message again.
 
-The reviewer weighed two cures and built neither. If `failed` waited for a leaf or for all three backups, it would never come in a small star whose switch and receiver are dead. If a NIC with pending messages heard all three backups,
+Now a backup that has no copy does not count among the two, if the NIC's own journal is behind. That costs a wait for the third backup after such a double loss.
+`a_backup_with_an_empty_disk_does_not_stand_in_for_the_one_that_knows_of_a_failure` in `scripted.rs` failed before.
+
+The case stays open if that backup has an old disk, since it then looks like one that was merely slow. The reviewer weighed two cures and built neither. If `failed` waited for a leaf or for all three backups, it would never come in a small star whose switch and receiver are dead. If a NIC with pending messages heard all three backups,
 one dead backup would hold up every ordinary restart under load. `docs/live.md` now states the case.

@@ -242,9 +242,14 @@ impl StateMachine {
 
     /// Whether the backups that are up have all answered, and include one of every quorum. In a
     /// fabric of two hosts each backup is a quorum, so there an intact journal stands in for one.
+    ///
+    /// A backup without a copy may have lost one with a failure that no leaf has heard of. So its
+    /// answer does not count if the NIC's own journal has lost data too.
     fn has_heard_every_quorum(&self, leaf: LeafProgress) -> bool {
-        let answers = self.backups.iter().filter(|backup| backup.held.is_some()).count();
-        let stands_in = self.backups.len() <= QUORUM && self.state.lsn >= leaf.progress.lsn;
+        let is_intact = self.state.lsn >= leaf.progress.lsn;
+        let held = self.backups.iter().filter_map(|backup| backup.held);
+        let answers = held.filter(|held| is_intact || held.lsn > 0).count();
+        let stands_in = self.backups.len() <= QUORUM && is_intact;
         self.backups.iter().all(Backup::has_answered_or_is_unreachable)
             && answers + usize::from(stands_in) >= QUORUM
     }

@@ -303,3 +303,24 @@ fn a_backup_that_was_said_to_be_gone_is_awaited_unless_it_is_really_out_of_reach
     successor.handle_backup_disconnect(2);
     assert!(matches!(successor.decide(0), Err(Error::Behind { .. })));
 }
+
+#[test]
+fn a_backup_with_an_empty_disk_does_not_stand_in_for_the_one_that_knows_of_a_failure() {
+    let mut trio = Trio::default();
+    let mut process = trio.start(DurableState::default());
+    trio.post(&mut process, "a").unwrap();
+    trio.is_leaf_down = true;
+    trio.is_down = [true, false, false];
+    trio.now_ns = GIVE_UP_NS;
+    trio.settle(&mut process).unwrap();
+    assert!(matches!(trio.replies[1], Reply::Ended { outcome: Outcome::Failed, .. }));
+
+    trio.is_leaf_down = false;
+    trio.backups[1] = Backup::default();
+    trio.is_down = [false, false, true];
+    let mut successor = trio.start(DurableState::default());
+    assert!(!successor.0.has_caught_up());
+    trio.is_down = [false; 3];
+    trio.settle(&mut successor).unwrap();
+    assert_eq!(successor.0.state().outbox, process.0.state().outbox);
+}
