@@ -198,34 +198,7 @@ impl<'a> Process<'a> {
     fn take_turn(&mut self, passed: WallTime) -> Result<()> {
         self.links.maintain(passed);
         self.pacer.accrue(passed, self.now, self.links.frontier);
-        let mut is_lineage_owed = false;
-        for (peer, event) in std::mem::take(&mut self.links.events) {
-            match event {
-                LinkEvent::Joined => {
-                    self.rollback_guard.handle_report(peer, None);
-                    self.outcomes.handle_join(peer);
-                    is_lineage_owed |= self.plan.birth.is_some();
-                }
-                LinkEvent::Lineage(ref births) => is_lineage_owed |= self.lineage.learn(births)?,
-                LinkEvent::Outcomes { ref records, is_all } => {
-                    self.outcomes.handle_copies(peer, (records, is_all), &mut self.event_log)
-                }
-                LinkEvent::Progress(progress) => {
-                    self.rollback_guard.handle_report(peer, Some(progress))
-                }
-                LinkEvent::LeafProgress(_) => {}
-            }
-            if let Some(nic_adapter) = &mut self.nic_adapter {
-                nic_adapter.handle_link_event(peer, &event);
-            }
-        }
-        if is_lineage_owed {
-            let message = Message::Lineage(self.lineage.births());
-            self.links.neighbours.iter_mut().for_each(|it| it.send_message(&message));
-        }
-        self.rollback_guard.answer(&mut self.links)?;
-        self.event_log.flush()?;
-        self.outcomes.share(&mut self.links);
+        self.handle_link_events()?;
         for (host, socket) in self.links.replication_calls.drain(..) {
             self.backups.serve(host, socket);
         }
@@ -273,6 +246,39 @@ impl<'a> Process<'a> {
         }
         self.links.flush(self.now);
         self.write_status(false)
+    }
+
+    /// Takes in what the neighbours have said, other than frames and clocks, and answers them.
+    fn handle_link_events(&mut self) -> Result<()> {
+        let mut is_lineage_owed = false;
+        for (peer, event) in std::mem::take(&mut self.links.events) {
+            match event {
+                LinkEvent::Joined => {
+                    self.rollback_guard.handle_report(peer, None);
+                    self.outcomes.handle_join(peer);
+                    is_lineage_owed |= self.plan.birth.is_some();
+                }
+                LinkEvent::Lineage(ref births) => is_lineage_owed |= self.lineage.learn(births)?,
+                LinkEvent::Outcomes { ref records, is_all } => {
+                    self.outcomes.handle_copies(peer, (records, is_all), &mut self.event_log)
+                }
+                LinkEvent::Progress(progress) => {
+                    self.rollback_guard.handle_report(peer, Some(progress))
+                }
+                LinkEvent::LeafProgress(_) => {}
+            }
+            if let Some(nic_adapter) = &mut self.nic_adapter {
+                nic_adapter.handle_link_event(peer, &event);
+            }
+        }
+        if is_lineage_owed {
+            let message = Message::Lineage(self.lineage.births());
+            self.links.neighbours.iter_mut().for_each(|it| it.send_message(&message));
+        }
+        self.rollback_guard.answer(&mut self.links)?;
+        self.event_log.flush()?;
+        self.outcomes.share(&mut self.links);
+        Ok(())
     }
 
     fn switch_on(&mut self, now: Time) -> Result<()> {
