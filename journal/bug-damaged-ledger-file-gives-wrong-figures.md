@@ -25,3 +25,9 @@ In `crates/cli/tests/cli/cluster/ledgers.rs`: `a_changed_bit_in_one_ledger_is_ne
 
 9 bytes for each value, and about 5% of the time spent reading. An earlier build cannot read a ledger that this one has written to.
 With 2,000 results, on a busy machine, the first start after an upgrade took 11.3 s, against 3.9 s without the rewriting.
+
+## Review
+
+The bug's script passes. A reviewer found that values of earlier builds never got a checksum, so that after an upgrade a changed digit was still served. That is fixed, as above.
+Folders of the build from before the fix were then upgraded by hand: all at once, one server at a time, after a rescue, with `--last-survivor`, with a changed figure and with a changed key. Every server listed the true runs and seeds.
+The audit's fault breaks three checks with that build. At first it crashed the judge, which now calls a result that nobody asked for a violation.

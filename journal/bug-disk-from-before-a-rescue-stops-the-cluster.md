@@ -22,3 +22,7 @@ In `crates/cli/tests/cli/cluster/ledgers.rs`: `a_disk_from_before_a_rescue_count
 ## Cost
 
 `marks.json` has two more fields. Files of earlier builds are read as generation 0.
+
+## Review
+
+The bug's script passes. A reviewer removed every `etcd/` folder and killed servers while they founded the new ledger, on three and five servers. They always came back with every result.

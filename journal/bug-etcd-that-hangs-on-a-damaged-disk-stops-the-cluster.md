@@ -21,3 +21,7 @@ In `crates/cli/tests/cli/cluster/ledgers.rs`: `an_etcd_that_hangs_on_the_longest
 ## Cost
 
 Each server makes one more read and asks each peer once more, every second. An etcd that needs over 30 s to load is started twice, and the others may go on without its log.
+
+## Review
+
+The bug's script passes. Beyond that, a reviewer only read the fix, and found no fault.

@@ -21,3 +21,7 @@ The thread that writes the file changes the memory too, under a lock that the co
 ## Cost
 
 None.
+
+## Review
+
+A reviewer only read the fix, and found no fault.

@@ -24,3 +24,8 @@ In `crates/cli/tests/cli/cluster/ledgers.rs`: `a_last_survivor_with_a_damaged_lo
 ## Cost
 
 A new ledger has no sweeps. A cluster of one server whose log is damaged now waits for `--last-survivor`.
+
+## Review
+
+The bug's script passes. A reviewer rescued 80 survivors whose log, database or snapshot had a flipped bit or a zeroed page, or was cut short, empty or gone. Each time all three servers came to list exactly the saved results.
+Killing a survivor 0.05 to 1 s after its etcd had started lost nothing either. The record that a rescue appends to the log stays, since without it queued sweeps would be lost.

@@ -20,3 +20,7 @@ In `crates/cli/tests/cli/cluster/ledgers.rs`: `a_last_survivor_that_was_rejoinin
 ## Cost
 
 We write one more kind of record that is etcd's own. It was tried with etcd 3.4.23 only.
+
+## Review
+
+The bug's script passes. Beyond that, a reviewer only read the fix, and found no fault.

@@ -22,3 +22,8 @@ The audit's part `cluster` has the fault as well.
 ## Cost
 
 A rescue waits 5 s if some server is silent or is running etcd. `etcd/aside` holds one more copy of the ledger. It is removed if the disk has no room for both.
+
+## Review
+
+The bug's script passes. A reviewer ran 211 random rounds on three and five real servers, with kills in the middle of a rescue, the flags on every server, lost ledgers, old and empty disks, and disks lost during a rejoin. In those rounds no server denied a result or brought a deleted one back. They included the flag on one server while the others were paused, though with no result that it had missed.
+A survivor still denies what only silent servers have, until one returns. It cannot know of those results.

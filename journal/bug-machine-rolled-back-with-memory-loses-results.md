@@ -19,3 +19,7 @@ In `crates/cli/tests/cli/cluster/ledgers.rs`: `a_good_disk_brings_back_what_two_
 ## Cost
 
 The two that have forgotten the results deny them until the third returns.
+
+## Review
+
+The bug's script passes. Beyond that, a reviewer only read the fix, and found no fault.

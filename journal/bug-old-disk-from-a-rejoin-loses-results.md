@@ -21,3 +21,7 @@ In `crates/cli/tests/cli/cluster/ledgers.rs`: `an_old_disk_from_the_moment_of_a_
 ## Cost
 
 After a power loss such a server starts only once the others have a quorum.
+
+## Review
+
+The bug's script passes. A reviewer checked the change to `nobody_waits_for_a_server_that_will_not_vote`. It was needed, since the old assertion let the server that caused the loss start. It is as strict: it names exactly who waits, and no other server may.

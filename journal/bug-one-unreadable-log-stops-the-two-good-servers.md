@@ -19,3 +19,7 @@ In `crates/cli/tests/cli/cluster/ledgers.rs`: `a_log_that_cannot_be_opened_does_
 ## Cost
 
 None.
+
+## Review
+
+The bug's script passes. A reviewer flipped a bit in the head of one record of one log, 98 times. All three servers always came back with the true records.

@@ -27,3 +27,15 @@ It found no fault in a sound database that was killed 60 times under puts, delet
 
 A start without a quorum reads the database once, and a rejoin reads every value once. The comparison takes six small reads a second on each of three servers. If two members differ and no third is up, neither server answers. With 500 results, on a busy machine, a restarted server answered after 0.9 to 1.2 s, against 0.9 to 1.3 s before. After a loss of all power it was 0.9 to 1.1 s, against 0.6 to 1.7 s.
 Larger ledgers were not timed. We now read a second format that is etcd's own. It was tried with etcd 3.4.23 only.
+
+## Review
+
+The bug's script passes. A reviewer damaged one server's database, log or snapshot in some 260 starts of a real cluster, and also while it ran. That and reading found four faults. Each is fixed, with a test in `ledgers.rs` that was seen to fail.
+
+- One changed bit in the key of a deletion brought the deleted result back on that server, in 6 of 6 tries, and the revisions stayed equal. The check of the database now finds it (`a_changed_bit_in_the_key_of_a_deletion_does_not_bring_its_result_back`).
+- One changed bit in the tag of a key's first revision made etcd report a server's heartbeats as deletions, so that it never answered. The check finds that too (`a_member_whose_database_makes_heartbeats_look_like_deletions_rejoins`).
+- A member that skipped part of its log denied a queued run until it was outvoted. It is now compared before it answers (`a_member_that_skips_part_of_its_log_never_answers`).
+- A running leader does not read its old revisions, but sends them to a server that rejoins. That server then had a deleted result, or failed to rejoin for the 120 s that it was watched. It now compares its number of keys before it gets a vote,
+  and after two failures has another member lead (`a_deletion_that_is_damaged_in_a_running_leader_is_not_copied_to_a_server_that_rejoins`). If there is no other voter, it must wait for a compaction.
+
+A sound database passed the stricter check after five minutes of sweeps, deletions and compaction.

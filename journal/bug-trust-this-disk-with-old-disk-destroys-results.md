@@ -23,3 +23,7 @@ In `crates/cli/tests/cli/cluster/ledgers.rs`: `a_good_disk_brings_back_what_two_
 ## Cost
 
 `etcd/aside` holds one more copy of the ledger.
+
+## Review
+
+The bug's script passes. A reviewer gave the flag to every server while one disk was empty, on three and five servers, and no result was denied. The reviewer agrees that servers cannot know of a result that only an absent one has.

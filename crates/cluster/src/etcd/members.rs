@@ -84,6 +84,12 @@ impl Etcd {
         self.post::<IgnoredAny>("cluster/member/remove", &json!({"ID": id})).await.map(drop)
     }
 
+    /// Only the leader takes this.
+    pub async fn hand_leadership_to(&self, id: &str) -> Result<()> {
+        let request = json!({"targetID": id});
+        self.post::<IgnoredAny>("maintenance/transfer-leadership", &request).await.map(drop)
+    }
+
     pub async fn promote(&self, id: &str) -> Result<()> {
         self.post::<IgnoredAny>("cluster/member/promote", &json!({"ID": id})).await.map(drop)
     }

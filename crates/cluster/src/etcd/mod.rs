@@ -78,7 +78,21 @@ impl Etcd {
         }
     }
 
-    /// Returns when some read next meets an entry that fails its checksum.
+    /// Whether the member itself has as many keys as `other` had at the same revision. It has more if
+    /// it was sent a database with a damaged deletion, which no checksum covers.
+    pub async fn verify_key_count(&self, other: &Self) -> Result<()> {
+        let mut request = Range::under("").keys(&self.prefix);
+        (request["count_only"], request["serializable"]) = (json!(true), json!(true));
+        let own: Page = self.post("kv/range", &request).await?;
+        (request["revision"], request["serializable"]) = (json!(own.revision()), json!(false));
+        if other.post::<Page>("kv/range", &request).await?.count == own.count {
+            return Ok(());
+        }
+        self.damage.notify_waiters();
+        Err(etcd_error("two members have different keys"))
+    }
+
+    /// Returns when some read next meets damage, such as an entry that fails its checksum.
     pub async fn until_damage_is_read(&self) {
         self.damage.notified().await;
     }

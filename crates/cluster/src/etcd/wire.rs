@@ -53,10 +53,13 @@ pub(crate) struct Entry {
     pub has_checksum: bool,
 }
 
+#[serde_as]
 #[derive(Default, Deserialize)]
 #[serde(default)]
 pub(crate) struct Page {
     header: Header,
+    #[serde_as(as = "DisplayFromStr")]
+    pub(super) count: u64,
     #[serde(rename = "kvs")]
     pub entries: Vec<Entry>,
     pub more: bool,

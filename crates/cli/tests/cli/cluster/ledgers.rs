@@ -131,6 +131,41 @@ impl Cluster {
         fs::write(self.first_segment(name), log).unwrap();
     }
 
+    /// After 10,000 entries etcd sends a new member its database, and not its log.
+    fn write_until_members_are_sent_the_database(&self) {
+        let cancel = CancelSweep { sweep: self.sweep_of(1) };
+        std::thread::scope(|scope| {
+            for _ in 0..16 {
+                scope.spawn(|| (0..650).for_each(|_| _ = self.remote.call(&cancel)));
+            }
+        });
+    }
+
+    /// Changes one bit of its key. A deletion is a revision that ends in `t`, a tag, a length and the key.
+    fn change_the_deletion_of(&self, name: &str, run: &RunRecord) {
+        let (path, key) = (self.database(name), format!("run/{}", run.key));
+        let file = File::options().write(true).open(&path).unwrap();
+        let bytes = fs::read(path).unwrap();
+        for end in places(&bytes, &key).into_iter().map(|place| place + key.len()) {
+            let is_start =
+                |length: usize| bytes[..end - length].ends_with(&[b't', 10, length as u8]);
+            if (key.len()..128).any(is_start) {
+                file.write_all_at(&[bytes[end - 1] ^ 1], end as u64 - 1).unwrap();
+            }
+        }
+    }
+
+    /// The first answer of each server must be that there is no such run.
+    fn assert_none_has(&self, run: &RunRecord) {
+        for (index, name) in SERVERS.iter().enumerate() {
+            let (client, find) = (self.client_of(index), FindRun { key: run.key.to_string() });
+            wait_for(name, || {
+                let error = self.remote.wait(client.call(&find)).expect_err("it is back");
+                error.message.contains("there is no run").then_some(())
+            });
+        }
+    }
+
     /// Leaves JSON alone in every value, as builds from before the checksums did.
     fn blank_out_checksums(&self, name: &str) {
         let mut database = fs::read(self.database(name)).unwrap();
@@ -228,13 +263,8 @@ fn a_changed_bit_in_one_ledger_is_never_served_whether_its_server_was_down_or_ru
 fn a_damaged_database_neither_leads_nor_is_copied_to_servers_that_restart() {
     let cluster = Cluster::with_workers(1);
     cluster.finish_run(7);
-    // After 10,000 entries etcd sends a new member its database, and not its log.
+    cluster.write_until_members_are_sent_the_database();
     let cancel = CancelSweep { sweep: cluster.sweep_of(1) };
-    std::thread::scope(|scope| {
-        for _ in 0..16 {
-            scope.spawn(|| (0..650).for_each(|_| _ = cluster.remote.call(&cancel)));
-        }
-    });
     // Server 3 is left behind, and so server 1 or 2 must lead.
     cluster.kill_server("server-3");
     cluster.remote.call(&cancel).unwrap();
@@ -298,27 +328,28 @@ fn a_changed_bit_in_the_key_of_a_deletion_does_not_bring_its_result_back() {
     cluster.call(&format!("runs delete {}", run.key)).exits(0);
     cluster.wait_until_database_has("server-1", "/deleted/");
     cluster.kill_all_servers();
-    // A deletion is a revision that ends in `t`, and then a tag, a length and the key.
-    let (mut database, key) =
-        (fs::read(cluster.database("server-1")).unwrap(), format!("run/{}", run.key));
-    for end in places(&database, &key).into_iter().map(|place| place + key.len()) {
-        let is_start =
-            |length: usize| database[..end - length].ends_with(&[b't', 10, length as u8]);
-        if (key.len()..128).any(is_start) {
-            database[end - 1] ^= 1;
-        }
-    }
-    fs::write(cluster.database("server-1"), database).unwrap();
+    cluster.change_the_deletion_of("server-1", &run);
 
     cluster.up(1);
-    for (index, name) in SERVERS.iter().enumerate() {
-        wait_for(name, || cluster.runs_at(index));
-        let (client, find) = (cluster.client_of(index), FindRun { key: run.key.to_string() });
-        wait_for("its answer", || {
-            let error = cluster.remote.wait(client.call(&find)).expect_err("it is back");
-            error.message.contains("there is no run").then_some(())
-        });
-    }
+    cluster.assert_none_has(&run);
+}
+
+#[test]
+fn a_deletion_that_is_damaged_in_a_running_leader_is_not_copied_to_a_server_that_rejoins() {
+    let cluster = Cluster::with_workers(1);
+    let run = cluster.finish_run(7);
+    cluster.write_until_members_are_sent_the_database();
+    cluster.call(&format!("runs delete {}", run.key)).exits(0);
+    let leader = cluster.leader();
+    cluster.wait_until_database_has(&leader.name, "/deleted/");
+    signal(leader.etcd_pid.unwrap(), Signal::STOP);
+    cluster.change_the_deletion_of(&leader.name, &run);
+    signal(leader.etcd_pid.unwrap(), Signal::CONT);
+
+    let follower = SERVERS.iter().find(|&&name| name != leader.name).unwrap();
+    cluster.kill_server(follower);
+    let _follower = cluster.start_server(follower);
+    cluster.assert_none_has(&run);
 }
 
 #[test]
@@ -366,6 +397,22 @@ fn a_disk_that_is_lost_while_another_server_rejoins_costs_no_queued_run() {
 
     let _second = cluster.start_server("server-2");
     wait_for("server 2", || cluster.runs_at(1));
+    cluster.assert_all_list(&[1], State::Queued);
+}
+
+#[test]
+fn a_disk_that_is_lost_just_after_another_member_was_removed_does_not_stop_the_cluster() {
+    let cluster = Cluster::with_workers(0);
+    cluster.queue_run();
+    kill(cluster.begin_to_rejoin());
+    SERVERS[1..].iter().for_each(|server| cluster.kill_server(server));
+    cluster.wipe("server-2");
+    // Server 1 is as it was before it set its log aside and dropped its mark.
+    let path = |path: &str| cluster.test_dir.path(&format!("c/{path}"));
+    fs::rename(path("server-1/etcd/aside"), path("server-1/etcd/data")).unwrap();
+    fs::copy(path("server-3/etcd/marks.json"), path("server-1/etcd/marks.json")).unwrap();
+
+    let _servers = SERVERS.map(|name| cluster.start_server(name));
     cluster.assert_all_list(&[1], State::Queued);
 }
 

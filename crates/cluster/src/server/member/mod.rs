@@ -156,6 +156,7 @@ impl Member {
             _ => self.decide(true, disk).await,
         };
         let mut is_rescue_asked_for = disk == Disk::LastSurvivor;
+        let mut failed_rejoins = 0_u32;
         loop {
             self.lock().waiting_because = None;
             let ending = self.run_etcd(&start, ledger).await;
@@ -164,6 +165,12 @@ impl Member {
                 tracing::warn!("{why}");
             }
             self.lock().etcd_pid = None;
+            let is_learner = start.origin == Origin::Others && self.folder.is_joining();
+            failed_rejoins = if is_learner { failed_rejoins + 1 } else { 0 };
+            // Ever more rarely, since the fault may be this server's own.
+            if failed_rejoins > 1 && failed_rejoins.is_power_of_two() {
+                _ = self.change_leader().await.inspect_err(|error| tracing::warn!("{error}"));
+            }
             sleep(HIGH_WATER_MARK_INTERVAL).await;
             is_rescue_asked_for &= self.lock().is_rescuing;
             let rescue = match ending {
@@ -319,6 +326,20 @@ impl Member {
         Ok(Start { flags, origin: Origin::Others, catch_up_to: etcd.status().await?.raft_index })
     }
 
+    /// A learner is sent the leader's database, with any damage in revisions that the leader no
+    /// longer reads. A compaction removes those within minutes, and another leader helps at once.
+    async fn change_leader(&self) -> Result<()> {
+        let mut others = self.others().zip(self.ask_others().await);
+        let leader = others.find(|(_, status)| status.as_ref().is_some_and(|it| it.is_leader));
+        let Some((leader, _)) = leader else { return Ok(()) };
+        let (etcd, url) = (&self.members[leader], &self.file.etcd.peers[leader]);
+        let mut voters = etcd.members().await?;
+        voters.retain(|it| !it.is_learner && !it.peer_urls.contains(url));
+        let Some(next) = fastrand::choice(voters) else { return Ok(()) };
+        tracing::warn!("rejoining keeps failing, so {} is asked not to lead", server_name(leader));
+        etcd.hand_leadership_to(&next.id).await
+    }
+
     async fn run_etcd(&self, start: &Start, ledger: &Etcd) -> Result<Ending> {
         let mut command = tied_to_this_thread("etcd");
         command.args(ETCD_FLAGS).args(self.own_flags()?).args(&start.flags);
@@ -345,8 +366,10 @@ impl Member {
             ending = self.watch_over(start, ledger) => ending,
             ended = etcd.wait() => {
                 let ended = ended.at(Path::new("etcd"))?;
-                // Being killed says nothing of its disk.
-                self.failures.fetch_add(ended.code().is_some().into(), Relaxed);
+                // Being killed says nothing of its disk. Nor does the clean end of a member whose
+                // rejoin was cut short, when it learns that it has been removed.
+                let was_removed = ended.success() && self.folder.is_joining();
+                self.failures.fetch_add((ended.code().is_some() && !was_removed).into(), Relaxed);
                 return Ok(Ending::Failure(format!("etcd ended: {ended}")));
             }
             never = monitor => never,
@@ -379,6 +402,7 @@ impl Member {
         } else if let Some(quorum) = self.quorum_of_others(&others).await {
             // It may have been sent a copy of a leader's damaged database.
             ledger.verify_own_copy().await?;
+            ledger.verify_key_count(&self.members[quorum.server]).await?;
             self.members[quorum.server].promote(status.id()).await?;
         }
         Ok(!status.is_learner)
