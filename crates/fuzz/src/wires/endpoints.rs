@@ -137,7 +137,7 @@ fn journal(input: &[u8]) {
     // What the other host sent last must be committed first.
     drop(pair.state_machines[0].decide(pair.now_ns));
     let snapshot =
-        postcard::to_stdvec(&((4_u32, 7_u128, 0_u32), pair.state_machines[0].state())).unwrap();
+        postcard::to_stdvec(&((5_u32, 7_u128, 0_u32), pair.state_machines[0].state())).unwrap();
     pair.commits.clear();
     (0..ROUNDS / 2).for_each(|_| drop(pair.chatter()));
     let mut file = frame(&forgers[0].forge(&snapshot));
