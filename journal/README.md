@@ -287,3 +287,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [With a team's etcd, a server that had been away denied results after a restore](bug-lone-server-denies-results-after-a-restore.md)
 - [A checkpoint that no server stored forgave a run's crashes](bug-unstored-checkpoint-forgives-crashes.md)
 - [A peer with another token could fail a run as a wrong scenario](bug-peers-token-is-blamed-on-the-run.md)
+- [Messages failed because their keepalives waited in a slow receiver](bug-keepalive-waits-in-a-slow-receiver.md)

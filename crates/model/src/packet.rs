@@ -123,7 +123,7 @@ pub(crate) struct PacketExt {
     /// On the data packets of a work request.
     pub payload: Option<Box<Fragment>>,
     /// Whether a slow receiver takes the packet at once. It is set on the packets of an urgent work
-    /// request, and on the keepalives of any work request.
+    /// request.
     pub is_urgent: bool,
     /// Present on a probe, which carries no data, and on the reply to one unless that is a plain
     /// ACK.
@@ -280,9 +280,11 @@ impl Packet {
         self.ext.as_ref()?.probe
     }
 
-    /// Returns whether a slow receiver must keep this packet in its buffer until its turn comes.
+    /// Returns whether a slow receiver must keep this packet in its buffer until its turn comes. A
+    /// keepalive is there to overtake queued data, so it never waits.
     pub(crate) fn waits_at_slow_receiver(&self) -> bool {
-        self.kind == Kind::Data && !self.ext.as_ref().is_some_and(|ext| ext.is_urgent)
+        let overtakes = |ext: &PacketExt| ext.is_urgent || ext.probe == Some(QpProbe::Keepalive);
+        self.kind == Kind::Data && !self.ext.as_deref().is_some_and(overtakes)
     }
 
     /// Returns what is known of the trim, if this packet was trimmed or is the NACK of one that was.

@@ -5,7 +5,7 @@ use super::harness::{FRAME, NodeHarness, SPAN, packet};
 use super::link_credits::credit_return;
 use crate::fault::FaultEvent;
 use crate::ids::{MessageId, NodeId, PortId, Priority, QpId};
-use crate::packet::{Frame, Kind, MessageTrailer, OutOfBandEvent, Packet, PacketExt};
+use crate::packet::{Frame, Kind, MessageTrailer, OutOfBandEvent, Packet, PacketExt, QpProbe};
 use crate::record::{DropCause, Event};
 use crate::settings::{AckEvery, Balance, CnpScope, HostList, Recovery, SlowReceivers};
 use crate::units::Rate;
@@ -206,6 +206,21 @@ fn a_slow_receiver_is_slow_only_with_data() {
     let acks = (0..20).map(|_| Frame::Packet(Box::new(packet(Kind::Ack, (1, 0), 0))));
     acks.for_each(|ack| _ = host.receive(0, ack));
     assert_eq!((host.at(10).sent_summary(0), host.drops()), (String::new(), vec![]));
+}
+
+#[test]
+fn a_keepalive_overtakes_the_data_that_waits_in_a_slow_receiver_but_a_frozen_one_holds_it() {
+    for (is_frozen, answers) in [(false, 1), (true, 0)] {
+        let mut host = slow(100.0);
+        if is_frozen {
+            host.inject_fault(FaultEvent::Freeze);
+        }
+        let ext = PacketExt { probe: Some(QpProbe::Keepalive), ..PacketExt::default() };
+        let data = packet(Kind::Data, (1, 0), 0);
+        let keepalive = Packet { priority: Priority::CNP, ext: Some(Box::new(ext)), ..data };
+        host.at(1).receive_data(5, 0, 0).receive(0, Frame::Packet(Box::new(keepalive)));
+        assert_eq!(host.at(50).packets(0).len(), answers);
+    }
 }
 
 #[test]

@@ -32,6 +32,17 @@ fn every_accepted_scenario_keeps_its_bound_and_every_refusal_names_one_that_hold
     }
 }
 
+/// In these, a receiver of about 50 Mb/s has more data queued than it takes in while a last try
+/// waits for its answer.
+#[test]
+fn seeds_that_once_failed_messages_behind_a_slow_receiver_deliver_them_all() {
+    for seed in [604, 909, 1529] {
+        try_all(seed..seed + 1, |seed| {
+            try_on_test_dir("BOUND_SEEDS", seed, |test_dir| try_scenario(test_dir, &draw(seed)))
+        });
+    }
+}
+
 /// The watchdog lends only from a port's own slice, and cannot count on headroom that is shared.
 #[test]
 fn the_bound_is_kept_in_sliced_buffers_and_with_shared_headroom() {

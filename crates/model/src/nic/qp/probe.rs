@@ -103,17 +103,12 @@ impl QueuePair {
     }
 
     pub(super) fn make_probe(&self, probe: QpProbe, cx: &mut Context<'_>) -> Box<Packet> {
-        let is_urgent = probe == QpProbe::Keepalive && self.has_work_requests;
         let packet = Packet {
             priority: match probe {
                 QpProbe::Loss | QpProbe::Path => self.attrs.priority,
                 QpProbe::Keepalive => cx.fabric.settings.nic.cnp_priority,
             },
-            ext: Some(Box::new(PacketExt {
-                probe: Some(probe),
-                is_urgent,
-                ..PacketExt::default()
-            })),
+            ext: Some(Box::new(PacketExt { probe: Some(probe), ..PacketExt::default() })),
             ..self.data_packet(self.send_queue.snd_nxt(), cx.fabric.data_header, cx)
         };
         cx.out.packet_pool.allocate(packet, cx.fabric.needs.telemetry)
