@@ -21,3 +21,7 @@ had.
 
 Digests change wherever an ACK advances during a back-off, as is common when a link failure reorders packets. With this and the other fixes of its
 batch, 16 of the 19 pinned digests of `ideal` changed, and were renewed. Those of `nscc` and of spraying did not.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes. No other case was tried.

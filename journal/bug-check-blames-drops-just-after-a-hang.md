@@ -24,3 +24,9 @@ ns later.
 
 The summary has a new field. Older runs lack it, and are judged with frames of 84 B as before. Digests may change where the news and a link credit
 wait together.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes. The 14 ns that a freeze gains in the changed tests are two frames of 84 B at 100 Gb/s. A node that
+thaws sends the same frame as one whose storm ends, and it waits behind the same frames. So the old figure pinned the bug, the change was needed, and both tests
+still fail one nanosecond later.

@@ -23,3 +23,8 @@ paper has it. Both incasts now peak at 3.6 MB.
 Digests change under `dcqcn` and `dcqcn-window` wherever a QP is congested again after a full recovery, which takes about 30 periods of
 `increase_period`. The profiles `hpcc-ns3` and `simai` release too, although those simulators do not. `validate` prints the same figures as before for
 hardware, ns-3 and SimAI's quick cases.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes. The release follows the text of NVIDIA's that the bug quotes, and no measurement. The sweep in
+`docs/schemes/dcqcn.md` prints the same figures with `"qp"` before and after the fix. The page's table was older than both, and has been made again.

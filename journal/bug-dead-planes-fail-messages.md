@@ -20,3 +20,7 @@ the planes in turn.
 ## Cost
 
 A last try sends 16 empty packets on each plane. Digests change wherever one is made.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes. No other case was tried.

@@ -27,3 +27,8 @@ and 1529. Each has a receiver of about 50 Mb/s. We did not trace them.
 ACKs still go before data, so the host is starved as before, but its messages wait. A real NIC would give up, and so does ours under the other
 watchdogs. A sender whose data is in flight and unanswered for twice `nic.give_up_after` still fails. Digests change wherever a last try is made on a
 lossless priority.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes. The change to the campaign only removes an excuse, so it is stricter than before.
+The reviewer traced the three seeds that then failed, and [fixed their cause](bug-keepalive-waits-in-a-slow-receiver.md).

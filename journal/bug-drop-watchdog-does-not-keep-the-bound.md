@@ -23,3 +23,9 @@ exited with 0 after a pause of 20 ms.
 ## Cost
 
 Such a scenario now exits with 2 and has no verdict, until its bound is raised or its timers are given.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes. The refusal is one of the two outcomes that the bug calls correct, and comes only after a pause has
+exceeded the bound. An imported configuration and the Kestrel study's "watchdog of real switches" both set `watchdog.detection_time`, so neither can be
+refused in this way. That is from reading them.

@@ -29,3 +29,16 @@ the query.
 
 There are two new control frames, and the `watchdog` table has a new word. A deadlock with side branches is broken a few round trips later, and a
 cycle behind a slow receiver is no longer sped up by the escape class. Digests change in runs with such cycles.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes.
+
+The reviewer looked for real deadlocks that now go unreported, on 120 drawn rings of five to seven switches with receivers from 100 Mb/s to 5 Gb/s. Each was run with
+and without the watchdog. A deadlock was reported in exactly those that lock without it, and none had a `slow_cycle`. Eight of those rings and the bug's
+scenario have one digest on one thread, on three, in two processes, and when they are killed and resumed.
+
+The three node tests had not been seen to fail. The reviewer broke the code in six ways: every cycle is a deadlock, no slow cycle is broken, no probe notes
+that a pause may drain, an answer is ignored, a query follows a host's queue, and a switch answers too early. Each made at least one of them fail, and each test failed at least twice.
+
+A cycle that ends by itself within an eighth of `nic.give_up_after` is neither broken nor reported. Its ports are still released within the bound.

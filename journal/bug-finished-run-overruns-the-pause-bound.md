@@ -22,3 +22,8 @@ have hung. Holding only the XONs that end long pauses would not do, because a sh
 ## Cost
 
 Digests may change in runs with storms or freezes.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes. `check` was not loosened. The bug's scenario has one digest on one thread, on three, in two processes,
+and when it is killed and resumed 21 times.

@@ -21,3 +21,9 @@ and that those drain. All 189 messages arrive.
 ## Cost
 
 The run still takes 5.0 s, against 1.55 s with probes. A sender that hears nothing at all for `nic.give_up_after` still fails, as a real NIC would.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes.
+200 drawn scenarios with a permanent crash, freeze, storm or isolation of the receiver or of a leaf, under ten schemes, all three watchdogs, and
+timeouts from 30 µs to five times `nic.give_up_after`, all came to an end within three times `nic.give_up_after`. So no sender was found that waits for ever.

@@ -23,3 +23,7 @@ each for both schemes.
 ## Cost
 
 Digests of `hpcc` and `powertcp` change wherever a QP's path does. The estimate is our own, and the schemes' pages say so.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes. A QP whose path never changes takes none of the new branches. No other case was tried.

@@ -20,3 +20,7 @@ A connection of the current stage that is missing has finished, and is left out.
 ## Cost
 
 The digests of such incomplete runs change.
+
+## Review
+
+A reviewer reran the bug's script, which passes, and did not read the fix.

@@ -26,3 +26,9 @@ engine, and `a_long_timeout_leaves_a_sender_the_eight_tries_that_nccl_gives_it` 
 
 The default margin is 3.9 ms in place of 4.2 ms, so digests change wherever a last try is made. An imported scenario with a long timeout waits longer
 before a message to a dead host fails.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes.
+200 drawn scenarios with a permanent crash, freeze, storm or isolation of the receiver or of a leaf, under ten schemes, all three watchdogs, and
+timeouts from 30 µs to five times `nic.give_up_after`, all came to an end within three times `nic.give_up_after`. So no sender was found that waits for ever.

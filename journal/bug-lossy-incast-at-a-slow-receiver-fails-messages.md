@@ -29,3 +29,18 @@ Under go-back-N a real NIC would give up too. `docs/model.md` no longer says tha
 
 Digests change under selective repeat on a lossy priority, wherever an RTO expires. If a receiver restarts while the first packet of a message is
 missing, its sender may need one more RTO.
+
+## Review
+
+A reviewer read the sender's part of the fix and reran the bug's script, which passes. Its scenario has one digest on one thread, on three, in two processes, and when it is killed and resumed.
+
+Under go-back-N, messages still fail. The reviewer sent 16 × 4 MiB to a receiver of 1 Gb/s, which needs 0.55 s, and tried two remedies in a trial build.
+
+| Remedy | `timely` | `dcqcn` |
+|---|---|---|
+| None | 2 fail, after 4.8 s and 9 million drops | 1 fails, after 19.5 s and 60 million drops |
+| A starved QP has one packet in flight | All arrive, after 2.9 s | 2 fail, after 10.6 s |
+| Any QP has one packet in flight from its second retry on | All arrive, after 0.75 s | All arrive, after 1.05 s |
+
+So the receiver's buffer is kept full by senders that are not starved, and resend all that follows each gap. The second remedy stops that, but we know of no NIC that has it. It
+would apply in ordinary lossy runs too, and here it made go-back-N under `timely` six times faster, so it would flatter a lossy fabric in the verdict. Neither was kept, and the case stays open.

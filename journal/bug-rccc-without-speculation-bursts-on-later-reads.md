@@ -19,3 +19,7 @@ An idle QP starts a message with exactly its allowance. The second read is now l
 ## Cost
 
 Digests change only where `speculative_bdps` is below `max_credit_bdps`, which the defaults are not.
+
+## Review
+
+A reviewer reran the bug's script, which passes, and did not read the fix.

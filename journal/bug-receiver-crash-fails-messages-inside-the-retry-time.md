@@ -26,3 +26,9 @@ resend together, and their data may queue.
 
 Digests change where a receiver crashes in the middle of a message. A message whose path carries empty packets but never its data now fails after
 twice `nic.give_up_after`, unless it is being trimmed.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes. The longer wait after an answered last try is our own rule, and `docs/faults.md` states it.
+200 drawn scenarios with a permanent crash, freeze, storm or isolation of the receiver or of a leaf, under ten schemes, all three watchdogs, and
+timeouts from 30 µs to five times `nic.give_up_after`, all came to an end within three times `nic.give_up_after`. So no sender was found that waits for ever.

@@ -21,3 +21,7 @@ The QP adds all that it has been moved back to the offsets in `Ack`. Those now o
 ## Cost
 
 Digests change where a receiver crashes in the middle of a message.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes. No other case was tried.
