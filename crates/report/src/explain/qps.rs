@@ -140,8 +140,11 @@ impl<'a> QpTraffic<'a> {
         if self.path.contains(&port_key) {
             return 1.0;
         }
-        let mut shares = self.recorded.share_by_port(span).into_iter();
-        shares.find(|&(other, _)| other == port_key).map_or(0.0, |(_, share)| share)
+        let shares = self.recorded.share_by_port(span);
+        // The records only estimate when bytes passed, but data that kept to one path crossed all of it.
+        let is_unmoved = shares.iter().all(|(other, _)| self.path_before_faults.contains(other));
+        let found = shares.into_iter().find(|&(other, _)| other == port_key);
+        found.map_or(0.0, |(_, share)| if is_unmoved { 1.0 } else { share })
     }
 
     /// The payload that it delivered within `span`, if each message moved at an even pace.
