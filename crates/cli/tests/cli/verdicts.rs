@@ -488,6 +488,16 @@ fn flows_between_other_hosts_do_not_improve_the_victims_share() {
 }
 
 #[test]
+fn a_victim_that_nothing_holds_up_has_its_full_share_whatever_the_sizes_of_the_others() {
+    let scenario = "schemes = ['pfc-only']\ntopology = { kind = 'star', hosts = 8 }";
+    let flows = "0,1,1000,0,victim\n2,3,1000,0,control\n\
+                 4,5,1000000,0,victim\n6,7,1000000,0,control\n";
+    let (_, results) = run_with_flows(scenario, flows, "");
+    let share = results["runs"][0]["metrics"]["victim_share"].as_f64().unwrap();
+    assert!((0.99..1.01).contains(&share), "{share}");
+}
+
+#[test]
 fn a_flow_that_meets_no_other_does_not_pool_a_congested_group_with_an_easy_one() {
     let scenario = "schemes = ['pfc-only']\ntopology = { kind = 'star', hosts = 64 }";
     let easy =

@@ -86,19 +86,23 @@ pub fn offer_throughputs(
     let is_each_tag_one_part = names.is_empty()
         && !host_groups.is_any_tag_split()
         && !tags_of(LoadKind::Background).any(|tag| tags_of(LoadKind::Flows).any(|it| it == tag));
+    let whole = |tag: &Arc<str>| Part { tag: tag.clone(), first_id: None, host_group: None };
+    let loads = Loads::of(summary);
+    let part_of = |message: &MessageRow| {
+        loads.owner(message.id).is_none().then(|| match is_each_tag_one_part {
+            true => whole(&message.tag),
+            false => Part::of(message, &loads, backgrounds, host_groups),
+        })
+    };
     let parts = if is_each_tag_one_part {
         // `traffic` has measured each tag already, which saves a pass over the messages.
-        let whole = |tag: &Arc<str>| Part { tag: tag.clone(), first_id: None, host_group: None };
         traffic.throughput.iter().map(|(tag, &throughput)| (whole(tag), throughput)).collect()
     } else {
-        let loads = Loads::of(summary);
-        let part_of = |message: &MessageRow| {
-            let is_standalone = loads.owner(message.id).is_none();
-            is_standalone.then(|| Part::of(message, &loads, backgrounds, host_groups))
-        };
         throughput::by_key(messages, part_of, summary.simulated_time_ns)?
     };
-    offer_victim_share(worst, &parts, |part| part.source(&names, &host_groups.names));
+    offer_victim_share(worst, &parts, messages, part_of, |part| {
+        part.source(&names, &host_groups.names)
+    })?;
     for (part, throughput) in parts {
         let source = part.source(&names, &host_groups.names);
         if throughput.undelivered > 0 {
@@ -195,20 +199,31 @@ fn offer_incasts(worst: &mut WorstLoads, incasts: &[JainSums], source: &Provenan
 
 /// Offers the throughput of each of the `parts` with the tag `victim`, over that of the best with the tag
 /// `control`, if there are both. Added traffic can thus neither hide a victim nor lower its control.
+///
+/// Small messages are slow even alone, so a control counts for no more than the victim could get on an
+/// empty fabric.
 fn offer_victim_share(
     worst: &mut WorstLoads,
     parts: &BTreeMap<Part, Throughput>,
+    messages: &LongTable<MessageRow>,
+    part_of: impl Fn(&MessageRow) -> Option<Part>,
     source_of: impl Fn(&Part) -> Provenance,
-) {
+) -> Result<(), Error> {
     let tagged = |tag: &'static str| parts.iter().filter(move |(part, _)| *part.tag == *tag);
     let best = tagged("control").map(|(_, it)| it.rate().0).reduce(f64::max);
-    let Some(control) = best.filter(|_| tagged("victim").next().is_some()) else { return };
+    let Some(control) = best.filter(|_| tagged("victim").next().is_some()) else { return Ok(()) };
     let undelivered = tagged("victim").chain(tagged("control")).map(|(_, it)| it.undelivered).sum();
     if undelivered > 0 {
         worst.offer_never_finished(&[Metric::VictimShare], undelivered, &Provenance::default());
     }
-    for (part, victim) in tagged("victim").filter(|(_, it)| it.undelivered == 0 && control > 0.0) {
-        let source = || Provenance { load: None, ..source_of(part) };
-        worst.offer_from(Metric::VictimShare, None, victim.rate().0 / control, source);
+    let victim_of = |message: &MessageRow| (*message.tag == *"victim").then(|| part_of(message))?;
+    let ideals = throughput::ideal_by_key(messages, victim_of)?;
+    for (part, victim) in tagged("victim").filter(|(_, it)| it.undelivered == 0) {
+        let control = ideals.get(part).map_or(control, |ideal| control.min(ideal.rate().0));
+        if control > 0.0 {
+            let source = || Provenance { load: None, ..source_of(part) };
+            worst.offer_from(Metric::VictimShare, None, victim.rate().0 / control, source);
+        }
     }
+    Ok(())
 }

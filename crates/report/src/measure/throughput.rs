@@ -46,6 +46,23 @@ pub fn by_key<Key: Hash + Ord>(
     key_of: impl Fn(&MessageRow) -> Option<Key>,
     run_end_ns: u64,
 ) -> Result<BTreeMap<Key, Throughput>, Error> {
+    by_key_until(messages, key_of, |message, _| message.acked_ns.unwrap_or(run_end_ns))
+}
+
+/// The same, as if each message had taken only its time alone on an empty fabric. No scheme does better.
+pub fn ideal_by_key<Key: Hash + Ord>(
+    messages: &LongTable<MessageRow>,
+    key_of: impl Fn(&MessageRow) -> Option<Key>,
+) -> Result<BTreeMap<Key, Throughput>, Error> {
+    by_key_until(messages, key_of, |message, from_ns| from_ns.saturating_add(message.ideal_ns))
+}
+
+/// Does the work of [`by_key`]. `end_of` says until when a message with some start is outstanding.
+fn by_key_until<Key: Hash + Ord>(
+    messages: &LongTable<MessageRow>,
+    key_of: impl Fn(&MessageRow) -> Option<Key>,
+    end_of: impl Fn(&MessageRow, u64) -> u64,
+) -> Result<BTreeMap<Key, Throughput>, Error> {
     // Groups are numbered as they come.
     let mut groups = FxHashMap::default();
     let mut totals = Vec::<Throughput>::new();
@@ -66,8 +83,7 @@ pub fn by_key<Key: Hash + Ord>(
         if let Some(from_ns) = message.start_ns {
             let connection = message.connection.unwrap_or(u64::MAX);
             let src_and_group = u64::from(message.src) << u32::BITS | u64::from(group);
-            let until_ns = message.acked_ns.unwrap_or(run_end_ns);
-            outstanding.push([connection, src_and_group, from_ns, until_ns]);
+            outstanding.push([connection, src_and_group, from_ns, end_of(message, from_ns)]);
         }
     })?;
     let (outstanding, mut busy) = (outstanding.sort(), vec![0; totals.len()]);
