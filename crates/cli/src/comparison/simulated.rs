@@ -66,6 +66,10 @@ impl Simulated {
         self.ensure_accepted()?;
         let ComparisonPlan { runs: planned, ended_before, out, options, .. } = &self.plan;
         let selection = match ended_before {
+            // A later command may have stated other requirements since these runs were begun.
+            None if options.resume => {
+                Selection::with_earlier_runs(&self.runs, out.path())?.judged_by_the_latest()
+            }
             None => Selection::with_earlier_runs(&self.runs, out.path())?,
             // The folder may hold the runs of several commands, which must not share a verdict.
             Some(ended) => match &self.runs[ended.len()..] {

@@ -108,6 +108,16 @@ fn schemes_with_equal_figures_are_ranked_by_their_hardware_and_not_by_the_order_
 }
 
 #[test]
+fn report_repeats_the_verdict_of_an_earlier_command_that_was_resumed() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    let earlier = "--scheme dcqcn --set requirements.read_p99=8ms";
+    run(&test_dir, earlier);
+    run(&test_dir, "--scheme hpcc --set requirements.read_p99=10us");
+    let verdict = run(&test_dir, &format!("{earlier} --resume"))["verdict"].take();
+    assert_eq!(report(&test_dir, ""), verdict);
+}
+
+#[test]
 fn a_load_that_never_finished_does_not_pass_a_limit_on_its_time_paused() {
     let scenario = "schemes = ['dcqcn', 'impatient']
         scheme.impatient = { base = 'dcqcn', set = { nic.give_up_after = '10ms' } }
