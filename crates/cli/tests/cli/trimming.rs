@@ -40,6 +40,48 @@ fn the_shipped_scenario_ranks_lossless_and_lossy_fabrics_in_one_verdict() {
 }
 
 #[test]
+fn the_documented_table_has_what_its_command_gives() {
+    let page = include_str!("../../../../docs/trimming.md");
+    let command = "run trimming --seeds 5";
+    assert!(page.contains(&format!("fabric-bench {command}\n")));
+    let printed = TestDir::new().call(&format!("{command} --verbose --out out")).exits(0).stdout;
+
+    // The figures that follow the `label`, with sizes in megabytes.
+    let figures = |text: &str, label: &str| {
+        let row = text.lines().find_map(|line| line.split_once(label)).expect(label).1;
+        let mut figures = Vec::new();
+        for word in row.split_whitespace() {
+            match (word.replace([',', '%'], "").parse::<f64>(), figures.last_mut()) {
+                (Ok(figure), _) => figures.push(figure),
+                (_, Some(last)) if word == "kB" => *last /= 1e3,
+                _ => {}
+            }
+        }
+        figures
+    };
+    // The page's row, the command's row, how many figures each of its cells has, and how many runs
+    // they are a total of.
+    for (name, label, per_cell, runs) in [
+        ("| Slowest read |", "Read time, max", 1, 1.0),
+        ("| Incast fairness, mean |", "Incast fairness, mean / worst", 2, 1.0),
+        ("| Victims' share of throughput, all together |", "share of control throughput", 1, 1.0),
+        ("| Bus bandwidth, mean |", "bus bandwidth, mean", 1, 1.0),
+        ("| Deepest queue |", "Peak queue", 1, 1.0),
+        ("| Packets resent in a run |", "Retransmitted packets", 1, 5.0),
+    ] {
+        let documented = figures(page, name);
+        let measured = figures(&printed, label).into_iter().step_by(per_cell).map(|it| it / runs);
+        let measured = Vec::from_iter(measured);
+        let is_close = |(ours, theirs): (&f64, &f64)| (ours - theirs).abs() <= 0.01 * theirs;
+        assert!(
+            [documented.len(), measured.len()] == [4; 2]
+                && documented.iter().zip(&measured).all(is_close),
+            "{name} has {documented:?}, and the command gives {measured:?}"
+        );
+    }
+}
+
+#[test]
 fn an_incast_that_is_trimmed_is_not_said_to_have_had_room() {
     let test_dir = TestDir::with_scenario(SMALL);
     let run = "run --verbose scenario.toml --out out --set requirements.trimmed_packets=none";
