@@ -63,6 +63,22 @@ fn a_lossless_queue_that_reaches_its_limit_is_said_to_drop_on_a_real_switch() {
 }
 
 #[test]
+fn a_sweep_and_the_advice_also_warn_of_the_queue_limit() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    let page = |out| std::fs::read_to_string(test_dir.path(out).join("report.html")).unwrap();
+    let flags = "scenario.toml --scheme dcqcn --set requirements.overflow=none";
+    let said = "would have dropped packets in 1 of 2 runs";
+    test_dir
+        .call(&format!("sweep {flags} --vary switch.queue_limit=50kB,none --out s"))
+        .exits(0)
+        .prints(said);
+    assert!(page("s").contains(said));
+
+    test_dir.call(&format!("advise {flags} --budget 12 --out a")).exits(0);
+    assert!(page("a").contains("It runs on standard hardware, except for the queue limit."));
+}
+
+#[test]
 fn runs_on_other_servers_or_another_storage_network_are_not_compared() {
     let scenario = "servers = { count = 4, gpus = 4 }
         storage = { hosts = 4, rate = '400Gbps' }

@@ -100,7 +100,12 @@ fn summary(advice: &Advice, best: &Configuration) -> String {
         0 => format!("The closest was {} {}.", best.scheme, best.unchanged_form()),
         count => format!("The closest was {} with {}.", best.scheme, counted(count, "change")),
     });
-    let hardware = best.hardware_sentence().unwrap_or("It runs on standard hardware.".to_owned());
+    let mut not_exported = best.export_caveats().flat_map(|it| &it.settings);
+    let standard = match not_exported.any(|it| it.starts_with("switch.queue_limit=")) {
+        true => "It runs on standard hardware, except for the queue limit.",
+        false => "It runs on standard hardware.",
+    };
+    let hardware = best.hardware_sentence().unwrap_or(standard.to_owned());
     let price = best.price.map(|price| {
         let currency = advice.currency.as_ref().map(|it| format!(" {it}")).unwrap_or_default();
         format!("At your prices the changes cost {}{currency}.", price.separate_with_commas())

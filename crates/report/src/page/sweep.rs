@@ -48,11 +48,31 @@ pub struct SweepRun {
     pub requirements: Vec<Requirement>,
     /// What its watchdog did.
     pub watchdog: WatchdogActions,
+    /// How many lossless queues reached `switch.queue_limit`, at which a real switch drops packets.
+    pub lossless_queues_at_limit: u64,
 }
 
 impl Sweep {
+    /// Says where the model did what no switch on sale would do.
+    pub fn hardware_notes(&self) -> impl Iterator<Item = String> {
+        [self.queue_limit_note(), self.watchdog_note()].into_iter().flatten()
+    }
+
+    /// Says in how many runs a lossless queue reached its limit, if one did in any.
+    fn queue_limit_note(&self) -> Option<String> {
+        let limited = self.runs.iter().filter(|run| run.lossless_queues_at_limit > 0).count();
+        (limited > 0).then(|| {
+            format!(
+                "A real switch with this queue limit would have dropped packets in {limited} of {}, \
+                 where the model pauses the senders. `--set switch.queue_limit=none` shows a real \
+                 switch.",
+                crate::counted(self.runs.len() as u64, "run")
+            )
+        })
+    }
+
     /// Says in how many runs the lossless watchdog acted, if it did in any.
-    pub fn watchdog_note(&self) -> Option<String> {
+    fn watchdog_note(&self) -> Option<String> {
         let helped = self.runs.iter().filter(|run| run.watchdog.lossless_count() > 0).count();
         (helped > 0).then(|| {
             format!(
@@ -235,7 +255,7 @@ impl Sweep {
                         }
                     }
                     @if let Some(summary) = &summary { (requirements(summary)) }
-                    @if let Some(note) = self.watchdog_note() { p.caption { (note) } }
+                    @for note in self.hardware_notes() { p.caption { (note) } }
                     @if troubled > 0 {
                         aside {
                             "Incomplete, deadlocked or with a broken promise: " (counted(troubled, "run")) ". A point with such a run is \

@@ -117,7 +117,7 @@ impl Table<'_> {
     pub fn text(&self, metrics: &[MetricKey]) -> String {
         let page = self.page();
         let mut table = self.runs_text(metrics);
-        if let Some(note) = page.watchdog_note() {
+        for note in page.hardware_notes() {
             table += &format!("\n\n{note}");
         }
         let Some(summary) = page.summary() else { return table };
@@ -261,6 +261,10 @@ impl Table<'_> {
             sources: row.outcome.measured().map(|it| it.sources.clone()).unwrap_or_default(),
             requirements: row.requirements().to_vec(),
             watchdog: row.watchdog(),
+            lossless_queues_at_limit: row
+                .outcome
+                .measured()
+                .map_or(0, |it| it.lossless_queues_at_limit),
         });
         let BatchManifest { name, varied, .. } = self.manifest;
         fabric_report::Sweep { title: name.clone(), settings: varied.clone(), runs: runs.collect() }
