@@ -116,14 +116,6 @@ fn report_repeats_the_verdict_of_run_by_the_latest_runs_requirements() {
 }
 
 #[test]
-fn schemes_with_equal_figures_are_ranked_by_their_hardware_and_not_by_the_order_given() {
-    let flags = "--set reads.0.bytes=1KiB --scheme swift,timely,pfc-only,dcqcn";
-    let verdict = verdict_of(INCAST, flags);
-    let order = verdict["standings"].as_array().unwrap().iter().map(|it| &it["scheme"]);
-    assert_eq!(Vec::from_iter(order), ["dcqcn", "pfc-only", "timely", "swift"]);
-}
-
-#[test]
 fn report_repeats_the_verdict_of_an_earlier_command_that_was_resumed() {
     let test_dir = TestDir::with_scenario(INCAST);
     let earlier = "--scheme dcqcn --set requirements.read_p99=8ms";
@@ -131,6 +123,14 @@ fn report_repeats_the_verdict_of_an_earlier_command_that_was_resumed() {
     run(&test_dir, "--scheme hpcc --set requirements.read_p99=10us");
     let verdict = run(&test_dir, &format!("{earlier} --resume"))["verdict"].take();
     assert_eq!(report(&test_dir, ""), verdict);
+}
+
+#[test]
+fn schemes_with_equal_figures_are_ranked_by_their_hardware_and_not_by_the_order_given() {
+    let flags = "--set reads.0.bytes=1KiB --scheme swift,timely,pfc-only,dcqcn";
+    let verdict = verdict_of(INCAST, flags);
+    let order = verdict["standings"].as_array().unwrap().iter().map(|it| &it["scheme"]);
+    assert_eq!(Vec::from_iter(order), ["dcqcn", "pfc-only", "timely", "swift"]);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use super::{Sweep, SweepRun};
 use crate::phrases::{counted, listed};
 use crate::verdict::{Assessment, RequirementStatus, miss_factor};
-use crate::{Figure, MetricKey};
+use crate::{Figure, Metric, MetricKey};
 
 /// The most points that the summary names.
 const MAX_POINTS_LISTED: usize = 5;
@@ -122,7 +122,13 @@ impl Sweep {
             let verb = if it.status == RequirementStatus::Pass { "meets" } else { "fails" };
             format!("It {verb} {}: {}.", it.title(), it.finding())
         };
-        let findings = best.assessments.iter().filter(|_| !best.has_trouble).map(finding).collect();
+        let lost =
+            best.runs.iter().filter_map(|&run| self.runs[run].metrics.get(Metric::Undelivered));
+        let lost = Some(lost.sum::<f64>() as u64).filter(|&count| count > 0);
+        let lost =
+            lost.map(|count| format!("It leaves {} undelivered.", counted(count, "message")));
+        let findings = best.assessments.iter().map(finding).chain(lost);
+        let findings = findings.filter(|_| !best.has_trouble).collect();
 
         let others = points[..passing].iter().skip(1).take(MAX_POINTS_LISTED - 1);
         let mut remarks = Vec::from_iter(

@@ -58,16 +58,22 @@ impl Assessment {
         let key = requirement.key();
         let judge = |&(metrics, sources): &(&Metrics, &'a Provenances)| {
             let (figure, is_met) = (metrics.get(&key)?, metrics.meets(requirement, sources)?);
-            // A load that never finished can miss a requirement although its figure meets it.
-            let margin = match requirement.is_met_by(figure) && !is_met {
-                true => f64::NEG_INFINITY,
-                false => requirement.margin(figure),
+            // A load that never finished misses by as much as it can, whatever its figure.
+            let source = sources.get(&key);
+            let is_unfinished = source.is_some_and(|it| it.never_finished.is_some());
+            let margin = match key.metric.better() {
+                Better::Lower if is_unfinished => f64::NEG_INFINITY,
+                _ if requirement.is_met_by(figure) && !is_met => f64::NEG_INFINITY,
+                _ => requirement.margin(figure),
             };
-            Some(Judged { figure, is_met, margin, source: sources.get(&key) })
+            Some(Judged { figure, is_met, margin, source })
         };
         let figures = Vec::from_iter(runs.iter().filter_map(judge));
         let seeds_met = figures.iter().filter(|it| it.is_met).count();
-        let worst = figures.iter().min_by(|a, b| a.margin.total_cmp(&b.margin));
+        let worst = figures.iter().min_by(|a, b| {
+            let [ours, theirs] = [a, b].map(|it| requirement.margin(it.figure));
+            a.margin.total_cmp(&b.margin).then(ours.total_cmp(&theirs))
+        });
         let status = if seeds_met < figures.len() {
             RequirementStatus::Fail
         } else if figures.is_empty() || figures.len() < runs.len() {

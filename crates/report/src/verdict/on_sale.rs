@@ -3,9 +3,9 @@
 use fabric_model::hardware::{Availability, Hardware};
 use fabric_scenario::Requirement;
 
-use super::words::requirements_met;
+use super::words::{caveats, requirements_met};
 use super::{Certainty, RunResult, SchemeResult, Verdict};
-use crate::phrases::{breach, listed};
+use crate::phrases::listed;
 
 /// The ranked schemes that can be bought, best first.
 pub(super) fn ranked(verdict: &Verdict) -> impl Iterator<Item = &SchemeResult> {
@@ -39,7 +39,7 @@ pub(super) fn statement(verdict: &Verdict, runs: &[RunResult]) -> Option<String>
     let special = best.hardware.as_ref().filter(|it| it.availability != Availability::Standard);
     let clauses = [
         requirements_met(best),
-        listed(best.broken_promises.iter().map(|name| breach(name))),
+        caveats(best),
         (!has_sure_lead(verdict, best, runs))
             .then(|| "is not surely ahead of the others on sale".to_owned()),
     ];

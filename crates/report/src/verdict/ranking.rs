@@ -38,7 +38,18 @@ impl Compared {
         }
     }
 
-    fn shortfalls(&self) -> impl Iterator<Item = &Assessment> {
+    /// Whether it is held to requirements that allow for no losses, and lost messages. Giving up is an
+    /// easy way to meet a limit on pauses or queues.
+    pub fn has_unallowed_losses(&self) -> bool {
+        let allows = |it: &Assessment| {
+            it.requirement.metric == Metric::Undelivered && it.requirement.limit > 0.0
+        };
+        self.undelivered > 0
+            && !self.requirements.is_empty()
+            && !self.requirements.iter().any(allows)
+    }
+
+    pub fn shortfalls(&self) -> impl Iterator<Item = &Assessment> {
         self.requirements.iter().filter(|it| it.status != RequirementStatus::Pass)
     }
 }
@@ -242,6 +253,7 @@ pub(super) fn note_on_unfinished(results: &[SchemeResult]) -> Option<String> {
 /// one that failed there. It must not lack any such seed itself.
 #[derive(PartialEq, PartialOrd)]
 struct RankingKey {
+    delivers: bool,
     passes_every_seed: bool,
     requirements_met: usize,
     keeps_promises_on_every_seed: bool,
@@ -276,6 +288,7 @@ impl RankingKey {
         let runs = all.iter().flat_map(|candidate| &candidate.runs);
         let mut breaches = runs.filter(|run| !run.broken_promises.is_empty());
         Self {
+            delivers: !compared.has_unallowed_losses(),
             passes_every_seed: result.grade == Grade::Passes,
             requirements_met: compared.requirements.len() - compared.shortfalls().count(),
             keeps_promises_on_every_seed: breaches
@@ -296,12 +309,13 @@ fn nearness(result: &Compared) -> Score {
     misses.map(|miss| -miss_factor(miss)).collect()
 }
 
-/// The logarithm of the factor by which a requirement is missed. Without a figure, it is infinite.
+/// The logarithm of the factor by which a requirement is missed. Without a figure, or if the load never
+/// finished, it is infinite.
 pub(crate) fn miss_factor(miss: &Assessment) -> f64 {
     let (RequirementStatus::Fail, Some(Figure(worst))) = (miss.status, miss.worst) else {
         return f64::INFINITY;
     };
-    if miss.fails_as_unfinished() {
+    if miss.source.never_finished.is_some() {
         return f64::INFINITY;
     }
     let metric = miss.requirement.metric;

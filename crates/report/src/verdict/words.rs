@@ -87,9 +87,11 @@ fn who_leads(verdict: &Verdict, leader: &SchemeResult) -> String {
     let has_missing_seeds = ranked().any(|it| !it.missing_seeds.is_empty());
     let is_chosen = verdict.certainty == Certainty::Clear
         && ranked().all(|rival| rival.compared.undelivered >= leader.compared.undelivered)
+        && ranked().all(|it| it.lossless_queues_at_limit == 0)
         && leader.broken_promises.is_empty()
         && leader.hardware.as_ref().is_none_or(|it| it.is_on_sale() && it.beyond_chip.is_empty());
     let subject = if is_chosen { format!("Choose {scheme}: it") } else { scheme.clone() };
+    let none = no_scheme(verdict, leader);
     let is_alone = verdict.certainty == Certainty::Unopposed;
     let is_tied = |rival: &&SchemeResult| {
         (rival.rank, rival.grade) == (Some(2), Grade::Passes)
@@ -102,20 +104,20 @@ fn who_leads(verdict: &Verdict, leader: &SchemeResult) -> String {
     };
     let claim = match (shortfalls(leader), leader.requirements.is_empty()) {
         (None, _) if leader.grade == Grade::Unconfirmed => {
-            not_on_every_seed(leader, &lacks(leader))
+            not_on_every_seed(none, leader, &lacks(leader))
         }
         (Some(missed), _) if is_alone && leader.shortfalls().count() > 2 => {
             format!("{scheme} fails {missed} requirements")
         }
         (Some(missed), _) if is_alone => format!("{scheme} fails {missed}"),
         (Some(missed), _) if has_missing_seeds => {
-            not_on_every_seed(leader, &format!("fails {missed}"))
+            not_on_every_seed(none, leader, &format!("fails {missed}"))
         }
         (Some(missed), _) => match nearer_rivals(verdict, leader) {
-            Some(rivals) => format!(
-                "No scheme meets {all}. {scheme} meets the most, but fails {missed}. {rivals}"
-            ),
-            None => format!("No scheme meets {all}. {scheme} comes closest, but fails {missed}"),
+            Some(rivals) => {
+                format!("{none} meets {all}. {scheme} meets the most, but fails {missed}. {rivals}")
+            }
+            None => format!("{none} meets {all}. {scheme} comes closest, but fails {missed}"),
         },
         (None, true) if is_alone => format!("{scheme} finished, and no requirements are stated"),
         (None, true) if passing == 1 && has_missing_seeds => {
@@ -145,15 +147,29 @@ fn who_leads(verdict: &Verdict, leader: &SchemeResult) -> String {
     }
 }
 
+/// The subject of a sentence that says that no scheme passes. It leaves out those that rank behind the
+/// `leader` because they lost messages.
+fn no_scheme(verdict: &Verdict, leader: &SchemeResult) -> &'static str {
+    let is_behind_for_losses = |rival: &SchemeResult| {
+        rival.compared.has_unallowed_losses()
+            && !leader.compared.has_unallowed_losses()
+            && rival.compared.shortfalls().count() <= leader.compared.shortfalls().count()
+    };
+    match verdict.schemes.iter().any(is_behind_for_losses) {
+        true => "No scheme that delivers every message",
+        false => "No scheme",
+    }
+}
+
 /// The answer if no scheme passes, and some lack a seed on which another failed. The `reservation`
-/// says why the leader does not pass.
-fn not_on_every_seed(leader: &SchemeResult, reservation: &str) -> String {
+/// says why the leader does not pass, and `none` is the subject of the first sentence.
+fn not_on_every_seed(none: &str, leader: &SchemeResult, reservation: &str) -> String {
     let goal = match leader.requirements.len() {
         0 => "finish".to_owned(),
         count => format!("meet {}", all_requirements(count)),
     };
     format!(
-        "No scheme is known to {goal} on every seed. {} ranks first on the seeds that all finished, \
+        "{none} is known to {goal} on every seed. {} ranks first on the seeds that all finished, \
          but {reservation}",
         leader.scheme
     )
@@ -219,7 +235,8 @@ fn missed(assessment: &Assessment) -> String {
     format!("{} ({figure})", assessment.title())
 }
 
-fn caveats(result: &SchemeResult) -> Option<String> {
+/// The promises that it broke and the messages that it lost, in words that follow "it".
+pub(super) fn caveats(result: &SchemeResult) -> Option<String> {
     let broke = result.broken_promises.iter().map(|name| breach(name));
     let left = (result.undelivered > 0)
         .then(|| format!("left {} undelivered", counted(result.undelivered, "message")));

@@ -20,6 +20,17 @@ fn sweep(runs: impl IntoIterator<Item = SweepRun>) -> Sweep {
     }
 }
 
+#[test]
+fn the_summary_says_if_the_best_point_lost_messages() {
+    let lossy = SweepRun {
+        metrics: [(Metric::PauseFrames, 0.0), (Metric::Undelivered, 9.0)].into_iter().collect(),
+        requirements: vec![Requirement::parse(Metric::PauseFrames, "none").unwrap()],
+        ..run("impatient", "16MB", 0.0, 0.0)
+    };
+    let findings = sweep([lossy]).summary().unwrap().findings;
+    assert_eq!(findings, ["It meets no pause frames: 0.", "It leaves 9 messages undelivered."]);
+}
+
 fn starred_read_times(browser: &Browser) -> serde_json::Value {
     browser.wait_for_plots();
     browser.eval("byId('front').data.find(trace => trace.uid === 'front').y")

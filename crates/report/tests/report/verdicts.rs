@@ -404,8 +404,42 @@ fn a_scheme_is_not_chosen_over_one_that_delivered_what_it_lost() {
         with(with(reads(name, &[5.0; 3]), Metric::PauseFrames, frames), Metric::Undelivered, lost)
     };
     let schemes = [scheme("impatient", 0.0, 9.0), scheme("patient", 50.0, 0.0)];
-    let answer = judge(schemes, &[(Metric::PauseFrames, "none")]).statements.answer;
-    assert!(answer.starts_with("impatient alone meets the requirement. Note that"), "{answer}");
+    let no_pauses = (Metric::PauseFrames, "none");
+    let verdict = judge(schemes.clone(), &[no_pauses]);
+    assert_eq!(verdict.best.as_deref(), Some("patient"));
+    assert_eq!(
+        verdict.statements.answer,
+        "No scheme that delivers every message meets the requirement. patient comes closest, but \
+         fails no pause frames (50)."
+    );
+
+    // A scenario can allow for losses, and then the requirements decide.
+    let answer = judge(schemes, &[no_pauses, (Metric::Undelivered, "at most 9")]).statements.answer;
+    assert!(answer.starts_with("impatient alone meets both requirements. Note that"), "{answer}");
+}
+
+#[test]
+fn if_every_scheme_loses_a_message_the_one_that_is_paused_more_does_not_come_closest() {
+    let scheme = |name, paused| {
+        let mut runs = with(reads(name, &[5.0; 3]), Metric::PausedShare, paused);
+        for run in &mut runs {
+            run.sources.entry(Metric::PausedShare.into()).or_default().never_finished = Some(1);
+        }
+        with(runs, Metric::Undelivered, 1.0)
+    };
+    let schemes = [scheme("calm", 0.0), scheme("blocked", 0.9)];
+    assert_eq!(judge(schemes, &[(Metric::PausedShare, "under 1%")]).best.as_deref(), Some("calm"));
+}
+
+#[test]
+fn no_scheme_is_chosen_on_figures_that_a_queue_limit_has_shaped() {
+    for limited in 0..2 {
+        let mut schemes = [reads("fast", &[5.0; 3]), reads("slow", &[9.0; 3])];
+        schemes[limited][0].lossless_queues_at_limit = 1;
+        let statements = judge(schemes, &[UNDER_8_MS]).statements;
+        assert_eq!(statements.answer, "fast alone meets the requirement.");
+        assert!(statements.queue_limit.is_some());
+    }
 }
 
 #[test]
