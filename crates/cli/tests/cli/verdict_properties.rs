@@ -191,8 +191,8 @@ fn no_run_beats_a_bound_and_report_repeats_run_whatever_the_order_of_the_schemes
 
 #[test]
 fn a_fault_that_ends_before_the_load_begins_changes_no_figure_and_no_cause() {
-    // On the last three, two causes are so close that a small error in a link's load swaps them.
-    for seed in seeds("VERDICT_SEEDS", 0..16).chain([1402, 1537, 2820]) {
+    // On the last four, two causes are so close that a small error in a link's load swaps them.
+    for seed in seeds("VERDICT_SEEDS", 0..16).chain([1402, 1537, 1781, 2820]) {
         let mut rng = Rng::with_seed(seed);
         let drawn = draw(&mut rng);
         let (loads, _) = drawn.split_once("[requirements]").unwrap();

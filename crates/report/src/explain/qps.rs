@@ -7,7 +7,7 @@ use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
-use super::recorded_paths::PathRows;
+use super::recorded_paths::{LOOKBACK_NS, PathRows};
 use super::run_index::{EgressQueue, PortKey, Span};
 use crate::measure::delivered_ns;
 
@@ -135,16 +135,20 @@ impl<'a> QpTraffic<'a> {
         always.chain(self.recorded.ports_during(span))
     }
 
-    /// The share of its data that left by a port during `span`.
-    pub fn share_on(&self, port_key: PortKey, span: Span) -> f64 {
+    /// The share of a `message` that left by a port. It was at the head of the QP during `service`.
+    pub fn share_on(&self, port_key: PortKey, message: &PostedMessage, service: Span) -> f64 {
         if self.path.contains(&port_key) {
             return 1.0;
         }
-        let shares = self.recorded.share_by_port(span);
         // The records only estimate when bytes passed, but data that kept to one path crossed all of it.
-        let is_unmoved = shares.iter().all(|(other, _)| self.path_before_faults.contains(other));
-        let found = shares.into_iter().find(|&(other, _)| other == port_key);
-        found.map_or(0.0, |(_, share)| if is_unmoved { 1.0 } else { share })
+        // A short message may have passed a switch before the one ahead of it was delivered.
+        let from_ns = service.with_lead(LOOKBACK_NS).from_ns.max(message.span.from_ns);
+        let mut ports = self.recorded.ports_during(Span { from_ns, ..service }).peekable();
+        if ports.peek().is_some() && ports.all(|(it, _)| self.path_before_faults.contains(&it)) {
+            return f64::from(self.path_before_faults.contains(&port_key));
+        }
+        let mut shares = self.recorded.share_by_port(service).into_iter();
+        shares.find(|&(other, _)| other == port_key).map_or(0.0, |(_, share)| share)
     }
 
     /// The payload that it delivered within `span`, if each message moved at an even pace.

@@ -187,7 +187,7 @@ fn usage_of(
             0 => 1.0,
             length_ns => service.overlap_ns(query.span) as f64 / length_ns as f64,
         };
-        let on_link = link.map_or(1.0, |port_key| qp.share_on(port_key, service));
+        let on_link = link.map_or(1.0, |port_key| qp.share_on(port_key, message, service));
         if on_link == 0.0 {
             continue;
         }
