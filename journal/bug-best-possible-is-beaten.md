@@ -25,3 +25,8 @@ That test was run once on the seeds 0 to 2,999, with three schemes each. No run 
 ## Cost
 
 Some bounds are lower, and so prove fewer requirements impossible.
+
+## Review
+
+A reviewer read the bounds, reran the script, and compared variants with payloads of 256 and 4,096 bytes. The note took the weaker bound, and was
+true. A standing's own `best_possible` counts that variant's headers, so the other variant beat it, and `docs/causes.md` now says that it can.

@@ -20,3 +20,7 @@ The bug's script passes.
 ## Cost
 
 None.
+
+## Review
+
+A reviewer read the fix and reran the bug's scripts, which pass. Nothing was found, and no other case was run.

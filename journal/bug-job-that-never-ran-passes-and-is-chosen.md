@@ -13,7 +13,7 @@ The share of time paused was the only figure of a load that took no notice of wh
 
 The figure stays, but its source says that the load never finished. `Metrics::meets` then fails the requirement, for the verdict, the searches, a
 sweep's table and the web pages alike. The miss counts as infinitely large, and its cause is that of the undelivered messages. The verdict does not
-say "Choose" of a scheme that lost more messages than a ranked rival.
+say "Choose" of a scheme that lost more messages than a ranked rival, and the review below changed the ranking too.
 
 ## Test
 
@@ -23,3 +23,19 @@ say "Choose" of a scheme that lost more messages than a ranked rival.
 ## Cost
 
 A plain `paused_share` requirement now fails in any run that loses a message, as a limit on a time does.
+
+## Review
+
+A reviewer found one new wrong answer and one sibling, and fixed both:
+
+- If every scheme lost a message, one that was paused for 90% of the time came before one that was never paused. Only a figure that met the limit
+  counted as an infinite miss. Now every miss of an unfinished load does, and the score decides.
+  `if_every_scheme_loses_a_message_the_one_that_is_paused_more_does_not_come_closest` failed before.
+- With `pause_frames = "none"` in the same outage, the variant that gave up was still `best`, and was said to meet the requirement alone. A scheme
+  that lost messages now ranks behind all that lost none, unless a requirement on `undelivered` allows for losses.
+  `a_scheme_is_not_chosen_over_one_that_delivered_what_it_lost` had pinned the old answer. It now demands the new one, which it did not get before,
+  and keeps the old one for a scenario that allows losses. A sweep says if its best point lost messages, which
+  `the_summary_says_if_the_best_point_lost_messages` checks.
+
+If all schemes lose something, the requirements still decide, and the answer says how many messages the leader lost. That a plain `paused_share` fails
+when a message is lost is right: a plain key must hold for every load, and a limit on a time fails there too.

@@ -22,3 +22,7 @@ bug's script passes.
 ## Cost
 
 None.
+
+## Review
+
+A reviewer only reran the bug's script, which passes.

@@ -22,3 +22,8 @@ the table's columns have the new one added. The bug's script passes.
 ## Cost
 
 `messages` has one more column, at its end. Digests are unchanged. Folders without it are read as before, with the old guess.
+
+## Review
+
+A reviewer reran the script, and checked the two changed tests. They still pin every column of `messages`, and only gained the new one. No other case
+was run.

@@ -19,3 +19,7 @@ They are listed as special hardware, in NICs that run Ultra Ethernet's transport
 ## Cost
 
 None.
+
+## Review
+
+A reviewer read the fix and reran the bug's scripts, which pass. Nothing was found, and no other case was run.

@@ -25,3 +25,18 @@ script passes.
 ## Cost
 
 Two more lines of the terminal's 40. `verdict.json` gains `statements.queue_limit`, and `lossless_queues_at_limit` in each standing.
+
+## Review
+
+A reviewer ran the README's command, `report` on a folder of the old build, and `sweep` and `advise` on the bug's scenario. The verdict, the advice
+and the export give the same account of the limit. Three places did not, and each is now fixed:
+
+- The verdict could say "Choose" just above the warning. It no longer does if any ranked scheme reached the limit, since the lead may be due to it.
+  `no_scheme_is_chosen_on_figures_that_a_queue_limit_has_shaped` failed before.
+- A sweep said that its points meet "no overflow", and had no warning on its page, or in the terminal without `--verdicts`. It now counts the runs
+  that reached the limit. `a_sweep_and_the_advice_also_warn_of_the_queue_limit` failed before.
+- The page of `advise` said "It runs on standard hardware." above its own warning. It now makes the same exception as the verdict, which that test
+  checks too.
+
+`hardware.availability` stays `standard`, and the tables still show no overflow. They describe what the scheme needs and what was simulated, and the
+statement above them says what a real switch would do.

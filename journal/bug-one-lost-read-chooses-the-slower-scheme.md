@@ -23,3 +23,7 @@ lead in the score is not called clear.
 ## Cost
 
 A `source` in `verdict.json` may have `of_finished`.
+
+## Review
+
+A reviewer read the fix and reran the bug's scripts, which pass. Nothing was found, and no other case was run.

@@ -23,3 +23,7 @@ bug's script passes.
 ## Cost
 
 The flows of a file are sorted once more. A light load may fall into more groups, and so have a worse figure.
+
+## Review
+
+A reviewer read the fix and reran the bug's scripts, which pass. Nothing was found, and no other case was run.

@@ -20,3 +20,7 @@ passes.
 ## Cost
 
 None.
+
+## Review
+
+A reviewer only reran the bug's script, which passes.

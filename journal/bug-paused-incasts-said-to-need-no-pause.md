@@ -22,3 +22,7 @@ verdict says only that none was traced to an incast, and not that none was neede
 ## Cost
 
 None.
+
+## Review
+
+A reviewer only reran the bug's script, which passes.

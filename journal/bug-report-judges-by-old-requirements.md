@@ -25,3 +25,9 @@ scenarios in `verdict_properties.rs` compares the two verdicts too, and failed. 
 
 One run's scenario is loaded before the others are read, and not beside them. "Latest" goes by the time of `scenario.toml`, or by when the run began if that is
 earlier, so a plain copy of a folder keeps its order. That does not hold for runs that are saved on a cluster, whose copies must keep their files' times.
+
+## Review
+
+A reviewer gave commands with different requirements in several orders. When an earlier command was given again with `--resume`, `run` judged by that
+command's requirements, and `report` then wrote another verdict over it. A resumed command now takes those of the latest run too, as a resumed folder
+did already. `report_repeats_the_verdict_of_an_earlier_command_that_was_resumed` failed before.

@@ -23,3 +23,7 @@ its time is now divided by the job's critical path.
 ## Cost
 
 Each job has four more metrics.
+
+## Review
+
+A reviewer only reran the bug's script, which passes.

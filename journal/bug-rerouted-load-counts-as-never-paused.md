@@ -26,3 +26,8 @@ paths of each period, and the recorded ports. The figure of the whole run is now
 
 A run with faults and pauses has its `paths` table read and sorted once more. The random detours that ACKs take before switches have reconverged are
 not known, and do not count.
+
+## Review
+
+A reviewer read the fix and reran the script, and found no fault in it. In a run without faults, a QP that repeated timeouts have moved is still taken
+to keep its first path. That was read in the code, and no scenario was made for it.

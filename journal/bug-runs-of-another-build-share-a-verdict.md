@@ -27,3 +27,6 @@ After an upgrade, finished runs must be done again to be compared with new ones,
 ## Review
 
 A reviewer reran the bug's scripts, and used a folder of the build from before the fix. It was read, `run SCENARIO --resume` refused it with the reason, and another scheme could be added to it. Nothing was found.
+
+A second reviewer ran `report` on a folder of the old build, and added a run to it. The old runs were judged with the note on their build, and were
+then left out with a note.

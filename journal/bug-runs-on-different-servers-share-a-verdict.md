@@ -21,3 +21,7 @@ scripts pass.
 ## Cost
 
 None.
+
+## Review
+
+A reviewer read the fix and reran the bug's scripts, which pass. Nothing was found, and no other case was run.

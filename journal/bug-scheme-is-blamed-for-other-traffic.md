@@ -22,3 +22,7 @@ script passes.
 ## Cost
 
 One more pass over the messages for such a miss. Only the links of hosts are considered, and only reads, writes and collectives.
+
+## Review
+
+A reviewer only reran the bug's script, which passes.

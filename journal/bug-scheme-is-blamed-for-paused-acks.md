@@ -22,3 +22,7 @@ script passes.
 ## Cost
 
 16 bytes more for each QP while a run is explained. While a link is down, the old rule still applies.
+
+## Review
+
+A reviewer only reran the bug's script, which passes.

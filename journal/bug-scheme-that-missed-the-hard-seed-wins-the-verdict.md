@@ -27,3 +27,7 @@ of the bug's scripts pass.
 ## Cost
 
 `grade` has two new values, and each standing has `missing_seeds`.
+
+## Review
+
+A reviewer read the fix and reran the bug's scripts, which pass. Nothing was found, and no other case was run.

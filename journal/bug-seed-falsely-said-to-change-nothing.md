@@ -21,3 +21,7 @@ ones, and failed without the fix. The bug's script passes.
 ## Cost
 
 None.
+
+## Review
+
+A reviewer read the fix and reran the script. The changed test pins the new words as strictly as it did the old ones, which were the bug.

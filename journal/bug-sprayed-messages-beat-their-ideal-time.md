@@ -21,3 +21,7 @@ the packets by that. A NIC's entropy values limit the number of paths. The diagn
 ## Cost
 
 `ideal_ns` is lower, and slowdowns are higher, on such fabrics only. Digests are unchanged. The folders of earlier builds keep their `ideal_ns`.
+
+## Review
+
+A reviewer only reran the bug's script, which passes.

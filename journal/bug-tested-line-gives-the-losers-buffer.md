@@ -20,3 +20,7 @@ pass.
 ## Cost
 
 None.
+
+## Review
+
+A reviewer only reran the bug's script, which passes.

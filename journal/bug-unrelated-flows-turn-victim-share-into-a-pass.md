@@ -12,7 +12,7 @@ The metric divided the totals of the two tags, and ignored the groups of hosts b
 ## Fix
 
 It is now the throughput of the worst group of victims over that of the best group of controls. The table of `--verbose` still pools them, as it does
-all traffic.
+all traffic. The review below added a limit on the control.
 
 ## Test
 
@@ -21,3 +21,10 @@ all traffic.
 ## Cost
 
 The metric is lower wherever victims or controls differ among themselves, as in `scenarios/victim.toml`.
+
+## Review
+
+A reviewer found that the fix had made a new wrong answer. On an idle fabric, with a victim and a control of 1 kB and another pair of 1 MB, the share
+was 1.1%, because the small victim was held against the large control. A control now counts for no more than the victims would get on an empty fabric.
+Added traffic still cannot raise the share. `a_victim_that_nothing_holds_up_has_its_full_share_whatever_the_sizes_of_the_others` failed before. It
+costs one more pass over the messages of a run that has both tags.

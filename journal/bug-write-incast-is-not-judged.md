@@ -21,3 +21,7 @@ writer. The table no longer answers "yes" for a run whose pauses belong to no in
 ## Cost
 
 The messages are read twice more for each load of writes. Fairness now counts in the ranking of such a load.
+
+## Review
+
+A reviewer only reran the bug's script, which passes.
