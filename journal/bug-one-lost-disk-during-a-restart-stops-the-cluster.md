@@ -27,4 +27,4 @@ The cluster does not answer for those 10 s, or for 45 s if the server that was r
 
 The bug's script passes. A reviewer lost disks at random moments of a rejoin, on three and five servers, and found one way to stop the cluster for good.
 All power went after the member was removed and before its log was set aside, and another server came back with an old disk. The removed member's etcd then ended at every start, its disk was counted as broken, and so most disks did not seem good.
-A clean end of a member that is rejoining no longer counts against its disk. `a_disk_that_is_lost_just_after_another_member_was_removed_does_not_stop_the_cluster` shows it.
+A clean end of a member that is rejoining no longer counts against its disk. `a_disk_that_is_lost_just_after_another_member_was_removed_does_not_stop_the_cluster` fails without that.
