@@ -36,3 +36,4 @@ moved 17% of the time between causes. Data whose rows all lie on the path that t
 faults. The three seeds are now part of the test, which failed on the first of them before.
 A longer run then found seed 1781, on which a short message had passed a switch before the one ahead of it was delivered, and so did not count there.
 That is fixed and in the test too. On all four seeds, the shares of the causes now agree to 0.1% under seven schemes.
+The test then passed on seeds 0 to 2,999.
