@@ -289,3 +289,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A peer with another token could fail a run as a wrong scenario](bug-peers-token-is-blamed-on-the-run.md)
 - [Messages failed because their keepalives waited in a slow receiver](bug-keepalive-waits-in-a-slow-receiver.md)
 - [The table that compares PFC with trimming was stale](bug-documented-trimming-results-are-stale.md)
+- [A server took more headers from a stranger than its limit](bug-strangers-headers-exceed-the-limit.md)

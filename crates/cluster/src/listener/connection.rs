@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::{Body, HttpBody, to_bytes};
-use axum::http::{HeaderValue, Request, header};
-use axum::response::Response;
+use axum::http::{HeaderValue, Request, StatusCode, header};
+use axum::response::{IntoResponse, Response};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
@@ -87,6 +87,11 @@ impl Connection {
     }
 
     async fn answer(&self, request: Request<Incoming>) -> Result<Response, axum::Error> {
+        // One read may take hyper's buffer past its limit, so a head that it has parsed can still be too long.
+        if head_bytes(&request) > BUFFER_BYTES {
+            let refusal = StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE.into_response();
+            return Ok(with_connection_close(refusal));
+        }
         if !self.state.token.is_in(request.headers()) {
             return Ok(with_connection_close(unauthorized()));
         }
@@ -120,6 +125,12 @@ impl Connection {
     fn slot(&self) -> std::sync::MutexGuard<'_, Option<ConnectionSlot>> {
         self.slot.lock().expect("nothing panics while it is locked")
     }
+}
+
+/// Returns the size of a request's target and headers, without their separators.
+fn head_bytes(request: &Request<Incoming>) -> usize {
+    let headers = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len());
+    request.uri().path_and_query().map_or(0, |it| it.as_str().len()) + headers.sum::<usize>()
 }
 
 fn with_connection_close(mut response: Response) -> Response {

@@ -117,3 +117,18 @@ fn uploads_that_would_each_fit_do_not_together_take_the_room_that_etcd_needs() {
     drop(uploads);
     assert_eq!(authorized.status_after(&upload(), 400 << 20, true), "507");
 }
+
+#[test]
+fn headers_just_over_the_limit_are_refused_however_they_arrive() {
+    let test_dir = TestDir::new();
+    let site = Site::of(test_dir.start("serve . --listen 127.0.0.1:0"));
+    let status_with = |bytes| {
+        let mut socket = TcpStream::connect(site.token_and_host().1).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        socket
+            .write_all(format!("GET / HTTP/1.1\r\nX: {}\r\n\r\n", "x".repeat(bytes)).as_bytes())
+            .unwrap();
+        status(socket)
+    };
+    assert_eq!([65_000, 66_000, 100_000].map(status_with), ["401", "431", "431"]);
+}
