@@ -110,7 +110,8 @@ impl<'a> Messages<'a> {
             Some(scale_up) => scale_up.ideal_completion_time(bytes),
             None => {
                 let path = self.paths.between(src, dst);
-                let widths = self.paths.widths((src, dst), &path, &fabric.settings);
+                let widths =
+                    self.paths.widths((src, dst), &path, fabric.settings.max_paths_at_once());
                 fabric.latency().ideal_time_over(&path, &widths, bytes)
             }
         };

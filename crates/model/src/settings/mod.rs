@@ -180,6 +180,15 @@ impl Settings {
         self.routing.balance == Balance::Ecmp && self.nic.path_selection == PathSelection::Fixed
     }
 
+    /// Returns the most paths that the packets of one QP can take at once, which may be infinite.
+    pub fn max_paths_at_once(&self) -> f64 {
+        match self.routing.balance {
+            balance if balance.is_per_packet() => f64::INFINITY,
+            Balance::Ecmp if !self.has_one_path_per_qp() => self.nic.entropy_values.into(),
+            _ => 1.0,
+        }
+    }
+
     /// Checks the settings, as far as that is possible without knowing the topology.
     pub(crate) fn validate(&self) -> Result<(), Invalid> {
         self.packet.validate()?;

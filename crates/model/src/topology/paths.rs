@@ -10,7 +10,6 @@ use smallvec::SmallVec;
 
 use super::{LinkProperties, Routes, Topology};
 use crate::ids::{NodeId, PortId};
-use crate::settings::{Balance, Settings};
 use crate::units::Duration;
 
 /// A shortest-path tree from one routing node. For each other routing node it holds the previous
@@ -44,21 +43,18 @@ impl<'a> Paths<'a> {
     }
 
     /// Returns, for each of the `cables` [between](Self::between) two hosts, how many of its kind the
-    /// packets of one message can use at once. That is more than one only if they take many paths. A QP
+    /// packets of one message can use at once. They take at most `max_width` paths. A QP
     /// keeps to one port of its host, so it is worked out only if a later cable is slower than that.
     pub fn widths(
         &self,
         (src, dst): (NodeId, NodeId),
         cables: &[LinkProperties],
-        settings: &Settings,
+        max_width: f64,
     ) -> SmallVec<[f64; 8]> {
         let mut widths = SmallVec::from_elem(1.0, cables.len());
-        let max_width = match settings.routing.balance {
-            balance if balance.is_per_packet() => f64::INFINITY,
-            Balance::Ecmp if !settings.has_one_path_per_qp() => settings.nic.entropy_values.into(),
-            _ => return widths,
-        };
-        if cables.iter().all(|cable| cable.rate.as_bps() >= cables[0].rate.as_bps()) {
+        if max_width <= 1.0
+            || cables.iter().all(|cable| cable.rate.as_bps() >= cables[0].rate.as_bps())
+        {
             return widths;
         }
         for port in self.topology.ports_towards(src, dst) {

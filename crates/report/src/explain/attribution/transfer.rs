@@ -84,7 +84,7 @@ impl Transfer {
             _ => SmallVec::new(),
         };
         let rates = || cables.iter().map(|cable| cable.rate.as_bps() / 8e9);
-        let widths = cx.paths.widths(hosts.into(), &cables, &cx.fabric.settings);
+        let widths = cx.paths.widths(hosts.into(), &cables, cx.fabric.settings.max_paths_at_once());
         let slowest =
             rates().zip(widths).map(|(rate, width)| rate * width).fold(f64::INFINITY, f64::min);
         let ns_per_byte: f64 = rates().map(f64::recip).sum();
