@@ -207,3 +207,32 @@ fn a_command_that_cannot_start_a_thread_does_without_it_or_says_so() {
         }
     }
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_sweep_on_one_thread_starts_no_thread_for_each_core() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    let args = "sweep scenario.toml --out out --threads 1 --scheme hpcc --vary reads.bytes=1TB";
+    let running = test_dir.start_under("env RAYON_NUM_THREADS=200", args);
+    let has_begun = || test_dir.path("out/state.json").exists().then_some(());
+    crate::harness::wait_for("the sweep to begin", has_begun);
+    let threads = std::fs::read_dir(format!("/proc/{}/task", running.child.id())).unwrap().count();
+    test_dir.call("sweep --cancel out").exits(0);
+    running.wait().exits(3);
+    assert!(threads < 100, "it has {threads} threads");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn serve_and_config_say_so_if_they_cannot_start_a_thread() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    // There is no room for one stack of this size.
+    let limit = format!(
+        "env MALLOC_ARENA_MAX=1 RUST_MIN_STACK={} prlimit --as={}",
+        4_u64 << 30,
+        3_u64 << 30
+    );
+    for args in ["serve . --listen 127.0.0.1:0", "config export scenario.toml --out config"] {
+        test_dir.start_under(&limit, args).wait().exits(3).complains("cannot start a thread");
+    }
+}

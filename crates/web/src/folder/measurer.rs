@@ -29,10 +29,10 @@ pub struct Measurer {
 
 impl Measurer {
     /// Starts the thread, which ends when this is dropped.
-    pub fn start() -> Self {
+    pub fn start() -> std::io::Result<Self> {
         let (cache, (queue, waiting)) = (Arc::<Cache>::default(), mpsc::channel::<Version>());
         let results = cache.clone();
-        std::thread::spawn(move || {
+        std::thread::Builder::new().spawn(move || {
             for version in waiting {
                 let highlights = measure(&version.0);
                 results
@@ -40,8 +40,8 @@ impl Measurer {
                     .expect("nothing panics while it is locked")
                     .insert(version, highlights);
             }
-        });
-        Self { cache, queue }
+        })?;
+        Ok(Self { cache, queue })
     }
 
     /// Returns the run's figures if they are at hand, and otherwise has them measured.

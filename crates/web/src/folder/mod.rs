@@ -48,7 +48,7 @@ impl Folder {
         let root: Arc<Path> = dir.canonicalize()?.into();
         std::fs::read_dir(&root)?;
         let latest = Latest { index: Index::of(&root, &[]).into(), is_being_renewed: false };
-        Ok(Self { root, latest: Mutex::new(latest).into(), measurer: Measurer::start().into() })
+        Ok(Self { root, latest: Mutex::new(latest).into(), measurer: Measurer::start()?.into() })
     }
 
     fn index(&self) -> Arc<Index> {
@@ -57,12 +57,13 @@ impl Folder {
         if old.took < MAX_BLOCKING_REFRESH {
             latest.index = Index::of(&self.root, &old.runs).into();
         } else if old.made.elapsed() > old.took * REFRESH_PAUSE_FACTOR && !latest.is_being_renewed {
-            latest.is_being_renewed = true;
             let this = self.clone();
-            std::thread::spawn(move || {
+            let renewal = std::thread::Builder::new().spawn(move || {
                 let index = Index::of(&this.root, &old.runs).into();
                 *this.latest() = Latest { index, is_being_renewed: false };
             });
+            // If the system refuses the thread, the next request tries again.
+            latest.is_being_renewed = renewal.is_ok();
         }
         latest.index.clone()
     }

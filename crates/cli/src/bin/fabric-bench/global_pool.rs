@@ -3,19 +3,44 @@
 //! Left to itself, rayon starts that pool at its first use, and panics if a thread is refused. It
 //! allows only one try, so the threads are started first, and the pool is sized to those that could be.
 
+use std::num::NonZeroUsize;
 use std::sync::mpsc::{Sender, channel};
 use std::thread::{self, JoinHandle};
 
+use fabric_study::usable_cores;
 use rayon::{ThreadBuilder, ThreadPoolBuilder};
 
+use crate::args::Command;
 use crate::exit::Failure;
 
-/// Starts the pool with so many `threads`, or else with as many as rayon would choose. If the system
+/// Starts the pool if this `command` uses one. The commands of nodes and their clients should have none.
+pub fn start_for(command: &Command) -> Result<(), Failure> {
+    start(match command {
+        Command::Run(args) => args.threads,
+        Command::Sweep(args) => args.runner.threads,
+        Command::Advise(args) => args.runner.threads,
+        Command::Tune(args) => args.runner.threads,
+        Command::Buffer(args) => args.runner.threads,
+        Command::Describe(_)
+        | Command::Explain(_)
+        | Command::Config(_)
+        | Command::Report(_)
+        | Command::Export(_)
+        | Command::Check { .. }
+        | Command::Validate(_)
+        | Command::Serve(_) => None,
+        _ => return Ok(()),
+    })
+}
+
+/// Starts the pool with at most so many `threads`, or else with as many as rayon would choose. If the system
 /// allows fewer, it takes one, and leaves the others to the runs.
-pub fn start(threads: Option<usize>) -> Result<(), Failure> {
+fn start(threads: Option<NonZeroUsize>) -> Result<(), Failure> {
     let from_environment = || std::env::var("RAYON_NUM_THREADS").ok()?.parse().ok();
-    let wanted = threads.or_else(from_environment).filter(|&threads| threads > 0);
-    let wanted = wanted.unwrap_or_else(|| fabric_study::usable_cores(None));
+    let wanted = match threads {
+        Some(threads) => threads.get().min(usable_cores(None)),
+        None => usable_cores(from_environment()),
+    };
     let mut waiting = vec![waiting_thread().map_err(Failure::no_thread)?];
     waiting.extend((1..wanted).map_while(|_| waiting_thread().ok()));
     if waiting.len() < wanted {

@@ -46,21 +46,7 @@ fn main() -> ExitCode {
     // Each run under way keeps about twenty files open, and the usual soft limit is only 1,024.
     let maximum = getrlimit(Resource::Nofile).maximum;
     _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    // `run` sizes the pool itself. The commands of nodes and their clients should not have one.
-    let needs_pool = matches!(
-        command,
-        Command::Describe(_)
-            | Command::Advise(_)
-            | Command::Sweep(_)
-            | Command::Explain(_)
-            | Command::Tune(_)
-            | Command::Buffer(_)
-            | Command::Report(_)
-            | Command::Export(_)
-            | Command::Check { .. }
-            | Command::Validate(_)
-    );
-    if needs_pool && let Err(failure) = global_pool::start(None) {
+    if let Err(failure) = global_pool::start_for(&command) {
         return failure.print().into();
     }
     let outcome = match command {

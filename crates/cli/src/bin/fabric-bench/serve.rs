@@ -36,8 +36,10 @@ pub fn serve(args: &Args) -> Outcome {
     let cluster = cluster_file.as_deref().map(ClusterFile::read).transpose()?;
     let token = cluster.map_or_else(new_token, |cluster| cluster.token);
     let tls = args.certificate()?;
-    let folder =
-        fabric_web::Folder::open(&args.dir).map_err(|error| unreadable(&args.dir, error))?;
+    let folder = fabric_web::Folder::open(&args.dir).map_err(|error| match error.kind() {
+        std::io::ErrorKind::WouldBlock => Failure::no_thread(error),
+        _ => unreadable(&args.dir, error),
+    })?;
     let refuse = |error| {
         Failure::bad_input(format!("cannot listen on {}: {error}; use --listen", args.listen))
     };

@@ -20,9 +20,6 @@ use crate::progress::ProgressDisplay;
 use crate::signals::Interrupts;
 
 pub fn run(args: &Args) -> Outcome {
-    let threads = fabric_study::usable_cores(args.threads).min(fabric_study::usable_cores(None));
-    crate::global_pool::start(Some(threads))?;
-
     let cluster = if args.recovery.resume {
         choice::note_that_resuming_is_local();
         None

@@ -33,7 +33,7 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    runner: RunnerArgs,
+    pub runner: RunnerArgs,
 }
 
 pub fn advise(args: &Args) -> Outcome {

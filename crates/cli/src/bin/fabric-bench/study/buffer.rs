@@ -25,7 +25,7 @@ pub struct Args {
     #[arg(long)]
     scale_limits: bool,
     #[command(flatten)]
-    runner: RunnerArgs,
+    pub runner: RunnerArgs,
 }
 
 pub fn buffer(args: &Args) -> Outcome {

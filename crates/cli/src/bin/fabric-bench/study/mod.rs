@@ -107,7 +107,7 @@ pub struct RunnerArgs {
     out: Option<PathBuf>,
     /// The most threads to use, over all runs (default: every core)
     #[arg(long, value_name = "N")]
-    threads: Option<NonZeroUsize>,
+    pub threads: Option<NonZeroUsize>,
     /// Have this cluster do the runs and keep them (default: $FABRIC_BENCH_CLUSTER)
     #[arg(long, value_name = "CLUSTER.toml")]
     cluster: Option<PathBuf>,

@@ -27,7 +27,7 @@ pub struct Args {
     #[arg(long, value_name = "KEY=VALUES")]
     vary: Vec<Axis>,
     #[command(flatten)]
-    runner: RunnerArgs,
+    pub runner: RunnerArgs,
 }
 
 pub fn tune(args: &Args) -> Outcome {

@@ -45,7 +45,7 @@ pub struct Args {
     #[arg(long)]
     metrics_only: bool,
     #[command(flatten)]
-    runner: RunnerArgs,
+    pub runner: RunnerArgs,
     /// Leave the sweep running in the background
     #[arg(long)]
     detach: bool,
