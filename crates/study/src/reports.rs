@@ -15,6 +15,11 @@ pub(crate) const TABLE_AS_CSV: &str = "sweep.csv";
 pub(crate) const TABLE_AS_PARQUET: &str = "sweep.parquet";
 pub(crate) const VERDICTS_OF_SWEEP: &str = "verdicts.json";
 
+/// What a comparison writes after its runs.
+pub const OF_COMPARISON: &[&str] = &[VERDICT, PAGE];
+/// What a sweep may write after its runs. A search that is cut short writes no others.
+pub const OF_SWEEP: &[&str] = &[TABLE_AS_CSV, TABLE_AS_PARQUET, PAGE, VERDICTS_OF_SWEEP];
+
 /// The reports in `dir`.
 pub fn in_folder(dir: &Path) -> Outputs {
     Outputs::new(dir, "report").recognising(|start| {

@@ -143,6 +143,27 @@ fn ctrl_c_keeps_what_is_done_and_does_not_count_what_is_not() {
 }
 
 #[test]
+fn an_interrupted_sweep_never_leaves_the_table_or_the_verdicts_of_an_earlier_one() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    let sweep = "sweep scenario.toml --out out --threads 1 --scheme hpcc --verdicts";
+    test_dir.call(sweep).exits(0);
+    let read = |name| std::fs::read(test_dir.path("out").join(name)).ok();
+    let names = ["sweep.csv", "sweep.parquet", "report.html", "verdicts.json"];
+    let (earlier, earlier_state) = (names.map(read), read("state.json"));
+
+    // So many rows take longer than a cancelled command may compute, unless the machine is very fast.
+    let running = test_dir.start(&format!("{sweep} --seeds 100000 --vary reads.bytes=1kB..4kB:4"));
+    wait_for("the sweep to begin", || (read("state.json") != earlier_state).then_some(()));
+    signal(running.child.id(), Signal::TERM);
+    running.wait().exits(3);
+
+    for (name, earlier) in names.into_iter().zip(earlier) {
+        assert!(read(name) != earlier, "{name} is that of the earlier sweep");
+    }
+    test_dir.call(sweep).exits(0).prints("1 of 1 runs done");
+}
+
+#[test]
 fn a_detached_sweep_outlives_its_command_and_can_be_watched_and_cancelled() {
     struct Cancels<'a>(&'a TestDir);
     impl Drop for Cancels<'_> {

@@ -31,11 +31,9 @@ pub struct SweepLock<'a> {
 impl SweepFolder {
     /// Refuses a folder in which a sweep's state or table would replace a file that is not its own.
     pub(crate) fn check(&self) -> Result<(), Error> {
-        use reports::{PAGE, TABLE_AS_CSV, TABLE_AS_PARQUET, VERDICTS_OF_SWEEP};
         // The state changes many times a second, so it is known by its form and not by receipts.
         Outputs::new(&self.0, "sweep").recognising(is_state).check(&[STATE])?;
-        let tables = [TABLE_AS_CSV, TABLE_AS_PARQUET, PAGE, VERDICTS_OF_SWEEP];
-        Ok(reports::in_folder(&self.0).check(&tables)?)
+        Ok(reports::in_folder(&self.0).check(reports::OF_SWEEP)?)
     }
 
     /// Makes the folder if need be. It refuses one whose sweep is under way, or in which the sweep

@@ -4,8 +4,9 @@
 //! whatever follows the runs gets only a few seconds.
 
 use std::io;
-use std::sync::Arc;
+use std::path::Path;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use fabric_bench::CancellationToken;
@@ -20,21 +21,36 @@ const SIGNALS: [i32; 2] = [SIGINT, SIGTERM];
 /// time and CPU time, so that a small report is not lost to a busy machine or a slow disk.
 const GRACE: Duration = Duration::from_secs(4);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const NOT_POISONED: &str = "nothing panics while it is locked";
 
 /// Turns Ctrl-C into the cancellation of a token.
 #[derive(Default)]
-pub struct Interrupts(CancellationToken);
+pub struct Interrupts {
+    token: CancellationToken,
+    /// Whether the command has done its work. Whoever ends it early holds this lock until the exit.
+    is_done: Arc<Mutex<bool>>,
+}
+
+impl Drop for Interrupts {
+    fn drop(&mut self) {
+        *self.is_done.lock().expect(NOT_POISONED) = true;
+    }
+}
 
 impl Interrupts {
     pub fn token(&self) -> &CancellationToken {
-        &self.0
+        &self.token
     }
 
     /// Until this is called, Ctrl-C ends the command at once, as it should while inputs are read.
-    pub fn install(&self) -> Result<(), Failure> {
+    ///
+    /// If the command runs out of time, the `reports` that it was to write in `dir` are removed. They
+    /// are an earlier command's, and would be taken for those of this one's runs.
+    pub fn install(&self, dir: &Path, reports: &'static [&str]) -> Result<(), Failure> {
         // Cancelling takes a lock, which a signal handler must not do, so a thread does it.
         let mut signals = Signals::new(SIGNALS).map_err(Failure::incomplete)?;
-        let token = self.0.clone();
+        let (token, is_done) = (self.token.clone(), self.is_done.clone());
+        let outputs = fabric_study::reports::in_folder(dir);
         let cancel = move || {
             signals.forever().next();
             token.cancel();
@@ -42,6 +58,15 @@ impl Interrupts {
                 std::thread::sleep(POLL_INTERVAL);
                 fabric_engine::cpu_time_between_runs()
             });
+            let is_done = is_done.lock().expect(NOT_POISONED);
+            if *is_done {
+                return;
+            }
+            for report in reports {
+                if let Err(error) = outputs.remove(&[report]) {
+                    eprint_line(format_args!("{report} may be out of date: {error}"));
+                }
+            }
             eprint_line(
                 "Stopped before the results were written. The runs are kept: to go on, give the \
                  command again, with --resume if it was `run`.",

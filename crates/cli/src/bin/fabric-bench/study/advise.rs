@@ -45,8 +45,9 @@ pub fn advise(args: &Args) -> Outcome {
         pins: args.pins.clone(),
     };
     let dir = args.runner.dir(scenario.name(), "advise");
-    let options = args.runner.options(&args.what, args.seeds).out(&dir);
-    let advice = args.runner.search(options, |it| Search::advice(&scenario, &advising, it))?.advice;
+    let options = args.runner.options(&args.what, args.seeds);
+    let advice =
+        args.runner.search(&dir, options, |it| Search::advice(&scenario, &advising, it))?.advice;
     if args.json {
         return print_line(format_args!("{}", advice.json().trim_end()));
     }

@@ -37,9 +37,9 @@ pub fn buffer(args: &Args) -> Outcome {
         scales_limits: args.scale_limits,
     };
     let dir = args.runner.dir(scenario.name(), "buffer");
-    let options = args.runner.options(&args.what, args.seeds).out(&dir);
+    let options = args.runner.options(&args.what, args.seeds);
     let sizes = args
         .runner
-        .search(options, |options| Search::buffer_sizing(&scenario, &sizing, options))?;
+        .search(&dir, options, |options| Search::buffer_sizing(&scenario, &sizing, options))?;
     print_line(format_args!("{}\n\nAll runs: {}/report.html", sizes.text(), dir.display()))
 }

@@ -123,19 +123,21 @@ impl RunnerArgs {
         what.options(seeds, self.threads, choice::chosen(self.cluster.as_deref()).as_deref())
     }
 
-    /// Does the search that `plan` makes from the `options`, with a progress bar, until it ends or
-    /// is interrupted.
+    /// Does the search that `plan` makes from the `options`, in `dir` and with a progress bar, until
+    /// it ends or is interrupted.
     fn search<Answer>(
         &self,
+        dir: &Path,
         options: Options,
         plan: impl FnOnce(&Options) -> fabric_bench::Result<Search<Answer>>,
     ) -> Result<Answer, Failure> {
         let display = ProgressDisplay::one_bar();
         let interrupts = Interrupts::default();
-        let search =
-            plan(&options.on_progress(display.callback()).cancellation(interrupts.token()))?;
+        let search = plan(
+            &options.out(dir).on_progress(display.callback()).cancellation(interrupts.token()),
+        )?;
         choice::announce(self.cluster.as_deref());
-        interrupts.install()?;
+        interrupts.install(dir, fabric_study::reports::OF_SWEEP)?;
         Ok(search.run()?)
     }
 }

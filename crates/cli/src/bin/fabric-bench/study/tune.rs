@@ -39,9 +39,9 @@ pub fn tune(args: &Args) -> Outcome {
         axes: args.vary.clone(),
     };
     let dir = args.runner.dir(scenario.name(), "tune");
-    let options = args.runner.options(&args.what, args.seeds).out(&dir);
+    let options = args.runner.options(&args.what, args.seeds);
     let tuned =
-        args.runner.search(options, |options| Search::tuning(&scenario, &tuning, options))?;
+        args.runner.search(&dir, options, |options| Search::tuning(&scenario, &tuning, options))?;
     let dir = dir.display();
     print_line(format_args!(
         "{}\n\nScenario: {dir}/tuned.toml\nAll runs: {dir}/report.html",
