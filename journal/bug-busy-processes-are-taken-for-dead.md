@@ -25,3 +25,7 @@ pass, and so does the bug's script. No test has a node that spins.
 Nothing is added for each packet. Every placement tests one pointer after each node's window. A subprocess also reads the clock after each switch, each
 32nd host and each message. The cost was not measured. A subprocess's standard output is now the socket for heartbeats. One node that needs over 30 s
 for one window is still taken for spinning.
+
+## Review
+
+A reviewer read the fix and reran the script, and found no flaw. `heartbeat::tests` failed when the heartbeat was taken out of saving. No node that spins was tried.

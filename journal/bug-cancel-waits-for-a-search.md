@@ -21,3 +21,7 @@ with 3 as it does after Ctrl-C, and `sweep --cancel` says that it has ended.
 
 A search has one more thread during each batch. The library's `SweepHandle` gains `stop`, because a search has no `SweepStatus` for `cancel` to return.
 If a search's command has been lost, its last batch on a cluster must still be ended with `sweeps cancel`.
+
+## Review
+
+A reviewer read the fix and ran its test, and found no flaw. A request that comes too late is removed when the folder is next locked. A search on a cluster was not tried.

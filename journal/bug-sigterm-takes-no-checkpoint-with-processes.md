@@ -21,3 +21,8 @@ longer spends 2 s looking for a process that was killed, since it has checked fo
 ## Cost
 
 The first signal now takes as long as the rest of the epoch, as it does on threads. If a process is stopped, the others first finish their window.
+
+## Review
+
+A reviewer read the fix and reran the script. SIGTERM to a small run in two processes, at a load average of over 200, left a checkpoint within 0.2 s. No flaw was found.
+A process that gets no CPU time for 4 s after the signal still costs the run its last checkpoint, but not the earlier ones.

@@ -23,5 +23,18 @@ without the fix. The whole command was compared only by hand, as above, because 
 
 ## Cost
 
-A large comparison or sweep that is interrupted may leave no new report or table. Going on with it makes them, and so does `report` for a comparison. The time that a run takes to
+A large comparison or sweep that is interrupted may leave no report or table. Going on with it makes them, and so does `report` for a comparison. The time that a run takes to
 reach its barrier and to store its checkpoint is still not limited. A caller of the library who cancels still waits for measuring that has begun.
+
+## Review
+
+The early exit left an earlier command's files in place. A sweep of 400,000 runs that got SIGTERM kept the `sweep.csv`, `report.html` and `verdicts.json` of another sweep,
+although the tables are promised to be those of the latest command. The exit now first removes the reports that the command was to replace, unless a user has edited them, and it
+no longer comes once the command has done its work. An earlier report is removed even if it would have been made again unchanged. A second signal, like SIGKILL, still leaves it.
+`sweep::an_interrupted_sweep_never_leaves_the_table_or_the_verdicts_of_an_earlier_one` failed before this, and is the first test that reaches the exit.
+A comparison that was interrupted after 12,000 runs was seen, by hand, to remove its earlier verdict.
+
+By reading, the exit cannot cut a checkpoint or a summary short, because the run counts as under way until its folder is finished. A sweep measures a finished run again if
+its result was not stored, and `save` does not use this exit. Scenarios like those of the existing tests of signals used under 0.2 s of CPU time after SIGTERM, at a load average of
+over 200, against the 4 s allowed. `advise` on the Kestrel study, interrupted after 30 s, exited in 1.0 s with both checkpoints. The unit test failed
+when the CPU time, the wall time or the wait for runs was taken out of the rule.

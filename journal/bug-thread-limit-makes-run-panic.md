@@ -23,4 +23,13 @@ fix. In the bug's script, limits of 10, 14 and 18 now give exit code 3, and limi
 ## Cost
 
 `describe`, `explain`, `report`, `export`, `check`, `validate`, sweeps and searches now start the global pool at once, and not at its first use.
-The threads of `serve`, of a cluster's own processes and of `config` were not changed.
+The threads of a cluster's own processes were not changed.
+
+## Review
+
+A reviewer reran the script, and made `config export` and `serve` panic in the same way. Both now start the global pool themselves, and exit with 3 if they cannot have their first
+threads (`command::serve_and_config_say_so_if_they_cannot_start_a_thread`). Sweeps and searches took a pool of all cores whatever `--threads` said, so lowering it did not help as promised.
+They now size it as `run` does, and so measure on no more threads than they were given. `command::a_sweep_on_one_thread_starts_no_thread_for_each_core` failed before that.
+
+If `serve` has its first threads but not one more, Tokio still panics in each request, which gets no answer, while the server stays up. By reading, a cluster's server,
+an attempt and a gang can also still panic on a refused thread.
