@@ -81,6 +81,8 @@ pub struct Process<'a> {
     device: Option<Device<'a>>,
     /// When the node switched its device on, if it did so at time zero.
     started_from_zero_at: Option<Instant>,
+    /// Whether the event log shows that an earlier process switched the device on.
+    was_switched_on: bool,
     links: Links<'a>,
     pacer: Pacer,
     lineage: Lineage<'a>,
@@ -160,6 +162,7 @@ impl<'a> Process<'a> {
             now,
             device: None,
             started_from_zero_at: None,
+            was_switched_on: entries.iter().any(|entry| matches!(entry, Entry::Started { .. })),
             links: Links::open(plan, id, key, now)?,
             pacer: Pacer::new(plan.timing, now),
             lineage,
@@ -355,7 +358,11 @@ impl<'a> Process<'a> {
     /// running is joined at its present time.
     fn start_time(&self) -> Option<Time> {
         let is_complete = self.links.neighbours.iter().all(|it| it.has_ever_joined);
-        let is_under_way = self.links.join_times().any(|at| at > Time::ZERO);
+        // While this node holds its clock at zero, no node of a new fabric can get further than the
+        // delays of the cables between them.
+        let is_under_way = self.was_switched_on
+            || self.links.join_times().any(|at| at > Time::ZERO)
+            || self.links.frontier.elapsed() > self.plan.fabric.base_rtt * 2;
         let first_join_time =
             self.links.join_times().min().filter(|_| is_complete || is_under_way)?;
         // An offer that is still open may yet be taken up at an earlier time. To begin at that
