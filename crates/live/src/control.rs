@@ -40,6 +40,7 @@ impl Launcher<'_> {
     /// Starts every node that is not running, and waits until all links are up. Whatever has
     /// started is left running, even after an error.
     pub fn up(&self) -> Result<()> {
+        let lock = self.folder.lock_for_starting()?;
         // A NIC that refuses to serve may have been given its latest folder back since.
         let is_refusing = |&id: &NodeId| self.status(id).state == Health::Refusing;
         let refusing: Vec<_> = self.plan.local_nodes().filter(is_refusing).collect();
@@ -48,8 +49,10 @@ impl Launcher<'_> {
         // Nodes dial those with higher ids, which had better be listening by then.
         let dead = dead.collect::<Vec<_>>().into_iter().rev();
         let mut children = dead.map(|id| Ok((id, self.start(id)?))).collect::<Result<Vec<_>>>()?;
-        let mut waiting: Vec<_> = self.plan.local_nodes().collect();
         let deadline = Instant::now() + self.patience;
+        self.wait_for_claims(&mut children, deadline)?;
+        drop(lock);
+        let mut waiting: Vec<_> = self.plan.local_nodes().collect();
         loop {
             waiting.retain(|&id| !self.status(id).is_ready());
             children.iter_mut().try_for_each(|(id, child)| self.check_alive(*id, child))?;
@@ -103,6 +106,24 @@ impl Launcher<'_> {
             }
             sleep(POLL_INTERVAL);
         }
+    }
+
+    /// Waits until each of these processes has claimed its node or has ended. Until then, another
+    /// command would take the node for dead, and start it a second time.
+    fn wait_for_claims(
+        &self,
+        children: &mut [(NodeId, Child)],
+        deadline: Instant,
+    ) -> io::Result<()> {
+        for (id, child) in children {
+            while self.folder.process(*id).is_none()
+                && child.try_wait()?.is_none()
+                && Instant::now() < deadline
+            {
+                sleep(POLL_INTERVAL);
+            }
+        }
+        Ok(())
     }
 
     fn status(&self, id: NodeId) -> NodeStatus {

@@ -85,6 +85,17 @@ impl Folder {
         }
     }
 
+    /// Makes the folder if need be, and waits until no other command is saving a plan or starting
+    /// nodes in it. None does so for as long as this process keeps the file open.
+    pub(crate) fn lock_for_starting(&self) -> Result<File> {
+        let lock = || {
+            fabric_durable::create_dir_all(&self.0)?;
+            let folder = File::open(&self.0)?;
+            folder.lock().map(|()| folder)
+        };
+        lock().with_context(|| format!("cannot write {}", self.0.display()))
+    }
+
     /// Makes this process node `id`, for as long as it keeps the file open.
     pub(crate) fn claim(&self, id: NodeId) -> Result<File> {
         fs::create_dir_all(self.path("locks"))?;

@@ -72,10 +72,10 @@ pub(crate) struct Origin {
 }
 
 impl Plan {
-    /// Makes the plan and keeps it in `folder`. One that is there already stands, and `options`
-    /// must either name no scenario or describe the same fabric.
-    pub fn make(folder: &Folder, options: &Options) -> Result<Self> {
-        let mut options = options.clone();
+    /// Makes the plan and keeps it in `folder`. One that is there already stands, and what is
+    /// `asked` must either name no scenario or describe the same fabric.
+    pub fn make(folder: &Folder, asked: &Options) -> Result<Self> {
+        let mut options = asked.clone();
         let saved = folder.path(PLAN).exists().then(|| Self::read(folder)).transpose()?;
         let (request, spread) = (&options.request, &options.spread);
         let is_bare = request.scenario.is_none()
@@ -98,6 +98,12 @@ impl Plan {
         }
         let (plan, experiment, origin) = Self::work_out(&options)?;
         let Some(saved) = saved else {
+            let lock = folder.lock_for_starting()?;
+            if folder.path(PLAN).exists() {
+                // Another command has saved its plan meanwhile.
+                drop(lock);
+                return Self::make(folder, asked);
+            }
             folder.ensure_unused(plan.local_nodes())?;
             plan.save(folder, &experiment, &origin)?;
             return Ok(plan);
