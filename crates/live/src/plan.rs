@@ -260,7 +260,8 @@ impl Plan {
             })
         };
         let nodes: Vec<_> = self.fabric.topology.nodes().map(node).collect();
-        let directory = json!({ "token": self.token, "nodes": nodes });
+        let id = format!("{:032x}", self.id);
+        let directory = json!({ "id": id, "token": self.token, "nodes": nodes });
         folder.write("fabric.json", format!("{directory:#}\n").as_bytes())?;
         Lineage::read(folder, self).adopt_local_nodes()?;
         folder.write(PLAN, &checksum::encode(self))

@@ -46,8 +46,8 @@ impl Endpoint {
     pub fn open(config: Config, listener: TcpListener, dialer: &Dialer) -> Result<Self, Error> {
         let owner = Owner::new(config.fabric_id, config.host);
         let (journal, state) = Journal::open_or_set_aside(&Self::journal_path(&config.dir), owner)?;
-        let server = Server::start(config.host, config.token.clone(), listener)
-            .map_err(|error| Error::Listener(error.to_string()))?;
+        let server =
+            Server::start(&config, listener).map_err(|error| Error::Listener(error.to_string()))?;
         let links = config.backups.iter().map(|&id| Link::new(id, dialer.clone())).collect();
         let state_machine = StateMachine::new(config, state);
         Ok(Self {

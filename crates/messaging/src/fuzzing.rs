@@ -9,7 +9,7 @@ pub use crate::state::DurableState;
 pub use crate::state_machine::{Effect, StateMachine};
 
 pub fn read_hello(from: &mut impl BufRead) -> io::Result<String> {
-    Request::read_hello(from)
+    Request::read_hello(from).map(|(token, _)| token)
 }
 
 pub fn read_request(from: &mut impl BufRead) -> io::Result<Request> {

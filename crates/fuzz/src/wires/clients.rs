@@ -72,8 +72,13 @@ fn client(input: &[u8]) {
     static LISTENER: LazyLock<Mutex<TcpListener>> =
         LazyLock::new(|| TcpListener::bind("127.0.0.1:0").unwrap().into());
     let listener = &*LISTENER.lock().unwrap();
-    let nic =
-        Nic { address: listener.local_addr().unwrap(), token: None, patience: Duration::ZERO };
+    let nic = Nic {
+        address: listener.local_addr().unwrap(),
+        token: None,
+        fabric_id: None,
+        host: None,
+        patience: Duration::ZERO,
+    };
     let message =
         |key: u8| Outgoing { key: key.to_string(), dst: 1, priority: 3, payload: "hi".into() };
     let send =

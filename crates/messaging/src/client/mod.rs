@@ -29,6 +29,10 @@ pub struct Nic {
     pub address: SocketAddr,
     /// The fabric's token, if it has one.
     pub token: Option<String>,
+    /// The id of its fabric, if that is known. Another fabric may have taken over the address.
+    pub fabric_id: Option<u128>,
+    /// Its host, if that is known.
+    pub host: Option<u32>,
     /// How long to keep trying while it cannot be reached, or does not answer a greeting.
     pub patience: Duration,
 }
@@ -82,11 +86,17 @@ fn greet(nic: &Nic) -> io::Result<TcpStream> {
     tune(&socket)?;
     socket.set_read_timeout(Some(HELLO_TIMEOUT))?;
     let mut hello = Vec::new();
-    Request::Hello { token: nic.token.clone().unwrap_or_default() }.write(&mut hello)?;
+    let token = nic.token.clone().unwrap_or_default();
+    Request::Hello { token, fabric_id: nic.fabric_id }.write(&mut hello)?;
     socket.write_all(&hello)?;
     // A NIC says nothing after its welcome until it is asked, so no byte is lost with this buffer.
-    read_reply(&mut BufReader::new(&socket))?;
-    Ok(socket)
+    match (read_reply(&mut BufReader::new(&socket))?, nic.host) {
+        (Reply::Welcome { host }, Some(wanted)) if host != wanted => Err(io::Error::new(
+            ErrorKind::InvalidData,
+            format!("it serves host {host}, and not host {wanted}"),
+        )),
+        _ => Ok(socket),
+    }
 }
 
 fn read_reply(from: &mut impl BufRead) -> io::Result<Reply> {

@@ -78,8 +78,9 @@ pub enum State {
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[expect(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Request {
-    /// Opens every connection. The token is empty if the client has none.
-    Hello { token: String },
+    /// Opens every connection. The token is empty if the client has none. If it names a fabric by its
+    /// id, the NIC of any other fabric refuses it.
+    Hello { token: String, fabric_id: Option<u128> },
     /// Send this, unless its key is known, and say what becomes of it.
     Send(Outgoing),
     /// Say what is known of this key.

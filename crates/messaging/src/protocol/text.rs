@@ -26,14 +26,18 @@ pub fn check_key(key: &str) -> io::Result<()> {
 }
 
 impl Request {
-    /// Reads a connection's first request, and returns its token. No payload is read before it.
-    pub(crate) fn read_hello(from: &mut impl BufRead) -> io::Result<String> {
+    /// Reads a connection's first request, and returns its token and the fabric that it names. No
+    /// payload is read before it.
+    pub(crate) fn read_hello(from: &mut impl BufRead) -> io::Result<(String, Option<u128>)> {
         let line = read_line(from)?;
         let mut words = Words(&line);
-        if (words.next(), words.next()) != ("hello", VERSION) {
+        let (verb, word) = (words.next(), words.next());
+        let (version, id) = word.split_once('@').map_or((word, None), |it| (it.0, Some(it.1)));
+        if (verb, version) != ("hello", VERSION) {
             return Err(garbage(format!("begin with `hello {VERSION}`, and the token if any")));
         }
-        Ok(words.rest())
+        let fabric_id = id.map(|id| u128::from_str_radix(id, 16)).transpose();
+        Ok((words.rest(), fabric_id.map_err(|_| garbage("a fabric's id is a hex number"))?))
     }
 
     /// Reads any request but the first.
@@ -58,7 +62,10 @@ impl Request {
 
     pub(crate) fn write(&self, to: &mut impl Write) -> io::Result<()> {
         match self {
-            Self::Hello { token } => writeln!(to, "hello {VERSION} {token}"),
+            Self::Hello { token, fabric_id: None } => writeln!(to, "hello {VERSION} {token}"),
+            Self::Hello { token, fabric_id: Some(id) } => {
+                writeln!(to, "hello {VERSION}@{id:032x} {token}")
+            }
             Self::Send(Outgoing { key, dst, priority, payload }) => {
                 check_key(key)?;
                 check_length(payload.len())?;

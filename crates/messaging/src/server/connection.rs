@@ -118,13 +118,16 @@ impl Connection {
     fn read_requests(self: &Arc<Self>, id: ClientId, shared: &Shared) -> io::Result<()> {
         let mut reader = BufReader::new(&self.socket);
         self.socket.set_read_timeout(Some(HELLO_TIMEOUT))?;
-        let token = Request::read_hello(&mut reader)?;
+        let (token, fabric_id) = Request::read_hello(&mut reader)?;
         if shared
             .token
             .as_ref()
             .is_some_and(|ours| !constant_time_eq(ours.as_ref(), token.as_ref()))
         {
             return Err(io::Error::new(ErrorKind::InvalidData, "the token is missing or wrong"));
+        }
+        if fabric_id.is_some_and(|id| id != shared.fabric_id) {
+            return Err(io::Error::new(ErrorKind::InvalidData, "it belongs to another fabric"));
         }
         self.socket.set_read_timeout(None)?;
         drop(shared.writing.lock());

@@ -15,12 +15,14 @@ use socket2::{SockRef, TcpKeepalive};
 
 use connection::Connection;
 
+use crate::Config;
 use crate::limits::CLIENTS;
 use crate::protocol::Reply;
 use crate::state_machine::{ClientId, StateMachine};
 
 /// What every connection's threads share.
 pub struct Shared {
+    fabric_id: u128,
     host: u32,
     token: Option<String>,
     /// Those that have been welcomed, until the state machine hears that they have hung up.
@@ -37,9 +39,10 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn start(host: u32, token: Option<String>, listener: TcpListener) -> io::Result<Self> {
+    pub fn start(config: &Config, listener: TcpListener) -> io::Result<Self> {
+        let (fabric_id, host, token) = (config.fabric_id, config.host, config.token.clone());
         let (clients, is_closed, writing) = Default::default();
-        let shared = Arc::new(Shared { host, token, clients, is_closed, writing });
+        let shared = Arc::new(Shared { fabric_id, host, token, clients, is_closed, writing });
         listener.set_nonblocking(false)?;
         let (accepting, for_thread) = (listener.try_clone()?, shared.clone());
         let accept_thread =

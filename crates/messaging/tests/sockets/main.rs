@@ -16,7 +16,13 @@ use harness::{TOKEN, Testbed};
 const PATIENCE: Duration = Duration::from_secs(120);
 
 fn nic(testbed: &Testbed, id: u32) -> Nic {
-    Nic { address: testbed.address(id), token: Some(TOKEN.to_owned()), patience: PATIENCE }
+    Nic {
+        address: testbed.address(id),
+        token: Some(TOKEN.to_owned()),
+        fabric_id: None,
+        host: Some(id),
+        patience: PATIENCE,
+    }
 }
 
 #[track_caller]

@@ -101,7 +101,13 @@ impl Live {
 
     fn nic(&self, host: u32) -> Nic {
         let (address, token) = (self.address(host, "client"), self.token.clone());
-        Nic { address, token, patience: Duration::from_secs(120) }
+        Nic {
+            address,
+            token,
+            fabric_id: None,
+            host: Some(host),
+            patience: Duration::from_secs(120),
+        }
     }
 
     /// Hands messages with these numbers to `src`, and waits until it has accepted them.

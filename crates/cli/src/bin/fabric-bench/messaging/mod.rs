@@ -36,19 +36,19 @@ pub struct NicArgs {
 
 impl NicArgs {
     fn find(&self) -> Result<Nic, Failure> {
-        let (name, token) = match self.dir.as_ref().zip(self.host.as_ref()) {
+        let (name, token, fabric_id, host) = match self.dir.as_ref().zip(self.host.as_ref()) {
             Some((dir, host)) => {
                 let found = look_up(dir, host)?;
-                (found.address, found.token)
+                (found.address, found.token, found.fabric_id, Some(found.id))
             }
-            None => (self.to_nic.clone().unwrap_or_default(), None),
+            None => (self.to_nic.clone().unwrap_or_default(), None, None, None),
         };
         let address = name.to_socket_addrs().ok().and_then(|mut all| all.next());
         let address = address.ok_or_else(|| {
             Failure::bad_input(format!("`{name}` is not an address such as 127.0.0.1:7000"))
         })?;
         let patience = Duration::from_secs(self.wait);
-        Ok(Nic { address, token: self.token.clone().or(token), patience })
+        Ok(Nic { address, token: self.token.clone().or(token), fabric_id, host, patience })
     }
 
     /// Returns the id of a `host` that is given by its id or its name.
@@ -70,6 +70,8 @@ struct ListedHost {
     address: String,
     /// The fabric's token.
     token: Option<String>,
+    /// The folders of earlier versions do not give it.
+    fabric_id: Option<u128>,
 }
 
 /// Finds a `host` by its id or its name in the fabric's folder `dir`.
@@ -86,6 +88,7 @@ fn look_up(dir: &Path, host: &str) -> Result<ListedHost, Failure> {
             id: node["id"].as_u64()?.try_into().ok()?,
             address: node["client"].as_str()?.to_owned(),
             token: fabric["token"].as_str().map(str::to_owned),
+            fabric_id: fabric["id"].as_str().and_then(|id| u128::from_str_radix(id, 16).ok()),
         })
     });
     listed.ok_or_else(|| Failure::bad_input(format!("{} has no host {host}", path.display())))
