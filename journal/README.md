@@ -290,3 +290,6 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [Messages failed because their keepalives waited in a slow receiver](bug-keepalive-waits-in-a-slow-receiver.md)
 - [The table that compares PFC with trimming was stale](bug-documented-trimming-results-are-stale.md)
 - [A server took more headers from a stranger than its limit](bug-strangers-headers-exceed-the-limit.md)
+- [`recv` with an earlier fabric's folder drained the inbox of a later one](bug-old-folder-drains-a-new-fabrics-inbox.md)
+- [Several `live up` at once spoiled a new fabric](bug-two-ups-at-once.md)
+- [A node at time zero held up a fabric that had already run](bug-node-at-time-zero-waits-for-ever.md)

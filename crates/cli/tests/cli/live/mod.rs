@@ -7,6 +7,7 @@ mod incast;
 mod load;
 mod own_files;
 mod record;
+mod starting;
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
