@@ -24,3 +24,8 @@ collapsed only if its channels can run all its rounds at once. Any other is simu
 ## Cost
 
 Those collectives take more messages, such as 1,704 in place of 71 for that broadcast, and their digests change.
+
+## Review
+
+A reviewer drew 400 jobs in one `gb200` domain: all eight collectives, 2 to 72 ranks, 1 KiB to 16 MiB, and the default or 1 to 16 channels. None was more than
+0.1% from the time of its steps. With the build from before the fix, 19 of the same jobs were over 4% off. Late ranks and other GPUs were not tried.

@@ -21,3 +21,7 @@ script, this has not been tried on a real NIC.
 ## Cost
 
 None.
+
+## Review
+
+A reviewer imported the exported script again, with go-back-N and with selective repeat. Each came back as it was, and the new lines caused no note.

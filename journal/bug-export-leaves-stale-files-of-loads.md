@@ -19,3 +19,7 @@ It also looks for `nccl-priority-N.env`, `ranks.csv` and `placement.csv`. An exp
 ## Cost
 
 None.
+
+## Review
+
+A reviewer compared the names with all that an export writes, replaced a job by reads, which got the warning, and exported one format of an unchanged scenario, which got none.

@@ -19,3 +19,7 @@ The text of a profile is marked as such when it is read.
 ## Cost
 
 None.
+
+## Review
+
+A reviewer read the fix and its callers, and found no other place that knows a profile by its path.

@@ -83,7 +83,8 @@ impl Cable {
         match name {
             "rate" | "speed" => {
                 // SONiC counts Mb/s, and Cumulus Linux writes 100G.
-                if value.parse().is_ok_and(|number: f64| number < 1000.0) {
+                let may_be_gigabits = |it: f64| it < 1000.0 || [1600.0, 3200.0].contains(&it);
+                if value.trim().parse().is_ok_and(may_be_gigabits) {
                     return Err(refuse("give it a unit, as in 400Gbps"));
                 }
                 let spellings = [value.to_owned(), format!("{value}Mbps"), format!("{value}bps")];

@@ -427,6 +427,30 @@ fn a_patch_for_one_of_several_chips_is_refused() {
 }
 
 #[test]
+fn a_patch_whose_path_names_no_field_is_refused_and_one_for_an_item_of_a_list_is_not() {
+    let import = |path: &str| {
+        let patch = format!(r#"[{{"op": "replace", "path": "{path}", "value": "400000"}}]"#);
+        try_import(&[&RACK[..], &[("e", &patch)]].concat())
+    };
+    for path in ["/dpu0/PORT/Ethernet0/speed", "PORT/Ethernet0/speed"] {
+        let error = import(path).unwrap_err().to_string();
+        assert!(error.starts_with("e:1: this operation's path"), "{error}");
+    }
+    for path in ["/ACL_TABLE/DATA/ports/0", "/ACL_TABLE/DATA/ports/-"] {
+        import(path).unwrap();
+    }
+}
+
+#[test]
+fn a_rate_without_a_unit_is_refused_if_it_is_padded_or_is_one_of_terabit_ethernet() {
+    for rate in [" 400", "1600"] {
+        let graph = format!(r#"graph {{ h1 -- s [rate="{rate}"]; h2 -- s }}"#);
+        let error = try_import(&[("a", &graph)]).unwrap_err().to_string();
+        assert!(error.contains("give it a unit"), "{error}");
+    }
+}
+
+#[test]
 fn a_rate_without_a_unit_is_refused_if_it_could_be_in_gigabits() {
     let graph = |rate| format!("graph {{ h1 -- s [rate={rate}]; h2 -- s [rate={rate}] }}");
     assert_eq!(Imported::of(&[("a", &graph(400_000))]).ports("h1"), ["s 400Gbps 5m"]);

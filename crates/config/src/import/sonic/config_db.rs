@@ -117,8 +117,14 @@ impl<'a> ConfigDb<'a> {
                         "this operation is for a switch of several chips, which cannot be imported",
                     ));
                 }
+                _ if !pointer.is_empty() && !pointer.starts_with('/') => {
+                    return Err(refuse("this operation's path does not begin with a slash"));
+                }
                 // Below a field there are only the items of lists, and no list is modelled.
-                _ if path.len() > 3 => {}
+                _ if path.get(3).is_some_and(|it| *it == "-" || it.parse::<u32>().is_ok()) => {}
+                _ if path.len() > 3 => {
+                    return Err(refuse("this operation's path is not a table, a key and a field"));
+                }
                 Some("test") => {}
                 Some("add" | "replace" | "remove") if !path.is_empty() => {
                     self.write(&path, &Json::Null, source)?;
