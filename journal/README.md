@@ -293,3 +293,5 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [`recv` with an earlier fabric's folder drained the inbox of a later one](bug-old-folder-drains-a-new-fabrics-inbox.md)
 - [Several `live up` at once spoiled a new fabric](bug-two-ups-at-once.md)
 - [A node at time zero held up a fabric that had already run](bug-node-at-time-zero-waits-for-ever.md)
+- [Without the lossless watchdog, a client's message failed while it waited in a queue](bug-queued-message-fails-without-the-lossless-watchdog.md)
+- [Clients' data at the priority of CNPs made other messages fail](bug-data-at-the-cnp-priority-fails-messages.md)

@@ -122,8 +122,9 @@ pub(crate) struct PacketExt {
     pub demand: CreditDemand,
     /// On the data packets of a work request.
     pub payload: Option<Box<Fragment>>,
-    /// Whether a slow receiver takes the packet at once. It is set on the packets of an urgent work
-    /// request.
+    /// Whether a slow receiver takes the packet at once, and a switch sends it first if its priority
+    /// is lossy. It is set on the packets of an urgent work request, and on the keepalives of any
+    /// work request and their answers.
     pub is_urgent: bool,
     /// Present on a probe, which carries no data, and on the reply to one unless that is a plain
     /// ACK.
@@ -285,6 +286,12 @@ impl Packet {
     pub(crate) fn waits_at_slow_receiver(&self) -> bool {
         let overtakes = |ext: &PacketExt| ext.is_urgent || ext.probe == Some(QpProbe::Keepalive);
         self.kind == Kind::Data && !self.ext.as_deref().is_some_and(overtakes)
+    }
+
+    /// Returns whether a switch sends this packet ahead of all data, if its priority is lossy.
+    #[inline(always)]
+    pub(crate) fn is_urgent(&self) -> bool {
+        self.ext.as_ref().is_some_and(|ext| ext.is_urgent)
     }
 
     /// Returns what is known of the trim, if this packet was trimmed or is the NACK of one that was.

@@ -31,7 +31,7 @@ pub struct WorkRequest {
     /// doubles with each retry. If this is set, it limits that range while this message is the
     /// oldest on its queue pair.
     pub max_retry_backoff: Option<Duration>,
-    /// Whether a slow receiver takes the message at once, ahead of the data in its buffer. All the
+    /// Whether the message goes ahead of the data in a slow receiver or in a lossy queue. All the
     /// requests of a channel must agree in this, or their packets would overtake each other.
     pub is_urgent: bool,
     /// The contents of the message.

@@ -178,7 +178,11 @@ impl Switch {
         if is_admitted {
             let queued =
                 QueuedPacket { packet, ingress, charged_to: priority, size, is_expedited: false };
-            self.push(queue, queued, is_full, cx);
+            if is_lossless {
+                self.push(queue, queued, is_full, cx);
+            } else {
+                self.push_lossy(queue, queued, cx);
+            }
             self.wake_for_work(egress);
         } else {
             cx.drop_for_room(if is_lossless { ingress } else { egress }, &packet);
@@ -208,12 +212,22 @@ impl Switch {
         self.ports[queue.0.index()].link.backlog.insert(queue.1);
     }
 
+    /// Queues a lossy packet that has been admitted. An urgent one goes ahead of all data.
+    #[inline(always)]
+    fn push_lossy(&mut self, queue: QueueId, queued: QueuedPacket, cx: &Context<'_>) {
+        if queued.packet.is_urgent() {
+            self.push_expedited(queue.0, queued, cx);
+        } else {
+            self.push(queue, queued, false, cx);
+        }
+    }
+
     #[inline(always)]
     fn pop(&mut self, queue: QueueId, cx: &Context<'_>) -> QueuedPacket {
         let queued = self.queues.pop(queue);
         if queued.is_expedited {
             let on_wire = queued.packet.frame() + cx.fabric.settings.packet.gap;
-            self.unexpedite(queue, (queued.ingress, queued.charged_to), queued.size, on_wire);
+            self.unexpedite(queue, (queued.ingress, queued.charged_to), queued.size, on_wire, cx);
         }
         queued
     }

@@ -105,6 +105,7 @@ impl Switch {
             && trimmer.random.below(2) == 0
             && let Some(last) = self.queues.last_mut((egress, refused.packet.priority))
             && last.size == refused.size
+            && !last.is_expedited
             && can_be_trimmed(&last.packet, cx.fabric)
         {
             std::mem::swap(last, &mut refused);
@@ -137,7 +138,7 @@ impl Switch {
         if !is_admitted {
             return Err(queued);
         }
-        self.push(queue, queued, false, cx);
+        self.push_lossy(queue, queued, cx);
         self.wake_for_work(egress);
         Ok(())
     }

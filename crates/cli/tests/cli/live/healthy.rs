@@ -72,6 +72,55 @@ fn a_message_does_not_fail_while_its_nic_serves_a_strict_priority() {
     assert_delivered(&mut live.offer((0, 2), &[("small", 5)]));
 }
 
+/// Hosts 1 and 2 send to host 0 at `priority`, and then host 3 sends it a few bytes. Nothing may fail.
+fn send_behind_a_long_queue(priority: u8, sets: &str) {
+    // At 100 Mb/s, the 500 kB that queue at the switch take 40 ms.
+    let scenario = "schemes = ['pfc-only']
+        topology = { kind = 'star', hosts = 4, rate = '100Mbps', delay = '20us' }
+        switch.buffer = '16MB'
+        nic.give_up_after = '20ms'";
+    let live = Live::up(scenario, &format!("--pace 4ms --silence 600s {sets}"));
+    let large = [1, 2].map(|src| {
+        let (key, payload) = ("large".to_owned(), vec![0; 500_000].into());
+        let mut client = Client::connect(&live.nic(src)).unwrap();
+        client.request(&Request::Send(Outgoing { key, dst: 0, priority, payload })).unwrap();
+        assert!(matches!(client.reply().unwrap(), Reply::Accepted { .. }));
+        client
+    });
+    live.wait_for_simulated_time(live.clock_ns(0) / 1000 + 28_000);
+    assert_delivered(&mut live.offer((3, 0), &[("small", 5)]));
+    large.into_iter().for_each(|mut client| assert_delivered(&mut client));
+}
+
+#[test]
+fn a_message_that_waits_in_a_queue_does_not_fail_without_the_lossless_watchdog() {
+    send_behind_a_long_queue(3, "--set watchdog.action=off");
+}
+
+#[test]
+fn keepalives_do_not_wait_behind_data_at_the_priority_of_cnps() {
+    send_behind_a_long_queue(6, "");
+}
+
+#[test]
+fn keepalives_do_not_wait_behind_data_at_a_strict_priority_above_theirs() {
+    send_behind_a_long_queue(7, "--set priorities.strict=[6,7]");
+}
+
+#[test]
+fn a_message_that_is_paused_for_ever_fails_although_its_keepalives_are_answered() {
+    let scenario = "schemes = ['pfc-only']
+        topology = { kind = 'star', hosts = 2 }
+        switch.buffer = '2MB'
+        nic.give_up_after = '400us'
+        watchdog.action = 'off'
+        faults = [{ kind = 'pause_storm', a = 'host-0', at = '10us' }]";
+    let live = Live::up(scenario, "--silence 600s");
+    live.wait_for_simulated_time(20);
+    let reply = live.offer((1, 0), &[("small", 5)]).reply().unwrap();
+    assert!(matches!(reply, Reply::Ended { outcome: Outcome::Failed, .. }), "{reply:?}");
+}
+
 #[test]
 fn a_message_that_is_crossing_is_not_overtaken_however_many_queue_pairs_there_are() {
     for qps in ["2", "per-message"] {

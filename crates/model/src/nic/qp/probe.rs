@@ -38,7 +38,7 @@ impl QueuePair {
         }
         let stalled_for = cx.now - self.stalled_since();
         let give_up_after = settings.nic.give_up_after;
-        if is_waiting_bounded(cx) && stalled_for >= give_up_after.scaled(KEEPALIVE_AFTER) {
+        if self.may_be_queued(cx) && stalled_for >= give_up_after.scaled(KEEPALIVE_AFTER) {
             tx_port.add_probe(self.make_probe(QpProbe::Keepalive, cx));
         }
         // A frozen switch holds probes as well as data. A sender that hears nothing at all must
@@ -62,6 +62,17 @@ impl QueuePair {
         }
     }
 
+    /// Returns whether data that has made no progress may still be only waiting in a queue. Without
+    /// the lossless watchdog it may also be in a deadlock, and must fail in the end. A work request
+    /// is then believed to be queued for no longer than the buffers could take to drain.
+    fn may_be_queued(&self, cx: &Context<'_>) -> bool {
+        let request = self.send_queue.oldest().filter(|wqe| wqe.work_request.is_some());
+        is_waiting_bounded(cx)
+            || request.is_some_and(|wqe| {
+                cx.now - wqe.posted_at.max(self.last_progress_at) < time_to_drain_buffers(cx)
+            })
+    }
+
     /// Returns the time from which `nic.give_up_after` is counted.
     pub(super) fn stalled_since(&self) -> Time {
         self.last_progress_at.max(self.kept_alive_at)
@@ -75,7 +86,7 @@ impl QueuePair {
         if let Some(plane_check) = &mut self.plane_check {
             plane_check.is_unanswered = false;
         }
-        if is_waiting_bounded(cx) && self.retry_count == 0 && !self.trim_recovery.is_recovering {
+        if self.may_be_queued(cx) && self.retry_count == 0 && !self.trim_recovery.is_recovering {
             self.kept_alive_at = cx.now;
             self.report_progress(cx);
         } else if is_waiting_bounded(cx) {
@@ -103,12 +114,17 @@ impl QueuePair {
     }
 
     pub(super) fn make_probe(&self, probe: QpProbe, cx: &mut Context<'_>) -> Box<Packet> {
+        let is_urgent = probe == QpProbe::Keepalive && self.has_work_requests;
         let packet = Packet {
             priority: match probe {
                 QpProbe::Loss | QpProbe::Path => self.attrs.priority,
                 QpProbe::Keepalive => cx.fabric.settings.nic.cnp_priority,
             },
-            ext: Some(Box::new(PacketExt { probe: Some(probe), ..PacketExt::default() })),
+            ext: Some(Box::new(PacketExt {
+                probe: Some(probe),
+                is_urgent,
+                ..PacketExt::default()
+            })),
             ..self.data_packet(self.send_queue.snd_nxt(), cx.fabric.data_header, cx)
         };
         cx.out.packet_pool.allocate(packet, cx.fabric.needs.telemetry)
@@ -119,4 +135,15 @@ impl QueuePair {
 /// guarantees. Without it, keepalives could keep a deadlocked message from ever failing.
 fn is_waiting_bounded(cx: &Context<'_>) -> bool {
     cx.fabric.settings.watchdog.action == WatchdogAction::Lossless
+}
+
+/// Returns how long the slowest link or receiver takes for all that the switches and one NIC can hold.
+fn time_to_drain_buffers(cx: &Context<'_>) -> Duration {
+    let (topology, settings) = (&cx.fabric.topology, &cx.fabric.settings);
+    let switches = topology.node_count() - topology.hosts().count();
+    let held = settings.switch.buffer.0.saturating_mul(switches as u64);
+    let held = Bytes(held.saturating_add(settings.nic.receive_buffer.0));
+    let receivers = settings.nic.slow_receivers.iter().map(|slow| slow.rate);
+    let rates = topology.cables().map(|cable| cable.rate).chain(receivers);
+    rates.map(|rate| rate.byte_time().times(held)).max().unwrap_or_default()
 }

@@ -1,0 +1,25 @@
+# Clients' data at the priority of CNPs made other messages fail
+
+## How it showed
+
+In a live star at 100 Mb/s with `nic.give_up_after = "20ms"`, two hosts sent 500 kB each to one host at priority 6. A third host's five bytes at priority 3 were told `failed`,
+although nothing was at fault. Data at a strict priority 7 did the same.
+
+## Cause
+
+Keepalives and receipts travel at `nic.cnp_priority` so as to overtake data. They could not overtake data in their own queue at a switch, or at a higher priority.
+
+## Fix
+
+A switch expedites the urgent packets of a lossy priority, as the watchdog does for a paused port's packets: they go to the front of their queue, and that queue is served first.
+Only receipts, queries and the keepalives of clients' messages are urgent, so a measuring run has none. They are still dropped if their queue is full,
+and still wait if `nic.cnp_priority` is made lossless.
+
+## Test
+
+`live::healthy::keepalives_do_not_wait_behind_data_at_the_priority_of_cnps` and `keepalives_do_not_wait_behind_data_at_a_strict_priority_above_theirs` in the command's tests.
+Both failed before the fix.
+
+## Cost
+
+A live fabric's own control packets get a service that a RoCE switch would not give them. Every lossy packet costs a switch one more test, whose time was not measured.
