@@ -29,3 +29,7 @@ switch uses, also gets a note. `a_file_that_overrules_another_gets_a_note_and_a_
 `a_table_of_headrooms_that_no_switch_uses_gets_a_note` both failed first.
 
 The refusal of two whole configurations suggested a folder for each switch, which names it only if the graph has that name. It now says so.
+
+A second reviewer found that the backup of a JSON patch still overruled it: beside `patch.json.bak`, the scenario had the backup's Kmin. A backup could
+also bring back a row that the real file no longer has, since that overrules nothing. A file that is named like a backup is now refused whenever it differs from
+a file of the same kind for the same switch. `the_backup_of_a_json_patch_or_one_with_a_setting_that_is_gone_is_refused` failed first.

@@ -481,6 +481,25 @@ fn a_file_that_overrules_another_gets_a_note_and_a_backup_that_does_is_refused()
 }
 
 #[test]
+fn the_backup_of_a_json_patch_or_one_with_a_setting_that_is_gone_is_refused() {
+    let patch = |kmin| {
+        let path = "/WRED_PROFILE/roce/green_min_threshold";
+        format!(r#"[{{"op": "add", "path": "{path}", "value": "{kmin}"}}]"#)
+    };
+    let part = |port| format!(r#"{{"PFC_WD": {{"{port}": {{"detection_time": "200"}}}}}}"#);
+    let with = |real: &str, name, other: &str| {
+        try_import(&[&RACK[..], &[("qos.json", real), (name, other)]].concat())
+    };
+    for (real, old) in [(patch(20_000), patch(30_000)), (part("Ethernet0"), part("Ethernet8"))] {
+        let error = with(&real, "qos.json~", &old).expect_err(&old).to_string();
+        assert!(error.starts_with("qos.json~:1: this seems to be a backup of qos.json"), "{error}");
+        with(&real, "qos.json~", &real).unwrap();
+    }
+    // A patch may be named after the file that it changes.
+    with(&part("Ethernet0"), "qos.json.patch", &patch(30_000)).unwrap();
+}
+
+#[test]
 fn a_table_of_headrooms_that_no_switch_uses_gets_a_note() {
     let rack = Imported::rack_with("e", &LOOKUP.replace("230000", "240000"));
     rack.notes(

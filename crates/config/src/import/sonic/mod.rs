@@ -129,23 +129,39 @@ fn check_one_whole_each(files: &[File], owners: &[Option<String>]) -> Result<(),
     Ok(())
 }
 
-/// Notes the `pairs` of files in which the second changes a value of the first. It refuses a second file
-/// that is named like a backup of the first.
-fn report_overruled(
-    pairs: &BTreeSet<(&Path, &Path)>,
+/// Refuses a file that is named like a backup of another, if it has `overruled` that one, or is of the
+/// same kind and for the same switch but differs from it.
+fn check_no_backup(
     files: &[File],
-    notes: &mut Notes,
+    owners: &[Option<String>],
+    overruled: &BTreeSet<(&Path, &Path)>,
 ) -> Result<(), Error> {
-    for &(first, second) in pairs {
-        let [name, other] = [first, second].map(|it| it.to_string_lossy());
-        if name.ends_with(".json")
-            && other.strip_prefix(&*name).is_some_and(|rest| !rest.is_empty())
-            && let Some(file) = files.iter().find(|file| file.source.path == second)
-        {
-            let problem = format!("this seems to be a backup of {name}, and would overrule it");
-            return Err(file.source.error(1, problem, "leave it out, or rename it"));
+    let kind = |file: &File| (file.is_whole, file.json.is_array());
+    let owned = || files.iter().zip(owners);
+    for (real, owner) in owned() {
+        let name = real.source.path.to_string_lossy();
+        if !name.ends_with(".json") {
+            continue;
+        }
+        for (other, its_owner) in owned() {
+            let path = other.source.path.to_string_lossy();
+            let ending = path.strip_prefix(&*name);
+            if ending.is_none_or(|it| it.is_empty() || it.contains('/')) {
+                continue;
+            }
+            let is_rival =
+                its_owner == owner && kind(other) == kind(real) && other.json != real.json;
+            if is_rival || overruled.contains(&(&real.source.path, &other.source.path)) {
+                let problem = format!("this seems to be a backup of {name}, and differs from it");
+                return Err(other.source.error(1, problem, "leave it out, or rename it"));
+            }
         }
     }
+    Ok(())
+}
+
+/// Notes the `pairs` of files in which the second changes a value of the first.
+fn note_overruled(pairs: &BTreeSet<(&Path, &Path)>, notes: &mut Notes) {
     if !pairs.is_empty() {
         let pairs = pairs.iter().map(|it| format!("{} over {}", it.1.display(), it.0.display()));
         notes.check(format!(
@@ -153,7 +169,6 @@ fn report_overruled(
             some_of(pairs)
         ));
     }
-    Ok(())
 }
 
 /// Returns the table of headroom that is named after the switch `name`, or else is in one of the `folders`
@@ -240,7 +255,8 @@ impl<'a> Switches<'a> {
         let shared = Vec::from_iter(shared.map(|(file, _)| file.source.path.display()));
         let is_common = !shared.is_empty() || (own.is_empty() && !lookups.is_empty());
         let mut common = is_common.then(|| switch(None)).transpose()?;
-        report_overruled(&overruled, &files, notes)?;
+        check_no_backup(&files, &owners, &overruled)?;
+        note_overruled(&overruled, notes);
         note_unused(&lookups, &used, notes);
 
         let is_planned = plans.iter().any(|plan| !plan.cables.is_empty());
