@@ -33,3 +33,7 @@ lines, for NCCL's variables too.
 
 `a_command_goes_on_past_a_substitution_a_redirection_or_a_quoted_sign` and `a_script_that_changes_a_setting_leaves_the_last_value_and_gets_a_note`
 both failed first.
+
+A second reviewer found that following quotes had made some comments count as commands: those after an escaped quote, after the end of a quote from an
+earlier line, or directly after `;`. They are comments again, and `no_setting_is_read_from_a_comment` failed first. Quotes are still followed only within a
+line, so a comment after the end of such a quote is read if it has the same kind of quote itself.

@@ -34,18 +34,23 @@ pub(super) fn commands(script: &str) -> Vec<Vec<Word<'_>>> {
     splitter.commands
 }
 
-/// Cuts a `line` at the first `#` that begins a word outside quotes.
+/// Cuts a `line` at the first `#` that begins a word outside quotes. A quote that the line does not close
+/// may be the end of one from an earlier line, so it hides no comment.
 fn without_comment(line: &str) -> &str {
-    let mut quote = None;
+    let (mut quote, mut is_escaped, mut first_quoted) = (None, false, None);
     for (at, character) in line.char_indices() {
+        let begins_word = || line[..at].ends_with(|it: char| it.is_whitespace() || it == ';');
         match (character, quote) {
-            ('#', None) if line[..at].ends_with(char::is_whitespace) => return &line[..at],
+            _ if is_escaped => is_escaped = false,
+            ('\\', None | Some('"')) => is_escaped = true,
+            ('#', None) if begins_word() => return &line[..at],
+            ('#', Some(_)) if begins_word() => first_quoted = first_quoted.or(Some(at)),
             ('"' | '\'', None) => quote = Some(character),
-            _ if quote == Some(character) => quote = None,
+            _ if quote == Some(character) => (quote, first_quoted) = (None, None),
             _ => {}
         }
     }
-    line
+    &line[..first_quoted.unwrap_or(line.len())]
 }
 
 #[derive(Default)]

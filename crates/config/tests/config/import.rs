@@ -308,6 +308,22 @@ fn a_script_is_read_as_a_shell_reads_it() {
 }
 
 #[test]
+fn no_setting_is_read_from_a_comment() {
+    let setting = "export NCCL_IB_QPS_PER_CONNECTION=4";
+    for before in [r"echo it\'s ", r#"echo "a \" b" "#, "true;", "ssh gpu01 \"\ntrue\" "] {
+        for comment in ["NCCL_IB_QPS_PER_CONNECTION=2", "it's \"NCCL_IB_QPS_PER_CONNECTION=2\""] {
+            // Quotes are followed only within a line.
+            if before.contains('\n') && comment.contains('"') {
+                continue;
+            }
+            let script = format!("{setting}\n{before}# {comment}");
+            let plain = settings_from(&[("s.sh", setting)]);
+            assert_eq!(settings_from(&[("s.sh", &script)]), plain, "{script}");
+        }
+    }
+}
+
+#[test]
 fn a_variable_that_is_named_but_cannot_be_read_is_reported_with_its_line() {
     let script = "export NCCL_DEBUG=INFO\necho $NCCL_ALGO\nos.environ['NCCL_IB_TC'] = '138'\n";
     let rack = Imported::rack_with("job.sh", script);
