@@ -44,3 +44,6 @@ proptest only collects an iterator, and is as strict.
 A second reviewer read the change to the engine's test. It was needed, because the old test demanded a count of unfinished messages that was itself the
 wrong answer. It is stricter: the scenario, the reason and the cycle are the same, the same bound now applies to the rows that were written, and both
 the total and the sum of listed and unlisted messages must be exactly 4,400,008.
+
+A second reviewer froze jobs of 24 to 128 million messages: an all-to-all of two sizes, a tree, a broadcast, and two with checkpoints. Each total was exactly
+what two short runs predict, and `check` found each status honest.

@@ -24,3 +24,6 @@ The digests of such incomplete runs change.
 ## Review
 
 A reviewer reran the bug's script, which passes, and did not read the fix.
+
+A second reviewer read it, and put a pause storm at 98 random times into seven kinds of collective, with and without servers. With PXN off, every run had as many
+messages as its healthy twin. With PXN on, some had fewer, as one did before the fix too: of a slice that a relay passes on, only the first leg is listed until the relay has it.

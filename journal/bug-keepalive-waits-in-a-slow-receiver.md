@@ -25,3 +25,7 @@ All three seeds now deliver every message.
 
 Digests change where a keepalive is sent to a slow receiver. A sender whose data is in flight and unanswered for twice `nic.give_up_after` still fails, unless
 `nic.timeout_action` is `"probe"`.
+
+## Review
+
+A reviewer read the fix and found no flaw, but ran no further case.

@@ -23,3 +23,5 @@ Digests change only where `speculative_bdps` is below `max_credit_bdps`, which t
 ## Review
 
 A reviewer reran the bug's script, which passes, and did not read the fix.
+
+A second reviewer read it, and ran 40 loads with `speculative_bdps` of 0, 0.1 or 1, half of them with a pause storm. Each delivered every message and passed `check`.

@@ -40,3 +40,5 @@ the run makes again, and renames the rest to `<run>.kept-<n>`. `own_files::a_swe
 
 The refusal of an earlier build's folder stays. Nothing shows whether its tables or its answer were edited, and no work is lost: a run's key includes the build,
 so its runs would not be reused in any case. `check` and `sweep --watch` worked on a sweep of 95afe40e, and `report` on its advice.
+
+A second reviewer interrupted a sweep, put a file and a folder in its run's folder, and went on with `--metrics-only`. Both were kept, and a sweep with no such files kept no folder.
