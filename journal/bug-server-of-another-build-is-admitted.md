@@ -30,3 +30,11 @@ The first fix only named the server, and reworded the promise. A reviewer starte
 and failed most of 12 sound runs as "submitted for another build". The refusal above is the reviewer's, and the promise has its old words again. In the same case the worker
 now exits with 2 and all 12 runs finish. The first fix's test waited for the odd server to be up, and so was replaced by one that also demands the refusal of its workers.
 An upgrade from commit 95afe40e, one server at a time, kept every result.
+
+A second reviewer found that the refusal counted servers that are lost for good. A `--last-survivor` that was started with a newer build was refused, by two
+servers that no longer existed, and so gave out no result. A server whose member is the only voter now counts only the servers that it hears from.
+`servers_that_are_lost_for_good_do_not_outvote_the_build_of_the_last_survivor`, in the same file, failed before that. From reading: where five servers are rebuilt
+with a newer build, the first replacement is still refused until the second has started.
+
+The same reviewer ran three upgrades from commit 95afe40e: one server at a time, a last survivor, and two of three with `--trust-this-disk`. Each listed the saved result.
+The replaced test is as strict as the one before it. It keeps the 30 joins and the warning, and drops only the wait for the odd server to be up, which the promise forbids.

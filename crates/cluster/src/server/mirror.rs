@@ -159,6 +159,9 @@ impl Server {
     async fn watch(&self) -> Result<()> {
         let (etcd, live, own_key) = (&self.ledger.etcd, Range::under(keys::LIVE), self.own_key());
         let refusal = Builds::read(etcd).await?.refusal(self.file.index());
+        // The servers that a rescue has removed have no say until they are heard from again.
+        let is_alone = self.member.is_only_voter(etcd).await?;
+        let refusal = refusal.filter(|_| !is_alone);
         if refusal.is_none() {
             self.member.vouch_for(etcd).await?;
             self.catch_up().await?;
@@ -166,6 +169,9 @@ impl Server {
         let page = etcd.whole_range(live.clone()).await?;
         let mut fresh = Mirror { refusal, ..Mirror::default() };
         page.entries.iter().try_for_each(|entry| fresh.apply(entry, false))?;
+        if is_alone {
+            fresh.builds = Builds::default();
+        }
         *self.mirror() = fresh;
         let mut watch = etcd.watch(&live, page.revision()).await?;
         while let Some(events) = watch.next().await? {

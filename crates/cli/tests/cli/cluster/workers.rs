@@ -1,15 +1,19 @@
 //! Who gets which run, and what becomes of attempts.
 
+use std::time::Duration;
+
 use fabric_cluster::api::{
-    Assignment, Blob, Claim, Commit, GetStatus, Heartbeat, Interrupt, Join, PublishCheckpoints,
-    PutBlob, WorkerStatus,
+    Assignment, Blob, Claim, Commit, GetStatus, Heartbeat, Interrupt, Join, ListRuns,
+    PublishCheckpoints, PutBlob, WorkerStatus,
 };
-use fabric_cluster::{Cause, Error, Hash, Kind, RunRecord, RunResult, State, WorkerId};
+use fabric_cluster::{
+    Cause, Client, ClusterFile, Error, Hash, Kind, RunRecord, RunResult, State, WorkerId,
+};
 use fabric_records::Run;
 use fabric_study::{BUILD, MeasuredRun};
 use rustix::process::Signal;
 
-use super::{Cluster, ENDLESS, THERE, reasons, signal};
+use super::{Cluster, ENDLESS, SERVERS, THERE, reasons, signal};
 use crate::harness::{names_in, wait_for};
 
 impl Cluster {
@@ -289,9 +293,8 @@ fn a_run_that_crashed_does_not_wait_for_a_worker_that_takes_no_runs() {
     child_but(first);
 }
 
-#[test]
-fn a_server_of_another_build_is_refused_until_most_servers_are_of_its_build() {
-    let cluster = Cluster::with_workers(0);
+/// Writes `other.sh`, which runs the command as a build whose id is all zeros.
+fn make_another_build(cluster: &Cluster) {
     let mut program = std::fs::read(env!("CARGO_BIN_EXE_fabric-bench")).unwrap();
     let (ours, mut at) = (BUILD.as_bytes(), 0);
     while let Some(found) = program[at..].windows(ours.len()).position(|bytes| bytes == ours) {
@@ -302,6 +305,12 @@ fn a_server_of_another_build_is_refused_until_most_servers_are_of_its_build() {
     // This process may not run a file that another of its threads could still hold open.
     let script = "install patched other-$$ && shift && exec ./other-$$ \"$@\"";
     cluster.test_dir.write("other.sh", script);
+}
+
+#[test]
+fn a_server_of_another_build_is_refused_until_most_servers_are_of_its_build() {
+    let cluster = Cluster::with_workers(0);
+    make_another_build(&cluster);
     let upgrade = |name: &str| {
         cluster.kill_server(name);
         let server = format!("cluster server c/{name}.toml --dir c/{name}");
@@ -331,6 +340,36 @@ fn a_server_of_another_build_is_refused_until_most_servers_are_of_its_build() {
     let _second = upgrade("server-2");
     wait_until_named(&format!("server-1 is build {BUILD}"));
     admits_only(&other, BUILD);
+}
+
+#[test]
+fn servers_that_are_lost_for_good_do_not_outvote_the_build_of_the_last_survivor() {
+    let cluster = Cluster::with_workers(1);
+    make_another_build(&cluster);
+    cluster.call("run scenario.toml --scheme hpcc --out o").exits(0);
+    cluster.wait_until_all_hold_everything();
+    let saved = cluster.runs();
+    let reached =
+        cluster.high_water_mark("c/server-1", 0).max(cluster.high_water_mark("c/server-2", 1));
+    wait_for("its log", || (cluster.high_water_mark("c/server-3", 2) > reached + 20).then_some(()));
+    SERVERS.iter().for_each(|server| cluster.kill_server(server));
+    SERVERS[..2].iter().for_each(|server| cluster.wipe(server));
+
+    let last = "cluster server c/server-3.toml --dir c/server-3 --last-survivor";
+    let _last = cluster.test_dir.start_under("sh other.sh", last);
+    let mut file = ClusterFile::read(&cluster.test_dir.path("c/cluster.toml")).unwrap();
+    file.servers.drain(..2);
+    let client = Client::new(&file).unwrap().with_retry_timeout(Duration::ZERO);
+    let list = || cluster.remote.wait(client.list(ListRuns { limit: 9, ..ListRuns::default() }));
+    let is_refusal = |error: &Error| error.message.contains("it is refused");
+    let answer = wait_for("an answer", || {
+        Some(list()).filter(|it| it.as_ref().err().is_none_or(is_refusal))
+    });
+    assert_eq!(answer.unwrap().runs, saved);
+
+    // Servers that come back count again.
+    let _others = ["server-1", "server-2"].map(|name| cluster.start_server(name));
+    wait_for("it to be refused", || list().err().filter(is_refusal));
 }
 
 #[test]

@@ -45,6 +45,11 @@ impl Member {
         Err(Kind::Unavailable.because("too few other servers have the same database as this one"))
     }
 
+    /// Whether no other server's member votes, as after a rescue.
+    pub async fn is_only_voter(&self, ledger: &Etcd) -> Result<bool> {
+        Ok(self.file.runs_etcd() && count_voters(ledger).await? == 1)
+    }
+
     /// Whether most servers' members are of this generation, and differ from this one.
     pub(super) async fn is_outvoted(&self, others: &[Option<PeerStatus>]) -> bool {
         let generation = self.folder.marks().generation;
