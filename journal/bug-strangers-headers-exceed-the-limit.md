@@ -20,3 +20,9 @@ buffered first.
 ## Cost
 
 None.
+
+## Review
+
+A reviewer sent 100 kB as one header, as 90 headers, as white space before a value, and as the method. The last two still got 401. The method and the whole target now count
+(`a_long_method_counts_towards_the_limit_on_headers`, which failed before). The HTTP library drops the white space before the program sees it, so only its buffer bounds that,
+and the documents say so. At 200 kB all four got 431.

@@ -127,10 +127,10 @@ impl Connection {
     }
 }
 
-/// Returns the size of a request's target and headers, without their separators.
+/// Returns the size of a request's method, target and headers, without their separators.
 fn head_bytes(request: &Request<Incoming>) -> usize {
     let headers = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len());
-    request.uri().path_and_query().map_or(0, |it| it.as_str().len()) + headers.sum::<usize>()
+    request.method().as_str().len() + request.uri().to_string().len() + headers.sum::<usize>()
 }
 
 fn with_connection_close(mut response: Response) -> Response {

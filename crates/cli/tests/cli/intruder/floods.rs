@@ -132,3 +132,13 @@ fn headers_just_over_the_limit_are_refused_however_they_arrive() {
     };
     assert_eq!([65_000, 66_000, 100_000].map(status_with), ["401", "431", "431"]);
 }
+
+#[test]
+fn a_long_method_counts_towards_the_limit_on_headers() {
+    let test_dir = TestDir::new();
+    let site = Site::of(test_dir.start("serve . --listen 127.0.0.1:0"));
+    let mut socket = TcpStream::connect(site.token_and_host().1).unwrap();
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket.write_all(format!("{} / HTTP/1.1\r\n\r\n", "G".repeat(66_000)).as_bytes()).unwrap();
+    assert_eq!(status(socket), "431");
+}
