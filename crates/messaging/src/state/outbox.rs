@@ -101,6 +101,10 @@ impl Outbox {
         self.streams.keys().copied()
     }
 
+    pub fn has_pending(&self) -> bool {
+        self.streams.values().any(|stream| !stream.pending.is_empty())
+    }
+
     pub fn key_entry(&self, key: &str) -> Option<KeyEntry> {
         self.key_entries.get(&Fingerprint::of(key)).copied()
     }

@@ -244,12 +244,14 @@ impl StateMachine {
     /// fabric of two hosts each backup is a quorum, so there an intact journal stands in for one.
     ///
     /// A backup without a copy may have lost one with a failure that no leaf has heard of. So its
-    /// answer does not count if the NIC's own journal has lost data too.
+    /// answer counts only if the NIC's own journal reaches the leaf's LSN, and has no pending message
+    /// that could have failed since.
     fn has_heard_every_quorum(&self, leaf: LeafProgress) -> bool {
         let is_intact = self.state.lsn >= leaf.progress.lsn;
-        let held = self.backups.iter().filter_map(|backup| backup.held);
-        let answers = held.filter(|held| is_intact || held.lsn > 0).count();
         let stands_in = self.backups.len() <= QUORUM && is_intact;
+        let needs_copies = !stands_in && (!is_intact || self.state.outbox.has_pending());
+        let held = self.backups.iter().filter_map(|backup| backup.held);
+        let answers = held.filter(|held| !needs_copies || held.lsn > 0).count();
         self.backups.iter().all(Backup::has_answered_or_is_unreachable)
             && answers + usize::from(stands_in) >= QUORUM
     }

@@ -324,3 +324,30 @@ fn a_backup_with_an_empty_disk_does_not_stand_in_for_the_one_that_knows_of_a_fai
     trio.settle(&mut successor).unwrap();
     assert_eq!(successor.0.state().outbox, process.0.state().outbox);
 }
+
+#[test]
+fn a_nic_whose_old_disk_lacks_only_a_failure_does_not_count_a_backup_with_an_empty_disk() {
+    let mut trio = Trio::default();
+    let mut process = trio.start(DurableState::default());
+    trio.post(&mut process, "a").unwrap();
+    let old_disk = process.0.state().clone();
+    trio.is_leaf_down = true;
+    trio.is_down = [true, false, false];
+    trio.now_ns = GIVE_UP_NS;
+    trio.settle(&mut process).unwrap();
+    assert!(matches!(trio.replies[1], Reply::Ended { outcome: Outcome::Failed, .. }));
+
+    trio.is_leaf_down = false;
+    trio.backups[1] = Backup::default();
+    trio.is_down = [false, false, true];
+    let mut successor = trio.start(old_disk);
+    assert!(!successor.0.has_caught_up());
+    trio.is_down = [false; 3];
+    trio.settle(&mut successor).unwrap();
+    assert_eq!(successor.0.state().outbox, process.0.state().outbox);
+
+    // A NIC that has no pending message cannot have lost a failure, so it need not wait.
+    trio.backups[1] = Backup::default();
+    trio.is_down = [false, false, true];
+    assert!(trio.start(successor.0.state().clone()).0.has_caught_up());
+}
