@@ -29,3 +29,10 @@ A replaced machine learns its predecessor's birth, so it still takes that one's 
 
 `on_several_machines_a_node_refuses_an_earlier_fabrics_folder_but_not_a_replaced_machines` and `a_machine_that_returns_with_the_whole_folder_of_an_earlier_fabric_is_not_let_in` fail without this.
 A `Hello` is a byte longer for it, so the two tests that forge or replay one have its new length. It costs a small file for each node, and one on each machine for each birth. A machine that has not yet heard of all the others cannot tell, and believes the folders that it is given.
+
+A second reviewer gave a replaced machine, before `up`, one NIC's folder from an earlier fabric. The machine adopted it, the NIC served the earlier inbox and copied it over its backups, and a message that had been called `delivered` was lost.
+A stamp named only one birth, so the machine seemed not to have heard of the others yet, and was let in. A stamp now names every birth that its node knows. Such a machine thus has the earlier fabric's whole lineage, and is turned away.
+`a_new_machine_that_is_given_a_nodes_folder_of_an_earlier_fabric_is_not_let_in` in `confirming.rs` failed before. It costs a write of the stamp whenever a node learns of a birth.
+By reading, two ways in remain: a folder whose stamp is missing or damaged, and a machine with a new, empty `DIR` that meets machines of both fabrics.
+
+The second reviewer accepts the two changed tests. Each differs only in the length of the `Hello`, and with the old length the forged one would have been refused as malformed, whatever its proof.

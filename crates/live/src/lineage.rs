@@ -1,9 +1,9 @@
 //! Tells apart fabrics that were started on several machines with the same options.
 //!
 //! Their machines start apart, so such fabrics have the same id. But each machine's folder has a
-//! random *birth*, with which it stamps its nodes' folders, and neighbours tell each other every birth
-//! that they know. A machine that replaces another thus learns its predecessor's. A node's folder is
-//! from another fabric if its stamp is unknown, although every other machine has been heard of.
+//! random *birth*. Neighbours tell each other every birth that they know, and stamp their own folders
+//! with them. A machine that replaces another thus learns its predecessor's. A node's folder is from
+//! another fabric if no birth of its stamp is known, although every other machine has been heard of.
 //! A whole machine is if both its lineage and ours are that complete, and have no birth in common.
 
 use std::collections::BTreeSet;
@@ -20,7 +20,7 @@ use crate::plan::Plan;
 
 /// The folder that has an empty file for each birth that this machine knows.
 const LINEAGE: &str = "lineage";
-/// The file in a node's folder that names the birth under which the node last ran.
+/// The file in a node's folder that names every birth that the node knew when it last ran.
 const STAMP: &str = "birth";
 /// So many tags fit in a handshake.
 const MAX_TAGS: usize = 32;
@@ -81,10 +81,15 @@ impl<'a> Lineage<'a> {
         self.kin.clone()
     }
 
-    /// Takes the nodes' folders that were put in place before the plan for this fabric's own.
+    /// Takes the nodes' folders that were put in place before the plan for this fabric's own, unless
+    /// they contradict each other. If they are another's, the other machines turn this one away.
     pub fn adopt_local_nodes(&mut self) -> Result<()> {
-        let stamps = Vec::from_iter(self.plan.local_nodes().filter_map(|id| self.stamp_of(id)));
-        self.learn(&stamps).map(drop)
+        for id in self.plan.local_nodes() {
+            if !self.is_foreign(id) {
+                self.learn(&self.stamp_of(id))?;
+            }
+        }
+        Ok(())
     }
 
     pub fn births(&self) -> Vec<Birth> {
@@ -110,18 +115,20 @@ impl<'a> Lineage<'a> {
 
     /// Whether the folder of `node` is known to be from another fabric.
     pub fn is_foreign(&self, node: NodeId) -> bool {
-        self.stamp_of(node).is_some_and(|stamp| !self.births.contains(&stamp)) && self.is_complete()
+        let stamp = self.stamp_of(node);
+        !stamp.is_empty() && !stamp.iter().any(|it| self.births.contains(it)) && self.is_complete()
     }
 
     /// Makes the folder of `node` this fabric's own.
     pub fn stamp(&mut self, node: NodeId) -> Result<()> {
         let stamp = self.stamp_of(node);
-        let Some(birth) = self.plan.birth.filter(|&birth| Some(birth) != stamp) else {
+        self.learn(&stamp)?;
+        let births = self.births();
+        if births == stamp || self.plan.birth.is_none() {
             return Ok(());
-        };
-        self.learn(stamp.as_slice())?;
+        }
         let path = self.folder.node(node).join(STAMP);
-        fabric_durable::write(&path, &checksum::encode(&birth))
+        fabric_durable::write(&path, &checksum::encode(&births))
             .with_context(|| format!("cannot write {}", path.display()))
     }
 
@@ -136,7 +143,8 @@ impl<'a> Lineage<'a> {
         }
     }
 
-    fn stamp_of(&self, node: NodeId) -> Option<Birth> {
-        checksum::decode(&fs::read(self.folder.node(node).join(STAMP)).ok()?)
+    fn stamp_of(&self, node: NodeId) -> Vec<Birth> {
+        let bytes = fs::read(self.folder.node(node).join(STAMP)).ok();
+        bytes.and_then(|bytes| checksum::decode(&bytes)).unwrap_or_default()
     }
 }

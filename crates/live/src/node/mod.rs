@@ -261,7 +261,12 @@ impl<'a> Process<'a> {
                     self.outcomes.handle_join(peer);
                     is_lineage_owed |= self.plan.birth.is_some();
                 }
-                LinkEvent::Lineage(ref births) => is_lineage_owed |= self.lineage.learn(births)?,
+                LinkEvent::Lineage(ref births) => {
+                    if self.lineage.learn(births)? {
+                        self.lineage.stamp(self.id)?;
+                        is_lineage_owed = true;
+                    }
+                }
                 LinkEvent::Outcomes { ref records, is_all } => {
                     self.outcomes.handle_copies(peer, (records, is_all), &mut self.event_log)
                 }

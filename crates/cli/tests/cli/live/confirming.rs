@@ -338,3 +338,33 @@ fn a_machine_that_returns_with_the_whole_folder_of_an_earlier_fabric_is_not_let_
     live.deliver((0, 2), 1..2);
     live.expect_unread(2, 0..2);
 }
+
+#[test]
+fn a_new_machine_that_is_given_a_nodes_folder_of_an_earlier_fabric_is_not_let_in() {
+    let (live, addresses) = (Live::new(TWO_RACKS, 2), addresses(2));
+    let folders = [("machine-0", 0), ("machine-1", 1)];
+    let discard = |dir: &str| fs::remove_dir_all(live.test_dir.path(dir)).unwrap();
+    let down = |dir| _ = live.test_dir.call(&format!("live down --dir {dir}")).exits(0);
+    live.up_on_machines(&addresses, &folders, "");
+    live.deliver((0, 2), 0..3);
+    folders.iter().for_each(|(dir, _)| down(*dir));
+    fs::rename(live.disk(2), live.test_dir.path("earlier")).unwrap();
+    folders.iter().for_each(|(dir, _)| discard(dir));
+
+    live.up_on_machines(&addresses, &folders, "");
+    live.deliver((0, 2), 0..1);
+    down("machine-0");
+    discard("machine-0");
+    fs::create_dir_all(live.test_dir.path("machine-0/nodes")).unwrap();
+    fs::rename(live.test_dir.path("earlier"), live.disk(2)).unwrap();
+    let spread = format!("--machines {addresses} --machine 0 --base-port 20000");
+    live.call(&format!("up scenario.toml {spread} --wait 3s"))
+        .exits(3)
+        .complains("from another fabric");
+
+    down("machine-0");
+    discard("machine-0");
+    live.up_on_machines(&addresses, &folders[..1], "");
+    live.deliver((0, 2), 1..2);
+    live.expect_unread(2, 0..2);
+}
