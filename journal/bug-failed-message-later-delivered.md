@@ -31,3 +31,12 @@ Now a backup that has no copy does not count among the two, if the NIC's own jou
 
 The case stays open if that backup has an old disk, since it then looks like one that was merely slow. The reviewer weighed two cures and built neither. If `failed` waited for a leaf or for all three backups, it would never come in a small star whose switch and receiver are dead. If a NIC with pending messages heard all three backups,
 one dead backup would hold up every ordinary restart under load. `docs/live.md` now states the case.
+
+A second reviewer found that an empty disk at the backup was still enough, if the NIC returned with an old disk that lacked only the failure. That disk reaches the leaf's LSN, so it passed for intact. With real processes the key was told `failed`, and then `delivered`.
+Now a backup without a copy does not count either while the NIC has a pending message. The same case then waited for the third backup, and said `failed` again.
+`a_nic_whose_old_disk_lacks_only_a_failure_does_not_count_a_backup_with_an_empty_disk` in `scripted.rs` failed before. It costs that wait whenever a NIC with a pending message restarts while one backup is empty and another is down.
+A fabric of two hosts is unchanged.
+
+The second reviewer built no cure for a backup with an old disk either. If the NIC's disk is old too, all that it can hear is what it would hear after a plain crash with one backup down.
+So either `failed` must wait for a leaf, or that plain restart must wait for the dead backup. Making `failed` wait for all three backups would only raise the number of old disks from two to three.
+A lease might spare short restarts the wait: `failed` would bypass the leaves only after a set time without any link, and a leaf would say how long ago it last heard from the NIC. That needs a change of protocol, and a bound on the drift of wall clocks.

@@ -46,3 +46,9 @@ holds the fabric up for one `--silence`. A fabric without a load pays nothing. T
 
 The model's changed test is as strict as the old one, which pinned the bug. `messages_whose_receiver_has_lost_its_rows_are_not_called_lost` relied on one lost disk taking the rows with it. It now loses every copy to demand the same verdict,
 and also demands the three deliveries after one lost disk. That showed that the record named no gap for a NIC which had met its leaf at time zero again, so that `check` called its messages lost. It now does.
+
+A second reviewer ran 84 random sequences on the final code, on a star, a Clos and two planes, with a collective or reads. Each killed up to three nodes four times, and gave up to two of them old or empty disks each time.
+Every message in the record was delivered once, and `check` found the promises kept.
+
+It accepts the changed tests. `messages_whose_receiver_has_lost_its_rows_are_not_called_lost` demands the same verdict as before, and needs a Clos because in a star the senders hold copies, and would lose their own rows with them.
+The helper in `load.rs` needs `--resume` only because one test now calls it twice. The fuzzer's forged journal must have the present format, or it would be refused unread.
