@@ -23,3 +23,12 @@ Both failed before the fix.
 ## Cost
 
 A live fabric's own control packets get a service that a RoCE switch would not give them. Every lossy packet costs a switch one more test, whose time was not measured.
+
+## Review
+
+A reviewer sent 180 messages at priorities 3, 6 and 7 through each of five live Clos fabrics: with a spine restarted, with two strict priorities and no watchdog, with a queue limit of 60 kB,
+and two with trimming. All were delivered once and in order, no node ended, and `check` found no promise broken. By reading, the switch's invariants already leave lossy packets out of
+a PG's counts, and expedited packets keep their order. Only a live node makes work requests, and eight measuring runs that were set to probe, under each watchdog and at priority 6, kept their digests.
+
+One case is still open. With `nic.cnp_priority = 3`, which is lossless, and all data at that priority, the five bytes are told `failed`, as they were before the fix.
+One try with a strict priority 6 and a queue limit of 300 kB, meant to have keepalives dropped, made no message fail.

@@ -39,3 +39,6 @@ A reviewer found one new wrong answer and one sibling, and fixed both:
 
 If all schemes lose something, the requirements still decide, and the answer says how many messages the leader lost. That a plain `paused_share` fails
 when a message is lost is right: a plain key must hold for every load, and a limit on a time fails there too.
+
+Another reviewer checked the change to `a_scheme_is_not_chosen_over_one_that_delivered_what_it_lost`, and ran it. The change was needed, because the old assertion let the scheme that lost nine messages lead,
+against the test's own name. The new test is stricter: on the same input it pins `best` and the whole answer, and it keeps the old check for a scenario that allows the losses.

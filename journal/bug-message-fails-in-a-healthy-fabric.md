@@ -40,3 +40,9 @@ These cases were seen too, and are still open. Each needs data that takes longer
 
 - Clients' data at `nic.cnp_priority`, or at a strict priority above it, holds up keepalives and receipts.
 - Keepalives count only under the lossless watchdog, and not while a lost packet is being resent. Otherwise a sender cannot tell a long queue from a deadlock or from endless loss.
+
+Those two cases have since been taken up, for [data at the priority of CNPs](bug-data-at-the-cnp-priority-fails-messages.md) and for
+[queues without the lossless watchdog](bug-queued-message-fails-without-the-lossless-watchdog.md). Each account says what remains.
+
+The mark of an urgent packet is a new field of `PacketExt`, which `forgery::a_message_far_ahead_of_its_turn_takes_no_memory_for_those_that_it_passes` spells out field by field. That test
+therefore had to change. Another reviewer saw it fail without the change and pass with it. It gains only a `false` in the new field's place, and forges the same packet and asserts the same, so it is as strict.

@@ -24,3 +24,8 @@ A fabric that is really new still waits until all its links are up, and `up` say
 ## Cost
 
 None.
+
+## Review
+
+A reviewer read the fix, killed all four switches of a small Clos, and restarted both leaves and one spine at once with empty disks. The other spine stayed dead. All three rejoined, and the next message
+between the leaves was delivered with the next sequence number. Nothing was found.

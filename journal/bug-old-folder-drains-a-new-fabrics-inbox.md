@@ -23,3 +23,8 @@ Fabrics that were started on several machines with the very same options have th
 ## Cost
 
 The protocol has a second form of `hello`. The first is served as before.
+
+## Review
+
+A reviewer read the fix, and changed the `id` in a running fabric's `fabric.json`. `recv` exited with 2. With no `id`, as in the folder of an earlier version, it then received both of the messages
+that were waiting. Nothing was found. Fabrics on several machines were not tried.

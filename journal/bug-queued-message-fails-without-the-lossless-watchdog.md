@@ -23,3 +23,12 @@ hold. The messages of a scenario's load are as before. A message whose packets a
 
 Without the lossless watchdog, a client's message in a deadlock or a pause storm fails later, by up to that time. It is 1.3 s for one switch of 16 MB at 100 Mb/s, and
 grows with the number of switches.
+
+## Review
+
+A reviewer found no way to keep a dead message alive for ever. In a pause storm with `nic.give_up_after = "400us"`, a message failed within 2 ms, both with no watchdog and with `drop`.
+
+But the limit can be very long, and that is still open. It is set by the slowest receiver or link anywhere, even one that is not on the message's path. It also applies while the `drop`
+watchdog discards all of the message's packets, because the keepalives are still answered. So such a message fails only after the limit, and not after `nic.give_up_after`.
+With a third host that receives at 10 Mb/s, the same message was still pending after 40 ms, where it had failed within 1.4 ms before the fix. The limit there works out at over 1.6 s, or 27 minutes
+at a pace of 1 ms. This delays the answer and does not make it wrong, so the old bug was worse.

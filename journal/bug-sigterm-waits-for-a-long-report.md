@@ -38,3 +38,6 @@ By reading, the exit cannot cut a checkpoint or a summary short, because the run
 its result was not stored, and `save` does not use this exit. Scenarios like those of the existing tests of signals used under 0.2 s of CPU time after SIGTERM, at a load average of
 over 200, against the 4 s allowed. `advise` on the Kestrel study, interrupted after 30 s, exited in 1.0 s with both checkpoints. The unit test failed
 when the CPU time, the wall time or the wait for runs was taken out of the rule.
+
+Another reviewer tried the removal on a sweep of 400,000 runs, and edited the earlier `sweep.csv` just before SIGTERM. The command exited with 3, kept that file and said that it may be out of date, and removed the
+other three reports. Nothing was found. Searches were only read.

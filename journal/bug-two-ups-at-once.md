@@ -21,3 +21,8 @@ until the processes that it has started have claimed them. It does not hold it w
 ## Cost
 
 One `up` may wait for another to start its processes.
+
+## Review
+
+A reviewer started six `up` at once on a new folder, three each for two different fabrics. Three exited with 0 and three with 2, and a message was delivered. After `down`, six bare `up` at once all exited
+with 0, and another message was delivered. Nothing was found. `restart` does not take the lock, and was not tried beside `up`.
