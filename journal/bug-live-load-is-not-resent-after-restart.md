@@ -51,4 +51,4 @@ A second reviewer ran 84 random sequences on the final code, on a star, a Clos a
 Every message in the record was delivered once, and `check` found the promises kept.
 
 It accepts the changed tests. `messages_whose_receiver_has_lost_its_rows_are_not_called_lost` demands the same verdict as before, and needs a Clos because in a star the senders hold copies, and would lose their own rows with them.
-The helper in `load.rs` needs `--resume` only because one test now calls it twice. The fuzzer's forged journal must have the present format, or it would be refused unread.
+The function in `load.rs` needs `--resume` only because one test now calls it twice. The fuzzer's forged journal must have the present format, or it would be refused unread.
