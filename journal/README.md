@@ -112,6 +112,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The pause map as a tree, and the trace of one QP](108-the-pause-tree-and-the-trace-of-a-qp.md)
 - [Advice that rests on what cannot be loaded](109-advice-that-cannot-be-loaded.md)
 - [Winning back the time of the pinned benchmark](113-winning-back-the-pinned-benchmark.md)
+- [Checking the promises from outside](114-checking-the-promises.md)
 - [The Kestrel study, from four searches](110-the-kestrel-study.md)
 - [Senders that time out together](111-senders-that-time-out-together.md)
 - [Searching the settings on each purchase](112-searching-each-purchase.md)
@@ -295,3 +296,10 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A node at time zero held up a fabric that had already run](bug-node-at-time-zero-waits-for-ever.md)
 - [Without the lossless watchdog, a client's message failed while it waited in a queue](bug-queued-message-fails-without-the-lossless-watchdog.md)
 - [Clients' data at the priority of CNPs made other messages fail](bug-data-at-the-cnp-priority-fails-messages.md)
+- [Open: a live message can be told failed, and later be delivered](bug-failed-is-undone-by-two-lost-disks.md)
+- [Open: go-back-N fails messages at a slow receiver on a lossy priority](bug-go-back-n-fails-messages-at-a-slow-lossy-receiver.md)
+- [Open: messages fail behind a lossless queue that takes seconds to drain](bug-deep-queues-fail-messages-without-a-fault.md)
+- [Open: `serve` panics on each request if it can start no thread for it](bug-serve-panics-without-a-thread-for-requests.md)
+- [Open: a live message fails behind data at a lossless CNP priority](bug-message-fails-behind-data-at-a-lossless-cnp-priority.md)
+- [Open: a dropped live message waits for an unrelated slow receiver](bug-dropped-message-waits-for-an-unrelated-slow-receiver.md)
+- [The published audit was stale, and its history left out a loss](bug-audit-figures-are-stale-and-omit-a-failure.md)
