@@ -21,3 +21,8 @@ If the budget still ends before the last comparison, the candidate is not confir
 ## Cost
 
 Where a fault must cost messages and no limit on `undelivered` allows for them, a short budget confirms an answer on as few as half the seeds, or not at all. Fewer seeds can miss a loss that only some seeds have: from seed 20 with `--budget 8`, the scenario above now gets `meets` on three fresh seeds, on which no sender delivers the read. Searches without such losses are unchanged.
+
+## Review
+
+A reviewer read how a confirmation spends its runs, and found no way to confirm a candidate with a loss that was left out for want of budget. But the comparison was only with the candidate's own scheme, so
+the same settings passed if the scenario had them as two schemes. [That is fixed](bug-advise-compares-losses-with-one-scheme-only.md).

@@ -566,6 +566,29 @@ fn a_short_budget_leaves_no_loss_of_an_answer_uncompared() {
 }
 
 #[test]
+fn an_answers_losses_on_fresh_seeds_are_compared_with_those_of_every_scheme() {
+    // On seed 14 the read begins so early that both schemes give up. On seed 17 only `hasty` does.
+    let test_dir = TestDir::with_scenario(
+        r#"schemes = ["hasty", "patient"]
+        topology = { kind = "star", hosts = 2 }
+        nic = { rto = "100us", give_up_after = "10ms" }
+        reads = [{ servers = "0", clients = "1", bytes = "1kB", count = 1, within = "20ms" }]
+        faults = [{ kind = "link_down", a = 1, b = 2, at = "0us", for = "19ms" }]
+        requirements = { drops = "under 150" }
+        scheme.hasty = { base = "pfc-only", set.nic.give_up_after = "1ms" }
+        scheme.patient = { base = "pfc-only" }"#,
+    );
+    let search = "--seed 14 --budget 30 --pin scheme,switch,priorities,nic";
+    let (advice, _) = advise(&test_dir, search);
+    assert_eq!(advice["outcome"], "not_found", "{advice:#}");
+    assert!(advice["trials"].to_string().contains("undelivered than another"), "{advice:#}");
+
+    // Losses that neither scheme avoids are still excused.
+    let (advice, _) = advise(&test_dir, &format!("--set faults.0.for=1s {search}"));
+    assert_eq!(advice["outcome"], "meets", "{advice:#}");
+}
+
+#[test]
 fn a_stress_test_is_not_passed_by_losing_more_messages() {
     // The only link between the leaves carries the first read. The fault always costs the second.
     let test_dir = TestDir::with_scenario(

@@ -10,7 +10,7 @@ use fabric_report::advice::Confirmation;
 use fabric_report::verdict::predicted_worst;
 use fabric_report::{Figure, counted};
 
-use super::trials::{TrialId, Trials};
+use super::trials::{Trial, TrialId, Trials};
 use crate::{Error, MeasuredRun, SearchRuns};
 
 /// A confirmation on fewer seeds says nothing of how much they differ.
@@ -161,39 +161,44 @@ impl Confirmer {
     }
 }
 
-/// Whether the trial `id` has changes, and has lost messages for which they might be to blame.
-fn needs_comparing(trials: &Trials, id: TrialId) -> bool {
-    !trials[id].candidate.changes.is_empty() && trials[id].losses.values().any(|&lost| lost > 0)
+/// The schemes that the losses of the trial `id` must be compared with, each as the scenario has it. There
+/// are none if it has lost nothing.
+fn schemes_to_compare(trials: &Trials, id: TrialId) -> Vec<usize> {
+    let Trial { candidate, losses, .. } = &trials[id];
+    let has_lost = losses.values().any(|&lost| lost > 0);
+    let differs = |&scheme: &usize| scheme != candidate.scheme || !candidate.changes.is_empty();
+    (0..trials.catalogues.len()).filter(|it| has_lost && differs(it)).collect()
 }
 
 /// On how many more seeds the trial `id` can be run and compared, if `reserve` runs are left unspent.
 fn affordable_seeds(trials: &Trials, id: TrialId, reserve: u64) -> u64 {
-    let runs_per_seed = if needs_comparing(trials, id) { 2 } else { 1 };
+    let runs_per_seed = 1 + schemes_to_compare(trials, id).len() as u64;
     trials.remaining().saturating_sub(reserve) / runs_per_seed
 }
 
-/// Runs the scheme of the trial `id`, as the scenario has it, on the seeds on which the trial has lost messages.
-/// That shows whether the faults or the changes are to blame. Returns false if the budget ended before the last.
+/// Runs each scheme, as the scenario has it, on the seeds on which the trial `id` has lost messages. That shows
+/// whether the faults are to blame, or the trial's scheme or changes. Returns false if the budget ended before the last.
 fn compare_losses(
     trials: &mut Trials,
     search_runs: &mut SearchRuns<'_>,
     id: TrialId,
 ) -> Result<bool, Error> {
-    if !trials[id].passes() || !needs_comparing(trials, id) {
+    if !trials[id].passes() {
         return Ok(true);
     }
-    let scheme = trials[id].candidate.scheme;
-    let Ok(unchanged) = trials.prepare(scheme, Vec::new()) else { return Ok(true) };
-    let losses = trials[id].losses.iter().map(|(&seed, &lost)| (seed, lost));
-    let mut open = Vec::from_iter(
-        losses.filter(|(seed, lost)| *lost > 0 && !trials[unchanged].runs.contains_key(seed)),
-    );
-    open.sort_by_key(|&(_, lost)| Reverse(lost));
+    let schemes = schemes_to_compare(trials, id).into_iter();
+    let unchanged = Vec::from_iter(schemes.filter_map(|it| trials.prepare(it, Vec::new()).ok()));
+    let mut losses = Vec::from_iter(trials[id].losses.iter().filter(|&(_, &lost)| lost > 0));
+    losses.sort_by_key(|&(_, &lost)| Reverse(lost));
+    let requests =
+        losses.iter().flat_map(|&(&seed, _)| unchanged.iter().map(move |&it| (it, seed)));
+    let mut open =
+        Vec::from_iter(requests.filter(|(it, seed)| !trials[*it].runs.contains_key(seed)));
     let is_affordable = open.len() as u64 <= trials.remaining();
     open.truncate(trials.remaining() as usize);
     if !open.is_empty() {
         search_runs.announce("checking whether lost messages were avoidable".to_owned());
-        trials.run(search_runs, open.iter().map(|&(seed, _)| (unchanged, seed)))?;
+        trials.run(search_runs, open)?;
     }
     Ok(is_affordable)
 }
