@@ -80,6 +80,17 @@ fn a_sweep_and_the_advice_also_warn_of_the_queue_limit() {
 }
 
 #[test]
+fn the_smallest_buffer_comes_with_a_warning_if_its_queues_reach_their_limit() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    let warns = |limit: &str| {
+        let flags = format!("--from 32MB --to 32MB --set switch.queue_limit={limit} --out {limit}");
+        let ended = test_dir.call(&format!("buffer scenario.toml --scheme dcqcn {flags}")).exits(0);
+        ended.stdout.contains("would have dropped packets")
+    };
+    assert_eq!([warns("50kB"), warns("none")], [true, false]);
+}
+
+#[test]
 fn runs_on_other_servers_or_another_storage_network_are_not_compared() {
     let scenario = "servers = { count = 4, gpus = 4 }
         storage = { hosts = 4, rate = '400Gbps' }

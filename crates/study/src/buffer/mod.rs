@@ -75,6 +75,8 @@ pub struct SizedScheme {
     undelivered: u64,
     /// Whether the lossless watchdog acted with that size, on the searched seeds.
     has_watchdog_acted: bool,
+    /// Whether a lossless queue reached `switch.queue_limit` with that size, on any seed.
+    has_reached_queue_limit: bool,
     largest: Bytes,
 }
 
@@ -161,6 +163,9 @@ impl Sizer {
                 has_watchdog_acted: runs
                     .iter()
                     .any(|run| run.result().watchdog.lossless_count() > 0),
+                has_reached_queue_limit: answer.is_some_and(|id| {
+                    trials[id].runs.values().any(|run| run.lossless_queues_at_limit > 0)
+                }),
                 largest: ladder.largest,
             });
         }

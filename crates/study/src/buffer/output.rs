@@ -34,6 +34,7 @@ impl BufferSizes {
                 "confirmed": sized.is_confirmed(),
                 "fault_on_fresh_seeds": fresh_seed_failure,
                 "undelivered": sized.undelivered,
+                "reached_queue_limit": sized.has_reached_queue_limit,
                 "tried": Value::from_iter(tried),
             })
         };
@@ -75,6 +76,11 @@ impl SizedScheme {
         if self.has_watchdog_acted {
             text +=
                 "\n  With that size the lossless watchdog acted, which no switch on sale would do.";
+        }
+        if self.has_reached_queue_limit {
+            text += "\n  With that size a real switch with this queue limit would have dropped \
+                     packets, where the model pauses the senders. `--set switch.queue_limit=none` \
+                     shows a real switch.";
         }
         let lucky = search.0.range(..smallest).filter(|(_, failure)| failure.is_none());
         let lucky: Vec<_> = lucky.map(|(&bytes, _)| size(bytes)).collect();
