@@ -392,3 +392,6 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [Open: a load of a GPU without a NIC is refused on some seeds](bug-load-of-a-gpu-without-a-nic-is-refused-on-some-seeds.md)
 - [Open: disks that were given up and then put back delete a result that was saved in between](bug-given-up-disks-delete-a-result-saved-since.md)
 - [Open: a deleted run comes back if the quorum is lost before an unheard server returns](bug-deleted-result-returns-after-a-loss-of-quorum.md)
+- [`advise` confirmed a scheme whose losses another scheme avoided](bug-advise-compares-losses-with-one-scheme-only.md)
+- [`buffer` recommended a size without saying that its queues reach their limit](bug-buffer-does-not-warn-of-the-queue-limit.md)
+- [The Kestrel study could call settings the best for HPCC although it had found better](bug-kestrel-study-overlooks-a-result-of-hpcc.md)

@@ -19,3 +19,8 @@ A part of a job counts both under its job's tag and under its own, if another jo
 ## Cost
 
 None. No digest changes.
+
+## Review
+
+A reviewer ran three jobs with the tags `a`, `a-data` and `a-data-data`, beside reads with the tag `a-data`, and cut a link of each. The figures for the whole run and for four tags were 891, 296, 331, 328 and 32,
+which is what the table of messages gives. Nothing was found.

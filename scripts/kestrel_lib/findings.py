@@ -30,8 +30,9 @@ def lead(verdict):
 
 
 def best_of_hpcc(results):
-    """Returns the better of HPCC's own search and of its changes together with DCQCN's."""
-    found = [it for it in [searched(results, "hpcc"), only(results, "hpcc with both")] if it]
+    """Returns the best of HPCC with its own changes, with DCQCN's, and with both."""
+    same = standings.of(results["verdicts"].get("same changes", {"standings": []}), "hpcc")
+    found = [it for it in [searched(results, "hpcc"), only(results, "hpcc with both"), same] if it]
     return min(found, key=standings.distance, default=None)
 
 
@@ -141,7 +142,7 @@ def purchase(results):
     else:
         text += f"That is special hardware, but Kestrel can keep the {chip(results)}."
     if standard := searched(results, study.best_standard(results["searches"])):
-        text += f" The best that we found for standard hardware {_unconfirmed(standard)}."
+        text += f" The best that a search found for standard hardware {_unconfirmed(standard)}."
     return text
 
 
@@ -151,7 +152,7 @@ def queue_limit(results):
     if not kept or not set(study.NO_QUEUE_LIMIT) <= set(results["searches"][results["answer"]]["given"]):
         return ""
     text = f"If queues keep the scenario's limit of {limit(results)}, "
-    return text + f"the best that we found on standard hardware {_unconfirmed(kept)}."
+    return text + f"the best that a search found on standard hardware {_unconfirmed(kept)}."
 
 
 def varied(results):

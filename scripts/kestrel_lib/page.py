@@ -263,11 +263,12 @@ def _method(results):
     yield "## How this page is made"
     yield (
         f"`scripts/kestrel-study` writes it from {rows * results['seeds'] + of_searches} runs, of which {of_searches} belong to the searches. "
+        "A few more look for an uplink to cut. "
         "It goes on where it stopped, and takes `--cluster`, whose servers need about 25 GB each. With `--quick` it does the same on 64 hosts, and with `--set` it "
         "changes the scenario; the page then stays in `results/`."
     )
     yield (
-        f"Each search is one call of [`advise`](advise.md), with a budget of {results['budget']} runs, at most 4 QPs, and seeds that no table uses. "
+        f"Each search is one call of [`advise`](advise.md), with a budget of {results['budget']} runs, at most 4 QPs, and other seeds than the study's. "
         "The answer is that of the first search in this table whose best also passes on the study's seeds."
     )
     rows = [[_search_title(name), str(it["runs"]), it["headline"]] for name, it in searches.items()]

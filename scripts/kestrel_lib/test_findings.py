@@ -80,6 +80,14 @@ class Findings(unittest.TestCase):
         text = findings.assumptions(results(search("meets", 4), verdicts={}))
         self.assertIn("not tested with an uplink that fails", text)
 
+    def test_the_best_settings_for_hpcc_may_be_those_that_suit_dcqcn(self):
+        verdicts = {
+            "same changes": {"standings": [standing(7), standing(4, "hpcc")]},
+            "hpcc with both": {"standings": [standing(6, "hpcc")]},
+        }
+        found = {"searches": {"hpcc": {"standing": standing(8, "hpcc")}}, "verdicts": verdicts}
+        self.assertEqual(findings.best_of_hpcc(found), standing(4, "hpcc"))
+
     def test_a_lead_is_called_clear_only_if_the_verdict_does(self):
         self.assertEqual(findings.lead({"best": "hpcc", "call": "clear"}), "`hpcc` is clearly ahead")
         self.assertIn("too close to call", findings.lead({"best": "hpcc", "call": "too_close"}))
