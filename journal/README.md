@@ -385,7 +385,7 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A result that had been saved again was lost with an earlier record of the same files](bug-result-saved-again-is-lost-with-its-duplicate.md)
 - [An unheard store cancelled a sweep that had been submitted again while it was away](bug-unheard-store-cancels-a-sweep-submitted-again.md)
 - [A deletion that was made under a fast clock took a result that was saved after it](bug-deletion-under-a-fast-clock-takes-a-later-result.md)
-- [Open: a deleted run comes back if the cluster goes on from the ledger of a server that was unheard](bug-deleted-result-returns-with-a-second-rescue.md)
+- [A deleted run came back if the cluster went on from the ledger of a server that was unheard](bug-deleted-result-returns-with-a-second-rescue.md)
 - [With a short budget, `advise` confirmed losses that it had not compared](bug-short-budget-confirms-losses-that-were-not-compared.md)
 - [A job with the tag of another job's part had too few undelivered messages](bug-job-with-the-tag-of-another-jobs-part-is-undercounted.md)
 - [An import let a hint in a script overrule a setting](bug-import-lets-a-hint-overrule-a-setting.md)
@@ -395,3 +395,6 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [`advise` confirmed a scheme whose losses another scheme avoided](bug-advise-compares-losses-with-one-scheme-only.md)
 - [`buffer` recommended a size without saying that its queues reach their limit](bug-buffer-does-not-warn-of-the-queue-limit.md)
 - [The Kestrel study could call settings the best for HPCC although it had found better](bug-kestrel-study-overlooks-a-result-of-hpcc.md)
+- [Disks that were given up and then put back deleted a result that was saved in between](bug-given-up-disks-delete-a-result-saved-since.md)
+- [A deleted run came back if the quorum was lost before an unheard server returned](bug-deleted-result-returns-after-a-loss-of-quorum.md)
+- [A deletion by two of five servers removed a result that the other three saved later](bug-minority-deletes-a-result-that-the-majority-saved-since.md)

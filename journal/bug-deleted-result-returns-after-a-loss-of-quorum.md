@@ -1,4 +1,4 @@
-# Open: a deleted run comes back if the quorum is lost before an unheard server returns
+# A deleted run came back if the quorum was lost before an unheard server returned
 
 ## How it showed
 
@@ -6,18 +6,20 @@ Servers 1 and 2 saved a result while server 3 was unheard. Servers 1 and 3 went 
 
 ## Cause
 
-While those two were down, server 2 could have saved that result with another disk of server 1. Nothing but the clocks says that it did not, so the result is kept.
-From reading: it is kept too if five servers run their own etcd, even without a restart. So is a result that was made with no store unheard, if a further store does not answer after the restart.
+While those two were down, server 2 could have saved that result with another disk of server 1. Nothing but the clocks says that it did not, so the result was kept, and served like any other.
 
 ## Fix
 
-Comparing the clocks was tried, and [lost a result](bug-deletion-under-a-fast-clock-takes-a-later-result.md). The two histories leave the same records but for their times, so no rule without clocks is right in both.
-Deleting the run again removes it.
+Nothing but the clocks says which came last, and comparing them [lost a result](bug-deletion-under-a-fast-clock-takes-a-later-result.md). So the run is now
+[disputed](bug-given-up-disks-delete-a-result-saved-since.md): it is not listed or given as saved, and its result is kept until it is submitted or deleted again.
 
 ## Test
 
-`known-issues/cluster/deleted-result-returns-after-a-loss-of-quorum/repro` is expected to fail.
+`a_deleted_run_is_not_served_again_after_a_break_whichever_ledger_the_cluster_goes_on_from` in `crates/cli/tests/cli/cluster/ledgers.rs`. With the build from before the fix, the run is listed.
+
+The bug's script passed only if `runs show` denied the run, with exit code 2. That is a false answer in the other history with the same records, in which the result is the later.
+`runs show` now says `disputed` and exits with 3, which the script took for a failure to set the case up. The test replaces it, and demands that no server lists the run, and that a second deletion frees every disk.
 
 ## Cost
 
-None.
+The deleted result stays on the disks, and can be fetched, until the run is deleted again.

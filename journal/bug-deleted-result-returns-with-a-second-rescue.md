@@ -1,4 +1,4 @@
-# Open: a deleted run comes back if the cluster goes on from the ledger of a server that was unheard
+# A deleted run came back if the cluster went on from the ledger of a server that was unheard
 
 ## How it showed
 
@@ -6,20 +6,21 @@ Only server 2 had a result. The others went on from old disks, saved it again an
 
 ## Cause
 
-[A deletion for unheard stores](bug-unheard-store-brings-back-a-deleted-run.md) is applied only to results that are being put back into the ledger. This ledger has the result already.
+[A deletion for unheard stores](bug-unheard-store-brings-back-a-deleted-run.md) was applied only to results that were being put back into the ledger. This ledger had the result already.
+It cannot simply be deleted. Suppose that servers 1 and 3 make their deletion first and are then replaced, that the result is saved, and that server 2 is later rescued and joined by the two old disks. The records are then the same but for their times.
 
 ## Fix
 
-[The rule that an absence must be unbroken](bug-deletion-under-a-fast-clock-takes-a-later-result.md) does not cure it, and the script still exits with 1. The rescue is itself a break, and its ledger never listed that absence.
-
-No rule that reads the present records is right. Suppose that servers 1 and 3 make their deletion first and are then replaced, that the result is saved with no store unheard, and that server 2 is later rescued alone and joined by the two old disks.
-The stores and the ledger then hold the same records but for their times, and the result is the later. Deleting it would extend [that loss](bug-given-up-disks-delete-a-result-saved-since.md) to results that the cluster is serving, so it is kept.
-Deleting the run again removes it.
+Nothing but the clocks says which came last, and comparing them [lost a result](bug-deletion-under-a-fast-clock-takes-a-later-result.md). So the run is now
+[disputed](bug-given-up-disks-delete-a-result-saved-since.md): it is not listed or given as saved, and its result is kept until it is submitted or deleted again.
 
 ## Test
 
-`known-issues/cluster/deleted-result-returns-with-a-second-rescue/repro` is expected to fail.
+`a_deleted_run_is_not_served_again_after_a_break_whichever_ledger_the_cluster_goes_on_from` in `crates/cli/tests/cli/cluster/ledgers.rs`. With the build from before the fix, the run is listed.
+
+The bug's script passed only if `runs show` denied the run, with exit code 2. That is a false answer in the other history with the same records, in which the result is the later.
+`runs show` now says `disputed` and exits with 3, which the script took for a failure to set the case up. The test replaces it, and demands that no server lists the run, and that a second deletion frees every disk.
 
 ## Cost
 
-None.
+The deleted result stays on the disks, and can be fetched, until the run is deleted again.

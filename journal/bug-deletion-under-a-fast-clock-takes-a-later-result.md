@@ -27,5 +27,15 @@ in `crates/cli/tests/cli/cluster/ledgers.rs`. Both fail with the build from befo
 
 ## Cost
 
-[A deleted result returns in more cases](bug-deleted-result-returns-after-a-loss-of-quorum.md). A deletion for unheard stores is longer by a number for each of them, and a record no longer has the time of its renewal.
-A server that finds a result which such a deletion may take waits for every other store, up to the call's deadline, before it serves. [One loss remains](bug-given-up-disks-delete-a-result-saved-since.md).
+[A deleted result returned in more cases](bug-deleted-result-returns-after-a-loss-of-quorum.md). A deletion for unheard stores is longer by a number for each of them, and a record no longer has the time of its renewal.
+A server that finds a result which such a deletion may take waits for every other store, up to the call's deadline, before it serves. [One loss remained](bug-given-up-disks-delete-a-result-saved-since.md).
+
+## Review
+
+A reviewer read the fix, and replaced all of it but the rule of the unbroken absence: a result in doubt is now [disputed](bug-given-up-disks-delete-a-result-saved-since.md).
+
+- Five servers lost a result in a split network. The cause was older, and [is fixed](bug-minority-deletes-a-result-that-the-majority-saved-since.md).
+  From reading, this rule had the same gap: a majority that never lost its quorum makes results with no store unheard, and they were taken for earlier ones.
+- From reading, the case for three servers was no proof. A server that is paused may not notice a break, while the other two save a result. A result from an absence is now never removed.
+- The case for a team's etcd had no test. `a_deletion_in_a_teams_etcd_takes_the_earlier_result_that_two_unheard_stores_have` in `stores.rs` is one, with five servers, and the fix passes it.
+- `a_deletion_takes_a_newer_result_…` did depend on timing, from reading: if etcd had stalled for 4 s after the deletion, the result would have been listed. Its run is now disputed whether or not there is a break.

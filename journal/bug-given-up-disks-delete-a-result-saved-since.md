@@ -1,4 +1,4 @@
-# Open: disks that were given up and then put back delete a result that was saved in between
+# Disks that were given up and then put back deleted a result that was saved in between
 
 ## How it showed
 
@@ -7,20 +7,37 @@ The cluster was then rescued from the old disks of servers 1 and 3, in the place
 
 ## Cause
 
-Server 2 has a result that was made with no store unheard, and every other store has the deletion and lacks the result. So it is taken for an earlier one.
+Server 2 had a result that was made with no store unheard, and every other store had the deletion and lacked the result. So it was taken for an earlier one.
+The stores hold the same records as when server 2 had the result first, and the others went on from old disks, deleted the run and then restarted. Neither deleting nor serving is right in both histories.
 
 ## Fix
 
-[Asking every store](bug-deletion-under-a-fast-clock-takes-a-later-result.md) keeps the result if one of the new disks is still in use, or one of the old ones is not back. It does not help here.
-The stores hold the same records as when server 2 had the result first, and the others went on from old disks, deleted the run and then restarted. So no rule that reads them is right in both.
+The cluster does neither. Each record names the deletions for unheard stores that it has met, and one that is made after such a deletion meets it at once. When the ledger gets a result and a deletion that it has not met,
+in either order, the same transaction makes the run [`disputed`](../docs/cluster.md#disputed-runs) (`RunRecord::meet`). Its files stay in use, it can be fetched, and submitting or deleting it again settles it.
 
-Keeping every result after a break would end this loss. That is one condition, `are_all_read` in `Server::overruled`. But a deleted run would then come back after any loss of the quorum during an absence,
-which `a_run_that_is_done_again_and_deleted_does_not_come_back_with_an_unheard_store` forbids. Giving each store an identity, and naming those in every result, has not been tried. It would not tell a disk from its backup.
+A result is removed in one case only: it was made with no store unheard, and its store's absence has been unbroken since the deletion. The rule that asked every other store is gone, with its wait for slow stores,
+and so is the rule for results from an absence. A run is denied during an absence only if it was deleted during that very absence, and not if an older deletion has been put back.
 
 ## Test
 
-`known-issues/cluster/given-up-disks-delete-a-result-saved-since/repro` is expected to fail.
+`disks_that_were_given_up_and_put_back_remove_no_result_that_was_saved_in_between` in `crates/cli/tests/cli/cluster/ledgers.rs` has the script's steps. It also loses every ledger before and after the run is saved again.
+With the build from before the fix, the run is denied. The bug's script exited with 0, unchanged, and has been removed.
+
+Four tests demanded a definite answer in one of two histories that leave the same records, and were changed. Each now demands that the run is not listed as saved, that it is not denied, and that its result can be fetched.
+
+| Test | It demanded | The other history |
+|---|---|---|
+| `a_run_that_is_done_again_and_deleted_…`, with every ledger lost | a denial | this bug |
+| `a_deletion_takes_a_newer_result_…`, now `a_deletion_disputes_a_newer_result_…` | an empty list, as it still does | [from reading](bug-deletion-under-a-fast-clock-takes-a-later-result.md#review) |
+| `a_deletion_spares_a_result_that_other_servers_saved_after_it_…` | a finished run | [the quorum is lost](bug-deleted-result-returns-after-a-loss-of-quorum.md) |
+| `a_deletion_on_a_disk_that_was_given_up_…` | a finished run | the result came first, and servers 1 and 3 deleted the run on old disks while their own were kept |
+
+With its ledger kept, the first still demands a denial. It takes a dispute only if a very busy machine has made a break of its own: server 1's log says that it lost sight of the ledger after the deletion, or the first result's record names an absence.
 
 ## Cost
 
-None.
+A disputed run takes a command to settle, and keeps its room until then. That includes cases that were decided rightly before, by luck: a deletion during an absence that is followed by a break, if the absent store has another result of the run.
+Each submission and save takes one more read of etcd, and putting back 25 results takes two more. Records have a new state and a new field. A result that the build before saved after such a deletion lacks the field, and is disputed if its ledger is lost.
+
+A run that was queued before the ledger went back keeps its record's id. From reading: if a returning store has a deletion of that record, it takes a result that was committed since, unless somebody has asked for the run again.
+That deletion is later than the last request for the run, which it names, so this was left as it is.

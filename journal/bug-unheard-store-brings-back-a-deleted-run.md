@@ -21,15 +21,15 @@ That result is deleted instead of being put back (`Overruled` in `server/absent_
 `a_run_that_is_done_again_and_deleted_does_not_come_back_with_an_unheard_store` and `a_result_that_only_an_unheard_store_has_is_neither_denied_nor_said_to_be_deleted`
 in `crates/cli/tests/cli/cluster/ledgers.rs`. Both fail with the build from before the fix.
 Random faults broke a first version, which put the list in the record's own deletion. The absent store may have deleted that same record, and then got another result.
-`a_deletion_takes_a_newer_result_of_its_run_that_an_unheard_store_got_during_an_absence` is that case.
+`a_deletion_disputes_a_newer_result_of_its_run_that_an_unheard_store_got_during_an_absence` is that case.
 The check of the promises found the same bug, and its script, which uses `--trust-this-disk`, now exits with 0. Five servers whose team's etcd was restored, with no flag, were right too.
 
 ## Cost
 
-Deleting takes one more read of etcd, and while a store is unheard it leaves one more key and file for each result. A result that could be later than the deletion [still comes back](bug-deleted-result-returns-after-a-loss-of-quorum.md).
+Deleting takes one more read of etcd, and while a store is unheard it leaves one more key and file for each result. A result that could be later than the deletion [is kept as disputed](bug-given-up-disks-delete-a-result-saved-since.md).
 
 ## Review
 
 A reviewer tried a second rescue before the absent server's return, and found two bugs: [a fast clock made the deletion take a later result](bug-deletion-under-a-fast-clock-takes-a-later-result.md), which is fixed,
-and [the absent server's own ledger keeps the deleted one](bug-deleted-result-returns-with-a-second-rescue.md), which is open. The bug's script still exits with 0.
+and [the absent server's own ledger keeps the deleted one](bug-deleted-result-returns-with-a-second-rescue.md), which has been fixed since. The bug's script still exits with 0.
 `sweeps attach` gave the right count before and after a deletion during an absence, and after the return.

@@ -191,8 +191,17 @@ pub struct Running {
 impl Running {
     /// Its standard output so far.
     pub fn printed(&self) -> String {
-        let mut text = vec![0; self.stdout.metadata().unwrap().len() as usize];
-        self.stdout.read_exact_at(&mut text, 0).unwrap();
+        Self::text_of(&self.stdout)
+    }
+
+    /// Its standard error so far.
+    pub fn complained(&self) -> String {
+        Self::text_of(&self.stderr)
+    }
+
+    fn text_of(file: &File) -> String {
+        let mut text = vec![0; file.metadata().unwrap().len() as usize];
+        file.read_exact_at(&mut text, 0).unwrap();
         String::from_utf8_lossy(&text).into_owned()
     }
 

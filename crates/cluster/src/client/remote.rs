@@ -301,6 +301,7 @@ impl Client {
 
 fn outcome(state: State, record: Option<RunRecord>) -> Outcome {
     match record {
+        Some(record) if record.is_disputed() => Outcome::Failed(record.reason.unwrap_or_default()),
         Some(RunRecord { result: Some(result), .. }) => Outcome::Done(result.measured.into()),
         _ if state == State::Cancelled => Outcome::Pending,
         Some(record) => Outcome::Failed(record.reason.unwrap_or("it is being tried again".into())),

@@ -112,13 +112,18 @@ impl Etcd {
 
     /// The first entry in each range, if it has one.
     pub async fn first_of_each(&self, ranges: Vec<Range>) -> Result<Vec<Option<Entry>>> {
+        Ok(self.page_of_each(ranges).await?.into_iter().map(|it| it.into_iter().next()).collect())
+    }
+
+    /// The entries in each range, up to its limit.
+    pub async fn page_of_each(&self, ranges: Vec<Range>) -> Result<Vec<Vec<Entry>>> {
         let mut found = Vec::new();
         for ranges in ranges.chunks(MAX_OPS_IN_A_GROUP) {
             let reads = ranges.iter().map(|it| json!({"request_range": it.request(&self.prefix)}));
             let request = json!({"success": reads.collect::<Vec<_>>()});
             let reply: wire::Reads = self.post("kv/txn", &request).await?;
             for read in reply.responses {
-                found.push(self.verified(read.response_range)?.entries.into_iter().next());
+                found.push(self.verified(read.response_range)?.entries);
             }
         }
         Ok(found)

@@ -74,10 +74,23 @@ impl Ledger {
         Ok(deletions)
     }
 
+    /// Names the deletions of `runs` that are meant for unheard stores. Whoever then writes a record
+    /// must be fenced by a [`super::GcRevision`] from before this call, so that it misses none.
+    pub(super) async fn deletions_for_unheard(&self, runs: &[Hash]) -> Result<Vec<RecordId>> {
+        let ranges = runs.iter().map(|&run| Range::under(&keys::deletions(run)));
+        let entries = self.etcd.page_of_each(ranges.collect()).await?;
+        let all = entries.iter().flatten().map(Entry::parse).collect::<Result<Vec<Deletion>>>()?;
+        Ok(ids_for_unheard(&all))
+    }
+
     pub async fn deletions(&self) -> Result<BTreeMap<RecordId, Deletion>> {
         let all = self.etcd.whole_range(Range::under(keys::DELETIONS)).await?;
         all.entries.iter().map(|entry| entry.parse().map(|it: Deletion| (it.id, it))).collect()
     }
+}
+
+pub(super) fn ids_for_unheard(deletions: &[Deletion]) -> Vec<RecordId> {
+    deletions.iter().filter(|it| !it.unheard.is_empty()).map(|it| it.id).collect()
 }
 
 pub(super) fn put(deletion: &Deletion) -> Op {

@@ -17,6 +17,8 @@ pub const MACHINES: &str = "live/machine/";
 pub const BUILDS: &str = "live/build/";
 /// The servers whose stores may have results that the ledger lacks.
 pub const UNHEARD: &str = "live/unheard/";
+/// An entry for each run that is disputed.
+pub const DISPUTED: &str = "live/disputed/";
 /// Written with every deletion, and before any file is removed from any store.
 pub const GC_REVISION: &str = "live/collection";
 /// The `Rendezvous` of the split run that is gathering workers, if one is.
@@ -44,6 +46,10 @@ pub fn worker(worker: WorkerId) -> String {
 
 pub fn unheard(server: usize) -> String {
     format!("{UNHEARD}{server}")
+}
+
+pub fn disputed(run: Hash) -> String {
+    format!("{DISPUTED}{run}")
 }
 
 pub fn run(run: Hash) -> String {

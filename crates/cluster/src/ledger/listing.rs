@@ -21,8 +21,10 @@ impl Listing {
         Self(record.state, format!("{name} {varied} {scheme} {owner}").to_lowercase())
     }
 
+    /// A disputed run may have been deleted, so it is listed only for its state or its sweep.
     fn matches(&self, query: &ListRuns) -> bool {
-        query.state.is_none_or(|state| state == self.0)
+        let is_ordinary = self.0 != State::Disputed || query.sweep.is_some();
+        query.state.map_or(is_ordinary, |state| state == self.0)
             && query.search.split_whitespace().all(|word| self.1.contains(&word.to_lowercase()))
     }
 }
@@ -32,7 +34,8 @@ impl Ledger {
     pub async fn results(&self) -> Result<BTreeSet<RecordId>> {
         let mut results = BTreeSet::new();
         for entry in self.etcd.whole_range(Range::under(keys::LISTINGS)).await?.entries {
-            if matches!(entry.parse::<Listing>()?.0, State::Finished | State::Incomplete) {
+            let Listing(state, _) = entry.parse()?;
+            if matches!(state, State::Finished | State::Incomplete | State::Disputed) {
                 let submitted_us = i64::MAX.saturating_sub(entry.key_part(1)?);
                 results.insert(RecordId { key: entry.key_part(2)?, submitted_us });
             }

@@ -153,8 +153,17 @@ impl Ledger {
         let summary = &result.measured.summary;
         let mut fresh =
             RunRecord::new(result.bundle, &summary.scenario, &summary.scheme, summary.seed, owner);
+        let (runs, fences) = ([fresh.key], [at.into()]);
+        let met = self.deletions_for_unheard(&runs).await?;
+        fresh.absence = absence;
+        fresh.meet(&met);
         fresh.keep(result);
-        self.keep_unless_present(RunRecord { absence, ..fresh }, at).await
+        self.change(&runs, &fences, |records, _| {
+            let record = records[0].get_or_insert(fresh.clone());
+            record.end_dispute();
+            Ok(record.clone())
+        })
+        .await
     }
 
     /// Returns the record that the run has afterwards.
@@ -239,6 +248,11 @@ fn write(before: Option<&RunRecord>, after: &RunRecord, ops: &mut Vec<Op>) {
     if replaced.is_some() || before.is_none_or(|before| before.state != after.state) {
         ops.push(Op::put(keys::listing(after), &Listing::of(after)));
     }
+    if after.is_disputed() {
+        ops.push(Op::put(keys::disputed(run), &()));
+    } else if before.is_some_and(RunRecord::is_disputed) {
+        ops.push(Op::delete(keys::disputed(run)));
+    }
     let in_use = before.map(RunRecord::files).unwrap_or_default();
     ops.extend((&after.files() - &in_use).iter().map(|&it| Op::put(keys::use_by(it, run), &())));
     ops.extend((&in_use - &after.files()).iter().map(|&it| Op::delete(keys::use_by(it, run))));
@@ -262,6 +276,7 @@ fn write(before: Option<&RunRecord>, after: &RunRecord, ops: &mut Vec<Op>) {
 fn erase(record: &RunRecord, ops: &mut Vec<Op>) {
     let uses = record.files().into_iter().map(|file| keys::use_by(file, record.key));
     ops.extend(uses.chain([keys::run(record.key), keys::listing(record)]).map(Op::delete));
+    ops.extend(record.is_disputed().then(|| Op::delete(keys::disputed(record.key))));
     // A ledger that has gone back may have a run queued that has since ended and been deleted.
     if record.state.is_pending() {
         ops.extend([keys::pending_run(record.key), keys::job(record.key)].map(Op::delete));

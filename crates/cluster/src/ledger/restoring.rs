@@ -13,7 +13,8 @@ use crate::{Hash, RunRecord};
 pub(crate) const MAX_RESTORED_AT_ONCE: usize = 25;
 
 impl Ledger {
-    /// Records deletions again, and deletes whatever they name that has come back.
+    /// Records deletions again, and deletes whatever they name that has come back. One for unheard
+    /// stores names nothing, and can only make a result disputed.
     pub async fn restore_deletions(&self, forgotten: &[Deletion]) -> Result<()> {
         let ids = BTreeSet::from_iter(forgotten.iter().map(|deletion| deletion.id));
         let keys = Vec::from_iter(BTreeSet::from_iter(ids.iter().map(|id| id.key)));
@@ -25,9 +26,14 @@ impl Ledger {
                 self.forget(sweep.id, cancelled_at).await?;
             }
         }
+        let for_unheard = deletions::ids_for_unheard(forgotten);
         self.change(&keys, &[], |records, ops| {
             for record in records {
                 record.take_if(|record| ids.contains(&record.id()));
+                record.iter_mut().for_each(|record| record.meet(&for_unheard));
+            }
+            if !for_unheard.is_empty() {
+                ops.push(Op::put(keys::GC_REVISION.into(), &()));
             }
             ops.extend(forgotten.iter().map(deletions::put));
             Ok(())
@@ -64,10 +70,14 @@ impl Ledger {
         let mut restored = 0;
         for forgotten in forgotten.chunks((MAX_TEXT_BYTES / longest).max(1)) {
             let runs = Vec::from_iter(BTreeSet::from_iter(forgotten.iter().map(|it| it.key)));
-            let fences = Vec::from_iter(forgotten.iter().map(|record| Fence {
+            let mut fences = Vec::from_iter(forgotten.iter().map(|record| Fence {
                 guard: Guard::Unchanged(keys::deletion(record.id()), 0),
                 broken: Kind::Unavailable.because("a result was being deleted meanwhile"),
             }));
+            fences.push(self.gc_revision().await?.into());
+            let (mut forgotten, met) =
+                (forgotten.to_vec(), self.deletions_for_unheard(&runs).await?);
+            forgotten.iter_mut().for_each(|record| record.meet(&met));
             let restore = |records: &mut [Option<RunRecord>], _: &mut Vec<Op>| {
                 let mut restored = 0;
                 for (&run, record) in runs.iter().zip(records) {

@@ -92,11 +92,13 @@ impl Ledger {
         let at_once = (MAX_TEXT_BYTES / longest.max(1)).clamp(1, MAX_RUNS_IN_A_CHANGE);
         let mut reused = 0;
         for runs in runs.chunks(at_once) {
+            let met = self.deletions_for_unheard(runs).await?;
             let add_all = |records: &mut [Option<RunRecord>], ops: &mut Vec<Op>| {
                 for (&run, record) in runs.iter().zip(&mut *records) {
                     let lost = record.take_if(|it| lost.contains(&it.id()));
                     let added = add(&sweep, run, jobs[&run], absence, record, ops);
                     added.duplicates.extend(lost.iter().flat_map(RunRecord::deletions));
+                    added.known_deletions.extend(met.iter().filter(|it| it.key == run));
                 }
                 Ok(records.iter().flatten().filter(|record| record.result.is_some()).count())
             };
@@ -192,6 +194,7 @@ fn add<'a>(
         absence,
         ..RunRecord::new(run, &sweep.name, &job.label, job.seed, &sweep.owner)
     });
+    record.end_dispute();
     record.request(SweepRequest { sweep: sweep.id, owner: sweep.owner.clone(), position });
     if record.state.is_pending() && !had_job {
         ops.push(Op::put(keys::job(run), job));

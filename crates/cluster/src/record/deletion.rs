@@ -24,6 +24,7 @@ pub(crate) struct Deletion {
     pub files: BTreeSet<Hash>,
     /// If there are any, it stands for the run's earlier results in these servers' stores, which
     /// were unheard when a result of the run was deleted. Its id then has the time of that deletion.
+    /// A result that may be earlier or later is [disputed](crate::State::Disputed).
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unheard: BTreeSet<usize>,
     /// The absences of those servers. One that the ledger still lists has lasted ever since.

@@ -22,6 +22,9 @@ const MAX_CRASHES_AND_LOSSES: usize = 6;
 const MAX_WORKER_FAULTS: usize = 50;
 /// A result with more than this keeps its figures in the store. It leaves room for the bundle's name.
 const MAX_FIGURES_BYTES: usize = crate::api::MAX_TEXT_BYTES - 1024;
+const WHY_DISPUTED: &str = "it was deleted while a server was away, and the cluster cannot tell \
+    if this result was saved before or after that. `runs fetch` gets the result, submitting or \
+    saving the run again keeps it, and `runs delete` removes it";
 
 /// One run.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -43,7 +46,7 @@ pub struct RunRecord {
     pub submitted: Timestamp,
     /// How far it has come.
     pub state: State,
-    /// Why it failed, or is incomplete.
+    /// Why it failed, or is incomplete or disputed.
     pub reason: Option<String>,
     /// The files that its scenario names.
     pub inputs: BTreeMap<String, Hash>,
@@ -68,6 +71,9 @@ pub struct RunRecord {
     /// It must keep any other duplicate, which a deletion from before that one does not name.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) former_ids: Vec<RecordId>,
+    /// The deletions for unheard stores that it has met. Unless it is disputed, it is later than they.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(crate) known_deletions: BTreeSet<RecordId>,
 }
 
 /// How far a run has come.
@@ -86,6 +92,9 @@ pub enum State {
     Failed,
     /// Nobody waits for it any more.
     Cancelled,
+    /// It has a result and it has been deleted, and nothing shows which came last. The result is kept
+    /// until somebody asks for the run again, or deletes it again.
+    Disputed,
 }
 
 /// A sweep's request for a run, which gives the run a position in that sweep's queue.
@@ -208,6 +217,7 @@ impl RunRecord {
             duplicates: Vec::new(),
             absence: None,
             former_ids: Vec::new(),
+            known_deletions: BTreeSet::new(),
         }
     }
 
@@ -236,11 +246,18 @@ impl RunRecord {
 
     /// Puts this record, which a store has kept, in the place of what the ledger has for its run,
     /// and says whether it did. A result that the ledger has stays, since it has been confirmed too,
-    /// unless this one is known to have come after it.
+    /// unless this one is known to have come after it. A disputed one gives way to any that is not.
     pub(crate) fn restore_to(&self, current: &mut Option<Self>) -> bool {
-        let stays = |it: &&mut Self| it.result.is_some() && (it.covers(self) || !self.covers(it));
+        let stays = |it: &&mut Self| match (it.is_disputed(), self.is_disputed()) {
+            (one, other) if one != other => it.result.is_some() && other,
+            _ => it.result.is_some() && (it.covers(self) || !self.covers(it)),
+        };
         let Some(present) = current.as_mut().filter(stays) else {
-            *current = Some(self.clone());
+            let mut restored = self.clone();
+            if current.as_ref().is_some_and(|it| it.state.is_pending()) {
+                restored.end_dispute();
+            }
+            *current = Some(restored);
             return true;
         };
         if !present.covers(self) {
@@ -251,9 +268,36 @@ impl RunRecord {
 
     /// Gives it another id, once in each absence, so that no deletion in an unheard store names it.
     pub(crate) fn renew(&mut self, absence: Absence) {
-        if self.absence.replace(absence) == Some(absence) {
-            return;
+        if self.absence.replace(absence) != Some(absence) {
+            self.take_another_id();
         }
+    }
+
+    /// Takes note of its run's among these deletions for unheard stores. A result that had not met
+    /// one may be earlier or later, so it is disputed. A result that is still to come is later.
+    pub(crate) fn meet(&mut self, deletions: &[RecordId]) {
+        for &deletion in deletions {
+            let is_news = deletion.key == self.key && self.known_deletions.insert(deletion);
+            if is_news && self.result.is_some() {
+                (self.state, self.reason) = (State::Disputed, Some(WHY_DISPUTED.into()));
+            }
+        }
+    }
+
+    /// Follows a request for the run, which is later than every deletion that it has met. The stores
+    /// learn of that by its new id.
+    pub(crate) fn end_dispute(&mut self) {
+        if let Some(result) = self.result.clone().filter(|_| self.is_disputed()) {
+            self.take_another_id();
+            self.keep(result);
+        }
+    }
+
+    pub(crate) fn is_disputed(&self) -> bool {
+        self.state == State::Disputed
+    }
+
+    fn take_another_id(&mut self) {
         if self.result.is_some() {
             self.duplicates.push(self.deletion());
             self.former_ids.push(self.id());

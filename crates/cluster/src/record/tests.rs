@@ -138,3 +138,29 @@ fn of_two_results_the_one_that_replaced_the_other_is_restored_whatever_the_clock
         assert_eq!(current.as_ref(), Some(&again));
     }
 }
+
+#[test]
+fn a_disputed_result_gives_way_to_a_later_one_and_to_a_request_whichever_is_put_back_first() {
+    let mut earlier = queued();
+    let deletion = [RecordId { submitted_us: 1, ..earlier.id() }];
+    let mut waiting = RunRecord { submitted: Timestamp::UNIX_EPOCH, ..queued() };
+    waiting.meet(&deletion);
+    let mut later = waiting.clone();
+    later.keep(result("later"));
+    earlier.keep(result("earlier"));
+    earlier.duplicates.push(later.deletion());
+    [&mut earlier, &mut later].into_iter().for_each(|record| record.meet(&deletion));
+    assert_eq!([earlier.state, later.state], [State::Disputed, State::Finished]);
+
+    for order in [[&earlier, &later, &earlier], [&later, &earlier, &later]] {
+        let mut current = None;
+        order.iter().for_each(|stored| _ = stored.restore_to(&mut current));
+        assert_eq!(current.unwrap().result, later.result);
+    }
+
+    let mut current = Some(waiting);
+    assert!(earlier.restore_to(&mut current) && !earlier.restore_to(&mut current));
+    let current = current.unwrap();
+    assert_eq!((current.state, current.reason), (State::Finished, None));
+    assert_eq!((current.result, current.former_ids), (earlier.result.clone(), vec![earlier.id()]));
+}

@@ -3,13 +3,16 @@
 //! A ledger that has gone back lacks the results that only absent servers' stores have. So the ledger
 //! lists those servers as *unheard*, each until it has compared its own store with the ledger. Until
 //! none is left, the cluster does all else as usual, but denies no run.
+//!
+//! A deletion cannot name the results that only such a store has. It takes one only if it is proved to
+//! be the later, and no clock is asked. Any other result that has not met it is kept as disputed.
 
 use std::collections::BTreeSet;
 
 use futures_util::future::join_all;
 
 use super::Server;
-use crate::api::{GetPeerStatus, ListRecords, PeerStatus};
+use crate::api::{GetPeerStatus, PeerStatus};
 use crate::config::server_name;
 use crate::error::{Kind, Result};
 use crate::etcd::{Entry, Op, Range};
@@ -60,8 +63,8 @@ impl Server {
         }
     }
 
-    /// Tells which results in `stores` the `deletions` take. `peers` are those of the stores' servers
-    /// that a server which is catching up has compared.
+    /// Tells which results in `stores` are proved to be earlier than one of the `deletions`. `peers`
+    /// are those of the stores' servers that a server which is catching up has compared.
     pub(super) async fn overruled(
         &self,
         deletions: &[&Deletion],
@@ -72,31 +75,27 @@ impl Server {
         if deletions.is_empty() {
             return Ok(overruled);
         }
-        // A store that was too slow for the comparison is worth waiting for now.
-        let is_left_out = |index: &usize| peers.is_some_and(|peers| !peers.contains(index));
-        let list = |index: usize| async move {
-            let names = self.server_clients[index].call_although_unhealthy(&ListRecords {}).await;
-            Some((index, names.ok()?))
-        };
-        let slow =
-            join_all(Vec::from_iter(self.other_indices().filter(is_left_out).map(list))).await;
-        let mut stores = stores.to_vec();
-        stores.extend(slow.iter().flatten().map(|(index, names)| (*index, names)));
-
-        let (unbroken, servers) = (self.unbroken_absences(peers).await?, self.server_clients.len());
-        for deletion in deletions {
-            let Missed { anywhere, out_of_use } = Missed::of(deletion, &stores, &unbroken);
-            // Two other servers can found a second ledger, which saves while this one goes on.
-            if !self.file.runs_etcd() || (servers <= 3 && deletion.unheard.len() == 1) {
-                overruled.from_an_absence.extend(&out_of_use);
+        let unbroken = self.unbroken_absences(peers).await?;
+        for deletion in deletions.iter().filter(|it| !self.are_a_quorum(it.unheard.len())) {
+            let [first, last] = [i64::MIN, i64::MAX]
+                .map(|submitted_us| RecordName::Result(RecordId { submitted_us, ..deletion.id }));
+            let [mut out_of_use, mut elsewhere] = [const { BTreeSet::new() }; 2];
+            for (index, names) in stores {
+                let absence = unbroken.get(index).copied().flatten();
+                // A store that returns gets the deletion before any later result of this ledger.
+                let is_out_of_use = absence.is_some_and(|it| deletion.absences.contains(&it))
+                    && !names.contains(&RecordName::Deletion(deletion.id));
+                let held = if is_out_of_use { &mut out_of_use } else { &mut elsewhere };
+                held.extend(names.range(first..=last).map(|name| (*name, deletion.id)));
             }
-            // A later result that was made with no store unheard is in those of the deletion's
-            // servers too, if they have been given other disks.
-            let is_read = |index: usize| stores.iter().any(|it| it.0 == index);
-            let are_all_read = (0..servers).all(|it| deletion.unheard.contains(&it) || is_read(it));
-            overruled.others.extend(if are_all_read { anywhere } else { out_of_use });
+            overruled.0.extend(out_of_use.difference(&elsewhere));
         }
         Ok(overruled)
+    }
+
+    /// Whether so many servers may be going on with a ledger of their own, and know of no break.
+    fn are_a_quorum(&self, count: usize) -> bool {
+        self.file.runs_etcd() && count > self.server_clients.len() / 2
     }
 
     /// Takes this server off the list once `comparison` of its store with the ledger has succeeded.
@@ -144,6 +143,13 @@ impl Server {
         named: Option<&BTreeSet<RecordId>>,
     ) -> Result<Unheard> {
         let unheard = self.read_unheard().await?;
+        // They would not renew a result that is saved again, so this deletion would name it.
+        if self.are_a_quorum(unheard.len()) {
+            return Err(Kind::Unavailable.because(
+                "nothing is deleted until most servers have joined this ledger, since the others \
+                 may be saving results without it. Start those whose disks are lost with empty folders",
+            ));
+        }
         if !unheard.is_empty() {
             let mut lacking = BTreeSet::from_iter(runs.iter().copied());
             let present = self.ledger.read(runs).await?.into_iter().flatten().map(|it| it.id());
@@ -158,28 +164,20 @@ impl Server {
     /// Fails if some store may have a run whose key begins with one of `starts`. A server puts its
     /// results back before it is taken off the list, so the caller must then read the ledger again.
     async fn check_may_deny(&self, starts: &[String]) -> Result<()> {
-        let unheard = self.ledger.etcd.whole_range(Range::under(keys::UNHEARD)).await?.entries;
-        let Some(latest) = unheard.iter().max_by_key(|entry| entry.revision) else { return Ok(()) };
-        // A result that has been deleted since then takes those of the unheard stores with it.
-        let servers = unheard.iter().map(|entry| entry.key_part(2));
-        let servers = servers.collect::<Result<BTreeSet<usize>>>()?;
+        let unheard = self.read_unheard().await?;
+        let Some(&absent) = unheard.keys().next_back() else { return Ok(()) };
+        // The last that was asked of a run which was deleted during these very absences is known.
         let is_final = |entry: &Entry| {
-            entry.parse().is_ok_and(|deletion: Deletion| deletion.unheard.is_superset(&servers))
+            entry.parse().is_ok_and(|deletion: Deletion| {
+                unheard.values().all(|it| it.is_some_and(|it| deletion.absences.contains(&it)))
+            })
         };
-        let deletions = starts.iter().map(|start| {
-            let mut range = Range::under(&format!("{}{start}", keys::DELETIONS));
-            range.changed_after = latest.revision;
-            range
-        });
-        let deletions = self.ledger.etcd.first_of_each(deletions.collect()).await?;
-        match starts
-            .iter()
-            .zip(deletions)
-            .find(|(_, deletion)| !deletion.as_ref().is_some_and(is_final))
-        {
+        let ranges = starts.iter().map(|it| Range::under(&format!("{}{it}", keys::DELETIONS)));
+        let deletions = self.ledger.etcd.page_of_each(ranges.collect()).await?;
+        match starts.iter().zip(deletions).find(|(_, deletions)| !deletions.iter().any(is_final)) {
             Some((start, _)) => Err(Kind::Unavailable.because(format!(
                 "cannot tell if there is a run `{start}`: {}",
-                describe_unheard(latest.key_part(2)?)
+                describe_unheard(absent)
             ))),
             None => Ok(()),
         }
@@ -197,62 +195,36 @@ impl Server {
         Ok(absence)
     }
 
-    pub(super) fn warnings_of_unheard(&self) -> Vec<String> {
-        self.mirror().unheard.keys().copied().map(describe_unheard).collect()
+    /// Says why a listing may not have every result.
+    pub(super) fn warnings_of_doubt(&self) -> Vec<String> {
+        let mirror = self.mirror();
+        let mut warnings = Vec::from_iter(mirror.unheard.keys().copied().map(describe_unheard));
+        let count = mirror.disputed.len();
+        if count > 0 {
+            let runs = if count == 1 { "run has" } else { "runs have" };
+            warnings.push(format!(
+                "{count} {runs} a result and a deletion, and the cluster cannot tell which came \
+                 last; see `runs list --state disputed`"
+            ));
+        }
+        warnings
     }
 }
 
-/// The stored results that are from before a deletion of their run, and were out of its reach. No
-/// clock is asked.
+/// The results that are only in stores whose absence has been unbroken since a deletion of their run,
+/// each with that deletion.
 #[derive(Default)]
-pub(super) struct Overruled {
-    /// A record from an absence may be later than a deletion that it has missed, if the stores that
-    /// were absent then had the deletion. So its own store must have been out of use ever since.
-    from_an_absence: BTreeSet<RecordId>,
-    others: BTreeSet<RecordId>,
-}
+pub(super) struct Overruled(BTreeSet<(RecordName, RecordId)>);
 
 impl Overruled {
+    /// A record from an absence proves nothing, since the stores that were absent then may have had
+    /// the deletion. Any other would have met it.
     pub fn contains(&self, record: &RunRecord) -> bool {
-        let earlier = if record.absence.is_some() { &self.from_an_absence } else { &self.others };
-        earlier.contains(&record.id())
-    }
-}
-
-/// The results of a deletion's run that are only in stores which missed the deletion.
-struct Missed {
-    anywhere: BTreeSet<RecordId>,
-    /// Those in a store whose absence has been unbroken since the deletion.
-    out_of_use: BTreeSet<RecordId>,
-}
-
-impl Missed {
-    /// A store that was unheard at a deletion gets the deletion before any later result of the same
-    /// ledger. Each of `stores` has its server's index.
-    fn of(
-        deletion: &Deletion,
-        stores: &[(usize, &BTreeSet<RecordName>)],
-        unbroken: &Unheard,
-    ) -> Self {
-        let [first, last] = [i64::MIN, i64::MAX]
-            .map(|submitted_us| RecordName::Result(RecordId { submitted_us, ..deletion.id }));
-        let [mut anywhere, mut out_of_use, mut later] = [const { BTreeSet::new() }; 3];
-        for (index, names) in stores {
-            let held = names.range(first..=last);
-            let held = held.map(|&(RecordName::Result(id) | RecordName::Deletion(id))| id);
-            if !deletion.unheard.contains(index)
-                || names.contains(&RecordName::Deletion(deletion.id))
-            {
-                later.extend(held);
-                continue;
-            }
-            let absence = unbroken.get(index).copied().flatten();
-            if absence.is_some_and(|it| deletion.absences.contains(&it)) {
-                out_of_use.extend(held.clone());
-            }
-            anywhere.extend(held);
-        }
-        Self { anywhere: &anywhere - &later, out_of_use: &out_of_use - &later }
+        let name = RecordName::Result(record.id());
+        let has_missed = |(result, deletion): &(RecordName, RecordId)| {
+            *result == name && !record.known_deletions.contains(deletion)
+        };
+        record.absence.is_none() && self.0.iter().any(has_missed)
     }
 }
 

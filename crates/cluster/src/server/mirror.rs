@@ -3,7 +3,7 @@
 //! It may lag, so it only ever suggests: which run to hand out, which attempt to look at. The
 //! transaction that follows decides.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -13,13 +13,13 @@ use super::Server;
 use super::builds::Builds;
 use super::queue::Queue;
 use super::rendezvous::RendezvousSlots;
-use crate::WorkerId;
 use crate::api::{ServerStatus, WorkerStatus};
 use crate::config::server_name;
 use crate::error::{Kind, Result};
 use crate::etcd::{Entry, Op, Range};
 use crate::ledger::{GcRevision, LEASE, keys};
 use crate::record::Unheard;
+use crate::{Hash, WorkerId};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// A server writes a heartbeat to etcd, and sees it again through its own watch. If it has seen
@@ -36,6 +36,7 @@ pub(super) struct Mirror {
     pub servers: BTreeMap<usize, ServerStatus>,
     pub machines: BTreeMap<usize, String>,
     pub unheard: Unheard,
+    pub disputed: BTreeSet<Hash>,
     pub gc_revision: GcRevision,
     builds: Builds,
     /// Why this server was refused when the watch began, if it was.
@@ -68,6 +69,10 @@ impl Mirror {
             self.unheard.remove(&entry.key_part(2)?);
         } else if is_in(keys::UNHEARD) {
             self.unheard.insert(entry.key_part(2)?, entry.parse()?);
+        } else if is_in(keys::DISPUTED) && is_gone {
+            self.disputed.remove(&entry.key_part(2)?);
+        } else if is_in(keys::DISPUTED) {
+            self.disputed.insert(entry.key_part(2)?);
         } else if is_in(keys::RENDEZVOUS) {
             self.rendezvous_slots.set((!is_gone).then(|| entry.parse()).transpose()?);
         } else if is_in(keys::GC_REVISION) {
@@ -165,6 +170,9 @@ impl Server {
             *self.lacking() = None;
             {
                 let mut mirror = self.mirror();
+                if mirror.last_own_heartbeat.is_some() {
+                    tracing::warn!("lost sight of the ledger");
+                }
                 (mirror.last_own_heartbeat, mirror.watch_error) = (None, watch_error);
             }
             sleep(RETRY_AFTER).await;

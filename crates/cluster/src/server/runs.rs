@@ -21,7 +21,7 @@ impl Server {
     pub(super) async fn list_runs(self: Arc<Self>, query: ListRuns) -> Result<RunPage> {
         check_name(query.after.as_deref().unwrap_or_default())?;
         check_limit("bytes in a search", query.search.len(), MAX_SEARCH_BYTES)?;
-        let warnings = self.warnings_of_unheard();
+        let warnings = self.warnings_of_doubt();
         let mut page = self.ledger.list(&query).await?;
         self.record_results(page.runs.iter().collect()).await?;
         for record in &mut page.runs {

@@ -34,7 +34,7 @@ impl Server {
             matches!(answers.get(index), Some(Ok(Ok(((), now)))) if now.etcd_pid == said.etcd_pid)
         });
 
-        let mut warnings = [self.warnings(&servers), self.warnings_of_unheard()].concat();
+        let mut warnings = [self.warnings(&servers), self.warnings_of_doubt()].concat();
         let mirror = self.mirror();
         // It concerns an operator, and not those who wait for a sweep.
         let behind = servers.values().filter(|it| it.lacking != Some(it.unobtainable));

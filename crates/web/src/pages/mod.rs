@@ -18,13 +18,14 @@ pub use sweeps::{sweep, sweeps};
 
 use crate::source::{Error, Query, Source};
 
-const STATES: [State; 6] = [
+const STATES: [State; 7] = [
     State::Finished,
     State::Running,
     State::Queued,
     State::Incomplete,
     State::Failed,
     State::Cancelled,
+    State::Disputed,
 ];
 
 #[derive(Clone, Copy, PartialEq)]

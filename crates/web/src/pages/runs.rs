@@ -1,7 +1,7 @@
 //! The list of runs, and the page of one.
 
 use fabric_cluster::{Attempt, State};
-use fabric_records::Summary;
+use fabric_records::{Status, Summary};
 use fabric_report::show;
 use fabric_study::MeasuredRun;
 use maud::{Markup, html};
@@ -89,7 +89,7 @@ pub fn run(RunDetails { entry, result, has_report, attempts, warning }: &RunDeta
                 @if let Some(result) = result { (facts(&result.summary)) }
             }
             @if *has_report { p { a.button href=(run_address("/report", &entry.id)) { "Report" } } }
-            @if let Some(result) = result { (figures(entry, result)) }
+            @if let Some(result) = result { (figures(result)) }
             @if !attempts.is_empty() {
                 h2 { "Attempts" }
                 div #attempts { (table(&["Worker", "Started", "Outcome"], attempts.iter().map(attempt))) }
@@ -154,7 +154,7 @@ fn facts(summary: &Summary) -> Markup {
     }
 }
 
-fn figures(run: &RunEntry, MeasuredRun { summary, metrics, sources, .. }: &MeasuredRun) -> Markup {
+fn figures(MeasuredRun { summary, metrics, sources, .. }: &MeasuredRun) -> Markup {
     let rows = metrics.iter().map(|(key, figure)| {
         let remark = sources.get(key).map(|source| source.remark(key.metric)).unwrap_or_default();
         html! { td { (key.title()) } td { (show(key.metric.unit(), figure)) (remark) } }
@@ -164,7 +164,7 @@ fn figures(run: &RunEntry, MeasuredRun { summary, metrics, sources, .. }: &Measu
             h2 { "What waits on what" }
             pre { (summary.diagnosis.join("\n")) }
         }
-        h2 { "Figures" @if run.state != State::Finished { ", up to where it stopped" } }
+        h2 { "Figures" @if summary.status != Status::Finished { ", up to where it stopped" } }
         div #figures { (table(&["Metric", "Figure"], Vec::from_iter(rows).into_iter())) }
     }
 }

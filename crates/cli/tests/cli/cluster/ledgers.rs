@@ -10,7 +10,7 @@ use fabric_cluster::api::{CancelSweep, DeleteRuns, FindRun, GetStatus, ListRuns}
 use fabric_cluster::{Client, ClusterFile, Hash, Kind, RunRecord, State};
 use rustix::process::Signal;
 
-use super::{Cluster, SERVERS, signal};
+use super::{Cluster, SERVERS, bundle, signal};
 use crate::harness::{Running, wait_for};
 use crate::site::Site;
 
@@ -110,6 +110,44 @@ impl Cluster {
             wait_for(SERVERS[index], || self.runs_at(index));
             server
         })
+    }
+
+    /// Gives servers 1 and 3, which are dead, empty folders and keeps theirs as `old-*`. It saves the
+    /// folder `local` once no store is unheard, and leaves every server dead.
+    fn save_on_new_disks(&self) {
+        for name in ["server-1", "server-3"] {
+            let [folder, old] = ["c/", "old-"].map(|it| self.test_dir.path(&format!("{it}{name}")));
+            fs::rename(folder, old).unwrap();
+        }
+        let servers = self.rescue_in_order([1, 0, 2]);
+        wait_for("no store to be unheard", || {
+            let warnings = self.remote.call(&GetStatus {}).ok()?.warnings;
+            warnings.iter().all(|it| !it.contains("may lack results")).then_some(())
+        });
+        self.call("save local").exits(0);
+        SERVERS.iter().for_each(|name| self.wait_for_a_record_in(name));
+        servers.into_iter().for_each(kill);
+    }
+
+    pub(super) fn wait_for_a_record_in(&self, name: &str) {
+        wait_for("a result's record", || {
+            let records = fs::read_dir(self.test_dir.path(&format!("c/{name}/store/records")));
+            let mut paths = records.into_iter().flatten().flatten().map(|file| file.path());
+            paths.find(|path| path.extension().is_some_and(|it| it == "result"))
+        });
+    }
+
+    /// The run must be neither denied nor given as an ordinary one, and its result must be whole.
+    pub(super) fn assert_disputed(&self, run: Hash) -> RunRecord {
+        self.call(&format!("runs show {run}")).exits(3).prints("disputed (it was deleted");
+        self.call("runs list --state disputed").exits(0).prints(&run.short());
+        assert!(self.runs().iter().all(|it| it.key != run));
+        wait_for("a warning", || {
+            self.call("runs list").stderr.contains("--state disputed").then_some(())
+        });
+        _ = fs::remove_dir_all(self.test_dir.path("back"));
+        self.call(&format!("runs fetch {run} --out back")).exits(0).complains("is disputed");
+        self.remote.call(&FindRun { key: run.to_string() }).unwrap()
     }
 
     /// Puts the folder `from` in the place of a dead server's.
@@ -297,6 +335,17 @@ fn places(bytes: &[u8], text: &str) -> Vec<usize> {
     windows.filter(|(_, window)| *window == text.as_bytes()).map(|(place, _)| place).collect()
 }
 
+/// How often a server has lost sight of the ledger, as it does if a busy machine holds etcd up for 4 s.
+/// The ledger may then have gone back, so a deletion from before that proves nothing.
+pub(super) fn breaks_of(server: &Running) -> usize {
+    server.complained().matches("lost sight of the ledger").count()
+}
+
+/// Whether a store was unheard when the record was made, as one can be after such a break.
+pub(super) fn is_from_an_absence(record: &RunRecord) -> bool {
+    !serde_json::to_value(record).unwrap()["absence"].is_null()
+}
+
 fn kill(mut server: Running) {
     server.child.kill().unwrap();
     server.wait();
@@ -383,23 +432,30 @@ fn servers_that_go_on_from_an_old_disk_deny_no_result_until_the_absent_one_is_ba
 fn a_run_that_is_done_again_and_deleted_does_not_come_back_with_an_unheard_store() {
     for are_ledgers_lost in [false, true] {
         let cluster = Cluster::with_workers(1);
-        let (_, servers) = cluster.go_back_to_before(|| [7, 8, 9].map(|it| cluster.finish_run(it)));
+        let (first, servers) =
+            cluster.go_back_to_before(|| [7, 8, 9].map(|it| cluster.finish_run(it)));
         let redo = |seed: u64| {
             _ = fs::remove_dir_all(cluster.test_dir.path(&format!("o{seed}")));
             cluster.finish_run(seed)
         };
-        let [deleted, other] = [7, 8].map(redo);
+        let ([deleted, other], breaks) = ([7, 8].map(redo), breaks_of(&servers[0]));
         cluster.call(&format!("runs delete {} {}", deleted.key, other.key)).exits(0);
         let kept = redo(8);
-        let _servers = cluster.bring_back_server_2(servers, are_ledgers_lost);
+        let servers = cluster.bring_back_server_2(servers, are_ledgers_lost);
         cluster.assert_all_list(&[8, 9], State::Finished);
+        let is_kept = || cluster.remote.call(&FindRun { key: deleted.key.to_string() }).is_ok();
+        let has_stalled = breaks_of(&servers[0]) > breaks || is_from_an_absence(&first[0]);
+        if are_ledgers_lost || (has_stalled && is_kept()) {
+            cluster.assert_disputed(deleted.key);
+            cluster.call(&format!("runs delete {}", deleted.key)).exits(0);
+        }
         cluster.assert_none_has(&deleted);
         assert_eq!(cluster.run_where("its record", |run| run.seed == 8).submitted, kept.submitted);
     }
 }
 
 #[test]
-fn a_deletion_takes_a_newer_result_of_its_run_that_an_unheard_store_got_during_an_absence() {
+fn a_deletion_disputes_a_newer_result_of_its_run_that_an_unheard_store_got_during_an_absence() {
     let cluster = Cluster::with_workers(1);
     let first = cluster.finish_run(7);
     cluster.wait_until_every_log_has_it();
@@ -415,6 +471,12 @@ fn a_deletion_takes_a_newer_result_of_its_run_that_an_unheard_store_got_during_a
 
     let _servers = cluster.bring_back_server_2(servers, false);
     cluster.assert_all_list(&[], State::Finished);
+    let disputed = cluster.assert_disputed(first.key);
+
+    // Asking for it again takes that result back, and simulates nothing.
+    cluster.call("run scenario.toml --scheme hpcc --seed 7 --out last").exits(0);
+    cluster.assert_all_list(&[7], State::Finished);
+    assert_eq!(cluster.runs()[0].attempts, disputed.attempts);
 }
 
 #[test]
@@ -430,8 +492,7 @@ fn a_deletion_spares_a_result_that_other_servers_saved_after_it_whatever_their_c
     SERVERS[..2].iter().for_each(|server| cluster.backdate_the_result(server));
 
     let _servers = cluster.rescue_in_order([2, 1, 0]);
-    cluster.assert_all_list(&[6], State::Finished);
-    cluster.call(&format!("runs fetch {run} --out back")).exits(0);
+    cluster.assert_disputed(run);
 }
 
 #[test]
@@ -439,30 +500,92 @@ fn a_deletion_on_a_disk_that_was_given_up_spares_a_result_that_has_been_saved_si
     let cluster = Cluster::with_workers(0);
     cluster.wait_until_every_log_has_it();
     let run = cluster.delete_without_server_2();
-    for name in ["server-1", "server-3"] {
-        let [folder, old] = ["c/", "old-"].map(|it| cluster.test_dir.path(&format!("{it}{name}")));
-        fs::rename(folder, old).unwrap();
-    }
-    let servers = cluster.rescue_in_order([1, 0, 2]);
-    wait_for("no store to be unheard", || {
-        let warnings = cluster.remote.call(&GetStatus {}).ok()?.warnings;
-        warnings.iter().all(|it| !it.contains("may lack results")).then_some(())
-    });
-    cluster.call("save local").exits(0);
-    wait_for("a record in every store", || {
-        let has_it = |name: &&str| {
-            let records = fs::read_dir(cluster.test_dir.path(&format!("c/{name}/store/records")));
-            let mut paths = records.into_iter().flatten().flatten().map(|file| file.path());
-            paths.any(|path| path.extension().is_some_and(|it| it == "result"))
-        };
-        SERVERS.iter().all(has_it).then_some(())
-    });
-    servers.into_iter().for_each(kill);
+    cluster.save_on_new_disks();
 
     cluster.swap_in("old-server-3", "server-3");
     let _servers = cluster.rescue_in_order([2, 1, 0]);
+    cluster.assert_disputed(run);
+}
+
+#[test]
+fn disks_that_were_given_up_and_put_back_remove_no_result_that_was_saved_in_between() {
+    let cluster = Cluster::with_workers(0);
+    cluster.wait_until_every_log_has_it();
+    let run = cluster.delete_without_server_2();
+    cluster.save_on_new_disks();
+    ["server-1", "server-3"].iter().for_each(|it| cluster.swap_in(&format!("old-{it}"), it));
+    let lose_every_ledger = |servers: [Running; 3]| {
+        servers.into_iter().for_each(kill);
+        for server in SERVERS {
+            let etcd = cluster.test_dir.path(&format!("c/{server}/etcd"));
+            wait_for("its removal", || fs::remove_dir_all(&etcd).ok());
+        }
+        let servers = SERVERS.map(|name| cluster.start_server(name));
+        (0..3).for_each(|index| _ = wait_for(SERVERS[index], || cluster.runs_at(index)));
+        servers
+    };
+
+    let servers = cluster.rescue_in_order([2, 0, 1]);
+    cluster.assert_disputed(run);
+    let servers = lose_every_ledger(servers);
+    cluster.assert_disputed(run);
+
+    cluster.call("save local").exits(0);
     cluster.assert_all_list(&[6], State::Finished);
-    cluster.call(&format!("runs fetch {run} --out back")).exits(0);
+    let _servers = lose_every_ledger(servers);
+    cluster.assert_all_list(&[6], State::Finished);
+    assert!(!cluster.call("runs list").exits(0).stderr.contains("disputed"));
+}
+
+#[test]
+fn a_deleted_run_is_not_served_again_after_a_break_whichever_ledger_the_cluster_goes_on_from() {
+    for order in [[1, 0, 2], [0, 2, 1]] {
+        let cluster = Cluster::with_workers(0);
+        cluster.test_dir.call("run scenario.toml --scheme hpcc --seed 6 --out local").exits(0);
+        cluster.wait_until_every_log_has_it();
+        cluster.snapshot("server-1");
+        cluster.kill_all_servers();
+        cluster.save_on([0, 1]).into_iter().for_each(kill);
+        cluster.swap_in("snapshot", "server-1");
+        let two = cluster.save_on([0, 2]);
+        let run = cluster.run_where("its record", |_| true).key;
+        cluster.call(&format!("runs delete {run}")).exits(0);
+        two.into_iter().for_each(kill);
+
+        let _servers = cluster.rescue_in_order(order);
+        cluster.assert_all_list(&[], State::Finished);
+        let disputed = cluster.assert_disputed(run);
+        let copies = || SERVERS.iter().filter(|it| cluster.holds(it, bundle(&disputed))).count();
+        wait_for("every copy", || (copies() == 3).then_some(()));
+        SERVERS.iter().for_each(|server| cluster.age(server, bundle(&disputed)));
+        cluster.call(&format!("runs delete {run}")).exits(0);
+        cluster.assert_none_has(&disputed);
+        wait_for("its removal", || (copies() == 0).then_some(()));
+    }
+}
+
+#[test]
+fn two_of_five_servers_delete_nothing_since_the_other_three_may_be_saving_it_again() {
+    let cluster = Cluster::new("--servers 5 --workers 0 --as-separate-machines");
+    cluster.test_dir.call("run scenario.toml --scheme hpcc --seed 6 --out local").exits(0);
+    cluster.call("save local").exits(0);
+    let (saved, delete) = (cluster.runs().remove(0), DeleteRuns::of(&cluster.runs()));
+    cluster.wait_until_all_hold_everything();
+    cluster.wait_for_a_record_in("server-1");
+    (1..=5).for_each(|number| cluster.kill_server(&format!("server-{number}")));
+    let _first = cluster.start_server_with("server-1", "--last-survivor");
+    wait_for("the survivor", || cluster.runs_at(0));
+    let _second = cluster.start_server("server-2");
+    wait_for("server 2", || cluster.runs_at(1));
+    wait_for("a refusal", || {
+        let error = cluster.remote.wait(cluster.client_of(0).call(&delete)).unwrap_err();
+        error.message.contains("until most servers have joined").then_some(())
+    });
+    cluster.call(&format!("runs fetch {} --out back", saved.key)).exits(0);
+
+    let _third = cluster.start_server("server-3");
+    wait_for("its confirmation", || cluster.remote.call(&delete).ok());
+    cluster.assert_all_list(&[], State::Finished);
 }
 
 #[test]

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::folders::assert_refused;
+use super::ledgers::{breaks_of, is_from_an_absence};
 use super::load::under_load;
 use super::{Cluster, SERVERS, bundle, own_addresses};
 use crate::harness::{INCAST, Running, TestDir, names_in, signal, wait_for};
@@ -60,7 +61,7 @@ impl Cluster {
     }
 
     /// Makes a stored file older than any upload that is still to be committed.
-    fn age(&self, server: &str, file: Hash) {
+    pub(super) fn age(&self, server: &str, file: Hash) {
         let then = SystemTime::now() - Duration::from_secs(3600);
         File::open(self.stored(server, file)).unwrap().set_modified(then).unwrap();
     }
@@ -493,6 +494,40 @@ fn most_of_five_servers_do_not_deny_what_the_other_two_saved_in_a_teams_etcd() {
 
     let _holder = start(1);
     assert_eq!(cluster.run_where("its result", |_| true), saved);
+}
+
+#[test]
+fn a_deletion_in_a_teams_etcd_takes_the_earlier_result_that_two_unheard_stores_have() {
+    let (test_dir, [host, ..]) = (TestDir::with_scenario(INCAST), own_addresses());
+    let etcd = TeamEtcd::start(&test_dir, &host);
+    let cluster = Cluster::on_teams_etcd(test_dir, &host, 5);
+    let start = |number: usize| cluster.start_server(&format!("server-{number}"));
+    let servers = [1, 2, 3, 4, 5].map(start);
+    cluster.wait_for_servers(5);
+    wait_for("no store to be unheard", || {
+        let warnings = cluster.remote.call(&GetStatus {}).ok()?.warnings;
+        warnings.iter().all(|it| !it.contains("may lack results")).then_some(())
+    });
+    let first = cluster.save_seed(1);
+    cluster.wait_for_a_record_in("server-1");
+    cluster.wait_until_all_hold_everything();
+    drop((servers, etcd));
+    cluster.remove(&["server-3", "server-4", "server-5"], "store");
+    fs::remove_dir_all(cluster.test_dir.path("etcd")).unwrap();
+    let _etcd = TeamEtcd::start(&cluster.test_dir, &host);
+    let others = [3, 4, 5].map(start);
+    cluster.wait_for_servers(3);
+    let (second, breaks) = (cluster.save_seed(1), breaks_of(&others[0]));
+    cluster.call(&format!("runs delete {}", second.key)).exits(0);
+
+    let _holders = [1, 2].map(start);
+    cluster.wait_for_servers(5);
+    let shown = cluster.call(&format!("runs show {}", first.key));
+    if shown.code == Some(3) && (breaks_of(&others[0]) > breaks || is_from_an_absence(&first)) {
+        cluster.assert_disputed(first.key);
+    } else {
+        shown.exits(2).complains("there is no run");
+    }
 }
 
 #[test]

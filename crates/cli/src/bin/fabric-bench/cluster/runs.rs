@@ -52,7 +52,7 @@ enum Command {
 struct ListArgs {
     /// Only runs with each of these words in their name, varied values, scheme or owner
     words: Vec<String>,
-    /// Only those that are queued, running, finished, incomplete, failed or cancelled
+    /// Only those that are queued, running, finished, incomplete, failed, cancelled or disputed
     #[arg(long, value_parser = |text: &str| State::deserialize(serde_json::Value::from(text)))]
     state: Option<State>,
     /// Only this sweep's
@@ -96,7 +96,8 @@ pub fn runs(args: &Args) -> Outcome {
             if record.result.is_some() {
                 record = remote.call(&VerifyRun { run: record.key })?;
             }
-            if *json { print_json(&record) } else { print_line(describe(&record)) }
+            let shown = if *json { print_json(&record) } else { print_line(describe(&record)) }?;
+            Ok(if record.state == State::Disputed { Exit::Incomplete } else { shown })
         }
         Command::Fetch { which, out } => fetch(&remote, &which.records(&remote)?, out),
         Command::Delete(which) => delete(&remote, which),
@@ -176,6 +177,10 @@ fn fetch(remote: &Remote, records: &[RunRecord], out: &Path) -> Outcome {
     missing.iter().for_each(|run| {
         eprint_line(format_args!("run {} has no result: it is {}", run.key.short(), run.state))
     });
+    for run in done.iter().filter(|run| run.state == State::Disputed) {
+        let reason = run.reason.as_deref().unwrap_or_default();
+        eprint_line(format_args!("warning: run {} is disputed: {reason}", run.key.short()));
+    }
     let mut places = HashSet::new();
     let is_crowded = !done.iter().all(|run| places.insert((&run.scheme, run.seed)));
     let place = |run: &&RunRecord| {
