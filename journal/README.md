@@ -398,3 +398,6 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [Disks that were given up and then put back deleted a result that was saved in between](bug-given-up-disks-delete-a-result-saved-since.md)
 - [A deleted run came back if the quorum was lost before an unheard server returned](bug-deleted-result-returns-after-a-loss-of-quorum.md)
 - [A deletion by two of five servers removed a result that the other three saved later](bug-minority-deletes-a-result-that-the-majority-saved-since.md)
+- [Open: servers that are rolled back with their memory deny a result that only an absent server has](bug-servers-rolled-back-with-their-memory-deny-a-result.md)
+- [Open: a result that an earlier build deleted comes back if that build's ledger is lost](bug-result-that-an-earlier-build-deleted-returns-with-a-lost-ledger.md)
+- [Open: a run of an unknown build gets another id if that build's ledger is lost](bug-run-of-an-unknown-build-gets-another-id-with-a-lost-ledger.md)

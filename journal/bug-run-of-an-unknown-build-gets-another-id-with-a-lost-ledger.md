@@ -1,0 +1,22 @@
+# Open: a run of an unknown build gets another id if that build's ledger is lost
+
+## How it showed
+
+A store had a sweep's outline and a run's file in the old format, but no records, and its ledger was lost. The result was [taken in](bug-results-of-an-earlier-build-are-denied-without-their-ledger.md) under its file's hash, and the run's own id was denied.
+
+## Cause
+
+A run's id is a hash that covers its build, and no file of such a store names the build. Only the id of commit 95afe40e is tried.
+
+## Fix
+
+Working the ids out was tried, and is right for that commit. For any other, the hash cannot be computed. An outline gives only the name, scheme and seed that go with an id, and other scenarios can share those.
+A guess from them could give one run's result as another's, which is worse than a new id. Nor does anything say which of two files with the same scenario and seed was saved, and which simulated.
+
+## Test
+
+`known-issues/cluster/run-of-an-unknown-build-gets-another-id-with-a-lost-ledger/repro` is expected to fail.
+
+## Cost
+
+None. The result is kept, and `runs list` finds it by its name.
