@@ -23,3 +23,6 @@ On a full disk, other runs may lose their checkpoints on that server too.
 ## Review
 
 A reviewer read the fix and reran the script, and found nothing. No other case was tried.
+
+A second reviewer let a long run fill disks of 19 MB with 16.6 MB of checkpoints, and then submitted four runs with results of 3.5 MB each, and killed one of the three workers. All four were saved in 7 s,
+with the digests of local runs, and the long run went on. On one machine, [the bug had a sibling](bug-own-checkpoints-keep-a-run-from-resuming.md).

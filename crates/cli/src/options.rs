@@ -61,7 +61,7 @@ pub enum Checkpointing {
     Automatic,
     /// After each such interval of wall time, whatever that costs.
     Every(Duration),
-    /// The run neither takes checkpoints nor starts from one.
+    /// The run neither takes checkpoints nor starts from one, and removes any that it has.
     Never,
 }
 

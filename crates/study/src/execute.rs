@@ -18,7 +18,7 @@ use fabric_scenario::Scenario;
 use serde::{Deserialize, Serialize};
 
 use crate::error::At;
-use crate::recovery::Opened;
+use crate::recovery::{Opened, with_remedy_for_full_disk};
 use crate::{BUILD, BusiestLink, Error, JobFactory, ProgressFile, Recovery, files};
 
 /// A run that is built and has not begun.
@@ -91,7 +91,8 @@ impl<'a> PreparedRun<'a> {
             ..fabric_engine::initial_summary(&experiment, scenario.name(), label)
         };
         let job = JobFactory::default().job(scenario, label, seed);
-        let begun = match recovery.open(dir, &job, summary)? {
+        let with_remedy = |error| with_remedy_for_full_disk(error, dir);
+        let begun = match recovery.open(dir, &job, summary).map_err(with_remedy)? {
             Opened::Writable(writer, summary) => RunOutput { writer: *writer, summary },
             Opened::Ended(run) => {
                 // The last attempt may have been killed after it wrote its result.
@@ -113,7 +114,8 @@ impl<'a> PreparedRun<'a> {
         let summary = match recovery.interval {
             Some(Recovery::NEVER) => fabric_engine::run(&experiment, placement, begun, control),
             _ => run_with_checkpoints(&experiment, placement, begun, control, checkpoints),
-        }?;
+        };
+        let summary = summary.map_err(|error| with_remedy(error.into()))?;
         if !summary.can_resume() {
             folder.remove();
         }

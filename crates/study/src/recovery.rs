@@ -3,8 +3,9 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use fabric_engine::CheckpointStore;
+use fabric_engine::{CheckpointFolder, CheckpointStore};
 use fabric_records::{Run, RunWriter, Summary, ensure_plain_folder, read_plain};
+use rustix::io::Errno;
 
 use crate::{BUILD, Error, Job};
 
@@ -27,13 +28,19 @@ pub(crate) enum Opened {
 }
 
 impl Recovery<'_> {
-    /// The interval of a run that neither takes checkpoints nor starts from one.
+    /// The interval of a run that neither takes checkpoints nor starts from one. It removes any
+    /// that its folder has.
     pub const NEVER: Duration = Duration::MAX;
 
     pub(crate) fn open(&self, dir: &Path, job: &Job, summary: Summary) -> Result<Opened, Error> {
         let inputs = Vec::from_iter(job.files.iter().map(|(name, it)| (&**name, it.contents())));
         let (writer, attempts) = if self.may_resume && dir.exists() {
             ensure_resumable(dir, job)?;
+            if self.interval == Some(Self::NEVER) {
+                // Earlier checkpoints may have taken the room that the tables need.
+                RunWriter::ensure_idle(dir).map_err(Error::Folder)?;
+                CheckpointFolder::of(dir).remove();
+            }
             match RunWriter::reopen(dir, &inputs) {
                 Err(fabric_records::Error::Exists(_)) => return Ok(Opened::Ended(Run::open(dir)?)),
                 reopened => reopened.map_err(Error::Folder)?,
@@ -44,6 +51,29 @@ impl Recovery<'_> {
         };
         Ok(Opened::Writable(Box::new(writer), Summary { attempts, ..summary }))
     }
+}
+
+/// Adds a way out to the `error` of the run in `dir`, if that found the disk full and has checkpoints
+/// on it. They are not removed unasked, because the disk may be full of something else.
+pub(crate) fn with_remedy_for_full_disk(error: Error, dir: &Path) -> Error {
+    use fabric_records::Error::Write;
+    let (Error::Folder(Write(_, cause))
+    | Error::Engine(fabric_engine::Error::Records(Write(_, cause)))) = &error
+    else {
+        return error;
+    };
+    // The Parquet writer keeps only the text of some of the system's errors.
+    let says = |errno: &Errno| cause.to_string().contains(&errno.to_string());
+    let is_full = [Errno::NOSPC, Errno::DQUOT].iter().any(says);
+    if !is_full || !CheckpointFolder::of(dir).exists() {
+        return error;
+    }
+    let message = format!(
+        "{error}; make room to go on from the run's checkpoints, or remove them and start it again \
+         with `run --resume {} --checkpoint-every never`",
+        dir.display()
+    );
+    Error::Runner(message.into())
 }
 
 /// Refuses the run in `dir` unless it can stand for `job`, or be resumed as that. It changes nothing.

@@ -23,6 +23,11 @@ impl CheckpointFolder {
         Self(run_dir.join("checkpoints"))
     }
 
+    /// Returns whether the folder has been created.
+    pub fn exists(&self) -> bool {
+        self.0.is_dir()
+    }
+
     /// Deletes the folder, which is no longer needed once the run has a result.
     pub fn remove(self) {
         // If this fails, only disk space is lost.

@@ -88,6 +88,24 @@ fn runs_sweeps_and_searches_say_so_and_go_on_once_there_is_room() {
 }
 
 #[test]
+fn a_run_whose_checkpoints_fill_the_disk_can_go_on_without_them() {
+    let Some(disk) = SmallDisk::new() else { return };
+    disk.leave_free(20);
+    disk.call("run scenario.toml --scheme hpcc --out disk/o").exits(3).complains(FULL);
+    let checkpoints = disk.inside.on_disk("o/hpcc/seed-1/checkpoints");
+    fs::create_dir_all(&checkpoints).unwrap();
+    fs::rename(disk.inside.on_disk("ballast"), checkpoints.join("log")).unwrap();
+
+    // The first fails to write its tables, and the second even to take over its folder.
+    for _ in 0..2 {
+        disk.call("run --resume disk/o").exits(3).complains("seed-1 --checkpoint-every never`");
+        assert!(checkpoints.join("log").exists());
+        disk.leave_free(0);
+    }
+    disk.call("run --resume disk/o --checkpoint-every never").exits(0);
+}
+
+#[test]
 fn init_and_export_leave_no_part_of_a_file() {
     let Some(disk) = SmallDisk::new() else { return };
     disk.call("run scenario.toml --scheme hpcc --out whole").exits(0);
