@@ -140,14 +140,14 @@ impl<Answer> Search<Answer> {
         let begin = || question.begin(dir, &lock);
         let takeover = &Takeover::new(&begin);
         // Only a cluster can refuse the runs.
-        let is_local = options.cluster.is_none();
-        if is_local { takeover.ensure() } else { question.announce(dir, &lock) }?;
+        let cluster = options.cluster.as_deref();
+        if cluster.is_none() { takeover.ensure() } else { question.announce(dir, &lock) }?;
         let control = BatchControl {
             on_progress: &|progress| options.report(progress),
             should_stop: &options.cancellation.stop_flag(),
         };
         let runner =
-            WatchedRunner { runner: &*runner, lock: &lock, on_poll: &|| (), takeover, is_local };
+            WatchedRunner { runner: &*runner, lock: &lock, on_poll: &|| (), takeover, cluster };
         let mut runs = SearchRuns::new(name, &runner, &control);
         let answer = strategy(&mut runs);
         let is_turned_away = answer.is_err() && !takeover.is_done();

@@ -1,14 +1,15 @@
 //! Following and cancelling a sweep from another process, through its folder.
 
 use std::path::{Path, PathBuf};
-use std::thread::sleep;
+use std::thread::{self, sleep};
 use std::time::Duration;
 
-use fabric_cluster::Remote;
+use fabric_cluster::Hash;
 use fabric_study::sweep::SweepFolder;
-use fabric_study::{Key, Runner};
+use fabric_study::{Key, SearchKind};
 use serde::{Deserialize, Serialize};
 
+use super::submission::Submission;
 use crate::{Error, Options, Result, RunCounts};
 
 /// The folder of a sweep that another thread or process may be running.
@@ -48,6 +49,11 @@ impl SweepStatus {
             summary: None,
         })
     }
+
+    fn submission(&self) -> Option<Submission> {
+        let cluster = self.runner.cluster.clone()?;
+        Some(Submission { batch: self.batch, cluster, working_dir: self.working_dir.clone() })
+    }
 }
 
 impl SweepHandle {
@@ -64,9 +70,15 @@ impl SweepHandle {
         &self.0.0
     }
 
-    /// What the sweep last published, if anything.
+    /// What the sweep last published, if anything. It fails in the folder of a search.
     pub fn status(&self) -> Result<Option<SweepStatus>> {
-        Ok(self.0.state()?)
+        self.0.state().map_err(|error| match SearchKind::latest_in(self.dir()) {
+            Some(_) => Error::InvalidInput(format!(
+                "the latest command in {0} is a search, not a sweep; follow it with `serve {0}`",
+                self.dir().display()
+            )),
+            None => error.into(),
+        })
     }
 
     /// Creates the folder if need be, and fails if a sweep is under way in it.
@@ -95,21 +107,48 @@ impl SweepHandle {
         Ok(())
     }
 
-    /// Stops the sweep, also on its cluster, and waits until it has ended. Its results are kept.
+    /// Does as [`Self::cancel_all`], without its warnings, and returns the sweep's last status.
     pub fn cancel(&self) -> Result<SweepStatus> {
-        self.stop()?;
-        // A cluster goes on with a sweep whose process has been lost, so it is told as well.
-        let status = self.last_status()?;
-        if let Some(cluster) = &status.runner.cluster {
-            let file = status.working_dir.join(cluster);
-            // If the sweep's working directory is gone, the path is tried from this one.
-            let file = if status.working_dir.is_dir() { &file } else { cluster };
-            Remote::open(file)?.cancel(status.batch)?;
-        }
-        Ok(status)
+        self.cancel_all(|_| ())?;
+        self.last_status()
     }
 
-    fn last_status(&self) -> Result<SweepStatus> {
+    /// Stops the sweep or search, and all that it or an earlier command in this folder has left in
+    /// a cluster's queue. Their results are kept.
+    ///
+    /// It fails if the latest command was a sweep whose cluster cannot be told. The cluster of
+    /// another command may be long gone, so that only gives a warning, and is tried again next time.
+    pub fn cancel_all(&self, warn: impl Fn(String) + Sync) -> Result<()> {
+        self.stop()?;
+        let dir = self.dir();
+        let latest = self.status().ok().flatten().and_then(|status| status.submission());
+        let mut others = Submission::all_in(dir);
+        others.retain(|other| latest.as_ref().is_none_or(|it| it.path(dir) != other.path(dir)));
+        let cancel_other = |other: &Submission| match other.cancel_unless_ended() {
+            Ok(()) => other.forget(dir),
+            Err(error) => warn(format!(
+                "sweep {} may go on in the cluster of {}: {error}",
+                Hash::from(other.batch).short(),
+                other.cluster.display()
+            )),
+        };
+        // A cluster that is out of reach must not hold up the others.
+        thread::scope(|scope| {
+            for other in &others {
+                if thread::Builder::new().spawn_scoped(scope, || cancel_other(other)).is_err() {
+                    cancel_other(other);
+                }
+            }
+            if let Some(latest) = &latest {
+                latest.cancel()?;
+                latest.forget(dir);
+            }
+            Ok(())
+        })
+    }
+
+    /// What the sweep last published. It fails if the folder has no sweep.
+    pub fn last_status(&self) -> Result<SweepStatus> {
         let none = || Error::InvalidInput(format!("there is no sweep in {}", self.dir().display()));
         self.status()?.ok_or_else(none)
     }

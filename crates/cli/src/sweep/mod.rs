@@ -3,6 +3,7 @@
 mod handle;
 mod plan;
 mod results;
+mod submission;
 mod watched;
 
 pub use handle::{SweepHandle, SweepStatus};

@@ -51,8 +51,10 @@ impl SweepPlan {
         let batch_id = self.jobs.batch.id();
         let status = SweepStatus::at_start(batch_id, &self.options)?;
         let earlier = folder.state::<SweepStatus>().ok().flatten();
-        // A sweep that was never accepted has left the reports of the one before it.
-        let has_own_reports = earlier.is_some_and(|it| it.batch == batch_id && it.counts.is_some());
+        // A sweep that was never accepted has left the reports of the one before it, and
+        // `sweeps attach` can have put another's there since.
+        let has_own_reports = earlier.is_some_and(|it| it.batch == batch_id && it.counts.is_some())
+            && lock.has_table_of(&self.jobs.batch);
         lock.publish(&status)?;
         let (outcomes, reused) =
             self.run_and_publish(&*runner, &lock, status.clone(), has_own_reports)?;
@@ -92,8 +94,8 @@ impl SweepPlan {
         };
         let remove_reports = || if has_own_reports { Ok(()) } else { lock.remove_reports() };
         let takeover = &Takeover::new(&remove_reports);
-        let is_local = self.options.cluster.is_none();
-        let runner = WatchedRunner { runner, lock, on_poll, takeover, is_local };
+        let cluster = self.options.cluster.as_deref();
+        let runner = WatchedRunner { runner, lock, on_poll, takeover, cluster };
         let outcomes = runner.run(&self.jobs.batch, &BatchControl { on_progress, should_stop })?;
         Ok((outcomes, latest().map_or(0, |counts| counts.reused)))
     }

@@ -1,5 +1,6 @@
 //! The runner of a sweep or a search, which has its output folder in its care.
 
+use std::path::Path;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{RecvTimeoutError, channel};
@@ -8,6 +9,7 @@ use fabric_study::sweep::SweepLock;
 use fabric_study::{Batch, BatchControl, Error, Key, Outcome, Progress, Runner};
 
 use super::SweepHandle;
+use super::submission::Submission;
 
 /// Passes batches on to `runner`, while a second thread looks for a request to cancel that another
 /// process leaves in the output folder.
@@ -18,8 +20,8 @@ pub(crate) struct WatchedRunner<'a> {
     pub on_poll: &'a (dyn Fn() + Sync),
     /// It is done once `runner` has accepted a batch.
     pub takeover: &'a Takeover<'a>,
-    /// This machine accepts every batch, but can take long to look for the results that it has.
-    pub is_local: bool,
+    /// The file of the runner's cluster, if that is not this machine.
+    pub cluster: Option<&'a Path>,
 }
 
 /// The step in which a command takes an earlier one's results out of the output folder.
@@ -49,7 +51,11 @@ impl<'a> Takeover<'a> {
 
 impl Runner for WatchedRunner<'_> {
     fn run(&self, batch: &Batch, control: &BatchControl<'_>) -> Result<Vec<Outcome>, Error> {
-        let &Self { runner, lock, on_poll, takeover, is_local } = self;
+        let &Self { runner, lock, on_poll, takeover, cluster } = self;
+        let dir = lock.dir();
+        let submission = cluster.map(|cluster| Submission::new(batch.id(), cluster));
+        let was_submitted = submission.as_ref().is_some_and(|it| it.path(dir).exists());
+        let forget_submission = || submission.iter().for_each(|it| it.forget(dir));
         let should_stop = control.should_stop;
         // A runner first reports progress when it has accepted the batch.
         let begun = OnceLock::new();
@@ -72,21 +78,28 @@ impl Runner for WatchedRunner<'_> {
             };
             let watcher = std::thread::Builder::new().spawn_scoped(scope, watch);
             watcher.map_err(fabric_engine::Error::no_thread)?;
-            if is_local {
-                takeover.ensure()?;
+            match &submission {
+                Some(submission) => submission.record(dir)?,
+                // This machine accepts every batch, but can take long to look for the results that it has.
+                None => takeover.ensure()?,
             }
             runner.run(batch, control)
         });
-        // After any other failure, the cluster may have runs that only this command's state names.
-        if matches!(outcomes, Err(Error::Refused(_)))
-            && begun.get().is_none()
-            && !takeover.is_done()
-        {
-            lock.restore_state();
+        // After any other failure, the cluster may have the runs.
+        if matches!(outcomes, Err(Error::Refused(_))) && begun.get().is_none() {
+            if !was_submitted {
+                forget_submission();
+            }
+            if !takeover.is_done() {
+                lock.restore_state();
+            }
         }
         let outcomes = outcomes?;
         if lock.is_cancelled() {
             runner.cancel(batch.id())?;
+            forget_submission();
+        } else if !outcomes.iter().any(|it| matches!(it, Outcome::Pending)) {
+            forget_submission();
         }
         begun.into_inner().transpose()?;
         // It was stopped while it waited for a cluster. A table of no runs must not replace another.
@@ -129,8 +142,8 @@ mod tests {
         let control = BatchControl { on_progress: &|_| (), should_stop: &Default::default() };
         for is_local in [true, false] {
             let takeover = &Takeover::new(&|| Ok(()));
-            let runner =
-                WatchedRunner { runner: &Ended, lock, on_poll: &|| (), takeover, is_local };
+            let cluster = (!is_local).then_some(Path::new("cluster.toml"));
+            let runner = WatchedRunner { runner: &Ended, lock, on_poll: &|| (), takeover, cluster };
             assert!(runner.run(&batch, &control).is_err());
             assert_eq!(takeover.is_done(), is_local);
         }

@@ -260,6 +260,18 @@ fn the_runs_of_a_sweep_may_be_linked_to_the_top_of_a_new_disk() {
 }
 
 #[test]
+fn a_report_on_the_linked_runs_of_a_sweep_does_not_stop_the_next_sweep() {
+    let test_dir = with_inputs();
+    for dir in ["out", "disk"] {
+        fs::create_dir(test_dir.path(dir)).unwrap();
+    }
+    symlink("../disk", test_dir.path("out/runs")).unwrap();
+    for command in ["sweep scenario.toml --out out", "report out/runs"].repeat(2) {
+        test_dir.call(command).exits(0);
+    }
+}
+
+#[test]
 fn a_run_is_not_resumed_through_a_link_in_the_place_of_its_folder() {
     let test_dir = with_inputs();
     test_dir.call("run scenario.toml --out other").exits(0);

@@ -197,6 +197,7 @@ fn a_search_can_be_cancelled_as_a_sweep_can() {
     wait_for("the search to begin", || test_dir.path("out/state.json").exists().then_some(()));
 
     test_dir.call("sweep --cancel out").exits(0).prints("The search has ended");
+    test_dir.call("sweep --watch out").exits(2).complains("is a search");
 
     search.wait().exits(3).complains("give the same command again");
 }

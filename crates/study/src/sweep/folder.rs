@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 
 use crate::error::{At, Error};
 use crate::question::SearchState;
-use crate::{Key, files, reports};
+use crate::{Batch, Key, files, reports};
 
 const STATE: &str = "state.json";
 const CANCEL: &str = ".fabric-bench-cancel";
@@ -84,15 +84,18 @@ impl SweepFolder {
     }
 }
 
-/// Whether `dir` is a folder in which all is named after some job's key, but for staged files and for
-/// the folder that is at the top of a new disk.
+/// Whether `dir` is a folder in which all is named after some job's key, but for staged files, for
+/// what `report` writes about those runs, and for the folder that is at the top of a new disk.
 fn holds_only_runs(dir: &Path) -> bool {
     let is_of_job = |name: &PathBuf| {
         name.file_stem().is_some_and(|stem| Key::from_hex(stem.as_encoded_bytes()).is_ok())
     };
+    let is_expected = |name: &PathBuf| {
+        is_of_job(name)
+            || [reports::PAGE, reports::VERDICT, "lost+found"].iter().any(|it| name == *it)
+    };
     let names = Outputs::new(dir, "sweep").names();
-    dir.is_dir()
-        && names.is_ok_and(|names| names.iter().all(|it| is_of_job(it) || it == "lost+found"))
+    dir.is_dir() && names.is_ok_and(|names| names.iter().all(is_expected))
 }
 
 /// Whether `start` begins what a sweep or a search has published.
@@ -102,6 +105,11 @@ fn is_state(start: &str) -> bool {
 }
 
 impl SweepLock<'_> {
+    /// The folder that is locked.
+    pub fn dir(&self) -> &Path {
+        self.dir
+    }
+
     /// Writes the sweep's state for other processes to read.
     pub fn publish(&self, state: &impl Serialize) -> Result<(), Error> {
         files::write_json(&self.dir.join(STATE), state)
@@ -118,6 +126,15 @@ impl SweepLock<'_> {
     /// Whether the folder has any of the reports that a sweep or a search replaces.
     pub fn has_reports(&self) -> bool {
         reports::OF_SWEEP.iter().any(|name| self.dir.join(name).exists())
+    }
+
+    /// Whether the folder's table has a row for each run of this `batch`, in order, and no other.
+    pub fn has_table_of(&self, batch: &Batch) -> bool {
+        let Ok(csv) = read_plain(&self.dir.join(reports::TABLE_AS_CSV)) else { return false };
+        let mut table = csv::Reader::from_reader(&csv[..]);
+        let column = table.headers().ok().and_then(|it| it.iter().position(|name| name == "run"));
+        let runs = table.records().map(|row| Key::from_hex(row.ok()?.get(column?)?).ok());
+        runs.eq(batch.jobs.iter().map(|(job, _)| Some(job.key())))
     }
 
     /// Removes those reports. It refuses any that were edited.

@@ -174,11 +174,17 @@ impl Table<'_> {
         self.write_with_page(dir, reports::PAGE)
     }
 
-    /// Does as [`Self::write`], but first removes the verdicts beside an earlier table that differs.
+    /// Does as [`Self::write`], but first removes any verdicts that are not beside this same table.
     pub fn replace(&self, dir: &Path) -> Result<(), Error> {
         let own = csv(&self.columns(), self.outcomes.len()).at(dir)?;
-        if fabric_records::read_plain(&dir.join(reports::TABLE_AS_CSV)).is_ok_and(|it| it != own) {
-            reports::in_folder(dir).check(reports::OF_SWEEP)?;
+        let outputs = reports::in_folder(dir);
+        let may_be_stale = match fabric_records::read_plain(&dir.join(reports::TABLE_AS_CSV)) {
+            Ok(earlier) => earlier != own,
+            // With no table beside it, a file of that name may be the user's own.
+            Err(_) => outputs.written()?.iter().any(|name| name == reports::VERDICTS_OF_SWEEP),
+        };
+        if may_be_stale {
+            outputs.check(reports::OF_SWEEP)?;
             super::Verdicts::remove(dir)?;
         }
         self.write(dir)

@@ -6,7 +6,7 @@ use std::net::TcpListener;
 use std::time::Duration;
 
 use fabric_cluster::State;
-use fabric_cluster::api::{DeleteRuns, RunPage};
+use fabric_cluster::api::{DeleteRuns, ListSweeps, RunPage};
 
 use fabric_records::Run;
 use rustix::process::Signal;
@@ -274,9 +274,10 @@ const SEARCHES: [&str; 3] = [
 ];
 const SEARCHED: &str = "scenario.toml --scheme hpcc --set requirements.read_p99=1s --out o";
 
-/// All in the folder `o` but for its state.
+/// All in the folder `o` but for its state, of which the records of what was submitted are a part.
 fn results_in_folder(test_dir: &TestDir) -> BTreeMap<String, Option<Vec<u8>>> {
-    let names = names_in(&test_dir.path("o")).into_iter().filter(|name| name != "state.json");
+    let is_state = |name: &str| name == "state.json" || name.starts_with(".submitted-");
+    let names = names_in(&test_dir.path("o")).into_iter().filter(|name| !is_state(name));
     names.map(|name| (name.clone(), fs::read(test_dir.path("o").join(name)).ok())).collect()
 }
 
@@ -383,6 +384,66 @@ fn a_command_that_a_cluster_refuses_leaves_the_earlier_sweep_to_be_watched_and_c
     cluster.run_where("its run to be cancelled", |run| run.state == State::Cancelled);
 }
 
+/// Starts a command in the folder `o`, and kills it once the cluster has all of its `runs`.
+fn lose_once_submitted(cluster: &Cluster, command: &str, runs: usize) {
+    let lost = cluster.start(&format!("{command} {SEARCHED}"));
+    cluster.sweep_of(runs);
+    signal(lost.child.id(), Signal::KILL);
+    lost.wait();
+}
+
+/// How many runs each of the cluster's sweeps has, and whether it was cancelled.
+fn cancelled_by_size(cluster: &Cluster) -> BTreeMap<usize, bool> {
+    let sweeps = cluster.remote.call(&ListSweeps { limit: 10 }).unwrap();
+    sweeps.iter().map(|it| (it.sweep.runs, it.sweep.is_cancelled)).collect()
+}
+
+#[test]
+fn cancelling_ends_every_sweep_that_a_folder_has_left_in_a_queue() {
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    let test_dir = &cluster.test_dir;
+    lose_once_submitted(&cluster, "sweep", 1);
+    lose_once_submitted(&cluster, "sweep --seeds 2", 2);
+    // This server never answers.
+    let server = TcpListener::bind("127.0.0.1:0").unwrap();
+    server.set_nonblocking(true).unwrap();
+    let address = format!("http://{}", server.local_addr().unwrap());
+    write_other_cluster_file(test_dir, "servers", vec![address].into());
+    let waiting = test_dir.start(&format!("sweep {SEARCHED} --seeds 3 --cluster other.toml"));
+    let _call = wait_for("a call", || server.accept().ok());
+    signal(waiting.child.id(), Signal::KILL);
+    waiting.wait();
+
+    // Without its file, the other cluster fails at once.
+    fs::remove_file(test_dir.path("other.toml")).unwrap();
+    test_dir.call("sweep --cancel o").exits(2).complains("other.toml");
+    assert_eq!(cancelled_by_size(&cluster), [(1, true), (2, true)].into());
+
+    // Neither a cluster that is gone nor a sweep that was cancelled before is in a later sweep's way.
+    let _elsewhere = cluster.start(&format!("sweep {}", SEARCHED.replace("--out o", "--out p")));
+    wait_for("it to be submitted again", || (!cancelled_by_size(&cluster)[&1]).then_some(()));
+    test_dir.call(&format!("sweep {SEARCHED}")).exits(0);
+    test_dir.call("sweep --cancel o").exits(0).complains("may go on in the cluster of other.toml");
+    assert_eq!(cancelled_by_size(&cluster), [(1, false), (2, true)].into());
+}
+
+#[test]
+fn cancelling_ends_the_runs_of_a_lost_search_and_leaves_a_sweep_that_has_ended() {
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    lose_once_submitted(&cluster, "sweep --seeds 5", 5);
+    cluster.up(1);
+    cluster.call(&format!("sweeps attach {}", cluster.sweep_of(5))).exits(0);
+
+    let lost = cluster.start(&format!("{} {SEARCHED} {ENDLESS}", SEARCHES[2]));
+    cluster.run_where("a run of the search", |run| run.result.is_none());
+    signal(lost.child.id(), Signal::KILL);
+    lost.wait();
+    cluster.test_dir.call("sweep --cancel o").exits(0).prints("The search has ended");
+    let mut cancelled = cancelled_by_size(&cluster);
+    assert_eq!(cancelled.remove(&5), Some(false));
+    assert_eq!(Vec::from_iter(cancelled.into_values()), [true]);
+}
+
 #[test]
 fn a_sweep_can_be_detached_in_the_folder_of_a_search() {
     let cluster = Cluster::new("--servers 1 --workers 1");
@@ -418,4 +479,35 @@ fn attaching_to_a_sweep_keeps_the_table_of_another_whose_verdicts_were_edited() 
         cluster.call(&attach).exits(2).complains("verdicts.json");
         assert!(results_in_folder(&cluster.test_dir) == earlier);
     }
+}
+
+#[test]
+fn attaching_to_a_sweep_leaves_no_verdicts_of_another_whose_table_was_moved_away() {
+    let cluster = Cluster::new("--servers 1 --workers 1");
+    cluster.call("sweep scenario.toml --verdicts --out o").exits(0);
+    cluster.call("sweep scenario.toml --scheme hpcc --out other").exits(0);
+    fs::rename(cluster.test_dir.path("o/sweep.csv"), cluster.test_dir.path("mine.csv")).unwrap();
+    cluster.call(&format!("sweeps attach {} --out o", cluster.sweep_of(1))).exits(0);
+    assert!(!cluster.test_dir.path("o/verdicts.json").exists());
+
+    cluster.test_dir.write("verdicts.json", "mine");
+    cluster.call(&format!("sweeps attach {} --out .", cluster.sweep_of(1))).exits(0);
+    assert_eq!(fs::read(cluster.test_dir.path("verdicts.json")).unwrap(), b"mine");
+}
+
+#[test]
+fn a_sweep_that_is_given_again_does_not_take_an_attached_table_for_its_own() {
+    let cluster = Cluster::new("--servers 1 --workers 1");
+    let test_dir = &cluster.test_dir;
+    cluster.call("sweep scenario.toml --out other").exits(0);
+    let sweep = format!("sweep scenario.toml --scheme hpcc {ENDLESS} --out o");
+    let lost = cluster.start(&sweep);
+    wait_until_accepted(test_dir, &lost);
+    signal(lost.child.id(), Signal::KILL);
+    lost.wait();
+    cluster.call(&format!("sweeps attach {} --out o", cluster.sweep_of(2))).exits(0);
+
+    let again = cluster.start(&sweep);
+    wait_until_accepted(test_dir, &again);
+    assert!(!test_dir.path("o/sweep.csv").exists());
 }

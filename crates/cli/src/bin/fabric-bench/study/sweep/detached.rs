@@ -7,7 +7,7 @@ use fabric_bench::{RunCounts, SweepHandle};
 use fabric_durable::AtomicFile;
 use fabric_study::SearchKind;
 
-use crate::exit::{Failure, Outcome, print_line};
+use crate::exit::{Failure, Outcome, print_line, print_warnings};
 use crate::progress::BatchBar;
 
 /// Gives this same command to a new process, and returns once its runner has taken the sweep.
@@ -62,10 +62,10 @@ pub fn watch(sweep: &SweepHandle) -> Outcome {
 
 pub fn cancel(sweep: &SweepHandle) -> Outcome {
     crate::cluster::print_client_warnings();
-    sweep.stop()?;
+    sweep.cancel_all(|warning| print_warnings(&[warning]))?;
     if SearchKind::latest_in(sweep.dir()).is_some() {
         return print_line("The search has ended. Give its command again to go on.");
     }
-    let counts = RunCounts { running: 0, ..sweep.cancel()?.counts.unwrap_or_default() };
+    let counts = RunCounts { running: 0, ..sweep.last_status()?.counts.unwrap_or_default() };
     print_line(format_args!("The sweep has ended: {counts}."))
 }
