@@ -377,7 +377,7 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [Limits on a job and on one of its parts excused the same losses twice](bug-limits-on-a-job-and-its-part-excuse-losses-twice.md)
 - [Stress tests and `buffer` passed by losing messages](bug-stress-tests-and-buffer-pass-by-losing-messages.md)
 - [A refused command hid the earlier sweep from `--watch` and `--cancel`](bug-refused-command-hides-the-earlier-sweep.md)
-- [Open: `--cancel` misses the sweep before a command that no cluster answered](bug-cancel-misses-the-sweep-before-an-unanswered-command.md)
+- [`--cancel` missed the sweep before a command that no cluster answered](bug-cancel-misses-the-sweep-before-an-unanswered-command.md)
 - [A replaced node that seemed to have kept a link delivered the load again](bug-replaced-node-seems-to-have-kept-a-link.md)
 - [Open: a rack that runs on beside its replacement delivers the load again](bug-rack-that-runs-on-beside-its-replacement-delivers-the-load-again.md)
 - [The watchdog broke a deadlock by a release, and did not report it](bug-release-breaks-a-deadlock-without-a-report.md)
@@ -401,3 +401,5 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [Open: servers that are rolled back with their memory deny a result that only an absent server has](bug-servers-rolled-back-with-their-memory-deny-a-result.md)
 - [Open: a result that an earlier build deleted comes back if that build's ledger is lost](bug-result-that-an-earlier-build-deleted-returns-with-a-lost-ledger.md)
 - [Open: a run of an unknown build gets another id if that build's ledger is lost](bug-run-of-an-unknown-build-gets-another-id-with-a-lost-ledger.md)
+- [A run whose own checkpoints filled the disk could never be resumed there](bug-own-checkpoints-keep-a-run-from-resuming.md)
+- [A report on a sweep's linked runs stopped the next sweep](bug-report-on-linked-runs-stops-the-next-sweep.md)

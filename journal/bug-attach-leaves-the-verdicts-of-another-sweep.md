@@ -24,3 +24,10 @@ None was seen.
 
 The verdicts were removed after the table was written. A reviewer edited them, and the command then replaced the table before it refused to remove them. It now checks all the reports, removes the
 verdicts, and writes the table last, so a kill cannot leave them beside it either. `cluster::results::attaching_to_a_sweep_keeps_the_table_of_another_whose_verdicts_were_edited` failed before that.
+
+A second reviewer attached twice, and over an edited page, which was refused with nothing changed. Two faults were found, and each has a test in `cluster::results` that fails without its fix.
+
+- If the earlier `sweep.csv` had been moved away, as the refusal of an edited one advises, the other sweep's verdicts stayed. They are now removed then too, if a sweep wrote them.
+  The test is `attaching_to_a_sweep_leaves_no_verdicts_of_another_whose_table_was_moved_away`.
+- A sweep that was given again took a table that had been attached since for its own, and left it in place while it ran. It now keeps a table only if that lists its own runs.
+  The test is `a_sweep_that_is_given_again_does_not_take_an_attached_table_for_its_own`.

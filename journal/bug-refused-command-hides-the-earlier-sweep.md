@@ -15,7 +15,7 @@ its new process had published one, and took a search's for a damaged one.
 ## Fix
 
 A command whose first runs are refused puts the earlier state back. `--detach` waits until the state is that of its own process.
-A command that gets no answer [still leaves its own state](bug-cancel-misses-the-sweep-before-an-unanswered-command.md).
+A command that gets no answer leaves its own state, and [the earlier sweep is recorded elsewhere](bug-cancel-misses-the-sweep-before-an-unanswered-command.md).
 
 ## Test
 
@@ -25,3 +25,10 @@ In `cluster::results`, `a_command_that_a_cluster_refuses_leaves_the_earlier_swee
 ## Cost
 
 By reading, if a cluster takes part of a sweep and refuses the rest, `--cancel` means the earlier sweep too. `sweeps cancel` ends that part.
+
+## Review
+
+A reviewer had a cluster of another build refuse sweeps and a search, in the folders of a finished sweep and of a finished search. Every file stayed as it was, and `--watch` printed the earlier table.
+`--detach` worked in the folder of a search of this build and of commit 0a7ccf02, and was refused while a search was under way. Of four at once, one started its sweep.
+
+`--watch` in a search's folder still complained that `state.json` had no field `process`. It now says that the latest command there is a search, which `sweep::a_search_can_be_cancelled_as_a_sweep_can` demands.

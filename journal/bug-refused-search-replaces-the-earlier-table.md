@@ -36,3 +36,6 @@ each time. A comparison that was killed while it waited took the sweep's page wi
 The changed last assertion of `a_sweep_that_a_cluster_refuses_leaves_the_table_of_the_one_before` was needed, because the old one raced with the cluster's answer. The new one waits for a state
 that lasts, since the sweep never ends, and so does not depend on timing. But it no longer says by when the reports must go.
 `a_sweep_that_was_killed_before_it_was_accepted_does_not_take_the_earlier_table_for_its_own` was added for that. It demands that they are gone as soon as the state says that the runs were accepted.
+
+A second reviewer killed a sweep on this machine 40 times within its first 0.1 s, in the folder of another. The earlier table was gone in 27 cases, and in 11 the sweep had not yet written its state. In 2 it was killed between
+writing its state and removing the table. That state says that no run was accepted, so the table is not taken for its own. Nothing was changed.
