@@ -22,4 +22,4 @@ for at most 0.15% of a base round trip by default. The two scenarios now finish 
 ## Cost
 
 Such runs have other digests and less traffic from grants, and [differ from uet-htsim](../docs/schemes/rccc.md#where-it-differs-from-uet-htsim) in that. The pinned digests are unchanged.
-A load that really fills links of 50 Tb/s with small packets is still slow to reach a barrier, and then [the limit after a signal](../docs/checkpoints.md#when-they-are-taken) applies.
+A load that really fills links of 50 Tb/s with small packets was still slow to reach a barrier, until [a later fix](bug-large-run-stops-only-after-its-epoch.md).

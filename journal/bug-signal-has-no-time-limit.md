@@ -23,7 +23,7 @@ A limit of a few seconds would undo [another fix](bug-sigterm-takes-no-checkpoin
 
 ## Cost
 
-A run that needs over two minutes to stop loses the work since its previous checkpoint. A large run on few cores still takes more than a few seconds, unless it gets a second signal.
+A run that needs over two minutes to stop loses the work since its previous checkpoint. A large run on few cores took more than a few seconds until [a later fix](bug-large-run-stops-only-after-its-epoch.md).
 
 ## Review
 

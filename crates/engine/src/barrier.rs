@@ -11,9 +11,22 @@ use serde::{Deserialize, Serialize};
 
 use crate::barrier_report::BarrierReport;
 
-/// Barriers fall only at multiples of this simulated time. A run ends at a barrier, so the time at
-/// which it ends does not depend on the placement.
+/// Epochs end at multiples of this simulated time. A run drains, deadlocks or stalls only at the end
+/// of one, so the time at which it ends does not depend on the placement.
 pub(crate) const EPOCH: Duration = Duration::from_micros(100);
+
+/// The number of full packets that take a core about a second to simulate.
+const MAX_PACKETS_BETWEEN_BARRIERS: f64 = 4e6;
+
+/// Returns the simulated time between the barriers of `fabric`, which divides an epoch. A run can be
+/// stopped only at a barrier, so a fabric whose epoch could take many seconds has several in each.
+pub(crate) fn barrier_interval(fabric: &Fabric) -> Duration {
+    let topology = &fabric.topology;
+    let bytes: f64 = topology.hosts().map(|host| topology.capacity(host).bytes_in(EPOCH)).sum();
+    let needed = bytes / fabric.largest_frame().as_f64() / MAX_PACKETS_BETWEEN_BARRIERS;
+    let parts = [1, 2, 5, 10, 20, 50].into_iter().find(|&parts| parts as f64 >= needed);
+    Duration::from_picos(EPOCH.as_picos() / parts.unwrap_or(100))
+}
 
 /// Why a run ended.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -37,10 +50,10 @@ pub(crate) enum EndReason {
 /// The state that the coordinator carries from one barrier to the next. A checkpoint stores it.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct BarrierState {
-    /// The start of the next epoch. No node has an event before this time.
+    /// The time from which the run goes on. No node has an event before it.
     pub from: Time,
-    /// The time of the next barrier.
-    pub until: Time,
+    /// The end of the epoch that `from` lies in.
+    until: Time,
     deadlock_detector: DeadlockDetector,
     stall_detector: StallDetector,
 }
@@ -71,15 +84,25 @@ impl BarrierState {
         self.from < Time::NEVER && self.until == self.from.next_multiple(EPOCH)
     }
 
-    /// Examines the `report` from the barrier at `self.until`. If the run is over, returns the
-    /// reason. Otherwise moves on to the first barrier after the next event, which skips idle
-    /// epochs.
+    /// Returns the time of the next barrier, for barriers that are `interval` apart.
+    pub fn next(&self, interval: Duration) -> Time {
+        self.from.next_multiple(interval).min(self.until)
+    }
+
+    /// Examines the `report` from the barrier at `now`. If the run is over, returns the reason.
+    /// Otherwise moves on to the next event, which skips idle epochs.
     pub fn advance(
         &mut self,
         report: &BarrierReport,
+        now: Time,
         quiet_periods: QuietPeriods,
     ) -> Option<EndReason> {
         let BarrierReport { next_event, progress, .. } = *report;
+        if now < self.until {
+            // An epoch that has begun keeps its last barrier, so those within it change no result.
+            self.from = next_event.clamp(now, self.until - Duration::from_picos(1));
+            return None;
+        }
         let still_since = self.deadlock_detector.since(progress, self.until);
         let idle_since = self.stall_detector.since(progress, self.until);
         if progress.busy_hosts == 0 {

@@ -9,7 +9,7 @@ use std::time::UNIX_EPOCH;
 use fabric_model::{Census, Experiment};
 use fabric_records::Summary;
 
-use crate::barrier::{BarrierState, EndReason, QuietPeriods};
+use crate::barrier::{BarrierState, EndReason, QuietPeriods, barrier_interval};
 use crate::batcher::RecordBatcher;
 use crate::control::RunControl;
 use crate::error::Error;
@@ -35,14 +35,15 @@ impl Coordinator<'_> {
         let all_work = Census::work_of(experiment).max(1.0);
         let quiet_periods = QuietPeriods::of(&experiment.fabric);
         let bound_check = PauseBoundCheck::new(experiment);
+        let interval = barrier_interval(&experiment.fabric);
         let mut began = None;
         let (end, progress, now) = loop {
-            let now = barrier.until;
+            let now = barrier.next(interval);
             let report = executor.advance(barrier.from, now)?;
             report.ensure_no_violation(&experiment.fabric, now)?;
             began.get_or_insert_with(|| UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64());
             let refused = bound_check.check(&report.records);
-            let end = refused.or(barrier.advance(&report, quiet_periods));
+            let end = refused.or(barrier.advance(&report, now, quiet_periods));
             let progress = report.progress;
             batcher.add(report.records)?;
             (control.on_progress)((progress.work.as_f64() / all_work).min(1.0));

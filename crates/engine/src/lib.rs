@@ -35,9 +35,9 @@
 //! | machines | After each window, every machine tells every other the time of its next event. |
 //!
 //! All partitions meet at a *barrier* at each multiple of 100 µs of simulated time, except where
-//! nothing has happened since the last one. The time between two barriers is an *epoch*. Only at a
-//! barrier does the engine collect records, check invariants, report progress, take a checkpoint or
-//! end the run.
+//! nothing has happened since the last one. That time is an *epoch*. A very large or fast fabric has
+//! barriers within each epoch too, so that it can be stopped soon. Only at a barrier does the engine
+//! collect records, check invariants, report progress, take a checkpoint or end the run.
 //!
 //! # Why every placement gives the same result
 //!

@@ -18,6 +18,7 @@ impl Scheduler<'_> {
     pub fn report(&mut self, now: Time) -> BarrierReport {
         let hosts = self.slots.get_mut(self.lps[HOST_LP].indices.clone()).unwrap_or_default();
         if let Some(host) = self.fabric.metered_host
+            && now.elapsed().as_picos().is_multiple_of(EPOCH.as_picos())
             && let Ok(index) = hosts.binary_search_by_key(&host, |slot| slot.node.id())
         {
             hosts[index].node.read_meter(self.fabric, now, EPOCH, &mut self.outbox);

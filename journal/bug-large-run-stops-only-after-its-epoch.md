@@ -1,0 +1,29 @@
+# A large run obeyed a signal only at the end of its epoch
+
+## How it showed
+
+8,192 hosts at 800 Gb/s with packets of 1 KiB took 14.1 s of CPU time to stop after SIGTERM, in a release build. On two cores of a very busy machine that had been [37 to 41 s](bug-signal-has-no-time-limit.md).
+Only 1.3 s of it was the checkpoint and the tables.
+
+## Cause
+
+A run can stop only at a barrier, and barriers were 100 µs of simulated time apart in every fabric. Those hosts can send about 75 million packets in that time.
+
+## Fix
+
+A fabric whose hosts can send over 4 million full packets in an epoch has up to 100 barriers in each (`barrier_interval` in `engine/barrier.rs`). Their times follow from the fabric alone.
+The incast meter is still read, and the end of the load or a deadlock is still looked for, only at the end of an epoch, so the results are as before.
+
+The same run now stops within 1.3 s of CPU time, in the development profile, and has its checkpoint.
+
+## Test
+
+`stopping::a_run_whose_hosts_can_send_many_packets_stops_within_an_epoch_and_goes_on_to_the_same_result`, in the engine's tests, failed with one barrier for each epoch.
+
+We also forced 2 to 100 barriers on each epoch of 102 drawn scenarios with faults. Each was stopped up to three times and resumed on one thread, three threads or three processes. Of 202 stops, 77 fell within an epoch.
+Every table was the same, byte for byte, as that of the earlier build. With 20 barriers forced on the engine's tests, only the two that count barriers failed.
+
+## Cost
+
+Such a fabric has more barriers, which was not timed. If it is refused for its pause bound, that may now happen up to 100 µs sooner, with another digest. Kestrel's hosts can send 0.6 million packets in an epoch, so it keeps its barriers.
+A load of messages that are much smaller than a packet can still take longer between barriers.
