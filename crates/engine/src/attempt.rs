@@ -50,9 +50,11 @@ impl Attempts<'_> {
         let mut attempts = 1;
         let mut summary = loop {
             let lost = match self.attempt(&mut writer, &initial_summary, pool) {
-                Err(error @ (Error::ProcessLost(_) | Error::TooManyUnsentMessages)) => {
-                    error.to_string()
-                }
+                Err(
+                    error @ (Error::ProcessLost(_)
+                    | Error::TooManyUnsentMessages
+                    | Error::StoppedWhileRestoring),
+                ) => error.to_string(),
                 Err(Error::InvariantViolated(problem)) => {
                     writer.restart()?;
                     let reason = Some(Summary::INVARIANT_VIOLATED.to_owned());
@@ -101,8 +103,9 @@ impl Attempts<'_> {
                 let resumed_from_ns = Some(checkpoint.manifest.barrier.from.as_nanos());
                 let initial_summary = Summary { resumed_from_ns, ..initial_summary.clone() };
                 let mut recorder = Recorder::new(self.experiment, writer, initial_summary)?;
+                let (manifest, should_stop) = (&checkpoint.manifest, self.control.should_stop);
                 let restore =
-                    || checkpoints.restore(&checkpoint.manifest, self.experiment, &mut recorder);
+                    || checkpoints.restore(manifest, self.experiment, &mut recorder, should_stop);
                 if let Some(states) = pool.install(restore)? {
                     return self.run_from(Some(checkpoint), states, recorder, pool);
                 }

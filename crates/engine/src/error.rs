@@ -18,6 +18,9 @@ pub enum Error {
     /// The run was cancelled, and it has too many messages to write a row for each unsent one.
     #[error("it has too many messages to list the unsent ones, so its tables are empty")]
     TooManyUnsentMessages,
+    /// The run was cancelled while it read the checkpoint from which it was to go on.
+    #[error("it was stopped while it read its checkpoint, so its tables are empty")]
+    StoppedWhileRestoring,
     /// Another machine disconnected, stopped answering or sent an invalid message. The run can
     /// resume from a checkpoint on a new [`Mesh`](crate::Mesh).
     #[error("{0}")]

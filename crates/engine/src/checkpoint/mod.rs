@@ -12,6 +12,7 @@ mod folder;
 use std::cmp::Reverse;
 use std::collections::HashSet;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use blake3::Hash;
@@ -24,6 +25,7 @@ pub(crate) use checkpointer::Checkpointer;
 pub use folder::CheckpointFolder;
 
 use crate::barrier::BarrierState;
+use crate::error::Error;
 use crate::initial_state::{InitialState, Snapshot};
 use crate::recorder::Recorder;
 
@@ -101,16 +103,21 @@ impl Checkpoints<'_> {
     /// Replays the checkpoint's log into `recorder`, and returns the nodes' states in order of id.
     ///
     /// Returns `None` if a blob is missing, damaged or invalid. The recorder may then have received
-    /// some of the log, so the caller must discard it and its tables.
+    /// some of the log, so the caller must discard it and its tables. A long log takes minutes to
+    /// replay, so that is broken off with an error if `should_stop` is set.
     pub(crate) fn restore(
         &self,
         manifest: &Manifest,
         experiment: &Experiment,
         recorder: &mut Recorder<'_>,
-    ) -> Result<Option<Vec<InitialState>>, fabric_records::Error> {
+        should_stop: &AtomicBool,
+    ) -> Result<Option<Vec<InitialState>>, Error> {
         let Some(states) = self.read_nodes(manifest, experiment) else { return Ok(None) };
         let mut log = Vec::new();
-        for &hash in &manifest.log {
+        for (index, &hash) in manifest.log.iter().enumerate() {
+            if index > 0 && should_stop.load(Ordering::Relaxed) {
+                return Err(Error::StoppedWhileRestoring);
+            }
             let Some(blob) = self.read(hash) else { return Ok(None) };
             log.extend(blob);
             // A log entry can span blobs, so undecoded bytes are kept and joined to the next blob.

@@ -31,6 +31,7 @@ mod routing;
 mod scale_up;
 mod schedules;
 mod selective_repeat;
+mod stopping;
 mod thread_counts;
 mod trimming;
 mod watchdog;
