@@ -28,8 +28,18 @@ use folder::Totals;
 /// Judges a run.
 ///
 /// Tables that cannot be read are an error only where they break no promise and no interruption
-/// explains them.
+/// explains them, or where the machine is at fault and not the run, as when it lacks file descriptors.
 pub fn check(run: &Run) -> Result<CheckReport, Error> {
+    let report = check_as_opened(run);
+    // A run that has been resumed since it was opened has replaced the tables that its summary listed.
+    let latest = run.summary.can_resume().then(|| Run::open_unverified(&run.dir).ok()).flatten();
+    match latest {
+        Some(latest) if latest.summary.attempts > run.summary.attempts => check(&latest),
+        _ => report,
+    }
+}
+
+fn check_as_opened(run: &Run) -> Result<CheckReport, Error> {
     let mut saving = folder::check_status(run);
     let judged = Records::read(run).and_then(|records| {
         // No hash vouches for the tables that are too long to hold, and some are used by no promise.
@@ -44,6 +54,7 @@ pub fn check(run: &Run) -> Result<CheckReport, Error> {
     });
     let mut report = match judged {
         Ok(report) => report,
+        Err(error) if error.may_pass() => return Err(error),
         Err(Error::Unclosed(_)) if run.summary.status == Status::Incomplete => {
             CheckReport::new(run, vec![saving])
         }
@@ -55,6 +66,9 @@ pub fn check(run: &Run) -> Result<CheckReport, Error> {
     };
     let status = report.findings.last_mut().expect("the last promise is always judged");
     for error in run.damage() {
+        if error.may_pass() {
+            return Err(error);
+        }
         status.add_violation("files that are not as the run wrote them", || error.to_string());
     }
     Ok(report)

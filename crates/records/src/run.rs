@@ -187,6 +187,12 @@ impl Run {
         }
         let path = table_path(&self.dir, R::TABLE);
         let was_interrupted = self.summary.reason.as_deref() == Some(Summary::INTERRUPTED);
+        // A run closes its tables before its last summary lists them. If it died in between, the
+        // summary has none of their totals.
+        let lists_no_table = |it: &Arc<Hashes>| !it.files.keys().any(|name| is_table_file(name));
+        if was_interrupted && self.hashes.as_ref().is_some_and(lists_no_table) {
+            return Err(Error::Unclosed(path));
+        }
         Rows::open(&path)
             .map_err(|error| if was_interrupted { Error::Unclosed(path) } else { error })
     }

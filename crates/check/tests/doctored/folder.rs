@@ -77,3 +77,33 @@ fn a_run_whose_records_were_discarded_is_not_said_to_have_kept_anything_of_the_f
     assert_eq!(report.status(), CheckStatus::Incomplete);
     assert_eq!(report.to_string().matches("not judged").count(), 3);
 }
+
+/// Leaves a run that was stopped in good order, with its tables closed.
+fn stopped_run() -> (tempfile::TempDir, Run) {
+    let mut records = Records::clean();
+    records.summary.status = Status::Incomplete;
+    records.summary.reason = Some(Summary::INTERRUPTED.into());
+    records.write()
+}
+
+#[test]
+fn a_run_that_died_between_closing_its_tables_and_writing_its_summary_is_only_incomplete() {
+    let (desk, run) = stopped_run();
+    let begun = desk.path().join("begun");
+    drop(RunWriter::create(&begun, &Summary::default(), "").unwrap());
+    std::fs::rename(begun.join("summary.json"), run.dir.join("summary.json")).unwrap();
+
+    let report = check(&Run::open(&run.dir).unwrap()).unwrap();
+
+    assert_eq!(report.status(), CheckStatus::Incomplete, "{report}");
+}
+
+#[test]
+fn a_run_that_is_resumed_while_it_is_checked_is_not_called_damaged() {
+    let (_desk, run) = stopped_run();
+    let _resumed = RunWriter::reopen(&run.dir, &[]).unwrap();
+
+    let report = check(&run).unwrap();
+
+    assert_eq!(report.status(), CheckStatus::Incomplete, "{report}");
+}

@@ -90,3 +90,16 @@ fn the_exit_code_is_that_of_the_worst_run() {
     test_dir.call("run scenario.toml --out o/cramped --set switch.headroom=5kB");
     test_dir.call("check o").exits(1).prints("overflow drops");
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_sound_run_is_not_called_broken_for_lack_of_file_descriptors() {
+    let test_dir = TestDir::with_scenario(crate::harness::INCAST);
+    test_dir.call("run scenario.toml --scheme hpcc --out o").exits(0);
+    let check_with = |files| {
+        let checked = test_dir.start_under(&format!("prlimit --nofile={files}"), "check o").wait();
+        assert!(!checked.stdout.contains("BROKEN"), "{}", checked.stdout);
+        checked.stderr.contains("Too many open files") && checked.code == Some(2)
+    };
+    assert!(Vec::from_iter((4..12).map(check_with)).contains(&true));
+}
