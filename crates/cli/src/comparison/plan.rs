@@ -121,7 +121,7 @@ impl ComparisonPlan {
         // A command that fails before any of its runs has begun leaves the folder as it was.
         let has_begun = self.runs.iter().any(|run| run.dir.exists());
         let is_cut_short = match &folders {
-            Ok(folders) => !folders.missing.is_empty(),
+            Ok(folders) => folders.missing.iter().any(|run| run.failure.is_none()),
             Err(_) => has_begun,
         };
         // The runs that a resumption found there are no reason to do without the reports.
@@ -135,13 +135,13 @@ impl ComparisonPlan {
         Ok(Simulated::new(self, folders?))
     }
 
-    /// Records the plan in its folder, if stopping between two runs would leave no other sign of it.
+    /// Records the plan in its folder, if stopping between two runs, or two fetches, would leave no sign.
     fn plan_file(&self) -> Option<PlanFile> {
-        let is_new_and_local = self.ended_before.is_none() && self.options.cluster.is_none();
+        let is_new = self.ended_before.is_none();
         let [first, .., last] = &self.runs[..] else { return None };
         let plan =
             Plan { schemes: first.scenario.labels().to_vec(), seeds: first.seed..=last.seed };
-        (is_new_and_local && self.out.is_kept()).then(|| PlanFile::write(self.out.path(), &plan))?
+        (is_new && self.out.is_kept()).then(|| PlanFile::write(self.out.path(), &plan))?
     }
 }
 

@@ -238,3 +238,21 @@ fn one_signal_ends_a_command_that_waits_to_fetch_its_results() {
     cluster.call(&format!("{RUN} --out o")).exits(0);
     assert_eq!(cluster.runs()[0].attempts.len(), 1);
 }
+
+#[test]
+fn a_comparison_whose_results_were_not_all_fetched_is_cut_short_until_they_are() {
+    let cluster = Cluster::new("--servers 1 --workers 1");
+    cluster.call(&format!("{RUN} --out results/o")).exits(0);
+    let relay = Relay::stalling(&cluster, "runs/verify");
+    let more = "run scenario.toml --scheme dcqcn --seeds 2 --out results/o";
+    let running = cluster.test_dir.start(&format!("{more} {RELAYED}"));
+    wait_for("the fetch to begin", || relay.held.try_recv().ok());
+    signal(running.child.id(), Signal::KILL);
+    running.wait();
+    let site = crate::site::Site::serve(&cluster.test_dir, "");
+    let page = site.get("/");
+    assert!(page.contains(">cut short</span> 3 runs"), "{page}");
+
+    cluster.call(more).exits(0);
+    wait_for("the end", || site.get("/").contains(">ended<").then_some(()));
+}
