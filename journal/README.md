@@ -120,6 +120,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Senders that time out together](111-senders-that-time-out-together.md)
 - [Searching the settings on each purchase](112-searching-each-purchase.md)
 - [Signals, kills and full disks, tried on the real program](121-signals-kills-and-full-disks.md)
+- [What became of each of the reviewers' leads](130-what-became-of-each-lead.md)
 
 ## Bugs
 
@@ -403,3 +404,8 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [Open: a run of an unknown build gets another id if that build's ledger is lost](bug-run-of-an-unknown-build-gets-another-id-with-a-lost-ledger.md)
 - [A run whose own checkpoints filled the disk could never be resumed there](bug-own-checkpoints-keep-a-run-from-resuming.md)
 - [A report on a sweep's linked runs stopped the next sweep](bug-report-on-linked-runs-stops-the-next-sweep.md)
+- [A large run obeyed a signal only at the end of its epoch](bug-large-run-stops-only-after-its-epoch.md)
+- [A run that was resuming obeyed no signal until it had read its whole checkpoint](bug-signal-waits-for-a-checkpoints-log.md)
+- [`check` called a sound run broken as it ended or was resumed](bug-check-blames-a-run-that-is-being-written.md)
+- [`check` called a sound run broken when it ran out of file descriptors](bug-check-blames-a-run-for-lack-of-file-descriptors.md)
+- [`serve` said that a comparison had ended of which only some runs had been fetched](bug-serve-calls-a-partly-fetched-comparison-ended.md)
