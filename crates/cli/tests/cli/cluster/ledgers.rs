@@ -92,9 +92,10 @@ impl Cluster {
     }
 
     /// Has a result saved and deleted while server 2 is unheard, and leaves every server dead.
+    /// The folder `snapshot` is then server 1's from before that.
     fn delete_without_server_2(&self) -> Hash {
         self.test_dir.call("run scenario.toml --scheme hpcc --seed 6 --out local").exits(0);
-        self.kill_all_servers();
+        self.kill_all_servers_and_snapshot_the_first();
         let two = self.save_on([0, 2]);
         let run = self.run_where("its record", |_| true).key;
         self.call(&format!("runs delete {run}")).exits(0);
@@ -321,6 +322,12 @@ impl Cluster {
         SERVERS.iter().for_each(|server| self.kill_server(server));
     }
 
+    /// A server that ran on after the snapshot would know that it is old, and would rightly refuse it.
+    fn kill_all_servers_and_snapshot_the_first(&self) {
+        self.kill_all_servers();
+        self.copy("c/server-1", "snapshot");
+    }
+
     /// Gives up every disk but that of server 1, which is down.
     fn rescue_server_1(&self) -> [Running; 3] {
         SERVERS[1..].iter().for_each(|server| self.wipe(server));
@@ -483,7 +490,6 @@ fn a_deletion_disputes_a_newer_result_of_its_run_that_an_unheard_store_got_durin
 fn a_deletion_spares_a_result_that_other_servers_saved_after_it_whatever_their_clocks_say() {
     let cluster = Cluster::with_workers(0);
     cluster.wait_until_every_log_has_it();
-    cluster.snapshot("server-1");
     let run = cluster.delete_without_server_2();
 
     // Neither of the next two has heard of the deletion.
@@ -543,8 +549,7 @@ fn a_deleted_run_is_not_served_again_after_a_break_whichever_ledger_the_cluster_
         let cluster = Cluster::with_workers(0);
         cluster.test_dir.call("run scenario.toml --scheme hpcc --seed 6 --out local").exits(0);
         cluster.wait_until_every_log_has_it();
-        cluster.snapshot("server-1");
-        cluster.kill_all_servers();
+        cluster.kill_all_servers_and_snapshot_the_first();
         cluster.save_on([0, 1]).into_iter().for_each(kill);
         cluster.swap_in("snapshot", "server-1");
         let two = cluster.save_on([0, 2]);
@@ -1011,7 +1016,8 @@ fn servers_that_a_last_survivor_could_not_ask_join_its_ledger_and_bring_their_re
     let _survivor = cluster.start_server_with("server-3", "--last-survivor");
     wait_for("the survivor", || cluster.runs_at(2));
 
-    pids.iter().for_each(|&pid| signal(pid, Signal::CONT));
+    // A server that wakes up soon ends its etcd, so that is woken first.
+    pids.iter().rev().for_each(|&pid| signal(pid, Signal::CONT));
     wait_for("their result", || cluster.runs_at(2).filter(|runs| runs.len() == 2));
     for old in away {
         cluster.server("a new member", |it| it.name == old.name && it.etcd_pid != old.etcd_pid);

@@ -55,7 +55,7 @@ impl Cluster {
         }
     }
 
-    fn copy(&self, from: &str, to: &str) {
+    pub(super) fn copy(&self, from: &str, to: &str) {
         let paths = [from, to].map(|path| self.test_dir.path(path));
         assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
     }
