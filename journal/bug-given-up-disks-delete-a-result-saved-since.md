@@ -34,6 +34,9 @@ Four tests demanded a definite answer in one of two histories that leave the sam
 
 With its ledger kept, the first still demands a denial. It takes a dispute only if a very busy machine has made a break of its own: server 1's log says that it lost sight of the ledger after the deletion, or the first result's record names an absence.
 
+By hand, 16 random rounds saved and deleted six results through four rescues each, from old and empty disks. Of the runs whose last request was still on some disk, no saved one was denied and no deleted one was finished.
+Eight of 95 runs ended disputed, four of them saved last. One result was lost, because the round had rolled back both of its disks.
+
 ## Cost
 
 A disputed run takes a command to settle, and keeps its room until then. That includes cases that were decided rightly before, by luck: a deletion during an absence that is followed by a break, if the absent store has another result of the run.
