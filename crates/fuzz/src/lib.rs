@@ -42,6 +42,7 @@ pub const TARGETS: &[Target] = &[
     wires::clients::NIC,
     wires::clients::CLIENT,
     wires::endpoints::DATAGRAMS,
+    wires::endpoints::BACKUPS,
     wires::endpoints::JOURNAL,
     wires::api::TARGET,
     wires::cluster_files::BUNDLE,

@@ -5,6 +5,7 @@ use std::io::{self, BufRead, Write};
 use crate::Endpoint;
 use crate::journal::{Journal, Owner};
 use crate::protocol::{Reply, Request};
+pub use crate::replication::{BackupRequest, BackupResponse};
 pub use crate::state::DurableState;
 pub use crate::state_machine::{Effect, StateMachine};
 

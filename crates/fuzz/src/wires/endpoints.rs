@@ -1,10 +1,12 @@
-//! Two hosts' messaging endpoints: the datagrams between them, and the journal of one. Checksums
-//! are made right.
+//! Two hosts' messaging endpoints: the datagrams between them, the journal of one, and what its
+//! backups say. Checksums are made right.
 
 use std::fs;
 use std::path::Path;
 
-use fabric_messaging::fuzzing::{DurableState, Effect, StateMachine, open_journal};
+use fabric_messaging::fuzzing::{
+    BackupRequest, BackupResponse, DurableState, Effect, StateMachine, open_journal,
+};
 use fabric_messaging::protocol::{Outgoing, Reply, Request};
 use fabric_messaging::{Config, Error, LeafProgress};
 
@@ -13,6 +15,8 @@ use crate::Target;
 
 pub const DATAGRAMS: Target =
     Target { name: "datagrams", run: datagrams, seeds: datagram_seeds, words: Vec::new };
+pub const BACKUPS: Target =
+    Target { name: "backups", run: backups, seeds: || seeds(3), words: Vec::new };
 pub const JOURNAL: Target =
     Target { name: "journal", run: journal, seeds: || seeds(12), words: Vec::new };
 
@@ -134,6 +138,52 @@ fn datagrams(input: &[u8]) {
     for reply in (0..ROUNDS).map_while(|_| pair.chatter().ok()).flatten() {
         super::clients::assert_readable(&reply);
     }
+}
+
+/// Forges the answers of a NIC's three backups. Each says that it is writing before it stores anything.
+/// The NIC restarts twice with an empty disk, so that it also fetches a copy.
+fn backups(input: &[u8]) {
+    let (_, mut forgers) = forgers(input, 3);
+    let config = Config { backups: vec![3, 4, 5], ..config(0, "".as_ref()) };
+    let mut copies = [(); 3].map(|()| (DurableState::default(), None));
+    let (mut leaf, mut accepted) = (LeafProgress::default(), 0);
+    let mut run = |first_round: u64| -> Result<(), Error> {
+        let mut nic = StateMachine::new(config.clone(), DurableState::default());
+        for round in first_round..first_round + ROUNDS {
+            let message =
+                Outgoing { key: format!("k{round}"), dst: 2, priority: 3, payload: "hi".into() };
+            nic.handle_request(0, &Request::Send(message), round * ROUND_NS);
+            nic.handle_leaf_progress(leaf)?;
+            nic.decide(round * ROUND_NS)?;
+            for effect in nic.release()? {
+                let Effect::AskBackup(index, request) = effect else {
+                    accepted +=
+                        usize::from(matches!(effect, Effect::Reply(_, Reply::Accepted { .. })));
+                    continue;
+                };
+                let (copy, last_stored) = &mut copies[index];
+                let is_write = matches!(request, BackupRequest::Append(_));
+                let writing = is_write.then_some(Some(BackupResponse::Writing));
+                for response in writing.into_iter().chain([request.apply_to(copy, last_stored)]) {
+                    let sent = response.map(|it| postcard::to_stdvec(&it).unwrap());
+                    let forged = sent.map(|bytes| forgers[index].forge(&bytes));
+                    let Some(response) = forged.and_then(|it| postcard::from_bytes(&it).ok())
+                    else {
+                        nic.handle_backup_disconnect(index);
+                        break;
+                    };
+                    nic.handle_backup_response(index, response);
+                }
+            }
+            if let Some(progress) = nic.replicated() {
+                leaf = LeafProgress { progress: leaf.progress.join(progress), is_current: true };
+            }
+        }
+        Ok(())
+    };
+    let has_refused = (0..3).any(|life| run(life * ROUNDS).is_err());
+    let is_honest = forgers.iter().all(Forger::is_honest);
+    assert!(!is_honest || (accepted > 0 && !has_refused), "honest backups are not believed");
 }
 
 /// Corrupts a journal. The snapshot and the commits each have a forger, and a third damages the
