@@ -57,3 +57,6 @@ A second reviewer started a machine without nodes before the others, once as the
 The folder still worked after a waiting client was killed, and after `down`. Once it had the id, a later fabric at the same addresses refused its clients.
 Two small flaws were found and fixed. A client with `--wait 0` never asked for the id, and so failed although the fabric was up. It now asks for a second
 (`a_client_that_does_not_wait_still_asks_for_the_id_on_a_machine_that_has_no_nodes`, which failed before). And with a wrong token, nothing said any more that every machine needs the same one. The client's error now does.
+
+A third reviewer attacked those two fixes, on machines without nodes. With `--wait 0`, a client gave up after one second before the fabric was up. Once it was, four clients at once were served, and so were `recv` and a client with the largest `--wait`.
+No flaw was found. The hint about the token now has a test, `a_client_on_a_machine_with_another_token_is_told_that_every_machine_needs_the_same`.

@@ -20,6 +20,7 @@ A host with several planes has at most one backup in each, so that a whole dead 
 ## Cost
 
 A NIC that restarts while one of its leaves is down waits one `--silence` for it, and then has no proof. It must hear all its backups and all hosts, so it waits for a dead plane that holds one of its backups.
+Most of that wait [was removed later](bug-restart-beside-a-dead-plane-stalls-a-nic.md).
 
 ## Review
 

@@ -116,6 +116,11 @@ impl Endpoint {
         self.state_machine.doubt_round()
     }
 
+    /// One of the host's leaves has had its time to answer, and has not.
+    pub fn set_is_a_leaf_down(&mut self, is_a_leaf_down: bool) {
+        self.state_machine.set_is_a_leaf_down(is_a_leaf_down);
+    }
+
     /// No leaf is doubted, and each has answered the ping with this number.
     pub fn handle_leaves_pong(&mut self, round: u64) {
         self.state_machine.handle_leaves_pong(round);

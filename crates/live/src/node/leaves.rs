@@ -62,13 +62,17 @@ impl Leaves {
         self.each.values().any(|leaf| leaf.answer.is_some())
     }
 
+    pub fn have_all_answered(&self) -> bool {
+        self.each.values().all(|leaf| leaf.answer.is_some())
+    }
+
     /// What the leaves know together. There is nothing until all have answered or had their time,
     /// so that a leaf which is merely slower than another does not cost the NIC its proof.
     pub fn progress(&mut self, uptime: WallTime) -> Option<LeafProgress> {
         let answers = || self.each.values().map(|leaf| leaf.answer);
         let progress = answers().flatten().map(|answer| answer.progress).reduce(Progress::join)?;
         let is_current = answers().all(|answer| answer.is_some_and(|it| it.is_current));
-        let have_all_answered = answers().all(|answer| answer.is_some());
+        let have_all_answered = self.have_all_answered();
         let is_overdue = uptime >= *self.first_answer_at.get_or_insert(uptime) + self.silence;
         (have_all_answered || is_overdue).then_some(LeafProgress { progress, is_current })
     }

@@ -239,6 +239,7 @@ impl<'a> NicAdapter<'a> {
         self.endpoint.set_unlinked_ns(unlinked.as_nanos());
         if let Some(leaf_progress) = self.leaves.progress(links.uptime) {
             self.endpoint.handle_leaf_progress(leaf_progress)?;
+            self.endpoint.set_is_a_leaf_down(!self.leaves.have_all_answered());
             if let Some(round) = self.leaves.pong_round() {
                 self.endpoint.handle_leaves_pong(round);
             }

@@ -64,6 +64,7 @@ pub struct StateMachine {
     freshness: Option<Freshness>,
     /// The furthest progress that a leaf has said that it stores, once one has answered.
     leaf_progress: Option<LeafProgress>,
+    is_a_leaf_down: bool,
     /// The number of the present round, from 1.
     round: u64,
     /// Oldest first.
@@ -118,6 +119,7 @@ impl StateMachine {
             has_served: false,
             freshness: None,
             leaf_progress: None,
+            is_a_leaf_down: false,
             round: 1,
             unconfirmed_replies: VecDeque::new(),
             held: BTreeMap::new(),

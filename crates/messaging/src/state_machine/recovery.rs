@@ -9,6 +9,8 @@
 //!   That LSN is then exact, whatever has happened to any disk, so two backups are enough if one of
 //!   them reaches it. Only a failure can lie beyond it. If there may be one, the two must also have
 //!   kept running, since an old disk would hide it. Any two include one of every quorum.
+//! - One of several leaves is down, but two backups have kept running since they last stored a change.
+//!   One of the two is in every quorum, so their later copy has every commit, whichever leaf knew of it.
 //! - Otherwise the leaves' disks may be old too. Then every backup must answer, and so must every
 //!   other host, since it may hold a receipt or a message from a later history.
 //!
@@ -38,7 +40,8 @@ pub struct LeafProgress {
 /// How sure a NIC can be that the copy of its journal which it starts from is the latest.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Freshness {
-    /// The leaves have kept running, and the copy reaches the position above 0 that they know.
+    /// The leaves have kept running, and the copy reaches the position above 0 that they know. If one
+    /// of them is down, two backups that have kept running show the same.
     Proven,
     /// The leaves give no proof, and no disk shows a sign of loss. The copy is the latest, unless
     /// the NIC, the leaf and every backup that had a later one were all rolled back.
@@ -74,6 +77,11 @@ impl StateMachine {
         // A NIC that found no copy, because no disk was mounted yet, may have reported LSN 0.
         known.is_current |= leaf_progress.is_current && leaf_progress.progress.lsn > 0;
         self.check_for_later_history()
+    }
+
+    /// One of the host's leaves has had its time to answer, and has not. So its plane may be dead.
+    pub fn set_is_a_leaf_down(&mut self, is_a_leaf_down: bool) {
+        self.is_a_leaf_down = is_a_leaf_down;
     }
 
     /// Whether any disk has shown that an earlier process has run as this endpoint.
@@ -225,8 +233,8 @@ impl StateMachine {
         if best < leaf.progress.lsn && have_all_answered {
             return Err(every_copy_is_lost(leaf.progress.lsn, best));
         }
-        let has_heard_enough =
-            have_all_answered || (leaf.is_current && self.has_heard_two_backups(leaf));
+        let has_proof = leaf.is_current || (self.is_a_leaf_down && self.has_two_current_copies());
+        let has_heard_enough = have_all_answered || (has_proof && self.has_heard_two_backups(leaf));
         if best < leaf.progress.lsn || !has_heard_enough {
             return Ok(false);
         }
@@ -234,7 +242,7 @@ impl StateMachine {
         // before anything is written in it. So no mere crash leaves either of them behind.
         let has_lost_data = self.state.lsn < best || !leaf.progress.has_reserved_epoch_of(best);
         self.freshness.get_or_insert(match best {
-            _ if leaf.is_current => Freshness::Proven,
+            _ if has_proof => Freshness::Proven,
             _ if has_lost_data => Freshness::Doubtful,
             0 => Freshness::NoCopy,
             _ => Freshness::Presumed,
@@ -260,6 +268,12 @@ impl StateMachine {
         let answers = self.backups.iter().filter(|backup| backup.held.is_some()).count();
         self.backups.iter().all(Backup::has_answered_or_is_unreachable)
             && answers + usize::from(stands_in) >= QUORUM
+    }
+
+    /// Whether two backups have all that they have ever stored. As with a leaf, an LSN of 0 proves nothing.
+    fn has_two_current_copies(&self) -> bool {
+        let is_current = |it: &&Backup| it.is_current && it.held.is_some_and(|held| held.lsn > 0);
+        self.backups.iter().filter(is_current).count() >= QUORUM
     }
 
     /// Whether no client can have been told `failed` without the durable state knowing it, given

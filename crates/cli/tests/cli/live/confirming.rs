@@ -348,6 +348,48 @@ fn hosts_with_two_planes_go_on_without_either() {
 }
 
 #[test]
+fn a_nic_restarts_with_any_disk_while_a_plane_that_has_one_of_its_backups_is_dead() {
+    let live = Live::up(TWO_PLANES, "");
+    let plane = [6, 7, 9];
+    assert!(live.backups(2).iter().any(|id| plane.contains(id)));
+    live.deliver((0, 2), 0..1);
+    plane.into_iter().for_each(|id| live.kill(id));
+    live.deliver((0, 2), 1..2);
+    live.call("restart 2").exits(0);
+    live.deliver((0, 2), 2..3);
+    live.kill_and_empty(&[2]);
+    live.call("restart 2").exits(0);
+    live.expect_unread(2, 0..3);
+    assert!(live.node(2)["warning"].is_null());
+}
+
+#[test]
+fn a_backup_that_has_restarted_does_not_stand_in_for_the_one_on_a_dead_plane() {
+    let live = Live::up(TWO_PLANES, "");
+    let (first, second) = ([4, 5, 8], [6, 7, 9]);
+    let backups = live.backups(2);
+    let on = |plane: [u32; 3]| *backups.iter().find(|id| plane.contains(id)).unwrap();
+    let host = *backups.iter().find(|&&id| id < 4).unwrap();
+    let src = [0, 1, 3].into_iter().find(|&id| id != host).unwrap();
+    live.deliver((src, 2), 0..1);
+    [on(first), host].into_iter().for_each(|backup| live.wait_for_copy(backup, 2, 1));
+    let old = live.copy_disk(host);
+    // Only the second plane and the third backup hear of the next message.
+    first.into_iter().for_each(|id| live.signal(id, Signal::STOP));
+    live.deliver((src, 2), 1..2);
+    second.into_iter().for_each(|id| live.kill(id));
+    live.kill_and_empty(&[2, host]);
+    live.replace_disk(host, &old);
+    first.into_iter().for_each(|id| live.signal(id, Signal::CONT));
+    let restart = |id| live.test_dir.start(&format!("live restart {id} --dir machine-0"));
+    [host, 2].map(restart).into_iter().for_each(|restart| _ = restart.wait().exits(0));
+    wait_for("it to say so", || (live.node(2)["awaited_backup"] == on(second)).then_some(()));
+    assert_eq!(live.node(2)["is_serving"], false);
+    live.call("up").exits(0);
+    live.expect_unread(2, 0..2);
+}
+
+#[test]
 fn a_switch_refuses_the_folder_of_an_earlier_fabric_and_its_nic_runs_on() {
     let earlier = Live::up(TWO_RACKS, "");
     earlier.deliver((0, 2), 0..3);
@@ -596,6 +638,16 @@ fn a_client_that_does_not_wait_still_asks_for_the_id_on_a_machine_that_has_no_no
     live.up_on_machines(&addresses, &[("machine-1", 1), ("machine-2", 2)], places);
     let send = || live.test_dir.call("send --dir machine-0 --host 0 --to 2 --wait 0 hello");
     wait_for("a client to be answered", || send().stdout.contains("delivered").then_some(()));
+}
+
+#[test]
+fn a_client_on_a_machine_with_another_token_is_told_that_every_machine_needs_the_same() {
+    let (live, addresses) = (Live::new(TWO_RACKS, 3), addresses(3));
+    let options = |token| format!("--place 0-3=1 --place 4-7=2 --token {token}");
+    live.up_on_machines(&addresses, &[("machine-1", 1), ("machine-2", 2)], &options("ours"));
+    live.up_on_machines(&addresses, &[("machine-0", 0)], &options("theirs"));
+    let send = live.test_dir.call("send --dir machine-0 --host 0 --to 2 --wait 0 hello");
+    send.exits(3).complains("the same scenario, options and token");
 }
 
 #[test]

@@ -14,6 +14,7 @@ const CRASHES_ONLY: FaultProfile = FaultProfile {
     nics_forget: false,
     leaves_forget: false,
     backups_forget: false,
+    is_a_plane_dead: false,
 };
 
 fn campaign(profile: FaultProfile) -> Vec<World> {
@@ -68,4 +69,18 @@ fn a_nic_refuses_to_run_when_every_copy_is_old_and_catches_up_when_one_is_not() 
     let worlds = campaign(profile);
     assert!(worlds.iter().any(|world| world.refusals > 0));
     assert!(worlds.iter().any(|world| world.restores > 0));
+}
+
+#[test]
+fn a_nic_catches_up_from_any_old_or_empty_disk_while_a_plane_is_dead() {
+    for give_up_after_ns in [u64::MAX, 60] {
+        let profile = FaultProfile {
+            give_up_after_ns,
+            nics_forget: true,
+            leaves_forget: true,
+            is_a_plane_dead: true,
+            ..CRASHES_ONLY
+        };
+        assert!(campaign(profile).iter().all(|world| world.refusals == 0));
+    }
 }

@@ -28,6 +28,8 @@ pub struct FaultProfile {
     pub nics_forget: bool,
     pub leaves_forget: bool,
     pub backups_forget: bool,
+    /// Whether every host has a second leaf, which is down. The first can then prove nothing alone.
+    pub is_a_plane_dead: bool,
 }
 
 enum Event {
@@ -172,7 +174,10 @@ impl World {
             (Event::Echo { connection, leaf_progress }, Some(state_machine))
                 if connection == host.leaf.connection =>
             {
-                return state_machine.handle_leaf_progress(leaf_progress);
+                let is_current = leaf_progress.is_current && !self.profile.is_a_plane_dead;
+                state_machine.set_is_a_leaf_down(self.profile.is_a_plane_dead);
+                return state_machine
+                    .handle_leaf_progress(LeafProgress { is_current, ..leaf_progress });
             }
             (Event::Request { index, connection, request }, _) => {
                 let backup = &mut host.backups[index];

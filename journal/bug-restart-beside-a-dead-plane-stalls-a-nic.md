@@ -1,0 +1,33 @@
+# A NIC that restarted while a plane was dead served nobody
+
+## How it showed
+
+In a fabric of two planes, one plane was killed, and messages went on over the other. A NIC was then restarted with its good disk. It served nobody until the plane returned, and a message to it failed.
+
+## Cause
+
+Any one leaf may confirm a position, so only all of them together prove that a journal is the latest. Without proof a NIC hears all three of its backups, and one of them was on the dead plane.
+
+## Fix
+
+Every confirmed change is on two of the three backups, so any two include one that has stored it. A backup already says whether it has kept running since it last stored a change, in which case its disk cannot be old.
+Two such backups therefore have every confirmed change between them, whichever leaf heard of it. The NIC now takes that as proof if a leaf of it has not answered (`crates/messaging/src/state_machine/recovery.rs`).
+If all its leaves answer, the rules are as before.
+
+Two waits remain, because a right answer needs them:
+
+- If one of the two other backups has restarted as well, it may have an old disk, and the dead plane may have the only copy of a change.
+- On several machines, a NIC that has kept running also waits once one of those two restarts. It may have been replaced by a process that used only that backup and the dead plane, and the backup may have forgotten so.
+
+A NIC that restarts before its first message waits too, since a position of 0 proves nothing. So does a restarted NIC's part of the scenario's load, whose outcomes have no quorum.
+
+Backups could be kept off the planes altogether, on hosts. That was not built, because two dead hosts would then stop a third.
+
+## Test
+
+In `crates/cli/tests/cli/live/confirming.rs`, `a_nic_restarts_with_any_disk_while_a_plane_that_has_one_of_its_backups_is_dead` failed without the fix.
+`a_backup_that_has_restarted_does_not_stand_in_for_the_one_on_a_dead_plane` shows the first wait that remains, and did not pass once any two backups counted as proof. The seeded simulation has `a_nic_catches_up_from_any_old_or_empty_disk_while_a_plane_is_dead`.
+
+## Cost
+
+None. The NIC still waits one `--silence` for its dead leaf. No format or digest changes.
