@@ -1,0 +1,31 @@
+# Open: a change is lost if every disk that knew of it is rolled back together
+
+## How it showed
+
+A star of four hosts delivered a message, and was shut down, and its nodes' folders were copied. It was started again, and delivered a second message at position 2 of an inbox.
+After another `down`, the copies were put back. The fabric started, had forgotten the second message, and delivered a third at position 2.
+
+## Cause
+
+All that a fabric knows is in its processes and on its disks. Here no process has kept running, and no disk has a trace of the second message.
+
+## Fix
+
+None is possible. Take two histories. In the first, the fabric is shut down, and later started again. In the second, it is shut down, copied, started, confirms a message, is shut down, and is later started from the copies.
+At that last start every byte that any node can read is the same in both, and so is the wall clock. So the nodes do the same in both. In the first they must serve, because that is an ordinary `down` and `up` (P5.21), and the next message must get the next position.
+So they do that in the second too.
+
+More copies only raise the number of disks that must be rolled back. A counter outside the nodes' folders is one more disk, and is rolled back with the machine. The times and inode numbers of files change with a harmless copy, and do not change with a snapshot of the file system.
+A client that remembers its position can notice the loss, since `recv` after a position beyond the inbox is an error, but it cannot bring the message back.
+
+The same argument covers a copy of a machine's whole folder that is started while the original is cut off, and runs on. To the copy and to the other machines, that is a restart after a power loss.
+
+[The live fabric](../docs/live.md#old-and-empty-disks) says how many disks this takes, and when a NIC warns. If any one node that knew has kept its disk, the NIC catches up or refuses.
+
+## Test
+
+`known-issues/live/every-disk-that-knew-is-rolled-back-together/repro` is expected to fail. It has no race, since the fabric is down whenever its disks are touched.
+
+## Cost
+
+None, since nothing has changed.
