@@ -380,7 +380,7 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A refused command hid the earlier sweep from `--watch` and `--cancel`](bug-refused-command-hides-the-earlier-sweep.md)
 - [`--cancel` missed the sweep before a command that no cluster answered](bug-cancel-misses-the-sweep-before-an-unanswered-command.md)
 - [A replaced node that seemed to have kept a link delivered the load again](bug-replaced-node-seems-to-have-kept-a-link.md)
-- [Open: a rack that runs on beside its replacement delivers the load again](bug-rack-that-runs-on-beside-its-replacement-delivers-the-load-again.md)
+- [A rack that ran on beside its replacement delivered the load again](bug-rack-that-runs-on-beside-its-replacement-delivers-the-load-again.md)
 - [The watchdog broke a deadlock by a release, and did not report it](bug-release-breaks-a-deadlock-without-a-report.md)
 - [Open: a deadlock that closes just before a release is not reported](bug-deadlock-that-closes-just-before-a-release-is-not-reported.md)
 - [A result that had been saved again was lost with an earlier record of the same files](bug-result-saved-again-is-lost-with-its-duplicate.md)
@@ -409,3 +409,5 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [`check` called a sound run broken as it ended or was resumed](bug-check-blames-a-run-that-is-being-written.md)
 - [`check` called a sound run broken when it ran out of file descriptors](bug-check-blames-a-run-for-lack-of-file-descriptors.md)
 - [`serve` said that a comparison had ended of which only some runs had been fetched](bug-serve-calls-a-partly-fetched-comparison-ended.md)
+- [A NIC that restarted while a plane was dead served nobody](bug-restart-beside-a-dead-plane-stalls-a-nic.md)
+- [Open: a change is lost if every disk that knew of it is rolled back together](bug-every-disk-that-knew-is-rolled-back-together.md)

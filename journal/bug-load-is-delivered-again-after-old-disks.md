@@ -54,6 +54,6 @@ With a dead spine that was no backup, clients' messages got through both ways me
 - A NIC that restarts while a plane is dead has no proof, and waits for its backup on that plane.
 - On several machines, a NIC that has not restarted waits for that backup too, once another of its backups has restarted. Its dead leaf cannot show that nobody has replaced it.
 
-So a dead plane can stop a host as soon as one more node restarts, which the documents did not say. They do now.
+So a dead plane can stop a host as soon as one more node restarts, which the documents did not say. They do now, and the first case [has since been fixed](bug-restart-beside-a-dead-plane-stalls-a-nic.md).
 
-Replaced nodes could skip the wait in two ways, which [are fixed](bug-replaced-node-seems-to-have-kept-a-link.md). A third [is open](bug-rack-that-runs-on-beside-its-replacement-delivers-the-load-again.md).
+Replaced nodes could skip the wait in two ways, which [are fixed](bug-replaced-node-seems-to-have-kept-a-link.md). A third [was fixed later](bug-rack-that-runs-on-beside-its-replacement-delivers-the-load-again.md).

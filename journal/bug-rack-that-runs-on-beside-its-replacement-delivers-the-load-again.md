@@ -1,4 +1,4 @@
-# Open: a rack that runs on beside its replacement delivers the load again
+# A rack that ran on beside its replacement delivered the load again
 
 ## How it showed
 
@@ -8,19 +8,40 @@ The first rack woke up while all other nodes were down, and delivered it again. 
 ## Cause
 
 The rack never lost the links among its own nodes, so it sees only that its spines are gone. That is also what it sees if they are dead and nobody has replaced it.
+Its replacement cannot tell a dead rack from one that is cut off. So one of the two must wait, and neither did.
 
 ## Fix
 
-There is none. [The fix for a rack that was paused for longer](bug-replaced-node-seems-to-have-kept-a-link.md) does not reach this case, as the script shows.
+The replacement waits, so a part that is cut off still runs on by itself (P5.14). Two other ways were considered, and not built. A lease for the first rack would stop its load whenever its spines are down.
+Leaving the first rack's deliveries out of the record would only hide the duplicate.
 
-The rack cannot tell the two cases apart, and its replacement cannot tell a dead rack from one that is cut off. So one of them would have to hold its load for as long as it cannot reach the other side.
-For the replacement that is for ever, if the machine is really lost. For the rack it would end the promise that a part which is cut off runs on by itself (P5.14), and stop a rack's own load whenever its spines are down.
-That is possible, but it was not tried. End a machine's processes before you replace it.
+A new folder already asks the other machines for the fabric's id. The answer now also says whether the fabric has got past its start, which it cannot do without all its machines. If it has, the new folder
+marks its nodes as replacements, in files outside their disks (`crates/live/src/node/founding.rs`).
+
+A leaf that is a replacement counts each host's predecessor among [the keepers that it has not heard](bug-load-is-delivered-again-after-old-disks.md). A NIC that is one too then holds its load as it does for any unheard keeper
+(`crates/live/src/node/outcomes.rs`). The two may be on different machines, and any one leaf is enough, since one plane can carry a message. `live gone HOST` on the NIC's new machine ends the wait for all the hosts there.
+A NIC whose leaves were not replaced does not wait, because its predecessor has lost its links and [waits itself](bug-replaced-node-seems-to-have-kept-a-link.md).
+
+The whole load of such a NIC waits, and not only the messages within its rack. That needs no new mechanism, and the first rack may also have delivered a message from outside that reached it just before the cut.
 
 ## Test
 
-`known-issues/live/rack-that-runs-on-beside-its-replacement-delivers-the-load-again/repro` is expected to fail.
+In `crates/cli/tests/cli/live/load.rs`:
+
+- `a_rack_that_runs_on_beside_its_replacement_is_the_only_one_to_deliver` failed with a duplicate delivery without the fix. It also replaces two machines at once, and restarts the replacements.
+- `a_replaced_machines_load_waits_for_an_operator_only_if_it_has_a_leaf_of_its_hosts`
+
+The bug's script passes. A throwaway script replaced one or two machines three times over, under background traffic or a collective, in three topologies. In 9 runs no message failed or was delivered twice.
+
+Two existing tests replace a leaf together with its hosts, and need the replacement to deliver. Their shared steps now run `live gone` for that, and first let the fabric run for 50 µs, where it was 10. Their faults and assertions are the same.
 
 ## Cost
 
-None, since nothing has changed.
+If a NIC and one of its leaves are both given a new folder, the NIC's load waits until an operator runs `live gone`, even if the earlier machine is really lost. Its clients do not wait for that.
+The default placement keeps a host and its first leaf apart, so with one plane this takes two machines. The answer to the question for the id has a new form, which earlier builds do not understand. Their folders are still read. No digest changes.
+
+The fix does not help in these cases:
+
+- The operator says that a rack is gone, and it is not.
+- The replacement is a copy of the machine's whole folder. That [cannot be told from a restart](bug-every-disk-that-knew-is-rolled-back-together.md).
+- By reading, the rack is replaced before the other machines' clocks have run for two round trips, or for one `--silence` in a fabric of separate networks. It is then taken for a machine that started late.

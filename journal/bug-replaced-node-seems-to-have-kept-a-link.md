@@ -36,7 +36,7 @@ A throwaway script paused whole fabrics, whole machines and drawn nodes for 1 to
 A machine that was paused for longer than `--silence` loses the packets on the links among its own nodes, and they are resent. Its load then waits for a dead spine, as after a restart of its leaves.
 A NIC whose one leaf restarts while the other is silent waits for the silent one with its load. No format or digest changes.
 
-A rack that keeps its own links, and was not paused for that long, [is still not noticed](bug-rack-that-runs-on-beside-its-replacement-delivers-the-load-again.md).
+A rack that keeps its own links, and was not paused for that long, still notices nothing, so [its replacement waits](bug-rack-that-runs-on-beside-its-replacement-delivers-the-load-again.md).
 
 ## Review
 

@@ -197,6 +197,7 @@ impl Plan {
 }
 
 /// Tells this machine's NICs to wait no more for the host with this name or id, until it returns.
+/// If it runs here as a replacement, that is said of the machine which this one has replaced.
 pub fn mark_gone(folder: &Folder, plan: &Plan, host: &str) -> Result<NodeName> {
     let topology = &plan.fabric.topology;
     let id = topology.find_node(host).map_err(|it| anyhow!("{}; see `live status`", it.problem))?;
@@ -205,8 +206,13 @@ pub fn mark_gone(folder: &Folder, plan: &Plan, host: &str) -> Result<NodeName> {
         "{host} is not a host. A switch that is gone for good can be started with an empty disk"
     );
     let name = plan.name(id);
-    ensure!(folder.process(id).is_none(), "{name} is running");
-    folder.mark_gone(id)?;
+    if folder.process(id).is_none() {
+        folder.mark_gone(id)?;
+    } else {
+        ensure!(folder.is_replacement(id), "{name} is running");
+        let mut hosts = plan.local_nodes().filter(|&id| topology.is_host(id));
+        hosts.try_for_each(|host| folder.unmark_replacement(host))?;
+    }
     Ok(name)
 }
 

@@ -20,6 +20,8 @@ pub(crate) const WARNING_FILE: &str = "warning";
 
 /// The folder that has an empty file for each host that is gone for good.
 const GONE: &str = "gone";
+/// An empty file that says that the fabric has got past its start.
+const UNDER_WAY: &str = "locks/under-way";
 
 /// The folder given as `--dir`.
 #[derive(Debug, Clone)]
@@ -122,6 +124,33 @@ impl Folder {
         self.lock(host).with_extension("started")
     }
 
+    /// Whether the fabric is known to have got past its start, whatever has become of the nodes' disks.
+    pub(crate) fn is_under_way(&self) -> bool {
+        self.path(UNDER_WAY).exists()
+    }
+
+    pub(crate) fn mark_under_way(&self) -> Result<()> {
+        if self.is_under_way() { Ok(()) } else { mark(&self.path(UNDER_WAY)) }
+    }
+
+    /// Whether this folder was new when it joined a fabric that was under way, and nothing has shown
+    /// since that the process which was node `id` before cannot go on delivering the load.
+    pub(crate) fn is_replacement(&self, id: NodeId) -> bool {
+        self.replacement_marker(id).exists()
+    }
+
+    pub(crate) fn mark_replacement(&self, id: NodeId) -> Result<()> {
+        mark(&self.replacement_marker(id))
+    }
+
+    pub(crate) fn unmark_replacement(&self, id: NodeId) -> Result<()> {
+        unmark(&self.replacement_marker(id))
+    }
+
+    fn replacement_marker(&self, id: NodeId) -> PathBuf {
+        self.lock(id).with_extension("replaces")
+    }
+
     /// The hosts that an operator has said are gone for good, and that have not returned since.
     pub(crate) fn gone_hosts(&self) -> BTreeSet<NodeId> {
         let markers = fs::read_dir(self.path(GONE)).into_iter().flatten().flatten();
@@ -133,9 +162,7 @@ impl Folder {
     }
 
     pub(crate) fn unmark_gone(&self, host: NodeId) -> Result<()> {
-        let marker = self.path(GONE).join(host.to_string());
-        fabric_durable::remove_file(&marker)
-            .with_context(|| format!("cannot remove {}", marker.display()))
+        unmark(&self.path(GONE).join(host.to_string()))
     }
 
     /// The process that is node `id` now. The kernel says who holds the lock, so unlike a pid file
@@ -170,6 +197,10 @@ fn mark(path: &Path) -> Result<()> {
     fabric_durable::create_dir_all(fabric_durable::folder_of(path))
         .and_then(|()| fabric_durable::write(path, &[]))
         .with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn unmark(path: &Path) -> Result<()> {
+    fabric_durable::remove_file(path).with_context(|| format!("cannot remove {}", path.display()))
 }
 
 /// Opens a file to read and write, and makes it if need be.

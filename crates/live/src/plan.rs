@@ -72,6 +72,8 @@ pub(crate) enum Identity {
     /// None is agreed, but the machine has been given a node's folder that has this one.
     InFolders(u128),
     Agreed(u128),
+    /// It is agreed, and the fabric has got past its start. So a machine that asks replaces another.
+    UnderWay(u128),
 }
 
 /// What only the final record needs.
@@ -189,10 +191,20 @@ impl Plan {
     }
 
     /// Makes `id` this machine's for good, unless another of its nodes has been quicker.
-    pub(crate) fn agree_on_id(&mut self, folder: &Folder, id: u128) -> Result<()> {
+    /// If the fabric `is_under_way`, this machine's nodes are first marked as replacements.
+    pub(crate) fn agree_on_id(
+        &mut self,
+        folder: &Folder,
+        id: u128,
+        is_under_way: bool,
+    ) -> Result<()> {
         let _lock = folder.lock_for_starting()?;
         if self.take_agreed_id(folder) {
             return Ok(());
+        }
+        if is_under_way {
+            self.local_nodes().try_for_each(|node| folder.mark_replacement(node))?;
+            folder.mark_under_way()?;
         }
         (self.id, self.is_id_agreed) = (id, true);
         self.write_directory(folder)?;

@@ -158,11 +158,16 @@ fn warning(folder: &Folder, plan: &Plan, id: NodeId, report: &StatusReport) -> O
              that host, or if it is gone for good, run `live gone {host}`."
         )
     });
-    let of_load = report.awaited_keeper.map(|node| plan.name(node)).map(|node| {
-        format!(
+    let of_load = report.awaited_keeper.map(|keeper| match plan.name(keeper) {
+        host if keeper == id => format!(
+            "This NIC and a leaf of it have replaced others, which may only be cut off and may go on \
+             delivering. So its part of the scenario's load waits for your word that they are gone. \
+             End their processes if they still run, and then run `live gone {host}` on this machine."
+        ),
+        node => format!(
             "This NIC has restarted, and its part of the scenario's load waits for {node}, which \
              may know what has been delivered. Start that node, if need be with an empty disk."
-        )
+        ),
     });
     lasting
         .into_iter()

@@ -13,6 +13,7 @@ use rustix::event::{PollFd, PollFlags};
 
 use super::credentials::{Key, Proof};
 use super::wire::{Message, Socket, protocol_error};
+use crate::folder::Folder;
 
 /// How many unauthenticated connections are kept, beyond one for each neighbour. When there are
 /// more, the oldest are closed.
@@ -21,6 +22,7 @@ const MAX_UNAUTHENTICATED: usize = 64;
 const TIME_TO_BIND: WallTime = WallTime::from_secs(2);
 
 pub(super) struct Acceptor {
+    folder: Folder,
     node: NodeId,
     key: Key,
     /// How many neighbours dial us.
@@ -64,10 +66,16 @@ pub(super) fn listen(address: SocketAddr) -> Result<TcpListener> {
 }
 
 impl Acceptor {
-    pub fn open(address: SocketAddr, node: NodeId, key: Key, expected: usize) -> Result<Self> {
+    pub fn open(
+        folder: &Folder,
+        address: SocketAddr,
+        node: NodeId,
+        key: Key,
+        expected: usize,
+    ) -> Result<Self> {
         let listener = listen(address)?;
         listener.set_nonblocking(true)?;
-        Ok(Self { node, key, expected, listener, callers: VecDeque::new() })
+        Ok(Self { folder: folder.clone(), node, key, expected, listener, callers: VecDeque::new() })
     }
 
     pub fn interests(&self) -> impl Iterator<Item = PollFd<'_>> {
@@ -135,7 +143,8 @@ impl Acceptor {
                 (Message::AskIdentity { from, nonce, proof }, None)
                     if proof == self.key.identity_proof(from, self.node, nonce, None) =>
                 {
-                    socket.put(&self.key.tell_identity(self.node, from, nonce));
+                    let is_under_way = self.folder.is_under_way();
+                    socket.put(&self.key.tell_identity(self.node, from, nonce, is_under_way));
                     socket.flush()?;
                     return Err(io::ErrorKind::ConnectionAborted.into());
                 }

@@ -49,8 +49,17 @@ impl Key {
     }
 
     /// What `from` answers to the question with this `nonce`.
-    pub fn tell_identity(&self, from: NodeId, to: NodeId, nonce: Nonce) -> Message {
-        let identity = self.identity;
+    pub fn tell_identity(
+        &self,
+        from: NodeId,
+        to: NodeId,
+        nonce: Nonce,
+        is_under_way: bool,
+    ) -> Message {
+        let identity = match self.identity {
+            Identity::Agreed(id) if is_under_way => Identity::UnderWay(id),
+            identity => identity,
+        };
         Message::Identity { identity, proof: self.identity_proof(from, to, nonce, Some(identity)) }
     }
 

@@ -4,6 +4,9 @@
 //! random, as it is on a single machine. A machine that has none asks the others, and takes the first
 //! that it is told. Only the first machine may choose one, and only when every other has just said
 //! that it has none either. A machine never changes its id, so it cannot join two fabrics together.
+//!
+//! A new fabric cannot get past its start without all its machines. So a machine that is told that the
+//! fabric is under way replaces another, which may only be cut off.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -51,7 +54,7 @@ pub(super) fn agree_on_id(
     }
     let (key, started_at, layout) = (Key::of(plan), Instant::now(), &plan.layout);
     let address = layout.listening_address(layout.link_address(node));
-    let mut acceptor = Acceptor::open(address, node, key.clone(), layout.homes.len())?;
+    let mut acceptor = Acceptor::open(folder, address, node, key.clone(), layout.homes.len())?;
     let homes = BTreeSet::from_iter(layout.homes.iter().copied());
     let may_choose = homes.first() == Some(&layout.this_machine);
     let others = homes.into_iter().filter(|&home| home != layout.this_machine);
@@ -61,15 +64,15 @@ pub(super) fn agree_on_id(
         acceptor.drop_older_than(now.saturating_sub(silence));
         acceptor.serve(&mut [0; 1024], now);
         machines.iter_mut().for_each(|machine| machine.ask(plan, &key, node, now));
-        if let Some(id) = agreed_id(&machines) {
-            return plan.agree_on_id(folder, id);
+        if let Some((id, is_under_way)) = agreed_id(&machines) {
+            return plan.agree_on_id(folder, id, is_under_way);
         }
         let answers = machines.iter().filter_map(|machine| machine.answer);
         let recent = answers.filter(|&(_, asked_at)| now < asked_at + silence);
         let answers = Vec::from_iter(recent.map(|(identity, _)| identity));
         if may_choose && answers.len() == machines.len() {
             let id = commonest_in_folders(answers.into_iter().chain([plan.identity()]));
-            return plan.agree_on_id(folder, id.unwrap_or_else(|| plan.random_id()));
+            return plan.agree_on_id(folder, id.unwrap_or_else(|| plan.random_id()), false);
         }
         std::thread::sleep(POLL_INTERVAL);
     }
@@ -89,19 +92,26 @@ pub fn learn_id(folder: &Folder, patience: WallTime) -> Result<()> {
     while !plan.is_id_agreed && started_at.elapsed() < patience {
         let now = started_at.elapsed();
         machines.iter_mut().for_each(|machine| machine.ask(&plan, &key, caller, now));
-        if let Some(id) = agreed_id(&machines) {
-            return plan.agree_on_id(folder, id);
+        if let Some((id, is_under_way)) = agreed_id(&machines) {
+            return plan.agree_on_id(folder, id, is_under_way);
         }
         std::thread::sleep(POLL_INTERVAL);
     }
     Ok(())
 }
 
-fn agreed_id(machines: &[Machine]) -> Option<u128> {
-    machines.iter().find_map(|machine| match machine.answer {
-        Some((Identity::Agreed(id), _)) => Some(id),
-        _ => None,
-    })
+/// How long a new fabric's other machines may take to learn its id, although this machine's clocks
+/// are running. That is no time, unless the fabric has networks that do not wait for each other.
+pub(super) fn time_to_join(plan: &Plan) -> WallTime {
+    let topology = &plan.fabric.topology;
+    let mut hosts = topology.hosts();
+    let is_whole = hosts.next().is_none_or(|first| hosts.all(|it| topology.connects(first, it)));
+    if is_whole { WallTime::ZERO } else { plan.timing.silence }
+}
+
+/// The id that a machine has said is agreed, and whether it said that the fabric is under way.
+fn agreed_id(machines: &[Machine]) -> Option<(u128, bool)> {
+    machines.iter().find_map(Machine::agreed_id)
 }
 
 /// The id that most machines have found in their nodes' folders. With it, a fabric carries on
@@ -126,6 +136,14 @@ impl Machine {
         Self { nodes, dial_at: WallTime::ZERO, calls: Vec::new(), answer: None }
     }
 
+    fn agreed_id(&self) -> Option<(u128, bool)> {
+        match self.answer?.0 {
+            Identity::Agreed(id) => Some((id, false)),
+            Identity::UnderWay(id) => Some((id, true)),
+            Identity::Unknown | Identity::InFolders(_) => None,
+        }
+    }
+
     /// Makes a call if one is due, and takes in the answers. It never blocks.
     fn ask(&mut self, plan: &Plan, key: &Key, caller: NodeId, now: WallTime) {
         if now >= self.dial_at {
@@ -140,7 +158,7 @@ impl Machine {
         self.calls.retain_mut(|call| match call.answer(key, caller, now) {
             Ok(Some(identity)) => {
                 // One node may not yet have noticed the id that another of its machine has agreed on.
-                if !matches!(self.answer, Some((Identity::Agreed(_), _))) {
+                if !matches!(self.answer, Some((Identity::Agreed(_) | Identity::UnderWay(_), _))) {
                     self.answer = Some((identity, call.dialled_at));
                 }
                 false

@@ -15,6 +15,7 @@ use super::acceptor::{Acceptor, AuthenticatedCaller, Purpose};
 use super::credentials::Key;
 use super::neighbour::{Neighbour, Stage};
 use super::wire::{Message, Socket, protocol_error};
+use crate::folder::Folder;
 use crate::plan::Plan;
 use crate::wiring::neighbours;
 
@@ -64,7 +65,13 @@ pub(super) struct Links<'a> {
 }
 
 impl<'a> Links<'a> {
-    pub fn open(plan: &'a Plan, node: NodeId, key: Key, now: Time) -> Result<Self> {
+    pub fn open(
+        folder: &Folder,
+        plan: &'a Plan,
+        node: NodeId,
+        key: Key,
+        now: Time,
+    ) -> Result<Self> {
         let peers = neighbours(&plan.fabric, node);
         let callers = peers.iter().filter(|&&peer| peer < node).count();
         let address = plan.layout.listening_address(plan.layout.link_address(node));
@@ -72,7 +79,7 @@ impl<'a> Links<'a> {
             plan,
             node,
             key: key.clone(),
-            acceptor: Acceptor::open(address, node, key, callers)?,
+            acceptor: Acceptor::open(folder, address, node, key, callers)?,
             neighbours: peers.iter().map(|&id| Neighbour::new(&plan.fabric, node, id)).collect(),
             frontier: now,
             leap_target: Time::ZERO,
@@ -104,6 +111,12 @@ impl<'a> Links<'a> {
     pub fn is_catching_up(&self, now: Time) -> bool {
         let lag = self.plan.timing.in_simulated_time(MAX_CATCH_UP_LAG);
         self.frontier > now + lag.max(self.plan.fabric.base_rtt * 2)
+    }
+
+    /// Whether every node must have started. While one holds its clock at zero, no node of a new
+    /// fabric can get further than the delays of the cables between them.
+    pub fn is_past_start(&self) -> bool {
+        self.frontier.elapsed() > self.plan.fabric.base_rtt * 2
     }
 
     /// Waits up to `timeout` for any socket, and reads those that are ready.

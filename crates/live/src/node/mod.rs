@@ -94,6 +94,9 @@ pub struct Process<'a> {
     nic_adapter: Option<NicAdapter<'a>>,
     event_log: EventLog,
     outcomes: Outcomes<'a>,
+    /// If the machine's folder may have yet to say that the fabric has got past its start, the waking
+    /// time from which this node's clock shows that.
+    may_mark_under_way_at: Option<WallTime>,
     /// Whether a NIC whose load is running holds its clock, because it may have been replaced.
     is_load_in_doubt: bool,
     status_report: (File, StatusReport, Instant),
@@ -169,14 +172,17 @@ impl<'a> Process<'a> {
             device: None,
             started_from_zero_at: None,
             was_switched_on: entries.iter().any(|entry| matches!(entry, Entry::Started { .. })),
-            links: Links::open(plan, id, key, now)?,
+            links: Links::open(folder, plan, id, key, now)?,
             pacer: Pacer::new(plan.timing, now),
             build,
             rollback_guard,
             backups: Backups::new(&dir, plan, id),
             nic_adapter,
             event_log,
-            outcomes: Outcomes::new(plan, id, &entries),
+            outcomes: Outcomes::new(plan, id, &entries, folder.is_replacement(id)),
+            may_mark_under_way_at: plan
+                .can_load_be_taken_over()
+                .then(|| founding::time_to_join(plan)),
             is_load_in_doubt: false,
             status_report: (
                 StatusReport::file(folder, id)?,
@@ -236,6 +242,7 @@ impl<'a> Process<'a> {
             self.switch_on(start_time)?;
         }
         self.resume_load_if_known()?;
+        self.update_markers()?;
         let until = self.next_stop();
         let is_catching_up = self.links.is_catching_up(self.now);
         if let Some(device) = &mut self.device {
@@ -312,9 +319,11 @@ impl<'a> Process<'a> {
     }
 
     /// A node that may know more of this host's load than the NIC does, and is not gone for good.
+    /// The host itself stands for its predecessor on a machine that was replaced, and comes last.
     fn unheard_keeper(&self) -> Option<NodeId> {
         let nic_adapter = self.nic_adapter.as_ref()?;
-        self.outcomes.unheard_keepers(self.id).into_iter().find(|&id| !nic_adapter.is_gone(id))
+        let keepers = self.outcomes.unheard_keepers(self.id).into_iter();
+        keepers.filter(|&id| !nic_adapter.is_gone(id)).min_by_key(|&id| id == self.id)
     }
 
     /// The node for which a restarted NIC's load waits.
@@ -339,6 +348,29 @@ impl<'a> Process<'a> {
             Some(device) => device.resume_load(self.folder, self.now, &mut self.event_log),
             None => Ok(()),
         }
+    }
+
+    /// Keeps the folder's markers true, and notices if an operator has said that a NIC's predecessor
+    /// is gone.
+    fn update_markers(&mut self) -> Result<()> {
+        let is_due = |at: &mut WallTime| self.links.uptime >= *at && self.links.is_past_start();
+        if self.may_mark_under_way_at.take_if(is_due).is_some() {
+            self.folder.mark_under_way()?;
+        }
+        if !self.outcomes.is_replacement {
+            return Ok(());
+        }
+        let has_taken_over = match self.nic_adapter {
+            Some(_) => self.device.as_ref().is_some_and(|device| !device.awaits_history),
+            None => self.outcomes.has_every_host_told_all(),
+        };
+        if has_taken_over {
+            self.folder.unmark_replacement(self.id)?;
+        }
+        if has_taken_over || self.awaited_keeper() == Some(self.id) {
+            self.outcomes.is_replacement = self.folder.is_replacement(self.id);
+        }
+        Ok(())
     }
 
     /// A NIC and a leaf that both have empty disks meet at time zero, as in a new fabric. Returns
@@ -401,12 +433,10 @@ impl<'a> Process<'a> {
     /// running is joined at its present time.
     fn start_time(&self) -> Option<Time> {
         let is_complete = self.links.neighbours.iter().all(|it| it.has_ever_joined)
-            && self.unheard_keeper().is_none();
-        // While this node holds its clock at zero, no node of a new fabric can get further than the
-        // delays of the cables between them.
+            && self.unheard_keeper().is_none_or(|id| id == self.id);
         let is_under_way = self.was_switched_on
             || self.links.join_times().any(|at| at > Time::ZERO)
-            || self.links.frontier.elapsed() > self.plan.fabric.base_rtt * 2;
+            || self.links.is_past_start();
         let first_join_time =
             self.links.join_times().min().filter(|_| is_complete || is_under_way)?;
         // An offer that is still open may yet be taken up at an earlier time. To begin at that

@@ -16,6 +16,11 @@
 //! On several machines, a node that has lost all its links may have been replaced meanwhile. It must
 //! then hear its neighbours again, as if it had restarted. A dead connection can look up for a whole
 //! silence, so a new one counts as a link that was kept only once an older one has been heard since.
+//!
+//! A NIC and a leaf that are cut off together keep their link, and run on. Neither can tell whether they
+//! have been replaced, but their replacements know what they are. So a leaf that is a replacement counts
+//! each host's predecessor among the unheard, and a NIC that is one too waits until an operator says that
+//! its predecessor is gone. With any other leaf, that predecessor has lost its link, and waits itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration as WallTime;
@@ -45,6 +50,8 @@ pub(super) struct Outcomes<'a> {
     latest_forgotten: Option<Time>,
     /// When it began to hear its neighbours, by the node's waking time.
     listening_since: WallTime,
+    /// Whether it has taken the place of a process on another machine, which may only be cut off.
+    pub is_replacement: bool,
 }
 
 struct Peer {
@@ -70,7 +77,7 @@ struct Exchange {
 }
 
 impl<'a> Outcomes<'a> {
-    pub fn new(plan: &'a Plan, node: NodeId, entries: &[Entry]) -> Self {
+    pub fn new(plan: &'a Plan, node: NodeId, entries: &[Entry], is_replacement: bool) -> Self {
         let (fabric, topology) = (&plan.fabric, &plan.fabric.topology);
         let hosts_at = |id| neighbours(fabric, id).into_iter().filter(|&it| topology.is_host(it));
         let backups = BTreeMap::from_iter(hosts_at(node).map(|it| (it, plan.backups_of(it))));
@@ -89,6 +96,7 @@ impl<'a> Outcomes<'a> {
             peers: peers.collect(),
             latest_forgotten: None,
             listening_since: WallTime::ZERO,
+            is_replacement,
         };
         for entry in entries {
             if let Entry::Record(record) | Entry::Copy(record) = entry {
@@ -187,16 +195,25 @@ impl<'a> Outcomes<'a> {
     }
 
     /// The nodes that may have outcomes of `host` which this node lacks. It is that host or its leaf.
+    /// The `host` itself stands for its predecessor, which only a replacement can have left unheard.
     pub fn unheard_keepers(&self, host: NodeId) -> Vec<NodeId> {
         let peers = self.peers.iter();
         if host == self.node {
-            return peers.flat_map(|(&id, it)| it.unheard.clone().unwrap_or(vec![id])).collect();
+            let unheard = peers.flat_map(|(&id, it)| it.unheard.clone().unwrap_or(vec![id]));
+            return unheard.filter(|&id| id != host || self.is_replacement).collect();
         }
         if self.peers.get(&host).is_none_or(|it| is_nobody(&it.unheard)) {
             return Vec::new();
         }
         let keepers = peers.filter(|&(&id, it)| id != host && it.hosts.contains(&host));
-        keepers.filter(|(_, it)| it.unheard.is_none()).map(|(&id, _)| id).collect()
+        let unheard = keepers.filter(|(_, it)| it.unheard.is_none()).map(|(&id, _)| id);
+        unheard.chain(self.is_replacement.then_some(host)).collect()
+    }
+
+    /// Whether each host among the neighbours has said that it has nobody left to hear.
+    pub fn has_every_host_told_all(&self) -> bool {
+        let mut hosts = self.peers.iter().filter(|&(&id, _)| self.plan.fabric.topology.is_host(id));
+        hosts.all(|(_, it)| is_nobody(&it.unheard))
     }
 
     /// Sends each connected neighbour the outcomes that it keeps and has not been sent. A leaf tells

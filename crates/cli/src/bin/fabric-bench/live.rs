@@ -45,7 +45,8 @@ enum Command {
         node: String,
     },
     /// Say that a host is gone for good, so that this machine's restarted NICs serve without
-    /// hearing what it knew of their messages
+    /// hearing what it knew of their messages. Of a host that runs here as a replacement, this
+    /// says that the earlier machine is gone
     Gone {
         /// Its name, such as host-4, or its id
         host: String,

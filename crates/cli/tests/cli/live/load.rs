@@ -200,6 +200,9 @@ fn the_load_does_not_wait_for_a_host_that_is_gone_for_good() {
     live.wait_until_load_waits(0, false);
 }
 
+/// By this time, in microseconds, every node knows that all machines have started.
+const PAST_THE_START: u64 = 50;
+
 impl Live {
     /// Starts a fabric whose second machine has the nodes `ids`, and pauses those. A replacement
     /// delivers `LATE_READ`, and is lost. Returns the paused processes, and the table of deliveries.
@@ -207,13 +210,19 @@ impl Live {
         let [rest, old, new] = [1; 3].map(super::confirming::addresses);
         let folders = [("machine-0", 0), ("machine-1", 1)];
         self.up_on_machines(&format!("{rest},{old}"), &folders, options);
-        self.wait_for_simulated_time(10);
+        self.wait_for_simulated_time(PAST_THE_START);
         let pid = |&id| self.node(id)["pid"].as_u64().unwrap() as u32;
         let zombies = Vec::from_iter(ids.iter().map(pid));
         zombies.iter().for_each(|&pid| signal(pid, Signal::STOP));
 
         self.dirs.insert(0, "replacement".into());
         self.up_on_machines(&format!("{rest},{new}"), &[("replacement", 1)], options);
+        if ids.len() > 2 {
+            // A leaf is among them, so the replacement needs an operator's word, which is wrong here.
+            self.wait_until_load_waits(0, true);
+            self.test_dir.call("live gone 0 --dir replacement").exits(0);
+            [0, 1].into_iter().for_each(|host| self.wait_until_load_waits(host, false));
+        }
         let micros = self.node(2)["fabric_time_ns"].as_u64().unwrap() / 1000;
         self.wait_for_clocks(&[0, 1, 6, 7], micros.max(2000) + 500);
         self.test_dir.call("live down --dir replacement").exits(0);
@@ -274,4 +283,81 @@ fn replaced_nics_do_not_deliver_again_though_a_dead_link_looks_up_until_they_hav
     wait_for("both to call", || (live.node(4)["neighbours_up"] == 2).then_some(()));
     signal(zombies[2], Signal::KILL);
     live.expect_no_more_than(&delivered, &[0, 1, 6]);
+}
+
+#[test]
+fn a_rack_that_runs_on_beside_its_replacement_is_the_only_one_to_deliver() {
+    // The rack's leaf is on its hosts' machine, or on a second one that is replaced too.
+    for machines in [2, 3] {
+        let mut live = Live::new(&format!("{TWO_RACKS}{LATE_READ}"), machines);
+        let addresses = super::confirming::addresses;
+        let (rest, old, new) = (addresses(1), addresses(machines - 1), addresses(machines - 1));
+        let (last, dirs) = (machines - 1, live.dirs.clone());
+        let places = format!("--place 2-3=0 --place 5-7=0 --place 0-1=1 --place 4={last}");
+        // A pause that is shorter than the silence, and dead spines, stand in for a cut.
+        let options = format!("{places} --pace 500us --silence 60s");
+        let folders = Vec::from_iter(dirs.iter().map(String::as_str).zip(0..));
+        live.up_on_machines(&format!("{rest},{old}"), &folders, &options);
+        live.wait_for_simulated_time(PAST_THE_START);
+        let zombies = [0, 1, 4].map(|id| live.node(id)["pid"].as_u64().unwrap() as u32);
+        zombies.into_iter().for_each(|pid| signal(pid, Signal::STOP));
+
+        let replacements = &[("new-1", 1), ("new-2", 2)][..last];
+        live.dirs.splice(..0, replacements.iter().map(|(dir, _)| dir.to_string()));
+        live.up_on_machines(&format!("{rest},{new}"), replacements, &options);
+        // A restart must not make them forget what they are.
+        live.test_dir.call(&format!("live restart 4 --dir new-{last}")).exits(0);
+        live.test_dir.call("live restart 0 --dir new-1").exits(0);
+        live.test_dir.call("live restart 1 --dir new-1").exits(0);
+        let micros = live.node(2)["fabric_time_ns"].as_u64().unwrap() / 1000;
+        live.wait_for_clocks(&[0, 1, 6, 7], micros.max(2000) + 500);
+        for dir in live.dirs.drain(..last) {
+            live.test_dir.call(&format!("live down --dir {dir}")).exits(0);
+        }
+
+        [6, 7].into_iter().for_each(|id| live.kill(id));
+        zombies.into_iter().for_each(|pid| signal(pid, Signal::CONT));
+        live.wait_for_clocks(&[0, 1], 2500);
+        dirs.iter().for_each(|dir| _ = live.test_dir.call(&format!("live down --dir {dir}")));
+        for (id, machine) in [(0, 1), (1, 1), (4, last)] {
+            let disk = live.test_dir.path(&format!("machine-{machine}/nodes/{id}"));
+            std::fs::rename(disk, live.disk(id)).unwrap();
+        }
+        live.down_and_check();
+        assert!(live.rows("deliveries").len() <= 1);
+    }
+}
+
+#[test]
+fn a_replaced_machines_load_waits_for_an_operator_only_if_it_has_a_leaf_of_its_hosts() {
+    for places in ["--place 4=1", ""] {
+        let live = Live::new(&format!("{TWO_RACKS}{LATE_READ}"), 2);
+        let (addresses, options) =
+            (super::confirming::addresses(2), format!("{places} --pace 500us"));
+        let folders = [("machine-0", 0), ("machine-1", 1)];
+        let call = |args: &str| live.test_dir.call(&format!("live {args} --dir machine-1"));
+        live.up_on_machines(&addresses, &folders, &options);
+        live.wait_for_simulated_time(PAST_THE_START);
+        call("gone 0").exits(2).complains("host-0 is running");
+        call("down").exits(0);
+        std::fs::remove_dir_all(live.test_dir.path("machine-1")).unwrap();
+        live.up_on_machines(&addresses, &folders[1..], &options);
+        if !places.is_empty() {
+            let asks = || live.node(0)["warning"].to_string().contains("`live gone host-0`");
+            wait_for("its warning", || asks().then_some(()));
+            // Clients need not wait.
+            live.deliver((1, 0), 0..1);
+            call("gone host-0").exits(0);
+        }
+        let delivered = wait_for("the load to end", || {
+            let micros = live.node(2)["fabric_time_ns"].as_u64().unwrap() / 1000;
+            live.wait_for_simulated_time(micros.max(2000) + 500);
+            call("down").exits(0);
+            let table = live.test_dir.call("export machine-1/record messages").exits(0).stdout;
+            call("up").exits(0);
+            let is_load = |row: &&str| row.contains(",delivered") && !row.contains("client");
+            Some(table.lines().skip(1).filter(is_load).count()).filter(|&count| count > 0)
+        });
+        assert_eq!(delivered, 1);
+    }
 }
