@@ -411,3 +411,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [`serve` said that a comparison had ended of which only some runs had been fetched](bug-serve-calls-a-partly-fetched-comparison-ended.md)
 - [A NIC that restarted while a plane was dead served nobody](bug-restart-beside-a-dead-plane-stalls-a-nic.md)
 - [Open: a change is lost if every disk that knew of it is rolled back together](bug-every-disk-that-knew-is-rolled-back-together.md)
+- [A live fabric with a load never started if two hosts had a cable between them](bug-live-hosts-with-a-direct-cable-never-start.md)

@@ -202,7 +202,9 @@ impl<'a> Outcomes<'a> {
             let unheard = peers.flat_map(|(&id, it)| it.unheard.clone().unwrap_or(vec![id]));
             return unheard.filter(|&id| id != host || self.is_replacement).collect();
         }
-        if self.peers.get(&host).is_none_or(|it| is_nobody(&it.unheard)) {
+        // A host with a cable to another is that one's leaf. Each then speaks only of the other.
+        let is_switch = !self.plan.fabric.topology.is_host(self.node);
+        if self.peers.get(&host).is_none_or(|it| is_switch && is_nobody(&it.unheard)) {
             return Vec::new();
         }
         let keepers = peers.filter(|&(&id, it)| id != host && it.hosts.contains(&host));
@@ -216,8 +218,8 @@ impl<'a> Outcomes<'a> {
         hosts.all(|(_, it)| is_nobody(&it.unheard))
     }
 
-    /// Sends each connected neighbour the outcomes that it keeps and has not been sent. A leaf tells
-    /// a host that these are all only once it has caught up itself.
+    /// Sends each connected neighbour the outcomes that it keeps and has not been sent. A switch tells
+    /// a host that these are all only once it has caught up itself. Two hosts would wait for each other.
     pub fn share(&mut self, links: &mut Links<'_>) {
         let is_untold = self.peers.values().any(|peer| peer.exchange.told_unheard.is_none());
         let has_caught_up = is_untold && self.has_caught_up(links);
@@ -232,12 +234,12 @@ impl<'a> Outcomes<'a> {
                 neighbour.send_message(&Message::Outcomes { records, unheard: None });
             }
             let is_host = |&id: &NodeId| self.plan.fabric.topology.is_host(id);
-            let must_wait =
-                exchange.told_unheard.is_none() && is_host(&neighbour.id) && !has_caught_up;
+            let is_leaf_switch = is_host(&neighbour.id) && !is_host(&self.node);
+            let must_wait = exchange.told_unheard.is_none() && is_leaf_switch && !has_caught_up;
             if must_wait || exchange.unproven_since.is_some() || is_nobody(&exchange.told_unheard) {
                 continue;
             }
-            let host = [self.node, neighbour.id].into_iter().find(is_host);
+            let host = [neighbour.id, self.node].into_iter().find(is_host);
             let unheard = Some(host.map_or(Vec::new(), |host| self.unheard_keepers(host)));
             if let Some(Peer { exchange, .. }) = self.peers.get_mut(&neighbour.id)
                 && exchange.told_unheard != unheard

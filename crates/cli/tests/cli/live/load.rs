@@ -361,3 +361,26 @@ fn a_replaced_machines_load_waits_for_an_operator_only_if_it_has_a_leaf_of_its_h
         assert_eq!(delivered, 1);
     }
 }
+
+#[test]
+fn hosts_with_a_cable_between_them_carry_the_load_though_one_loses_its_disk() {
+    let (pair, tor) =
+        ("{ role = 'host', names = ['a', 'b'] }", "{ role = 'switch', names = ['s'] }");
+    let (direct, uplinks) = ("{ a = 'a', b = 'b' }", "{ a = 'a', b = 's' }, { a = 'b', b = 's' }");
+    for (devices, cables) in [
+        (pair.to_owned(), direct.to_owned()),
+        (format!("{pair}, {tor}"), format!("{direct}, {uplinks}")),
+    ] {
+        let scenario = format!(
+            "schemes = ['pfc-only']
+            topology = {{ kind = 'cables', devices = [{devices}], cables = [{cables}] }}
+            {}",
+            READS.replace("1-3", "1")
+        );
+        let live = Live::up(&scenario, "--pace 200us");
+        live.wait_for_simulated_time(200);
+        live.kill_and_empty(&[0]);
+        live.call("restart 0").exits(0);
+        live.expect_whole_load();
+    }
+}
