@@ -20,3 +20,14 @@ A value or an `unset` that the script may never apply gives way to a value that 
 ## Cost
 
 A script that exports one value, and gives `mpirun` another through a variable such as `$OPTIONS`, is now read as having the first. The note names the other.
+
+## Review
+
+A reviewer imported 30 sets of hand-written scripts with this build and with the one from before the fixes, and found three flaws, which are fixed.
+
+- A command whose program is in quotes, as in `"$MLNX_QOS" -i eth2 --pfc ...`, counted as a hint, and lost to an earlier command. It is now certain if its first argument is, and the spelling of the program no longer makes
+  another device. `a_command_whose_program_is_in_quotes_is_certain` failed first.
+- A hint in one file overruled a variable in another. `a_hint_in_one_file_does_not_overrule_a_variable_of_another` failed first.
+- A hint still overruled [the MTU](bug-import-takes-the-smallest-mtu-in-silence.md).
+
+Commands for NICs in different files still count as those of different NICs, hints included, and a note gives each value. A real command in quotes for a wrapper, as in `run "mlnx_qos ..."`, gives way to a certain one, with the note.

@@ -28,8 +28,34 @@ const EXPORTS: [&str; 6] = ["export", "readonly", "declare", "-x", "-e", "--env"
 /// Each variable's value is sought in the rest of its word, so a hostile word could take very long.
 const MAX_IN_A_WORD: usize = 1000;
 
-/// Each variable, without `NCCL_`, with its value and the place where that is given.
-pub(super) struct Variables<'a>(BTreeMap<&'a str, (&'a str, &'a Source, usize)>);
+/// Each variable, without `NCCL_`, with its value.
+pub(super) struct Variables<'a>(BTreeMap<&'a str, Value<'a>>);
+
+#[derive(Clone, Copy)]
+struct Value<'a> {
+    text: &'a str,
+    source: &'a Source,
+    line: usize,
+    /// Whether the script is certain to apply it.
+    is_certain: bool,
+}
+
+impl Value<'_> {
+    /// Reads it as NCCL does, for which `0x10` and `020` both mean 16.
+    fn number(self) -> Option<u64> {
+        let (digits, radix) = match self.text.as_bytes() {
+            [b'0', b'x' | b'X', ..] => (&self.text[2..], 16),
+            [b'0', ..] => (self.text, 8),
+            _ => (self.text, 10),
+        };
+        u64::from_str_radix(digits, radix).ok()
+    }
+
+    /// Returns whether it may be part of a message, and is no number. It is then reported, and not refused.
+    fn is_prose(self) -> bool {
+        !self.is_certain && self.number().is_none()
+    }
+}
 
 fn is_of_name(character: char) -> bool {
     character.is_ascii_alphanumeric() || character == '_'
@@ -55,7 +81,9 @@ fn mentions(word: &str) -> impl Iterator<Item = (&str, Option<&str>)> {
             };
             let end =
                 values.match_indices(',').find(starts_another).map_or(values.len(), |it| it.0);
-            unquoted(&values[..end])
+            // The last item of an array is followed by the array's bracket.
+            let value = &values[..end];
+            unquoted(value.strip_suffix(')').filter(|it| !it.contains('(')).unwrap_or(value))
         });
         let is_named = !name.is_empty() || after.starts_with(['$', '%', '{']);
         (!is_expanded && !is_in_a_name && is_named).then_some((name, value))
@@ -92,7 +120,9 @@ fn variables_of<'a>(source: &'a Source, notes: &mut Notes) -> Variables<'a> {
                         .is_none_or(|&it| changes.replaces(&format!("NCCL_{name:.40}"), it, given))
                 };
                 match value {
-                    Some(value) if is_own_value(name, value) && set.contains_key(name) => {}
+                    Some(value) if is_own_value(name, value) => {
+                        _ = exported.entry(name).or_insert(line)
+                    }
                     Some(_) => {
                         if replaces(set.get(name)) {
                             set.insert(name, given);
@@ -130,26 +160,28 @@ fn variables_of<'a>(source: &'a Source, notes: &mut Notes) -> Variables<'a> {
             "Only `NAME=value` is read as setting a variable, but {places} in another way."
         ));
     }
-    Variables(set.into_iter().map(|(name, (it, _))| (name, (it.text, source, it.line))).collect())
+    let value = |(Word { text, line }, is_certain)| Value { text, source, line, is_certain };
+    Variables(set.into_iter().map(|(name, given)| (name, value(given))).collect())
 }
 
 impl<'a> Variables<'a> {
     /// Reads all the `sources`. In one file the last value counts, and among files the first does.
+    /// But one that may never be applied gives way to one that is.
     pub fn read(sources: impl Iterator<Item = &'a Source>, notes: &mut Notes) -> Self {
         let mut sources = Vec::from_iter(sources);
         // An export's `nccl.env` is for its first job, and `nccl-priority-4.env` for another.
         sources.sort_by_key(|source| source.path.as_os_str().len());
+        let mut values = Vec::from_iter(sources.iter().flat_map(|it| variables_of(it, notes).0));
+        values.sort_by_key(|(_, value)| !value.is_certain);
         let mut all = BTreeMap::new();
-        for source in sources {
-            for (name, found) in variables_of(source, notes).0 {
-                let &mut (used, first, _) = all.entry(name).or_insert(found);
-                if used != found.0 {
-                    let (first, other) = (first.path.display(), source.path.display());
-                    notes.check(format!(
-                        "NCCL_{name} is {used} in {first}, which is used, but {} in {other}.",
-                        found.0
-                    ));
-                }
+        for (name, found) in values {
+            let used = *all.entry(name).or_insert(found);
+            if used.text != found.text {
+                let (first, other) = (used.source.path.display(), found.source.path.display());
+                notes.check(format!(
+                    "NCCL_{name} is {} in {first}, which is used, but {} in {other}.",
+                    used.text, found.text
+                ));
             }
         }
         Self(all)
@@ -157,8 +189,9 @@ impl<'a> Variables<'a> {
 
     /// Returns the variable `name` as a number of at most `most`, if it is set.
     fn number(&self, name: &str, most: u64) -> Result<Option<u64>, Error> {
-        let Some(&(text, source, line)) = self.0.get(name) else { return Ok(None) };
-        let number = text.parse().ok().filter(|&number| number <= most);
+        let Some(&value) = self.0.get(name).filter(|it| !it.is_prose()) else { return Ok(None) };
+        let Value { text, source, line, .. } = value;
+        let number = value.number().filter(|&number| number <= most);
         let remedy = format!("write a whole number up to {most}");
         number.map(Some).ok_or_else(|| {
             source.error(line, format!("NCCL_{name} cannot be `{text:.40}`"), &remedy)
@@ -178,20 +211,23 @@ impl<'a> Variables<'a> {
         notes: &mut Notes,
     ) -> Result<(), Error> {
         let mut unread = Vec::new();
-        for (&name, &(text, source, line)) in &self.0 {
+        for (&name, &value) in &self.0 {
+            let Value { text, source, line, .. } = value;
+            let quoted = || format!("NCCL_{name}={}", source.quote(text, line));
             let (key, origin) = (format!("nccl.{}", name.to_lowercase()), format!("NCCL_{name}"));
             let number = |most| self.number(name, most).map(Option::unwrap_or_default);
             let word = text.to_lowercase();
             match (name, word.strip_prefix("allreduce:").unwrap_or(&word)) {
+                ("ALGO", word @ ("ring" | "tree"))
+                | ("PROTO", word @ ("ll" | "ll128" | "simple")) => {
+                    draft.set_text(&key, word, &origin);
+                }
+                _ if value.is_prose() => unread.push(quoted()),
                 _ if COUNTS.contains(&name) => draft.set(&key, number(65_535)?, &origin),
                 _ if SIZES.contains(&name) => {
                     draft.set_text(&key, Bytes(number(1 << 40)?), &origin)
                 }
                 _ if FLAGS.contains(&name) => draft.set(&key, number(2)? > 0, &origin),
-                ("ALGO", word @ ("ring" | "tree"))
-                | ("PROTO", word @ ("ll" | "ll128" | "simple")) => {
-                    draft.set_text(&key, word, &origin);
-                }
                 ("IB_TC", _) => {}
                 ("IB_FIFO_TC", _) => {
                     draft.set(
@@ -218,7 +254,7 @@ impl<'a> Variables<'a> {
                         draft.set_text("nic.give_up_after", all_tries, origin);
                     }
                 }
-                _ => unread.push(format!("NCCL_{name}={}", source.quote(text, line))),
+                _ => unread.push(quoted()),
             }
         }
         if !unread.is_empty() {

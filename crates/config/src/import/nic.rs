@@ -179,6 +179,7 @@ fn in_force<'a>(
 ) -> Assignments<'a> {
     let (mut values, mut changes) = (Vec::<(&str, (Word, bool))>::new(), Changes::new(source));
     let (mut devices, mut positions) = (BTreeMap::new(), BTreeMap::new());
+    let programs = [&FIRMWARE_TOOLS[..], &["mlnx_qos", "ip"]].concat();
     for command in commands {
         let Some(settings) = read(command) else { continue };
         // The words before the setting name the device, and perhaps the host.
@@ -187,19 +188,19 @@ fn in_force<'a>(
         let end = command.iter().rposition(is_device).map_or(0, |at| {
             command.len().min(at + if command[at].text.contains('=') { 1 } else { 2 })
         });
-        let (device, count) = (command[..end].iter().map(|it| it.text).join(" "), devices.len());
+        let end = command.iter().position(|it| it.text == "mtu").unwrap_or(end);
+        let rest = shell::arguments(command, &programs).map_or(0, <[_]>::len);
+        let program = command.len() - rest - 1;
+        let words = (0..end).filter(|&at| at != program).map(|at| command[at].text);
+        let (device, count) = (Vec::from_iter(words.filter(|&it| it != "dev")), devices.len());
         let device = *devices.entry(device).or_insert(count);
-        // Quotes around an argument leave a command certain, so the name of its program decides.
-        let certain =
-            Vec::from_iter(command.iter().copied().filter(|it| changes.is_certain(it.text)));
-        let is_certain = [&FIRMWARE_TOOLS[..], &["mlnx_qos", "ip"]]
-            .iter()
-            .any(|it| shell::arguments(&certain, it).is_some());
+        // Quotes around its program or around an argument leave a command certain, but not those around both.
+        let is_certain = command[program..].iter().take(2).any(|it| changes.is_certain(it.text));
         for (name, value) in settings {
             let value = (value, is_certain);
             let long = LIST_OPTIONS.iter().find(|it| it.contains(&name)).map(|it| it[0]);
             let name = long.unwrap_or(name);
-            let position = match long.is_some() || is_name(name) {
+            let position = match long.is_some() || is_name(name) || name == "mtu" {
                 true => *positions.entry((device, name)).or_insert(values.len()),
                 false => values.len(),
             };
@@ -242,6 +243,21 @@ fn port_options<'a>(command: &[Word<'a>]) -> Option<Assignments<'a>> {
     }
     let mtu = pairs(shell::arguments(command, &["ip"])?, |word| word == "mtu");
     (!mtu.is_empty()).then_some(mtu)
+}
+
+/// Returns the smallest of the MTUs in these `readings`, and notes it if they differ.
+fn smallest_mtu(readings: &[Reading], notes: &mut Notes) -> Result<Option<u64>, Error> {
+    let parse =
+        |it: &Reading| it.text.parse().map_err(|_| it.error("mtu", "write a number of bytes"));
+    let mtus: Vec<u64> = readings.iter().map(parse).try_collect()?;
+    if !mtus.iter().all_equal() {
+        let different = readings.iter().unique_by(|it| it.text);
+        let places = first_of(12, different.map(|it| format!("{} at {}", it.text, it.place())));
+        notes.check(format!(
+            "The hosts' interfaces have different MTUs, and the smallest is used: {places}."
+        ));
+    }
+    Ok(mtus.into_iter().min())
 }
 
 fn is_read(command: &[Word]) -> bool {
@@ -334,13 +350,7 @@ impl<'a> Nics<'a> {
         self.pfc = pfc.map(set);
         self.strict = strict.map(by_priority).map(set);
         self.shares = shares.map(by_priority);
-        for reading in options.remove("mtu").into_iter().flatten() {
-            let mtu = reading
-                .text
-                .parse()
-                .map_err(|_| reading.error("mtu", "write a number of bytes"))?;
-            self.mtu = Some(self.mtu.unwrap_or(mtu).min(mtu));
-        }
+        self.mtu = smallest_mtu(&options.remove("mtu").unwrap_or_default(), notes)?;
         // The model's NICs class packets by DSCP in the usual way, and size their own headroom.
         let is_as_modelled =
             |option: &str, text: &str| match (option, &Vec::from_iter(text.split(','))[..]) {

@@ -471,6 +471,67 @@ fn a_setting_that_may_never_be_applied_does_not_overrule_one_that_is() {
 }
 
 #[test]
+fn a_hint_in_one_file_does_not_overrule_a_variable_of_another() {
+    let (hint, real) =
+        (("a.sh", "log \"Try NCCL_IB_TIMEOUT=22\""), ("nccl.conf", "NCCL_IB_TIMEOUT=16"));
+    assert_eq!(settings_from(&[hint, real]), settings_from(&[real]));
+    Imported::of(&[hint, real])
+        .notes(NoteKind::Check, "16 in nccl.conf, which is used, but 22 in a.sh");
+}
+
+#[test]
+fn a_command_whose_program_is_in_quotes_is_certain() {
+    let settings = |script: &str| settings_from(&[("s.sh", script)]);
+    for (program, quoted, arguments, [first, second]) in [
+        ("mlnx_qos", "\"$MLNX_QOS\"", "-i eth2 --pfc ", ["0,0,0,0,0,0,0,0", "0,0,0,0,1,0,0,0"]),
+        ("mlxconfig", "\"$MFT/mlxconfig\"", "-d mlx5_0 set RPG_AI_RATE_P1=", ["50", "70"]),
+    ] {
+        let script = format!("{program} {arguments}{first}\n{quoted} {arguments}{second}");
+        assert_eq!(
+            settings(&script),
+            settings(&format!("{program} {arguments}{second}")),
+            "{script}"
+        );
+    }
+}
+
+#[test]
+fn a_variable_that_is_only_logged_or_handed_on_is_no_reason_to_refuse_a_script() {
+    let real = ("nccl.conf", "NCCL_IB_QPS_PER_CONNECTION=4");
+    for script in [
+        "log \"NCCL_IB_TIMEOUT=$NCCL_IB_TIMEOUT\"",
+        "echo \"NCCL_IB_TC=${NCCL_IB_TC}\" | tee -a log",
+        "mpirun -x NCCL_IB_QPS_PER_CONNECTION=$NCCL_IB_QPS_PER_CONNECTION job",
+        "log \"using NCCL_IB_TC=$TC\"",
+    ] {
+        assert_eq!(settings_from(&[("a.sh", script), real]), settings_from(&[real]), "{script}");
+        Imported::of(&[("a.sh", script), real]).notes(NoteKind::Check, "a.sh:1");
+    }
+}
+
+#[test]
+fn a_number_is_read_as_nccl_reads_it() {
+    let settings = |script: &str| settings_from(&[("s.sh", script)]);
+    for script in ["NCCL_IB_TIMEOUT=0x10", "NCCL_IB_TIMEOUT=020", "options=(-x NCCL_IB_TIMEOUT=16)"]
+    {
+        assert_eq!(settings(script), settings("NCCL_IB_TIMEOUT=16"), "{script}");
+    }
+}
+
+#[test]
+fn the_last_mtu_of_an_interface_counts_and_interfaces_that_differ_get_a_note() {
+    for (second, payload, note) in [
+        ("ip link set dev eth2 mtu 9000", 4096, "the last is used"),
+        ("log \"to undo: ip link set eth2 mtu 1500\"", 2048, "the first is used"),
+        ("ip link set eth0 mtu 1500", 1024, "2200 at s.sh:1 and 1500 at s.sh:2"),
+    ] {
+        let imported = Imported::of(&[("s.sh", &format!("ip link set eth2 mtu 2200\n{second}"))]);
+        assert_eq!(imported.fabric.settings.packet.payload, Bytes(payload), "{second}");
+        imported.notes(NoteKind::Check, note);
+    }
+}
+
+#[test]
 fn what_may_be_a_comment_among_three_levels_of_quotes_is_reported() {
     let script = r#"NCCL_DEBUG=INFO
                     ssh a "ssh b \"echo \\\"step # 1\\\"; NCCL_IB_TIMEOUT=16 job\"""#;
