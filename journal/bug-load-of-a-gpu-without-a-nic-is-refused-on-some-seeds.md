@@ -1,22 +1,27 @@
-# Open: a load of a GPU without a NIC is refused on some seeds
+# A load of a GPU without a NIC was refused on some seeds
 
 ## How it showed
 
-A reviewer described 1,201 drawn scenarios on four seeds each. Five were refused on some seeds and not on others, as they had been before the fixes to placement. Each has random or spread reads or writes
-that list a GPU without a NIC. The refusal names that GPU. Where such a load is accepted, it never reaches the network, and gets a warning.
+A reviewer described 1,201 drawn scenarios on four seeds each. Five were refused on some seeds and not on others. Each has random or spread reads or writes that list a GPU without a NIC.
+Checkpoints had the same flaw, and so had listed hosts on several rails of a rail-only fabric.
 
 ## Cause
 
-Only hosts of its own scale-up domain reach that GPU, and the other side is drawn from all free servers.
+Only hosts of its own scale-up domain reach that GPU, and the other side was drawn from all free servers.
 
 ## Fix
 
-None has been tried, for lack of time. The other side would have to be drawn from that domain, before other loads take its servers. Listing both sides avoids the refusal.
+If the loads cannot be placed, `pool::list_within_reach` draws each such side from the free hosts that reach the other, and the loads are placed again as if those hosts had been listed. Lists are set aside first, so no other
+load takes them. With `[storage]`, drawn clients likewise avoid GPUs that are listed as their servers. Packed and scheduled hosts stay where their placement puts them.
+
+Of 900 drawn scenarios on six seeds each, 27 were refused on some seeds, and none is now. Another 39 were refused on all six, and are now accepted on all. For the 3,356 pairs of scenario and seed that were accepted before,
+`describe` printed the same. A further 310 scenarios showed one more case, a listed rank whose relay is on another rail, which is fixed too.
 
 ## Test
 
-`known-issues/scenario/load-of-a-gpu-without-a-nic-is-refused-on-some-seeds/repro` is expected to fail.
+In `crates/scenario/tests/scenario/placement.rs`, `hosts_that_are_drawn_for_listed_ones_reach_them_on_every_seed` and `a_checkpoint_reaches_a_rank_whose_relay_is_on_another_rail_on_every_seed` failed first.
+`a_checkpoint_and_its_ranks_reach_each_other_on_every_seed` was written with the fix. The bug's script exits with 0.
 
 ## Cost
 
-None.
+None for a seed whose first draw succeeds, which is placed as before. A load that only its domain can carry never reaches the network, and gets the warning.

@@ -24,4 +24,4 @@ Digests change for such loads on rail-only fabrics, and spread ones may take mor
 ## Review
 
 A reviewer described 1,201 drawn scenarios on four seeds each, most of them rail-only, with all placements, drawn and listed hosts, and jobs with checkpoints. None was run. The seed decided the refusal of five, which
-all list a GPU without a NIC. That is older than this fix, and [is open](bug-load-of-a-gpu-without-a-nic-is-refused-on-some-seeds.md).
+all list a GPU without a NIC. That is older than this fix, and [has been fixed since](bug-load-of-a-gpu-without-a-nic-is-refused-on-some-seeds.md).

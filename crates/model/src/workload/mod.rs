@@ -31,7 +31,7 @@ pub use background::{Background, Sizes};
 pub use builder::WorkloadBuilder;
 pub use collective::{
     Algorithm, CLEAR_TO_SEND_BYTES, Call, Collective, Communicator, Launch, Operation, Plan,
-    SliceRoute, Stragglers, Volume,
+    SliceRoute, Stragglers, Volume, nic_of,
 };
 pub use flow_list::{FlowList, FlowTotals};
 pub use host_index::HostIndex;

@@ -27,7 +27,7 @@ pub(super) struct Checkpoint {
     /// The hosts that are written to. Successive ranks take successive hosts. A number of hosts is
     /// chosen by the job's `placement`.
     #[serde(default = "storage_hosts")]
-    servers: Hosts,
+    pub servers: Hosts,
     /// A checkpoint ends the last of every so many iterations.
     #[serde(default = "one::<u32>")]
     pub every: u32,

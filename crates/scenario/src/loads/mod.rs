@@ -101,13 +101,64 @@ impl Generators {
         settings: &Settings,
         seed: u64,
     ) -> Result<Traffic, Error> {
-        let draw = |is_crowded| self.draw(root, inputs, settings, seed, is_crowded);
-        // Background traffic may have taken the only servers that a listed host of another load can reach.
-        let can_make_room = self.background.iter().any(|it| it.request(true).is_compact);
-        match draw(false) {
-            Err(error) if can_make_room => draw(true).map_err(|_| error),
-            drawn => drawn,
+        self.draw(root, inputs, settings, seed, false).or_else(|error| {
+            let listed = self.with_hosts_within_reach(inputs, seed);
+            let loads = listed.as_ref().unwrap_or(self);
+            let draw = |is_crowded| loads.draw(root, inputs, settings, seed, is_crowded).ok();
+            // Background traffic may have taken the only servers that a listed host of another load can reach.
+            let can_make_room = self.background.iter().any(|it| it.request(true).is_compact);
+            let drawn = listed.as_ref().and_then(|_| draw(false));
+            drawn.or_else(|| can_make_room.then(|| draw(true))?).ok_or(error)
+        })
+    }
+
+    /// Returns a copy in which the drawn side of reads, writes and checkpoints is listed, wherever only some
+    /// hosts can reach the other side. Lists are set aside first, so no other load takes those hosts.
+    fn with_hosts_within_reach(&self, inputs: &StaticInputs, seed: u64) -> Option<Self> {
+        let (mut copy, mut is_changed) = (self.clone(), false);
+        let (of_flows, mut random) = (hosts_of_flows(inputs), Random::new(seed, "placement", 1));
+        for (table, sides) in self.sides().enumerate() {
+            let side = usize::from(matches!(sides[1].hosts, Hosts::Count(_)));
+            let (request, partners) = (sides[side], sides[1 - side]);
+            let all = Vec::from_iter(copy.requests(&of_flows, false));
+            let list =
+                pool::list_within_reach(request, partners, &all, &inputs.topology, &mut random);
+            if let Some(list) = list {
+                *copy.sides_mut().nth(table)?[side] = list;
+                is_changed = true;
+            }
         }
+        is_changed.then_some(copy)
+    }
+
+    /// Iterates over the requests for the two sides of all checkpoints, reads and writes.
+    fn sides(&self) -> impl Iterator<Item = [HostRequest<'_>; 2]> {
+        (self.training.iter().filter_map(|it| Vec::from_iter(it.requests()).try_into().ok()))
+            .chain(self.jobs.iter().filter_map(|it| Vec::from_iter(it.requests()).try_into().ok()))
+            .chain(self.reads.iter().map(Reads::requests))
+            .chain(self.writes.iter().map(Writes::requests))
+    }
+
+    /// Iterates over the hosts that [`Self::sides`] ask for, in the same order.
+    fn sides_mut(&mut self) -> impl Iterator<Item = [&mut Hosts; 2]> {
+        (self.training.iter_mut().filter_map(Training::sides_mut))
+            .chain(self.jobs.iter_mut().filter_map(Jobs::sides_mut))
+            .chain(self.reads.iter_mut().map(Reads::sides_mut))
+            .chain(self.writes.iter_mut().map(Writes::sides_mut))
+    }
+
+    /// Iterates over the requests of all loads, with those for the lists `of_flows`.
+    fn requests<'a>(
+        &'a self,
+        of_flows: &'a [Hosts],
+        is_crowded: bool,
+    ) -> impl Iterator<Item = HostRequest<'a>> {
+        (self.training.iter().flat_map(Training::requests))
+            .chain(self.jobs.iter().flat_map(Jobs::requests))
+            .chain(self.reads.iter().flat_map(Reads::requests))
+            .chain(self.writes.iter().flat_map(Writes::requests))
+            .chain(self.background.iter().map(move |it| it.request(is_crowded)))
+            .chain(of_flows.iter().map(|it| HostRequest::new(it, Role::Rank, Placement::Packed)))
     }
 
     fn draw(
@@ -119,13 +170,8 @@ impl Generators {
         is_crowded: bool,
     ) -> Result<Traffic, Error> {
         let StaticInputs { topology, listed, jobs: imported, load_scale, .. } = inputs;
-        let of_flows = Vec::from_iter(inputs.host_lists().cloned().map(Hosts::Listed));
-        let requests = (self.training.iter().flat_map(Training::requests))
-            .chain(self.jobs.iter().flat_map(Jobs::requests))
-            .chain(self.reads.iter().flat_map(Reads::requests))
-            .chain(self.writes.iter().flat_map(Writes::requests))
-            .chain(self.background.iter().map(|it| it.request(is_crowded)))
-            .chain(of_flows.iter().map(|it| HostRequest::new(it, Role::Rank, Placement::Packed)));
+        let of_flows = hosts_of_flows(inputs);
+        let requests = self.requests(&of_flows, is_crowded);
         let mut builder = TrafficBuilder {
             topology,
             scale: *load_scale,
@@ -212,6 +258,10 @@ impl TrafficBuilder<'_> {
             Error::new("the ids of this load's messages would pass 2^63", remedy)
         })
     }
+}
+
+fn hosts_of_flows(inputs: &StaticInputs) -> Vec<Hosts> {
+    inputs.host_lists().cloned().map(Hosts::Listed).collect()
 }
 
 /// Refuses a load that runs for `span` from `start` if that ends too late, and blames `key`.

@@ -10,7 +10,9 @@ use std::collections::VecDeque;
 use fabric_model::ids::NodeId;
 use fabric_model::invalid::{Invalid, require};
 use fabric_model::random::Random;
+use fabric_model::settings::HostList;
 use fabric_model::topology::Topology;
+use fabric_model::workload::nic_of;
 
 use super::hosts::{Hosts, Placement};
 use super::placement::{self, Allocation, Side, Unit};
@@ -274,16 +276,7 @@ impl<'a> HostPool<'a> {
         let requests = Vec::from_iter(requests);
         let supplies = [Supply::Servers, Supply::Storage, Supply::StorageClients].map(|supply| {
             let own = requests.iter().copied().filter(|it| it.supply(topology) == supply);
-            // A listed storage host is not free, whichever load lists it.
-            let listing = requests.iter().copied().filter(|it| match supply {
-                Supply::Storage => true,
-                Supply::Servers => it.supply(topology) != Supply::StorageClients,
-                Supply::StorageClients => it.supply(topology) == supply,
-            });
-            let is_listed = listed_hosts(topology, listing);
-            let mut free = units_of(supply, topology);
-            free.retain(|unit| unit.iter().all(|host| !is_listed[host.index()]));
-
+            let free = unlisted_units(supply, &requests, topology);
             FreeHosts::new(free, &Vec::from_iter(own), topology, &mut random)
         });
         Self { topology, supplies, random, parts_domains: true }
@@ -433,7 +426,8 @@ impl<'a> HostPool<'a> {
             } else if request.is_packed_background() && !pairs_by_rail {
                 hosts.extend(placement::share_equally(units, count));
             } else {
-                if pairs_by_rail {
+                // The servers that give one host more than the others must make pairs among themselves.
+                if pairs_by_rail || (request.in_pairs && !count.is_multiple_of(units.len())) {
                     placement::separate_servers(&mut units, topology);
                 }
                 if let Some(peer) = peer.filter(|_| are_rails_apart) {
@@ -465,6 +459,68 @@ fn too_few(wanted: usize, available: usize, supply: Supply, topology: &Topology)
     let remedy =
         "ask for fewer, enlarge the topology, or share hosts by writing \"0-63\" or \"all\"";
     Error::new(problem, remedy)
+}
+
+/// Draws the hosts of `request` from only those that reach all of its `partners`, and returns them as a list.
+///
+/// Returns `None` if the seed does not decide whether they do, or if the `requests` leave too few of them.
+pub(super) fn list_within_reach(
+    request: HostRequest,
+    partners: HostRequest,
+    requests: &[HostRequest],
+    topology: &Topology,
+    random: &mut Random,
+) -> Option<Hosts> {
+    let (&Hosts::Count(count), Hosts::Listed(list)) = (request.hosts, partners.hosts) else {
+        return None;
+    };
+    // A rank without a NIC writes through a neighbour that has one.
+    let sender = |role, host| if role == Role::Rank { nic_of(host, topology) } else { host };
+    let (count, listed) = (count as usize, reach::check_list(topology, list).ok()?);
+    let peers = Vec::from_iter(listed.into_iter().map(|it| sender(partners.role, it)));
+    let reaches = |&host: &NodeId| {
+        let host = sender(request.role, host);
+        peers.iter().all(|&it| reach::check_pair(topology, host, it).is_ok())
+    };
+    let within_reach = |unit: &Unit| match request.role {
+        Role::Rank if unit.iter().take(count).all(reaches) => unit.clone(),
+        Role::Rank => Vec::new(),
+        role => role.usable(unit, topology).into_iter().filter(reaches).collect(),
+    };
+    let free = unlisted_units(request.supply(topology), requests, topology);
+    let mut units = Vec::from_iter(free.iter().map(within_reach));
+    let uses_network = |&host: &NodeId| peers.iter().all(|&it| topology.connects(host, it));
+    if request.is_packed() || units.iter().all(|unit| unit.iter().any(uses_network)) {
+        return None;
+    }
+    units.retain(|unit| !unit.is_empty());
+    let each = count.div_ceil(units.iter().map(Vec::len).min()?);
+    let needed = each.checked_mul(request.copies as usize).filter(|&it| it <= units.len())?;
+    let is_apart = |unit: &Unit| !peers.iter().any(|&it| topology.share_domain(unit[0], it));
+    if units.iter().filter(|it| is_apart(it)).count() >= needed {
+        units.retain(is_apart);
+    }
+    random.shuffle(&mut units);
+    if request.placement == Placement::Spread {
+        let counts = vec![each; request.copies as usize];
+        units = placement::spread(&mut units, &counts, topology, random);
+    }
+    let hosts = units[..needed].chunks(each).flat_map(|it| it.iter().flatten().take(count));
+    Some(Hosts::Listed(HostList(hosts.map(|it| it.0..=it.0).collect())))
+}
+
+/// Returns the units of `supply` of which none of the `requests` has listed a host.
+fn unlisted_units(supply: Supply, requests: &[HostRequest], topology: &Topology) -> Vec<Unit> {
+    // A listed storage host is not free, whichever load lists it.
+    let listing = requests.iter().copied().filter(|it| match supply {
+        Supply::Storage => true,
+        Supply::Servers => it.supply(topology) != Supply::StorageClients,
+        Supply::StorageClients => it.supply(topology) == supply,
+    });
+    let is_listed = listed_hosts(topology, listing);
+    let mut free = units_of(supply, topology);
+    free.retain(|unit| unit.iter().all(|host| !is_listed[host.index()]));
+    free
 }
 
 /// Returns whether each node is in a list of one of the `requests`.

@@ -99,6 +99,11 @@ impl Reads {
         storage_requests(&self.servers, &self.clients, self.placement)
     }
 
+    /// Its servers and its clients.
+    pub fn sides_mut(&mut self) -> [&mut Hosts; 2] {
+        [&mut self.servers, &mut self.clients]
+    }
+
     fn check(&self, servers: usize) -> Result<(), Invalid> {
         let fits = self.fan_in.is_none_or(|fan_in| (1..=servers).contains(&(fan_in as usize)));
         require(fits, "fan_in", &format!("1 to {servers}, the number of servers"))?;

@@ -91,6 +91,11 @@ impl Training {
         std::iter::once(self.request()).chain(servers)
     }
 
+    /// Its ranks and its checkpoint's servers, if it has a checkpoint.
+    pub fn sides_mut(&mut self) -> Option<[&mut Hosts; 2]> {
+        Some([&mut self.ranks, &mut self.checkpoint.as_mut()?.servers])
+    }
+
     fn request(&self) -> HostRequest<'_> {
         HostRequest {
             copies: self.jobs,

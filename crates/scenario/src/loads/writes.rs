@@ -119,6 +119,11 @@ impl Writes {
     pub fn requests(&self) -> [HostRequest<'_>; 2] {
         storage_requests(&self.servers, &self.clients, self.placement)
     }
+
+    /// Its servers and its clients.
+    pub fn sides_mut(&mut self) -> [&mut Hosts; 2] {
+        [&mut self.servers, &mut self.clients]
+    }
 }
 
 /// Checks the keys that say how writes are spread. Each is blamed with this `prefix` before it.

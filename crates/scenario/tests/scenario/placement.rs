@@ -342,3 +342,82 @@ fn packed_background_traffic_leaves_the_servers_that_a_listed_host_depends_on() 
         assert_eq!(warnings(&["background.hosts=8"]).len(), 1, "{nics}");
     }
 }
+
+#[test]
+fn hosts_that_are_drawn_for_listed_ones_reach_them_on_every_seed() {
+    let others = "[[training]]\nranks = 64\nbytes = '1MB'\nplacement = 'packed'\n";
+    let clos = "topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 2 }\n";
+    let (own_network, rail_only) =
+        ("storage={hosts=4,attach='own-network'}", "topology.kind=rail-only");
+    // Under `nics = 2`, hosts 3 and 75 have no NIC. Hosts 0 to 3 are on four rails.
+    for (fabric, sides, sets) in [
+        (RACKS, "servers = '3'\nclients = 1", &["servers.nics=2"][..]),
+        (RACKS, "servers = 6\nclients = '75,0'", &["servers.nics=2"]),
+        (RACKS, "servers = '3'\nclients = 6", &["servers.nics=2", own_network]),
+        (RACKS, "servers = '0'\nclients = 6", &["servers.nics=2", own_network]),
+        (RACKS, "servers = '0-3'\nclients = 6", &[rail_only]),
+        (RACKS, "servers = '0,73'\nclients = 6", &[rail_only]),
+        (clos, "servers = '0-7'\nclients = 6", &["storage.hosts=4", "training.ranks=8"]),
+    ] {
+        for (placement, seed) in
+            ["random", "spread"].iter().flat_map(|it| (1..=8).map(move |seed| (it, seed)))
+        {
+            let table = format!(
+                "[[reads]]\n{sides}\nbytes = '1MB'\nplacement = '{placement}'\ncount = 6\nin_turn = true\n"
+            );
+            let toml = format!("schemes = ['dcqcn']\nseed = {seed}\n{fabric}{others}{table}");
+            let loads = loads(&toml, sets);
+            let [servers, clients] = servers_and_clients(&loads[1]);
+            let drawn = BTreeSet::from_iter(if sides.starts_with("servers = '") {
+                clients
+            } else {
+                servers
+            });
+            assert_eq!(drawn.len(), if sides.ends_with('1') { 1 } else { 6 }, "{toml}");
+            // Only with storage hosts may clients also train.
+            let is_own = drawn.iter().all(|host| !loads[0].hosts.contains(host));
+            assert!(is_own || sets.iter().any(|it| it.starts_with("storage")), "{toml}");
+        }
+    }
+}
+
+#[test]
+fn a_checkpoint_and_its_ranks_reach_each_other_on_every_seed() {
+    for (job, ranks, set) in [
+        ("jobs = 2\nranks = 6\ncheckpoint.servers = '75'", 6, "servers.nics=2"),
+        ("ranks = '72-79'\ncheckpoint.servers = 2", 8, "topology.kind=rail-only"),
+    ] {
+        for (placement, seed) in
+            ["random", "spread"].iter().flat_map(|it| (1..=8).map(move |seed| (it, seed)))
+        {
+            let toml = format!(
+                "schemes = ['dcqcn']\nseed = {seed}\n{RACKS}[[training]]\n{job}\nbytes = '1MB'\n\
+                 checkpoint.bytes = '1MB'\nplacement = '{placement}'"
+            );
+            let loads = loads(&toml, &[set]);
+            assert_eq!(loads[0].hosts.len(), ranks, "{toml}");
+            assert!(hosts(&loads).iter().all(|host| (72..144).contains(host)), "{toml}");
+        }
+    }
+}
+
+#[test]
+fn a_checkpoint_reaches_a_rank_whose_relay_is_on_another_rail_on_every_seed() {
+    // Host 69 has no NIC. It writes through host 68, which is not on the rail of host 70.
+    let job = "[[training]]\nranks = '69-70'\nbytes = '1MB'\nplacement = 'random'\n\
+               checkpoint = { servers = 1, bytes = '1MB' }";
+    for seed in 1..=8 {
+        let toml = format!("schemes = ['dcqcn']\nseed = {seed}\n{RACKS}{job}");
+        load(&toml, &["servers.nics=2", "topology.kind=rail-only"]).unwrap();
+    }
+}
+
+#[test]
+fn spread_pairs_that_do_not_divide_among_their_servers_reach_the_network_on_every_seed() {
+    let table = "[[background]]\nbytes = '1MB'\nload = 0.1\nduration = '1ms'\nplacement = 'spread'\npairs = true";
+    for (hosts, seed) in [8, 10, 20].into_iter().flat_map(|it| (1..=8).map(move |seed| (it, seed)))
+    {
+        let toml = format!("schemes = ['dcqcn']\nseed = {seed}\n{RACKS}{table}\nhosts = {hosts}");
+        assert_eq!(load(&toml, &["servers.count=36"]).unwrap().warnings(), [""; 0], "{toml}");
+    }
+}

@@ -225,7 +225,7 @@ fn nics_near(host: NodeId, topology: &Topology) -> impl Iterator<Item = NodeId> 
 
 /// Returns the host whose NIC `host` uses. That is its own if it has one, and otherwise the nearest
 /// one before it in its server, so that neighbours share the NICs evenly.
-pub(in crate::workload) fn nic_of(host: NodeId, topology: &Topology) -> NodeId {
+pub fn nic_of(host: NodeId, topology: &Topology) -> NodeId {
     if topology.has_nic(host) {
         return host;
     }

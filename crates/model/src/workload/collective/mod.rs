@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub use call::{Algorithm, Call, Operation};
 pub use communicator::Communicator;
-pub(super) use communicator::nic_of;
+pub use communicator::nic_of;
 pub use nccl::CLEAR_TO_SEND_BYTES;
 pub(crate) use participant::{Completion, CompletionKind, Participant};
 pub use plan::{Launch, Plan, SliceRoute, Volume};
