@@ -390,7 +390,7 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [With a short budget, `advise` confirmed losses that it had not compared](bug-short-budget-confirms-losses-that-were-not-compared.md)
 - [A job with the tag of another job's part had too few undelivered messages](bug-job-with-the-tag-of-another-jobs-part-is-undercounted.md)
 - [An import let a hint in a script overrule a setting](bug-import-lets-a-hint-overrule-a-setting.md)
-- [Open: a load of a GPU without a NIC is refused on some seeds](bug-load-of-a-gpu-without-a-nic-is-refused-on-some-seeds.md)
+- [A load of a GPU without a NIC was refused on some seeds](bug-load-of-a-gpu-without-a-nic-is-refused-on-some-seeds.md)
 - [Open: disks that were given up and then put back delete a result that was saved in between](bug-given-up-disks-delete-a-result-saved-since.md)
 - [Open: a deleted run comes back if the quorum is lost before an unheard server returns](bug-deleted-result-returns-after-a-loss-of-quorum.md)
 - [`advise` confirmed a scheme whose losses another scheme avoided](bug-advise-compares-losses-with-one-scheme-only.md)
@@ -412,3 +412,6 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A NIC that restarted while a plane was dead served nobody](bug-restart-beside-a-dead-plane-stalls-a-nic.md)
 - [Open: a change is lost if every disk that knew of it is rolled back together](bug-every-disk-that-knew-is-rolled-back-together.md)
 - [A live fabric with a load never started if two hosts had a cable between them](bug-live-hosts-with-a-direct-cable-never-start.md)
+- [A load stayed in a scale-up domain on a later seed, without a warning](bug-load-stays-in-a-domain-on-a-later-seed-without-a-warning.md)
+- [An import took the smallest MTU of a script in silence](bug-import-takes-the-smallest-mtu-in-silence.md)
+- [An import refused or misread ordinary values of NCCL's variables](bug-import-refuses-or-misreads-ordinary-values-of-nccl.md)

@@ -36,3 +36,6 @@ A third reviewer found the same refusal for a listed GPU that has a NIC, whose s
 traffic takes only the servers that it needs, with the warning if it then stays in a domain. Scenarios that were accepted are drawn as before.
 `packed_background_traffic_leaves_the_servers_that_a_listed_host_depends_on` failed first. Of 1,500 drawn scenarios with background traffic, most of them rail-only, none that ran before the first fix is now refused.
 Without the second draw, 4 of the first 658 were.
+
+A fourth reviewer read that second draw, and described 310 drawn scenarios with background traffic and other loads on five seeds each. No flaw of the second draw was found. But whether background traffic stays in a domain can depend
+on the seed, and [only the scenario's own seed had the warning](bug-load-stays-in-a-domain-on-a-later-seed-without-a-warning.md).

@@ -13,7 +13,7 @@ Loads never share a server, but a domain may have many servers.
 
 Before the servers and clients of a load are drawn, `placement::separate_sides` divides the domains that both would have between them, and exchanges the servers that are then misplaced for each
 other or for free ones. A side that is listed stays where it is, and so do the ranks that write a checkpoint. Nothing is exchanged if none of the divisions that it tries parts them all, or if
-`"spread"` would become less even. Reads and writes that still share a domain, such as listed ones, get a warning. Like other warnings, it looks at the scenario's first seed.
+`"spread"` would become less even. Reads and writes that still share a domain, such as listed ones, get a warning. It looked only at the scenario's own seed, until [a later fix](bug-load-stays-in-a-domain-on-a-later-seed-without-a-warning.md).
 
 ## Test
 

@@ -1,5 +1,7 @@
 //! A scenario that has been read and checked, from which runs are built.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -135,6 +137,21 @@ impl Scenario {
     /// What was odd about the inputs, but not wrong. Each starts with its file and line.
     pub fn warnings(&self) -> &[String] {
         &self.warnings
+    }
+
+    /// What is odd about the placements of these `seeds`, beyond the [`Self::warnings`] about its own seed.
+    pub fn warnings_of_seeds(&self, seeds: Range<u64>) -> Vec<String> {
+        let topology = &self.static_inputs.topology;
+        // Drawn loads get servers of their own, so the seed matters only if a domain has several.
+        let servers = BTreeSet::from_iter(topology.hosts().filter_map(|it| topology.server_of(it)));
+        let domains = BTreeSet::from_iter(topology.hosts().filter_map(|it| topology.domain_of(it)));
+        let is_shared = (1..servers.len()).contains(&domains.len());
+        let Some(variant) = self.variants.first().filter(|_| is_shared) else {
+            return Vec::new();
+        };
+        let (generators, inputs) = (&self.file.generators, &self.static_inputs);
+        let draw = |seed| generators.generate(&self.root, inputs, &variant.settings, seed).ok();
+        warnings::of_seeds(self.file.seed, seeds, draw, topology, &self.root)
     }
 
     /// The faults that the scenario lists, without those that a seed draws.

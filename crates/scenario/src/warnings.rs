@@ -4,24 +4,32 @@
 //! it can have no effect, that is said before the run.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use fabric_model::ecn::PortEcn;
 use fabric_model::ids::NodeId;
 use fabric_model::settings::Recovery;
-use fabric_model::topology::Tier;
+use fabric_model::topology::{Tier, Topology};
 use fabric_model::units::{Bytes, Rate};
-use fabric_model::workload::{Load, LoadKind, WriteStarts};
+use fabric_model::workload::{Load, LoadKind, Traffic, WriteStarts};
 use fabric_model::{Fabric, Shortfall};
 
 use crate::document::{TomlNode, Value};
 use crate::ecn::LegacyThresholds;
 use crate::layers::LayerStack;
+use crate::source::Location;
 use crate::{presets, profiles};
 
 /// What is odd, and the keys that may be to blame, likeliest first.
 struct Warning {
     keys: &'static [&'static str],
     text: String,
+}
+
+impl Warning {
+    fn location<'a>(&self, written: &'a TomlNode) -> &'a Location {
+        &self.keys.iter().find_map(|key| written.get(key)).unwrap_or(written).location
+    }
 }
 
 /// The warnings about the variant with this `label`. Each starts with its location in what was `written`.
@@ -40,14 +48,39 @@ pub(crate) fn of(fabric: &Fabric, tags: &[String], label: &str, written: &TomlNo
     warnings.extend(min_rate_at_line_rate(fabric, label));
     warnings.extend(limit_that_omits_jobs(fabric, written));
     warnings.extend(lossy_by_default(fabric, tags, written));
-    warnings.extend(background_inside_domains(fabric, tags));
-    warnings.extend(storage_inside_domains(fabric, tags));
+    warnings.extend(inside_domains(&fabric.topology, &fabric.loads, tags));
     warnings.extend(payload_above_roce_mtu(fabric, written));
-    let placed = warnings.into_iter().map(|Warning { keys, text }| {
-        let cause = keys.iter().find_map(|key| written.get(key)).unwrap_or(written);
-        format!("{}: {text}", cause.location)
-    });
-    placed.collect()
+    warnings.iter().map(|it| format!("{}: {}", it.location(written), it.text)).collect()
+}
+
+/// The warnings about the loads that some of these `seeds` leave in a scale-up domain, and the scenario's `own`
+/// seed does not. `draw` returns the loads of a seed. Each warning names the first seed that has it.
+pub(crate) fn of_seeds(
+    own: u64,
+    seeds: Range<u64>,
+    draw: impl Fn(u64) -> Option<Traffic>,
+    topology: &Topology,
+    written: &TomlNode,
+) -> Vec<String> {
+    let (mut warned, mut found) = (BTreeSet::new(), Vec::new());
+    for seed in std::iter::once(own).chain(seeds.filter(|&it| it != own)) {
+        let Some(Traffic { loads, tags, .. }) = draw(seed) else { continue };
+        for (number, load) in loads.chunks(1).enumerate() {
+            for warning in inside_domains(topology, load, &tags) {
+                if warned.insert(number) && seed != own {
+                    let (location, text) = (warning.location(written), &warning.text);
+                    found.push(format!("{location}: on seed {seed}, {text}"));
+                }
+            }
+        }
+    }
+    found
+}
+
+fn inside_domains(topology: &Topology, loads: &[Load], tags: &[String]) -> Vec<Warning> {
+    let mut warnings = background_inside_domains(topology, loads, tags);
+    warnings.extend(storage_inside_domains(topology, loads, tags));
+    warnings
 }
 
 /// Says that an earlier version's thresholds have been scaled, if any port's speed makes that so.
@@ -146,12 +179,12 @@ fn lossy_by_default(fabric: &Fabric, tags: &[String], written: &TomlNode) -> Opt
 }
 
 /// Whoever adds background traffic means to load the network, and may set a requirement on it.
-fn background_inside_domains(fabric: &Fabric, tags: &[String]) -> Vec<Warning> {
+fn background_inside_domains(topology: &Topology, loads: &[Load], tags: &[String]) -> Vec<Warning> {
     let warning = |load: &Load| {
         let LoadKind::Background(plan) = &load.kind else { return None };
         let groups = load.hosts.chunks(if plan.in_pairs { 2 } else { load.hosts.len() });
         let is_inside =
-            |group: &&[NodeId]| group.iter().all(|&it| fabric.topology.share_domain(group[0], it));
+            |group: &&[NodeId]| group.iter().all(|&it| topology.share_domain(group[0], it));
         let (all, inside) = (groups.len(), groups.filter(is_inside).count());
         let which = match plan.in_pairs {
             true => format!("{inside} of the {all} pairs"),
@@ -164,12 +197,12 @@ fn background_inside_domains(fabric: &Fabric, tags: &[String]) -> Vec<Warning> {
         );
         (inside > 0).then_some(Warning { keys: &["background"], text })
     };
-    fabric.loads.iter().filter_map(warning).collect()
+    loads.iter().filter_map(warning).collect()
 }
 
 /// Reads and writes that stay in a scale-up domain meet no congestion control, whatever their requirement says.
-fn storage_inside_domains(fabric: &Fabric, tags: &[String]) -> Vec<Warning> {
-    let domain = |&host: &NodeId| fabric.topology.domain_of(host);
+fn storage_inside_domains(topology: &Topology, loads: &[Load], tags: &[String]) -> Vec<Warning> {
+    let domain = |&host: &NodeId| topology.domain_of(host);
     let warning = |load: &Load| {
         let (keys, servers, clients): (&[_], _, BTreeSet<_>) = match &load.kind {
             LoadKind::Reads(plan) => (
@@ -193,7 +226,7 @@ fn storage_inside_domains(fabric: &Fabric, tags: &[String]) -> Vec<Warning> {
         );
         (inside > 0).then_some(Warning { keys, text })
     };
-    fabric.loads.iter().filter_map(warning).collect()
+    loads.iter().filter_map(warning).collect()
 }
 
 /// A profile's payload is that of the simulator which it imitates, and is no mistake of the user's.

@@ -50,7 +50,7 @@ impl ComparisonPlan {
         options.check()?;
         let seeds = options.seed_range().of(&scenario.loaded)?;
         let out = OutputDir::of(options)?;
-        let runs = PlannedRun::all(&scenario.loaded, seeds, out.path());
+        let runs = PlannedRun::all(&scenario.loaded, seeds.clone(), out.path());
         // A verdict would not find a run behind a link, and resuming would write to another folder.
         let outputs = reports::in_folder(out.path());
         for run in &runs {
@@ -62,7 +62,7 @@ impl ComparisonPlan {
             ensure_all_resumable(&runs)?;
             ensure_begun_with(&runs, &present, out.path())?;
         }
-        let mut warnings = Vec::new();
+        let mut warnings = scenario.loaded.warnings_of_seeds(seeds);
         if let (Some(first), Some(processes)) = (runs.first(), options.processes) {
             warnings.extend(short_lookahead_warning(first, processes)?);
         }
@@ -86,7 +86,7 @@ impl ComparisonPlan {
         Ok(Self { runs, ended_before: Some(ended), out, options, warnings: Vec::new() })
     }
 
-    /// What will make the runs slow. [`Scenario::warnings`] has those about the scenario itself.
+    /// What will make the runs slow, and what is odd on only some of their seeds. [`Scenario::warnings`] has those about the scenario itself.
     pub fn warnings(&self) -> &[String] {
         &self.warnings
     }

@@ -102,3 +102,23 @@ fn the_live_fabric_refuses_domains() {
     let test_dir = two_servers("", "0,0,1,1000,0,3,,\n");
     test_dir.call("live up scenario.toml --dir live").exits(2).complains("scale-up domains");
 }
+
+#[test]
+fn a_load_that_stays_in_a_domain_only_on_a_later_seed_gets_a_warning() {
+    // On seed 4, the reads leave only servers of the domain in which the background traffic is packed.
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['dcqcn']
+         servers = { gpu = 'gb200', count = 36 }
+         topology = { kind = 'rail-optimised', servers_per_leaf = 6 }
+         reads = [{ servers = 30, clients = 2, bytes = '1kB' }]
+         background = [{ hosts = 2, placement = 'packed', bytes = '1kB', load = 0.1, duration = '2us' }]",
+    );
+    for command in [
+        "run scenario.toml --seed 4 --out one",
+        "run scenario.toml --seeds 4 --out four",
+        "sweep scenario.toml --vary switch.alpha=0.5,1 --seed 4 --out sweep",
+    ] {
+        let ended = test_dir.call(&format!("{command} --threads 1"));
+        ended.exits(0).complains("on seed 4, all hosts of `background` share a scale-up domain");
+    }
+}

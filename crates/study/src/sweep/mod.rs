@@ -96,7 +96,7 @@ impl Sweep {
             name: scenario.name().to_owned(),
             jobs: jobs.collect(),
             requirements: scenario.requirements().to_vec(),
-            warnings: scenario.warnings().to_vec(),
+            warnings: [scenario.warnings(), &scenario.warnings_of_seeds(seeds)].concat(),
         })
     }
 

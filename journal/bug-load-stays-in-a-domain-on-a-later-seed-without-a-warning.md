@@ -1,0 +1,23 @@
+# A load stayed in a scale-up domain on a later seed, without a warning
+
+## How it showed
+
+On 36 `gb200` servers, 30 random servers of reads left two packed background hosts in one domain on seeds 4 to 6, so that their messages never reached the network. Seed 1 parted them, and `run --seed 4` gave no warning.
+Of 310 drawn scenarios with background traffic, nine had that warning on only some of five seeds. Eight of those have spread pairs.
+
+## Cause
+
+Warnings were made from the scenario's own seed, even if that was not run. And where spread pairs had more hosts than servers, the servers that gave one host more could all lie in one domain.
+
+## Fix
+
+Where a domain has several servers, `run` and `sweep` draw the loads of each of their seeds, and name the first seed on which a load stays in a domain. The servers that give a further host to pairs are taken from different domains in turn.
+`advise`, `tune` and `buffer` still look only at the scenario's own seed.
+
+## Test
+
+`scale_up::a_load_that_stays_in_a_domain_only_on_a_later_seed_gets_a_warning`, of the command, and `spread_pairs_that_do_not_divide_among_their_servers_reach_the_network_on_every_seed`, in `crates/scenario/tests/scenario/placement.rs`, failed first.
+
+## Cost
+
+On such fabrics the loads of each seed are drawn once more before the runs begin. Digests can change there for spread or random pairs whose hosts do not divide among their servers.
