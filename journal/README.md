@@ -415,3 +415,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A load stayed in a scale-up domain on a later seed, without a warning](bug-load-stays-in-a-domain-on-a-later-seed-without-a-warning.md)
 - [An import took the smallest MTU of a script in silence](bug-import-takes-the-smallest-mtu-in-silence.md)
 - [An import refused or misread ordinary values of NCCL's variables](bug-import-refuses-or-misreads-ordinary-values-of-nccl.md)
+- [Open: a drawn load on several rails of a rail-only fabric is refused on some seeds](bug-drawn-load-on-several-rails-is-refused-on-some-seeds.md)
