@@ -416,3 +416,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [An import took the smallest MTU of a script in silence](bug-import-takes-the-smallest-mtu-in-silence.md)
 - [An import refused or misread ordinary values of NCCL's variables](bug-import-refuses-or-misreads-ordinary-values-of-nccl.md)
 - [Open: a drawn load on several rails of a rail-only fabric is refused on some seeds](bug-drawn-load-on-several-rails-is-refused-on-some-seeds.md)
+- [`--cancel` ended an earlier sweep of the folder that had become somebody else's](bug-cancel-ends-somebody-elses-sweep.md)

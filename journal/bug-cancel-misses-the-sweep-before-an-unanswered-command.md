@@ -24,3 +24,11 @@ The bug's script exited with 0 before it was removed. The helper `results_in_fol
 
 Each batch on a cluster writes one more small file. While the cluster of an earlier command is out of reach, each `--cancel` in that folder takes 20 s and warns. A sweep that an earlier build left in a queue
 has no such file, so it is found only until the next command replaces `state.json`.
+
+## Review
+
+A reviewer found that the fix [could end somebody else's sweep](bug-cancel-ends-somebody-elses-sweep.md), and never forgot a sweep that had been deleted. Both are fixed.
+By reading, a run that a different sweep also wants is not cancelled, because only this sweep's request is withdrawn.
+
+The change to `results_in_folder` was needed, since a command that is killed while it waits must leave its file. The helper still compares every table, answer and page, so it is as strict about results.
+The assertion that was added to `a_search_can_be_cancelled_as_a_sweep_can` only makes it stricter.

@@ -118,6 +118,7 @@ impl SweepHandle {
     ///
     /// It fails if the latest command was a sweep whose cluster cannot be told. The cluster of
     /// another command may be long gone, so that only gives a warning, and is tried again next time.
+    /// So does another command's batch that the cluster has under another owner.
     pub fn cancel_all(&self, warn: impl Fn(String) + Sync) -> Result<()> {
         self.stop()?;
         let dir = self.dir();

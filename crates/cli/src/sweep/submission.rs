@@ -7,7 +7,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use fabric_cluster::api::Follow;
+use fabric_cluster::api::{Follow, Sweep};
 use fabric_cluster::{Hash, Kind, Remote};
 use fabric_records::read_plain;
 use fabric_study::{Error, Key, Runner};
@@ -66,14 +66,23 @@ impl Submission {
     }
 
     /// Cancels the batch, unless its cluster has finished it, and so should go on listing it as ended.
+    ///
+    /// Equal batches are one sweep there, whoever submits them. It refuses one of another owner.
     pub fn cancel_unless_ended(&self) -> Result<(), Error> {
         let remote = self.remote()?;
         let update = match remote.call(&Follow { sweep: self.batch.into(), since: 0 }) {
-            Err(error) if error.kind == Kind::NotFound => return Ok(()),
+            Err(error) if matches!(error.kind, Kind::NotFound | Kind::Gone) => return Ok(()),
             update => update?,
         };
         let ended = update.changed.iter().filter(|(_, state)| !state.is_pending()).count();
-        if ended < update.status.sweep.runs { remote.cancel(self.batch) } else { Ok(()) }
+        let Sweep { runs, owner, is_cancelled, .. } = update.status.sweep;
+        if ended >= runs {
+            return Ok(());
+        }
+        if owner != remote.owner && !is_cancelled {
+            return Err(Error::Refused(format!("it belongs to {owner}; `sweeps cancel` ends it")));
+        }
+        remote.cancel(self.batch)
     }
 
     fn remote(&self) -> Result<Remote, Error> {

@@ -15,8 +15,9 @@ use crate::{Hash, RunRecord, State, SweepRequest};
 const MAX_VARIED_CHARS: usize = 400;
 
 impl Ledger {
-    /// A sweep that is there already keeps its owner, and its place in the queue. It gets another id
-    /// if a store `is_unheard`, since that may have a deletion of it from before this request.
+    /// A sweep that is there already keeps its place in the queue, and its owner unless it was
+    /// cancelled. It gets another id if a store `is_unheard`, since that may have a deletion of it
+    /// from before this request.
     pub async fn open_sweep(
         &self,
         fresh: &Sweep,
@@ -34,7 +35,9 @@ impl Ledger {
         }
         let revision = entry.map_or(0, |entry| entry.revision);
         as_of.check(revision).and(as_of.check_nothing_deleted(at))?;
-        let sweep = Sweep { is_cancelled: false, ..known.unwrap_or(fresh.clone()) };
+        let known = known.unwrap_or(fresh.clone());
+        let owner = if known.is_cancelled { &fresh.owner } else { &known.owner }.clone();
+        let sweep = Sweep { is_cancelled: false, owner, ..known };
         let ops = [Op::put(key, &sweep), Op::put(keys::use_by(sweep.outline, sweep.id), &())];
         self.apply_within([unchanged(sweep.id, revision), at.into()], &ops).await
     }

@@ -11,7 +11,7 @@ use fabric_cluster::api::{DeleteRuns, ListSweeps, RunPage};
 use fabric_records::Run;
 use rustix::process::Signal;
 
-use super::{Cluster, ENDLESS, SERVERS, bundle, reasons};
+use super::{Cluster, ENDLESS, SERVERS, THERE, bundle, reasons};
 use crate::harness::{Running, TestDir, names_in, signal, wait_for};
 
 const FLOWS: &str = "id,src,dst,bytes,start_ns,priority,after,tag\n1,0,1,100000,0,3,,a\n";
@@ -442,6 +442,47 @@ fn cancelling_ends_the_runs_of_a_lost_search_and_leaves_a_sweep_that_has_ended()
     let mut cancelled = cancelled_by_size(&cluster);
     assert_eq!(cancelled.remove(&5), Some(false));
     assert_eq!(Vec::from_iter(cancelled.into_values()), [true]);
+}
+
+#[test]
+fn cancelling_leaves_an_earlier_sweep_of_the_folder_that_somebody_else_is_waiting_for() {
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    let start_as_bob = |seeds: usize| {
+        let searched = SEARCHED.replace("--out o", &format!("--out bob-{seeds}"));
+        let sweep = format!("sweep --seeds {seeds} {searched} {THERE}");
+        cluster.test_dir.start_under("env FABRIC_BENCH_USER=somebody-else", &sweep)
+    };
+    // Bob has submitted this sweep before the folder's command does.
+    let _first = start_as_bob(1);
+    cluster.sweep_of(1);
+    let joined = cluster.start(&format!("sweep {SEARCHED}"));
+    wait_until_accepted(&cluster.test_dir, &joined);
+    signal(joined.child.id(), Signal::KILL);
+    joined.wait();
+    // He takes this one up after it was cancelled.
+    lose_once_submitted(&cluster, "sweep --seeds 2", 2);
+    cluster.call(&format!("sweeps cancel {}", cluster.sweep_of(2))).exits(0);
+    let _second = start_as_bob(2);
+    wait_for("it to be submitted again", || (!cancelled_by_size(&cluster)[&2]).then_some(()));
+
+    lose_once_submitted(&cluster, "sweep --seeds 3", 3);
+    let cancelled = cluster.test_dir.call("sweep --cancel o").exits(0);
+    assert_eq!(cancelled_by_size(&cluster), [(1, false), (2, false), (3, true)].into());
+    cancelled.complains("belongs to somebody-else");
+}
+
+#[test]
+fn cancelling_does_not_warn_of_an_earlier_sweep_that_was_deleted() {
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    lose_once_submitted(&cluster, "sweep", 1);
+    let sweep = cluster.sweep_of(1);
+    cluster.call(&format!("sweeps cancel {sweep}")).exits(0);
+    cluster.call(&format!("runs delete --sweep {sweep}")).exits(0);
+
+    lose_once_submitted(&cluster, "sweep --seeds 2", 2);
+    cluster.test_dir.call("sweep --cancel o").exits(0);
+    let names = names_in(&cluster.test_dir.path("o"));
+    assert!(!names.iter().any(|name| name.starts_with(".submitted-")), "{names:?}");
 }
 
 #[test]
