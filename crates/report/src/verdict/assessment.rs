@@ -3,7 +3,7 @@
 use fabric_scenario::{Better, Requirement};
 use serde::{Deserialize, Serialize};
 
-use super::{Bound, Cause, Diagnosis, RunResult};
+use super::{Bound, Cause, Diagnosis, RunResult, other_schemes};
 use crate::metrics::show_difference;
 use crate::{Figure, Metrics, Provenance, Provenances, show};
 
@@ -96,8 +96,9 @@ impl Assessment {
         }
     }
 
-    /// Adds the reason why it does not pass, from the `runs` that it was assessed on.
-    pub(super) fn with_diagnosis(self, runs: &[&RunResult]) -> Self {
+    /// Adds the reason why it does not pass, from the `runs` that it was assessed on and from
+    /// those of `all` schemes.
+    pub(super) fn with_diagnosis(self, runs: &[&RunResult], all: &[RunResult]) -> Self {
         let key = self.requirement.key();
         let worst = runs.iter().find(|run| {
             let never_finished = run.sources.get(&key).and_then(|source| source.never_finished);
@@ -107,7 +108,7 @@ impl Assessment {
         let diagnosis = match (self.status, worst) {
             (RequirementStatus::Pass, _) => None,
             (RequirementStatus::Fail, Some(worst)) => {
-                Some(diagnose(&self.requirement, worst, runs))
+                Some(diagnose(&self.requirement, worst, runs, all))
             }
             _ => Some(Diagnosis::unknown("Not every run has this figure.")),
         };
@@ -180,21 +181,21 @@ pub fn requirement_title(requirement: &Requirement) -> String {
     format!("{subject} {comparison} {}", show(metric.unit(), limit))
 }
 
-fn diagnose(requirement: &Requirement, worst: &RunResult, runs: &[&RunResult]) -> Diagnosis {
-    let of_trial = |run: &RunResult| {
-        let found = run.diagnoses.iter().find(|(missed, _)| {
-            missed.key() == requirement.key() && missed.written == requirement.written
-        });
-        found.map(|(_, diagnosis)| diagnosis.clone())
-    };
-    let Some(mut diagnosis) = of_trial(worst) else {
+fn diagnose(
+    requirement: &Requirement,
+    worst: &RunResult,
+    runs: &[&RunResult],
+    all: &[RunResult],
+) -> Diagnosis {
+    let Some(own) = worst.diagnosis(requirement) else {
         return Diagnosis::unknown("The run's records were not examined for this requirement.");
     };
+    let mut diagnosis = other_schemes::reconsider(own.clone(), requirement, worst, all);
     if runs.len() > 1 {
         diagnosis.evidence = format!("Seed {}: {}", worst.seed, diagnosis.evidence);
     }
     let margin = |bound: &Bound| requirement.margin(bound.figure.0);
-    let bounds = runs.iter().filter_map(|run| of_trial(run)?.best_possible);
+    let bounds = runs.iter().filter_map(|run| run.diagnosis(requirement)?.best_possible.clone());
     diagnosis.best_possible = bounds.min_by(|a, b| margin(a).total_cmp(&margin(b)));
     diagnosis
 }

@@ -16,7 +16,7 @@ use crate::Figure;
 const MIN_SHARE_TO_CLOSE_GAP: f64 = 0.8;
 /// Among causes that are each enough, one that costs less than this share of the largest is passed
 /// over.
-const MIN_SHARE_OF_LARGEST: f64 = 1.0 / 3.0;
+pub(super) const MIN_SHARE_OF_LARGEST: f64 = 1.0 / 3.0;
 
 /// The main reason why a requirement is missed.
 ///

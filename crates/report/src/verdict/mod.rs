@@ -7,6 +7,7 @@ mod diagnosis;
 mod drawback;
 mod gap;
 mod on_sale;
+mod other_schemes;
 mod out_of_reach;
 mod prediction;
 mod queue_limit;
@@ -125,6 +126,14 @@ impl RunResult {
         let figures = [(&self.metrics, &self.sources)];
         let assessments = requirements.iter().map(|it| Assessment::of(it, &figures));
         unallowed_losses(&figures, &Vec::from_iter(assessments))
+    }
+
+    /// Why it missed this `requirement`, if it did and its records were examined.
+    fn diagnosis(&self, requirement: &Requirement) -> Option<&Diagnosis> {
+        let found = self.diagnoses.iter().find(|(missed, _)| {
+            missed.key() == requirement.key() && missed.written == requirement.written
+        });
+        found.map(|(_, diagnosis)| diagnosis)
     }
 
     /// Whether it missed one of the `requirements`, broke a promise, lost a message or did not get
@@ -405,7 +414,7 @@ impl<'a> Candidate<'a> {
         let figures = Vec::from_iter(runs.iter().map(|run| (&run.metrics, &run.sources)));
         let requirements: Vec<_> = requirements
             .iter()
-            .map(|requirement| Assessment::of(requirement, &figures).with_diagnosis(&runs))
+            .map(|requirement| Assessment::of(requirement, &figures).with_diagnosis(&runs, all))
             .collect();
         // Judging a scheme only on the seeds on which it could be run would flatter it.
         let grade = if own().any(|run| run.termination == Termination::Refused) {

@@ -118,6 +118,34 @@ fn the_hash_is_blamed_when_spreading_the_flows_would_meet_the_requirement() {
 }
 
 #[test]
+fn a_scheme_that_hides_a_collision_is_not_blamed_if_no_other_scheme_does_much_better() {
+    let scenario = "seed = 532
+        schemes = ['swift', 'pfc-only', 'credit', 'hpcc']
+        requirements.bus_bandwidth = '30GB/s'
+        switch = { buffer = '40MB', queue_limit = '4MB' }
+        nic.qps = 1
+        [topology]
+        kind = 'clos'
+        leaves = 4
+        hosts_per_leaf = 8
+        spines = 8
+        leaf_uplinks = 8
+        rate = '400Gbps'
+        delay = '828ns'
+        [[training]]
+        bytes = '34593400B'
+        algorithm = 'halving-doubling'
+        ranks = '0,8,16,24,1,9,17,25,2,10,18,26,3,11,19,27'
+        jobs = 2
+        iterations = 1
+        channels = 1";
+    assert_cause(&verdict(scenario, "", ""), "path_collisions");
+
+    let sprayed = "--scheme swift --set routing.balance=spray --set nic.recovery=selective-repeat";
+    assert_eq!(verdict(scenario, "", sprayed)["standings"][0]["grade"], "passes");
+}
+
+#[test]
 fn the_hash_is_not_blamed_when_there_is_only_one_path() {
     let rings = "[[training]]\njobs = 4\nranks = '0,8,1,9,2,10,3,11'\nbytes = '4MB'\n";
     let args =
