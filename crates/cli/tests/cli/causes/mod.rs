@@ -382,6 +382,24 @@ fn the_capacity_that_several_faults_take_away_is_not_put_down_to_one() {
 }
 
 #[test]
+fn a_backlog_is_put_down_to_the_fault_that_left_it_and_not_to_one_that_left_none() {
+    // A message takes 82 µs to send, and the switch is frozen for the first millisecond.
+    let scenario = "schemes = ['pfc-only']
+        topology = { kind = 'star', hosts = 2 }
+        flows = [{ file = 'flows.csv' }]
+        faults = [{ kind = 'freeze', a = 2, at = '1us', for = '1ms' }]
+        requirements.slowdown_p50 = 'under 2x'";
+    let cause_is = |start_us: fn(u64) -> u64, cause| {
+        let rows = (0..60).map(|it| format!("0,1,1000000,{}\n", 1000 * start_us(it)));
+        let flows = "src,dst,bytes,start_ns\n".to_owned() + &String::from_iter(rows);
+        assert_cause(&verdict(scenario, &flows, ""), cause);
+    };
+    cause_is(|number| 100 * number, "fault");
+    // The first message meets the fault, and the others come faster than the link can send them.
+    cause_is(|number| if number == 0 { 0 } else { 5000 + 50 * number }, "line_rate");
+}
+
+#[test]
 fn a_load_that_starts_after_the_deadline_is_a_late_start() {
     let loads = [
         "[[reads]]\nservers = 2\nclients = 1\nbytes = '10kB'\nstart = '5ms'\n",

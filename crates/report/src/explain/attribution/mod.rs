@@ -14,6 +14,7 @@
 //! `congestion` does the same for the metrics of pauses, queues and drops. Only a bounded sample of
 //! transfers is examined, so the cost does not grow with the number of slow messages.
 
+mod backlog;
 mod bottleneck;
 mod bounds;
 mod colliding_steps;
@@ -56,6 +57,7 @@ use costs::{Costs, sample_by_weight};
 use demand::MinTime;
 use intervals::MeasuredInterval;
 pub use planned_bounds::best_possible;
+use transfer::Transfer;
 use usage::Query;
 
 /// The most transfers whose links are examined for one requirement.
@@ -274,17 +276,7 @@ fn analyse(cx: &Context, miss: &Miss) -> Result<Breakdown, Error> {
             let whole = time_of(&intervals, "the run");
             Ok(Breakdown { costs, whole, bound: Some((least.time_ns(), least.reason)) })
         }
-        SlowdownP50 | SlowdownP99 => {
-            let intervals = intervals::near_slowdown(cx, miss)?;
-            let mut costs = message_time_shares(cx, &intervals)?;
-            // A slowdown is relative to the time alone, which already includes the latency.
-            let included = miss.figure.recip() - serialisation_share(cx, &intervals);
-            let latency = costs.take(Cause::Latency, included);
-            costs.add(Cause::LineRate, latency, || {
-                "Even alone, a message has a slowdown of 1.".to_owned()
-            });
-            Ok(unbounded(costs, &time_of(&intervals, "a message with about that slowdown")))
-        }
+        SlowdownP50 | SlowdownP99 => of_slowdown(cx, miss),
         Throughput => Ok(Breakdown {
             costs: message_time_shares(cx, &intervals::busy_time(cx, miss.tag, miss.host_group)?)?,
             whole: "the time for which its connections had data to send".to_owned(),
@@ -341,7 +333,7 @@ fn message_time_shares(cx: &Context, intervals: &[MeasuredInterval]) -> Result<C
 /// The share of the time of single messages that sending their own bytes takes.
 fn serialisation_share(cx: &Context, intervals: &[MeasuredInterval]) -> f64 {
     let weighted = |it: &MeasuredInterval| {
-        let alone = transfer::Transfer::of(cx, &it.last, Span::at(0));
+        let alone = Transfer::of(cx, &it.last, Span::at(0));
         it.weight * alone.serialisation_ns / it.time_ns.max(1.0)
     };
     let total_weight: f64 = intervals.iter().map(|it| it.weight).sum();
@@ -415,6 +407,22 @@ fn of_operations(cx: &Context, miss: &Miss) -> Result<Breakdown, Error> {
     Ok(Breakdown { costs, whole, bound })
 }
 
+fn of_slowdown(cx: &Context, miss: &Miss) -> Result<Breakdown, Error> {
+    let intervals = intervals::near_slowdown(cx, miss)?;
+    let mut costs = message_time_shares(cx, &intervals)?;
+    let needed = serialisation_share(cx, &intervals);
+    if costs.amount(Cause::LineRate) > needed + MIN_SURPLUS {
+        let earlier = backlog::earlier_waits(cx, &intervals)?;
+        charge_surplus(&mut costs, needed, earlier, Cause::Pauses);
+    }
+    // A slowdown is relative to the time alone, which already includes the latency.
+    let included = miss.figure.recip() - needed;
+    let latency = costs.take(Cause::Latency, included);
+    costs.add(Cause::LineRate, latency, || "Even alone, a message has a slowdown of 1.".to_owned());
+    let whole = time_of(&intervals, "a message with about that slowdown");
+    Ok(Breakdown { costs, whole, bound: None })
+}
+
 /// Unfairness is what the slowest messages of an incast lose and the fastest do not.
 fn of_fairness(cx: &Context, miss: &Miss) -> Result<Breakdown, Error> {
     let [slow, fast] = intervals::unfair_incast(cx, miss)?;
@@ -452,8 +460,12 @@ fn time_of(intervals: &[MeasuredInterval], noun: &str) -> String {
 /// line rate seems to take more than the share that is `needed`. That surplus is a knock-on effect.
 /// It goes to the causes from `least` on in their order, up to as much as they cost directly.
 fn discount_knock_on(shares: &mut Costs, needed: f64, least: Cause) {
-    let mut direct = shares.clone();
-    for cause in shares.shares().into_keys().filter(|&it| it < least) {
+    charge_surplus(shares, needed, shares.clone(), least);
+}
+
+/// Does what [`discount_knock_on`] does, for the hold-ups whose costs are `direct`.
+fn charge_surplus(shares: &mut Costs, needed: f64, mut direct: Costs, least: Cause) {
+    for cause in direct.shares().into_keys().filter(|&it| it < least) {
         direct.take(cause, f64::INFINITY);
     }
     let surplus = shares.amount(Cause::LineRate) - needed;
@@ -508,6 +520,16 @@ fn time_shares(cx: &Context, intervals: &[MeasuredInterval]) -> Result<Costs, Er
             path.waits.into_iter().map(|(it, time_ns)| ((interval, it), time_ns * share_per_ns)),
         );
     }
+    add_waits(cx, waits, &mut shares)?;
+    Ok(shares)
+}
+
+/// Divides `waits` among the causes. Each is a transfer, with its interval and the share that it stands for.
+fn add_waits(
+    cx: &Context,
+    waits: Vec<((&MeasuredInterval, Transfer), f64)>,
+    shares: &mut Costs,
+) -> Result<(), Error> {
     let mut waits = sample_by_weight(waits, MAX_TRANSFERS);
     transfer::find_queues(cx, waits.iter_mut().map(|((_, transfer), _)| transfer).collect())?;
 
@@ -538,5 +560,5 @@ fn time_shares(cx: &Context, intervals: &[MeasuredInterval]) -> Result<Costs, Er
         };
         shares.add_scaled(&costs, share / costs.total());
     }
-    Ok(shares)
+    Ok(())
 }
