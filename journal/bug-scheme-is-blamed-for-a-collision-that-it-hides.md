@@ -12,13 +12,26 @@ In the others two causes take about equal shares, as latency and line rate do in
 
 ## Fix
 
-There is none yet. Charging the fullest link that the hash chose mends a ring, whose flows all last for the whole iteration. It does not mend this case, where flows collide in only some steps,
+A comparison of several schemes [is mended](bug-scheme-is-blamed-although-no-other-does-much-better.md). For a scheme that is run alone, and for two causes with similar shares, every attempt has failed.
+
+Charging the fullest link that the hash chose mends a ring, whose flows all last for the whole iteration. It does not mend this case, where flows collide in only some steps,
 because no link's total for the iteration is too high. We also tried always naming line rate where its estimated share misses the requirement. On seeds 30,000 to 32,700 that
 made 19 answers name the plant, and 21 others wrong. Running again without each cause would settle it, at the price of several more runs for each failure.
 
+We also tried naming a second cause whenever its share is near that of the first. On the fresh seeds 130,000 to 133,600, 8 of 2,899 answers are wrong if each scheme is run alone:
+
+| The second cause has at least | Answers with two causes or more | Wrong answers that then include the plant |
+|---|---|---|
+| half the share of the first | 244 | 3 |
+| a third | 420 | 3 |
+| a fifth | 807 | 6 |
+| a tenth | 1,357 | 7 |
+
+So hundreds of right answers would be blurred, and some would still be wrong. It was not kept. The evidence already names further causes where the first does not close the gap.
+
 ## Test
 
-`known-issues/verdict/scheme-is-blamed-for-a-collision-that-it-hides/repro` is expected to fail.
+`known-issues/verdict/scheme-is-blamed-for-a-collision-that-it-hides/repro` is expected to fail. Its comparison of four schemes is now right, so it goes on to run `swift` alone.
 
 ## Cost
 
@@ -44,3 +57,7 @@ On the fresh seeds 90,000 to 93,600, all 397 poor schemes that were planted are 
 
 The bug's script still fails. Its collisions come to 13% of the time, which does not rule the requirement out. Letting messages of any size share a link gave 18%, which was still too little. That also
 made an even spread seem twice as slow as it is, so that charging it to line rate named `line_rate` wrongly on three seeds.
+
+A second reviewer tried to make `colliding_steps.rs` excuse a scheme that is to blame. In drawn scenarios of other shapes than the campaign's (rail-optimised servers, background traffic, reads, writes, and two jobs of trees or halving-doubling), `credit` was
+held to 10% to 30% of its links, and the limit was 3% above what it reaches otherwise. Of 143 that took at least twice as long, 142 were given `congestion_control`. The other was given `path_collisions`, with the same share as before any of these changes.
+The rule for latency was only read.
