@@ -12,7 +12,7 @@ Since quoted text is read as a script, a message counted as a setting whose valu
 ## Fix
 
 `NAME=$NAME` sets nothing, and gets a note if the script has not set the variable. A value that may never be applied and is no number is reported and not used. One that is certain is refused as before.
-The bracket is removed, and numbers may be hexadecimal or octal.
+The bracket is removed from such uncertain text only, since a pattern of `case` ends in one too, and numbers may be hexadecimal or octal.
 
 ## Test
 

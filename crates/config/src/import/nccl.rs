@@ -81,9 +81,7 @@ fn mentions(word: &str) -> impl Iterator<Item = (&str, Option<&str>)> {
             };
             let end =
                 values.match_indices(',').find(starts_another).map_or(values.len(), |it| it.0);
-            // The last item of an array is followed by the array's bracket.
-            let value = &values[..end];
-            unquoted(value.strip_suffix(')').filter(|it| !it.contains('(')).unwrap_or(value))
+            unquoted(&values[..end])
         });
         let is_named = !name.is_empty() || after.starts_with(['$', '%', '{']);
         (!is_expanded && !is_in_a_name && is_named).then_some((name, value))
@@ -113,8 +111,12 @@ fn variables_of<'a>(source: &'a Source, notes: &mut Notes) -> Variables<'a> {
                 || EXPORTS.contains(&text)
                 || text.starts_with("--export");
             for (name, value) in mentions(text) {
-                let given =
-                    (Word { text: value.unwrap_or("unset"), line }, changes.is_certain(name));
+                let is_certain = changes.is_certain(name);
+                // An array is never certain, and its last item is followed by its bracket.
+                let item = value.and_then(|it| it.strip_suffix(')'));
+                let value =
+                    item.filter(|it| !is_certain && !it.contains('(')).map(unquoted).or(value);
+                let given = (Word { text: value.unwrap_or("unset"), line }, is_certain);
                 let mut replaces = |earlier: Option<&(Word, bool)>| {
                     earlier
                         .is_none_or(|&it| changes.replaces(&format!("NCCL_{name:.40}"), it, given))

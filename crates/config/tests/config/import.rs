@@ -516,6 +516,8 @@ fn a_number_is_read_as_nccl_reads_it() {
     {
         assert_eq!(settings(script), settings("NCCL_IB_TIMEOUT=16"), "{script}");
     }
+    // This bracket ends a pattern, and not an array.
+    assert!(try_import(&[("s.sh", "case $1 in\nNCCL_IB_TIMEOUT=16) ;;\nesac")]).is_err());
 }
 
 #[test]
