@@ -31,3 +31,5 @@ A second reviewer attached twice, and over an edited page, which was refused wit
   The test is `attaching_to_a_sweep_leaves_no_verdicts_of_another_whose_table_was_moved_away`.
 - A sweep that was given again took a table that had been attached since for its own, and left it in place while it ran. It now keeps a table only if that lists its own runs.
   The test is `a_sweep_that_is_given_again_does_not_take_an_attached_table_for_its_own`.
+
+A third reviewer read those two fixes and ran their tests, and found nothing.

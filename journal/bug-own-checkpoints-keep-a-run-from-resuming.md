@@ -22,3 +22,8 @@ They do not give way unasked, as they do on a server. There the result exists an
 ## Cost
 
 The first attempt still stops with exit code 3, and without more room the run starts from the beginning. A run that is resumed with `never`, and cut short again, no longer has its older checkpoints.
+
+## Review
+
+A reviewer gave `--checkpoint-every never` to a run that was still alive but stopped, to one with other inputs, to one whose scenario was damaged, and to one whose `checkpoints` was a link. Each was refused with exit code 2,
+and kept its checkpoints. A killed run that was resumed with it ended with the digest of an undisturbed one, so only time is lost. No disk was filled again, and nothing was found.

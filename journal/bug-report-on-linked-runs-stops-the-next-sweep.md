@@ -19,3 +19,7 @@ Those two names are allowed. A sweep never touches them.
 ## Cost
 
 None was seen.
+
+## Review
+
+A reviewer gave three sweeps in such a folder, with a report on its linked runs between them. All ended with 0, and nothing was found.
