@@ -97,14 +97,17 @@ We also tried the following on the real program. It found bugs in [stopping](bug
 ## Tests that depended on time
 
 To play a busy machine, we made the tests wait at random, for up to 6 s, before some of their commands and signals, and ran about 350 of them on two or three crowded cores.
-Three tests in `cluster/ledgers.rs` were at fault, and the servers were right.
+Four tests in `cluster/ledgers.rs` were at fault, and the servers were right.
 
 - `a_deletion_spares_a_result_that_other_servers_saved_after_it_whatever_their_clocks_say` copied a running server's folder, killed all servers a moment later, and then trusted that copy.
   If the others had heard a later high-water mark in between, they refused it as old. That happened in 6 of 8 tries. The folder is now copied once all are dead.
   `a_deleted_run_is_not_served_again_after_a_break_whichever_ledger_the_cluster_goes_on_from` had the same steps, and has the same change.
 - `servers_that_a_last_survivor_could_not_ask_join_its_ledger_and_bring_their_results` woke a server and then its etcd, which that server had already ended. It now wakes the etcd first.
+- `an_unheard_stores_deletion_spares_a_result_that_has_since_been_saved_or_asked_for_again` pauses one of two running servers to copy its folder. After a long pause the third counts as unheard,
+  so the deletion that follows is one for an unheard store, and the later results are kept as disputed. That happened in 7 of 12 tries, and in just those the stores had such a deletion.
+  The test now looks at the stores right after the deletion, and sets its cluster up again if it is of that kind.
 
-No assertion changed. All three then passed 8 of 8 tries with those waits.
+No assertion changed. All four then passed 8 of 8 tries with those waits.
 
 Two older tests failed too, because their runs ended during such a wait: `a_worker_that_stays_stopped_is_given_up_on_and_costs_only_time` and `ctrl_c_takes_a_checkpoint_and_the_folder_is_enough_to_go_on`.
 A busy machine slows their runs as well, so they are unchanged.

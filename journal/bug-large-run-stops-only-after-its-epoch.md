@@ -14,7 +14,7 @@ A run can stop only at a barrier, and barriers were 100 µs of simulated time ap
 A fabric whose hosts can send over 4 million full packets in an epoch has up to 100 barriers in each (`barrier_interval` in `engine/barrier.rs`). Their times follow from the fabric alone.
 The incast meter is still read, and the end of the load or a deadlock is still looked for, only at the end of an epoch, so the results are as before.
 
-The same run now stops within 1.3 s of CPU time, in the development profile, and has its checkpoint.
+The same run now stops within 1.3 s of CPU time, in the development profile, and has its checkpoint. One of 32,768 hosts took 1.5 to 5.8 s. A job of 2.6 million messages on 256 hosts took 5.7 s, and still lists its unsent messages as it stops.
 
 ## Test
 
@@ -22,8 +22,9 @@ The same run now stops within 1.3 s of CPU time, in the development profile, and
 
 We also forced 2 to 100 barriers on each epoch of 102 drawn scenarios with faults. Each was stopped up to three times and resumed on one thread, three threads or three processes. Of 202 stops, 77 fell within an epoch.
 Every table was the same, byte for byte, as that of the earlier build. With 20 barriers forced on the engine's tests, only the two that count barriers failed.
+Three runs that were split over three workers, with 20 barriers, kept their digests too.
 
 ## Cost
 
-Such a fabric has more barriers, which was not timed. If it is refused for its pause bound, that may now happen up to 100 µs sooner, with another digest. Kestrel's hosts can send 0.6 million packets in an epoch, so it keeps its barriers.
+Such a fabric has more barriers. With only four of those 8,192 hosts sending a little for 200 ms, that took 1.8 and 2.0 s of CPU time in place of 1.2 and 1.4 s. If it is refused for its pause bound, that may now happen up to 100 µs sooner, with another digest. Kestrel's hosts can send 0.6 million packets in an epoch, so it keeps its barriers.
 A load of messages that are much smaller than a packet can still take longer between barriers.

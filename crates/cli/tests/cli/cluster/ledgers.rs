@@ -322,6 +322,15 @@ impl Cluster {
         SERVERS.iter().for_each(|server| self.kill_server(server));
     }
 
+    /// Whether no deletion was made while a store was unheard. A dead server's becomes unheard if the
+    /// other two lose their quorum for a while, as during a slow snapshot. A deletion then rightly
+    /// disputes later results, so a test of an ordinary one must set its cluster up again.
+    fn are_deletions_ordinary(&self) -> bool {
+        let records = |name| fs::read_dir(self.test_dir.path(&format!("c/{name}/store/records")));
+        let files = SERVERS.into_iter().flat_map(records).flatten().flatten();
+        files.flat_map(|it| fs::read_to_string(it.path())).all(|it| !it.contains("\"unheard\""))
+    }
+
     /// A server that ran on after the snapshot would know that it is old, and would rightly refuse it.
     fn kill_all_servers_and_snapshot_the_first(&self) {
         self.kill_all_servers();
@@ -596,14 +605,18 @@ fn two_of_five_servers_delete_nothing_since_the_other_three_may_be_saving_it_aga
 #[test]
 fn an_unheard_stores_deletion_spares_a_result_that_has_since_been_saved_or_asked_for_again() {
     for are_ledgers_lost in [false, true] {
-        let cluster = Cluster::with_workers(1);
-        cluster.test_dir.call("run scenario.toml --scheme hpcc --seed 6 --out local").exits(0);
-        cluster.call("save local").exits(0);
-        let [_, deleted] = [7, 8].map(|seed| cluster.finish_run(seed));
-        cluster.wait_until_every_log_has_it();
-        let delete = DeleteRuns::of(&cluster.runs());
-        let (_, servers) = cluster.go_back_to_before(|| {
-            wait_for("the deletion", || cluster.remote.call(&delete).ok());
+        let (cluster, deleted, servers) = wait_for("an ordinary deletion", || {
+            let cluster = Cluster::with_workers(1);
+            cluster.test_dir.call("run scenario.toml --scheme hpcc --seed 6 --out local").exits(0);
+            cluster.call("save local").exits(0);
+            let [_, deleted] = [7, 8].map(|seed| cluster.finish_run(seed));
+            cluster.wait_until_every_log_has_it();
+            let delete = DeleteRuns::of(&cluster.runs());
+            let (is_ordinary, servers) = cluster.go_back_to_before(|| {
+                wait_for("the deletion", || cluster.remote.call(&delete).ok());
+                cluster.are_deletions_ordinary()
+            });
+            is_ordinary.then_some((cluster, deleted, servers))
         });
         cluster.call("save local").exits(0);
         cluster.call("run scenario.toml --scheme hpcc --seed 7 --out again").exits(0);
