@@ -23,3 +23,11 @@ for at most 0.15% of a base round trip by default. The two scenarios now finish 
 
 Such runs have other digests and less traffic from grants, and [differ from uet-htsim](../docs/schemes/rccc.md#where-it-differs-from-uet-htsim) in that. The pinned digests are unchanged.
 A load that really fills links of 50 Tb/s with small packets was still slow to reach a barrier, until [a later fix](bug-large-run-stops-only-after-its-epoch.md).
+
+## Review
+
+A reviewer compared the builds before and after the fix. With default parameters, Kestrel's scenario on 64 hosts has the same digests under `rccc` with PFC, with trimming and with drops.
+
+The larger grant held up QPs that asked, and that wait grows with `max_credit_bdps`. At 1,000, the most that is allowed, and without speculation, a lone message of 10 kB took 30.3 µs in place of 16.9 µs, because its receiver was granting to an idle QP.
+A large unasked grant now holds up only other unasked grants for longer than usual. `a_large_unasked_grant_holds_up_a_qp_that_asks_no_longer_than_any_other_grant` failed without that, with a grant at 263 µs in place of 5 µs.
+Digests change only where grants are made larger.

@@ -34,7 +34,7 @@ const MAX_REPEATS: usize = 1 << 14;
 
 /// A QP gets all the credit that it may have unasked in about this many grants at most, which are made larger
 /// if necessary. On a very fast or long link, each small message would otherwise be followed by hundreds
-/// of thousands of them. A larger grant delays another QP's by at most this share of that credit's time.
+/// of thousands of them.
 const MAX_UNASKED_GRANTS: u64 = 1024;
 
 /// A sending host, and the number that it gave its QP.
@@ -78,6 +78,9 @@ struct GrantPacer {
     byte_time: ByteTime,
     /// The earliest time of the next grant.
     free_at: Time,
+    /// The earliest time of the next unasked grant. A large one holds up only other unasked grants for
+    /// longer than usual, because its QP is likely to be idle and to leave the link free.
+    unasked_free_at: Time,
     round_robin: VecDeque<Peer>,
     /// Under RCCC, the QPs that have been granted all that they asked for. They take turns while
     /// `round_robin` is empty.
@@ -124,6 +127,7 @@ impl GrantScheduler {
         let pacer = |rate: Rate| GrantPacer {
             byte_time: rate.byte_time(),
             free_at: Time::ZERO,
+            unasked_free_at: Time::ZERO,
             round_robin: VecDeque::new(),
             satisfied: VecDeque::new(),
         };
@@ -197,7 +201,8 @@ impl GrantScheduler {
             let peer = pacer.satisfied.pop_front()?;
             let least = Bytes(self.max_unasked.unwrap_or_default().0 / MAX_UNASKED_GRANTS);
             let amount = self.quantum.max(least.rounded_down(CREDIT_UNIT));
-            pacer.free_at = now + pacer.byte_time.times(amount);
+            pacer.free_at = now + pacer.byte_time.times(self.quantum);
+            pacer.unasked_free_at = now + pacer.byte_time.times(amount);
             return Some(self.grant_unasked(peer, amount, now));
         };
         let state = self.peers.get_mut(&peer).expect("a queued peer has a state");
@@ -254,10 +259,12 @@ impl GrantPacer {
     }
 
     fn next_due(&self) -> Time {
-        if self.round_robin.is_empty() && self.satisfied.is_empty() {
-            Time::NEVER
-        } else {
+        if !self.round_robin.is_empty() {
             self.free_at
+        } else if !self.satisfied.is_empty() {
+            self.free_at.max(self.unasked_free_at)
+        } else {
+            Time::NEVER
         }
     }
 }
@@ -329,6 +336,17 @@ mod tests {
         let grants = drain(&mut scheduler);
         assert_eq!(grants.len(), 1 + 1024);
         assert_eq!(grants.last(), Some(&((1000 + (1023 << 18)) / 1000, 1, 1000 + (1 << 28))));
+    }
+
+    #[test]
+    fn a_large_unasked_grant_holds_up_a_qp_that_asks_no_longer_than_any_other_grant() {
+        let mut scheduler = GrantScheduler { max_unasked: Some(Bytes(1 << 28)), ..receiver() };
+        ask(&mut scheduler, 0, (1, 0), 0, 1000);
+        for _ in 0..2 {
+            scheduler.take_due(scheduler.next_due()).unwrap();
+        }
+        ask(&mut scheduler, 2, (2, 0), 0, 1000);
+        assert_eq!(drain(&mut scheduler)[..2], [(5, 2, 1000), (263, 1, 1000 + (2 << 18))]);
     }
 
     #[test]
