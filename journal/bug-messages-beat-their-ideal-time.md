@@ -40,3 +40,7 @@ overtake the others, although no link is slower than the host's. That is now all
 Detours and flowlets were left as they are. No document calls `ideal_ns` a lower bound, and neither `best_possible` nor `check` uses it. It is the time on the empty, intact fabric, and must be the same for all schemes.
 Under flowlets no one figure is that time. With the default gap, a lone message of 4 MB from a host of 400 Gb/s over four links of 25 Gb/s took exactly its ideal time under `pfc-only` and `swift`. With a gap of 5 µs it took from
 0.59 to 1.00 of it, depending on the scheme. Counting all four links would give the first case a slowdown of about 4 with nothing in its way.
+
+A second reviewer attacked that change with 150 drawn Clos fabrics of two and three tiers and unequal rates, under `spray`, `adaptive-packet`, `oblivious` and `reps`. Each carried 396 lone messages of 11 sizes, from 1 B to 200 kB. In 146 fabrics none beat its
+ideal time. In four, each with two slow uplinks, a message of two packets and one byte did, by at most 0.12%. That was left, since `ideal_ns` is no lower bound. The best of twelve like messages took up to 1.8 times its ideal time where a QP has only two
+entropy values, and up to 1.3 times otherwise, presumably because paths that are drawn at random are not used evenly.
