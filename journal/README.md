@@ -382,7 +382,7 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A replaced node that seemed to have kept a link delivered the load again](bug-replaced-node-seems-to-have-kept-a-link.md)
 - [A rack that ran on beside its replacement delivered the load again](bug-rack-that-runs-on-beside-its-replacement-delivers-the-load-again.md)
 - [The watchdog broke a deadlock by a release, and did not report it](bug-release-breaks-a-deadlock-without-a-report.md)
-- [Open: a deadlock that closes just before a release is not reported](bug-deadlock-that-closes-just-before-a-release-is-not-reported.md)
+- [A deadlock that closed just before a release was not reported](bug-deadlock-that-closes-just-before-a-release-is-not-reported.md)
 - [A result that had been saved again was lost with an earlier record of the same files](bug-result-saved-again-is-lost-with-its-duplicate.md)
 - [An unheard store cancelled a sweep that had been submitted again while it was away](bug-unheard-store-cancels-a-sweep-submitted-again.md)
 - [A deletion that was made under a fast clock took a result that was saved after it](bug-deletion-under-a-fast-clock-takes-a-later-result.md)
@@ -420,3 +420,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A scheme was blamed although the other schemes in its verdict did little better](bug-scheme-is-blamed-although-no-other-does-much-better.md)
 - [Line rate was blamed for the backlog that a fault had left](bug-line-rate-is-blamed-for-the-backlog-of-a-fault.md)
 - [The README quoted only the best mode of the agreement with uet-htsim](bug-readme-quotes-the-best-mode-of-uet-htsim.md)
+- [A deadlock query ignored an XON that was still to be obeyed](bug-deadlock-query-ignores-an-xon-on-its-way.md)

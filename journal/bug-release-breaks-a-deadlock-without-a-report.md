@@ -18,7 +18,7 @@ sent. A higher port takes it over instead of dropping it, so the cycle is still 
 [slow cycle](bug-false-deadlock-disqualifies-a-scheme.md), and that query now accepts a young pause if it lasts without a break from before the probe until the answer.
 
 The bug's scenario had no report with bounds of 6.9, 7, 8, 9 and 10 ms, and now has one deadlock with each. It has the same digest on one thread, on three and in two processes.
-[A short window remains](bug-deadlock-that-closes-just-before-a-release-is-not-reported.md), which it meets with bounds of 6.6 to 6.8 ms.
+A short window remained, which it met with bounds of 6.6 to 6.8 ms. [A later fix](bug-deadlock-that-closes-just-before-a-release-is-not-reported.md) closed that, and moved the last probes to the release itself.
 
 We ran the campaign's seeds 12880000 to 12880499, with cyclic routes, and 3880000 to 3880199, with deadlocks after faults, before and after the fix. Of the 412 runs that were compared with a run without a watchdog, none had a false
 deadlock with either build. The same two were flagged for a missed one with both, and have drifted apart from their unwatched runs. Seed 12880035 is first released at 10.6 ms and locks without a watchdog at 84 ms, and seed 12880277

@@ -24,8 +24,8 @@ pub(crate) enum Control {
     /// Says that the sender has frozen, and so would no longer send keepalives. Simulating every
     /// keepalive would leave no idle time to skip, so only their end is simulated.
     KeepalivesStopped,
-    /// Asks whether the peer's pause waits only for queues that are stuck for good, on behalf of a
-    /// cycle that may yet drain. It is passed on along those queues. A node whose pause may end by
+    /// Asks whether the peer's pause waited only for queues that were stuck for good when the probe of
+    /// this cycle was sent. It is passed on along those queues. A node whose pause might have ended by
     /// itself does not answer.
     Query(PfcProbe),
     /// Answers a `Query`: all that the pause waits for is stuck.
@@ -42,8 +42,9 @@ pub(crate) enum Control {
     Credit { priority: Priority, bytes: Bytes },
     /// Follows the last packet that was sent on a credit, and may ask for the next.
     CreditReturn { priority: Priority, still_wanted: Bytes },
-    /// Sent by a switch's port whose pause the watchdog is about to end, in search of a deadlock
-    /// that has closed too lately for any `Probe` to find it. It is not answered with `Alive`.
+    /// Sent by a switch as its watchdog releases a port or flushes a queue, in search of a deadlock
+    /// that this may break. It follows the pauses as they were when it was sent, and is not answered
+    /// with `Alive`. Its path may be empty.
     LastProbe(PfcProbe),
 }
 

@@ -201,10 +201,13 @@ pub(crate) struct MessageTrailer {
 
 /// A PFC frame (IEEE 802.1Qbb), which carries XOFF for the priorities in `pause` and XON for those
 /// in `resume`.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct PfcFrame {
     pub pause: PrioritySet,
     pub resume: PrioritySet,
+    /// Those of `resume` whose pauses may have been part of a deadlock that the watchdog has broken.
+    /// This only tells the peer what to remember for the report, and is not in a real frame.
+    pub after_release: PrioritySet,
 }
 
 /// A notification from one host to another that does not cross the fabric. It stands for the
@@ -255,7 +258,7 @@ impl Arrival {
     /// Makes the arrival of a PFC frame that names no priority, and so has no effect. It is for
     /// testing code that transports arrivals.
     pub fn empty_pfc(at: Time, node: NodeId, port: PortId) -> Self {
-        let frame = PfcFrame { pause: PrioritySet::EMPTY, resume: PrioritySet::EMPTY };
+        let frame = PfcFrame::default();
         Self { at, node, port, frame: Frame::Pfc(Box::new(frame)) }
     }
 

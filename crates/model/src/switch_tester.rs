@@ -43,8 +43,7 @@ impl<'a> SwitchTester<'a> {
             forwarded: 0,
             dropped: 0,
         };
-        let xoff =
-            PfcFrame { pause: PrioritySet::only(Priority::ROCE), resume: PrioritySet::default() };
+        let xoff = PfcFrame { pause: PrioritySet::only(Priority::ROCE), ..PfcFrame::default() };
         tester.deliver(egress, Frame::Pfc(Box::new(xoff)), fabric.settings.pfc.reaction);
         tester
     }
@@ -77,8 +76,7 @@ impl<'a> SwitchTester<'a> {
     /// Restarts the egress port. Returns how many packets it has forwarded when `ingress` sends XON,
     /// or `None` if the queue empties and no XON has come.
     pub fn drain_until_xon(&mut self, ingress: PortId) -> Option<u64> {
-        let xon =
-            PfcFrame { pause: PrioritySet::default(), resume: PrioritySet::only(Priority::ROCE) };
+        let xon = PfcFrame { resume: PrioritySet::only(Priority::ROCE), ..PfcFrame::default() };
         self.deliver(self.egress, Frame::Pfc(Box::new(xon)), Duration::ZERO);
         while self.is_pausing(ingress) {
             if self.switch.progress(self.fabric).buffered == Bytes::ZERO

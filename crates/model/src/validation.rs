@@ -52,10 +52,10 @@ impl Arrival {
                     let is_escape = *priority == Priority::ESCAPE && !topology.is_host(self.node);
                     (is_lossless || is_escape) && *bytes <= Bytes::MAX_INPUT
                 }
-                Control::Probe(probe)
-                | Control::LastProbe(probe)
-                | Control::Query(probe)
-                | Control::Stuck(probe) => is_path(probe),
+                Control::LastProbe(probe) => probe.path.is_empty() || is_path(probe),
+                Control::Probe(probe) | Control::Query(probe) | Control::Stuck(probe) => {
+                    is_path(probe)
+                }
                 Control::Cycle(cycle) => is_path(cycle) && cycle.path[0].node == self.node,
                 Control::Lsa(advert) => (advert.lost.iter().chain([&advert.origin]))
                     .all(|&node| exists(node) && topology.is_routing_node(node)),

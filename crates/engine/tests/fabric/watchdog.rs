@@ -410,6 +410,18 @@ fn a_deadlock_that_closes_shortly_before_the_watchdog_ends_one_of_its_pauses_is_
 }
 
 #[test]
+fn a_deadlock_that_the_watchdog_breaks_before_probes_can_confirm_it_is_reported() {
+    // The cycle closes at 4.65 ms, and frames take up to 0.32 ms to find and confirm it.
+    for (action, bound) in [("lossless", 6800), ("lossless", 6650), ("drop", 8620)] {
+        let setup = cycle_that_closes_late().set("watchdog.bound", format!("{bound}us"));
+        let rows = setup.set("watchdog.action", action).run().rows::<WatchdogRow>();
+        let cycle = Vec::from_iter(rows.iter().filter(|row| row.incident == Incident::Deadlock));
+        assert_eq!(cycle.len(), 8, "{action} within {bound} µs");
+        assert!(cycle.iter().all(|row| row.paused_since_ns < rows[0].at_ns));
+    }
+}
+
+#[test]
 fn a_cycle_that_ends_by_itself_is_reported_but_not_as_a_deadlock() {
     let found = (1..=20).filter(|&seed| {
         let results = cycle_with_slow_receivers(seed, "1Gbps").deliver();

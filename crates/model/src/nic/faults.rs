@@ -47,7 +47,12 @@ impl Nic {
             Some(WatchdogRequest::AnswerCreditRequest) => {
                 self.answer_link_credit_request(timer.port, timer.priority, cx)
             }
-            Some(WatchdogRequest::Flush | WatchdogRequest::SendLastProbe) | None => {}
+            Some(
+                WatchdogRequest::Flush
+                | WatchdogRequest::SendLastProbes
+                | WatchdogRequest::RememberWaits,
+            )
+            | None => {}
         }
     }
 

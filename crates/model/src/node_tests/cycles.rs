@@ -3,8 +3,8 @@
 use super::harness::{FRAME, NodeHarness, control, lost, pause, pfc, resume, time};
 use crate::control::{Control, PfcProbe};
 use crate::fault::FaultEvent;
-use crate::ids::{NodeId, PortId, Priority};
-use crate::packet::Frame;
+use crate::ids::{NodeId, PortId, Priority, PrioritySet};
+use crate::packet::{Frame, PfcFrame};
 use crate::record::Incident::{Deadlock, SlowCycle};
 use crate::record::{DropCause, PausedPort};
 use crate::settings::Headroom;
@@ -211,15 +211,15 @@ fn a_cycle_that_may_drain_is_broken_too_after_an_eighth_of_the_time_to_give_up()
 }
 
 #[test]
-fn a_port_that_keeps_a_switch_paused_sends_last_probes_before_the_watchdog_ends_its_own_pause() {
+fn a_switch_sends_a_last_probe_as_it_releases_another_or_flushes_what_keeps_that_paused() {
     for (packets, action, from, sent) in [
-        (2, Lossless, 600, "650 last-probe[4], 690 last-probe[4]"),
-        (2, Drop, 400, "490 last-probe[4], 530 last-probe[4]"),
+        (2, Lossless, 600, "701 last-probe[4]"),
+        (2, Drop, 404, "490 last-probe[4], 530 last-probe[4], 539 last-probe[4]"),
         (1, Lossless, 600, ""),
     ] {
         let mut switch = holding(packets, action);
         switch.run_with_keepalives_until(from).frames(3);
-        assert_eq!(switch.run_with_keepalives_until(from + 135).sent_summary(3), sent);
+        assert_eq!(switch.run_with_keepalives_until(from + 136).sent_summary(3), sent);
     }
 }
 
@@ -239,6 +239,15 @@ fn a_last_probe_follows_any_pause_that_began_before_it_and_a_higher_port_takes_i
 }
 
 #[test]
+fn a_last_probe_without_an_origin_takes_one_at_the_lowest_switch_of_a_cycle() {
+    let mut switch = holding(2, Lossless);
+    assert_eq!(
+        switch.at(30).receive(2, last_probe(20, &[])).at(40).sent_summary(3),
+        "30 last-probe[4]"
+    );
+}
+
+#[test]
 fn a_last_probe_that_comes_back_reports_nothing_until_its_query_is_answered() {
     let mut switch = holding(2, Lossless);
     switch.at(30).receive(2, last_probe(20, &ROUND)).at(40);
@@ -247,17 +256,54 @@ fn a_last_probe_that_comes_back_reports_nothing_until_its_query_is_answered() {
     assert_eq!(switch.incidents(), [(40, Deadlock)]);
 }
 
+/// A query that comes in at port 2 about the instant `sent_at`, for a cycle that goes on by port 3.
+fn query(sent_at: u64) -> PfcProbe {
+    PfcProbe { may_drain: true, ..chain(sent_at, &[NEIGHBOUR, ROUND[0], ROUND[1]]) }
+}
+
 #[test]
-fn an_answer_is_not_passed_on_if_a_short_pause_was_broken_since_the_query() {
+fn a_query_is_not_answered_for_a_pause_that_has_been_broken_since_the_instant_in_question() {
     for is_broken in [false, true] {
-        let cycle = PfcProbe { may_drain: true, ..chain(20, &[NEIGHBOUR, ROUND[0], ROUND[1]]) };
         let mut switch = holding(2, Lossless);
-        switch.at(30).receive(2, control(Control::Query(cycle.clone()))).at(40);
         if is_broken {
-            switch.receive(3, resume()).at(41).receive(3, pause());
+            switch.at(25).receive(3, resume()).at(28).receive(3, pause());
+            switch.at(29).receive_data(2, 2, 3);
         }
-        switch.at(50).receive(3, control(Control::Stuck(cycle))).at(60);
+        switch.at(40).receive(2, control(Control::Query(query(20))));
+        switch.at(50).receive(3, control(Control::Stuck(query(20)))).at(60);
         assert_eq!(switch.sent_summary(2).contains("stuck"), !is_broken);
+    }
+}
+
+#[test]
+fn a_switch_remembers_a_wait_that_a_release_has_ended_and_has_the_next_switch_remember_too() {
+    let resumed = PrioritySet::only(Priority::ROCE);
+    let xon = PfcFrame { resume: resumed, after_release: resumed, ..PfcFrame::default() };
+    for (sent_at, is_answered) in [(20, true), (31, false)] {
+        let mut switch = holding(2, Lossless);
+        switch.at(20).frames(2);
+        switch.at(30).receive(3, Frame::Pfc(Box::new(xon))).at(40);
+        assert!(matches!(&switch.frames(2)[..], [(_, Frame::Pfc(sent))] if **sent == xon));
+        switch.receive(2, control(Control::Query(query(sent_at))));
+        switch.at(50).receive(3, control(Control::Stuck(query(sent_at)))).at(60);
+        assert_eq!(switch.sent_summary(2).contains("stuck"), is_answered);
+    }
+}
+
+#[test]
+fn a_query_is_not_answered_if_the_peer_had_yet_to_obey_an_xon() {
+    let mut switch = NodeHarness::switch(|it| {
+        (it.switch.reserve, it.switch.xoff) = (Bytes::ZERO, Some(FRAME * 2));
+        (it.switch.latency, it.pfc.reaction) = (Duration::ZERO, Duration::from_micros(10));
+    });
+    switch.receive(3, pause()).at(11).receive_data(2, 2, 3);
+    switch.at(20).receive(3, resume()).at(25).receive(3, pause()).at(36).receive_data(2, 2, 3);
+    assert_eq!(switch.at(40).sent_summary(2), "11 pause, 31 resume, 36 pause");
+    switch.frames(3);
+    // The peer is resumed at 43, and is paused again at 48.
+    for (sent_at, sent) in [(40, ""), (49, "49 query[5, 4, 6]")] {
+        switch.at(sent_at).receive(2, control(Control::Query(query(sent_at))));
+        assert_eq!(switch.sent_summary(3), sent);
     }
 }
 

@@ -250,7 +250,8 @@ pub fn resume() -> Frame {
 }
 
 pub fn pfc(pause: &[Priority], resume: &[Priority]) -> Frame {
-    Frame::Pfc(Box::new(PfcFrame { pause: pause.to_vec().into(), resume: resume.to_vec().into() }))
+    let (pause, resume) = (pause.to_vec().into(), resume.to_vec().into());
+    Frame::Pfc(Box::new(PfcFrame { pause, resume, ..PfcFrame::default() }))
 }
 
 pub fn control(control: Control) -> Frame {

@@ -81,10 +81,9 @@ impl Port {
     pub(super) fn send_pfc(&mut self, timers: &mut TimerQueue<PfcTimer>, cx: &mut Context<'_>) {
         let (pfc_to_send, xoff_wanted) =
             (std::mem::take(&mut self.cold.pfc_to_send), self.xoff_wanted());
-        let frame = PfcFrame {
-            pause: pfc_to_send.and(xoff_wanted),
-            resume: pfc_to_send.without(xoff_wanted),
-        };
+        let resume = pfc_to_send.without(xoff_wanted);
+        let after_release = resume.and(self.cold.watchdog.after_release);
+        let frame = PfcFrame { pause: pfc_to_send.and(xoff_wanted), resume, after_release };
         self.cold.pfc.pause_frames_sent += u64::from(!frame.pause.is_empty());
         for priority in pfc_to_send.iter() {
             self.counters(priority).pfc_frames_sent += 1;
@@ -124,6 +123,9 @@ impl Port {
                 self.set_timer(at, priority, action, timers);
             }
         }
+        for priority in frame.after_release.iter() {
+            self.set_timer(at, priority, Action::RememberWaits, timers);
+        }
     }
 
     /// Handles a timer that is due. Afterwards the port may have a frame to send, and it may return
@@ -137,6 +139,7 @@ impl Port {
         let state = &self.cold.pfc;
         match action {
             _ if outages != self.cold.health.outages => {}
+            Action::RememberWaits => return Some(WatchdogRequest::RememberWaits),
             Action::Xoff => self.obey_xoff(priority, timers, cx),
             Action::Xon => self.obey_xon(priority, cx),
             Action::Expire if state.expires_at[priority.index()] == cx.now => {
@@ -254,7 +257,7 @@ mod tests {
         let cx = &mut Context { fabric, node, now: Time::ZERO, out: &mut Outbox::default() };
         let mut port = Port::new(PortId(0), &fabric.topology.ports(node)[0], fabric);
         let mut timers = TimerQueue::default();
-        let pause = PfcFrame { pause: vec![Priority::ROCE].into(), resume: PrioritySet::EMPTY };
+        let pause = PfcFrame { pause: vec![Priority::ROCE].into(), ..PfcFrame::default() };
         for &at in micros {
             cx.now = Time::ZERO + Duration::from_micros(at);
             port.receive_pfc(pause, &mut timers, cx);

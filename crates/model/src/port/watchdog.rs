@@ -27,6 +27,8 @@ pub(super) struct WatchdogState {
     pub discarding: PrioritySet,
     /// The priorities for which the peer has been sent an XON that no XOFF may follow yet.
     pub xon_held: PrioritySet,
+    /// The priorities whose next XON is to say that it follows a release.
+    pub after_release: PrioritySet,
     /// If a PFC probe is unanswered, when the peer is to be cut off.
     answer_by: Option<Time>,
     /// When the peer's keepalives stopped, if they have.
@@ -46,7 +48,7 @@ struct PauseTimes {
     has_cycle_check: bool,
     /// If this port has had a link credit since the peer's XOFF, when that XOFF took effect.
     on_credit_since: Option<Time>,
-    /// The start of a pause that is known to be part of a cycle.
+    /// The start of the latest pause that is known to be part of a cycle.
     in_cycle: Option<Time>,
     /// The start of a pause that has been reported as part of a cycle that may drain.
     in_slow_cycle: Option<Time>,
@@ -114,9 +116,18 @@ impl Port {
         })
     }
 
-    /// Whether `priority` has been waiting for an XON without a break since `time`.
-    pub fn has_waited_since(&self, priority: Priority, time: Time) -> bool {
-        self.waiting_since(priority).is_some_and(|since| since <= time)
+    /// When the XOFF that is in force took effect at the peer, or will. By then the peer has also obeyed
+    /// every XON that was sent before it.
+    pub fn xoff_obeyed_at(&self, priority: Priority, cx: &Context<'_>) -> Option<Time> {
+        let settings = &cx.fabric.settings;
+        let cable = cx.fabric.topology.ports(cx.node)[self.id.index()].cable;
+        let delay = self.time_for(settings.packet.pause, cx) + cable.delay + settings.pfc.reaction;
+        Some(self.xoff_sent_at(priority)? + delay)
+    }
+
+    /// Has the next XON for `priority` say that it follows a release.
+    pub fn mark_next_xon(&mut self, priority: Priority) {
+        self.cold.watchdog.after_release.insert(priority);
     }
 
     /// Whether a pause of `priority` at this port can be part of a cycle.
@@ -224,12 +235,13 @@ impl Port {
         self.cold.watchdog.pause_times[priority.index()].timed_xons
     }
 
-    /// Notes that the present pause is part of a cycle, and returns whether that was not known
-    /// before.
-    pub fn note_cycle(&mut self, priority: Priority) -> bool {
-        let since = self.waiting_since(priority);
-        std::mem::replace(&mut self.cold.watchdog.pause_times[priority.index()].in_cycle, since)
-            != since
+    /// Notes that the pause which began at `since` is part of a cycle, and returns whether that was
+    /// not known before, of this pause or of a later one.
+    pub fn note_cycle(&mut self, priority: Priority, since: Time) -> bool {
+        let in_cycle = &mut self.cold.watchdog.pause_times[priority.index()].in_cycle;
+        let is_news = *in_cycle < Some(since);
+        *in_cycle = (*in_cycle).max(Some(since));
+        is_news
     }
 
     /// Notes that the present pause is part of a cycle that may drain, and returns whether it was not
@@ -269,9 +281,7 @@ impl Port {
         cx: &Context<'_>,
     ) {
         let settings = &cx.fabric.settings.watchdog;
-        if !settings.is_lossless() {
-            return;
-        }
+        self.cold.watchdog.after_release = self.cold.watchdog.after_release.without(frame.resume);
         for priority in frame.resume.or(frame.pause).iter() {
             let is_pause = frame.pause.contains(priority);
             if !is_pause {
@@ -279,10 +289,14 @@ impl Port {
             }
             let pause_times = &mut self.cold.watchdog.pause_times[priority.index()];
             let xon_duration = pause_times.xon_duration.take();
-            if !is_pause && pause_times.xoff_sent_at.is_some() {
+            let was_pausing = pause_times.xoff_sent_at.is_some();
+            pause_times.xoff_sent_at = is_pause.then(|| pause_times.xoff_sent_at.unwrap_or(cx.now));
+            if !settings.is_lossless() {
+                continue;
+            }
+            if !is_pause && was_pausing {
                 pause_times.xon_sent_at = Some(cx.now);
             }
-            pause_times.xoff_sent_at = is_pause.then(|| pause_times.xoff_sent_at.unwrap_or(cx.now));
             if is_pause && !std::mem::replace(&mut pause_times.has_pausing_check, true) {
                 let due = cx.now + settings.release_after();
                 self.set_timer(due, priority, Action::CheckPausing, timers);
@@ -357,6 +371,9 @@ impl Port {
         timers: &mut TimerQueue<PfcTimer>,
         cx: &Context<'_>,
     ) {
+        if !cx.fabric.settings.watchdog.is_lossless() {
+            return;
+        }
         for priority in PrioritySet::ALL.iter() {
             if self.cold.watchdog.pause_times[priority.index()].xoff_sent_at.is_none() {
                 continue;
@@ -419,12 +436,13 @@ impl Port {
             self.send_probe(priority, cx);
         }
         let last_probes = settings.last_probes_after().map(|after| port.since + after);
-        let last_probes = if self.can_be_in_cycle(priority) { &last_probes[..] } else { &[] };
+        let is_probing = flushes && self.can_be_in_cycle(priority);
+        let last_probes = if is_probing { &last_probes[..] } else { &[] };
         let next_check =
             last_probes.iter().copied().filter(|&at| at > cx.now).fold(next_check, Time::min);
         self.cold.watchdog.pause_times[priority.index()].has_pause_check = true;
         self.set_timer(next_check, priority, Action::CheckPause, timers);
-        last_probes.contains(&cx.now).then_some(WatchdogRequest::SendLastProbe)
+        last_probes.contains(&cx.now).then_some(WatchdogRequest::SendLastProbes)
     }
 
     /// Reports the peer as a pause storm, and stops exchanging packets with it until it answers

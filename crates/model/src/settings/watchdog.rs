@@ -137,13 +137,13 @@ impl WatchdogSettings {
         self.bound.scaled(Self::RELEASE_SHARE)
     }
 
-    /// Returns how long a port has been paused when it sends its last probes, shortly before it is
-    /// released or its queue is flushed. The first leaves time to go round a long cycle, and the
-    /// second finds a short one that has only just closed.
-    pub(crate) fn last_probes_after(&self) -> [Duration; 2] {
-        let ended_after =
-            if self.is_lossless() { self.release_after() } else { self.probe_period() * 2 };
-        [0.05, 0.01].map(|lead| ended_after - self.time_to_act().scaled(lead))
+    /// Returns how long a queue has been paused when the "drop" action sends last probes for it. The
+    /// third leaves an instant before the flush, so that no deadlock is missed. The others may come back
+    /// in time to keep the flush from being reported as a storm, one round a long cycle and one round a
+    /// short one that has only just closed.
+    pub(crate) fn last_probes_after(&self) -> [Duration; 3] {
+        let [long, short] = [0.05, 0.01].map(|share| self.time_to_act().scaled(share));
+        [long, short, Duration::from_picos(1)].map(|lead| self.detection().saturating_sub(lead))
     }
 
     /// Returns how long a port waits before it tries again, if it had no buffer for releasing its

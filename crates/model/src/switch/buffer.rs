@@ -334,8 +334,8 @@ impl SharedBuffer {
     }
 
     /// Whether a PG that has paused its peer is sure to go on doing so for as long as it holds the
-    /// `remaining` bytes, even if everything else leaves the switch. A PG resumes only when one of
-    /// its own packets leaves.
+    /// `remaining` bytes, even if everything else leaves the switch. One that can lose no packet at
+    /// all counts as staying paused, although a dynamic threshold might still rise.
     pub fn stays_paused(&self, ingress: PgId, remaining: Bytes, settings: &SwitchSettings) -> bool {
         let pg = &self.pgs[ingress];
         let leaving = self.charged_to(ingress).saturating_sub(remaining);
@@ -345,6 +345,20 @@ impl SharedBuffer {
             || leaving < pg.headroom_bytes.max(pg.over_limit_bytes)
             || (in_pool > Bytes::ZERO
                 && in_pool + settings.xon_offset > pg.threshold(most_free, settings))
+    }
+
+    /// Returns the fewest bytes with which a PG [stays paused](Self::stays_paused).
+    pub fn least_to_stay_paused(&self, ingress: PgId, settings: &SwitchSettings) -> Bytes {
+        let (mut too_few, mut enough) = (0, self.charged_to(ingress).0);
+        while too_few + 1 < enough {
+            let middle = too_few.midpoint(enough);
+            if self.stays_paused(ingress, Bytes(middle), settings) {
+                enough = middle;
+            } else {
+                too_few = middle;
+            }
+        }
+        Bytes(enough)
     }
 
     /// What is unused of the shared pool that `pg` draws on.

@@ -11,8 +11,8 @@
 //! query has passed already. A node whose pause may end stays silent, so the first port gets its
 //! answer only if nothing can drain.
 //!
-//! A queue need not have been paused for long, if it has been paused from before the probe was sent
-//! until its answer comes. An XON that its peer sent before answering would have arrived first.
+//! A query is about one instant, which is when the probe of its cycle was sent. Every switch answers
+//! for that instant (`wait_history.rs`), so a pause may be of any age, and may have been broken since.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::Switch;
+use super::wait_history::remembered_from;
 use crate::context::Context;
 use crate::control::{Control, PfcProbe};
 use crate::ids::{NodeId, PortId, Priority};
@@ -59,39 +60,32 @@ impl Switch {
         if cycle.sent_at < self.forget_old_queries(cx) {
             return;
         }
-        let pg = (ingress, cycle.priority);
-        let mut holding = self.switch_queues_holding(ingress, cycle, cx);
-        // Each further queue could lead to one that drains, so as few as possible are asked.
-        let is_on_cycle = |port| cycle.path.iter().any(|it| (it.node, it.port) == (cx.node, port));
-        let is_stuck = |port: PortId| self.ports[port.index()].link.is_stuck(cycle.priority, cx);
-        holding.sort_by_key(|&(port, bytes)| (!is_on_cycle(port), !is_stuck(port), Reverse(bytes)));
-        let mut held = Bytes::ZERO;
-        let Some(last) = holding.iter().position(|&(_, bytes)| {
-            held += bytes;
-            self.buffer.stays_paused(pg, held, &cx.fabric.settings.switch)
-        }) else {
+        let Some(mut wait) = self.wait_at((ingress, cycle.priority), cycle.sent_at, cx) else {
             return;
         };
-        for &(egress, _) in &holding[..=last] {
-            self.ask(egress, Some(ingress), cycle, cx);
+        // Each further queue could lead to one that drains, so as few as possible are asked.
+        let is_on_cycle = |port| cycle.path.iter().any(|it| (it.node, it.port) == (cx.node, port));
+        let long = cx.fabric.settings.watchdog.stuck_after();
+        wait.queues.sort_by_key(|&(paused, bytes)| {
+            (!is_on_cycle(paused.port), cycle.sent_at - paused.since < long, Reverse(bytes))
+        });
+        let mut held = Bytes::ZERO;
+        for (paused, bytes) in wait.queues {
+            if held < wait.needed {
+                self.ask(paused.port, Some(ingress), cycle, cx);
+            }
+            held += bytes;
         }
         self.answer_if_all_are_stuck(ingress, cycle, cx);
     }
 
     /// Takes the answer to a query that was sent on the port `egress`.
     pub(super) fn on_stuck(&mut self, egress: PortId, cycle: PfcProbe, cx: &mut Context<'_>) {
-        // The answer is out of date if the port has been resumed meanwhile.
-        let link = &self.ports[egress.index()].link;
-        let Some(here) = link.as_waiting(cycle.priority, cx) else { return };
-        if here.since > cycle.sent_at && !link.is_stuck(cycle.priority, cx) {
-            return;
-        }
         let query = self.probe_cache.queries.get_mut(&id_of(&cycle));
         let Some(asker) = query.and_then(|it| it.unanswered.remove(&egress)) else { return };
         match asker {
             Some(ingress) => self.answer_if_all_are_stuck(ingress, &cycle, cx),
-            None if here == cycle.path[0] => self.break_deadlock(cycle, cx),
-            None => {}
+            None => self.break_deadlock(cycle, cx),
         }
     }
 
@@ -119,9 +113,9 @@ impl Switch {
         }
     }
 
-    /// Forgets the queries whose probes were sent more than a bound ago, and returns that time.
+    /// Forgets the queries whose probes were sent too long ago to be answered, and returns that time.
     fn forget_old_queries(&mut self, cx: &Context<'_>) -> Time {
-        let too_old = cx.now - cx.fabric.settings.watchdog.time_to_act();
+        let too_old = remembered_from(cx);
         self.probe_cache.queries.retain(|&(sent_at, ..), _| sent_at >= too_old);
         too_old
     }

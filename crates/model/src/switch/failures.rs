@@ -59,6 +59,7 @@ impl Switch {
         let was_usable = link.is_usable();
         link.receive_control(&control, &mut self.pfc_timers, cx);
         match control {
+            Control::Credit { priority, .. } => self.remember_waits_for((port, priority), cx),
             Control::Hello { .. } => {
                 for lsa in self.router.lsas() {
                     if link.joins_switches() {
@@ -75,10 +76,7 @@ impl Switch {
             Control::Query(cycle) => self.follow_query(port, &cycle, cx),
             Control::Stuck(cycle) => self.on_stuck(port, cycle, cx),
             Control::Cycle(cycle) => self.break_cycle(cycle, cx),
-            Control::Alive
-            | Control::KeepalivesStopped
-            | Control::CreditRequest { .. }
-            | Control::Credit { .. } => {}
+            Control::Alive | Control::KeepalivesStopped | Control::CreditRequest { .. } => {}
         }
         self.serve(port, cx);
     }

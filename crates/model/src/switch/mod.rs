@@ -15,6 +15,7 @@ mod deadlock_query;
 mod ecn_and_int;
 mod failures;
 mod invariants;
+mod last_probe;
 mod load_balancer;
 mod load_meter;
 mod path_log;
@@ -27,6 +28,7 @@ mod router;
 mod tracked_table;
 mod trimming;
 mod urgent;
+mod wait_history;
 mod watchdog;
 
 use std::collections::BTreeSet;

@@ -64,6 +64,7 @@ impl Switch {
                 shares,
             ) {
                 link.send_timed_xon(priority, time, cx);
+                self.send_last_probes(pg, cx);
                 return true;
             }
         }
@@ -90,6 +91,7 @@ impl Switch {
         self.has_used_credits = true;
         let unexpedited = self.buffer.unexpedited(pg);
         self.ports[port.index()].link.give_credit(priority, bytes, unexpedited, cx);
+        self.send_last_probes(pg, cx);
     }
 
     /// Expedites as much as the peer of `pg` has sent on credit and has not left yet.

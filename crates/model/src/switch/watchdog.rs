@@ -7,8 +7,7 @@
 //! also waits for other queues.
 //!
 //! Those probes take up to 0.4 of the bound to find a cycle, and some of its pauses may be much older
-//! than the cycle. So a port also sends last probes just before the watchdog ends its pause. They
-//! follow pauses of any age, and a query decides whether what they find is a deadlock.
+//! than the cycle. So a release may break a deadlock that they have not found. `last_probe.rs` finds those.
 //!
 //! The switch uses only its own state and frames from its neighbours. The timers are in
 //! `port/watchdog.rs`.
@@ -19,8 +18,10 @@ use serde::{Deserialize, Serialize};
 
 use super::Switch;
 use super::deadlock_query::Queries;
+use super::last_probe::LastProbes;
 use super::port_priority_table::{PgId, PortPriority, QueueId};
 use super::queues::QueuedPacket;
+use super::wait_history::WaitHistory;
 use crate::context::Context;
 use crate::control::{Control, PfcProbe};
 use crate::ids::{NodeId, PortId, Priority};
@@ -39,10 +40,12 @@ pub(super) struct ProbeCache {
     /// The probes that have been forwarded: when and from which port each began, and the queue that
     /// it was forwarded along.
     passed_on: BTreeSet<(Time, NodeId, PortId, PortPriority)>,
+    pub last_probes: LastProbes,
     /// For each stuck queue: when its packets were last counted, and how many bytes are from each
     /// ingress port.
     contents: BTreeMap<PortPriority, (Time, BTreeMap<PortId, Bytes>)>,
     pub queries: Queries,
+    pub waits: WaitHistory,
 }
 
 impl Switch {
@@ -61,7 +64,12 @@ impl Switch {
             WatchdogRequest::Flush => self.flush(cell_id, DropCause::Watchdog, cx),
             WatchdogRequest::ReleasePeer => self.release_peer(cell_id, cx),
             WatchdogRequest::AnswerCreditRequest => self.answer_credit_request(cell_id, cx),
-            WatchdogRequest::SendLastProbe => self.send_last_probe(cell_id, cx),
+            WatchdogRequest::SendLastProbes => {
+                for pg in self.pgs_waiting_for(cell_id, cx) {
+                    self.send_last_probes(pg, cx);
+                }
+            }
+            WatchdogRequest::RememberWaits => self.remember_waits_for(cell_id, cx),
         }
     }
 
@@ -77,9 +85,12 @@ impl Switch {
         {
             return;
         }
-        let too_old = self.forget_old_probes(cx);
+        let too_old = cx.now - cx.fabric.settings.watchdog.probe_period();
+        while self.probe_cache.passed_on.first().is_some_and(|&(sent_at, ..)| sent_at < too_old) {
+            self.probe_cache.passed_on.pop_first();
+        }
         let pg = (ingress, priority);
-        let holding = self.stuck_ports_holding(pg, None, cx);
+        let holding = self.stuck_ports_holding(pg, cx);
         if holding.iter().map(|&(_, bytes)| bytes).sum::<Bytes>() < self.buffer.charged_to(pg) {
             // Some of the PG's packets are still moving.
             return;
@@ -105,67 +116,6 @@ impl Switch {
                 self.serve(egress, cx);
             }
         }
-    }
-
-    /// Sends a last probe from `queue`, if some of its packets keep another switch paused.
-    fn send_last_probe(&mut self, queue @ (egress, priority): QueueId, cx: &mut Context<'_>) {
-        let keeps_a_switch_paused = self.queues.iter(queue).any(|queued| {
-            let link = &self.ports[queued.ingress.index()].link;
-            link.joins_switches() && link.is_pausing(priority)
-        });
-        let link = &mut self.ports[egress.index()].link;
-        if let Some(here) = link.as_waiting(priority, cx).filter(|_| keeps_a_switch_paused) {
-            let probe = PfcProbe { priority, sent_at: cx.now, path: vec![here], may_drain: true };
-            link.send_control(Control::LastProbe(probe));
-            self.serve(egress, cx);
-        }
-    }
-
-    /// Forwards a last probe along the paused queues that keep its `ingress` port paused, or asks
-    /// whether the cycle is a deadlock if the probe has come back to where it began.
-    ///
-    /// A port that is higher than the probe's origin does not drop it, because its own next probe
-    /// may come too late. It becomes the origin instead, so the highest port still reports the cycle
-    /// once (Chang and Roberts, 1979).
-    pub(super) fn follow_last_probe(
-        &mut self,
-        ingress: PortId,
-        probe: &PfcProbe,
-        cx: &mut Context<'_>,
-    ) {
-        if probe.sent_at < self.forget_old_probes(cx) {
-            return;
-        }
-        let (priority, origin) = (probe.priority, probe.path[0]);
-        let holding = self.switch_queues_holding(ingress, probe, cx);
-        let held = holding.iter().map(|&(_, bytes)| bytes).sum();
-        if !self.buffer.stays_paused((ingress, priority), held, &cx.fabric.settings.switch) {
-            return;
-        }
-        for (egress, _) in holding {
-            let link = &mut self.ports[egress.index()].link;
-            let Some(here) = link.as_waiting(priority, cx) else { continue };
-            if here == origin {
-                return self.begin_query(probe, cx);
-            }
-            let is_lower = (here.node, here.port) < (origin.node, origin.port);
-            let before = if is_lower { &probe.path[..] } else { &[] };
-            let path: Vec<_> = before.iter().copied().chain([here]).collect();
-            let key = (probe.sent_at, path[0].node, path[0].port, (egress, priority));
-            if self.probe_cache.passed_on.insert(key) {
-                link.send_control(Control::LastProbe(PfcProbe { path, ..*probe }));
-                self.serve(egress, cx);
-            }
-        }
-    }
-
-    /// Forgets the probes that were sent more than a probe period ago, and returns that time.
-    fn forget_old_probes(&mut self, cx: &Context<'_>) -> Time {
-        let too_old = cx.now - cx.fabric.settings.watchdog.probe_period();
-        while self.probe_cache.passed_on.first().is_some_and(|&(sent_at, ..)| sent_at < too_old) {
-            self.probe_cache.passed_on.pop_first();
-        }
-        too_old
     }
 
     /// Deals with a cycle that a probe from this switch has gone round.
@@ -196,74 +146,63 @@ impl Switch {
 
     /// Breaks a deadlock that begins at this switch, and reports it unless that has been done already.
     pub(super) fn break_deadlock(&mut self, cycle: PfcProbe, cx: &mut Context<'_>) {
-        let (incident, priority) = (Incident::Deadlock, cycle.priority);
-        if self.ports[cycle.path[0].port.index()].link.note_cycle(priority) {
+        let (incident, priority, first) = (Incident::Deadlock, cycle.priority, cycle.path[0]);
+        let link = &mut self.ports[first.port.index()].link;
+        if link.note_cycle(priority, first.since) {
             cx.record(Event::Watchdog { incident, priority, ports: cycle.path.clone() });
+        } else if link.as_waiting(priority, cx) != Some(first) {
+            // Several last probes may find one deadlock, and this one has been broken since.
+            return;
         }
         self.break_cycle(cycle, cx);
     }
 
-    /// Returns the ports to other switches that hold packets from `ingress`, each with the size of
-    /// those packets, if they have been paused for long or since before `probe` was sent. There are
-    /// none unless this switch is healthy and is pausing `ingress`.
-    pub(super) fn switch_queues_holding(
-        &mut self,
-        ingress: PortId,
-        probe: &PfcProbe,
-        cx: &Context<'_>,
-    ) -> Vec<(PortId, Bytes)> {
-        let (priority, link) = (probe.priority, &self.ports[ingress.index()].link);
-        if !link.is_pausing(priority) || !link.is_healthy() {
-            return Vec::new();
-        }
-        let mut holding = self.stuck_ports_holding((ingress, priority), Some(probe.sent_at), cx);
-        holding.retain(|(egress, _)| self.ports[egress.index()].link.can_be_in_cycle(priority));
-        holding
-    }
-
-    /// Returns the egress ports that have been paused for long, or else since the time `or_since`,
-    /// and hold packets of `pg`, each with the size of those packets.
-    fn stuck_ports_holding(
-        &mut self,
-        pg: PgId,
-        or_since: Option<Time>,
-        cx: &Context<'_>,
-    ) -> Vec<(PortId, Bytes)> {
-        let ((ingress, priority), long) = (pg, cx.fabric.settings.watchdog.stuck_after());
-        let mut ports = Vec::new();
-        for (egress, port) in (0..).map(PortId).zip(&self.ports) {
-            let is_stuck = port.link.is_stuck(priority, cx);
-            if !is_stuck && !or_since.is_some_and(|it| port.link.has_waited_since(priority, it)) {
-                continue;
+    /// Returns the egress ports that have been paused for long and hold packets of `pg`, each with
+    /// the size of those packets.
+    fn stuck_ports_holding(&mut self, pg: PgId, cx: &Context<'_>) -> Vec<(PortId, Bytes)> {
+        let ((ingress, priority), mut ports) = (pg, Vec::new());
+        for egress in self.port_ids() {
+            if self.ports[egress.index()].link.is_stuck(priority, cx) {
+                let contents = self.contents_of((egress, priority), cx);
+                ports.extend(contents.get(&ingress).map(|&bytes| (egress, bytes)));
             }
-            let (seen_at, contents) =
-                self.probe_cache.contents.entry((egress, priority)).or_default();
-            let depth = self.queues.bytes((egress, priority));
-            // A count that was made before the pause began says nothing about it.
-            let is_stale = cx.now - *seen_at >= long
-                || (or_since.is_some() && !port.link.has_waited_since(priority, *seen_at));
-            if is_stale || contents.values().copied().sum::<Bytes>() != depth {
-                *seen_at = cx.now;
-                contents.clear();
-                for queued in self.queues.iter((egress, priority)) {
-                    *contents.entry(queued.ingress).or_default() += queued.size;
-                }
-            }
-            ports.extend(contents.get(&ingress).map(|&bytes| (egress, bytes)));
         }
         ports
+    }
+
+    /// Returns how many bytes of a paused `queue` are from each ingress port.
+    pub(super) fn contents_of(
+        &mut self,
+        queue @ (egress, priority): QueueId,
+        cx: &Context<'_>,
+    ) -> &BTreeMap<PortId, Bytes> {
+        let (seen_at, contents) = self.probe_cache.contents.entry(queue).or_default();
+        // A count that was made before the pause began says nothing about it.
+        let paused_since = self.ports[egress.index()].link.paused_since(priority);
+        let is_stale = cx.now - *seen_at >= cx.fabric.settings.watchdog.stuck_after()
+            || paused_since.unwrap_or(cx.now) > *seen_at;
+        if is_stale || contents.values().copied().sum::<Bytes>() != self.queues.bytes(queue) {
+            *seen_at = cx.now;
+            contents.clear();
+            for queued in self.queues.iter(queue) {
+                *contents.entry(queued.ingress).or_default() += queued.size;
+            }
+        }
+        contents
     }
 
     /// Breaks this switch's part of a cycle, which is the first port of the path, and forwards the
     /// rest of the path to the next switch.
     pub(super) fn break_cycle(&mut self, mut cycle: PfcProbe, cx: &mut Context<'_>) {
-        let queue @ (port, priority) = (cycle.path.remove(0).port, cycle.priority);
+        let here = cycle.path.remove(0);
+        let queue @ (port, priority) = (here.port, cycle.priority);
         let link = &mut self.ports[port.index()].link;
-        link.note_cycle(priority);
+        link.note_cycle(priority, here.since);
         if !cycle.path.is_empty() {
             link.send_control(Control::Cycle(cycle));
         }
         if cx.fabric.settings.watchdog.is_lossless() {
+            self.remember_waits_for(queue, cx);
             self.move_to_escape_class(queue, cx);
         }
         self.serve(port, cx);

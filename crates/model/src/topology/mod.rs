@@ -27,7 +27,7 @@ use crate::ids::{NodeId, PortId};
 use crate::units::{Bytes, Duration, Length, Rate};
 
 /// A node's tier. A switch's tier follows from its distance to the nearest host.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Tier {
     /// A host with its NIC. It forwards nothing.
     Host,
