@@ -18,6 +18,9 @@ Leaving the first rack's deliveries out of the record would only hide the duplic
 A new folder already asks the other machines for the fabric's id. The answer now also says whether the fabric has got past its start, which it cannot do without all its machines. If it has, the new folder
 marks its nodes as replacements, in files outside their disks (`crates/live/src/node/founding.rs`).
 
+That alone missed a rack which was replaced in the fabric's first two round trips, as a script with long cables showed. So a folder is also a replacement if the id was chosen without it. The first machine knows that
+if it has to be told the id. Any other knows it if the first machine has never asked it, or says that it is a replacement itself.
+
 A leaf that is a replacement counts each host's predecessor among [the keepers that it has not heard](bug-load-is-delivered-again-after-old-disks.md). A NIC that is one too then holds its load as it does for any unheard keeper
 (`crates/live/src/node/outcomes.rs`). The two may be on different machines, and any one leaf is enough, since one plane can carry a message. `live gone HOST` on the NIC's new machine ends the wait for all the hosts there.
 A NIC whose leaves were not replaced does not wait, because its predecessor has lost its links and [waits itself](bug-replaced-node-seems-to-have-kept-a-link.md).
@@ -30,10 +33,11 @@ In `crates/cli/tests/cli/live/load.rs`:
 
 - `a_rack_that_runs_on_beside_its_replacement_is_the_only_one_to_deliver` failed with a duplicate delivery without the fix. It also replaces two machines at once, and restarts the replacements.
 - `a_replaced_machines_load_waits_for_an_operator_only_if_it_has_a_leaf_of_its_hosts`
+- `machines_that_are_replaced_before_the_fabric_has_got_past_its_start_know_what_they_are`
 
-The bug's script passes. A throwaway script replaced one or two machines three times over, under background traffic or a collective, in three topologies. In 9 runs no message failed or was delivered twice.
+The bug's script passes. A rack in a network namespace was also really cut off, replaced for 8 s, and then let back in. `check` found the promise of delivery broken without the fix, and kept with it. A throwaway script replaced one or two machines three times over, under background traffic or a collective, in three topologies. In 9 runs no message failed or was delivered twice.
 
-Two existing tests replace a leaf together with its hosts, and need the replacement to deliver. Their shared steps now run `live gone` for that, and first let the fabric run for 50 µs, where it was 10. Their faults and assertions are the same.
+Two existing tests replace a leaf together with its hosts, and need the replacement to deliver. Their shared steps now run `live gone` for that. Their faults and assertions are the same.
 
 ## Cost
 
@@ -44,4 +48,3 @@ The fix does not help in these cases:
 
 - The operator says that a rack is gone, and it is not.
 - The replacement is a copy of the machine's whole folder. That [cannot be told from a restart](bug-every-disk-that-knew-is-rolled-back-together.md).
-- By reading, the rack is replaced before the other machines' clocks have run for two round trips, or for one `--silence` in a fabric of separate networks. It is then taken for a machine that started late.

@@ -22,6 +22,7 @@ pub(crate) const WARNING_FILE: &str = "warning";
 const GONE: &str = "gone";
 /// An empty file that says that the fabric has got past its start.
 const UNDER_WAY: &str = "locks/under-way";
+const ASKED_FOR_ID: &str = "locks/asked-for-id";
 
 /// The folder given as `--dir`.
 #[derive(Debug, Clone)]
@@ -131,6 +132,15 @@ impl Folder {
 
     pub(crate) fn mark_under_way(&self) -> Result<()> {
         if self.is_under_way() { Ok(()) } else { mark(&self.path(UNDER_WAY)) }
+    }
+
+    /// Whether the first machine, which chooses a new fabric's id, has asked this folder for one.
+    pub(crate) fn was_asked_for_id(&self) -> bool {
+        self.path(ASKED_FOR_ID).exists()
+    }
+
+    pub(crate) fn mark_asked_for_id(&self) -> Result<()> {
+        if self.was_asked_for_id() { Ok(()) } else { mark(&self.path(ASKED_FOR_ID)) }
     }
 
     /// Whether this folder was new when it joined a fabric that was under way, and nothing has shown

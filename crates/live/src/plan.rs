@@ -72,7 +72,8 @@ pub(crate) enum Identity {
     /// None is agreed, but the machine has been given a node's folder that has this one.
     InFolders(u128),
     Agreed(u128),
-    /// It is agreed, and the fabric has got past its start. So a machine that asks replaces another.
+    /// It is agreed, and the fabric has got past its start or has had a machine replaced. So a machine
+    /// that asks replaces another.
     UnderWay(u128),
 }
 
@@ -191,7 +192,8 @@ impl Plan {
     }
 
     /// Makes `id` this machine's for good, unless another of its nodes has been quicker.
-    /// If the fabric `is_under_way`, this machine's nodes are first marked as replacements.
+    /// If the fabric `is_under_way`, or was made without this folder, its nodes are first marked as
+    /// replacements.
     pub(crate) fn agree_on_id(
         &mut self,
         folder: &Folder,

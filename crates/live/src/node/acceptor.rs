@@ -23,6 +23,8 @@ const TIME_TO_BIND: WallTime = WallTime::from_secs(2);
 
 pub(super) struct Acceptor {
     folder: Folder,
+    /// The nodes of the machine that chooses the fabric's id, while this machine has none.
+    pub choosers: Vec<NodeId>,
     node: NodeId,
     key: Key,
     /// How many neighbours dial us.
@@ -75,7 +77,15 @@ impl Acceptor {
     ) -> Result<Self> {
         let listener = listen(address)?;
         listener.set_nonblocking(true)?;
-        Ok(Self { folder: folder.clone(), node, key, expected, listener, callers: VecDeque::new() })
+        Ok(Self {
+            folder: folder.clone(),
+            choosers: Vec::new(),
+            node,
+            key,
+            expected,
+            listener,
+            callers: VecDeque::new(),
+        })
     }
 
     pub fn interests(&self) -> impl Iterator<Item = PollFd<'_>> {
@@ -143,6 +153,9 @@ impl Acceptor {
                 (Message::AskIdentity { from, nonce, proof }, None)
                     if proof == self.key.identity_proof(from, self.node, nonce, None) =>
                 {
+                    if self.choosers.contains(&from) {
+                        self.folder.mark_asked_for_id().map_err(io::Error::other)?;
+                    }
                     let is_under_way = self.folder.is_under_way();
                     socket.put(&self.key.tell_identity(self.node, from, nonce, is_under_way));
                     socket.flush()?;

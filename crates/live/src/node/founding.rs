@@ -6,7 +6,8 @@
 //! that it has none either. A machine never changes its id, so it cannot join two fabrics together.
 //!
 //! A new fabric cannot get past its start without all its machines. So a machine that is told that the
-//! fabric is under way replaces another, which may only be cut off.
+//! fabric is under way replaces another, which may only be cut off. So does a machine that is told an id
+//! which was chosen without it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -57,6 +58,8 @@ pub(super) fn agree_on_id(
     let mut acceptor = Acceptor::open(folder, address, node, key.clone(), layout.homes.len())?;
     let homes = BTreeSet::from_iter(layout.homes.iter().copied());
     let may_choose = homes.first() == Some(&layout.this_machine);
+    let is_chooser = |id: &NodeId| Some(&layout.homes[id.index()]) == homes.first();
+    acceptor.choosers = plan.fabric.topology.nodes().filter(is_chooser).collect();
     let others = homes.into_iter().filter(|&home| home != layout.this_machine);
     let mut machines = Vec::from_iter(others.map(|home| Machine::new(plan, home, node)));
     while !should_stop.load(Ordering::Relaxed) && !plan.take_agreed_id(folder) {
@@ -65,7 +68,14 @@ pub(super) fn agree_on_id(
         acceptor.serve(&mut [0; 1024], now);
         machines.iter_mut().for_each(|machine| machine.ask(plan, &key, node, now));
         if let Some((id, is_under_way)) = agreed_id(&machines) {
-            return plan.agree_on_id(folder, id, is_under_way);
+            // Only the load needs to know of replacements.
+            if !plan.has_load || is_under_way || may_choose || !folder.was_asked_for_id() {
+                return plan.agree_on_id(folder, id, plan.has_load);
+            }
+            // Only the first machine can say whether it has chosen that id, or is a replacement too.
+            if let Some((id, is_under_way)) = machines[0].agreed_id() {
+                return plan.agree_on_id(folder, id, is_under_way);
+            }
         }
         let answers = machines.iter().filter_map(|machine| machine.answer);
         let recent = answers.filter(|&(_, asked_at)| now < asked_at + silence);
@@ -86,7 +96,8 @@ pub fn learn_id(folder: &Folder, patience: WallTime) -> Result<()> {
     if plan.local_nodes().next().is_some() {
         return Ok(());
     }
-    let (key, started_at, caller) = (Key::of(&plan), Instant::now(), NodeId(0));
+    // It must not be taken for a node of the first machine.
+    let (key, started_at, caller) = (Key::of(&plan), Instant::now(), NodeId(u32::MAX));
     let homes = BTreeSet::from_iter(plan.layout.homes.iter().copied());
     let mut machines = Vec::from_iter(homes.iter().map(|&home| Machine::new(&plan, home, caller)));
     while !plan.is_id_agreed && started_at.elapsed() < patience {
@@ -111,7 +122,7 @@ pub(super) fn time_to_join(plan: &Plan) -> WallTime {
 
 /// The id that a machine has said is agreed, and whether it said that the fabric is under way.
 fn agreed_id(machines: &[Machine]) -> Option<(u128, bool)> {
-    machines.iter().find_map(Machine::agreed_id)
+    machines.iter().filter_map(Machine::agreed_id).min_by_key(|&(_, is_under_way)| !is_under_way)
 }
 
 /// The id that most machines have found in their nodes' folders. With it, a fabric carries on
@@ -158,7 +169,12 @@ impl Machine {
         self.calls.retain_mut(|call| match call.answer(key, caller, now) {
             Ok(Some(identity)) => {
                 // One node may not yet have noticed the id that another of its machine has agreed on.
-                if !matches!(self.answer, Some((Identity::Agreed(_) | Identity::UnderWay(_), _))) {
+                if matches!(identity, Identity::UnderWay(_))
+                    || !matches!(
+                        self.answer,
+                        Some((Identity::Agreed(_) | Identity::UnderWay(_), _))
+                    )
+                {
                     self.answer = Some((identity, call.dialled_at));
                 }
                 false

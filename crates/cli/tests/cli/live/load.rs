@@ -200,9 +200,6 @@ fn the_load_does_not_wait_for_a_host_that_is_gone_for_good() {
     live.wait_until_load_waits(0, false);
 }
 
-/// By this time, in microseconds, every node knows that all machines have started.
-const PAST_THE_START: u64 = 50;
-
 impl Live {
     /// Starts a fabric whose second machine has the nodes `ids`, and pauses those. A replacement
     /// delivers `LATE_READ`, and is lost. Returns the paused processes, and the table of deliveries.
@@ -210,7 +207,7 @@ impl Live {
         let [rest, old, new] = [1; 3].map(super::confirming::addresses);
         let folders = [("machine-0", 0), ("machine-1", 1)];
         self.up_on_machines(&format!("{rest},{old}"), &folders, options);
-        self.wait_for_simulated_time(PAST_THE_START);
+        self.wait_for_simulated_time(10);
         let pid = |&id| self.node(id)["pid"].as_u64().unwrap() as u32;
         let zombies = Vec::from_iter(ids.iter().map(pid));
         zombies.iter().for_each(|&pid| signal(pid, Signal::STOP));
@@ -298,7 +295,7 @@ fn a_rack_that_runs_on_beside_its_replacement_is_the_only_one_to_deliver() {
         let options = format!("{places} --pace 500us --silence 60s");
         let folders = Vec::from_iter(dirs.iter().map(String::as_str).zip(0..));
         live.up_on_machines(&format!("{rest},{old}"), &folders, &options);
-        live.wait_for_simulated_time(PAST_THE_START);
+        live.wait_for_simulated_time(10);
         let zombies = [0, 1, 4].map(|id| live.node(id)["pid"].as_u64().unwrap() as u32);
         zombies.into_iter().for_each(|pid| signal(pid, Signal::STOP));
 
@@ -337,7 +334,7 @@ fn a_replaced_machines_load_waits_for_an_operator_only_if_it_has_a_leaf_of_its_h
         let folders = [("machine-0", 0), ("machine-1", 1)];
         let call = |args: &str| live.test_dir.call(&format!("live {args} --dir machine-1"));
         live.up_on_machines(&addresses, &folders, &options);
-        live.wait_for_simulated_time(PAST_THE_START);
+        live.wait_for_simulated_time(10);
         call("gone 0").exits(2).complains("host-0 is running");
         call("down").exits(0);
         std::fs::remove_dir_all(live.test_dir.path("machine-1")).unwrap();
@@ -382,5 +379,27 @@ fn hosts_with_a_cable_between_them_carry_the_load_though_one_loses_its_disk() {
         live.kill_and_empty(&[0]);
         live.call("restart 0").exits(0);
         live.expect_whole_load();
+    }
+}
+
+#[test]
+fn machines_that_are_replaced_before_the_fabric_has_got_past_its_start_know_what_they_are() {
+    // Two round trips take over twenty minutes. The leaf is on its hosts' machine, or on the first.
+    let scenario = TWO_RACKS.replace("aggregation = 2", "aggregation = 2\ndelay = '100us'");
+    for (leaf, replaced) in [(1, 1..2), (0, 0..2)] {
+        let live = Live::new(&format!("{scenario}{LATE_READ}"), 3);
+        let addresses = super::confirming::addresses(3);
+        let places = format!("--place 0-1=1 --place 4={leaf} --place 5=0 --place 2-3,6-7=2");
+        let options = format!("{places} --pace 1us");
+        let folders = [("machine-0", 0), ("machine-1", 1), ("machine-2", 2)];
+        live.up_on_machines(&addresses, &folders, &options);
+        live.test_dir.call("live gone 0 --dir machine-1").exits(2).complains("is running");
+        for (dir, _) in &folders[replaced.clone()] {
+            live.test_dir.call(&format!("live down --dir {dir}")).exits(0);
+            std::fs::remove_dir_all(live.test_dir.path(dir)).unwrap();
+        }
+        live.up_on_machines(&addresses, &folders[replaced], &options);
+        let asks = || live.node(0)["warning"].to_string().contains("`live gone host-0`");
+        wait_for("its warning", || asks().then_some(()));
     }
 }
