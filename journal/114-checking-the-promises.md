@@ -151,7 +151,7 @@ Five of those use selective repeat, and the three that were compared have the sa
 - **P6.1, P6.3, P6.9.** 4 clusters of three or five servers met 14 losses of all power with an old or empty disk, between 202 saves, 102 deletions and 85 runs. No saved result was denied, and a deleted one was served only as the known issue says.
   In 12 of the 14, the majority that was told to trust its disks did not answer until the others returned. In a directed case of the same kind that was because one server knew the other's disk to be old. So these cases tested little of what follows such a flag.
   Results whose files were away were asked for again, cancelled and deleted, and all was right when the files returned and after the ledger was lost.
-- **Upgrades.** Clusters of 95afe40e and 0a7ccf02 kept their results and deletions through an upgrade with one empty disk. A folder that is saved again after the upgrade gets another id, so it is listed twice.
+- **Upgrades.** Clusters of 95afe40e and 0a7ccf02 kept their results and deletions through an upgrade with one empty disk. A folder that is saved again after the upgrade gets another id, so it is listed twice ([since fixed](bug-folder-saved-again-after-an-upgrade-is-listed-twice.md)).
 - **P3.14.** A debugger made a switch panic in a run, a sweep and a search. Each such run was `incomplete` for `invariant_violated` and `check` exited with 3. The run that was examined had no digest and no messages, and `--resume` did not try it again.
   Its tables are empty, where docs/model.md says that it has none. A false counter, and a panic under `--processes` or on a cluster, were not tried.
 - **P6.23.** Under a real Slurm of two nodes, tasks were requeued within 17 s after SIGKILL, SIGTERM, the loss of a node and a restart of the controller. A sweep's 24 digests were those of one machine. The systemd unit passes `systemd-analyze verify`, but was not run.

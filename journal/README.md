@@ -421,3 +421,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [Line rate was blamed for the backlog that a fault had left](bug-line-rate-is-blamed-for-the-backlog-of-a-fault.md)
 - [The README quoted only the best mode of the agreement with uet-htsim](bug-readme-quotes-the-best-mode-of-uet-htsim.md)
 - [A deadlock query ignored an XON that was still to be obeyed](bug-deadlock-query-ignores-an-xon-on-its-way.md)
+- [A folder that was saved again after an upgrade was listed twice](bug-folder-saved-again-after-an-upgrade-is-listed-twice.md)

@@ -99,11 +99,11 @@ pub struct Summary {
     pub full_frame_bytes: u64,
     /// The size on the wire of a PFC frame, and of the watchdog's control frames. It is 0 in runs that
     /// were made before this was recorded.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_zero")]
     pub control_frame_bytes: u64,
     /// The size on the wire of the smallest frame of any kind. It is 0 in runs that were made before
     /// this was recorded.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_zero")]
     pub smallest_frame_bytes: u64,
     /// How long a port takes to obey a pause frame.
     pub pause_reaction_ns: u64,
@@ -118,6 +118,12 @@ pub struct Summary {
     pub nic_receive_latency_ns: u64,
     /// The parts of the load.
     pub loads: Vec<Load>,
+}
+
+/// A field that an earlier build did not write is not added to its summary, since a cluster would
+/// then take the same run for another.
+fn is_zero(bytes: &u64) -> bool {
+    *bytes == 0
 }
 
 /// A time for which a live node's event log has nothing, because the node was down or has lost its

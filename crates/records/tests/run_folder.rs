@@ -420,3 +420,12 @@ fn text_in_a_delta_encoding_is_refused_if_it_claims_too_much() {
     let error = run.table::<QpTraceRow>().map(drop).unwrap_err().to_string();
     assert!(error.contains("bytes of text"), "{error}");
 }
+
+/// A cluster names a saved run by the hash of its files, with the summary as this build writes it.
+#[test]
+fn the_summary_of_an_earlier_build_is_written_again_as_it_was() {
+    let (dir, earlier) = (tempfile::tempdir().unwrap(), include_str!("summary-by-95afe40e.json"));
+    std::fs::write(dir.path().join("summary.json"), earlier).unwrap();
+    let written = Run::open(dir.path()).unwrap().summary_json();
+    assert_eq!(String::from_utf8(written).unwrap(), earlier.trim_end());
+}
