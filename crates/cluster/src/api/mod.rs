@@ -103,4 +103,5 @@ calls! {
     "peer/collect" CollectGarbage => (), SHORT_DEADLINE;
     "peer/standing" GetPeerStatus => PeerStatus, Duration::from_secs(1);
     "peer/log" GetLog => Log, SHORT_DEADLINE;
+    "peer/committed" GetCommitted => Option<CommittedEntry>, Duration::from_secs(8);
 }

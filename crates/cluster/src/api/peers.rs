@@ -97,3 +97,17 @@ pub(crate) struct LogEnd {
     pub term: u64,
     pub index: u64,
 }
+
+/// Asks for the last entry, up to this index, that a server's log calls committed. It needs no quorum.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetCommitted {
+    pub up_to: u64,
+}
+
+/// It is the same in all logs of one history.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct CommittedEntry {
+    pub term: u64,
+    pub index: u64,
+    pub checksum: u32,
+}

@@ -3,6 +3,7 @@
 //! They are *segments*, named in order. Each is a row of frames: 8 bytes that give a length and
 //! some padding, and then a record. Each record's checksum goes on from the one before.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
 use std::os::unix::fs::FileExt;
@@ -10,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use prost::Message;
 
-use crate::api::LogEnd;
+use crate::api::{CommittedEntry, LogEnd};
 
 /// Each segment has one, which names the member.
 const METADATA: i64 = 1;
@@ -94,6 +95,41 @@ pub(crate) fn log_end(dir: &Path) -> io::Result<Option<LogEnd>> {
         }
     }
     Ok(last_entry.max(furthest_snapshot))
+}
+
+/// The last entry, up to the index `up_to`, that the log in `dir` calls committed. It reads only
+/// from the segment with that index on, and may find none there.
+pub(crate) fn last_committed(dir: &Path, up_to: u64) -> io::Result<Option<CommittedEntry>> {
+    let first_index =
+        |path: &Path| u64::from_str_radix(path.file_stem()?.to_str()?.split_once('-')?.1, 16).ok();
+    let segments = segments(dir)?;
+    let first = segments.iter().rposition(|it| first_index(it).is_some_and(|it| it <= up_to));
+    let (mut uncommitted, mut last) = (BTreeMap::new(), None);
+    for segment in &segments[first.unwrap_or(segments.len())..] {
+        for Record { kind, data, .. } in SoundRecords::of(segment)? {
+            if kind == ENTRY {
+                let Entry { term, index, data, .. } = Entry::decode(&*data)?;
+                uncommitted.split_off(&index);
+                // Each member of a new cluster makes up the entries of the first term itself.
+                if term > 1 && index <= up_to {
+                    let checksum = crc32c::crc32c(&data);
+                    uncommitted.insert(index, CommittedEntry { term, index, checksum });
+                }
+            } else if kind == SNAPSHOT {
+                // A leader's snapshot may stand for other entries than these.
+                let Snapshot { index, .. } = Snapshot::decode(&*data)?;
+                uncommitted = uncommitted.split_off(&index.saturating_add(1));
+            } else if kind == STATE {
+                let State { committed, .. } = State::decode(&*data)?;
+                last = uncommitted.get(&committed.min(up_to)).copied().or(last);
+                if committed >= up_to {
+                    return Ok(last);
+                }
+                uncommitted = uncommitted.split_off(&committed);
+            }
+        }
+    }
+    Ok(last)
 }
 
 /// The id of the member whose log is in `dir`.
@@ -248,6 +284,20 @@ mod tests {
         let first = segment(&[entry(2, 8), entry(2, 9)]);
         assert_eq!(end_of(&[first.clone(), segment(&[snapshot(2, 8)])]), (2, 9));
         assert_eq!(end_of(&[first, segment(&[snapshot(2, 5000)])]), (2, 5000));
+    }
+
+    #[test]
+    fn an_entry_is_committed_only_if_nothing_replaced_it_before_the_log_said_so() {
+        let dir = tempfile::tempdir().unwrap();
+        let first = [entry(2, 8), entry(2, 9), committed(2, 8), entry(3, 9), entry(3, 10)];
+        let second = [committed(3, 10), entry(3, 11), snapshot(4, 20), committed(4, 20)];
+        let third = [entry(4, 21), committed(4, 21), entry(4, 22)];
+        fs::write(dir.path().join("0-8.wal"), segment(&first)).unwrap();
+        fs::write(dir.path().join("1-b.wal"), segment(&[&second[..], &third].concat())).unwrap();
+
+        let found = [7, 8, 9, 11, u64::MAX]
+            .map(|up_to| last_committed(dir.path(), up_to).unwrap().map(|it| (it.term, it.index)));
+        assert_eq!(found, [None, Some((2, 8)), Some((3, 9)), None, Some((4, 21))]);
     }
 
     #[test]

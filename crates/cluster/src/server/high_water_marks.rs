@@ -36,13 +36,19 @@ impl Marks {
 
     /// Takes the marks of the peers that are running etcd in this generation. One that is not may
     /// have a history which the quorum does not share. A server's own comes only from its own log.
+    ///
+    /// A peer that was only cut off may have another history too. So no mark is taken beyond what
+    /// its own server says, if that answers.
     pub fn merge(&mut self, own_index: usize, others: &[Option<PeerStatus>]) {
         let generation = self.generation;
-        let peers = others.iter().flatten();
-        let peers = peers.filter(|it| it.etcd_pid.is_some() && it.generation == generation);
-        for (&index, &high_water_mark) in peers.flat_map(|peer| &peer.high_water_marks) {
+        let peers = (0..).filter(|&index| index != own_index).zip(others);
+        let peers = peers.filter_map(|(index, status)| Some((index, status.as_ref()?)));
+        let peers = BTreeMap::from_iter(peers.filter(|(_, it)| it.generation == generation));
+        let running = peers.values().filter(|it| it.etcd_pid.is_some());
+        for (&index, &high_water_mark) in running.flat_map(|peer| &peer.high_water_marks) {
             if index != own_index {
-                self.raise(index, high_water_mark);
+                let most = peers.get(&index).map_or(u64::MAX, |it| position_by(it, index).1);
+                self.raise(index, high_water_mark.min(most));
             }
         }
     }
@@ -198,6 +204,16 @@ mod tests {
         let mut marks = Marks { generation: 5, ..Marks::default() };
         marks.merge(2, &others);
         assert_eq!(marks.of(0), 0);
+    }
+
+    #[test]
+    fn a_mark_is_taken_from_a_third_server_only_as_far_as_its_own_server_agrees() {
+        let cut_off = has_seen(78).map(|it| PeerStatus { etcd_pid: Some(1), ..it });
+        for (first, taken) in [(has_seen(65), 65), (None, 78)] {
+            let mut marks = Marks::default();
+            marks.merge(2, &[first, cut_off.clone()]);
+            assert_eq!(marks.of(0), taken);
+        }
     }
 
     #[test]

@@ -14,7 +14,8 @@ use futures_util::TryStreamExt;
 use super::Server;
 use crate::Hash;
 use crate::api::{
-    AS_OF, Call, FILES, GetLog, GetPeerStatus, GetRevision, HEALTH, MAX_REQUEST_BYTES, OWN_FILES,
+    AS_OF, Call, FILES, GetCommitted, GetLog, GetPeerStatus, GetRevision, HEALTH,
+    MAX_REQUEST_BYTES, OWN_FILES,
 };
 use crate::error::{Error, Kind, Result};
 use crate::ledger::AsOf;
@@ -63,6 +64,9 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
         .answer(Server::read_records)
         .answer(|server, _: GetPeerStatus| async move { Ok(server.peer_status()) })
         .answer(|server, _: GetLog| async move { server.member.log().await })
+        .answer(
+            |server, GetCommitted { up_to }| async move { server.member.committed(up_to).await },
+        )
         .route_layer(from_fn(keep_from_browsers))
         .with_state(server.clone())
         .merge(pages)

@@ -121,6 +121,7 @@ impl Session<'_> {
         self.call("peer/records/read", json!({"names": [{"deletion": id}]}));
         self.call("peer/standing", json!({}));
         self.call("peer/log", json!({}));
+        self.call("peer/committed", json!({"up_to": 1}));
         for files in ["files", "peer/files"] {
             self.page(&format!("/api/{files}/{}", bundle.as_str().unwrap()), json!({}));
         }

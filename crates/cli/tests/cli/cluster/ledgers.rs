@@ -409,6 +409,74 @@ fn a_good_disk_brings_back_what_two_trusted_disks_had_forgotten_and_keeps_its_lo
     assert!(fs::read(aside).unwrap() == longest_log);
 }
 
+/// Has servers 1 and 2 save a result, and returns them. The snapshot of server 1 is from before.
+fn save_without_server_3(cluster: &Cluster) -> [Running; 2] {
+    cluster.test_dir.call("run scenario.toml --scheme hpcc --seed 6 --out local").exits(0);
+    cluster.kill_server("server-3");
+    cluster.snapshot("server-1");
+    SERVERS[..2].iter().for_each(|server| cluster.kill_server(server));
+    // Each election gives their logs a later term, so that they stay the longest.
+    (0..2).for_each(|_| cluster.save_on([0, 1]).into_iter().for_each(kill));
+    let two = cluster.save_on([0, 1]);
+    (0..3).for_each(|_| cluster.wait_for_marks(&[0, 1]));
+    two
+}
+
+/// Has servers 1 and 3 go on from the snapshot and queue a run, and returns them.
+fn queue_without_server_2(cluster: &Cluster) -> [Running; 2] {
+    cluster.swap_in("snapshot", "server-1");
+    let two = [0, 2].map(|index| cluster.start_server_with(SERVERS[index], "--trust-this-disk"));
+    wait_for("their quorum", || cluster.runs_at(0).and(cluster.runs_at(2)));
+    let _command = cluster.start("run scenario.toml --scheme hpcc --seed 7 --out queued");
+    cluster.sweep_of(1);
+    cluster.wait_for_marks(&[0, 2]);
+    two
+}
+
+fn assert_all_have_both_histories(cluster: &Cluster) {
+    wait_for("server 2", || cluster.runs_at(1));
+    for (index, name) in SERVERS.iter().enumerate() {
+        let runs = wait_for(name, || cluster.runs_at(index));
+        let mut found = Vec::from_iter(runs.iter().map(|run| (run.seed, run.state)));
+        found.sort();
+        assert_eq!(found, [(6, State::Finished), (7, State::Queued)], "at {name}");
+    }
+}
+
+#[test]
+fn servers_that_went_on_from_an_old_disk_go_on_after_a_loss_of_power_beside_the_absent_one() {
+    let cluster = Cluster::with_workers(0);
+    save_without_server_3(&cluster).into_iter().for_each(kill);
+    queue_without_server_2(&cluster).into_iter().for_each(kill);
+
+    // With one log of each history, nothing says which is to go on.
+    let _second = cluster.start_server_with("server-2", "--trust-this-disk");
+    let _third = cluster.start_server("server-3");
+    cluster.wait_until_it_says(1, "the log of server-3 has another history");
+
+    let _first = cluster.start_server("server-1");
+    assert_all_have_both_histories(&cluster);
+}
+
+#[test]
+fn a_server_that_wakes_with_another_history_does_not_stop_those_that_went_on_from_an_old_disk() {
+    let cluster = Cluster::with_workers(0);
+    let [first, _second] = save_without_server_3(&cluster);
+    let second = wait_for("server 2", || {
+        let servers = cluster.remote.call(&GetStatus {}).ok()?.servers;
+        servers.into_iter().find(|server| server.name == "server-2")
+    });
+    let pids = [second.pid, second.etcd_pid.unwrap()];
+    pids.iter().for_each(|&pid| signal(pid, Signal::STOP));
+    kill(first);
+    let [first, _third] = queue_without_server_2(&cluster);
+
+    kill(first);
+    pids.iter().for_each(|&pid| signal(pid, Signal::CONT));
+    let _first = cluster.start_server("server-1");
+    assert_all_have_both_histories(&cluster);
+}
+
 #[test]
 fn servers_that_go_on_from_an_old_disk_deny_no_result_until_the_absent_one_is_back() {
     for flag in ["--trust-this-disk", "--last-survivor"] {

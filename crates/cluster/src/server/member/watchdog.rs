@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use tokio::time::sleep;
 
+use super::histories::Histories;
 use super::{FAILURES_OF_A_BROKEN_DISK, Member, Origin, QUORUM_KEY, Start};
 use crate::config::server_name;
 use crate::etcd::Etcd;
@@ -50,6 +51,7 @@ impl Member {
     async fn until_stuck(&self, start: &Start, own: &Etcd) -> Ending {
         let peer_url = &self.file.etcd.peers[self.file.index()];
         let [mut silent, mut left_behind, mut stranded] = [Duration::ZERO; 3];
+        let (mut histories, mut last_mark) = (Histories::default(), 0);
         loop {
             let began = Instant::now();
             sleep(INTERVAL).await;
@@ -71,6 +73,19 @@ impl Member {
                 let why = "etcd was ended, since its database differs from those of the others";
                 return Ending::Failure(why.into());
             }
+            // A learner makes no linearizable read, and may have gigabytes to copy.
+            let is_learner = start.origin == Origin::Others && self.folder.is_joining();
+            // Members of two histories can confirm each other's reads, but commit nothing more.
+            let marks = self.folder.marks();
+            let mark = marks.of(self.file.index());
+            let is_stalled = std::mem::replace(&mut last_mark, mark) == mark;
+            histories = match is_stalled && answers_peers && !is_learner && !status.is_rescuing {
+                true => self.compare_histories(status.generation, &others, &histories).await,
+                false => Histories::default(),
+            };
+            if histories.must_wait(&marks).is_some() {
+                return Ending::Failure("etcd was ended, since its log has another history".into());
+            }
             let patience = match read.is_err() && quorum.is_none() {
                 true => self.time_until_rescue().await,
                 false => None,
@@ -78,8 +93,6 @@ impl Member {
 
             let round = began.elapsed().min(MAX_ROUND);
             let count = |so_far, holds| if holds { so_far + round } else { Duration::ZERO };
-            // A learner makes no linearizable read, and may have gigabytes to copy.
-            let is_learner = start.origin == Origin::Others && self.folder.is_joining();
             silent = count(silent, read.is_err() && !answers_peers);
             left_behind = count(left_behind, read.is_err() && quorum.is_some() && !is_learner);
             stranded = count(stranded, patience.is_some());
