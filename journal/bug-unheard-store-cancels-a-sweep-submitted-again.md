@@ -26,3 +26,6 @@ From reading: if the sweep is then deleted, and the ledger goes back again to be
 
 A reviewer read the fix and every use of a sweep's `submitted`. A server loads the list of unheard stores before it answers, so a sweep is not left unrenewed just after a rescue.
 A renewal makes another command's submission of the same sweep get 503, which that command repeats. Nothing was found beyond the cost above. The test was run again, but no new fault was tried against this fix.
+
+Another reviewer rolled the ledger back under a running sweep of 80 runs, with `--trust-this-disk`, submitted it three more times at once, and cut the power before the absent server returned.
+All four commands ended with the table of one machine. The sweep's runs were then deleted and every ledger removed, and no run came back.
