@@ -17,7 +17,7 @@ use crate::config::server_name;
 use crate::error::{At, Result};
 use crate::etcd::last_committed;
 use crate::process::run_blocking;
-use crate::server::high_water_marks::Marks;
+use crate::server::high_water_marks::{self, Marks, Verdict};
 
 /// How the peers' logs compare with this server's. It holds until this one commits more.
 #[derive(Default)]
@@ -30,11 +30,44 @@ struct Comparison {
     high_water_mark: u64,
     /// It is `None` if the logs have no committed entry in the same place.
     is_same: Option<bool>,
+    is_suspect: bool,
+}
+
+/// A running member of another history follows no leader, so its server is not healthy.
+pub(super) fn is_suspect(status: &PeerStatus) -> bool {
+    status.etcd_pid.is_some() && !status.is_healthy
 }
 
 impl Histories {
     pub fn differs(&self, server: usize) -> bool {
         self.0.get(&server).is_some_and(|it| it.is_same == Some(false))
+    }
+
+    /// As [`high_water_marks::judge`], but the marks of another history say nothing of this one.
+    pub fn judge(
+        &self,
+        index: usize,
+        marks: &Marks,
+        own: Option<u64>,
+        is_trusted: bool,
+        others: &[Option<PeerStatus>],
+    ) -> Verdict {
+        let mut witnesses = others.to_vec();
+        let peers = (0..).filter(|&server| server != index).zip(&mut witnesses);
+        for (_, status) in peers.filter(|it| self.differs(it.0)) {
+            status.iter_mut().for_each(|status| status.high_water_marks.clear());
+        }
+        match high_water_marks::judge(index, marks.generation, own, is_trusted, &witnesses) {
+            Verdict::Resume => self.must_wait(marks).map_or(Verdict::Resume, Verdict::Wait),
+            verdict => verdict,
+        }
+    }
+
+    /// A member of another history acknowledges entries that it does not take. If this server gave
+    /// up its vote to a quorum that counts on that, no true one would be left.
+    pub fn is_quorum_false(&self, marks: &Marks) -> bool {
+        self.0.values().any(|it| it.is_suspect && it.is_same == Some(false))
+            && self.must_wait(marks).is_none()
     }
 
     /// Why this server must not vote with its own log, if it must not. An old disk may be from
@@ -77,6 +110,7 @@ impl Member {
             let status = status.as_ref().filter(|it| it.generation == generation)?;
             let high_water_mark = status.high_water_marks.get(&server).copied().unwrap_or(0);
             let known = known.0.get(&server).filter(|it| it.high_water_mark == high_water_mark);
+            let is_suspect = is_suspect(status);
             Some(async move {
                 let is_same = match known {
                     Some(known) => known.is_same,
@@ -85,7 +119,7 @@ impl Member {
                         .ok()?
                         .ok()?,
                 };
-                Some((server, Comparison { high_water_mark, is_same }))
+                Some((server, Comparison { high_water_mark, is_same, is_suspect }))
             })
         };
         let comparisons = Vec::from_iter(self.others().zip(others).filter_map(compare));
@@ -109,8 +143,11 @@ mod tests {
     use super::*;
 
     fn waits(peers: &[(u64, Option<bool>)]) -> bool {
-        let peers =
-            peers.iter().map(|&(high_water_mark, is_same)| Comparison { high_water_mark, is_same });
+        let peers = peers.iter().map(|&(high_water_mark, is_same)| Comparison {
+            high_water_mark,
+            is_same,
+            is_suspect: false,
+        });
         let marks = Marks { generation: 0, high_water_marks: [(0, 50), (1, 50)].into() };
         Histories(peers.enumerate().collect()).must_wait(&marks).is_some()
     }

@@ -33,7 +33,7 @@ use crate::etcd::{Etcd, log_end};
 use crate::process::{run_blocking, tied_to_this_thread};
 use crate::server_client::ServerClient;
 use folder::{Checked, Folder};
-use histories::Histories;
+use histories::{Histories, is_suspect};
 use watchdog::Ending;
 
 /// Nothing is there. A linearizable read of it shows that a member is part of a quorum.
@@ -51,6 +51,7 @@ const MAX_BACKOFF: Duration = Duration::from_secs(10);
 const KEEPS_FAILING: &str = "etcd keeps ending or cannot start, and this server's log says why. If \
     its data is damaged, start the other servers: once they have a quorum, this one is made good. \
     If they cannot have one, see --last-survivor in docs/cluster.md";
+const FALSE_QUORUM: &str = "a member of another history has yet to end";
 const ETCD_FLAGS: [&str; 8] = [
     // A member that comes back from a partition must not depose a leader that is well.
     "--pre-vote=true",
@@ -205,15 +206,13 @@ impl Member {
             let (others, marks) = (self.ask_others().await, self.folder.marks_on_disk());
             let has_log = self.folder.data().has_log();
             let own = has_log.then(|| marks.of(index));
-            let judge = |others: &[Option<PeerStatus>]| {
-                high_water_marks::judge(index, marks.generation, own, is_trusted, others)
-            };
-            let running = others.iter().flatten().filter(|it| it.etcd_pid.is_some()).count();
-            let could_elect = 2 * running > self.server_clients.len();
+            let verdict =
+                high_water_marks::judge(index, marks.generation, own, is_trusted, &others);
+            let could_elect = self.could_elect(&others);
             could_elect_since = could_elect.then(|| could_elect_since.unwrap_or(Instant::now()));
             let is_electing = could_elect_since.is_some_and(|at| at.elapsed() < TIME_TO_ELECT);
             let had_files = self.lock().had_files || others.iter().flatten().any(|it| it.had_files);
-            if judge(&others) == Verdict::Bootstrap && is_first_try && !had_files {
+            if verdict == Verdict::Bootstrap && is_first_try && !had_files {
                 return self.with_first_members();
             }
             let quorum = self.quorum_of_others(&others).await;
@@ -227,38 +226,18 @@ impl Member {
                     continue;
                 }
             }
-            // A member of another history follows no leader, so its server is not healthy.
-            let suspects = self.others().zip(&others).filter(|(_, status)| {
-                status.as_ref().is_some_and(|it| it.etcd_pid.is_some() && !it.is_healthy)
-            });
-            let suspects = Vec::from_iter(suspects.map(|(server, _)| server));
-            let is_in_doubt = if quorum.is_some() { !suspects.is_empty() } else { is_checked };
+            let is_in_doubt =
+                if quorum.is_some() { others.iter().flatten().any(is_suspect) } else { is_checked };
             histories = match has_log && is_in_doubt {
                 true => self.compare_histories(marks.generation, &others, &histories).await,
                 false => Histories::default(),
             };
-            // The marks and the logs of another history say nothing of this one.
-            let mut witnesses = others.clone();
-            for (_, status) in
-                self.others().zip(&mut witnesses).filter(|it| histories.differs(it.0))
-            {
-                status.iter_mut().for_each(|status| status.high_water_marks.clear());
-            }
-            let verdict = match (judge(&witnesses), histories.must_wait(&marks)) {
-                (Verdict::Resume, Some(why)) => Verdict::Wait(why),
-                (verdict, _) => verdict,
-            };
+            let verdict = histories.judge(index, &marks, own, is_trusted, &others);
             let is_broken = Instant::now() < backoff_until || has_log && !is_checked;
             // An operator's word spares the wait for a silent server, and not for a longer log.
             let skips_gate = is_trusted && (!is_first_try || others.iter().any(Option::is_none));
-            // A member of another history acknowledges entries that it does not take. If this server
-            // gave up its vote to a quorum that counts on that, no true one would be left.
-            let is_quorum_false = suspects.iter().any(|&server| histories.differs(server))
-                && histories.must_wait(&marks).is_none();
             let why = match (quorum, verdict) {
-                (Some(_), _) if is_quorum_false => {
-                    "a member of another history has yet to end".to_owned()
-                }
+                (Some(_), _) if histories.is_quorum_false(&marks) => FALSE_QUORUM.to_owned(),
                 (Some(quorum), _) => match self.rejoin(quorum, &others).await {
                     Ok(start) => return start,
                     Err(error) => format!("cannot rejoin yet: {error}"),
@@ -271,18 +250,9 @@ impl Member {
                 (None, _) if is_electing => "the other servers are electing a leader".to_owned(),
                 (None, _) if is_broken => KEEPS_FAILING.to_owned(),
                 (None, _) if skips_gate => return self.with_first_members(),
-                (None, _) => match self.ask_all().await {
-                    Ok((mut all, mut logs)) => {
-                        for server in self.others().filter(|&it| histories.differs(it)) {
-                            all[server].high_water_marks.clear();
-                            logs[server].end = None;
-                        }
-                        match election_gate::must_wait(index, &all, &logs) {
-                            Some(why) => why,
-                            None => return self.with_first_members(),
-                        }
-                    }
-                    Err(error) => format!("cannot compare the servers' logs: {error}"),
+                (None, _) => match self.must_wait_at_gate(&histories).await {
+                    Some(why) => why,
+                    None => return self.with_first_members(),
                 },
             };
             if self.lock().waiting_because.replace(why.clone()).as_ref() != Some(&why) {
@@ -290,6 +260,25 @@ impl Member {
             }
             sleep(RETRY_AFTER).await;
         }
+    }
+
+    /// Whether enough of the others' members are running to elect a leader.
+    fn could_elect(&self, others: &[Option<PeerStatus>]) -> bool {
+        let running = others.iter().flatten().filter(|it| it.etcd_pid.is_some()).count();
+        2 * running > self.server_clients.len()
+    }
+
+    /// Asks the [`election_gate`]. The marks and the logs of another history say nothing of this one.
+    async fn must_wait_at_gate(&self, histories: &Histories) -> Option<String> {
+        let (mut all, mut logs) = match self.ask_all().await {
+            Ok(answers) => answers,
+            Err(error) => return Some(format!("cannot compare the servers' logs: {error}")),
+        };
+        for server in self.others().filter(|&it| histories.differs(it)) {
+            all[server].high_water_marks.clear();
+            logs[server].end = None;
+        }
+        election_gate::must_wait(self.file.index(), &all, &logs)
     }
 
     async fn check_data(&self) -> Result<Checked> {
