@@ -423,3 +423,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A deadlock query ignored an XON that was still to be obeyed](bug-deadlock-query-ignores-an-xon-on-its-way.md)
 - [A folder that was saved again after an upgrade was listed twice](bug-folder-saved-again-after-an-upgrade-is-listed-twice.md)
 - [After an old disk was trusted, the absent server's return stopped the cluster for good](bug-absent-server-with-another-history-stops-the-cluster.md)
+- [Open: a cycle that a rising threshold ends is called a deadlock](bug-cycle-that-a-rising-threshold-ends-is-called-a-deadlock.md)
