@@ -12,8 +12,15 @@ With `pfc.expires = false` there is no such check, and the same run without a wa
 
 ## Fix
 
-None has been tried yet. Assuming that all the rest of the pool drains, as is done for a port that can lose some packets, would miss real deadlocks whose other ports hold the pool. The query would have to follow the queues that hold the pool, of any priority,
-and count as free only what may drain.
+One attempt took all of the pool to drain, except what waits at the cycle's priority for other switches. The script then passed. We ran it on 250 variations of the ring, with other seeds, buffers, `alpha` and receivers.
+
+| Without a watchdog | Runs in which the watchdog's first act was to report a deadlock | With the attempt |
+|---|---|---|
+| The run finishes | 5 | None reports a deadlock |
+| The run does not finish | 99 | 81 still report one first, 16 report one later, and 2 report none |
+
+Those two may be deadlocks that are missed, because another priority's deadlock holds the pool, or cycles that end and close again. That was not settled, so the attempt was not kept. An exact query would have to follow the queues that hold
+the pool, of any priority, and count as free only what may drain.
 
 ## Test
 
