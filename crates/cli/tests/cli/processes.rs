@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::harness::{INCAST, RunFolder, Running, TestDir, latency_ns, names_in, signal, wait_for};
 
@@ -33,16 +33,38 @@ impl Process {
         Some(value?.trim().to_owned())
     }
 
-    fn stop(self) {
-        self.signal(Signal::STOP);
-        wait_for("a process to stop", || self.status("State")?.starts_with('T').then_some(()));
+    fn is_alive(self) -> bool {
+        self.status("State").is_some_and(|state| !state.starts_with(['Z', 'X']))
+    }
+
+    /// Returns `None` if the process has ended, as the other `try_` methods do.
+    fn try_signal(self, which: Signal) -> Option<()> {
+        self.is_alive().then(|| kill_process(Pid::from_raw(self.0)?, which).ok())?
+    }
+
+    fn try_wait_for(self, what: &str, is_met: impl Fn() -> bool) -> Option<()> {
+        wait_for(what, || if self.is_alive() { is_met().then_some(Some(())) } else { Some(None) })
+    }
+
+    fn try_stop(self) -> Option<()> {
+        self.try_signal(Signal::STOP)?;
+        let is_stopped = || self.status("State").is_some_and(|state| state.starts_with('T'));
+        self.try_wait_for("a process to stop", is_stopped)
     }
 
     /// A worker sleeps once or more in each window.
+    fn try_wait_until_under_load(self) -> Option<Self> {
+        let sleeps = || self.status("voluntary_ctxt_switches")?.parse::<u32>().ok();
+        let before = sleeps()?;
+        self.try_wait_for("traffic", || sleeps() > Some(before + 200)).map(|()| self)
+    }
+
+    fn stop(self) {
+        self.try_stop().expect("the process is alive");
+    }
+
     fn wait_until_under_load(self) {
-        let sleeps = || self.status("voluntary_ctxt_switches").unwrap().parse::<u32>().unwrap();
-        let before = sleeps();
-        wait_for("traffic", || (sleeps() > before + 200).then_some(()));
+        self.try_wait_until_under_load().expect("the process is alive");
     }
 }
 
@@ -59,22 +81,48 @@ impl<'a> Launch<'a> {
         Self { command, run: test_dir.run_folder("o", "dcqcn", 1) }
     }
 
+    /// Launches `BUSY`, and has `strike` make a fault in it. If this thread was held up until the
+    /// workers had ended, `strike` returns `None`, and it all begins again.
+    fn with_fault(test_dir: &'a TestDir, strike: impl Fn(&Self) -> Option<()>) -> Self {
+        wait_for("a fault in a run that is under way", || {
+            let launch = Self::new(test_dir, "");
+            if strike(&launch).is_some() {
+                return Some(launch);
+            }
+            assert_undisturbed(test_dir, &launch.exits(0), 1);
+            for out in ["o", "calm"] {
+                fs::remove_dir_all(test_dir.path(out)).unwrap();
+            }
+            None
+        })
+    }
+
     fn parent(&self) -> Process {
         Process(self.command.child.id() as i32)
     }
 
+    fn pid_of(&self, node: usize) -> Option<Process> {
+        let pid = fs::read_to_string(self.run.path(&format!("processes/{node}/pid"))).ok()?;
+        Some(Process(pid.strip_suffix('\n')?.parse().unwrap()))
+    }
+
     /// Waits for the process of `node`, if need be for one that replaces `dead`.
     fn worker(&self, node: usize, dead: Option<Process>) -> Process {
-        wait_for("a worker to start", || {
-            let pid = fs::read_to_string(self.run.path(&format!("processes/{node}/pid"))).ok()?;
-            Some(Process(pid.strip_suffix('\n')?.parse().unwrap())).filter(|&new| Some(new) != dead)
-        })
+        wait_for("a worker to start", || self.pid_of(node).filter(|&new| Some(new) != dead))
+    }
+
+    /// Returns `None` if the run has ended.
+    fn try_worker(&self, node: usize) -> Option<Process> {
+        self.parent().try_wait_for("a worker to start", || self.pid_of(node).is_some())?;
+        self.pid_of(node)
+    }
+
+    fn try_busy_worker(&self, node: usize) -> Option<Process> {
+        self.try_worker(node)?.try_wait_until_under_load()
     }
 
     fn busy_worker(&self, node: usize) -> Process {
-        let worker = self.worker(node, None);
-        worker.wait_until_under_load();
-        worker
+        self.try_busy_worker(node).expect("the run is under way")
     }
 
     /// Waits for an orderly end, by which time every worker must be gone.
@@ -193,8 +241,8 @@ fn a_parent_killed_while_it_starts_workers_leaves_none() {
 fn a_worker_killed_under_load_costs_only_time() {
     for node in [HOST, LEAF, SPINE] {
         let test_dir = TestDir::with_scenario(BUSY);
-        let launch = Launch::new(&test_dir, "");
-        launch.busy_worker(node).signal(Signal::KILL);
+        let launch =
+            Launch::with_fault(&test_dir, |it| it.try_busy_worker(node)?.try_signal(Signal::KILL));
         assert_undisturbed(&test_dir, &launch.exits(0), 2);
     }
 }
@@ -202,30 +250,30 @@ fn a_worker_killed_under_load_costs_only_time() {
 #[test]
 fn a_worker_killed_as_it_starts_costs_only_time() {
     let test_dir = TestDir::with_scenario(BUSY);
-    let launch = Launch::new(&test_dir, "");
-    launch.worker(LEAF, None).signal(Signal::KILL);
+    let launch = Launch::with_fault(&test_dir, |it| it.try_worker(LEAF)?.try_signal(Signal::KILL));
     assert_undisturbed(&test_dir, &launch.exits(0), 2);
 }
 
 #[test]
 fn processes_that_are_stopped_and_continued_change_nothing() {
     let test_dir = TestDir::with_scenario(BUSY);
-    let launch = Launch::new(&test_dir, "");
-    let workers = [launch.busy_worker(HOST), launch.worker(LEAF, None), launch.worker(SPINE, None)];
-    for process in workers.into_iter().chain([launch.parent()]) {
-        process.stop();
-        // This is the fault's length, which outlasts the parent's one-second checks.
-        std::thread::sleep(std::time::Duration::from_millis(1200));
-        process.signal(Signal::CONT);
-    }
+    let launch = Launch::with_fault(&test_dir, |it| {
+        let workers = [it.try_busy_worker(HOST)?, it.try_worker(LEAF)?, it.try_worker(SPINE)?];
+        for process in workers.into_iter().chain([it.parent()]) {
+            process.try_stop()?;
+            // This is the fault's length, which outlasts the parent's one-second checks.
+            std::thread::sleep(std::time::Duration::from_millis(1200));
+            process.signal(Signal::CONT);
+        }
+        Some(())
+    });
     assert_undisturbed(&test_dir, &launch.exits(0), 1);
 }
 
 #[test]
 fn a_worker_that_stays_stopped_is_given_up_on_and_costs_only_time() {
     let test_dir = TestDir::with_scenario(BUSY);
-    let launch = Launch::new(&test_dir, "");
-    launch.busy_worker(LEAF).stop();
+    let launch = Launch::with_fault(&test_dir, |it| it.try_busy_worker(LEAF)?.try_stop());
     assert_undisturbed(&test_dir, &launch.exits(0), 2);
 }
 

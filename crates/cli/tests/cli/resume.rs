@@ -8,9 +8,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use fabric_engine::{Placement, RunControl};
 use fabric_scenario::Scenario;
 use fabric_study::{PreparedRun, Recovery};
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, test_kill_process, waitid};
 
-use crate::harness::{INCAST, RunFolder, Running, TestDir, names_in, signal, wait_for};
+use crate::harness::{Ended, INCAST, RunFolder, Running, TestDir, names_in, signal, wait_for};
 use crate::random_scenario;
 
 /// Busy for 400 of the conductor's stops.
@@ -44,6 +44,39 @@ fn killed_run<'a>(test_dir: &'a TestDir, out: &str) -> RunFolder<'a> {
     assert!(wait_for_checkpoints(&mut command, &run, 3));
     drop(command);
     run
+}
+
+/// `BUSY` in two processes and the folder `o`, with Ctrl-C as soon as the first has been started.
+///
+/// The command is stopped meanwhile, so that its run cannot end between a look at that process and
+/// the signal. If this thread was held up until the run had ended, it begins again.
+fn interrupted_in_processes(test_dir: &TestDir, flags: &str) -> Ended {
+    let run = test_dir.run_folder("o", "dcqcn", 1);
+    let worker = || {
+        let pid = fs::read_to_string(run.path("processes/0/pid")).ok()?;
+        Pid::from_raw(pid.strip_suffix('\n')?.parse().unwrap())
+    };
+    wait_for("Ctrl-C for a run that is under way", || {
+        let command = test_dir.start(&format!("run scenario.toml --processes 2 --out o {flags}"));
+        let has_finished =
+            || run.path("summary.json").exists() && run.summary()["status"] == "finished";
+        wait_for("the processes", || (worker().is_some() || has_finished()).then_some(()));
+        signal(command.child.id(), Signal::STOP);
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        waitid(WaitId::Pid(Pid::from_child(&command.child)), options).unwrap();
+        let is_under_way = worker().is_some_and(|pid| test_kill_process(pid).is_ok());
+        if is_under_way {
+            signal(command.child.id(), Signal::INT);
+        }
+        signal(command.child.id(), Signal::CONT);
+        let ended = command.wait();
+        if is_under_way {
+            return Some(ended);
+        }
+        ended.exits(0);
+        fs::remove_dir_all(test_dir.path("o")).unwrap();
+        None
+    })
 }
 
 fn calm_run(test_dir: &TestDir) -> RunFolder<'_> {
@@ -127,11 +160,8 @@ fn ctrl_c_takes_a_checkpoint_and_the_folder_is_enough_to_go_on() {
     let calm = calm_run(&test_dir);
     // Resumed runs are compared table by table, which shows nothing of a table that is empty.
     assert!(calm.rows("qp_trace").len() > 256, "the trace's interval must have doubled");
-    let command = test_dir.start("run scenario.toml --processes 2 --out o --checkpoint-every 1h");
+    interrupted_in_processes(&test_dir, "--checkpoint-every 1h").exits(3).complains("--resume");
     let run = test_dir.run_folder("o", "dcqcn", 1);
-    wait_for("the processes", || run.path("processes/0/pid").exists().then_some(()));
-    signal(command.child.id(), Signal::INT);
-    command.wait().exits(3).complains("--resume");
     let stopped_at = run.summary()["fabric_time_ns"].as_u64();
     fs::remove_file(test_dir.path("scenario.toml")).unwrap();
 
@@ -146,12 +176,8 @@ fn ctrl_c_takes_a_checkpoint_and_the_folder_is_enough_to_go_on() {
 fn a_run_that_is_told_to_take_no_checkpoints_leaves_none_and_starts_again() {
     let test_dir = TestDir::with_scenario(BUSY);
     let calm = calm_run(&test_dir);
-    let command =
-        test_dir.start("run scenario.toml --processes 2 --out o --checkpoint-every never");
+    interrupted_in_processes(&test_dir, "--checkpoint-every never").exits(3);
     let run = test_dir.run_folder("o", "dcqcn", 1);
-    wait_for("the processes", || run.path("processes/0/pid").exists().then_some(()));
-    signal(command.child.id(), Signal::INT);
-    command.wait().exits(3);
     assert!(!run.path("checkpoints").exists());
 
     test_dir.call("run --resume o").exits(0);
