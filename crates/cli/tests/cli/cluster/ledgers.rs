@@ -699,14 +699,17 @@ fn an_unheard_stores_deletion_spares_a_result_that_has_since_been_saved_or_asked
 
 #[test]
 fn a_result_that_was_saved_again_outlives_the_deletion_of_an_earlier_one_that_took_its_place() {
-    let cluster = Cluster::with_workers(0);
-    cluster.test_dir.call("run scenario.toml --scheme hpcc --seed 6 --out local").exits(0);
-    cluster.wait_until_every_log_has_it();
-    cluster.kill_server("server-3");
-    cluster.call("save local").exits(0);
-    let first = cluster.run_where("its record", |_| true);
-    cluster.snapshot("server-1");
-    cluster.call(&format!("runs delete {}", first.key)).exits(0);
+    let (cluster, first) = wait_for("an ordinary deletion", || {
+        let cluster = Cluster::with_workers(0);
+        cluster.test_dir.call("run scenario.toml --scheme hpcc --seed 6 --out local").exits(0);
+        cluster.wait_until_every_log_has_it();
+        cluster.kill_server("server-3");
+        cluster.call("save local").exits(0);
+        let first = cluster.run_where("its record", |_| true);
+        cluster.snapshot("server-1");
+        cluster.call(&format!("runs delete {}", first.key)).exits(0);
+        cluster.are_deletions_ordinary().then_some((cluster, first))
+    });
     SERVERS[..2].iter().for_each(|server| cluster.kill_server(server));
 
     // Server 3 has heard of none of that, and so the same files get a second record.
