@@ -109,5 +109,27 @@ Four tests in `cluster/ledgers.rs` were at fault, and the servers were right.
 
 No assertion changed. All four then passed 8 of 8 tries with those waits.
 
-Two older tests failed too, because their runs ended during such a wait: `a_worker_that_stays_stopped_is_given_up_on_and_costs_only_time` and `ctrl_c_takes_a_checkpoint_and_the_folder_is_enough_to_go_on`.
-A busy machine slows their runs as well, so they are unchanged.
+A reviewer read these four changes and found each as strict as before. A copy of a killed server's folder is as old a disk as one of a paused server's. A server that always marked its deletions as unheard
+would still fail the fourth test, by never giving it an ordinary one.
+
+The reviewer then delayed the copy by 8 s, and found a fifth test with the cause of the fourth: `a_result_that_was_saved_again_outlives_the_deletion_of_an_earlier_one_that_took_its_place`.
+All three stores held the result as disputed, while the test waited for it to be listed. It now has the same look at the stores. With the first copy delayed, both tests set up their cluster again and passed.
+
+Six older tests signal a process of a run that lasts only about half a second, and took it for granted that the run was still under way. Each failed when the reviewer stopped the test's own process until the run had ended.
+
+| File | Tests |
+|---|---|
+| `processes.rs` | `a_worker_that_stays_stopped_is_given_up_on_and_costs_only_time`, `a_worker_killed_under_load_costs_only_time`, `a_worker_killed_as_it_starts_costs_only_time`, `processes_that_are_stopped_and_continued_change_nothing` |
+| `resume.rs` | `ctrl_c_takes_a_checkpoint_and_the_folder_is_enough_to_go_on`, `a_run_that_is_told_to_take_no_checkpoints_leaves_none_and_starts_again` |
+
+The program was right, since no fault had been made. These tests now start the run again if the process that they were to signal has already ended, and the run that they missed must have succeeded.
+That is decided before the fault's outcome is known, so an ignored signal or a wrong result still fails. Their loads, faults and assertions are the same. All six pass when they are stopped in that way.
+A run that is within moments of its end when the signal comes can still outrun it.
+
+## What a reviewer tried afterwards
+
+Nothing was found by any of these.
+
+- `advise`, `tune` and `buffer` were each started 20 times on a small fabric, and sent SIGINT, SIGTERM, SIGHUP or SIGKILL at a random moment. Each ended within 0.3 s, and in the end printed the same answer as an undisturbed search.
+- A node under `--processes per-node` was made to spin, by writing an endless loop into its memory. The run replaced it and went on from a checkpoint. With SIGTERM, it ended in 5 to 6 s and could be resumed. All three runs had the right digest.
+- `examples/client.py` sent and received for a minute, through 102 restarts of the two NICs and their switch. The 142 messages that arrived came once and in order.

@@ -19,3 +19,8 @@ An error that comes from the machine and not from the file makes the run unreada
 ## Cost
 
 None.
+
+## Review
+
+A reviewer looked for damage that would now pass for a fault of the machine. A finished run's tables were cut short or had bits flipped, mostly in their footers, in 2,793 ways. One was also replaced with a socket,
+a pipe, a folder and three kinds of bad link. `check` exited with 1 every time. Nothing was found.

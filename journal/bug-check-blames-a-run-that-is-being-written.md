@@ -21,3 +21,8 @@ The tables of an interrupted run count as not closed until its summary lists the
 ## Cost
 
 `export` refuses the tables of a run that was killed at that moment, as it does those of any other killed run. A folder of a version without hashes cannot be told from a doctored one, and is judged as before.
+
+## Review
+
+A reviewer read the fix. It affects only runs that can be resumed, for which `check` never exits with 0, and the hashes are still verified when the tables count as not closed.
+`check` was also run after each stop of [61 interrupted runs](bug-large-run-stops-only-after-its-epoch.md#review). It blamed only runs whose watchdog was set to drop. Nothing was found.

@@ -28,3 +28,11 @@ Three runs that were split over three workers, with 20 barriers, kept their dige
 
 Such a fabric has more barriers. With only four of those 8,192 hosts sending a little for 200 ms, that took 1.8 and 2.0 s of CPU time in place of 1.2 and 1.4 s. If it is refused for its pause bound, that may now happen up to 100 µs sooner, with another digest. Kestrel's hosts can send 0.6 million packets in an epoch, so it keeps its barriers.
 A load of messages that are much smaller than a packet can still take longer between barriers.
+
+## Review
+
+A reviewer drew 61 scenarios whose idle fast hosts gave them 2 to 50 barriers in an epoch, some with faults and some with a tight bound. Each was ended up to seven times by SIGTERM or SIGKILL, and resumed on
+threads or in processes, of which some were killed. Every digest, table, end time and reason was that of the undisturbed run. It was also that of the earlier build, except in the nine runs that were refused for their bound, as the cost says.
+Four of the scenarios ran on a cluster whose workers were all killed, whole or split over two or three. Three went on from a checkpoint within an epoch, and all four kept their results.
+
+Kestrel under `hpcc` on seed 3, on one thread, has the digest and the very tables that the earlier build gave on six. Nothing was found.

@@ -19,3 +19,7 @@ One on a cluster does so too. A run that the cluster gave up on does not make th
 ## Cost
 
 The folder now exists while the command waits for the cluster. If the command is killed then, a hidden file stays in it.
+
+## Review
+
+A reviewer only read this fix, and found nothing.

@@ -19,3 +19,8 @@ The run looks between the log's pieces of 4 MB. It then ends as `interrupted`, w
 ## Cost
 
 A run that is stopped in that phase has no rows to export or check until it is resumed again.
+
+## Review
+
+A reviewer sent SIGTERM to a run as it read a checkpoint of 69 MB. It ended as interrupted, with the reason in its diagnosis, and `check` said that three promises were not judged.
+`report` and `export` read the folder, and the command that it suggested finished the run. Nothing was found.
