@@ -65,6 +65,9 @@ pub(crate) struct PeerStatus {
     /// It has caught up, and has followed the ledger ever since.
     #[serde(default)]
     pub is_healthy: bool,
+    /// It has been healthy since it started, so its disk has not been exchanged since then.
+    #[serde(default)]
+    pub has_served: bool,
     /// Its store may have results of an earlier build, which no record names yet.
     #[serde(default)]
     pub is_unrecorded: bool,

@@ -6,6 +6,7 @@ use super::{Fence, GcRevision, Ledger, keys};
 use crate::api::{JobSpec, Rendezvous, Role, WorkerStatus};
 use crate::error::{Error, Kind, Result};
 use crate::etcd::{Guard, Op};
+use crate::record::Occasion;
 use crate::{AttemptId, Cause, Hash, RunRecord, RunResult, WorkerId};
 
 /// A new leader starts every lease afresh. So losing a worker along with the leader takes an
@@ -95,12 +96,16 @@ impl Ledger {
         &self,
         id: AttemptId,
         result: &RunResult,
+        now: Occasion,
         at: GcRevision,
     ) -> Result<RunRecord> {
         let _permit = self.worker_permits.acquire().await;
         self.change(&[id.run], &[leased(id.worker), at.into()], |records, _| {
             let record = records[0].as_mut().ok_or(Kind::Gone.because("the run was deleted"))?;
-            record.commit(id, result.clone()).map(|()| record.clone())
+            record.commit(id, result.clone())?;
+            // A deletion of the queued run, which the ledger may lack, did not mean this result.
+            record.renew(now);
+            Ok(record.clone())
         })
         .await
     }

@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Ledger, MAX_RUNS_IN_A_CHANGE, keys};
+use super::{Ledger, MAX_RUNS_IN_A_CHANGE, json_bytes, keys};
+use crate::api::MAX_TEXT_BYTES;
 use crate::error::{Kind, Result};
 use crate::etcd::{Entry, Op, Range};
 use crate::record::{Deletion, RecordId, Unheard};
@@ -13,11 +14,12 @@ impl Ledger {
     /// It returns the deletions that it made.
     pub async fn delete(&self, seen: &[RunRecord], unheard: &Unheard) -> Result<Vec<Deletion>> {
         let runs = Vec::from_iter(BTreeSet::from_iter(seen.iter().map(|record| record.key)));
-        let had_result = BTreeMap::from_iter(seen.iter().map(|it| (it.id(), it.result.is_some())));
+        let had_result =
+            BTreeMap::from_iter(seen.iter().map(|it| (it.first_id(), it.result.is_some())));
         let delete = |records: &mut [Option<RunRecord>], ops: &mut Vec<Op>| {
             let named = records
                 .iter_mut()
-                .filter_map(|it| it.take_if(|it| had_result.contains_key(&it.id())));
+                .filter_map(|it| it.take_if(|it| had_result.contains_key(&it.first_id())));
             let mut deletions = Vec::new();
             for record in named {
                 if record.state.is_pending() {
@@ -26,7 +28,7 @@ impl Ledger {
                     return Err(Kind::Invalid.because(problem));
                 }
                 // A run that failed or was cancelled keeps its record when it is asked for again.
-                if record.result.is_some() && !had_result[&record.id()] {
+                if record.result.is_some() && !had_result[&record.first_id()] {
                     return Err(Kind::Unavailable.because("a run has got a result meanwhile"));
                 }
                 deletions.extend(record.deletions());
@@ -44,7 +46,9 @@ impl Ledger {
             Ok(deletions)
         };
         let mut deletions = Vec::new();
-        for runs in runs.chunks(MAX_RUNS_IN_A_CHANGE) {
+        let bytes = |record: &RunRecord| record.deletions().map(|it| json_bytes(&it)).sum();
+        let longest: usize = seen.iter().map(bytes).max().unwrap_or(1);
+        for runs in runs.chunks((MAX_TEXT_BYTES / longest).clamp(1, MAX_RUNS_IN_A_CHANGE)) {
             deletions.extend(self.change(runs, &[], delete).await?);
         }
         Ok(deletions)
@@ -56,31 +60,17 @@ impl Ledger {
         self.etcd.apply(&[put(&Deletion::new(id, files))]).await
     }
 
-    /// Returns the deletion of each run's newest deleted record, where it has one. A deletion that
-    /// is meant for unheard stores names no record, so it comes with all the others of its run.
-    pub async fn last_deletions(&self, runs: &[Hash]) -> Result<Vec<Deletion>> {
-        let ranges = runs.iter().map(|&run| Range::under(&keys::deletions(run)).at_most(1));
-        let entries = self.etcd.first_of_each(ranges.collect()).await?;
-        let mut deletions = Vec::new();
-        for last in entries.iter().flatten().map(Entry::parse::<Deletion>) {
-            let last = last?;
-            if last.unheard.is_empty() {
-                deletions.push(last);
-                continue;
-            }
-            let all = self.etcd.whole_range(Range::under(&keys::deletions(last.id.key))).await?;
-            deletions.extend(all.entries.iter().map(Entry::parse).collect::<Result<Vec<_>>>()?);
-        }
-        Ok(deletions)
+    /// Returns every deletion of these runs. One request may have made several of each.
+    pub async fn deletions_of(&self, runs: &[Hash]) -> Result<Vec<Deletion>> {
+        let ranges = runs.iter().map(|&run| Range::under(&keys::deletions(run)));
+        let entries = self.etcd.page_of_each(ranges.collect()).await?;
+        entries.iter().flatten().map(Entry::parse).collect()
     }
 
     /// Names the deletions of `runs` that are meant for unheard stores. Whoever then writes a record
     /// must be fenced by a [`super::GcRevision`] from before this call, so that it misses none.
     pub(super) async fn deletions_for_unheard(&self, runs: &[Hash]) -> Result<Vec<RecordId>> {
-        let ranges = runs.iter().map(|&run| Range::under(&keys::deletions(run)));
-        let entries = self.etcd.page_of_each(ranges.collect()).await?;
-        let all = entries.iter().flatten().map(Entry::parse).collect::<Result<Vec<Deletion>>>()?;
-        Ok(ids_for_unheard(&all))
+        Ok(ids_for_unheard(&self.deletions_of(runs).await?))
     }
 
     pub async fn deletions(&self) -> Result<BTreeMap<RecordId, Deletion>> {

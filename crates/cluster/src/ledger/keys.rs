@@ -17,6 +17,8 @@ pub const MACHINES: &str = "live/machine/";
 pub const BUILDS: &str = "live/build/";
 /// The servers whose stores may have results that the ledger lacks.
 pub const UNHEARD: &str = "live/unheard/";
+/// The `Era`, which is written after each break.
+pub const ERA: &str = "live/era";
 /// An entry for each run that is disputed.
 pub const DISPUTED: &str = "live/disputed/";
 /// Written with every deletion, and before any file is removed from any store.

@@ -8,17 +8,18 @@ use super::{Ledger, keys};
 use crate::api::{ListRuns, MAX_RUNS, RunPage};
 use crate::error::Result;
 use crate::etcd::Range;
-use crate::record::RecordId;
+use crate::record::{RecordId, is_zero};
 use crate::{RunRecord, State};
 
-/// A run's state, and the text that searches look in.
+/// A run's state, the text that searches look in, and how far its id has moved.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Listing(State, String);
+pub(super) struct Listing(State, String, #[serde(default, skip_serializing_if = "is_zero")] i64);
 
 impl Listing {
     pub fn of(record: &RunRecord) -> Self {
         let RunRecord { name, varied, scheme, owner, .. } = record;
-        Self(record.state, format!("{name} {varied} {scheme} {owner}").to_lowercase())
+        let text = format!("{name} {varied} {scheme} {owner}").to_lowercase();
+        Self(record.state, text, record.moved_us)
     }
 
     /// A disputed run may have been deleted, so it is listed only for its state or its sweep.
@@ -34,9 +35,10 @@ impl Ledger {
     pub async fn results(&self) -> Result<BTreeSet<RecordId>> {
         let mut results = BTreeSet::new();
         for entry in self.etcd.whole_range(Range::under(keys::LISTINGS)).await?.entries {
-            let Listing(state, _) = entry.parse()?;
+            let Listing(state, _, moved_us) = entry.parse()?;
             if matches!(state, State::Finished | State::Incomplete | State::Disputed) {
-                let submitted_us = i64::MAX.saturating_sub(entry.key_part(1)?);
+                let submitted_us =
+                    i64::MAX.saturating_sub(entry.key_part(1)?).saturating_add(moved_us);
                 results.insert(RecordId { key: entry.key_part(2)?, submitted_us });
             }
         }

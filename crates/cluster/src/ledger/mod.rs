@@ -22,7 +22,7 @@ pub(crate) use restoring::MAX_RESTORED_AT_ONCE;
 
 use crate::error::{Error, Kind, Result};
 use crate::etcd::{Entry, Etcd, Guard, Op, Range};
-use crate::record::Absence;
+use crate::record::Occasion;
 use crate::{AttemptId, Hash, RunRecord, RunResult, SweepRequest, WorkerId};
 use listing::Listing;
 
@@ -147,7 +147,7 @@ impl Ledger {
         &self,
         owner: &str,
         result: RunResult,
-        absence: Option<Absence>,
+        now: Occasion,
         at: GcRevision,
     ) -> Result<RunRecord> {
         let summary = &result.measured.summary;
@@ -155,7 +155,7 @@ impl Ledger {
             RunRecord::new(result.bundle, &summary.scenario, &summary.scheme, summary.seed, owner);
         let (runs, fences) = ([fresh.key], [at.into()]);
         let met = self.deletions_for_unheard(&runs).await?;
-        fresh.absence = absence;
+        fresh.occasion = now;
         fresh.meet(&met);
         fresh.keep(result);
         self.change(&runs, &fences, |records, _| {
@@ -243,9 +243,11 @@ pub(crate) fn json_bytes(value: &impl Serialize) -> usize {
 fn write(before: Option<&RunRecord>, after: &RunRecord, ops: &mut Vec<Op>) {
     let run = after.key;
     ops.push(Op::put(keys::run(run), after));
-    let replaced = before.filter(|before| before.id() != after.id());
+    let replaced = before.filter(|before| before.first_id() != after.first_id());
     ops.extend(replaced.map(|replaced| Op::delete(keys::listing(replaced))));
-    if replaced.is_some() || before.is_none_or(|before| before.state != after.state) {
+    if replaced.is_some()
+        || before.is_none_or(|it| (it.state, it.id()) != (after.state, after.id()))
+    {
         ops.push(Op::put(keys::listing(after), &Listing::of(after)));
     }
     if after.is_disputed() {

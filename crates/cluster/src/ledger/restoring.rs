@@ -6,7 +6,7 @@ use super::{AsOf, Fence, Ledger, MAX_RUNS_IN_A_CHANGE, deletions, json_bytes, ke
 use crate::api::{MAX_TEXT_BYTES, Sweep};
 use crate::error::{Kind, Result};
 use crate::etcd::{Guard, Op, Range};
-use crate::record::{Absence, Deletion, RecordId};
+use crate::record::{Deletion, Occasion, RecordId};
 use crate::{Hash, RunRecord};
 
 /// The most records to put back in one call. Each result takes two of a change's 64 guards.
@@ -42,13 +42,13 @@ impl Ledger {
     }
 
     /// Puts the records of `runs` out of the reach of any deletion that has yet to be put back.
-    pub async fn renew_records(&self, runs: &[Hash], absence: Absence) -> Result<()> {
+    pub async fn renew_records(&self, runs: &[Hash], now: Occasion) -> Result<()> {
         let records = self.read(runs).await?.into_iter().flatten();
-        let due = Vec::from_iter(records.filter(|record| record.absence != Some(absence)));
+        let due = Vec::from_iter(records.filter(|it| now.calls_for_renewal_of(it.occasion)));
         let longest = due.iter().map(json_bytes).max().unwrap_or(1);
         for due in due.chunks((MAX_TEXT_BYTES / longest).clamp(1, MAX_RUNS_IN_A_CHANGE)) {
             self.change(&Vec::from_iter(due.iter().map(|it| it.key)), &[], |records, _| {
-                records.iter_mut().flatten().for_each(|record| record.renew(absence));
+                records.iter_mut().flatten().for_each(|record| record.renew(now));
                 Ok(())
             })
             .await?;

@@ -8,7 +8,7 @@ use super::{AsOf, Fence, GcRevision, Ledger, MAX_RUNS_IN_A_CHANGE, deletions, js
 use crate::api::{JobSpec, MAX_TEXT_BYTES, Sweep};
 use crate::error::{Kind, Result};
 use crate::etcd::{Entry, Guard, Op, Range};
-use crate::record::{Absence, Deletion, RecordId};
+use crate::record::{Deletion, Occasion, RecordId};
 use crate::{Hash, RunRecord, State, SweepRequest};
 
 /// A value can be a whole table, and a listing has no use for that.
@@ -60,7 +60,7 @@ impl Ledger {
         if let Some(entry) = self.etcd.get(keys::sweep(id)).await? {
             return Ok(entry);
         }
-        Err(match self.last_deletions(&[id]).await?.is_empty() {
+        Err(match self.deletions_of(&[id]).await?.is_empty() {
             true => Kind::NotFound.because(format!("there is no sweep `{id}`; submit it again")),
             false => Kind::Gone.because("the sweep was deleted"),
         })
@@ -78,7 +78,7 @@ impl Ledger {
         id: Hash,
         jobs: &BTreeMap<Hash, (usize, &JobSpec)>,
         lost: &BTreeSet<RecordId>,
-        absence: Option<Absence>,
+        now: Occasion,
         at: GcRevision,
     ) -> Result<usize> {
         let cancelled = Kind::Gone.because("the sweep was cancelled");
@@ -99,7 +99,7 @@ impl Ledger {
             let add_all = |records: &mut [Option<RunRecord>], ops: &mut Vec<Op>| {
                 for (&run, record) in runs.iter().zip(&mut *records) {
                     let lost = record.take_if(|it| lost.contains(&it.id()));
-                    let added = add(&sweep, run, jobs[&run], absence, record, ops);
+                    let added = add(&sweep, run, jobs[&run], now, record, ops);
                     added.duplicates.extend(lost.iter().flat_map(RunRecord::deletions));
                     added.known_deletions.extend(met.iter().filter(|it| it.key == run));
                 }
@@ -186,7 +186,7 @@ fn add<'a>(
     sweep: &Sweep,
     run: Hash,
     (position, job): (usize, &JobSpec),
-    absence: Option<Absence>,
+    occasion: Occasion,
     record: &'a mut Option<RunRecord>,
     ops: &mut Vec<Op>,
 ) -> &'a mut RunRecord {
@@ -194,7 +194,7 @@ fn add<'a>(
     let record = record.get_or_insert_with(|| RunRecord {
         inputs: job.inputs.clone(),
         varied: job.varied.chars().take(MAX_VARIED_CHARS).collect(),
-        absence,
+        occasion,
         ..RunRecord::new(run, &sweep.name, &job.label, job.seed, &sweep.owner)
     });
     record.end_dispute();

@@ -12,6 +12,7 @@ use crate::Hash;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct RecordId {
     pub key: Hash,
+    /// When it was submitted, and a little later for each time that it was renewed.
     pub submitted_us: i64,
 }
 
@@ -35,6 +36,21 @@ pub(crate) struct Deletion {
 /// A random name for a time during which some stores are unheard.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Absence(pub u32);
+
+/// A random name for the time between two breaks, at each of which the ledger may have gone back.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Era(pub u32);
+
+/// When a record is made or renewed.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Occasion {
+    /// A ledger of an earlier build has none until its next break.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub era: Option<Era>,
+    /// There is one if a store is unheard.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub absence: Option<Absence>,
+}
 
 /// The indices of the unheard servers, each with its absence if that has a name.
 pub(crate) type Unheard = BTreeMap<usize, Option<Absence>>;
@@ -60,10 +76,22 @@ impl RecordId {
         Self { key, submitted_us: submitted.as_microsecond() }
     }
 
-    /// Returns a time that gives a record another id. The step is random, since a ledger that is now
-    /// forgotten may have renewed the record too.
+    /// Returns how far to move an id. It is random, since a ledger that is now forgotten may have
+    /// moved the same id.
+    pub fn step_us() -> i64 {
+        fastrand::i64(1..1_000_000)
+    }
+
+    /// Returns a time that gives a sweep another id.
     pub fn renewed_time(submitted: Timestamp) -> Timestamp {
-        let step = std::time::Duration::from_micros(fastrand::u64(1..1_000_000));
+        let step = jiff::SignedDuration::from_micros(Self::step_us());
         submitted.checked_add(step).unwrap_or_else(|_| Timestamp::now())
+    }
+}
+
+impl Occasion {
+    /// Whether a deletion that the ledger lacks may name a record from `earlier`.
+    pub fn calls_for_renewal_of(self, earlier: Self) -> bool {
+        self.era != earlier.era || (self.absence.is_some() && self.absence != earlier.absence)
     }
 }

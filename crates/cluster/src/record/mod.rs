@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Hash;
 use crate::error::{Kind, Result};
-pub(crate) use deletion::{Absence, Deletion, RecordId, Unheard};
+pub(crate) use deletion::{Absence, Deletion, Era, Occasion, RecordId, Unheard};
 
 /// A run is given up on after this many crashes.
 const MAX_CRASHES: usize = 3;
@@ -64,10 +64,13 @@ pub struct RunRecord {
     /// that none then takes its place.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) duplicates: Vec<Deletion>,
-    /// The absence during which it was made or renewed, if a store was unheard then.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) absence: Option<Absence>,
-    /// The ids that its result had before it was renewed. A store keeps this record in their place.
+    /// When it was made or last renewed.
+    #[serde(flatten)]
+    pub(crate) occasion: Occasion,
+    /// How far renewals have moved its id from `submitted`.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub(crate) moved_us: i64,
+    /// The ids that it had before it was renewed. A store keeps this record in their place.
     /// It must keep any other duplicate, which a deletion from before that one does not name.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) former_ids: Vec<RecordId>,
@@ -215,7 +218,8 @@ impl RunRecord {
             attempts_forgiven: 0,
             result: None,
             duplicates: Vec::new(),
-            absence: None,
+            occasion: Occasion::default(),
+            moved_us: 0,
             former_ids: Vec::new(),
             known_deletions: BTreeSet::new(),
         }
@@ -232,12 +236,23 @@ impl RunRecord {
     }
 
     pub(crate) fn id(&self) -> RecordId {
+        let first = self.first_id();
+        RecordId { submitted_us: first.submitted_us.saturating_add(self.moved_us), ..first }
+    }
+
+    /// The id by which a caller names it, which no renewal changes.
+    pub(crate) fn first_id(&self) -> RecordId {
         RecordId::new(self.key, self.submitted)
     }
 
-    /// What deleting it records.
+    /// What deleting it records. Without a result it spares its former ids, since a store may have
+    /// a result under one.
     pub(crate) fn deletions(&self) -> impl Iterator<Item = Deletion> {
-        [self.deletion()].into_iter().chain(self.duplicates.iter().cloned())
+        let is_due = |id: &&RecordId| {
+            self.result.is_some() && self.duplicates.iter().all(|it| it.id != **id)
+        };
+        let ids = [self.id()].into_iter().chain(self.former_ids.iter().filter(is_due).copied());
+        ids.map(|id| Deletion::new(id, self.files())).chain(self.duplicates.iter().cloned())
     }
 
     pub(crate) fn deletion(&self) -> Deletion {
@@ -254,8 +269,12 @@ impl RunRecord {
         };
         let Some(present) = current.as_mut().filter(stays) else {
             let mut restored = self.clone();
-            if current.as_ref().is_some_and(|it| it.state.is_pending()) {
+            if let Some(request) = current.as_ref().filter(|it| it.state.is_pending()) {
                 restored.end_dispute();
+                // It now answers a request that may be later than a deletion of it.
+                if !self.covers(request) {
+                    restored.renew(request.occasion);
+                }
             }
             *current = Some(restored);
             return true;
@@ -266,9 +285,10 @@ impl RunRecord {
         false
     }
 
-    /// Gives it another id, once in each absence, so that no deletion in an unheard store names it.
-    pub(crate) fn renew(&mut self, absence: Absence) {
-        if self.absence.replace(absence) != Some(absence) {
+    /// Gives it another id, once after each break, so that no deletion that the ledger lacks names it.
+    pub(crate) fn renew(&mut self, now: Occasion) {
+        if now.calls_for_renewal_of(self.occasion) {
+            self.occasion = now;
             self.take_another_id();
         }
     }
@@ -298,11 +318,8 @@ impl RunRecord {
     }
 
     fn take_another_id(&mut self) {
-        if self.result.is_some() {
-            self.duplicates.push(self.deletion());
-            self.former_ids.push(self.id());
-        }
-        self.submitted = RecordId::renewed_time(self.submitted);
+        self.former_ids.push(self.id());
+        self.moved_us += RecordId::step_us();
     }
 
     /// Whether `other` is this record, or one of its duplicates.
@@ -464,6 +481,10 @@ impl Attempt {
     fn cause(&self) -> Option<Cause> {
         self.ending.as_ref().map(|ending| ending.cause)
     }
+}
+
+pub(crate) fn is_zero(number: &i64) -> bool {
+    *number == 0
 }
 
 #[cfg(test)]

@@ -140,6 +140,24 @@ fn of_two_results_the_one_that_replaced_the_other_is_restored_whatever_the_clock
 }
 
 #[test]
+fn a_result_that_answers_a_later_request_is_out_of_the_reach_of_its_earlier_deletion() {
+    let mut stored = queued();
+    let unchanged = stored.clone();
+    stored.keep(result("earlier"));
+    let mut asked_again = unchanged.clone();
+    asked_again.renew(Occasion { era: Some(Era(1)), absence: None });
+    assert!(!asked_again.covers(&stored));
+
+    for (request, is_renewed) in [(unchanged, false), (asked_again, true)] {
+        let mut current = Some(request);
+        assert!(stored.restore_to(&mut current) && !stored.restore_to(&mut current));
+        let current = current.unwrap();
+        assert_eq!(current.id() != stored.id(), is_renewed);
+        assert!(current.covers(&stored) && current.submitted == stored.submitted);
+    }
+}
+
+#[test]
 fn a_disputed_result_gives_way_to_a_later_one_and_to_a_request_whichever_is_put_back_first() {
     let mut earlier = queued();
     let deletion = [RecordId { submitted_us: 1, ..earlier.id() }];

@@ -17,7 +17,7 @@ use crate::config::server_name;
 use crate::error::{Kind, Result};
 use crate::etcd::{Entry, Op, Range};
 use crate::ledger::keys;
-use crate::record::{Absence, Deletion, RecordId, Unheard};
+use crate::record::{Absence, Deletion, Era, Occasion, RecordId, Unheard};
 use crate::store::RecordName;
 use crate::{Hash, RunRecord};
 
@@ -25,10 +25,13 @@ impl Server {
     /// Follows a comparison of the ledger with this server's store and those of `compared`.
     ///
     /// A ledger cannot go back while a server follows it. If none has been following it, nothing
-    /// shows that it has not, and so the stores that were left out are listed as unheard.
+    /// shows that it has not, and so an era begins, and the stores that were left out are listed as unheard.
     pub(super) async fn note_unheard_stores(&self, compared: &[usize]) -> Result<()> {
         let statuses = self.statuses_of(compared).await;
         let was_followed = is_followed(&statuses);
+        if !was_followed && !self.has_only_stalled(&statuses) {
+            self.ledger.etcd.apply(&[Op::put(keys::ERA.into(), &Era(fastrand::u32(..)))]).await?;
+        }
         for index in self.other_indices() {
             let status = compared.iter().zip(&statuses).find(|(other, _)| **other == index);
             let is_unheard = match status {
@@ -41,6 +44,14 @@ impl Server {
             }
         }
         Ok(())
+    }
+
+    /// Whether every server is there with the disk that it had before, so that no deletion is away.
+    fn has_only_stalled(&self, peers: &[Result<PeerStatus>]) -> bool {
+        let unchanged = peers.iter().flatten().filter(|status| status.has_served).count();
+        self.file.runs_etcd()
+            && self.peer_status().has_served
+            && 1 + unchanged == self.server_clients.len()
     }
 
     async fn statuses_of(&self, peers: &[usize]) -> Vec<Result<PeerStatus>> {
@@ -153,7 +164,7 @@ impl Server {
         if !unheard.is_empty() {
             let mut lacking = BTreeSet::from_iter(runs.iter().copied());
             let present = self.ledger.read(runs).await?.into_iter().flatten().map(|it| it.id());
-            let deleted = self.ledger.last_deletions(runs).await?.into_iter().map(|it| it.id);
+            let deleted = self.ledger.deletions_of(runs).await?.into_iter().map(|it| it.id);
             let deleted = deleted.filter(|id| named.is_some_and(|named| named.contains(id)));
             present.chain(deleted).for_each(|id| _ = lacking.remove(&id.key));
             self.check_may_deny(&Vec::from_iter(lacking.iter().map(Hash::to_string))).await?;
@@ -183,16 +194,13 @@ impl Server {
         }
     }
 
-    /// Comes before `runs` are saved or asked for again. An unheard store may have a deletion of
-    /// one's record, which must not undo this later request, so the records are renewed. It returns
-    /// the absence, for those that the request makes.
-    pub(super) async fn renew_if_unheard(&self, runs: &[Hash]) -> Result<Option<Absence>> {
-        let each = Vec::from_iter(self.mirror().unheard.values().flatten().copied());
-        let absence = each.into_iter().reduce(|one, other| Absence(one.0 ^ other.0));
-        if let Some(absence) = absence {
-            self.ledger.renew_records(runs, absence).await?;
-        }
-        Ok(absence)
+    /// A store that is unheard, or a disk that has been replaced, may have a deletion of a record from
+    /// before the last break. That must not undo a later request or commit, so each of those renews the
+    /// record for this occasion.
+    pub(super) fn occasion(&self) -> Occasion {
+        let mirror = self.mirror();
+        let each = mirror.unheard.values().flatten().copied();
+        Occasion { era: mirror.era, absence: each.reduce(|one, other| Absence(one.0 ^ other.0)) }
     }
 
     /// Says why a listing may not have every result.
@@ -224,7 +232,7 @@ impl Overruled {
         let has_missed = |(result, deletion): &(RecordName, RecordId)| {
             *result == name && !record.known_deletions.contains(deletion)
         };
-        record.absence.is_none() && self.0.iter().any(has_missed)
+        record.occasion.absence.is_none() && self.0.iter().any(has_missed)
     }
 }
 

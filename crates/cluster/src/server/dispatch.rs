@@ -140,7 +140,7 @@ impl Server {
         files.extend(result.files());
         let copies = self.replicate(files).await?;
         copies.record_in(result);
-        self.ledger.commit(attempt, result, copies.made_after).await
+        self.ledger.commit(attempt, result, self.occasion(), copies.made_after).await
     }
 
     pub(super) async fn interrupt(self: Arc<Self>, interrupt: Interrupt) -> Result<()> {

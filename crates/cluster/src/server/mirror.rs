@@ -18,7 +18,7 @@ use crate::config::server_name;
 use crate::error::{Kind, Result};
 use crate::etcd::{Entry, Op, Range};
 use crate::ledger::{GcRevision, LEASE, keys};
-use crate::record::Unheard;
+use crate::record::{Era, Unheard};
 use crate::{Hash, WorkerId};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -36,6 +36,7 @@ pub(super) struct Mirror {
     pub servers: BTreeMap<usize, ServerStatus>,
     pub machines: BTreeMap<usize, String>,
     pub unheard: Unheard,
+    pub era: Option<Era>,
     pub disputed: BTreeSet<Hash>,
     pub gc_revision: GcRevision,
     builds: Builds,
@@ -69,6 +70,8 @@ impl Mirror {
             self.unheard.remove(&entry.key_part(2)?);
         } else if is_in(keys::UNHEARD) {
             self.unheard.insert(entry.key_part(2)?, entry.parse()?);
+        } else if is_in(keys::ERA) {
+            self.era = (!is_gone).then(|| entry.parse()).transpose()?;
         } else if is_in(keys::DISPUTED) && is_gone {
             self.disputed.remove(&entry.key_part(2)?);
         } else if is_in(keys::DISPUTED) {
@@ -205,6 +208,7 @@ impl Server {
                 mirror.apply(&event.entry, event.is_deletion())?;
                 if event.entry.key == own_key && !event.is_deletion() {
                     mirror.last_own_heartbeat = Some(Instant::now());
+                    self.has_served.store(true, Relaxed);
                 }
             }
             if mirror.builds.refusal(self.file.index()) != mirror.refusal {

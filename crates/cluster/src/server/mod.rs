@@ -26,7 +26,8 @@ mod unrecorded;
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use axum::Router;
@@ -67,6 +68,7 @@ pub(crate) struct Server {
     /// Held for writing while files are removed.
     gc_lock: RwLock<()>,
     repaired: AtomicU64,
+    has_served: AtomicBool,
     lacking: Mutex<Option<u64>>,
     unobtainable: AtomicU64,
     /// Files that are in use, and that were found missing or damaged and could not be copied.
@@ -149,6 +151,7 @@ impl Server {
             idle_workers: tokio::sync::Mutex::default(),
             gc_lock: RwLock::default(),
             repaired: AtomicU64::new(0),
+            has_served: AtomicBool::new(false),
             lacking: Mutex::default(),
             unobtainable: AtomicU64::new(0),
             unsound: Mutex::default(),
@@ -184,7 +187,8 @@ impl Server {
 
     fn peer_status(&self) -> PeerStatus {
         let (is_healthy, is_unrecorded) = (self.check_health().is_ok(), self.store.is_unrecorded());
-        PeerStatus { is_healthy, is_unrecorded, ..self.member.peer_status() }
+        let has_served = self.has_served.load(Relaxed);
+        PeerStatus { is_healthy, has_served, is_unrecorded, ..self.member.peer_status() }
     }
 
     fn mirror(&self) -> MutexGuard<'_, Mirror> {

@@ -75,8 +75,9 @@ impl Server {
         let copies = self.replicate(result.files()).await?;
         as_of.check_nothing_deleted(copies.made_after)?;
         copies.record_in(&mut result);
-        let absence = self.renew_if_unheard(&[result.bundle]).await?;
-        let mut record = self.ledger.import(&owner, result, absence, copies.made_after).await?;
+        let now = self.occasion();
+        self.ledger.renew_records(&[result.bundle], now).await?;
+        let mut record = self.ledger.import(&owner, result, now, copies.made_after).await?;
         if record.result.is_some() {
             self.record(&[StoredRecord::Result(record.clone().into())]).await?;
         }
@@ -101,12 +102,12 @@ impl Server {
         let unheard = self.check_may_delete(&runs, named.as_ref()).await?;
         let mut seen =
             Vec::from_iter(self.ledger.read_as_of(&runs, as_of).await?.into_iter().flatten());
-        seen.retain(|record| named.as_ref().is_none_or(|named| named.contains(&record.id())));
+        seen.retain(|record| named.as_ref().is_none_or(|named| named.contains(&record.first_id())));
         let mut deletions = self.ledger.delete(&seen, &unheard).await?;
         let deleted = BTreeSet::from_iter(deletions.iter().map(|deletion| deletion.id.key));
         // This may repeat a request that changed the ledger, and got no further.
         let others = &BTreeSet::from_iter(runs) - &deleted;
-        deletions.extend(self.ledger.last_deletions(&Vec::from_iter(others)).await?);
+        deletions.extend(self.ledger.deletions_of(&Vec::from_iter(others)).await?);
 
         let files = deletions.iter().flat_map(|deletion| &deletion.files).copied().collect();
         let records = Vec::from_iter(deletions.into_iter().map(StoredRecord::Deletion));

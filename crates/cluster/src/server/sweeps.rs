@@ -37,9 +37,10 @@ impl Server {
             false => self.replicate_or_request_upload(inputs).await?.made_after,
         };
         as_of.check_nothing_deleted(made_after)?;
-        let absence = self.renew_if_unheard(&runs).await?;
+        let now = self.occasion();
+        self.ledger.renew_records(&runs, now).await?;
         let lost = self.lost_results(&runs).await?;
-        let reused = self.ledger.submit(submit.sweep, &jobs, &lost, absence, made_after).await?;
+        let reused = self.ledger.submit(submit.sweep, &jobs, &lost, now, made_after).await?;
         Ok(Submitted { reused })
     }
 

@@ -113,18 +113,27 @@ impl Cluster {
         })
     }
 
-    /// Gives servers 1 and 3, which are dead, empty folders and keeps theirs as `old-*`. It saves the
-    /// folder `local` once no store is unheard, and leaves every server dead.
-    fn save_on_new_disks(&self) {
+    /// Gives servers 1 and 3, which are dead, empty folders and keeps theirs as `old-*`.
+    fn give_up_disks_1_and_3(&self) {
         for name in ["server-1", "server-3"] {
             let [folder, old] = ["c/", "old-"].map(|it| self.test_dir.path(&format!("{it}{name}")));
             fs::rename(folder, old).unwrap();
         }
-        let servers = self.rescue_in_order([1, 0, 2]);
+    }
+
+    fn wait_until_no_store_is_unheard(&self) {
         wait_for("no store to be unheard", || {
             let warnings = self.remote.call(&GetStatus {}).ok()?.warnings;
             warnings.iter().all(|it| !it.contains("may lack results")).then_some(())
         });
+    }
+
+    /// Saves the folder `local` once servers 1 and 3 have joined with new disks, and leaves every
+    /// server dead.
+    fn save_on_new_disks(&self) {
+        self.give_up_disks_1_and_3();
+        let servers = self.rescue_in_order([1, 0, 2]);
+        self.wait_until_no_store_is_unheard();
         self.call("save local").exits(0);
         SERVERS.iter().for_each(|name| self.wait_for_a_record_in(name));
         servers.into_iter().for_each(kill);
@@ -695,6 +704,97 @@ fn an_unheard_stores_deletion_spares_a_result_that_has_since_been_saved_or_asked
         let kept = Vec::from_iter(cluster.runs().iter().map(|run| run.key.short())).join(" ");
         cluster.call(&format!("runs fetch {kept} --out back")).exits(0);
     }
+}
+
+#[test]
+fn an_unheard_stores_deletion_of_a_queued_run_spares_the_result_that_it_has_got_since() {
+    for are_ledgers_lost in [false, true] {
+        let cluster = Cluster::with_workers(0);
+        cluster.queue_run();
+        let sweep = cluster.sweep_of(1);
+        let (_, servers) = cluster.go_back_to_before(|| {
+            wait_for("its end", || cluster.remote.call(&CancelSweep { sweep }).ok());
+            cluster.call(&format!("runs delete --sweep {sweep}")).exits(0);
+        });
+        let _worker = cluster.start("cluster worker --threads 1 --scratch c");
+        cluster.call(&format!("sweeps attach {sweep}")).exits(0);
+        let run = cluster.run_where("its result", |run| run.result.is_some()).key;
+
+        let _servers = cluster.bring_back_server_2(servers, are_ledgers_lost);
+        cluster.assert_all_list(&[1], State::Finished);
+        cluster.call(&format!("runs fetch {run} --out back")).exits(0);
+    }
+}
+
+#[test]
+fn a_disk_that_was_given_up_deletes_nothing_that_was_asked_for_again_after_its_replacement() {
+    for is_survivor_first in [true, false] {
+        let cluster = Cluster::with_workers(1);
+        cluster.test_dir.call("run scenario.toml --scheme hpcc --seed 6 --out local").exits(0);
+        cluster.call("save local").exits(0);
+        let [_, deleted] = [7, 8].map(|seed| cluster.finish_run(seed));
+        cluster.wait_until_all_hold_everything();
+        cluster.wait_until_every_log_has_it();
+        let delete = DeleteRuns::of(&cluster.runs());
+        cluster.kill_server("server-2");
+        wait_for("the deletion", || cluster.remote.call(&delete).ok());
+        ["server-1", "server-3"].iter().for_each(|server| cluster.kill_server(server));
+        cluster.give_up_disks_1_and_3();
+
+        // New stores that answer the survivor at once are never unheard.
+        let [second, first, third] = if is_survivor_first {
+            cluster.rescue_in_order([1, 0, 2])
+        } else {
+            let [first, third] = [0, 2].map(|index| cluster.start_server(SERVERS[index]));
+            [0, 2].into_iter().for_each(|index| cluster.wait_until_it_says(index, "quorum"));
+            [cluster.start_server_with("server-2", "--last-survivor"), first, third]
+        };
+        cluster.assert_all_list(&[6, 7, 8], State::Finished);
+        cluster.wait_until_no_store_is_unheard();
+        cluster.call("save local").exits(0);
+        cluster.call("run scenario.toml --scheme hpcc --seed 7 --out again").exits(0);
+
+        kill(third);
+        cluster.swap_in("old-server-3", "server-3");
+        let _servers = [first, second, cluster.start_server("server-3")];
+        wait_for("server 3", || cluster.runs_at(2));
+        cluster.assert_all_list(&[6, 7], State::Finished);
+        cluster.assert_none_has(&deleted);
+        let kept = Vec::from_iter(cluster.runs().iter().map(|run| run.key.short())).join(" ");
+        cluster.call(&format!("runs fetch {kept} --out back")).exits(0);
+    }
+}
+
+#[test]
+fn a_later_disk_deletes_nothing_that_was_saved_again_after_every_server_was_restored() {
+    let cluster = Cluster::with_workers(0);
+    cluster.test_dir.call("run scenario.toml --scheme hpcc --seed 6 --out local").exits(0);
+    cluster.call("save local").exits(0);
+    let first = cluster.run_where("its record", |_| true);
+    cluster.wait_until_all_hold_everything();
+    cluster.kill_all_servers();
+    SERVERS.iter().for_each(|it| cluster.copy(&format!("c/{it}"), &format!("old-{it}")));
+    cluster.up(0);
+    // The deletion must name the backup's record too.
+    cluster.call("save local").exits(0);
+    cluster.call(&format!("runs delete {}", first.key)).exits(0);
+    let name = format!("{}.{}.deleted", first.key, first.submitted.as_microsecond());
+    let deletion = cluster.test_dir.path("c/server-2/store/records").join(name);
+    wait_for("its record", || deletion.exists().then_some(()));
+    cluster.kill_all_servers();
+    cluster.copy("c/server-2", "later");
+
+    // No server can tell this from a loss of power.
+    SERVERS.iter().for_each(|it| cluster.swap_in(&format!("old-{it}"), it));
+    cluster.up(0);
+    cluster.call("save local").exits(0);
+    cluster.kill_server("server-2");
+    cluster.swap_in("later", "server-2");
+    let _later = cluster.start_server("server-2");
+    wait_for("server 2", || cluster.runs_at(1));
+    cluster.assert_all_list(&[6], State::Finished);
+    assert_eq!(cluster.runs()[0].submitted, first.submitted);
+    cluster.call(&format!("runs fetch {} --out back", first.key)).exits(0);
 }
 
 #[test]
