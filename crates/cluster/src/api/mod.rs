@@ -99,6 +99,7 @@ calls! {
     "peer/hold" StoreCopies => CopyLocation, LONG_DEADLINE;
     "peer/records/hold" StoreRecords => CopyLocation, LONG_DEADLINE;
     "peer/records/list" ListRecords => BTreeSet<RecordName>, Duration::from_secs(8);
+    "peer/find" FindFiles => FoundFiles, SHORT_DEADLINE;
     "peer/records/read" ReadRecords => Vec<StoredRecord>, SHORT_DEADLINE;
     "peer/collect" CollectGarbage => (), SHORT_DEADLINE;
     "peer/standing" GetPeerStatus => PeerStatus, Duration::from_secs(1);

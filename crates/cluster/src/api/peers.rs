@@ -31,6 +31,19 @@ pub(crate) struct ReadRecords {
     pub names: Vec<RecordName>,
 }
 
+/// Asks which of these files a server's store has, sound or not. It needs no quorum.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FindFiles {
+    pub files: BTreeSet<Hash>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FoundFiles {
+    pub files: BTreeSet<Hash>,
+    /// The store was made when its server started, so nothing was ever deleted from it before.
+    pub is_store_new: bool,
+}
+
 /// The answer to [`StoreCopies`] and [`StoreRecords`]: the machine that now holds the copies.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CopyLocation {

@@ -166,10 +166,11 @@ impl Ledger {
         .await
     }
 
-    /// Returns the record that the run has afterwards.
+    /// Returns the record that the run has afterwards. A disputed one gives way to one that is not.
     pub async fn keep_unless_present(&self, fresh: RunRecord, at: GcRevision) -> Result<RunRecord> {
         let (runs, fences) = ([fresh.key], [at.into()]);
         self.change(&runs, &fences, |records, _| {
+            records[0].take_if(|it| it.is_disputed() && !fresh.is_disputed());
             Ok(records[0].get_or_insert(fresh.clone()).clone())
         })
         .await

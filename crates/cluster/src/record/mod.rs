@@ -23,8 +23,9 @@ const MAX_WORKER_FAULTS: usize = 50;
 /// A result with more than this keeps its figures in the store. It leaves room for the bundle's name.
 const MAX_FIGURES_BYTES: usize = crate::api::MAX_TEXT_BYTES - 1024;
 const WHY_DISPUTED: &str = "it was deleted while a server was away, and the cluster cannot tell \
-    if this result was saved before or after that. `runs fetch` gets the result, submitting or \
-    saving the run again keeps it, and `runs delete` removes it";
+    if this result was saved before or after that";
+const HOW_TO_SETTLE: &str = "`runs fetch` gets the result, submitting or saving the run again \
+    keeps it, and `runs delete` removes it";
 
 /// One run.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -95,7 +96,7 @@ pub enum State {
     Failed,
     /// Nobody waits for it any more.
     Cancelled,
-    /// It has a result and it has been deleted, and nothing shows which came last. The result is kept
+    /// It has a result, and nothing shows whether that has since been deleted. The result is kept
     /// until somebody asks for the run again, or deletes it again.
     Disputed,
 }
@@ -299,9 +300,13 @@ impl RunRecord {
         for &deletion in deletions {
             let is_news = deletion.key == self.key && self.known_deletions.insert(deletion);
             if is_news && self.result.is_some() {
-                (self.state, self.reason) = (State::Disputed, Some(WHY_DISPUTED.into()));
+                self.dispute(WHY_DISPUTED);
             }
         }
+    }
+
+    pub(crate) fn dispute(&mut self, why: &str) {
+        (self.state, self.reason) = (State::Disputed, Some(format!("{why}. {HOW_TO_SETTLE}")));
     }
 
     /// Follows a request for the run, which is later than every deletion that it has met. The stores

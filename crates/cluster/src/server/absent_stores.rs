@@ -211,8 +211,7 @@ impl Server {
         if count > 0 {
             let runs = if count == 1 { "run has" } else { "runs have" };
             warnings.push(format!(
-                "{count} {runs} a result and a deletion, and the cluster cannot tell which came \
-                 last; see `runs list --state disputed`"
+                "{count} {runs} a result that may have been deleted; see `runs list --state disputed`"
             ));
         }
         warnings

@@ -44,12 +44,13 @@ impl Server {
             if self.put_back(&comparison, Some(&peers)).await? > 0 {
                 continue;
             }
+            let compared = Vec::from_iter(peers.iter().map(|it| it.0));
             if !self.store.is_unrecorded() {
-                self.note_unheard_stores(&Vec::from_iter(peers.iter().map(|it| it.0))).await?;
+                self.note_unheard_stores(&compared).await?;
                 break comparison;
             }
             // Only now does the ledger name all that the other stores know was saved or deleted.
-            self.take_in_unrecorded_results().await?;
+            self.take_in_unrecorded_results(&compared).await?;
         };
         self.fill_store(&comparison, |records| self.record_here(records)).await;
         Ok(())

@@ -62,6 +62,7 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
         .answer(Server::heartbeat)
         .answer(Server::list_records)
         .answer(Server::read_records)
+        .answer(Server::find_files)
         .answer(|server, _: GetPeerStatus| async move { Ok(server.peer_status()) })
         .answer(|server, _: GetLog| async move { server.member.log().await })
         .answer(

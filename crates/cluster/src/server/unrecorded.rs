@@ -8,11 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{BufReader, Read};
 use std::path::Path;
+use std::sync::Arc;
 
 use fabric_records::Run;
 use fabric_study::{BatchManifest, Job, MeasuredRun};
 
 use super::Server;
+use crate::api::{FindFiles, FoundFiles, MAX_RUNS};
 use crate::bundle::{self, is_plain_name};
 use crate::error::{At, Kind, Result};
 use crate::process::run_blocking;
@@ -38,9 +40,9 @@ struct OtherFiles {
 impl Server {
     /// Does it once for each store. A ledger that an earlier build has used still names that build's
     /// results, so there a bundle that it does not name was deleted, or never committed.
-    pub(super) async fn take_in_unrecorded_results(&self) -> Result<()> {
+    pub(super) async fn take_in_unrecorded_results(&self, peers: &[usize]) -> Result<()> {
         if !self.ledger.is_of_an_earlier_build().await? {
-            self.take_in_unnamed_bundles().await?;
+            self.take_in_unnamed_bundles(peers).await?;
         }
         let store = self.store.clone();
         run_blocking(move || {
@@ -50,22 +52,28 @@ impl Server {
         .await
     }
 
-    async fn take_in_unnamed_bundles(&self) -> Result<()> {
+    async fn take_in_unnamed_bundles(&self, peers: &[usize]) -> Result<()> {
         let at = self.ledger.gc_revision().await?;
         let mut named = self.ledger.files_in_use().await?;
         named.extend(self.ledger.deletions().await?.into_values().flat_map(|it| it.files));
         let store = self.store.clone();
         let (bundles, others) = run_blocking(move || Ok(sort_files(&store, &named))).await?;
-        let others = std::sync::Arc::new(others);
+        let (others, in_doubt) =
+            (Arc::new(others), self.may_have_been_deleted(&bundles, peers).await?);
         for bundle in bundles {
             let (store, others) = (self.store.clone(), others.clone());
-            let record = match run_blocking(move || read_bundle(&store, bundle, &others)).await? {
+            let mut record = match run_blocking(move || read_bundle(&store, bundle, &others))
+                .await?
+            {
                 Ok(record) => record,
                 Err(why) => {
                     tracing::warn!("file {bundle} is kept, but not taken in as a result: {why}");
                     continue;
                 }
             };
+            if in_doubt.contains(&bundle) {
+                record.dispute("it may have been deleted by an earlier build");
+            }
             let first = self.ledger.keep_unless_present(record.clone(), at).await?;
             // Of two bundles of one run, either may have been saved with `save`.
             if first.files() != record.files() {
@@ -77,6 +85,43 @@ impl Server {
             tracing::warn!("file {bundle} is a result of an earlier build, and has been taken in");
         }
         Ok(())
+    }
+
+    /// A deletion took a quorum, and left nothing but the copies of the servers that were away. So
+    /// these are the `bundles` that most stores do not have, and that one which is not new lacks. It fails
+    /// if one of the `peers`, which have just answered, does not.
+    async fn may_have_been_deleted(
+        &self,
+        bundles: &BTreeSet<Hash>,
+        peers: &[usize],
+    ) -> Result<BTreeSet<Hash>> {
+        let mut in_doubt = BTreeSet::new();
+        for bundles in Vec::from_iter(bundles.iter().copied()).chunks(MAX_RUNS) {
+            let (find, mut stores) =
+                (FindFiles { files: bundles.iter().copied().collect() }, Vec::new());
+            for peer in self.other_indices() {
+                match self.server_clients[peer].call_although_unhealthy(&find).await {
+                    Err(_) if !peers.contains(&peer) => {}
+                    found => stores.push(found?),
+                }
+            }
+            in_doubt.extend(bundles.iter().filter(|bundle| {
+                let holders = 1 + stores.iter().filter(|it| it.files.contains(bundle)).count();
+                holders <= self.server_clients.len() / 2
+                    && stores.iter().any(|it| !it.is_store_new && !it.files.contains(bundle))
+            }));
+        }
+        Ok(in_doubt)
+    }
+
+    pub(super) async fn find_files(self: Arc<Self>, find: FindFiles) -> Result<FoundFiles> {
+        let (FindFiles { mut files }, store) = (find, self.store.clone());
+        super::runs::check_limit("files", files.len(), MAX_RUNS)?;
+        run_blocking(move || {
+            files.retain(|&file| store.path(file).exists());
+            Ok(FoundFiles { files, is_store_new: store.is_new })
+        })
+        .await
     }
 }
 

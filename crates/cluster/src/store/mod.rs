@@ -29,6 +29,8 @@ const RECORDED: &str = "recorded";
 #[derive(Clone)]
 pub(crate) struct Store {
     pub records: Records,
+    /// There was none in its folder when it was opened.
+    pub is_new: bool,
     dir: PathBuf,
     /// Each folder in this one is worth less than any file that the store is given.
     expendable: PathBuf,
@@ -39,9 +41,10 @@ pub(crate) struct Store {
 
 impl Store {
     pub fn open(dir: PathBuf, expendable: PathBuf, keep_free_bytes: Option<u64>) -> Result<Self> {
-        let records = Records::open(dir.join("records"));
+        let (records, is_new) = (Records::open(dir.join("records")), !is_store(&dir));
         let (last_refusal, is_unrecorded) = Default::default();
-        let store = Self { records, dir, expendable, keep_free_bytes, last_refusal, is_unrecorded };
+        let store =
+            Self { records, is_new, dir, expendable, keep_free_bytes, last_refusal, is_unrecorded };
         _ = fs::remove_dir_all(store.incoming());
         store.make_folders()?;
         let is_unrecorded = !store.dir.join(RECORDED).exists() && has_files(&store.dir);

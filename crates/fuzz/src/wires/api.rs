@@ -119,6 +119,7 @@ impl Session<'_> {
         self.call("peer/records/hold", json!({"records": [deletion]}));
         self.call("peer/records/list", json!({}));
         self.call("peer/records/read", json!({"names": [{"deletion": id}]}));
+        self.call("peer/find", json!({"files": [bundle]}));
         self.call("peer/standing", json!({}));
         self.call("peer/log", json!({}));
         self.call("peer/committed", json!({"up_to": 1}));

@@ -149,7 +149,7 @@ impl Cluster {
 
     /// The run must be neither denied nor given as an ordinary one, and its result must be whole.
     pub(super) fn assert_disputed(&self, run: Hash) -> RunRecord {
-        self.call(&format!("runs show {run}")).exits(3).prints("disputed (it was deleted");
+        self.call(&format!("runs show {run}")).exits(3).prints("disputed (it ");
         self.call("runs list --state disputed").exits(0).prints(&run.short());
         assert!(self.runs().iter().all(|it| it.key != run));
         wait_for("a warning", || {
@@ -736,9 +736,13 @@ fn a_disk_that_was_given_up_deletes_nothing_that_was_asked_for_again_after_its_r
         cluster.wait_until_all_hold_everything();
         cluster.wait_until_every_log_has_it();
         let delete = DeleteRuns::of(&cluster.runs());
-        cluster.kill_server("server-2");
-        wait_for("the deletion", || cluster.remote.call(&delete).ok());
-        ["server-1", "server-3"].iter().for_each(|server| cluster.kill_server(server));
+        cluster.kill_all_servers();
+        cluster.copy("c/server-2", "backup");
+        cluster.up(1);
+        cluster.wait_until_no_store_is_unheard();
+        wait_for("the deletion", || cluster.remote.wait(cluster.client_of(2).call(&delete)).ok());
+        cluster.kill_all_servers();
+        cluster.swap_in("backup", "server-2");
         cluster.give_up_disks_1_and_3();
 
         // New stores that answer the survivor at once are never unheard.
@@ -777,6 +781,7 @@ fn a_later_disk_deletes_nothing_that_was_saved_again_after_every_server_was_rest
     cluster.up(0);
     // The deletion must name the backup's record too.
     cluster.call("save local").exits(0);
+    cluster.wait_until_no_store_is_unheard();
     cluster.call(&format!("runs delete {}", first.key)).exits(0);
     let name = format!("{}.{}.deleted", first.key, first.submitted.as_microsecond());
     let deletion = cluster.test_dir.path("c/server-2/store/records").join(name);

@@ -273,7 +273,7 @@ fn results_of_a_build_without_records_are_taken_in_although_their_ledger_is_lost
     let saved_key = cluster.runs()[0].key;
     cluster.wait_until_all_hold_everything();
     cluster.down();
-    // Server 3 alone has what a worker and a sweep's command of that build uploaded.
+    // Server 3 alone has all that a worker and a sweep's command of that build uploaded.
     let scenario = fs::read_to_string(simulated.path("scenario.toml")).unwrap();
     let inputs = [("input-1.csv", Hash::of(FLOWS.as_bytes()).into())];
     let key = Job::key_of("cbf128a656fda743", "hpcc", 2, &scenario, inputs);
@@ -286,6 +286,7 @@ fn results_of_a_build_without_records_are_taken_in_although_their_ledger_is_lost
     for file in [&files[0], &files[1], FLOWS.as_bytes(), b"another input"] {
         cluster.plant("server-3", file);
     }
+    cluster.plant("server-2", &files[0]);
     cluster.make_as_before_records(&SERVERS);
     cluster.remove(&SERVERS, "etcd");
 
@@ -307,6 +308,34 @@ fn results_of_a_build_without_records_are_taken_in_although_their_ledger_is_lost
     cluster.plant("server-1", &deleted);
     cluster.up(0);
     assert_eq!(Vec::from_iter(cluster.runs().iter().map(|run| run.key)), [key.into()]);
+}
+
+#[test]
+fn an_earlier_builds_result_that_the_other_stores_lack_is_disputed_unless_their_disks_are_new() {
+    for are_disks_new in [false, true] {
+        let cluster = Cluster::with_workers(0);
+        cluster.test_dir.call("run scenario.toml --scheme hpcc --out local-1").exits(0);
+        cluster.test_dir.run_folder("local-1", "hpcc", 1).make_as_before_hashes();
+        let run = cluster.save_seed(1);
+        cluster.wait_for_every_copy(&run);
+        cluster.down();
+        cluster.make_as_before_records(&SERVERS);
+        cluster.remove(&SERVERS, "etcd");
+        if are_disks_new {
+            cluster.remove(&SERVERS[..2], "store");
+        } else {
+            // That is all that a deletion left, if server 3 was away.
+            let copies = SERVERS[..2].iter().map(|server| cluster.stored(server, bundle(&run)));
+            copies.for_each(|path| fs::remove_file(path).unwrap());
+        }
+
+        cluster.up(0);
+        if !are_disks_new {
+            cluster.assert_disputed(run.key);
+            cluster.call("save local-1").exits(0);
+        }
+        cluster.call(&format!("runs show {}", run.key)).exits(0).prints("finished");
+    }
 }
 
 #[test]
