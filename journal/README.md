@@ -400,7 +400,7 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A deleted run came back if the quorum was lost before an unheard server returned](bug-deleted-result-returns-after-a-loss-of-quorum.md)
 - [A deletion by two of five servers removed a result that the other three saved later](bug-minority-deletes-a-result-that-the-majority-saved-since.md)
 - [Open: servers that are rolled back with their memory deny a result that only an absent server has](bug-servers-rolled-back-with-their-memory-deny-a-result.md)
-- [Open: a result that an earlier build deleted comes back if that build's ledger is lost](bug-result-that-an-earlier-build-deleted-returns-with-a-lost-ledger.md)
+- [A result that an earlier build had deleted came back if that build's ledger was lost](bug-result-that-an-earlier-build-deleted-returns-with-a-lost-ledger.md)
 - [Open: a run of an unknown build gets another id if that build's ledger is lost](bug-run-of-an-unknown-build-gets-another-id-with-a-lost-ledger.md)
 - [A run whose own checkpoints filled the disk could never be resumed there](bug-own-checkpoints-keep-a-run-from-resuming.md)
 - [A report on a sweep's linked runs stopped the next sweep](bug-report-on-linked-runs-stops-the-next-sweep.md)
@@ -424,3 +424,5 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A folder that was saved again after an upgrade was listed twice](bug-folder-saved-again-after-an-upgrade-is-listed-twice.md)
 - [After an old disk was trusted, the absent server's return stopped the cluster for good](bug-absent-server-with-another-history-stops-the-cluster.md)
 - [Open: a cycle that a rising threshold ends is called a deadlock](bug-cycle-that-a-rising-threshold-ends-is-called-a-deadlock.md)
+- [A returning deletion of a queued run took the result that the run had got since](bug-deletion-of-a-queued-run-takes-its-later-result.md)
+- [A replaced disk that was put back deleted a result that had been saved again](bug-replaced-disk-deletes-a-result-saved-again.md)

@@ -31,3 +31,6 @@ That includes a team's etcd that is restored together with a server's disk, whic
 
 It did not hold for [five servers on a team's etcd](bug-three-of-five-servers-miss-a-deletion.md), with no old disk. That case is fixed,
 and so is a worse consequence of this bug: [the deletion took a result that had been saved again](bug-unheard-store-deletes-a-result-saved-again.md).
+
+A second reviewer asked the same of [`disputed`](../docs/cluster.md#disputed-runs), by reading. The servers have nothing that sets the deleted result apart, so every result would be disputed after a rescue,
+and one of an earlier build could never be taken back. The argument stands. The script was run, and failed as expected.

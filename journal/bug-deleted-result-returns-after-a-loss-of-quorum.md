@@ -23,3 +23,8 @@ The bug's script passed only if `runs show` denied the run, with exit code 2. Th
 ## Cost
 
 The deleted result stays on the disks, and can be fetched, until the run is deleted again.
+
+## Review
+
+A reviewer read the script and its replacement. The script never exited with 0, so this is no pass, but it was wrong to accept nothing but a denial: `a_deletion_spares_a_result_that_other_servers_saved_after_it_…` leaves the same records with the result
+as the later, and a denial there loses it. What the script called the bug, an exit code of 0 from `runs show`, is gone, and the test that replaces it rules that out and demands more. The replacement stands.

@@ -42,5 +42,22 @@ Eight of 95 runs ended disputed, four of them saved last. One result was lost, b
 A disputed run takes a command to settle, and keeps its room until then. That includes cases that were decided rightly before, by luck: a deletion during an absence that is followed by a break, if the absent store has another result of the run.
 Each submission and save takes one more read of etcd, and putting back 25 results takes two more. Records have a new state and a new field. A result that the build before saved after such a deletion lacks the field, and is disputed if its ledger is lost.
 
-A run that was queued before the ledger went back keeps its record's id. From reading: if a returning store has a deletion of that record, it takes a result that was committed since, unless somebody has asked for the run again.
-That deletion is later than the last request for the run, which it names, so this was left as it is.
+## Review
+
+A reviewer reproduced two more ways in which an earlier deletion took a confirmed result, and both are fixed: [that of a queued run](bug-deletion-of-a-queued-run-takes-its-later-result.md), which had been left as it was,
+and [one that was saved again after a disk was replaced](bug-replaced-disk-deletes-a-result-saved-again.md).
+
+A simulated run was made disputed, and looked at with `runs list`, `show` and `fetch`, `sweeps attach`, the API and the web pages. Its file outlived garbage collection, two lost copies were made again, and it stayed disputed
+through a rescue from one disk. Its sweep then took it back without simulating. `runs show` says on how many machines it is saved, which is true, so the sentence that it is not given as saved was corrected.
+No search was tried with such a run.
+
+Five random rounds of six faults each saved and deleted results through crashes, stalls, losses of power and of every ledger, and an absent server, with no old disk. Two began with an upgrade, one of them from commit 95afe40e.
+No run was disputed, no deletion was refused, and every server's answer was that of the last request. The page of a sweep still counts a disputed run among the finished, as it does a deleted one, beside a warning.
+
+The changed tests were judged so:
+
+- The first, third and fourth had to change. Each has a second history with the same records and the opposite right answer, so a definite answer is false in one of them. They still demand that nothing is lost or denied.
+- The second demands all that it did, and more.
+- Two tests accepted a dispute in place of a denial if the servers' own log or records showed a break. That was not as strict: a fault that always made such a break would have passed. Each now sets its cluster up again in that case,
+  and fails unless one of five rounds ends in a denial.
+- Three tests now copy a server's folder once it is dead, or wake etcd before its server. One sets its cluster up again if a stall made a store unheard. No demand changed, and all four are as strict.

@@ -21,3 +21,7 @@ In the split network, the deletion is now refused and the result is kept.
 ## Cost
 
 After `--last-survivor`, deleting needs three of five servers, and not two. Of three it needs two, as it did unless they were all on one machine.
+
+## Review
+
+A reviewer read the fix and ran its test. Most servers are unheard for long only after `--last-survivor`, since a quorum's servers are heard as they catch up. [Random ordinary faults](bug-given-up-disks-delete-a-result-saved-since.md#review) refused no deletion.

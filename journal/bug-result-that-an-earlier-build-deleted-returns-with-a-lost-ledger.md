@@ -1,4 +1,4 @@
-# Open: a result that an earlier build deleted comes back if that build's ledger is lost
+# A result that an earlier build had deleted came back if that build's ledger was lost
 
 ## How it showed
 
@@ -6,18 +6,23 @@ A result was deleted while server 3 was down. The folders were left as commit 95
 
 ## Cause
 
-That build recorded a deletion nowhere. It removed the ledger's entry and the files that it could reach.
+That build recorded a deletion nowhere. It removed the ledger's entry and the files that it could reach. Server 3 then has a file that the others lack, and so it has if the result was saved and the other copy was lost.
 
 ## Fix
 
-None is possible. Server 3 has a file that the others lack, and so it has if the result was saved and the other copy was lost. There the result must be served.
+It was first listed as open, because [disputing](../docs/cluster.md#disputed-runs) such results would hide all those of a cluster that has lost two disks. A reviewer found that the two cases differ: a lost disk's store is new.
+A server now asks the others which of its unnamed files they have. A result that most stores do not have, and that a store which is not new lacks, is taken in as disputed.
 
-Calling such runs [disputed](../docs/cluster.md#disputed-runs) was weighed, and not tried. It would hide every result of a cluster that has lost two disks. A run of another build cannot be submitted again, so none could be taken back under its id.
+If every disk that a result was deleted from is lost or absent, it is still served again. That is the open bug of [a deletion that is away](bug-deleted-result-is-served-while-its-deletion-is-away.md).
 
 ## Test
 
-`known-issues/cluster/result-that-an-earlier-build-deleted-returns-with-a-lost-ledger/repro` is expected to fail.
+`an_earlier_builds_result_that_the_other_stores_lack_is_disputed_unless_their_disks_are_new` in `crates/cli/tests/cli/cluster/stores.rs`. With the build from before the fix, the run is `finished`.
+The bug's script exited with 0, unchanged, and has been removed.
+
+`results_of_a_build_without_records_are_taken_in_…` had one result's file on server 3 alone, which is this bug's case, and demanded that it be listed. That file is now on server 2 as well, as a commit would have left it.
+Its demands are unchanged. The new test demands that a single copy is served if the other disks are new.
 
 ## Cost
 
-None. Deleting the run again removes it for good.
+There is one more call between servers. A sound result with too few copies is disputed too. If the earlier build simulated it, it cannot be submitted again: it can be fetched under its id, and saved under another.

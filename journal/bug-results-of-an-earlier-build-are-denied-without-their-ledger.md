@@ -26,7 +26,7 @@ in three of four upgrades, its run's id named the saved bundle, which has the sa
 ## Cost
 
 That start took 3.9 s, against 2.5 s with the ledger, once each on a busy machine. The owner and the attempts are lost, and a listing gives such a result as not saved. A result that the earlier build
-deleted while a server was away comes back with that server's store, since nothing recorded the deletion. Runs that a build before 95afe40e simulated get new ids, and are only kept as files if they had inputs.
+deleted while a server was away came back with that server's store, and [is now disputed](bug-result-that-an-earlier-build-deleted-returns-with-a-lost-ledger.md). Runs that a build before 95afe40e simulated get new ids, and are only kept as files if they had inputs.
 
 ## Review
 

@@ -20,3 +20,9 @@ A guess from them could give one run's result as another's, which is worse than 
 ## Cost
 
 None. The result is kept, and `runs list` finds it by its name.
+
+## Review
+
+A reviewer checked the argument by reading. It holds for the id: the script's own store has an outline and a saved file of the same name, scheme and seed, which is not that run's result, so a guess would be wrong there.
+The denial could become "cannot tell" for every id that an outline lists and no file matches. That would not give the run its id, and would be the answer for ever for runs that were deleted or never finished. It was not tried.
+The script was run, and failed as expected.

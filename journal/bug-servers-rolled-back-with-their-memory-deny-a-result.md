@@ -24,3 +24,8 @@ A cluster would then answer nothing after a single crash, although it promises t
 ## Cost
 
 None.
+
+## Review
+
+A reviewer checked the argument by reading, and it holds. The two histories give the running servers the same state, so they must give the same answer. A dispute needs a record, and they have none.
+"Cannot tell" would be true in both, but it would then be the answer for every deleted or unknown run after any one crash, which breaks the promise that a majority goes on. The script was run, and failed as expected.

@@ -523,7 +523,7 @@ fn servers_that_go_on_from_an_old_disk_deny_no_result_until_the_absent_one_is_ba
 
 #[test]
 fn a_run_that_is_done_again_and_deleted_does_not_come_back_with_an_unheard_store() {
-    for are_ledgers_lost in [false, true] {
+    let ends_in_a_denial = |are_ledgers_lost: bool| {
         let cluster = Cluster::with_workers(1);
         let (first, servers) =
             cluster.go_back_to_before(|| [7, 8, 9].map(|it| cluster.finish_run(it)));
@@ -538,13 +538,18 @@ fn a_run_that_is_done_again_and_deleted_does_not_come_back_with_an_unheard_store
         cluster.assert_all_list(&[8, 9], State::Finished);
         let is_kept = || cluster.remote.call(&FindRun { key: deleted.key.to_string() }).is_ok();
         let has_stalled = breaks_of(&servers[0]) > breaks || is_from_an_absence(&first[0]);
-        if are_ledgers_lost || (has_stalled && is_kept()) {
+        let is_disputed = are_ledgers_lost || (has_stalled && is_kept());
+        if is_disputed {
             cluster.assert_disputed(deleted.key);
             cluster.call(&format!("runs delete {}", deleted.key)).exits(0);
         }
         cluster.assert_none_has(&deleted);
         assert_eq!(cluster.run_where("its record", |run| run.seed == 8).submitted, kept.submitted);
-    }
+        !is_disputed
+    };
+    // A round with a break of its own does not show that a deletion is ever proved to be the later.
+    assert!((0..5).any(|_| ends_in_a_denial(false)));
+    ends_in_a_denial(true);
 }
 
 #[test]

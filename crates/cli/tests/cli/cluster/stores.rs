@@ -527,6 +527,11 @@ fn most_of_five_servers_do_not_deny_what_the_other_two_saved_in_a_teams_etcd() {
 
 #[test]
 fn a_deletion_in_a_teams_etcd_takes_the_earlier_result_that_two_unheard_stores_have() {
+    assert!((0..5).any(|_| delete_while_two_stores_are_unheard()));
+}
+
+/// Returns false if a busy machine made a break of its own, so that the run had to be disputed.
+fn delete_while_two_stores_are_unheard() -> bool {
     let (test_dir, [host, ..]) = (TestDir::with_scenario(INCAST), own_addresses());
     let etcd = TeamEtcd::start(&test_dir, &host);
     let cluster = Cluster::on_teams_etcd(test_dir, &host, 5);
@@ -554,9 +559,10 @@ fn a_deletion_in_a_teams_etcd_takes_the_earlier_result_that_two_unheard_stores_h
     let shown = cluster.call(&format!("runs show {}", first.key));
     if shown.code == Some(3) && (breaks_of(&others[0]) > breaks || is_from_an_absence(&first)) {
         cluster.assert_disputed(first.key);
-    } else {
-        shown.exits(2).complains("there is no run");
+        return false;
     }
+    shown.exits(2).complains("there is no run");
+    true
 }
 
 #[test]

@@ -1,0 +1,30 @@
+# A replaced disk that was put back deleted a result that had been saved again
+
+## How it showed
+
+Results were deleted. Server 2 went on alone from a disk that still had them, and the others got empty folders. One result was saved again and another was asked for again, with every server up.
+Server 3's old disk was then put back, as the documents advise for a lost disk that turns up, and both results were gone. So was one that was saved again after every server had been restored from a backup.
+
+## Cause
+
+A record was [renewed](bug-unheard-store-deletes-a-result-saved-again.md) only while a store was unheard. A disk that has been replaced is not unheard, but may still come back with a deletion.
+
+## Fix
+
+The first server to answer after a break names a new *era* in the ledger. A record of another era is renewed when its run is saved, asked for again or committed. No server can tell the restore of every disk
+from a loss of power, so a restart of every server counts too. A stall after which every server answers, and none has restarted, does not count, except with a team's etcd.
+
+Renewals are now part of ordinary use, so they no longer move `submitted`, which orders the listings and by which `runs/delete` names a record. They move only the id that the ledger and the stores use.
+A repeated `runs/delete` has the stores record every deletion of its run, and not only the newest, and a transaction deletes fewer runs at once if they have many former ids.
+
+## Test
+
+`a_disk_that_was_given_up_deletes_nothing_that_was_asked_for_again_after_its_replacement` and `a_later_disk_deletes_nothing_that_was_saved_again_after_every_server_was_restored`
+in `crates/cli/tests/cli/cluster/ledgers.rs`. With the build from before the fix, neither lists a run at the end.
+
+## Cost
+
+Each save and submission takes one more read of etcd. The first reuse of a result in an era writes its record to the ledger and the stores again. The record grows by about 100 bytes each time,
+and its deletion by one key and one small file in each store. None of that was timed. Records and listings have new fields, so an earlier build cannot use a cluster that has renewed a result.
+
+Sweeps are still renewed only while a store is unheard. From reading: a replaced disk that is put back can cancel a sweep that was submitted again, which costs no result.
