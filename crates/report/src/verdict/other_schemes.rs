@@ -4,7 +4,7 @@
 //! records show little of that trigger. But the seed draws the same load and the same hash for every
 //! scheme, so the other runs show what a change of scheme does achieve.
 
-use fabric_scenario::Requirement;
+use fabric_scenario::{Better, Requirement};
 
 use super::diagnosis::MIN_SHARE_OF_LARGEST;
 use super::{Cause, Diagnosis, RunResult, Termination};
@@ -35,7 +35,9 @@ pub(super) fn reconsider(
         return diagnosis;
     };
     let Some(theirs) = best.diagnosis(requirement) else { return diagnosis };
-    let closed = (best_figure - figure) / (requirement.limit - figure);
+    // Causes have shares of time. In gigabytes a second, even a scheme ten times as fast can seem to close little.
+    let time = |it: f64| if key.metric.better() == Better::Higher { it.recip() } else { it };
+    let closed = (time(figure) - time(best_figure)) / (time(figure) - time(requirement.limit));
     if diagnosis.cause != Cause::CongestionControl
         || !(closed >= 0.0 && outweighs_scheme(theirs.cause, closed))
         || diagnosis.cause_shares.get(&theirs.cause) < Some(&MIN_OWN_SHARE)

@@ -143,6 +143,12 @@ fn a_scheme_that_hides_a_collision_is_not_blamed_if_no_other_scheme_does_much_be
 
     let sprayed = "--scheme swift --set routing.balance=spray --set nic.recovery=selective-repeat";
     assert_eq!(verdict(scenario, "", sprayed)["standings"][0]["grade"], "passes");
+
+    // This one is held to a quarter of its links, and so would be far too slow on any paths.
+    let poor = format!("{scenario}\n[scheme.credit]\nlink_share = 0.25");
+    let compared = verdict(&poor, "", "--scheme pfc-only --scheme credit");
+    let cause = |place: usize| &compared["standings"][place]["requirements"][0]["cause"];
+    assert_eq!([cause(0), cause(1)], ["path_collisions", "congestion_control"], "{compared:#}");
 }
 
 #[test]
