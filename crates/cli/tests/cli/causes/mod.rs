@@ -406,6 +406,24 @@ fn a_backlog_is_put_down_to_the_fault_that_left_it_and_not_to_one_that_left_none
 }
 
 #[test]
+fn a_fault_is_not_blamed_for_a_percentile_that_other_messages_miss_nearly_as_far() {
+    // A message takes 82 µs to send. The fault's backlog makes six as slow as a burst of ten would be.
+    let scenario = "schemes = ['pfc-only']
+        topology = { kind = 'star', hosts = 2 }
+        flows = [{ file = 'flows.csv' }]
+        faults = [{ kind = 'freeze', a = 2, at = '1us', for = '330us' }]
+        requirements.slowdown_p99 = 'under 7x'";
+    let cause_is = |later_burst: u64, cause| {
+        let starts_us = [0; 4].into_iter().chain([340; 6]).chain((0..later_burst).map(|_| 5000));
+        let rows = starts_us.map(|it| format!("0,1,1000000,{}\n", 1000 * it));
+        let flows = "src,dst,bytes,start_ns\n".to_owned() + &String::from_iter(rows);
+        assert_cause(&verdict(scenario, &flows, ""), cause);
+    };
+    cause_is(3, "fault");
+    cause_is(9, "line_rate");
+}
+
+#[test]
 fn a_load_that_starts_after_the_deadline_is_a_late_start() {
     let loads = [
         "[[reads]]\nservers = 2\nclients = 1\nbytes = '10kB'\nstart = '5ms'\n",

@@ -412,7 +412,14 @@ fn of_slowdown(cx: &Context, miss: &Miss) -> Result<Breakdown, Error> {
     let mut costs = message_time_shares(cx, &intervals)?;
     let needed = serialisation_share(cx, &intervals);
     if costs.amount(Cause::LineRate) > needed + MIN_SURPLUS {
-        let earlier = backlog::earlier_waits(cx, &intervals)?;
+        let mut earlier = backlog::earlier_waits(cx, &intervals)?;
+        if costs.amount(Cause::Fault) + earlier.amount(Cause::Fault) > 0.0
+            && let Some(figure) = backlog::slowdown_without_faults(cx, miss, &intervals)?
+        {
+            // The load makes such backlogs by itself.
+            earlier.take(Cause::Fault, f64::INFINITY);
+            backlog::limit_faults(cx, &intervals, 1.0 - figure / miss.figure, &mut costs)?;
+        }
         charge_surplus(&mut costs, needed, earlier, Cause::Pauses);
     }
     // A slowdown is relative to the time alone, which already includes the latency.
