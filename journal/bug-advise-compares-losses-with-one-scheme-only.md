@@ -21,3 +21,8 @@ Every scheme of the scenario is run on each seed on which the candidate has lost
 
 Under a fault that must cost messages, each fresh seed takes one more run for each further scheme, so a short budget confirms on fewer seeds or not at all. A limit on `undelivered` avoids those runs.
 Searches with one scheme, or without such losses, are unchanged.
+
+## Review
+
+A reviewer read the fix, and ran searches with 2, 4 and 8 schemes under a lasting fault. With the default budget all still gave `meets` on 20 fresh seeds, in 45, 87 and 171 runs where they took 25, 27 and 31.
+With 8 schemes, a budget of 30 confirms on 2 seeds and no longer on 7, and a budget of 20 confirms nothing. That is the cost above. No wrong answer was found.

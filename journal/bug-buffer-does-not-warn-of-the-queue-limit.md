@@ -20,3 +20,7 @@ If a lossless queue reached the limit with the size that was found, the answer s
 ## Cost
 
 One more line, and one more field. The sizes are unchanged.
+
+## Review
+
+A reviewer only read the fix. It covers the searched and the fresh seeds of the size that is reported. Nothing was found.

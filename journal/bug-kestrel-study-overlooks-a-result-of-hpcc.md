@@ -20,3 +20,7 @@ those that look for an uplink to cut. And one table does use the seeds of a sear
 ## Cost
 
 None. No run changes.
+
+## Review
+
+A reviewer only read the fix. The three results are all on the study's seeds, and the searches begin at seed 1001, as the new sentence says. Nothing was found.

@@ -31,3 +31,19 @@ In the three that became wrong, the limit is on `slowdown_p99`. The fault did ho
 ## Cost
 
 Such a diagnosis can take one more pass over the messages, which was not timed. Causes of slowdowns and their shares change, and so can the order in which `advise` tries changes for them. Digests do not.
+
+## Review
+
+A reviewer drew 1,084 more cases, with a frozen switch under `pfc-only`, `dcqcn` or `hpcc`, and confirmed that the fix blamed faults that hardly move the percentile. So the percentile is now estimated without the faults, from a sample of
+the slow messages, less what each one's QP waited from when it met a fault. If that leaves most of the gap, the fault is not charged with the backlog, and keeps only the share by which it moves the figure.
+
+| The fault | Cases | `fault` before the fix | With the fix | Now |
+|---|---|---|---|---|
+| more than doubled the figure | 341 | 230 | 328 | 328 |
+| added 20% to 100%, and the limit is met without it | 225 | 70 | 129 | 128 |
+| added less than 20%, and the limit is missed without it | 518 | 31 | 58 | 26 |
+
+The rule was chosen on these cases. Of the 26 that are wrong, 10 were right before the fix, and 15 that were wrong then are now right. Leaving out only the waits during a fault mended 6 more of those 10, but lost 18 right answers, because a scheme
+stays slow after a fault. Leaving out every wait after the first fault mended fewer.
+
+The test is `a_fault_is_not_blamed_for_a_percentile_that_other_messages_miss_nearly_as_far`, whose second case the build before this change gives `fault`. Such a diagnosis takes up to three more passes over the messages, which were not timed.

@@ -34,3 +34,21 @@ Every answer that changed became the plant. Five other answers on those seeds ar
 ## Cost
 
 A scheme's cause can depend on the schemes that it is compared with. No run is added. Figures, ranks, digests and the searches are unchanged.
+
+## Review
+
+The fix excused poor schemes. It took the gap in the requirement's own unit, so for a bandwidth a scheme that was nine times as fast could seem to close little of it. `hpcc` with `target_utilisation = 0.14` reached 2.6 GB/s
+beside 23.7 GB/s of `pfc-only`, and was given `path_collisions`. The table above did not show that, because a poor scheme was not planted together with collisions.
+
+The gap is now taken in time, as all shares are. A reviewer drew two jobs on a fabric with ECMP, and ran each scheme that was named when alone beside `pfc-only`:
+
+| The scheme | Cases | Named with the first fix | Named now |
+|---|---|---|---|
+| was held to 10% to 30% of its links | 98 | 45 | 96 |
+| was `swift`, `dcqcn` or `timely`, and meets the limit with spraying | 27 | 2 | 19 |
+
+The second row is the cost. Those 17 took 1.5 to 4.3 times as long as `pfc-only`, and have the cause that they had before either fix. The first table was not measured again.
+The test of the command line now also has a poor `credit`, to which the build with the first fix gives `path_collisions`.
+
+The four schemes of that test got the same causes and evidence from `run` in two orders, from `report`, from `sweep --verdicts` when fresh and when repeated, from a run that was interrupted and resumed, and from a cluster. `serve` showed the same for `swift`.
+`advise` judges one configuration at a time, so its causes are those of a scheme that is run alone.

@@ -61,3 +61,6 @@ made an even spread seem twice as slow as it is, so that charging it to line rat
 A second reviewer tried to make `colliding_steps.rs` excuse a scheme that is to blame. In drawn scenarios of other shapes than the campaign's (rail-optimised servers, background traffic, reads, writes, and two jobs of trees or halving-doubling), `credit` was
 held to 10% to 30% of its links, and the limit was 3% above what it reaches otherwise. Of 143 that took at least twice as long, 142 were given `congestion_control`. The other was given `path_collisions`, with the same share as before any of these changes.
 The rule for latency was only read.
+
+A third reviewer checked the change to the bug's script. It keeps its scenario, its check of the setup and its first assertion, and adds one, so it is as strict. It exits with 1, and its first case is also a test of the project.
+A comparison [still names the scheme](bug-scheme-is-blamed-although-no-other-does-much-better.md#review) if another closes over three quarters of the gap in time.
