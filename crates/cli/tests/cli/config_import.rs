@@ -71,7 +71,7 @@ fn settings(rng: &mut Rng, priority: u8) -> String {
         format!(
             "switch.ecn = {{ kmin = \"{kmin}B\", kmax = \"{}B\", pmax = {:.3} }}",
             kmin * 3,
-            rng.f64()
+            rng.f64().max(0.001)
         ),
         format!("switch.headroom = \"{}\"", pick(rng, &["300kB", "120%", "60%"])),
         format!("switch.shared_headroom = \"{}\"", pick(rng, &["auto", "50%", "1MB"])),
