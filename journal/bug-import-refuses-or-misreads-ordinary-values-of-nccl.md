@@ -21,3 +21,9 @@ The bracket is removed from such uncertain text only, since a pattern of `case` 
 ## Cost
 
 None.
+
+## Review
+
+A reviewer read `ncclLoadParam` in NCCL's `src/misc/param.cc`. It calls `strtoll` with base 0, so the rule is right, and it ignores an empty value. Of 16 scripts, three were then read otherwise than NCCL does, and are fixed:
+an empty value was refused, `+020` was read as 20, and `0x+10` as 16. `nccl_ignores_an_empty_value_and_takes_a_sign_before_the_base` failed first.
+NCCL reads `08` as 0, which its author cannot have meant, so that stays refused. So does a number that is out of range, even in a message.

@@ -43,17 +43,19 @@ struct Value<'a> {
 impl Value<'_> {
     /// Reads it as NCCL does, for which `0x10` and `020` both mean 16.
     fn number(self) -> Option<u64> {
-        let (digits, radix) = match self.text.as_bytes() {
-            [b'0', b'x' | b'X', ..] => (&self.text[2..], 16),
-            [b'0', ..] => (self.text, 8),
-            _ => (self.text, 10),
+        let text = self.text.strip_prefix('+').unwrap_or(self.text);
+        let (digits, radix) = match text.as_bytes() {
+            [b'0', b'x' | b'X', ..] => (&text[2..], 16),
+            [b'0', ..] => (text, 8),
+            _ => (text, 10),
         };
-        u64::from_str_radix(digits, radix).ok()
+        u64::from_str_radix(digits, radix).ok().filter(|_| !digits.starts_with('+'))
     }
 
-    /// Returns whether it may be part of a message, and is no number. It is then reported, and not refused.
-    fn is_prose(self) -> bool {
-        !self.is_certain && self.number().is_none()
+    /// Returns whether it is reported, and neither used nor refused. That is so if it is empty, which NCCL
+    /// ignores, or if it may be part of a message and is no number.
+    fn is_ignored(self) -> bool {
+        self.text.is_empty() || (!self.is_certain && self.number().is_none())
     }
 }
 
@@ -191,7 +193,7 @@ impl<'a> Variables<'a> {
 
     /// Returns the variable `name` as a number of at most `most`, if it is set.
     fn number(&self, name: &str, most: u64) -> Result<Option<u64>, Error> {
-        let Some(&value) = self.0.get(name).filter(|it| !it.is_prose()) else { return Ok(None) };
+        let Some(&value) = self.0.get(name).filter(|it| !it.is_ignored()) else { return Ok(None) };
         let Value { text, source, line, .. } = value;
         let number = value.number().filter(|&number| number <= most);
         let remedy = format!("write a whole number up to {most}");
@@ -224,7 +226,7 @@ impl<'a> Variables<'a> {
                 | ("PROTO", word @ ("ll" | "ll128" | "simple")) => {
                     draft.set_text(&key, word, &origin);
                 }
-                _ if value.is_prose() => unread.push(quoted()),
+                _ if value.is_ignored() => unread.push(quoted()),
                 _ if COUNTS.contains(&name) => draft.set(&key, number(65_535)?, &origin),
                 _ if SIZES.contains(&name) => {
                     draft.set_text(&key, Bytes(number(1 << 40)?), &origin)

@@ -2,6 +2,7 @@
 //! and `mlnx_qos` commands.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use fabric_model::ids::{Priority, PrioritySet};
 use fabric_model::schemes::dcqcn::Dcqcn;
@@ -169,6 +170,31 @@ fn has_unread_part(command: &[Word]) -> bool {
     shell::arguments(command, &OTHER_TOOLS).is_some() || command.iter().any(is_setting)
 }
 
+/// Returns the words of a `command` that name its device, and perhaps the host. `program` is the position of the
+/// program's name, which may be spelled in any way.
+fn device_of<'a>(command: &[Word<'a>], program: usize) -> Vec<&'a str> {
+    let names = |positions: Range<usize>| {
+        let words = positions.filter(move |&at| at != program).map(|at| command[at].text);
+        words.filter(|it| !["sudo", "link", "l", "dev", "up", "down"].contains(it))
+    };
+    if let Some(mtu) = command.iter().position(|it| it.text == "mtu") {
+        // `ip` takes the interface before or after the setting.
+        let mut device = Vec::from_iter(names(0..mtu));
+        let is_unnamed = matches!(device.last(), Some(&("set" | "s")));
+        if is_unnamed || command[mtu..].iter().any(|it| it.text == "dev") {
+            device.extend(names(mtu + 2..command.len()));
+        }
+        return device;
+    }
+    let is_device =
+        |word: &Word| ["-d", "--dev", "-i", "--int"].iter().any(|it| word.text.starts_with(it));
+    let end = command
+        .iter()
+        .rposition(is_device)
+        .map_or(0, |at| command.len().min(at + if command[at].text.contains('=') { 1 } else { 2 }));
+    names(0..end).collect()
+}
+
 /// Returns the values that the `commands` of a `source` leave in force, of those that `read` finds in each.
 /// A command replaces what an earlier one gave the same device. One that may never be run gives way to any that is.
 fn in_force<'a>(
@@ -179,24 +205,21 @@ fn in_force<'a>(
 ) -> Assignments<'a> {
     let (mut values, mut changes) = (Vec::<(&str, (Word, bool))>::new(), Changes::new(source));
     let (mut devices, mut positions) = (BTreeMap::new(), BTreeMap::new());
+    let mut unknown = Vec::new();
     let programs = [&FIRMWARE_TOOLS[..], &["mlnx_qos", "ip"]].concat();
     for command in commands {
         let Some(settings) = read(command) else { continue };
-        // The words before the setting name the device, and perhaps the host.
-        let is_device =
-            |word: &Word| ["-d", "--dev", "-i", "--int"].iter().any(|it| word.text.starts_with(it));
-        let end = command.iter().rposition(is_device).map_or(0, |at| {
-            command.len().min(at + if command[at].text.contains('=') { 1 } else { 2 })
-        });
-        let end = command.iter().position(|it| it.text == "mtu").unwrap_or(end);
         let rest = shell::arguments(command, &programs).map_or(0, <[_]>::len);
         let program = command.len() - rest - 1;
-        let words = (0..end).filter(|&at| at != program).map(|at| command[at].text);
-        let (device, count) = (Vec::from_iter(words.filter(|&it| it != "dev")), devices.len());
+        let (device, count) = (device_of(command, program), devices.len());
         let device = *devices.entry(device).or_insert(count);
         // Quotes around its program or around an argument leave a command certain, but not those around both.
         let is_certain = command[program..].iter().take(2).any(|it| changes.is_certain(it.text));
         for (name, value) in settings {
+            if !is_certain && value.text.contains('$') {
+                unknown.push(format!("{name:.40} at {}:{}", source.path.display(), value.line));
+                continue;
+            }
             let value = (value, is_certain);
             let long = LIST_OPTIONS.iter().find(|it| it.contains(&name)).map(|it| it[0]);
             let name = long.unwrap_or(name);
@@ -224,6 +247,12 @@ fn in_force<'a>(
         _ => true,
     });
     changes.report(notes);
+    if !unknown.is_empty() {
+        let places = first_of(12, unknown);
+        notes.check(format!(
+            "A setting that may never be applied is not used if its value is a variable: {places}."
+        ));
+    }
     values.into_iter().map(|(name, (value, _))| (name, value)).collect()
 }
 

@@ -534,6 +534,51 @@ fn the_last_mtu_of_an_interface_counts_and_interfaces_that_differ_get_a_note() {
 }
 
 #[test]
+fn an_interface_is_known_by_its_name_however_ip_is_called() {
+    for (script, payload, note) in [
+        (
+            "ip link set mtu 1500 dev eth2\nip link set mtu 9000 dev eth3",
+            1024,
+            "the smallest is used",
+        ),
+        ("ip link set eth2 mtu 1500\nsudo ip link set eth2 up mtu 9000", 4096, "the last is used"),
+        ("ip link set eth2 mtu 1500\nip l set mtu 9000 dev eth2", 4096, "the last is used"),
+        (
+            "ip link set eth2 mtu 1500\nip -n other link set eth2 mtu 9000",
+            1024,
+            "the smallest is used",
+        ),
+        (
+            "ssh a ip link set eth2 mtu 1500\nssh b ip link set eth2 mtu 9000",
+            1024,
+            "the smallest is used",
+        ),
+    ] {
+        let imported = Imported::of(&[("s.sh", script)]);
+        assert_eq!(imported.fabric.settings.packet.payload, Bytes(payload), "{script}");
+        imported.notes(NoteKind::Check, note);
+    }
+}
+
+#[test]
+fn a_logged_command_with_a_variable_is_no_reason_to_refuse_a_script() {
+    for command in ["ip link set eth2 mtu $MTU", "mlnx_qos -i eth2 --pfc $PFC"] {
+        let script = format!("export NCCL_DEBUG=INFO\nlog \"running {command}\"");
+        Imported::of(&[("s.sh", &script)])
+            .notes(NoteKind::Check, "is not used if its value is a variable");
+        assert!(try_import(&[("a", GRAPH), ("s.sh", command)]).is_err(), "{command}");
+    }
+}
+
+#[test]
+fn nccl_ignores_an_empty_value_and_takes_a_sign_before_the_base() {
+    let rto = |script| Imported::of(&[("s.sh", script)]).fabric.settings.nic.rto;
+    assert_eq!(rto("export NCCL_IB_TIMEOUT=+020"), rto("export NCCL_IB_TIMEOUT=16"));
+    assert_eq!(rto("export NCCL_IB_TIMEOUT=16 NCCL_IB_TIMEOUT="), rto("export NCCL_DEBUG=INFO"));
+    assert!(try_import(&[("a", GRAPH), ("s.sh", "export NCCL_IB_TIMEOUT=0x+10")]).is_err());
+}
+
+#[test]
 fn what_may_be_a_comment_among_three_levels_of_quotes_is_reported() {
     let script = r#"NCCL_DEBUG=INFO
                     ssh a "ssh b \"echo \\\"step # 1\\\"; NCCL_IB_TIMEOUT=16 job\"""#;
