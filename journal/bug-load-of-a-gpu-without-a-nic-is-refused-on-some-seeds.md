@@ -20,8 +20,13 @@ Of 900 drawn scenarios on six seeds each, 27 were refused on some seeds, and non
 ## Test
 
 In `crates/scenario/tests/scenario/placement.rs`, `hosts_that_are_drawn_for_listed_ones_reach_them_on_every_seed` and `a_checkpoint_reaches_a_rank_whose_relay_is_on_another_rail_on_every_seed` failed first.
-`a_checkpoint_and_its_ranks_reach_each_other_on_every_seed` was written with the fix. The bug's script exits with 0.
+`a_checkpoint_and_its_ranks_reach_each_other_on_every_seed` was written with the fix, and is checked below. The bug's script exits with 0.
 
 ## Cost
 
 None for a seed whose first draw succeeds, which is placed as before. A load that only its domain can carry never reaches the network, and gets the warning.
+
+## Review
+
+A reviewer described the 32 cases of `a_checkpoint_and_its_ranks_reach_each_other_on_every_seed` with the build from before the fix. It refused 30 of them, and the fixed build none.
+Loads with [no listed side](bug-drawn-load-on-several-rails-is-refused-on-some-seeds.md) had the same flaw, and have been fixed since.

@@ -141,17 +141,25 @@ impl Scenario {
 
     /// What is odd about the placements of these `seeds`, beyond the [`Self::warnings`] about its own seed.
     pub fn warnings_of_seeds(&self, seeds: Range<u64>) -> Vec<String> {
+        self.warnings_of_seeds_beyond(self, seeds)
+    }
+
+    /// As [`Self::warnings_of_seeds`], but beyond the warnings of the `original` from which this scenario was changed.
+    pub fn warnings_of_seeds_beyond(&self, original: &Self, seeds: Range<u64>) -> Vec<String> {
         let topology = &self.static_inputs.topology;
         // Drawn loads get servers of their own, so the seed matters only if a domain has several.
         let servers = BTreeSet::from_iter(topology.hosts().filter_map(|it| topology.server_of(it)));
         let domains = BTreeSet::from_iter(topology.hosts().filter_map(|it| topology.domain_of(it)));
         let is_shared = (1..servers.len()).contains(&domains.len());
-        let Some(variant) = self.variants.first().filter(|_| is_shared) else {
+        if !is_shared {
             return Vec::new();
+        }
+        let draw = |of: &Self, seed| {
+            let settings = &of.variants.first()?.settings;
+            of.file.generators.generate(&of.root, &of.static_inputs, settings, seed).ok()
         };
-        let (generators, inputs) = (&self.file.generators, &self.static_inputs);
-        let draw = |seed| generators.generate(&self.root, inputs, &variant.settings, seed).ok();
-        warnings::of_seeds(self.file.seed, seeds, draw, topology, &self.root)
+        let known = draw(original, original.file.seed);
+        warnings::of_seeds(known, seeds, |seed| draw(self, seed), topology, &self.root)
     }
 
     /// The faults that the scenario lists, without those that a seed draws.

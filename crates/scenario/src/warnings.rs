@@ -53,21 +53,23 @@ pub(crate) fn of(fabric: &Fabric, tags: &[String], label: &str, written: &TomlNo
     warnings.iter().map(|it| format!("{}: {}", it.location(written), it.text)).collect()
 }
 
-/// The warnings about the loads that some of these `seeds` leave in a scale-up domain, and the scenario's `own`
-/// seed does not. `draw` returns the loads of a seed. Each warning names the first seed that has it.
+/// The warnings about the loads that some of these `seeds` leave in a scale-up domain, and that are not
+/// there in the `known` traffic. `draw` returns the loads of a seed. Each warning names the first seed that has it.
 pub(crate) fn of_seeds(
-    own: u64,
+    known: Option<Traffic>,
     seeds: Range<u64>,
     draw: impl Fn(u64) -> Option<Traffic>,
     topology: &Topology,
     written: &TomlNode,
 ) -> Vec<String> {
     let (mut warned, mut found) = (BTreeSet::new(), Vec::new());
-    for seed in std::iter::once(own).chain(seeds.filter(|&it| it != own)) {
-        let Some(Traffic { loads, tags, .. }) = draw(seed) else { continue };
+    for (seed, traffic) in
+        std::iter::once((None, known)).chain(seeds.map(|it| (Some(it), draw(it))))
+    {
+        let Some(Traffic { loads, tags, .. }) = traffic else { continue };
         for (number, load) in loads.chunks(1).enumerate() {
             for warning in inside_domains(topology, load, &tags) {
-                if warned.insert(number) && seed != own {
+                if let (true, Some(seed)) = (warned.insert(number), seed) {
                     let (location, text) = (warning.location(written), &warning.text);
                     found.push(format!("{location}: on seed {seed}, {text}"));
                 }
@@ -80,7 +82,30 @@ pub(crate) fn of_seeds(
 fn inside_domains(topology: &Topology, loads: &[Load], tags: &[String]) -> Vec<Warning> {
     let mut warnings = background_inside_domains(topology, loads, tags);
     warnings.extend(storage_inside_domains(topology, loads, tags));
+    warnings.extend(loads.iter().filter_map(|load| job_inside_a_domain(topology, load, tags)));
     warnings
+}
+
+/// Where the network does not join the ranks of a job, they may have been drawn from one domain for that reason.
+fn job_inside_a_domain(topology: &Topology, load: &Load, tags: &[String]) -> Option<Warning> {
+    let keys: &[_] = match load.kind {
+        LoadKind::Collective(_) => &["training"],
+        LoadKind::Job(_) => &["jobs", "flows"],
+        _ => return None,
+    };
+    let (&first, others) = load.hosts.split_first()?;
+    let is_cut_off = |&host: &NodeId| {
+        topology.server_of(host) != topology.server_of(first) && !topology.connects(first, host)
+    };
+    let is_inside = others.iter().all(|&it| topology.share_domain(first, it));
+    (is_inside && others.iter().any(is_cut_off)).then(|| {
+        let text = format!(
+            "the network does not join all ranks of `{}`, and they share a scale-up domain, so that their \
+             messages to each other never reach the network",
+            tags[load.tag.0 as usize]
+        );
+        Warning { keys, text }
+    })
 }
 
 /// Says that an earlier version's thresholds have been scaled, if any port's speed makes that so.
