@@ -12,7 +12,6 @@ Warnings were made from the scenario's own seed, even if that was not run. And w
 ## Fix
 
 Where a domain has several servers, `run` and `sweep` draw the loads of each of their seeds, and name the first seed on which a load stays in a domain. The servers that give a further host to pairs are taken from different domains in turn.
-`advise`, `tune` and `buffer` still look only at the scenario's own seed.
 
 ## Test
 
@@ -21,3 +20,9 @@ Where a domain has several servers, `run` and `sweep` draw the loads of each of 
 ## Cost
 
 On such fabrics the loads of each seed are drawn once more before the runs begin. Digests can change there for spread or random pairs whose hosts do not divide among their servers.
+
+## Review
+
+`advise`, `tune` and `buffer` still looked only at the scenario's own seed, and so confirmed answers in silence on seeds whose load never reached the network. They now use the same check, for every seed that they used.
+They do so when the search ends, because only then are the seeds of `advise` known. The answer's own placement is checked too. The warnings are printed, and are not in the answer's files.
+`scale_up::a_search_warns_of_a_load_that_stays_in_a_domain_on_a_seed_that_confirms_its_answer` failed first.

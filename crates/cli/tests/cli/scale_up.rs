@@ -122,3 +122,20 @@ fn a_load_that_stays_in_a_domain_only_on_a_later_seed_gets_a_warning() {
         ended.exits(0).complains("on seed 4, all hosts of `background` share a scale-up domain");
     }
 }
+
+#[test]
+fn a_search_warns_of_a_load_that_stays_in_a_domain_on_a_seed_that_confirms_its_answer() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['dcqcn']
+         servers = { gpu = 'gb200', count = 36 }
+         topology = { kind = 'rail-optimised', servers_per_leaf = 6 }
+         reads = [{ servers = 30, clients = 2, bytes = '1kB' }]
+         background = [{ hosts = 2, placement = 'packed', bytes = '1kB', load = 0.1, duration = '2us' }]
+         requirements = { read_p99 = '1ms' }",
+    );
+    for command in ["advise", "tune --budget 2", "buffer --from 10MB --to 11MB"] {
+        let options = "--seed 2 --seeds 1 --fresh-seeds 2 --threads 1 --out out";
+        let ended = test_dir.call(&format!("{command} scenario.toml {options}"));
+        ended.exits(0).complains("on seed 4, all hosts of `background` share a scale-up domain");
+    }
+}

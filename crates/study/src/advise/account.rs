@@ -75,7 +75,8 @@ pub(super) fn of(mut driver: Driver, conclusion: Conclusion, reused_runs: u64) -
     // The seed draws the load, so the same load needs the same seed.
     let job = trials.job(written, trials.first_seed);
     let scenario = format!("{}\n{}", header(&advice), scenario_file::shortened(&job));
-    Advised { advice, scenario, files: job.files }
+    let warnings = trials.warnings(best, confirmer.next_seed);
+    Advised { advice, scenario, files: job.files, warnings }
 }
 
 fn premises(trials: &Trials, id: TrialId) -> Premises {

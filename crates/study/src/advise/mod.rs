@@ -96,6 +96,8 @@ pub struct Advised {
     pub scenario: String,
     /// The files that this scenario names, which belong beside it.
     pub files: BTreeMap<String, InputFile>,
+    /// What is odd about the placements on the seeds that were used, beyond the scenario's own warnings.
+    pub warnings: Vec<String>,
 }
 
 impl Advising {

@@ -189,6 +189,20 @@ impl Trials {
         scored.into_iter().map(|(_, id)| id).collect()
     }
 
+    /// What is odd about the placements of these trials on the seeds before `end`, beyond the warnings about the
+    /// scenario as it is. The first trial has the placement of that, and is looked at too.
+    pub fn warnings(&self, ids: impl IntoIterator<Item = TrialId>, end: u64) -> Vec<String> {
+        let Some(first) = self.trials.first() else { return Vec::new() };
+        let (original, mut all) = (&first.candidate.scenario, Vec::new());
+        for id in std::iter::once(TrialId(0)).chain(ids) {
+            let scenario = &self[id].candidate.scenario;
+            let mut own = scenario.warnings_of_seeds_beyond(original, self.first_seed..end);
+            own.retain(|it| !all.contains(it));
+            all.extend(own);
+        }
+        all
+    }
+
     /// The seed that a new candidate is run on first.
     pub fn lead_seed(&self) -> u64 {
         self.search_seeds[0]

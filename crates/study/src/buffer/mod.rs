@@ -59,6 +59,8 @@ pub struct BufferSizes {
     pub requirements: Vec<Requirement>,
     /// One for each scheme, in the scenario's order.
     pub schemes: Vec<SizedScheme>,
+    /// What is odd about the placements on the seeds that were used, beyond the scenario's own warnings.
+    pub warnings: Vec<String>,
 }
 
 /// What has been found for one scheme.
@@ -169,6 +171,8 @@ impl Sizer {
                 largest: ladder.largest,
             });
         }
-        Ok(BufferSizes { seeds, fresh_seeds, requirements: trials.goal.requirements, schemes })
+        let warnings = trials.warnings([], fresh_seeds.end);
+        let requirements = trials.goal.requirements;
+        Ok(BufferSizes { seeds, fresh_seeds, requirements, schemes, warnings })
     }
 }

@@ -62,6 +62,9 @@ pub struct Tuned {
     pub schemes: Vec<TunedScheme>,
     /// Tuned against tuned, on the fresh seeds.
     pub verdict: Verdict,
+    /// What is odd about the placements on the seeds that were used, beyond the scenario's own warnings.
+    #[serde(skip)]
+    pub warnings: Vec<String>,
     /// For each scheme, the scenario with what is kept.
     #[serde(skip)]
     scenarios: Vec<Scenario>,
@@ -163,7 +166,7 @@ impl Tuner {
             confirmer.run_fresh(&mut trials, search_runs, pairs.as_flattened(), fresh_seeds)?;
 
         let (mut schemes, mut scenarios, mut results) = (Vec::new(), Vec::new(), Vec::new());
-        for [defaults, winner] in pairs {
+        for &[defaults, winner] in &pairs {
             let fresh_runs = |id: TrialId| {
                 let label = trials[id].candidate.label();
                 let why = || format!("the winner of `{label}` cannot be built on a fresh seed");
@@ -187,7 +190,8 @@ impl Tuner {
             results.extend(runs.iter().map(|run| run.result()));
         }
         let verdict = Verdict::of(&results, scenarios[0].requirements());
-        Ok(Tuned { seeds, fresh_seeds, schemes, verdict, scenarios })
+        let warnings = trials.warnings(pairs.iter().map(|&[_, winner]| winner), fresh_seeds.end);
+        Ok(Tuned { seeds, fresh_seeds, schemes, verdict, warnings, scenarios })
     }
 }
 

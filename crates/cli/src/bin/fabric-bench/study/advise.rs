@@ -1,10 +1,10 @@
 //! `fabric-bench advise`.
 
 use fabric_bench::Axis;
-use fabric_bench::search::{Advising, Search, advice};
+use fabric_bench::search::{Advised, Advising, Search, advice};
 
 use super::{RunnerArgs, ScenarioArgs};
-use crate::exit::{Outcome, print_line};
+use crate::exit::{Outcome, print_line, print_warnings};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -46,8 +46,9 @@ pub fn advise(args: &Args) -> Outcome {
     };
     let dir = args.runner.dir(scenario.name(), "advise");
     let options = args.runner.options(&args.what, args.seeds);
-    let advice =
-        args.runner.search(&dir, options, |it| Search::advice(&scenario, &advising, it))?.advice;
+    let Advised { advice, warnings, .. } =
+        args.runner.search(&dir, options, |it| Search::advice(&scenario, &advising, it))?;
+    print_warnings(&warnings);
     if args.json {
         return print_line(format_args!("{}", advice.json().trim_end()));
     }

@@ -3,7 +3,7 @@
 use fabric_bench::search::{Bytes, Search, Sizing};
 
 use super::{RunnerArgs, ScenarioArgs};
-use crate::exit::{Outcome, print_line};
+use crate::exit::{Outcome, print_line, print_warnings};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -41,5 +41,6 @@ pub fn buffer(args: &Args) -> Outcome {
     let sizes = args
         .runner
         .search(&dir, options, |options| Search::buffer_sizing(&scenario, &sizing, options))?;
+    print_warnings(&sizes.warnings);
     print_line(format_args!("{}\n\nAll runs: {}/report.html", sizes.text(), dir.display()))
 }

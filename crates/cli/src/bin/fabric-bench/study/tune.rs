@@ -4,7 +4,7 @@ use fabric_bench::search::{Search, Tuning};
 use fabric_bench::{Axis, MetricKey};
 
 use super::{RunnerArgs, ScenarioArgs};
-use crate::exit::{Outcome, print_line};
+use crate::exit::{Outcome, print_line, print_warnings};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,6 +42,7 @@ pub fn tune(args: &Args) -> Outcome {
     let options = args.runner.options(&args.what, args.seeds);
     let tuned =
         args.runner.search(&dir, options, |options| Search::tuning(&scenario, &tuning, options))?;
+    print_warnings(&tuned.warnings);
     let dir = dir.display();
     print_line(format_args!(
         "{}\n\nScenario: {dir}/tuned.toml\nAll runs: {dir}/report.html",
