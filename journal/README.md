@@ -427,3 +427,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A returning deletion of a queued run took the result that the run had got since](bug-deletion-of-a-queued-run-takes-its-later-result.md)
 - [A replaced disk that was put back deleted a result that had been saved again](bug-replaced-disk-deletes-a-result-saved-again.md)
 - [Open: a short fault is blamed for a percentile that it hardly moves](bug-fault-is-blamed-for-a-percentile-that-it-hardly-moves.md)
+- [A cycle that a rising threshold ends was called a deadlock](bug-cycle-that-a-rising-threshold-ends-is-called-a-deadlock.md)

@@ -1,4 +1,4 @@
-# Open: a cycle that a rising threshold ends is called a deadlock
+# A cycle that a rising threshold ends was called a deadlock
 
 ## How it showed
 
@@ -7,25 +7,35 @@ It was found with the patched copy that [judged the last probes](bug-deadlock-th
 
 ## Cause
 
-`SharedBuffer::stays_paused` takes an ingress port that can lose none of its packets to stay paused. But its threshold rises as other ports and priorities drain the pool, and the switch checks the XON condition again whenever it refreshes the XOFF.
+`SharedBuffer::stays_paused` took an ingress port that can lose none of its packets to stay paused. But its threshold rises as other ports and priorities drain the pool, and the switch checks the XON condition again whenever it refreshes the XOFF.
 With `pfc.expires = false` there is no such check, and the same run without a watchdog does not finish.
 
 ## Fix
 
-One attempt took all of the pool to drain, except what waits at the cycle's priority for other switches. The script then passed. We ran it on 250 variations of the ring, with other seeds, buffers, `alpha` and receivers.
+A first attempt took all of the pool to drain, except what waits at the cycle's priority for other switches. It cured all 5 false reports among 250 variations of the ring, but 2 of the 99 runs that do not finish without a watchdog then reported
+no deadlock. A reviewer found one of those two again, and stopped the watchdog at the instant of its old report. That cycle ended by itself, so the report had been false too. The attempt was still not kept, because it is wrong in both directions:
+a queue that is paused may yet drain, and another priority's deadlock may hold the pool for good.
 
-| Without a watchdog | Runs in which the watchdog's first act was to report a deadlock | With the attempt |
+A switch now works out which paused queues, of any priority, are needed to keep the port's threshold low (`switch/pool_holders.rs`), and the query follows those as it follows the queues of the port's own packets. An ordinary probe
+calls a cycle a deadlock at once only if the cycle's own queues suffice. If a release disturbs such a queue, the switch remembers what depended on it, so that a query about an earlier instant is still answered.
+
+We judged the fix on 205 variations of the ring with a patched copy that stops the watchdog at the instant that the first report is about. That was before the memory was added, and includes 17 variations that were picked because the attempt had changed them or reported nothing.
+
+| The first cycle that was reported as a deadlock | Before | After |
 |---|---|---|
-| The run finishes | 5 | None reports a deadlock |
-| The run does not finish | 99 | 81 still report one first, 16 report one later, and 2 report none |
+| Ended by itself | 14 | 0 |
+| Moved, and then locked | 23 | 0 |
+| Never moved again | 81 | 107 |
+| None was reported | 87 | 98 |
 
-Those two may be deadlocks that are missed, because another priority's deadlock holds the pool, or cycles that end and close again. That was not settled, so the attempt was not kept. An exact query would have to follow the queues that hold
-the pool, of any priority, and count as free only what may drain.
+One of the 98 had a report before whose cycle never moved again, and two others now report a later cycle in place of such a one. We traced those three. In each, other traffic was still moving through the switches at that instant and for at least 0.8 ms more. With the watchdog stopped, the cycle was reported once
+stuck packets sufficed, between 0.9 and 18 ms later. A switch cannot know that traffic will go on crowding its pool, so until then such a cycle is a `slow_cycle`, and a release may end it.
 
 ## Test
 
-The script in `known-issues/model/`, which is expected to fail.
+`a_cycle_that_a_rising_threshold_ends_is_not_reported_as_a_deadlock` in the engine runs the ring. In `node_tests/cycles.rs`, `a_pause_whose_threshold_rises_as_a_host_takes_another_prioritys_packets_is_no_deadlock` and
+`a_query_follows_the_queues_that_kept_a_threshold_low_even_if_a_release_has_since_moved_them` drive one switch. All three failed with the fix switched off, as did the bug's script, which now passes. The other tests in that file changed only in how they build a query's frame.
 
 ## Cost
 
-None.
+Digests can change in runs in which a cycle is found, and in no others. A deadlock that depends on the pool may have a `slow_cycle` row first. Queries between processes, and checkpoints, have new fields.

@@ -27,9 +27,9 @@ pub(crate) enum Control {
     /// Asks whether the peer's pause waited only for queues that were stuck for good when the probe of
     /// this cycle was sent. It is passed on along those queues. A node whose pause might have ended by
     /// itself does not answer.
-    Query(PfcProbe),
+    Query(PfcQuery),
     /// Answers a `Query`: all that the pause waits for is stuck.
-    Stuck(PfcProbe),
+    Stuck(PfcQuery),
     /// Travels round a cycle that a probe has found, so that every switch on it breaks its
     /// own part. The path holds the ports that have yet to be told.
     Cycle(PfcProbe),
@@ -58,6 +58,15 @@ pub(crate) struct PfcProbe {
     pub path: Vec<PausedPort>,
     /// Whether some pause on the path would end if the queues that are not on the path drained.
     pub may_drain: bool,
+}
+
+/// A question about one pause of the link that it crosses, or the answer to that.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct PfcQuery {
+    /// The cycle that may be a deadlock.
+    pub cycle: PfcProbe,
+    /// The priority of the pause. It need not be the cycle's, because all priorities share the pool.
+    pub priority: Priority,
 }
 
 /// A link-state advertisement (LSA): the neighbours that one switch can no longer reach.

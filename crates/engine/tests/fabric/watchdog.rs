@@ -431,3 +431,56 @@ fn a_cycle_that_ends_by_itself_is_reported_but_not_as_a_deadlock() {
     });
     assert!(found.count() > 0);
 }
+
+/// A ring of four with a crowded pool and three lossless priorities, which a random campaign drew.
+fn crowded_ring(seed: u64) -> Setup {
+    let hosts = (0..8).map(|host| (host, host % 4)).chain([(4, 2), (6, 2), (7, 3)]);
+    let hosts = hosts.map(|(host, switch)| format!("{{ a = 'h{host}', b = 's{switch}' }}"));
+    let mut cables = Vec::from_iter(hosts);
+    cables.splice(8..8, (0..4).map(|it| format!("{{ a = 's{it}', b = 's{}' }}", (it + 1) % 4)));
+    let cables = cables.join(", ");
+    let background = "hosts = 'all', duration = '68us', load = 0.95";
+    Setup::new(&format!(
+        "seed = {seed}
+        priorities.lossless = [0, 2, 3]
+        packet = {{ payload = '1024B', clock_tick = '1ps' }}
+        routing.balance = 'spray'
+        switch = {{ latency = '0ns', alpha = 0.02, buffer = '2MB' }}
+        watchdog.bound = '4ms'
+        scheme.dcqcn = {{ hyper_increase = '400Gbps', sends_cnps = false }}
+        nccl = {{ collapse_in_domain = false, ll128_buffsize = '61440B' }}
+        nic.recovery = 'selective-repeat'
+        nic.waits_while_answered = false
+        topology.kind = 'cables'
+        topology.rate = '100Gbps'
+        topology.delay = '1us'
+        topology.devices = [
+            {{ role = 'host', names = ['h0', 'h1', 'h2', 'h3', 'h4', 'h5', 'h6', 'h7'] }},
+            {{ role = 'switch', names = ['s0', 's1', 's2', 's3'] }},
+        ]
+        topology.cables = [{cables}]
+        background = [
+            {{ {background}, priority = 0, bytes = '30720B' }},
+            {{ {background}, priority = 2, bytes = '30720B' }},
+            {{ {background}, priority = 3, bytes = '307200B' }},
+        ]"
+    ))
+    .scheme("dcqcn")
+    .load("nic.slow_receivers", "hosts = [0, 1], rate = '5Gbps'")
+    .load(
+        "training",
+        "priority = 2, tag = 'training0', collective = 'all-reduce', iterations = 1, \
+         ranks = '4,5,2,0,6,3,1,7', bytes = '800001B', algorithm = 'halving-doubling' }, \
+         { priority = 3, tag = 'training1', collective = 'all-to-all', iterations = 1, \
+         ranks = '0-4', bytes = '1B'",
+    )
+}
+
+#[test]
+fn a_cycle_that_a_rising_threshold_ends_is_not_reported_as_a_deadlock() {
+    let unwatched = crowded_ring(4).set("watchdog.action", "off").run();
+    assert_eq!(unwatched.summary().reason, None);
+    let results = crowded_ring(4).deliver();
+    assert_eq!(results.summary().watchdog.deadlocks, 0);
+    assert!(results.rows::<WatchdogRow>().iter().any(|row| row.incident == Incident::SlowCycle));
+}

@@ -1,7 +1,7 @@
 //! Probes that follow a chain of pauses, and what a switch does when one has gone round.
 
 use super::harness::{FRAME, NodeHarness, control, lost, pause, pfc, resume, time};
-use crate::control::{Control, PfcProbe};
+use crate::control::{Control, PfcProbe, PfcQuery};
 use crate::fault::FaultEvent;
 use crate::ids::{NodeId, PortId, Priority, PrioritySet};
 use crate::packet::{Frame, PfcFrame};
@@ -34,6 +34,14 @@ fn chain(sent_at: u64, path: &[Paused]) -> PfcProbe {
 
 fn probe(sent_at: u64, path: &[Paused]) -> Frame {
     control(Control::Probe(chain(sent_at, path)))
+}
+
+fn question(cycle: PfcProbe) -> Frame {
+    control(Control::Query(PfcQuery { priority: cycle.priority, cycle }))
+}
+
+fn answer(cycle: PfcProbe) -> Frame {
+    control(Control::Stuck(PfcQuery { priority: cycle.priority, cycle }))
 }
 
 /// Port 3 is paused from the start, and holds so many packets of port 2. Two make that pause.
@@ -177,10 +185,10 @@ fn may_drain(sent_at: u64) -> PfcProbe {
 fn a_cycle_that_may_drain_is_a_deadlock_only_once_its_query_is_answered() {
     let mut switch = holding(2, Lossless);
     switch.at(280).receive(2, control(Control::Probe(may_drain(270))));
-    switch.at(290).receive(2, control(Control::Query(may_drain(270)))).at(300);
+    switch.at(290).receive(2, question(may_drain(270))).at(300);
     assert_eq!(switch.sent_summary(3), "270 probe[4], 280 query[4, 6, 5]");
     assert_eq!(switch.sent_summary(2), "1 pause, 290 stuck[4, 6, 5]");
-    switch.receive(3, control(Control::Stuck(may_drain(270))));
+    switch.receive(3, answer(may_drain(270)));
     assert_eq!(switch.incidents(), [(280, SlowCycle), (300, Deadlock)]);
 }
 
@@ -190,7 +198,7 @@ fn a_pause_that_would_end_if_a_host_took_its_packets_is_no_deadlock_and_answers_
         let mut switch = holding(0, Lossless);
         switch.fabric.settings.switch.xon_offset = Bytes::ZERO;
         switch.receive(0, pause()).at(2).receive_data(for_cycle, 2, 3).receive_data(3, 2, 0);
-        switch.run_with_keepalives_until(270).receive(2, control(Control::Query(may_drain(260))));
+        switch.run_with_keepalives_until(270).receive(2, question(may_drain(260)));
         assert_eq!(switch.at(280).sent_summary(3).contains("query"), is_deadlock);
         assert!(!switch.sent_summary(2).contains("stuck"));
         let found = if is_deadlock { Deadlock } else { SlowCycle };
@@ -252,7 +260,7 @@ fn a_last_probe_that_comes_back_reports_nothing_until_its_query_is_answered() {
     let mut switch = holding(2, Lossless);
     switch.at(30).receive(2, last_probe(20, &ROUND)).at(40);
     assert_eq!(switch.sent_summary(3), "30 query[4, 6, 5]");
-    switch.receive(3, control(Control::Stuck(may_drain(20))));
+    switch.receive(3, answer(may_drain(20)));
     assert_eq!(switch.incidents(), [(40, Deadlock)]);
 }
 
@@ -269,8 +277,8 @@ fn a_query_is_not_answered_for_a_pause_that_has_been_broken_since_the_instant_in
             switch.at(25).receive(3, resume()).at(28).receive(3, pause());
             switch.at(29).receive_data(2, 2, 3);
         }
-        switch.at(40).receive(2, control(Control::Query(query(20))));
-        switch.at(50).receive(3, control(Control::Stuck(query(20)))).at(60);
+        switch.at(40).receive(2, question(query(20)));
+        switch.at(50).receive(3, answer(query(20))).at(60);
         assert_eq!(switch.sent_summary(2).contains("stuck"), !is_broken);
     }
 }
@@ -284,8 +292,8 @@ fn a_switch_remembers_a_wait_that_a_release_has_ended_and_has_the_next_switch_re
         switch.at(20).frames(2);
         switch.at(30).receive(3, Frame::Pfc(Box::new(xon))).at(40);
         assert!(matches!(&switch.frames(2)[..], [(_, Frame::Pfc(sent))] if **sent == xon));
-        switch.receive(2, control(Control::Query(query(sent_at))));
-        switch.at(50).receive(3, control(Control::Stuck(query(sent_at)))).at(60);
+        switch.receive(2, question(query(sent_at)));
+        switch.at(50).receive(3, answer(query(sent_at))).at(60);
         assert_eq!(switch.sent_summary(2).contains("stuck"), is_answered);
     }
 }
@@ -302,8 +310,56 @@ fn a_query_is_not_answered_if_the_peer_had_yet_to_obey_an_xon() {
     switch.frames(3);
     // The peer is resumed at 43, and is paused again at 48.
     for (sent_at, sent) in [(40, ""), (49, "49 query[5, 4, 6]")] {
-        switch.at(sent_at).receive(2, control(Control::Query(query(sent_at))));
+        switch.at(sent_at).receive(2, question(query(sent_at)));
         assert_eq!(switch.sent_summary(3), sent);
+    }
+}
+
+/// Half of the pool waits at `Priority::TRIMMED` for the port that leads to `host`. That has lowered the
+/// threshold of port 2, which has paused without using its headroom. All its packets wait for port 3.
+fn crowded(host: u16) -> NodeHarness {
+    let mut switch = NodeHarness::switch(|it| {
+        it.priorities.lossless = vec![Priority::ROCE, Priority::TRIMMED].into();
+        (it.switch.reserve, it.switch.xon_offset) = (Bytes::ZERO, Bytes::ZERO);
+        (it.switch.buffer, it.switch.alpha, it.pfc.expires) = (Bytes(500_000), 8.0, true);
+    });
+    let pool = switch.fabric.buffer_layout(NodeId(4))[0].pool().0;
+    let others = pool / 2 / FRAME.0;
+    switch.receive(3, pause()).receive(host, pfc(&[Priority::TRIMMED], &[])).at(1);
+    switch.receive_data_as(Priority::TRIMMED, others, 1, host.into());
+    switch.receive_data((8 * (pool - others * FRAME.0)).div_ceil(9 * FRAME.0), 2, 3);
+    assert_eq!(switch.at(10).sent_summary(2), "1 pause");
+    switch
+}
+
+#[test]
+fn a_pause_whose_threshold_rises_as_a_host_takes_another_prioritys_packets_is_no_deadlock() {
+    for (expires, found) in [(true, SlowCycle), (false, Deadlock)] {
+        let mut switch = crowded(0);
+        // Without a refresh of its XOFF, the switch would never notice the higher threshold.
+        switch.fabric.settings.pfc.expires = expires;
+        switch.at(40).receive(2, question(query(20)));
+        assert_eq!(switch.at(50).sent_summary(3).contains("query"), !expires);
+        assert_eq!(switch.at(280).receive(2, probe(270, &ROUND)).incidents(), [(280, found)]);
+    }
+}
+
+#[test]
+fn a_query_follows_the_queues_that_kept_a_threshold_low_even_if_a_release_has_since_moved_them() {
+    let other = PrioritySet::only(Priority::TRIMMED);
+    for (is_moved, after_release, is_answered) in
+        [(false, PrioritySet::EMPTY, true), (true, PrioritySet::EMPTY, false), (true, other, true)]
+    {
+        let mut switch = crowded(3);
+        if is_moved {
+            let xon = PfcFrame { resume: other, after_release, ..PfcFrame::default() };
+            switch.at(30).receive(3, Frame::Pfc(Box::new(xon)));
+        }
+        switch.at(40).receive(2, question(query(20))).at(50).receive(3, answer(query(20)));
+        assert_eq!(switch.at(60).sent_summary(2), "");
+        let stuck = PfcQuery { cycle: query(20), priority: Priority::TRIMMED };
+        switch.receive(3, control(Control::Stuck(stuck)));
+        assert_eq!(switch.at(70).sent_summary(2).contains("stuck"), is_answered);
     }
 }
 

@@ -320,22 +320,26 @@ impl SharedBuffer {
     /// next XOFF may need all of it.
     pub fn may_resume(&self, ingress: PgId, settings: &SwitchSettings) -> bool {
         let pg = &self.pgs[ingress];
-        let in_pool = pg.in_pool(settings);
-        let threshold = || {
-            let free = match settings.xon_offset_counts {
-                XonOffsetCounts::Gap => self.free_for(pg),
-                // The threshold is taken as it would be if the PG held `xon_offset` more.
-                XonOffsetCounts::Drained => self.free_for(pg).saturating_sub(settings.xon_offset),
-            };
-            pg.threshold(free, settings)
-        };
-        !pg.uses_headroom()
-            && (in_pool == Bytes::ZERO || in_pool + settings.xon_offset <= threshold())
+        pg.may_resume(self.free_for(pg), settings)
+    }
+
+    /// Whether a PG could resume its peer without losing a packet, if all but `taken` of its shared
+    /// pool were freed.
+    pub fn may_resume_at(&self, ingress: PgId, taken: Bytes, settings: &SwitchSettings) -> bool {
+        let pg = &self.pgs[ingress];
+        pg.may_resume(self.slices[usize::from(pg.slice)].pool.saturating_sub(taken), settings)
+    }
+
+    /// Returns how much of the shared pool a PG is sure to keep while it holds the `remaining` bytes.
+    pub fn pool_kept(&self, ingress: PgId, remaining: Bytes, settings: &SwitchSettings) -> Bytes {
+        let pg = &self.pgs[ingress];
+        let shared = pg.shared_bytes.min(remaining.saturating_sub(pg.over_limit_bytes));
+        shared.saturating_sub(settings.reserve)
     }
 
     /// Whether a PG that has paused its peer is sure to go on doing so for as long as it holds the
     /// `remaining` bytes, even if everything else leaves the switch. One that can lose no packet at
-    /// all counts as staying paused, although a dynamic threshold might still rise.
+    /// all counts as staying paused here, and `pool_holders.rs` decides whether its threshold may rise.
     pub fn stays_paused(&self, ingress: PgId, remaining: Bytes, settings: &SwitchSettings) -> bool {
         let pg = &self.pgs[ingress];
         let leaving = self.charged_to(ingress).saturating_sub(remaining);
@@ -383,6 +387,22 @@ impl IngressPg {
     /// pool.
     fn threshold(&self, free: Bytes, settings: &SwitchSettings) -> Bytes {
         settings.xoff.unwrap_or_else(|| free.scaled(self.alpha))
+    }
+
+    /// Whether this PG is at its XON threshold when so much of the pool is `free`.
+    #[inline(always)]
+    fn may_resume(&self, free: Bytes, settings: &SwitchSettings) -> bool {
+        let in_pool = self.in_pool(settings);
+        let threshold = || {
+            let free = match settings.xon_offset_counts {
+                XonOffsetCounts::Gap => free,
+                // The threshold is taken as it would be if the PG held `xon_offset` more.
+                XonOffsetCounts::Drained => free.saturating_sub(settings.xon_offset),
+            };
+            self.threshold(free, settings)
+        };
+        !self.uses_headroom()
+            && (in_pool == Bytes::ZERO || in_pool + settings.xon_offset <= threshold())
     }
 
     #[inline(always)]

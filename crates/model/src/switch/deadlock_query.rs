@@ -3,7 +3,8 @@
 //! An ingress port's packets may wait in several queues, and its pause ends when enough of them
 //! drain. So a cycle is a deadlock only if the other queues that its pauses depend on are stuck for
 //! good too, and the queues that those depend on, and so on. One that waits for a slow or hung host
-//! is not.
+//! is not. The queues that keep a port's dynamic threshold low are among those that it depends on,
+//! whatever their priority (`pool_holders.rs`).
 //!
 //! The port that has found the cycle learns this by a diffusing computation (Chandy, Misra and Haas,
 //! 1983). It sends a query, which each switch passes on along the stuck queues that keep the asking
@@ -20,9 +21,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::Switch;
+use super::port_priority_table::{PgId, QueueId};
 use super::wait_history::remembered_from;
 use crate::context::Context;
-use crate::control::{Control, PfcProbe};
+use crate::control::{Control, PfcProbe, PfcQuery};
 use crate::ids::{NodeId, PortId, Priority};
 use crate::units::{Bytes, Time};
 
@@ -36,11 +38,11 @@ pub(super) type Queries = BTreeMap<QueryId, Query>;
 /// What a switch remembers of one query.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct Query {
-    /// The egress ports on which the query has been sent.
-    asked: BTreeSet<PortId>,
-    /// Those that have not had their answers, each with the ingress port that waits for it. That is
-    /// `None` for the port at which the query began.
-    unanswered: BTreeMap<PortId, Option<PortId>>,
+    /// The queues for which the query has been sent.
+    asked: BTreeSet<QueueId>,
+    /// Those that have not had their answers, each with the ingress PG that waits for it. That is
+    /// `None` for the queue at which the query began.
+    unanswered: BTreeMap<QueueId, Option<PgId>>,
 }
 
 fn id_of(cycle: &PfcProbe) -> QueryId {
@@ -51,20 +53,24 @@ impl Switch {
     /// Asks whether a cycle that begins at this switch is a deadlock.
     pub(super) fn begin_query(&mut self, cycle: &PfcProbe, cx: &mut Context<'_>) {
         self.forget_old_queries(cx);
-        self.ask(cycle.path[0].port, None, cycle, cx);
+        self.ask((cycle.path[0].port, cycle.priority), None, cycle, cx);
     }
 
     /// Passes a query on along stuck queues that suffice to keep its `ingress` port paused. If there
     /// are none, the query is not answered.
-    pub(super) fn follow_query(&mut self, ingress: PortId, cycle: &PfcProbe, cx: &mut Context<'_>) {
+    pub(super) fn follow_query(&mut self, ingress: PortId, query: &PfcQuery, cx: &mut Context<'_>) {
+        let (cycle, pg) = (&query.cycle, (ingress, query.priority));
         if cycle.sent_at < self.forget_old_queries(cx) {
             return;
         }
-        let Some(mut wait) = self.wait_at((ingress, cycle.priority), cycle.sent_at, cx) else {
-            return;
-        };
+        let Some(mut wait) = self.wait_at(pg, cycle.sent_at, cx) else { return };
+        let remembered = || self.disturbed_pool_holders(pg, cycle.sent_at);
+        let Some(pool_holders) = wait.pool_holders.or_else(remembered) else { return };
         // Each further queue could lead to one that drains, so as few as possible are asked.
-        let is_on_cycle = |port| cycle.path.iter().any(|it| (it.node, it.port) == (cx.node, port));
+        let is_on_cycle = |port| {
+            query.priority == cycle.priority
+                && cycle.path.iter().any(|it| (it.node, it.port) == (cx.node, port))
+        };
         let long = cx.fabric.settings.watchdog.stuck_after();
         wait.queues.sort_by_key(|&(paused, bytes)| {
             (!is_on_cycle(paused.port), cycle.sent_at - paused.since < long, Reverse(bytes))
@@ -72,43 +78,54 @@ impl Switch {
         let mut held = Bytes::ZERO;
         for (paused, bytes) in wait.queues {
             if held < wait.needed {
-                self.ask(paused.port, Some(ingress), cycle, cx);
+                self.ask((paused.port, query.priority), Some(pg), cycle, cx);
             }
             held += bytes;
         }
-        self.answer_if_all_are_stuck(ingress, cycle, cx);
+        for (paused, priority) in pool_holders {
+            self.ask((paused.port, priority), Some(pg), cycle, cx);
+        }
+        self.answer_if_all_are_stuck(pg, cycle, cx);
     }
 
     /// Takes the answer to a query that was sent on the port `egress`.
-    pub(super) fn on_stuck(&mut self, egress: PortId, cycle: PfcProbe, cx: &mut Context<'_>) {
+    pub(super) fn on_stuck(&mut self, egress: PortId, answer: PfcQuery, cx: &mut Context<'_>) {
+        let (cycle, queue) = (answer.cycle, (egress, answer.priority));
         let query = self.probe_cache.queries.get_mut(&id_of(&cycle));
-        let Some(asker) = query.and_then(|it| it.unanswered.remove(&egress)) else { return };
+        let Some(asker) = query.and_then(|it| it.unanswered.remove(&queue)) else { return };
         match asker {
-            Some(ingress) => self.answer_if_all_are_stuck(ingress, &cycle, cx),
+            Some(pg) => self.answer_if_all_are_stuck(pg, &cycle, cx),
             None => self.break_deadlock(cycle, cx),
         }
     }
 
-    /// Sends the query on `egress` for the ingress port `asker`, unless it has been sent there before.
+    /// Sends the query along `queue` for the ingress PG `asker`, unless it has been sent there before.
     fn ask(
         &mut self,
-        egress: PortId,
-        asker: Option<PortId>,
+        queue @ (egress, priority): QueueId,
+        asker: Option<PgId>,
         cycle: &PfcProbe,
         cx: &mut Context<'_>,
     ) {
         let query = self.probe_cache.queries.entry(id_of(cycle)).or_default();
-        if query.asked.insert(egress) {
-            query.unanswered.insert(egress, asker);
-            self.ports[egress.index()].link.send_control(Control::Query(cycle.clone()));
+        if query.asked.insert(queue) {
+            query.unanswered.insert(queue, asker);
+            let question = PfcQuery { cycle: cycle.clone(), priority };
+            self.ports[egress.index()].link.send_control(Control::Query(question));
             self.serve(egress, cx);
         }
     }
 
-    fn answer_if_all_are_stuck(&mut self, ingress: PortId, cycle: &PfcProbe, cx: &mut Context<'_>) {
+    fn answer_if_all_are_stuck(
+        &mut self,
+        pg @ (ingress, priority): PgId,
+        cycle: &PfcProbe,
+        cx: &mut Context<'_>,
+    ) {
         let query = &self.probe_cache.queries[&id_of(cycle)];
-        if !query.unanswered.values().any(|&asker| asker == Some(ingress)) {
-            self.ports[ingress.index()].link.send_control(Control::Stuck(cycle.clone()));
+        if !query.unanswered.values().any(|&asker| asker == Some(pg)) {
+            let answer = PfcQuery { cycle: cycle.clone(), priority };
+            self.ports[ingress.index()].link.send_control(Control::Stuck(answer));
             self.serve(ingress, cx);
         }
     }

@@ -73,8 +73,8 @@ impl Switch {
             Control::Lsa(lsa) => self.flood(&lsa, cx),
             Control::Probe(probe) => self.follow_probe(port, &probe, cx),
             Control::LastProbe(probe) => self.follow_last_probe(port, &probe, cx),
-            Control::Query(cycle) => self.follow_query(port, &cycle, cx),
-            Control::Stuck(cycle) => self.on_stuck(port, cycle, cx),
+            Control::Query(query) => self.follow_query(port, &query, cx),
+            Control::Stuck(query) => self.on_stuck(port, query, cx),
             Control::Cycle(cycle) => self.break_cycle(cycle, cx),
             Control::Alive | Control::KeepalivesStopped | Control::CreditRequest { .. } => {}
         }

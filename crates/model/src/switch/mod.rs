@@ -20,6 +20,7 @@ mod load_balancer;
 mod load_meter;
 mod path_log;
 mod pause_release;
+mod pool_holders;
 mod port_grades;
 mod port_priority_table;
 mod queue_monitor;

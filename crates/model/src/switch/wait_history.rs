@@ -16,6 +16,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::Switch;
+use super::pool_holders::PoolHolders;
 use super::port_priority_table::{PgId, QueueId};
 use crate::context::Context;
 use crate::control::PausedPort;
@@ -37,12 +38,16 @@ pub(super) struct Wait {
     pub queues: Vec<(PausedPort, Bytes)>,
     /// The PG stays paused for as long as it holds this much.
     pub needed: Bytes,
+    /// The other queues that must be stuck too, so that the PG's threshold stays low. It is `None` if
+    /// those that are paused would not suffice.
+    pub pool_holders: Option<PoolHolders>,
 }
 
 impl Wait {
     /// Returns the wait as it was at `time`, if the queues that were paused then kept the PG paused.
     fn at(mut self, time: Time) -> Option<Self> {
         self.queues.retain(|(paused, _)| paused.since <= time);
+        self.pool_holders.take_if(|holders| holders.iter().any(|(paused, _)| paused.since > time));
         let held: Bytes = self.queues.iter().map(|&(_, bytes)| bytes).sum();
         (self.since <= time && held > Bytes::ZERO && held >= self.needed).then_some(self)
     }
@@ -77,12 +82,45 @@ impl Switch {
         Some(wait)
     }
 
-    /// Remembers the waits of all PGs that have packets in `queue`, which are about to leave it.
+    /// Remembers the waits of all PGs that depend on the packets in `queue`, which are about to leave it.
     #[cold]
     pub(super) fn remember_waits_for(&mut self, queue: QueueId, cx: &Context<'_>) {
         for pg in self.pgs_waiting_for(queue, cx) {
             self.remember_wait(pg, cx);
         }
+        if !self.ports[queue.0.index()].link.can_be_in_cycle(queue.1) {
+            return;
+        }
+        for port in self.port_ids() {
+            for priority in cx.fabric.settings.priorities.lossless.iter() {
+                self.remember_pool_wait((port, priority), queue, cx);
+            }
+        }
+    }
+
+    /// Remembers the wait of `pg` if `queue` is one of its pool holders.
+    fn remember_pool_wait(&mut self, pg: PgId, queue: QueueId, cx: &Context<'_>) {
+        let link = &self.ports[pg.0.index()].link;
+        if link.can_be_in_cycle(pg.1)
+            && link.is_pausing(pg.1)
+            && self.threshold_may_rise(pg, [], cx)
+            && let Some(wait) = self.present_wait(pg, cx)
+            && wait
+                .pool_holders
+                .iter()
+                .flatten()
+                .any(|&(it, priority)| (it.port, priority) == queue)
+        {
+            let history = self.probe_cache.pool_waits.entry(pg).or_default();
+            *history = history.split_off(&remembered_from(cx));
+            history.entry(cx.now).or_insert(wait);
+        }
+    }
+
+    /// Returns what kept the threshold of `pg` low at `time`, if a release has since disturbed that.
+    pub(super) fn disturbed_pool_holders(&self, pg: PgId, time: Time) -> Option<PoolHolders> {
+        let (_, wait) = self.probe_cache.pool_waits.get(&pg)?.range(time..).next()?;
+        wait.clone().at(time)?.pool_holders
     }
 
     /// Returns the PGs that have packets in `queue`, if that could be part of a cycle.
@@ -112,6 +150,9 @@ impl Switch {
             }
         }
         let needed = self.buffer.least_to_stay_paused(pg, &cx.fabric.settings.switch);
-        Some(Wait { since, queues, needed })
+        let own = Vec::from_iter(queues.iter().map(|(paused, _)| (paused.port, priority)));
+        let is_held = queues.iter().map(|&(_, bytes)| bytes).sum::<Bytes>() >= needed;
+        let pool_holders = if is_held { self.pool_holders(pg, &own, cx) } else { None };
+        Some(Wait { since, queues, needed, pool_holders })
     }
 }

@@ -46,6 +46,8 @@ pub(super) struct ProbeCache {
     contents: BTreeMap<PortPriority, (Time, BTreeMap<PortId, Bytes>)>,
     pub queries: Queries,
     pub waits: WaitHistory,
+    /// The waits whose pool holders have been disturbed. Only queries ask about those.
+    pub pool_waits: WaitHistory,
 }
 
 impl Switch {
@@ -96,8 +98,9 @@ impl Switch {
             return;
         }
         for (egress, bytes) in holding {
-            let may_drain =
-                probe.may_drain || !self.buffer.stays_paused(pg, bytes, &cx.fabric.settings.switch);
+            let may_drain = probe.may_drain
+                || !self.buffer.stays_paused(pg, bytes, &cx.fabric.settings.switch)
+                || self.threshold_may_rise(pg, [(egress, priority)], cx);
             let link = &mut self.ports[egress.index()].link;
             let Some(here) = link.as_waiting(priority, cx) else { continue };
             let key = (probe.sent_at, origin.node, origin.port, (egress, priority));
