@@ -35,3 +35,28 @@ In 83 rounds without an old disk (losses of power, also during a rejoin, empty d
 
 There is one more call between servers, `peer/committed`. A comparison reads a segment of the log three times, and none is made while all is well.
 If as many servers have one history as the other, they wait for the rest or for `--last-survivor`. Logs that no longer have a committed entry in the same place cannot be compared, and are treated as before.
+
+## Review
+
+**Ordinary faults.** A reviewer upgraded clusters of three and five servers one server at a time, with a loss of power at each step, and a majority answered within 3 s each time.
+Under a load of writes, and far past the first snapshot, they then met losses of power, also during a rejoin, empty disks, and leaders with entries that were never committed.
+In 21 rounds on five servers and 20 on three, with some or all of the fixes below, no log was taken for another history, and the servers agreed on each of 817 committed entries that were sampled. No result was lost.
+
+**With an old disk trusted,** five ways were found in which the cluster still did not heal. Each was reproduced with real servers, and healed with every result after its fix.
+
+- The absent server woke while another was down, and the third took its mark for that one, which then looked old for good. Now only a healthy peer speaks for a silent server.
+  The test is `the_marks_of_another_history_do_not_make_a_server_that_was_down_look_old`.
+- It woke while another was looking for a quorum, and that one gave up its vote. A server now asks its peers again if the quorum counts on one that was silent, which can cost a rejoin 1 s.
+  The test is `a_server_keeps_its_vote_if_one_of_another_history_wakes_while_it_looks_for_a_quorum`.
+- A removal that was proposed to a false quorum was committed later, and the one voter that was left did not go on alone, since it counted the other history's log. That log now counts as lost.
+  The test is `a_log_of_another_history_is_as_good_as_lost`.
+- Both histories were in the same term, so Raft appended the one to the other. The third server then waited for ever for "a member of another history" to end, while one server alone answered.
+  This wait came with the fix. It now ends when most logs keep growing, and the databases are then compared as usual. The test is `a_quorum_with_a_member_of_another_history_is_true_if_most_logs_keep_growing`.
+- The absent server's log began with a snapshot beyond the ends of two old disks, so nothing was compared. A later entry with a lower term now shows another history.
+  The test is `entries_in_different_places_show_another_history_only_if_the_later_has_the_lower_term`.
+
+Without the fixes, the first test failed in both of two runs, and the second, which depends on a moment, in one of two. The last three are unit tests of new code, so they were not seen to fail.
+`a_mark_is_taken_from_a_third_server_only_as_far_as_its_own_server_agrees` pinned the first of these. It keeps its two cases, with a healthy peer, and has two more.
+
+**What is left** needs an operator, and `docs/cluster.md` says what to do. If the absent server's snapshot is not of a lower term, the logs do not show whether the old disks have gone on.
+And if a member of the other history runs while its server stays silent, a server can still give up its log to a false quorum. One log of each history is then left.

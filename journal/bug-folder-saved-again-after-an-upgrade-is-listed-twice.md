@@ -20,3 +20,8 @@ two local runs and one that had been fetched each kept their ids through the upg
 ## Cost
 
 An old folder that a build between the two has saved has the zeros in its stored copy, so it gets its first id back if it is saved once more.
+
+## Review
+
+A reviewer saved a folder with each of commits 95afe40e, 0a7ccf02 and d88f3357, fetched it, upgraded the cluster and saved both folders again. All kept their ids, and `check` passed on all.
+A folder of the first two that d88f3357 had saved under another id got its first id back, as the cost above says. Nothing else was found.

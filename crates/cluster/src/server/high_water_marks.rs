@@ -38,17 +38,20 @@ impl Marks {
     /// have a history which the quorum does not share. A server's own comes only from its own log.
     ///
     /// A peer that was only cut off may have another history too. So no mark is taken beyond what
-    /// its own server says, if that answers.
+    /// its own server says. If that is silent, only a healthy peer speaks for it.
     pub fn merge(&mut self, own_index: usize, others: &[Option<PeerStatus>]) {
         let generation = self.generation;
         let peers = (0..).filter(|&index| index != own_index).zip(others);
         let peers = peers.filter_map(|(index, status)| Some((index, status.as_ref()?)));
         let peers = BTreeMap::from_iter(peers.filter(|(_, it)| it.generation == generation));
         let running = peers.values().filter(|it| it.etcd_pid.is_some());
-        for (&index, &high_water_mark) in running.flat_map(|peer| &peer.high_water_marks) {
-            if index != own_index {
-                let most = peers.get(&index).map_or(u64::MAX, |it| position_by(it, index).1);
-                self.raise(index, high_water_mark.min(most));
+        for peer in running {
+            for (&index, &mark) in peer.high_water_marks.iter().filter(|it| *it.0 != own_index) {
+                match peers.get(&index) {
+                    Some(its_own) => self.raise(index, mark.min(position_by(its_own, index).1)),
+                    None if peer.is_healthy => self.raise(index, mark),
+                    None => {}
+                }
             }
         }
     }
@@ -208,10 +211,16 @@ mod tests {
 
     #[test]
     fn a_mark_is_taken_from_a_third_server_only_as_far_as_its_own_server_agrees() {
-        let cut_off = has_seen(78).map(|it| PeerStatus { etcd_pid: Some(1), ..it });
-        for (first, taken) in [(has_seen(65), 65), (None, 78)] {
+        let cases = [
+            (has_seen(65), false, 65),
+            (has_seen(65), true, 65),
+            (None, true, 78),
+            (None, false, 0),
+        ];
+        for (first, is_healthy, taken) in cases {
+            let second = has_seen(78).map(|it| PeerStatus { etcd_pid: Some(1), is_healthy, ..it });
             let mut marks = Marks::default();
-            marks.merge(2, &[first, cut_off.clone()]);
+            marks.merge(2, &[first, second]);
             assert_eq!(marks.of(0), taken);
         }
     }

@@ -486,6 +486,79 @@ fn a_server_that_wakes_with_another_history_does_not_stop_those_that_went_on_fro
     assert_all_have_both_histories(&cluster);
 }
 
+/// Each adds to the log of the history in which it is saved.
+const MANY_RUNS: usize = 90;
+
+/// Pauses server 2, whose history is by far the longer, and has the others go on from an old disk.
+/// Server 3 leads, since server 1 is slow to stand. It gives server 2's processes, and the others.
+fn go_on_beside_a_longer_history(cluster: &Cluster) -> ([u32; 2], [Running; 2]) {
+    let run = format!("run scenario.toml --scheme hpcc --seeds {MANY_RUNS} --out local");
+    cluster.test_dir.call(&run).exits(0);
+    cluster.kill_server("server-3");
+    cluster.snapshot("server-1");
+    cluster.call("save local").exits(0);
+    cluster.wait_for_marks(&[0, 1]);
+    let second = cluster.server("server 2", |server| server.name == "server-2");
+    let pids = [second.pid, second.etcd_pid.unwrap()];
+    cluster.kill_server("server-1");
+    pids.iter().for_each(|&pid| signal(pid, Signal::STOP));
+
+    cluster.swap_in("snapshot", "server-1");
+    let slow = "export ETCD_ELECTION_TIMEOUT=10000";
+    let first = cluster.start_server_after("server-1", slow, "--trust-this-disk");
+    let third = cluster.start_server_with("server-3", "--trust-this-disk");
+    wait_for("their quorum", || cluster.runs_at(0).and(cluster.runs_at(2)));
+    cluster.wait_for_marks(&[0, 2]);
+    (pids, [first, third])
+}
+
+fn wait_until_all_list_the_many_runs(cluster: &Cluster) {
+    for (index, name) in SERVERS.iter().enumerate().rev() {
+        wait_for(name, || cluster.runs_at(index).filter(|runs| runs.len() == MANY_RUNS));
+    }
+}
+
+#[test]
+fn the_marks_of_another_history_do_not_make_a_server_that_was_down_look_old() {
+    let cluster = Cluster::with_workers(0);
+    let (second, [first, _third]) = go_on_beside_a_longer_history(&cluster);
+    kill(first);
+    let mark = || cluster.high_water_mark("c/server-2", 1);
+    let paused_at = mark();
+    second.iter().for_each(|&pid| signal(pid, Signal::CONT));
+    // If both histories happen to be in the same term, Raft appends the one to the other.
+    wait_for("server 2 to end its etcd, or to go on", || {
+        let status = cluster.remote.wait(cluster.client_of(1).call(&GetStatus {}));
+        let has_ended = status.is_err_and(|error| error.message.contains("has another history"));
+        (has_ended || mark() > paused_at + 20).then_some(())
+    });
+
+    let _first = cluster.start_server("server-1");
+    wait_until_all_list_the_many_runs(&cluster);
+}
+
+#[test]
+fn a_server_keeps_its_vote_if_one_of_another_history_wakes_while_it_looks_for_a_quorum() {
+    let cluster = Cluster::with_workers(0);
+    let (second, [first, third]) = go_on_beside_a_longer_history(&cluster);
+    let third = wait_for("server 3", || {
+        let client = cluster.client_of(2);
+        let servers = cluster.remote.wait(client.call(&GetStatus {})).ok()?.servers;
+        servers.into_iter().find(|server| server.pid == third.child.id())?.etcd_pid
+    });
+    // A member that is paused does not learn that it has lost its quorum.
+    signal(third, Signal::STOP);
+    kill(first);
+    let _first = cluster.start_server("server-1");
+    cluster.wait_until_it_says(0, "server-2 must answer");
+
+    // Any moment must do. This one is after the second for which server 1 asks its peers again,
+    // and within the second for which it then looks for a quorum.
+    std::thread::sleep(Duration::from_millis(1500));
+    second.iter().chain([&third]).for_each(|&pid| signal(pid, Signal::CONT));
+    wait_until_all_list_the_many_runs(&cluster);
+}
+
 #[test]
 fn servers_that_go_on_from_an_old_disk_deny_no_result_until_the_absent_one_is_back() {
     for flag in ["--trust-this-disk", "--last-survivor"] {

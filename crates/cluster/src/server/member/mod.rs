@@ -203,7 +203,7 @@ impl Member {
         let mut backoff_until = Instant::now() + self.backoff().unwrap_or_default();
         let mut histories = Histories::default();
         loop {
-            let (others, marks) = (self.ask_others().await, self.folder.marks_on_disk());
+            let (mut others, marks) = (self.ask_others().await, self.folder.marks_on_disk());
             let has_log = self.folder.data().has_log();
             let own = has_log.then(|| marks.of(index));
             let verdict =
@@ -216,6 +216,10 @@ impl Member {
                 return self.with_first_members();
             }
             let quorum = self.quorum_of_others(&others).await;
+            if quorum.is_some() && !could_elect {
+                // It may count on a server that has only just woken, with another history.
+                others = self.ask_others().await;
+            }
             if quorum.is_none() && has_log && !is_checked && Instant::now() >= backoff_until {
                 if let Err(error) = self.check_data().await {
                     tracing::warn!("etcd's data is damaged: {error}");
@@ -237,7 +241,9 @@ impl Member {
             // An operator's word spares the wait for a silent server, and not for a longer log.
             let skips_gate = is_trusted && (!is_first_try || others.iter().any(Option::is_none));
             let why = match (quorum, verdict) {
-                (Some(_), _) if histories.is_quorum_false(&marks) => FALSE_QUORUM.to_owned(),
+                (Some(_), _) if histories.is_quorum_false(&marks, others.len() + 1) => {
+                    FALSE_QUORUM.to_owned()
+                }
                 (Some(quorum), _) => match self.rejoin(quorum, &others).await {
                     Ok(start) => return start,
                     Err(error) => format!("cannot rejoin yet: {error}"),
@@ -255,11 +261,15 @@ impl Member {
                     None => return self.with_first_members(),
                 },
             };
-            if self.lock().waiting_because.replace(why.clone()).as_ref() != Some(&why) {
-                tracing::warn!("waiting: {why}");
-            }
-            sleep(RETRY_AFTER).await;
+            self.wait_because(why).await;
         }
+    }
+
+    async fn wait_because(&self, why: String) {
+        if self.lock().waiting_because.replace(why.clone()).as_ref() != Some(&why) {
+            tracing::warn!("waiting: {why}");
+        }
+        sleep(RETRY_AFTER).await;
     }
 
     /// Whether enough of the others' members are running to elect a leader.
@@ -274,10 +284,7 @@ impl Member {
             Ok(answers) => answers,
             Err(error) => return Some(format!("cannot compare the servers' logs: {error}")),
         };
-        for server in self.others().filter(|&it| histories.differs(it)) {
-            all[server].high_water_marks.clear();
-            logs[server].end = None;
-        }
+        histories.leave_out_others(&mut all, &mut logs);
         election_gate::must_wait(self.file.index(), &all, &logs)
     }
 

@@ -14,6 +14,7 @@ use futures_util::future::join_all;
 use tokio::time::sleep;
 
 use super::folder::{Checked, Data};
+use super::histories::Histories;
 use super::{FAILURES_OF_A_BROKEN_DISK, Member, Origin, RETRY_AFTER, Start, TIME_TO_ELECT};
 use crate::api::{GetLog, Log, LogEnd, PeerStatus};
 use crate::config::{listening_address, server_name};
@@ -91,8 +92,10 @@ impl Member {
         Ok(start)
     }
 
-    pub(super) async fn time_until_rescue(&self) -> Option<Duration> {
-        let (all, logs) = self.ask_all().await.ok()?;
+    /// A log of another history is as good as lost, since it will get no vote.
+    pub(super) async fn time_until_rescue(&self, histories: &Histories) -> Option<Duration> {
+        let (mut all, mut logs) = self.ask_all().await.ok()?;
+        histories.leave_out_others(&mut all, &mut logs);
         time_until_rescue(self.file.index(), &all, &logs)
     }
 
@@ -247,6 +250,19 @@ mod tests {
         assert!(rescuers(&all, &[EMPTY, EMPTY, voter(30)]).is_empty());
         assert!(rescuers(&all, &[empty_and_joining, EMPTY, voter(30)]).is_empty());
         assert!(rescuers(&all, &[voter(30), JOINING, EMPTY, EMPTY, EMPTY]).is_empty());
+    }
+
+    #[test]
+    fn a_log_of_another_history_is_as_good_as_lost() {
+        let mut all = vec![PeerStatus::default(); 3];
+        all.iter_mut().for_each(|status| _ = status.high_water_marks.insert(1, 400));
+        all[1].high_water_marks.insert(2, 400);
+        for other in [voter(400), Log { is_joining: true, has_log_aside: true, ..voter(400) }] {
+            let (mut all, mut logs) = (all.clone(), [JOINING, other, voter(30)]);
+            assert!(!rescuers(&all, &logs).contains(&2));
+            Histories::with_another_at(1).leave_out_others(&mut all, &mut logs);
+            assert_eq!(rescuers(&all, &logs), [2]);
+        }
     }
 
     #[test]

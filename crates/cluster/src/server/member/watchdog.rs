@@ -87,7 +87,7 @@ impl Member {
                 return Ending::Failure("etcd was ended, since its log has another history".into());
             }
             let patience = match read.is_err() && quorum.is_none() {
-                true => self.time_until_rescue().await,
+                true => self.time_until_rescue(&histories).await,
                 false => None,
             };
 
