@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use fabric_durable::{AtomicFile, STAGING_PREFIX};
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,8 @@ use crate::{Hash, RunRecord};
 
 /// Each takes an open file until it has its name.
 const WRITES_AT_ONCE: usize = 32;
+/// The extension of a result that has been set aside.
+const DAMAGED: &str = "damaged";
 
 /// What the ledger must never forget.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -67,11 +69,18 @@ impl RecordName {
 }
 
 impl Records {
-    /// Removes what a crash has left half written.
+    /// Removes what a crash has left half written, and takes back the sound results that were set
+    /// aside. An earlier build takes one that has been renewed for damaged.
     pub(super) fn open(dir: PathBuf) -> Self {
         let records = Self(dir);
         for name in records.file_names().filter(|name| name.starts_with(STAGING_PREFIX)) {
             _ = fs::remove_file(records.0.join(name));
+        }
+        let set_aside = records.file_names().filter(|name| name.ends_with(DAMAGED));
+        for path in set_aside.map(|name| records.0.join(name)) {
+            if let Some(record) = read_intact(&path).filter(|it| !records.has(it.name())) {
+                _ = fs::rename(path, records.path(record.name()));
+            }
         }
         records
     }
@@ -86,11 +95,7 @@ impl Records {
 
     /// Returns `None` for a record that is missing or damaged.
     pub fn read(&self, name: RecordName) -> Option<StoredRecord> {
-        let text = fs::read_to_string(self.path(name)).ok()?;
-        let (checksum, json) = text.split_once('\n')?;
-        let is_intact = checksum.parse::<Hash>().ok()? == Hash::of(json.as_bytes());
-        let record: StoredRecord = is_intact.then(|| serde_json::from_str(json).ok())??;
-        (record.name() == name).then_some(record)
+        read_intact(&self.path(name)).filter(|record| record.name() == name)
     }
 
     /// Makes records durable. A deletion takes the place of the result that it names, and a result
@@ -122,7 +127,7 @@ impl Records {
     pub fn set_damaged_results_aside(&self) {
         let results = self.list().into_iter().filter(|it| matches!(it, RecordName::Result(_)));
         for path in results.filter(|&name| self.read(name).is_none()).map(|name| self.path(name)) {
-            if fs::rename(&path, path.with_extension("damaged")).is_ok() {
+            if fs::rename(&path, path.with_extension(DAMAGED)).is_ok() {
                 tracing::warn!("{} is damaged", path.display());
             }
         }
@@ -152,4 +157,11 @@ impl Records {
     fn path(&self, name: RecordName) -> PathBuf {
         self.0.join(name.file_name())
     }
+}
+
+fn read_intact(path: &Path) -> Option<StoredRecord> {
+    let text = fs::read_to_string(path).ok()?;
+    let (checksum, json) = text.split_once('\n')?;
+    let is_intact = checksum.parse::<Hash>().ok()? == Hash::of(json.as_bytes());
+    is_intact.then(|| serde_json::from_str(json).ok())?
 }

@@ -372,6 +372,26 @@ fn a_damaged_record_is_never_put_back_while_a_sound_one_is() {
 }
 
 #[test]
+fn a_sound_record_that_an_earlier_build_set_aside_is_put_back() {
+    let cluster = Cluster::with_workers(0);
+    let run = cluster.save_seed(1);
+    cluster.wait_for_every_copy(&run);
+    cluster.down();
+    for server in SERVERS {
+        let records = cluster.test_dir.path(&format!("c/{server}/store/records"));
+        for path in fs::read_dir(records).unwrap().map(|file| file.unwrap().path()) {
+            if path.extension().is_some_and(|it| it == "result") {
+                fs::rename(&path, path.with_extension("damaged")).unwrap();
+            }
+        }
+    }
+    cluster.remove(&SERVERS, "etcd");
+
+    cluster.up(0);
+    cluster.assert_every_server_has(&[&run]);
+}
+
+#[test]
 fn a_file_that_the_ledger_does_not_name_is_kept_and_status_says_so() {
     let cluster = Cluster::new("--servers 1 --workers 0");
     let unnamed = Hash::of(b"a result");
