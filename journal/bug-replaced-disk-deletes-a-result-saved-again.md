@@ -27,4 +27,4 @@ in `crates/cli/tests/cli/cluster/ledgers.rs`. With the build from before the fix
 Each save and submission takes one more read of etcd. The first reuse of a result in an era writes its record to the ledger and the stores again. The record grows by about 100 bytes each time,
 and its deletion by one key and one small file in each store. On a very busy machine, reusing 600 results took 4.9 s after each of two restarts, and 1.0 to 3.0 s otherwise. Records and listings have new fields, so an earlier build cannot use a cluster that has renewed a result.
 
-Sweeps are still renewed only while a store is unheard. From reading: a replaced disk that is put back can cancel a sweep that was submitted again, which costs no result.
+Sweeps were at first left out, which was [a bug of its own](bug-replaced-disk-cancels-a-sweep-submitted-again.md).

@@ -29,3 +29,5 @@ A renewal makes another command's submission of the same sweep get 503, which th
 
 Another reviewer rolled the ledger back under a running sweep of 80 runs, with `--trust-this-disk`, submitted it three more times at once, and cut the power before the absent server returned.
 All four commands ended with the table of one machine. The sweep's runs were then deleted and every ledger removed, and no run came back.
+
+[A later fix](bug-replaced-disk-cancels-a-sweep-submitted-again.md) has replaced this one. It leaves `submitted` as it is, and a deletion names the former ids too.

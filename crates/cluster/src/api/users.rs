@@ -7,7 +7,6 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::WorkerStatus;
-use crate::record::RecordId;
 use crate::{Hash, RunRecord, RunResult, State};
 
 /// Who is there, and how much is there to do?
@@ -281,12 +280,6 @@ impl DeleteRuns {
     pub fn of(records: &[RunRecord]) -> Self {
         let (runs, submitted) = records.iter().map(|it| (it.key, it.submitted)).unzip();
         Self { runs, submitted: Some(submitted) }
-    }
-}
-
-impl Sweep {
-    pub(crate) fn record_id(&self) -> RecordId {
-        RecordId::new(self.id, self.submitted)
     }
 }
 

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use super::sweeps::SweepRecord;
 use super::{AsOf, Fence, Ledger, MAX_RUNS_IN_A_CHANGE, deletions, json_bytes, keys};
-use crate::api::{MAX_TEXT_BYTES, Sweep};
+use crate::api::MAX_TEXT_BYTES;
 use crate::error::{Kind, Result};
 use crate::etcd::{Guard, Op, Range};
 use crate::record::{Deletion, Occasion, RecordId};
@@ -20,10 +21,10 @@ impl Ledger {
         let keys = Vec::from_iter(BTreeSet::from_iter(ids.iter().map(|id| id.key)));
         let sweeps = keys.iter().map(|&key| Range::only(keys::sweep(key)));
         for entry in self.etcd.first_of_each(sweeps.collect()).await?.iter().flatten() {
-            let sweep: Sweep = entry.parse()?;
-            if ids.contains(&sweep.record_id()) {
-                let cancelled_at = self.cancel(sweep.id, AsOf(entry.revision)).await?;
-                self.forget(sweep.id, cancelled_at).await?;
+            let id = entry.parse::<SweepRecord>()?.id();
+            if ids.contains(&id) {
+                let cancelled_at = self.cancel(id.key, AsOf(entry.revision)).await?;
+                self.forget(id.key, cancelled_at).await?;
             }
         }
         let for_unheard = deletions::ids_for_unheard(forgotten);

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::try_join_all;
+use serde::{Deserialize, Serialize};
 
 use super::{AsOf, Fence, GcRevision, Ledger, MAX_RUNS_IN_A_CHANGE, deletions, json_bytes, keys};
 use crate::api::{JobSpec, MAX_TEXT_BYTES, Sweep};
@@ -14,36 +15,77 @@ use crate::{Hash, RunRecord, State, SweepRequest};
 /// A value can be a whole table, and a listing has no use for that.
 const MAX_VARIED_CHARS: usize = 400;
 
+/// What the ledger has of a sweep. It can also be read as a plain [`Sweep`].
+#[derive(Serialize, Deserialize)]
+pub(super) struct SweepRecord {
+    #[serde(flatten)]
+    sweep: Sweep,
+    /// When it was made or last renewed.
+    #[serde(flatten)]
+    occasion: Occasion,
+    /// How far each renewal has moved its id from `submitted`, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    moved_us: Vec<i64>,
+}
+
+impl SweepRecord {
+    pub fn id(&self) -> RecordId {
+        self.id_after(self.moved_us.last().copied().unwrap_or(0))
+    }
+
+    fn id_after(&self, moved_us: i64) -> RecordId {
+        RecordId::new(self.sweep.id, self.sweep.submitted).moved_by(moved_us)
+    }
+
+    /// Gives it another id, once after each break, and says whether it did.
+    fn renew(&mut self, now: Occasion) -> bool {
+        let is_due = now.calls_for_renewal_of(self.occasion);
+        if is_due {
+            self.occasion = now;
+            self.moved_us.push(self.moved_us.last().unwrap_or(&0) + RecordId::step_us());
+        }
+        is_due
+    }
+
+    /// A backup may have it under any id that it has had.
+    fn deletions(&self) -> impl Iterator<Item = Deletion> {
+        let ids = [&0].into_iter().chain(&self.moved_us).map(|&it| self.id_after(it));
+        ids.map(|id| Deletion::new(id, [self.sweep.outline].into()))
+    }
+}
+
 impl Ledger {
     /// A sweep that is there already keeps its place in the queue, and its owner unless it was
-    /// cancelled. It gets another id if a store `is_unheard`, since that may have a deletion of it
+    /// cancelled. It is renewed after a break, since a disk that is away may have a deletion of it
     /// from before this request.
     pub async fn open_sweep(
         &self,
         fresh: &Sweep,
-        is_unheard: bool,
+        now: Occasion,
         at: GcRevision,
         as_of: AsOf,
     ) -> Result<()> {
         let key = keys::sweep(fresh.id);
         let entry = self.etcd.get(key.clone()).await?;
-        let mut known = entry.as_ref().map(Entry::parse::<Sweep>).transpose()?;
-        match &mut known {
-            Some(sweep) if is_unheard => sweep.submitted = RecordId::renewed_time(sweep.submitted),
-            Some(sweep) if !sweep.is_cancelled => return Ok(()),
-            _ => {}
+        let mut record = match &entry {
+            Some(entry) => entry.parse()?,
+            None => SweepRecord { sweep: fresh.clone(), occasion: now, moved_us: Vec::new() },
+        };
+        if !record.renew(now) && entry.is_some() && !record.sweep.is_cancelled {
+            return Ok(());
         }
         let revision = entry.map_or(0, |entry| entry.revision);
         as_of.check(revision).and(as_of.check_nothing_deleted(at))?;
-        let known = known.unwrap_or(fresh.clone());
-        let owner = if known.is_cancelled { &fresh.owner } else { &known.owner }.clone();
-        let sweep = Sweep { is_cancelled: false, owner, ..known };
-        let ops = [Op::put(key, &sweep), Op::put(keys::use_by(sweep.outline, sweep.id), &())];
+        if std::mem::take(&mut record.sweep.is_cancelled) {
+            record.sweep.owner.clone_from(&fresh.owner);
+        }
+        let sweep = &record.sweep;
+        let ops = [Op::put(key, &record), Op::put(keys::use_by(sweep.outline, sweep.id), &())];
         self.apply_within([unchanged(sweep.id, revision), at.into()], &ops).await
     }
 
     /// Returns a sweep, and the revision at which it was last written.
-    async fn sweep(&self, id: Hash) -> Result<(Sweep, i64)> {
+    async fn sweep(&self, id: Hash) -> Result<(SweepRecord, i64)> {
         let missing = || Kind::NotFound.because(format!("there is no sweep `{id}`"));
         let entry = self.etcd.get(keys::sweep(id)).await?.ok_or_else(missing)?;
         Ok((entry.parse()?, entry.revision))
@@ -121,22 +163,23 @@ impl Ledger {
 
     /// Gives the revision at which the sweep was marked as cancelled.
     pub async fn cancel(&self, id: Hash, as_of: AsOf) -> Result<AsOf> {
-        let (mut sweep, mut revision) = self.sweep(id).await?;
+        let (mut record, mut revision) = self.sweep(id).await?;
         // This comes first, so that a submission that is still going on adds nothing more.
-        if !sweep.is_cancelled {
+        if !record.sweep.is_cancelled {
             as_of.check(revision)?;
-            let mark = Op::put(keys::sweep(id), &Sweep { is_cancelled: true, ..sweep });
+            record.sweep.is_cancelled = true;
+            let mark = Op::put(keys::sweep(id), &record);
             self.apply_within([unchanged(id, revision)], &[mark]).await?;
-            (sweep, revision) = self.sweep(id).await?;
+            (record, revision) = self.sweep(id).await?;
         }
-        if sweep.is_cancelled {
+        if record.sweep.is_cancelled {
             match self.withdraw_requests(id, revision).await {
                 // The sweep has been submitted again, and so wants its runs.
                 Err(error) if error.kind == Kind::Gone => {}
                 withdrawn => withdrawn?,
             }
         }
-        Ok(if sweep.is_cancelled { AsOf(revision) } else { as_of })
+        Ok(if record.sweep.is_cancelled { AsOf(revision) } else { as_of })
     }
 
     async fn withdraw_requests(&self, id: Hash, cancelled_at: i64) -> Result<()> {
@@ -156,18 +199,19 @@ impl Ledger {
 
     /// Gives the sweep's outline, which it no longer uses.
     pub async fn forget(&self, id: Hash, as_of: AsOf) -> Result<Hash> {
-        let (sweep, revision) = self.sweep(id).await?;
+        let (record, revision) = self.sweep(id).await?;
         as_of.check(revision)?;
         if !self.pending(id).await?.is_empty() {
             return Err(Kind::Invalid.because("the sweep has runs left; cancel it first"));
         }
-        let ops = [
+        let outline = record.sweep.outline;
+        let mut ops = vec![
             Op::delete(keys::sweep(id)),
-            Op::delete(keys::use_by(sweep.outline, id)),
+            Op::delete(keys::use_by(outline, id)),
             Op::Delete(Range::under(&keys::members(id))),
-            deletions::put(&Deletion::new(sweep.record_id(), [sweep.outline].into())),
         ];
-        self.apply_within([unchanged(id, revision)], &ops).await.map(|()| sweep.outline)
+        ops.extend(record.deletions().map(|it| deletions::put(&it)));
+        self.apply_within([unchanged(id, revision)], &ops).await.map(|()| outline)
     }
 
     async fn pending(&self, sweep: Hash) -> Result<Vec<Hash>> {

@@ -82,10 +82,8 @@ impl RecordId {
         fastrand::i64(1..1_000_000)
     }
 
-    /// Returns a time that gives a sweep another id.
-    pub fn renewed_time(submitted: Timestamp) -> Timestamp {
-        let step = jiff::SignedDuration::from_micros(Self::step_us());
-        submitted.checked_add(step).unwrap_or_else(|_| Timestamp::now())
+    pub fn moved_by(self, moved_us: i64) -> Self {
+        Self { submitted_us: self.submitted_us.saturating_add(moved_us), ..self }
     }
 }
 

@@ -237,8 +237,7 @@ impl RunRecord {
     }
 
     pub(crate) fn id(&self) -> RecordId {
-        let first = self.first_id();
-        RecordId { submitted_us: first.submitted_us.saturating_add(self.moved_us), ..first }
+        self.first_id().moved_by(self.moved_us)
     }
 
     /// The id by which a caller names it, which no renewal changes.

@@ -18,8 +18,7 @@ impl Server {
         check_build(&open.build)?;
         check_name(&open.sweep.name).and(check_name(&open.sweep.owner))?;
         let copies = self.replicate_or_request_upload([open.sweep.outline].into()).await?;
-        let is_unheard = !self.mirror().unheard.is_empty();
-        self.ledger.open_sweep(&open.sweep, is_unheard, copies.made_after, as_of).await
+        self.ledger.open_sweep(&open.sweep, self.occasion(), copies.made_after, as_of).await
     }
 
     pub(super) async fn submit(self: Arc<Self>, submit: Submit, as_of: AsOf) -> Result<Submitted> {

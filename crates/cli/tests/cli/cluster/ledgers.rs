@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::slice;
 use std::time::Duration;
 
-use fabric_cluster::api::{CancelSweep, DeleteRuns, FindRun, GetStatus, ListRuns};
+use fabric_cluster::api::{CancelSweep, DeleteRuns, FindRun, GetStatus, ListRuns, ListSweeps};
 use fabric_cluster::{Client, ClusterFile, Hash, Kind, RunRecord, State};
 use rustix::process::Signal;
 
@@ -878,6 +878,50 @@ fn a_later_disk_deletes_nothing_that_was_saved_again_after_every_server_was_rest
     cluster.assert_all_list(&[6], State::Finished);
     assert_eq!(cluster.runs()[0].submitted, first.submitted);
     cluster.call(&format!("runs fetch {} --out back", first.key)).exits(0);
+}
+
+#[test]
+fn a_later_disk_deletes_a_restored_sweep_unless_it_has_been_submitted_again() {
+    for is_submitted_again in [true, false] {
+        let cluster = Cluster::with_workers(1);
+        let submit = |out: &str| {
+            cluster.call(&format!("run scenario.toml --scheme hpcc --out {out}")).exits(0);
+        };
+        let sweeps = || {
+            let list = ListSweeps { limit: 9 };
+            let listed =
+                wait_for("server 2", || cluster.remote.wait(cluster.client_of(1).call(&list)).ok());
+            Vec::from_iter(listed.into_iter().map(|it| it.sweep))
+        };
+        submit("first");
+        let first = sweeps().remove(0);
+        cluster.wait_until_all_hold_everything();
+        cluster.wait_until_every_log_has_it();
+        cluster.kill_all_servers();
+        SERVERS.iter().for_each(|it| cluster.copy(&format!("c/{it}"), &format!("old-{it}")));
+        cluster.up(1);
+        // The deletion must name the backup's sweep too.
+        submit("second");
+        cluster.wait_until_no_store_is_unheard();
+        cluster.call(&format!("runs delete --sweep {}", first.id)).exits(0);
+        let name = format!("{}.{}.deleted", first.id, first.submitted.as_microsecond());
+        let deletion = cluster.test_dir.path("c/server-2/store/records").join(name);
+        wait_for("its record", || deletion.exists().then_some(()));
+        cluster.kill_all_servers();
+        cluster.copy("c/server-2", "later");
+
+        SERVERS.iter().for_each(|it| cluster.swap_in(&format!("old-{it}"), it));
+        cluster.up(1);
+        cluster.wait_until_no_store_is_unheard();
+        if is_submitted_again {
+            submit("third");
+        }
+        cluster.kill_server("server-2");
+        cluster.swap_in("later", "server-2");
+        wait_for("the others' quorum", || cluster.runs_at(0).and(cluster.runs_at(2)));
+        let _later = cluster.start_server("server-2");
+        assert_eq!(sweeps(), Vec::from_iter(is_submitted_again.then_some(first)));
+    }
 }
 
 #[test]
