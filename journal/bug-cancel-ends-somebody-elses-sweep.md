@@ -24,3 +24,12 @@ In `cluster::results`, `cancelling_leaves_an_earlier_sweep_of_the_folder_that_so
 ## Cost
 
 Somebody who tidies another user's folder must end its earlier sweeps with `sweeps cancel`. A sweep that is cancelled by its owner, or as a folder's latest command, still ends for all who have attached to it.
+
+## Review
+
+A reviewer found one more way. A user cancelled a sweep, a second user took it up, and the first gave `sweep --cancel` again. That ended the second user's sweep, because a folder's latest command was
+cancelled whoever owned it. Once that command is known to have ended, its sweep now gets the same look at the owner as an earlier one. So `--cancel` also no longer marks a finished sweep as cancelled.
+`cancelling_again_leaves_the_sweep_to_somebody_who_has_taken_it_up_since` fails without that.
+
+A latest command that was killed is not known to have ended. From reading, `--cancel` in its folder still ends the sweep, even if `sweeps cancel` had ended it and somebody else has taken it up since.
+The change of owner was read, and its test run again. Nothing else was found.

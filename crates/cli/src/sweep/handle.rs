@@ -118,20 +118,22 @@ impl SweepHandle {
     ///
     /// It fails if the latest command was a sweep whose cluster cannot be told. The cluster of
     /// another command may be long gone, so that only gives a warning, and is tried again next time.
-    /// So does another command's batch that the cluster has under another owner.
+    /// So does a batch that the cluster has under another owner, if it is another command's or has
+    /// ended before.
     pub fn cancel_all(&self, warn: impl Fn(String) + Sync) -> Result<()> {
         self.stop()?;
         let dir = self.dir();
         let latest = self.status().ok().flatten().and_then(|status| status.submission());
         let mut others = Submission::all_in(dir);
         others.retain(|other| latest.as_ref().is_none_or(|it| it.path(dir) != other.path(dir)));
+        let warn_of = |left: &Submission, why: String| {
+            let (sweep, cluster) = (Hash::from(left.batch).short(), left.cluster.display());
+            warn(format!("sweep {sweep} may go on in the cluster of {cluster}: {why}"));
+        };
         let cancel_other = |other: &Submission| match other.cancel_unless_ended() {
-            Ok(()) => other.forget(dir),
-            Err(error) => warn(format!(
-                "sweep {} may go on in the cluster of {}: {error}",
-                Hash::from(other.batch).short(),
-                other.cluster.display()
-            )),
+            Ok(None) => other.forget(dir),
+            Ok(Some(why)) => warn_of(other, why),
+            Err(error) => warn_of(other, error.to_string()),
         };
         // A cluster that is out of reach must not hold up the others.
         thread::scope(|scope| {
@@ -141,8 +143,13 @@ impl SweepHandle {
                 }
             }
             if let Some(latest) = &latest {
-                latest.cancel()?;
-                latest.forget(dir);
+                // Without its file, it has ended before or an earlier build submitted it.
+                if latest.path(dir).exists() {
+                    latest.cancel()?;
+                    latest.forget(dir);
+                } else if let Some(why) = latest.cancel_unless_ended()? {
+                    warn_of(latest, why);
+                }
             }
             Ok(())
         })

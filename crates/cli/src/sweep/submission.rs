@@ -67,22 +67,23 @@ impl Submission {
 
     /// Cancels the batch, unless its cluster has finished it, and so should go on listing it as ended.
     ///
-    /// Equal batches are one sweep there, whoever submits them. It refuses one of another owner.
-    pub fn cancel_unless_ended(&self) -> Result<(), Error> {
+    /// Equal batches are one sweep there, whoever submits them. It leaves one of another owner, and
+    /// then returns why.
+    pub fn cancel_unless_ended(&self) -> Result<Option<String>, Error> {
         let remote = self.remote()?;
         let update = match remote.call(&Follow { sweep: self.batch.into(), since: 0 }) {
-            Err(error) if matches!(error.kind, Kind::NotFound | Kind::Gone) => return Ok(()),
+            Err(error) if matches!(error.kind, Kind::NotFound | Kind::Gone) => return Ok(None),
             update => update?,
         };
         let ended = update.changed.iter().filter(|(_, state)| !state.is_pending()).count();
         let Sweep { runs, owner, is_cancelled, .. } = update.status.sweep;
         if ended >= runs {
-            return Ok(());
+            return Ok(None);
         }
         if owner != remote.owner && !is_cancelled {
-            return Err(Error::Refused(format!("it belongs to {owner}; `sweeps cancel` ends it")));
+            return Ok(Some(format!("it belongs to {owner}; `sweeps cancel` ends it")));
         }
-        remote.cancel(self.batch)
+        remote.cancel(self.batch).map(|()| None)
     }
 
     fn remote(&self) -> Result<Remote, Error> {

@@ -472,6 +472,21 @@ fn cancelling_leaves_an_earlier_sweep_of_the_folder_that_somebody_else_is_waitin
 }
 
 #[test]
+fn cancelling_again_leaves_the_sweep_to_somebody_who_has_taken_it_up_since() {
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    lose_once_submitted(&cluster, "sweep", 1);
+    cluster.test_dir.call("sweep --cancel o").exits(0);
+    assert_eq!(cancelled_by_size(&cluster), [(1, true)].into());
+    let sweep = format!("sweep {} {THERE}", SEARCHED.replace("--out o", "--out p"));
+    let _theirs = cluster.test_dir.start_under("env FABRIC_BENCH_USER=somebody-else", &sweep);
+    wait_for("its run", || cluster.runs()[0].state.is_pending().then_some(()));
+
+    let again = cluster.test_dir.call("sweep --cancel o").exits(0);
+    assert_eq!(cancelled_by_size(&cluster), [(1, false)].into());
+    again.complains("belongs to somebody-else");
+}
+
+#[test]
 fn cancelling_does_not_warn_of_an_earlier_sweep_that_was_deleted() {
     let cluster = Cluster::new("--servers 1 --workers 0");
     lose_once_submitted(&cluster, "sweep", 1);
