@@ -126,6 +126,14 @@ The program was right, since no fault had been made. These tests now start the r
 That is decided before the fault's outcome is known, so an ignored signal or a wrong result still fails. Their loads, faults and assertions are the same. All six pass when they are stopped in that way.
 A run that is within moments of its end when the signal comes can still outrun it.
 
+A second reviewer read the changes to these six and to the fifth test of the ledgers, and found all seven as strict as before.
+
+- No test can pass without its fault. Each begins again until it has made one, and fails when `wait_for` gives up. An outcome that follows the fault is never tried again.
+- In `processes.rs`, a run that was missed must have the right result and one attempt, so a worker that dies unasked is not mistaken for the run's end. The reviewer killed a worker from outside during
+  `processes_that_are_stopped_and_continued_change_nothing`, and it failed at once.
+- In `resume.rs`, a run that was missed need only exit with 0. It got no signal, so it says nothing of Ctrl-C.
+- The test of the ledgers decides from the deletion's own record, before any server is rolled back. A server that marked every deletion as one for unheard stores would fail it.
+
 ## What a reviewer tried afterwards
 
 Nothing was found by any of these.

@@ -22,3 +22,7 @@ The result that is put back was found by reading. Its unit test, `a_result_that_
 ## Cost
 
 See [the next bug](bug-replaced-disk-deletes-a-result-saved-again.md#cost), which has the same fix.
+
+## Review
+
+A reviewer read the fix, ran its test again, and [attacked the renewals that it uses](bug-replaced-disk-deletes-a-result-saved-again.md#review). No other fault was tried against the commit itself.

@@ -49,7 +49,7 @@ and [one that was saved again after a disk was replaced](bug-replaced-disk-delet
 
 A simulated run was made disputed, and looked at with `runs list`, `show` and `fetch`, `sweeps attach`, the API and the web pages. Its file outlived garbage collection, two lost copies were made again, and it stayed disputed
 through a rescue from one disk. Its sweep then took it back without simulating. `runs show` says on how many machines it is saved, which is true, so the sentence that it is not given as saved was corrected.
-No search was tried with such a run.
+Another reviewer made one run each of `advise`, `tune` and `buffer` disputed, and repeated the search in a new folder. Each exited with 0, and took the run back without simulating it.
 
 Five random rounds of six faults each saved and deleted results through crashes, stalls, losses of power and of every ledger, and an absent server, with no old disk. Two began with an upgrade, one of them from commit 95afe40e.
 No run was disputed, no deletion was refused, and every server's answer was that of the last request. The page of a sweep still counts a disputed run among the finished, as it does a deleted one, beside a warning.
@@ -59,5 +59,5 @@ The changed tests were judged so:
 - The first, third and fourth had to change. Each has a second history with the same records and the opposite right answer, so a definite answer is false in one of them. They still demand that nothing is lost or denied.
 - The second demands all that it did, and more.
 - Two tests accepted a dispute in place of a denial if the servers' own log or records showed a break. That was not as strict: a fault that always made such a break would have passed. Each now sets its cluster up again in that case,
-  and fails unless one of five rounds ends in a denial.
+  and fails unless one of five rounds ends in a denial. Another reviewer read that change, and found it stricter: every round keeps its demands, and only one with a recorded break is repeated.
 - Three tests now copy a server's folder once it is dead, or wake etcd before its server. One sets its cluster up again if a stall made a store unheard. No demand changed, and all four are as strict.

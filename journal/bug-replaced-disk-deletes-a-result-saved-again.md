@@ -28,3 +28,14 @@ Each save and submission takes one more read of etcd. The first reuse of a resul
 and its deletion by one key and one small file in each store. On a very busy machine, reusing 600 results took 4.9 s after each of two restarts, and 1.0 to 3.0 s otherwise. Records and listings have new fields, so an earlier build cannot use a cluster that has renewed a result.
 
 Sweeps were at first left out, which was [a bug of its own](bug-replaced-disk-cancels-a-sweep-submitted-again.md).
+
+## Review
+
+A reviewer killed every server in the middle of the renewal of 120 results, seven times in a row, and twice removed every ledger as well. Each time, every server listed each run once, with the same id, `submitted`
+and file. Three commands then reused the results at once. Each store ended with 120 records, and the longest list of former ids took 777 bytes: a record does grow with each renewal, and is never pruned.
+The sweep was deleted while a server was away, every ledger was removed, and all 120 runs stayed deleted.
+
+Nothing was found by two rounds of six random faults that began with an upgrade, from commits 95afe40e and 87f35c0b, by an upgrade of one server at a time, or by two rounds of random rescues from old disks.
+
+Both of those builds were also started on renewed records. With the ledger kept, neither serves them, and all is as before once the present build is back. With the ledger lost, both deny the renewed result,
+and 87f35c0b [set its record aside](bug-earlier-build-sets-a-renewed-record-aside.md). That is fixed, and so is [the case of a sweep](bug-replaced-disk-cancels-a-sweep-submitted-again.md).

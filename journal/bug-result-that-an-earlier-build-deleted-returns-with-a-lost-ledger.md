@@ -26,3 +26,10 @@ Its demands are unchanged. The new test demands that a single copy is served if 
 ## Cost
 
 There is one more call between servers. A sound result with too few copies is disputed too. If the earlier build simulated it, it cannot be submitted again: it can be fetched under its id, and saved under another.
+
+## Review
+
+A reviewer read the fix, ran its test again, and found nothing. The changed test had to change, since its one copy is all that this bug's deletion leaves. It demands what it did.
+It cannot fail because server 2 is slow: a new ledger is founded only once every server has answered.
+
+`assert_disputed` now accepts either reason for a dispute. It still demands the state, the exit code, the warnings and the whole result. The tests that had used it make no store of an earlier build, so they cannot get the new reason.
