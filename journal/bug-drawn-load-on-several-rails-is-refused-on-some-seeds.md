@@ -1,30 +1,30 @@
-# A drawn load on several rails of a rail-only fabric was refused on some seeds
+# Open: a drawn load on several rails of a rail-only fabric is refused on some seeds
 
 ## How it showed
 
 Of 1,200 drawn scenarios on six seeds each, two were refused on some seeds and not on others. Both are rail-only. One has a random job with a number of checkpoint servers. The other has scheduled writes,
-whose servers move with those that spread loads take. The refusal names two hosts that no switch joins. Background traffic on few servers had the same flaw, and so had a job without NCCL's schedule whose ranks
-are on several rails or have no NIC.
+whose servers move with those that spread loads take. The refusal names two hosts that no switch joins. Where such a load is accepted, it never reaches the network, and gets a warning.
 
 ## Cause
 
-Ranks, and packed or scheduled hosts, fill their servers and so lie on every rail. Only a scale-up domain joins them to the other side, and nothing kept two drawn sides in one.
+Ranks, and packed or scheduled hosts, fill their servers and so lie on every rail. Only a scale-up domain joins them to the other side, and nothing keeps two drawn sides in one.
 
 ## Fix
 
-If every earlier way to draw the loads fails, `pool::list_in_a_domain` places the refused table within one domain, and the loads are drawn again as if those hosts had been listed. That is repeated for each table
-that is refused. The hosts of packed loads are left alone. A job that shares a domain, and whose ranks the network does not join, gets a warning, as other loads do.
+One was tried and undone. If every other way to draw the loads failed, it placed the refused table within one domain. Of 1,000 drawn scenarios on five seeds each, 29 had been refused on some seeds, and none was then.
+But 74 that had been refused on all five ran too, with a load off the network, and that gave wrong passes. With 36 GB200 servers, a read from 35 random servers to host 82 takes 375 µs and fails a limit of 200 µs.
+A read from 36 was moved into the client's domain, where it took 50.7 µs and passed, although 35 of its servers could have stayed where they were. A random job was likewise taken off the network for the sake of its checkpoint.
+That is worse than a refusal which names the two hosts.
 
-Of 1,000 drawn scenarios on five seeds each, 29 were refused on some seeds, and none is now. Another 74 were refused on all five, and are now accepted on all, each with a warning. For every seed that was accepted before,
-`describe` printed the same, apart from the new warning.
+Only a domain can carry a checkpoint from ranks on every rail to one GPU, so no placement of that load uses the network. Refusing it on the lucky seeds too was not tried.
+Listing one side of a random or spread load, or both of a scheduled one, avoids the refusal.
 
 ## Test
 
-In `crates/scenario/tests/scenario/placement.rs`, `a_drawn_load_that_only_a_domain_can_carry_is_put_in_one_on_every_seed` failed first, and the bug's script exits with 0.
-Drawn scenarios showed three flaws in the first version of this fix. `more_clients_than_one_rail_has_reach_their_one_server_on_every_seed` failed first for one, and
-`a_job_that_is_put_in_a_domain_leaves_its_checkpoint_and_scheduled_loads_where_they_belong` was written with the fix of the other two. `a_load_is_not_put_in_a_domain_that_no_seed_would_give_it` keeps two refusals.
+`known-issues/scenario/drawn-load-on-several-rails-is-refused-on-some-seeds/repro` is expected to fail.
+In `crates/scenario/tests/scenario/placement.rs`, `a_load_that_is_out_of_reach_where_it_was_drawn_is_not_moved_off_the_network` failed with the attempt. The attempt's own tests went with it, and its two refusals are kept in that test.
+Its warning for a job that only its domain joins stays, and `a_job_that_only_its_domain_joins_gets_a_warning` covers that.
 
 ## Cost
 
-A seed that was accepted is placed as before. A load that was refused on nearly all seeds now runs without reaching the network, and only its warning says so.
-The warning for jobs is also given to packed or listed ones that it is true of.
+None.

@@ -22,7 +22,7 @@ use crate::topology::reach;
 #[serde(deny_unknown_fields)]
 pub(super) struct Background {
     /// The hosts that send and receive.
-    pub hosts: Hosts,
+    hosts: Hosts,
     /// How a number of hosts is chosen.
     #[serde(default)]
     placement: Placement,

@@ -86,12 +86,6 @@ struct TrafficBuilder<'a> {
     messages: u64,
 }
 
-/// Why the loads could not be drawn, and how far that had come.
-struct Refusal {
-    error: Error,
-    requests_taken: usize,
-}
-
 impl Generators {
     /// Reads the files that the loads name.
     pub fn import(&mut self, root: &TomlNode, inputs: &mut Inputs) -> Result<(), Error> {
@@ -107,25 +101,14 @@ impl Generators {
         settings: &Settings,
         seed: u64,
     ) -> Result<Traffic, Error> {
-        // The ranks may be listed below, after which their fragmentation could not be checked.
-        let jobs = root.items("training").iter().chain(root.items("jobs"));
-        for (requests, table) in self.tables(false).zip(jobs) {
-            requests[0].check_fragmentation().map_err(|invalid| table.locate_error(invalid))?;
-        }
-        let draw = |loads: &Self, is_crowded| loads.draw(root, inputs, settings, seed, is_crowded);
-        draw(self, false).or_else(|Refusal { error, .. }| {
+        self.draw(root, inputs, settings, seed, false).or_else(|error| {
             let listed = self.with_hosts_within_reach(inputs, seed);
             let loads = listed.as_ref().unwrap_or(self);
+            let draw = |is_crowded| loads.draw(root, inputs, settings, seed, is_crowded).ok();
             // Background traffic may have taken the only servers that a listed host of another load can reach.
             let can_make_room = self.background.iter().any(|it| it.request(true).is_compact);
-            (listed.as_ref().and_then(|it| draw(it, false).ok()))
-                .or_else(|| can_make_room.then(|| draw(loads, true).ok())?)
-                .or_else(|| loads.clone().draw_in_domains(inputs, seed, false, draw))
-                .or_else(|| {
-                    can_make_room
-                        .then(|| loads.clone().draw_in_domains(inputs, seed, true, draw))?
-                })
-                .ok_or(error)
+            let drawn = listed.as_ref().and_then(|_| draw(false));
+            drawn.or_else(|| can_make_room.then(|| draw(true))?).ok_or(error)
         })
     }
 
@@ -134,65 +117,34 @@ impl Generators {
     fn with_hosts_within_reach(&self, inputs: &StaticInputs, seed: u64) -> Option<Self> {
         let (mut copy, mut is_changed) = (self.clone(), false);
         let (of_flows, mut random) = (hosts_of_flows(inputs), Random::new(seed, "placement", 1));
-        for (table, sides) in self.tables(false).enumerate().filter(|(_, it)| it.len() == 2) {
+        for (table, sides) in self.sides().enumerate() {
             let side = usize::from(matches!(sides[1].hosts, Hosts::Count(_)));
             let (request, partners) = (sides[side], sides[1 - side]);
             let all = Vec::from_iter(copy.requests(&of_flows, false));
             let list =
                 pool::list_within_reach(request, partners, &all, &inputs.topology, &mut random);
             if let Some(list) = list {
-                *copy.tables_mut().nth(table)?[side] = list;
+                *copy.sides_mut().nth(table)?[side] = list;
                 is_changed = true;
             }
         }
         is_changed.then_some(copy)
     }
 
-    /// Lists the hosts of each table that `draw` refuses in one scale-up domain, until it refuses none.
-    /// A lucky seed would have put them there, and the seed must not decide whether a scenario runs.
-    fn draw_in_domains(
-        mut self,
-        inputs: &StaticInputs,
-        seed: u64,
-        is_crowded: bool,
-        draw: impl Fn(&Self, bool) -> Result<Traffic, Refusal>,
-    ) -> Option<Traffic> {
-        let (of_flows, mut random) = (hosts_of_flows(inputs), Random::new(seed, "placement", 2));
-        loop {
-            let request = match draw(&self, is_crowded) {
-                Ok(traffic) => return Some(traffic),
-                Err(refusal) => refusal.requests_taken.checked_sub(1)?,
-            };
-            let tables = Vec::from_iter(self.tables(is_crowded));
-            let places = tables.iter().enumerate().map(|(table, own)| (table, 0..own.len()));
-            let (table, side) =
-                places.flat_map(|(table, sides)| sides.map(move |it| (table, it))).nth(request)?;
-            let all = Vec::from_iter(self.requests(&of_flows, is_crowded));
-            let lists =
-                pool::list_in_a_domain(&tables[table], side, &all, &inputs.topology, &mut random)?;
-            for (hosts, list) in self.tables_mut().nth(table)?.into_iter().zip(lists) {
-                *hosts = list;
-            }
-        }
+    /// Iterates over the requests for the two sides of all checkpoints, reads and writes.
+    fn sides(&self) -> impl Iterator<Item = [HostRequest<'_>; 2]> {
+        (self.training.iter().filter_map(|it| Vec::from_iter(it.requests()).try_into().ok()))
+            .chain(self.jobs.iter().filter_map(|it| Vec::from_iter(it.requests()).try_into().ok()))
+            .chain(self.reads.iter().map(Reads::requests))
+            .chain(self.writes.iter().map(Writes::requests))
     }
 
-    /// Iterates over the requests of each table, in the order in which the tables are drawn. Checkpoints, reads
-    /// and writes have two sides, and so two requests.
-    fn tables(&self, is_crowded: bool) -> impl Iterator<Item = Vec<HostRequest<'_>>> {
-        (self.training.iter().map(|it| it.requests().collect()))
-            .chain(self.jobs.iter().map(|it| it.requests().collect()))
-            .chain(self.reads.iter().map(|it| it.requests().into()))
-            .chain(self.writes.iter().map(|it| it.requests().into()))
-            .chain(self.background.iter().map(move |it| vec![it.request(is_crowded)]))
-    }
-
-    /// Iterates over the hosts that [`Self::tables`] ask for, in the same order.
-    fn tables_mut(&mut self) -> impl Iterator<Item = Vec<&mut Hosts>> {
-        (self.training.iter_mut().map(|it| it.hosts_mut().collect()))
-            .chain(self.jobs.iter_mut().map(|it| it.hosts_mut().collect()))
-            .chain(self.reads.iter_mut().map(|it| it.hosts_mut().into()))
-            .chain(self.writes.iter_mut().map(|it| it.hosts_mut().into()))
-            .chain(self.background.iter_mut().map(|it| vec![&mut it.hosts]))
+    /// Iterates over the hosts that [`Self::sides`] ask for, in the same order.
+    fn sides_mut(&mut self) -> impl Iterator<Item = [&mut Hosts; 2]> {
+        (self.training.iter_mut().filter_map(Training::sides_mut))
+            .chain(self.jobs.iter_mut().filter_map(Jobs::sides_mut))
+            .chain(self.reads.iter_mut().map(Reads::sides_mut))
+            .chain(self.writes.iter_mut().map(Writes::sides_mut))
     }
 
     /// Iterates over the requests of all loads, with those for the lists `of_flows`.
@@ -201,7 +153,11 @@ impl Generators {
         of_flows: &'a [Hosts],
         is_crowded: bool,
     ) -> impl Iterator<Item = HostRequest<'a>> {
-        (self.tables(is_crowded).flatten())
+        (self.training.iter().flat_map(Training::requests))
+            .chain(self.jobs.iter().flat_map(Jobs::requests))
+            .chain(self.reads.iter().flat_map(Reads::requests))
+            .chain(self.writes.iter().flat_map(Writes::requests))
+            .chain(self.background.iter().map(move |it| it.request(is_crowded)))
             .chain(of_flows.iter().map(|it| HostRequest::new(it, Role::Rank, Placement::Packed)))
     }
 
@@ -212,8 +168,8 @@ impl Generators {
         settings: &Settings,
         seed: u64,
         is_crowded: bool,
-    ) -> Result<Traffic, Refusal> {
-        let StaticInputs { topology, listed, load_scale, .. } = inputs;
+    ) -> Result<Traffic, Error> {
+        let StaticInputs { topology, listed, jobs: imported, load_scale, .. } = inputs;
         let of_flows = hosts_of_flows(inputs);
         let requests = self.requests(&of_flows, is_crowded);
         let mut builder = TrafficBuilder {
@@ -226,31 +182,19 @@ impl Generators {
             next_id: listed.flows.totals().next_id,
             messages: 0,
         };
-        let added = self.add_to(&mut builder, root, inputs, settings, seed);
-        added.map_err(|error| Refusal { error, requests_taken: builder.pool.requests_taken })?;
-        Ok(Traffic { tags: builder.tags.into(), loads: builder.loads, ..Traffic::default() })
-    }
-
-    fn add_to(
-        &self,
-        builder: &mut TrafficBuilder,
-        root: &TomlNode,
-        inputs: &StaticInputs,
-        settings: &Settings,
-        seed: u64,
-    ) -> Result<(), Error> {
         for (jobs, table) in self.training.iter().zip(root.items("training")) {
-            jobs.add_to(builder, table, settings, seed)?;
+            jobs.add_to(&mut builder, table, settings, seed)?;
         }
         for (job, table) in self.jobs.iter().zip(root.items("jobs")) {
-            job.add_to(builder, table, settings, seed)?;
+            job.add_to(&mut builder, table, settings, seed)?;
         }
-        for job in &inputs.jobs {
-            imported::add(job, settings, builder)?;
+        for job in imported {
+            imported::add(job, settings, &mut builder)?;
         }
-        reads::add_all(&self.reads, root.items("reads"), seed, builder)?;
-        writes::add_all(&self.writes, root.items("writes"), seed, builder)?;
-        background::add_all(&self.background, root.items("background"), builder)
+        reads::add_all(&self.reads, root.items("reads"), seed, &mut builder)?;
+        writes::add_all(&self.writes, root.items("writes"), seed, &mut builder)?;
+        background::add_all(&self.background, root.items("background"), &mut builder)?;
+        Ok(Traffic { tags: builder.tags.into(), loads: builder.loads, ..Traffic::default() })
     }
 }
 

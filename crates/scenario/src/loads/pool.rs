@@ -5,7 +5,7 @@
 //! hosts from each of more servers, if there are servers to spare. If the fabric has storage hosts,
 //! they are handed out separately.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use fabric_model::ids::NodeId;
 use fabric_model::invalid::{Invalid, require};
@@ -57,8 +57,6 @@ pub(super) struct HostPool<'a> {
     random: Random,
     /// Whether hosts that send to each other are drawn from different scale-up domains.
     parts_domains: bool,
-    /// How many requests it has served or refused.
-    pub requests_taken: usize,
 }
 
 /// A set of hosts from which counts are drawn. The last two are used only with storage hosts.
@@ -220,10 +218,10 @@ impl FreeHosts {
     fn new(
         mut free: Vec<Vec<NodeId>>,
         requests: &[HostRequest],
-        sizing: Sizing,
         topology: &Topology,
         random: &mut Random,
     ) -> Self {
+        let sizing = Sizing::new(&free, requests, topology);
         let units = |request: &HostRequest| sizing.units(*request);
         let using = |placement| requests.iter().filter(move |it| it.placement == placement);
 
@@ -278,11 +276,10 @@ impl<'a> HostPool<'a> {
         let requests = Vec::from_iter(requests);
         let supplies = [Supply::Servers, Supply::Storage, Supply::StorageClients].map(|supply| {
             let own = requests.iter().copied().filter(|it| it.supply(topology) == supply);
-            let (own, free) = (Vec::from_iter(own), unlisted_units(supply, &requests, topology));
-            let sizing = Sizing::new(&free, &own, topology);
-            FreeHosts::new(free, &own, sizing, topology, &mut random)
+            let free = unlisted_units(supply, &requests, topology);
+            FreeHosts::new(free, &Vec::from_iter(own), topology, &mut random)
         });
-        Self { topology, supplies, random, parts_domains: true, requests_taken: 0 }
+        Self { topology, supplies, random, parts_domains: true }
     }
 
     /// The hosts for one of the requests that the pool was made with. They are all different. If the
@@ -297,7 +294,6 @@ impl<'a> HostPool<'a> {
         request: HostRequest,
         peer: Option<NodeId>,
     ) -> Result<Vec<NodeId>, Error> {
-        self.requests_taken += 1;
         let topology = self.topology;
         let all_of = |supply| request.role.usable(&units_of(supply, topology).concat(), topology);
         match request.hosts {
@@ -510,97 +506,7 @@ pub(super) fn list_within_reach(
         units = placement::spread(&mut units, &counts, topology, random);
     }
     let hosts = units[..needed].chunks(each).flat_map(|it| it.iter().flatten().take(count));
-    Some(listed_as(hosts))
-}
-
-/// Places the `own` requests of one table as usual, but within one scale-up domain, and returns their hosts as lists.
-/// `refused` is the position of the last that was taken. Each of several jobs may have another domain, unless they
-/// need that of their checkpoint's servers.
-///
-/// Returns `None` if the seed does not decide where they lie, or if no seed could put them in one domain.
-pub(super) fn list_in_a_domain(
-    own: &[HostRequest],
-    refused: usize,
-    requests: &[HostRequest],
-    topology: &Topology,
-    random: &mut Random,
-) -> Option<Vec<Hosts>> {
-    let mut pool = HostPool::new(topology, requests.iter().copied(), random.clone());
-    let FreeHosts { spread, mut scheduled, shuffled, sizing, .. } =
-        pool.supplies[Supply::Servers as usize].clone();
-    // A checkpoint needs its job's domain only if its servers are GPUs, and nothing joins the rails.
-    let needs_ranks =
-        |it: &HostRequest| sizing.are_rails_apart && it.supply(topology) == Supply::Servers;
-    let own = match own {
-        [ranks, servers] if refused == 0 && ranks.role == Role::Rank && !needs_ranks(servers) => {
-            &own[..1]
-        }
-        _ => own,
-    };
-    let placement = own[0].placement;
-    let moves_scheduled =
-        requests.iter().any(|it| it.placement == Placement::Spread || it.fragmentation > 0.0);
-    if !moves_scheduled {
-        scheduled.clear();
-    }
-    let is_fixed = own[0].is_packed() && !(placement == Placement::Scheduler && moves_scheduled);
-    let (mut drawn, mut partners) = (Vec::new(), Vec::new());
-    for &request in own {
-        match request.hosts {
-            Hosts::Count(_) if request.supply(topology) == Supply::Servers => drawn.push(request),
-            Hosts::Listed(list) => partners = reach::check_list(topology, list).ok()?,
-            _ => return None,
-        }
-    }
-    if is_fixed || drawn.is_empty() {
-        return None;
-    }
-    let copies = if own.len() == 1 { std::mem::replace(&mut drawn[0].copies, 1) } else { 1 };
-
-    // If one side lies in a single domain, a seed needs to put only the other side's stray rails there.
-    let is_small = |it: &HostRequest| sizing.units(*it) <= 1;
-    let is_compact = own.len() == 2 && own[0].role != Role::Rank && own.iter().any(is_small);
-    drawn.iter_mut().for_each(|it| it.is_compact |= is_compact);
-    let mut free = Vec::from_iter(spread.into_iter().chain(scheduled).chain(shuffled));
-    let needed = drawn.iter().map(|&it| sizing.units(it)).fold(0, usize::saturating_add);
-    let leaves = match placement {
-        Placement::Spread if !is_compact => needed.min(placement::count_leaves(&free, topology)),
-        _ => 0,
-    };
-    free.sort_unstable();
-    let mut by_domain = BTreeMap::<_, Vec<Unit>>::new();
-    for unit in free {
-        by_domain.entry(topology.domain_of(unit[0])?).or_default().push(unit);
-    }
-    let mut domains = Vec::from_iter(by_domain.into_values());
-    domains.retain(|units| partners.iter().all(|&it| topology.share_domain(units[0][0], it)));
-    if placement != Placement::Scheduler {
-        random.shuffle(&mut domains);
-    }
-
-    let mut lists = vec![Vec::new(); own.len()];
-    for _ in 0..copies {
-        // The domain with the most room comes first, so that the next table or job finds room too.
-        domains.sort_by_key(|units| std::cmp::Reverse(units.len()));
-        let units = domains.iter_mut().find(|units| {
-            units.len() >= needed && placement::count_leaves(units, topology) >= leaves
-        })?;
-        pool.supplies[Supply::Servers as usize] =
-            FreeHosts::new(units.clone(), &drawn, sizing, topology, random);
-        let mut drawn = drawn.iter();
-        for (list, request) in lists.iter_mut().zip(own) {
-            let is_drawn = matches!(request.hosts, Hosts::Count(_));
-            let request = *if is_drawn { drawn.next()? } else { request };
-            list.extend(pool.take(request).ok()?);
-        }
-        let taken = BTreeSet::from_iter(lists.concat());
-        units.retain(|unit| !unit.iter().any(|host| taken.contains(host)));
-    }
-    Some(lists.iter().map(listed_as).collect())
-}
-
-fn listed_as<'h>(hosts: impl IntoIterator<Item = &'h NodeId>) -> Hosts {
-    Hosts::Listed(HostList(hosts.into_iter().map(|it| it.0..=it.0).collect()))
+    Some(Hosts::Listed(HostList(hosts.map(|it| it.0..=it.0).collect())))
 }
 
 /// Returns the units of `supply` of which none of the `requests` has listed a host.

@@ -100,7 +100,7 @@ impl Reads {
     }
 
     /// Its servers and its clients.
-    pub fn hosts_mut(&mut self) -> [&mut Hosts; 2] {
+    pub fn sides_mut(&mut self) -> [&mut Hosts; 2] {
         [&mut self.servers, &mut self.clients]
     }
 

@@ -91,9 +91,9 @@ impl Training {
         std::iter::once(self.request()).chain(servers)
     }
 
-    /// Iterates over the hosts that its [`Self::requests`] ask for.
-    pub fn hosts_mut(&mut self) -> impl Iterator<Item = &mut Hosts> {
-        std::iter::once(&mut self.ranks).chain(self.checkpoint.as_mut().map(|it| &mut it.servers))
+    /// Its ranks and its checkpoint's servers, if it has a checkpoint.
+    pub fn sides_mut(&mut self) -> Option<[&mut Hosts; 2]> {
+        Some([&mut self.ranks, &mut self.checkpoint.as_mut()?.servers])
     }
 
     fn request(&self) -> HostRequest<'_> {
@@ -166,6 +166,7 @@ impl Training {
     }
 
     fn check(&self, hosts: usize) -> Result<(), Invalid> {
+        self.request().check_fragmentation()?;
         require_positive(self.jobs, "jobs")?;
         let jobs = self.jobs as usize;
         require(hosts / jobs >= 2, "ranks", "at least 2 hosts for each job")?;

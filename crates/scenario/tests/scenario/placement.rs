@@ -423,66 +423,27 @@ fn spread_pairs_that_do_not_divide_among_their_servers_reach_the_network_on_ever
 }
 
 #[test]
-fn a_drawn_load_that_only_a_domain_can_carry_is_put_in_one_on_every_seed() {
-    let job = "[[training]]\nranks = 8\nbytes = '1MB'";
-    let checkpoint = "checkpoint = { servers = 1, bytes = '1MB' }";
-    let spread = "[[reads]]\nservers = 9\nclients = 9\nbytes = '1kB'\nplacement = 'spread'";
-    let background = "[[background]]\nhosts = 8\nbytes = '1MB'\nload = 0.1\nduration = '1ms'";
-    for (tables, hosts) in [
-        (format!("{job}\n{checkpoint}"), 16),
-        (format!("{job}\n{checkpoint}\nplacement = 'scheduler'\nfragmentation = 0.3"), 16),
-        (format!("{job}\njobs = 3\nalgorithm = 'direct'\ncollective = 'all-to-all'"), 24),
-        (format!("[[training]]\nranks = 208\nbytes = '1MB'\n{background}"), 216),
-        (
-            format!(
-                "{spread}\n[[writes]]\nservers = 32\nclients = 12\nbytes = '1MB'\nplacement = 'scheduler'"
-            ),
-            9 + 12,
-        ),
-    ] {
-        for seed in 1..=12 {
-            let toml = format!("schemes = ['dcqcn']\nseed = {seed}\n{RACKS}{tables}");
-            let profile = if tables.contains("jobs") { "profile = 'ideal'\n" } else { "" };
-            let scenario = load(&format!("{profile}{toml}"), &["topology.kind=rail-only"]);
-            let warnings = scenario.as_ref().expect(&toml).warnings().join("\n");
-            assert!(warnings.contains("scale-up domain"), "{toml}\n{warnings}");
-            assert_eq!(self::hosts(&first_run(scenario).fabric.loads).len(), hosts, "{toml}");
-        }
-    }
-}
-
-#[test]
-fn a_job_that_is_put_in_a_domain_leaves_its_checkpoint_and_scheduled_loads_where_they_belong() {
-    let job = "[[training]]\nranks = 8\nbytes = '1MB'";
-    for seed in 1..=12 {
-        let toml = format!("profile = 'ideal'\nschemes = ['dcqcn']\nseed = {seed}\n{RACKS}{job}");
-        let checkpoint = "checkpoint = { servers = 6, bytes = '1MB' }";
-        let scenario = load(&format!("{toml}\n{checkpoint}"), &["servers.nics=2"]).unwrap();
-        assert!(!scenario.warnings().concat().contains("training-checkpoint"), "{toml}");
-
-        let reads = "[[reads]]\nservers = 32\nclients = 40\nbytes = '1MB'\nplacement = 'scheduler'";
-        let loads = loads(&format!("{toml}\n{reads}"), &["topology.kind=rail-only"]);
-        assert_eq!(hosts(&loads[1..]), Vec::from_iter(0..32), "{toml}");
-    }
-}
-
-#[test]
-fn more_clients_than_one_rail_has_reach_their_one_server_on_every_seed() {
-    for (servers, seed) in
-        ["'82'", "1"].into_iter().flat_map(|it| (1..=8).map(move |seed| (it, seed)))
-    {
-        let table = format!("[[writes]]\nservers = {servers}\nclients = 36\nbytes = '1MB'");
-        let toml = format!("schemes = ['dcqcn']\nseed = {seed}\n{RACKS}{table}");
-        load(&toml, &["topology.kind=rail-only", "servers.count=36"]).expect(&toml);
-    }
-}
-
-#[test]
-fn a_load_is_not_put_in_a_domain_that_no_seed_would_give_it() {
+fn a_load_that_is_out_of_reach_where_it_was_drawn_is_not_moved_off_the_network() {
     let job = "[[training]]\nbytes = '1MB'\ncheckpoint = { servers = 1, bytes = '1MB' }";
-    for keys in ["ranks = 72", "ranks = 32\nplacement = 'spread'"] {
-        let toml = format!("schemes = ['dcqcn']\n{RACKS}{job}\n{keys}");
-        let refusal = load(&toml, &["topology.kind=rail-only"]).expect_err(&toml);
+    for table in [
+        // Each rail has 36 hosts. The client's domain has 72, and would answer seven times as fast.
+        "[[reads]]\nservers = 36\nclients = '82'\nbytes = '1MB'".to_owned(),
+        format!("{job}\nranks = 64"),
+        format!("{job}\nranks = 72"),
+        format!("{job}\nranks = 32\nplacement = 'spread'"),
+    ] {
+        let toml = format!("schemes = ['dcqcn']\n{RACKS}{table}");
+        let refusal =
+            load(&toml, &["topology.kind=rail-only", "servers.count=36"]).expect_err(&toml);
         assert!(refusal.to_string().contains("no switch joins their rails"), "{refusal}");
     }
+}
+
+#[test]
+fn a_job_that_only_its_domain_joins_gets_a_warning() {
+    let toml = format!(
+        "schemes = ['dcqcn']\n{RACKS}[[training]]\nranks = 8\nbytes = '1MB'\nplacement = 'packed'"
+    );
+    let scenario = load(&toml, &["topology.kind=rail-only"]).unwrap();
+    assert!(scenario.warnings().concat().contains("does not join all ranks of `training`"));
 }

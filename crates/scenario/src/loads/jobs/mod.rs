@@ -88,9 +88,9 @@ impl Jobs {
         std::iter::once(self.request()).chain(servers)
     }
 
-    /// Iterates over the hosts that its [`Self::requests`] ask for.
-    pub fn hosts_mut(&mut self) -> impl Iterator<Item = &mut Hosts> {
-        std::iter::once(&mut self.ranks).chain(self.checkpoint.as_mut().map(|it| &mut it.servers))
+    /// Its ranks and its checkpoint's servers, if it has a checkpoint.
+    pub fn sides_mut(&mut self) -> Option<[&mut Hosts; 2]> {
+        Some([&mut self.ranks, &mut self.checkpoint.as_mut()?.servers])
     }
 
     fn request(&self) -> HostRequest<'_> {
@@ -108,6 +108,7 @@ impl Jobs {
     ) -> Result<(), Error> {
         let at_ranks = |error: Error| error.at(table.location_of("ranks"));
         let located = |invalid| table.locate_error(invalid);
+        self.request().check_fragmentation().map_err(located)?;
         let hosts = builder.pool.take(self.request()).map_err(at_ranks)?;
         let range = format!("from 1 to {MAX_ITERATIONS}");
         require((1..=MAX_ITERATIONS).contains(&self.iterations), "iterations", &range)
