@@ -26,4 +26,10 @@ None.
 
 A reviewer read `ncclLoadParam` in NCCL's `src/misc/param.cc`. It calls `strtoll` with base 0, so the rule is right, and it ignores an empty value. Of 16 scripts, three were then read otherwise than NCCL does, and are fixed:
 an empty value was refused, `+020` was read as 20, and `0x+10` as 16. `nccl_ignores_an_empty_value_and_takes_a_sign_before_the_base` failed first.
-NCCL reads `08` as 0, which its author cannot have meant, so that stays refused. So does a number that is out of range, even in a message.
+NCCL reads `08` as 0, which its author cannot have meant, so that stays refused.
+
+A number that was out of range was refused even in a message, although the build from before all fixes took `log "NCCL_IB_TIMEOUT=40 is too high"` and `log "NCCL_BUFFSIZE=0"`. A setting that may never be applied is now
+reported and left out if its number cannot be simulated. `a_logged_number_that_is_out_of_range_is_no_reason_to_refuse_a_script` failed first.
+
+The test of exports and imports drew a `pmax` of 0.000 on one seed, and now draws at least 0.001. Another reviewer read that change and found it as strict: a `pmax` of zero is documented as invalid, the same random numbers are drawn,
+and only a value that was written as 0.000 changes.

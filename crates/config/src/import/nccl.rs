@@ -1,9 +1,10 @@
 //! Reads NCCL's variables from an environment file, `nccl.conf` or a job's script.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use fabric_model::ids::Priority;
-use fabric_model::settings::NicSettings;
+use fabric_model::settings::{NcclSettings, NicSettings};
 use fabric_model::units::{Bytes, Duration};
 
 use super::draft::Draft;
@@ -53,9 +54,23 @@ impl Value<'_> {
     }
 
     /// Returns whether it is reported, and neither used nor refused. That is so if it is empty, which NCCL
-    /// ignores, or if it may be part of a message and is no number.
-    fn is_ignored(self) -> bool {
-        self.text.is_empty() || (!self.is_certain && self.number().is_none())
+    /// ignores, or if it may be part of a message and is no number that the variable `name` can have.
+    fn is_ignored(self, name: &str) -> bool {
+        let is_valid = self.number().is_some_and(|number| range_of(name).contains(&number));
+        self.text.is_empty() || !(self.is_certain || is_valid)
+    }
+}
+
+/// The numbers that can be simulated for the variable `name`.
+fn range_of(name: &str) -> RangeInclusive<u64> {
+    match name {
+        "IB_TC" | "IB_FIFO_TC" => 0..=255,
+        "IB_TIMEOUT" => 0..=31,
+        "IB_QPS_PER_CONNECTION" => 1..=NcclSettings::MAX_QPS.into(),
+        _ if COUNTS.contains(&name) => 1..=NcclSettings::default().max_nchannels.into(),
+        _ if SIZES.contains(&name) => NcclSettings::SIZES,
+        _ if FLAGS.contains(&name) => 0..=2,
+        _ => 0..=u64::MAX,
     }
 }
 
@@ -193,7 +208,9 @@ impl<'a> Variables<'a> {
 
     /// Returns the variable `name` as a number of at most `most`, if it is set.
     fn number(&self, name: &str, most: u64) -> Result<Option<u64>, Error> {
-        let Some(&value) = self.0.get(name).filter(|it| !it.is_ignored()) else { return Ok(None) };
+        let Some(&value) = self.0.get(name).filter(|it| !it.is_ignored(name)) else {
+            return Ok(None);
+        };
         let Value { text, source, line, .. } = value;
         let number = value.number().filter(|&number| number <= most);
         let remedy = format!("write a whole number up to {most}");
@@ -226,7 +243,7 @@ impl<'a> Variables<'a> {
                 | ("PROTO", word @ ("ll" | "ll128" | "simple")) => {
                     draft.set_text(&key, word, &origin);
                 }
-                _ if value.is_ignored() => unread.push(quoted()),
+                _ if value.is_ignored(name) => unread.push(quoted()),
                 _ if COUNTS.contains(&name) => draft.set(&key, number(65_535)?, &origin),
                 _ if SIZES.contains(&name) => {
                     draft.set_text(&key, Bytes(number(1 << 40)?), &origin)

@@ -571,6 +571,24 @@ fn a_logged_command_with_a_variable_is_no_reason_to_refuse_a_script() {
 }
 
 #[test]
+fn a_logged_number_that_is_out_of_range_is_no_reason_to_refuse_a_script() {
+    for variable in [
+        "NCCL_IB_TIMEOUT=40",
+        "NCCL_IB_TC=999",
+        "NCCL_IB_FIFO_TC=256",
+        "NCCL_MIN_NCHANNELS=1000",
+        "NCCL_MAX_NCHANNELS=0",
+        "NCCL_IB_QPS_PER_CONNECTION=129",
+        "NCCL_BUFFSIZE=0",
+        "NCCL_PXN_DISABLE=3",
+    ] {
+        let script = format!("export NCCL_DEBUG=INFO\nlog \"{variable} is wrong\"");
+        Imported::of(&[("s.sh", &script)]).notes(NoteKind::LeftOut, variable);
+        assert!(try_import(&[("a", GRAPH), ("s.sh", variable)]).is_err(), "{variable}");
+    }
+}
+
+#[test]
 fn nccl_ignores_an_empty_value_and_takes_a_sign_before_the_base() {
     let rto = |script| Imported::of(&[("s.sh", script)]).fabric.settings.nic.rto;
     assert_eq!(rto("export NCCL_IB_TIMEOUT=+020"), rto("export NCCL_IB_TIMEOUT=16"));

@@ -1,6 +1,8 @@
 //! The settings of the collective library. Where NCCL has an environment variable for a setting, the
 //! key is that variable's name in lower case and without `NCCL_`.
 
+use std::ops::RangeInclusive;
+
 use derive_more::Display;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -135,6 +137,11 @@ impl Default for NcclSettings {
 }
 
 impl NcclSettings {
+    /// The bytes that a buffer or a chunk may have.
+    pub const SIZES: RangeInclusive<u64> = 4 << 10..=1 << 30;
+    /// The most QPs of one connection.
+    pub const MAX_QPS: u16 = 128;
+
     /// Returns how many queue pairs a connection has on all the `ports` of a NIC together.
     pub fn qps(&self, nic: &NicSettings, ports: usize) -> usize {
         let ports = ports.max(1);
@@ -172,9 +179,10 @@ impl NcclSettings {
             (self.ll128_buffsize, "nccl.ll128_buffsize"),
             (self.p2p_net_chunksize, "nccl.p2p_net_chunksize"),
         ] {
-            require((4 << 10..=1 << 30).contains(&size.0), key, "from 4KiB to 1GiB")?;
+            require(Self::SIZES.contains(&size.0), key, "from 4KiB to 1GiB")?;
         }
-        let has_qps = self.ib_qps_per_connection.is_none_or(|count| (1..=128).contains(&count));
+        let has_qps =
+            self.ib_qps_per_connection.is_none_or(|count| (1..=Self::MAX_QPS).contains(&count));
         require(has_qps, "nccl.ib_qps_per_connection", "from 1 to 128")?;
         for (latency, key) in [
             (self.start_latency, "nccl.start_latency"),
