@@ -24,5 +24,8 @@ On such fabrics the loads of each seed are drawn once more before the runs begin
 ## Review
 
 `advise`, `tune` and `buffer` still looked only at the scenario's own seed, and so confirmed answers in silence on seeds whose load never reached the network. They now use the same check, for every seed that they used.
-They do so when the search ends, because only then are the seeds of `advise` known. The answer's own placement is checked too. The warnings are printed, and are not in the answer's files.
+They do so when the search ends, because only then are the seeds of `advise` known. The answer's own placement is checked too.
 `scale_up::a_search_warns_of_a_load_that_stays_in_a_domain_on_a_seed_that_confirms_its_answer` failed first.
+
+Another reviewer found that the warnings went only to the terminal. A report, a `verdict.json` or an advice showed a pass with no word that its load had stayed in a domain. They now have a note that names those loads, for the seeds that they rest on,
+and so do the verdicts of a sweep and the answers of `tune` and `buffer`. Where there are domains, that draws each seed's loads once more. `scale_up::a_verdict_or_an_answer_says_which_loads_stayed_in_a_domain_on_its_seeds` failed first.

@@ -1,5 +1,7 @@
 //! What a run was given, rebuilt from the resolved scenario in its folder.
 
+use std::collections::BTreeSet;
+
 use fabric_model::Fabric;
 use fabric_model::hardware::Hardware;
 use fabric_records::Run;
@@ -16,6 +18,8 @@ pub struct Setup {
     pub requirements: Vec<Requirement>,
     /// Its fabric and load in words.
     pub description: Description,
+    /// The tags of the loads that stay in a scale-up domain, wholly or in part.
+    pub loads_in_domains: BTreeSet<String>,
 }
 
 impl Setup {
@@ -31,6 +35,7 @@ impl Setup {
             description: Description::of(&experiment),
             fabric: experiment.fabric,
             requirements: scenario.requirements().to_vec(),
+            loads_in_domains: scenario.loads_in_domains([run.summary.seed]),
         })
     }
 

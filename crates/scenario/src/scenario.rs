@@ -154,12 +154,23 @@ impl Scenario {
         if !is_shared {
             return Vec::new();
         }
-        let draw = |of: &Self, seed| {
-            let settings = &of.variants.first()?.settings;
-            of.file.generators.generate(&of.root, &of.static_inputs, settings, seed).ok()
-        };
-        let known = draw(original, original.file.seed);
-        warnings::of_seeds(known, seeds, |seed| draw(self, seed), topology, &self.root)
+        let known = original.drawn_loads(original.file.seed);
+        warnings::of_seeds(known, seeds, |seed| self.drawn_loads(seed), topology, &self.root)
+    }
+
+    /// The tags of the loads that stay in a scale-up domain on any of these `seeds`, and get a warning for that.
+    pub fn loads_in_domains(&self, seeds: impl IntoIterator<Item = u64>) -> BTreeSet<String> {
+        let topology = &self.static_inputs.topology;
+        if topology.scale_up().is_none() {
+            return BTreeSet::new();
+        }
+        let drawn = seeds.into_iter().filter_map(|seed| self.drawn_loads(seed));
+        drawn.flat_map(|traffic| warnings::tags_inside_domains(topology, &traffic)).collect()
+    }
+
+    fn drawn_loads(&self, seed: u64) -> Option<Traffic> {
+        let settings = &self.variants.first()?.settings;
+        self.file.generators.generate(&self.root, &self.static_inputs, settings, seed).ok()
     }
 
     /// The faults that the scenario lists, without those that a seed draws.

@@ -79,6 +79,13 @@ pub(crate) fn of_seeds(
     found
 }
 
+/// The tags of the loads that get a warning because they stay in a scale-up domain, wholly or in part.
+pub(crate) fn tags_inside_domains(topology: &Topology, traffic: &Traffic) -> Vec<String> {
+    let Traffic { loads, tags, .. } = traffic;
+    let inside = loads.chunks(1).filter(|load| !inside_domains(topology, load, tags).is_empty());
+    inside.map(|load| tags[load[0].tag.0 as usize].clone()).collect()
+}
+
 fn inside_domains(topology: &Topology, loads: &[Load], tags: &[String]) -> Vec<Warning> {
     let mut warnings = background_inside_domains(topology, loads, tags);
     warnings.extend(storage_inside_domains(topology, loads, tags));

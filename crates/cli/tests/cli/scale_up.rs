@@ -139,3 +139,32 @@ fn a_search_warns_of_a_load_that_stays_in_a_domain_on_a_seed_that_confirms_its_a
         ended.exits(0).complains("on seed 4, all hosts of `background` share a scale-up domain");
     }
 }
+
+#[test]
+fn a_verdict_or_an_answer_says_which_loads_stayed_in_a_domain_on_its_seeds() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['dcqcn']
+         servers = { gpu = 'gb200', count = 36 }
+         topology = { kind = 'rail-optimised', servers_per_leaf = 6 }
+         reads = [{ servers = 30, clients = 2, bytes = '1kB' }]
+         background = [{ hosts = 2, placement = 'packed', bytes = '1kB', load = 0.1, duration = '2us' }]
+         requirements = { read_p99 = '1ms' }",
+    );
+    let read = |name: &str| std::fs::read_to_string(test_dir.path(name)).unwrap();
+    // The reads fill both domains, but only seed 4 leaves the background traffic in one.
+    let (note, search) = ("`background` and `storage` stay", "--seed 2 --seeds 1 --fresh-seeds 2");
+    for (command, options, file) in [
+        ("run", "--seeds 4", "verdict.json"),
+        ("sweep", "--vary switch.alpha=0.5,1 --seeds 4 --verdicts", "verdicts.json"),
+        ("advise", search, "advice.json"),
+        ("tune", &format!("--budget 2 {search}"), "tuning.json"),
+        ("buffer", &format!("--from 10MB --to 11MB {search}"), "buffer.json"),
+    ] {
+        let args = format!("{command} scenario.toml {options} --threads 1 --out {command}");
+        test_dir.call(&args).exits(0).prints(note);
+        assert!(read(&format!("{command}/{file}")).contains(note), "{command}");
+    }
+    test_dir.call("report run").exits(0).prints(note);
+    test_dir.call("run scenario.toml --seeds 3 --threads 1 --out three").exits(0);
+    assert!(read("three/verdict.json").contains("messages of `storage` stay"));
+}

@@ -7,7 +7,7 @@ use fabric_scenario::{Metric, MetricKey, Requirement};
 use itertools::Itertools;
 
 use crate::explain::{Explanation, PauseTrigger, TrafficKind};
-use crate::verdict::{RelativeRank, RunIncast, RunJob, SchemeResult};
+use crate::verdict::{RelativeRank, RunIncast, RunJob, SchemeResult, note_on_domains};
 use crate::{AnalysedRun, RunResult, Setup, Variant, Verdict};
 pub(crate) use assumptions::{assumptions, main_assumptions};
 
@@ -21,6 +21,9 @@ pub(crate) fn judge(
     let runs = Vec::from_iter(runs.sorted_by_key(|run| (&run.summary.scheme, run.summary.seed)));
     let seeds = || runs.iter().copied();
     let mut verdict = Verdict::of(&Vec::from_iter(seeds().map(run_result)), requirements);
+    let setups = seeds().filter_map(|seed| seed.setup.as_ref().ok());
+    let in_domains = setups.flat_map(|setup| setup.loads_in_domains.clone()).collect();
+    verdict.notes.splice(..0, note_on_domains(&in_domains));
     if requirements_differ {
         let note = "The runs state different requirements, and all are held to those of the latest \
                     run, unless `--like` names another.";

@@ -35,7 +35,7 @@ pub use gap::{CONFIDENCE, Gap, RelativeRank};
 pub use prediction::predicted_worst;
 pub(crate) use ranking::{miss_factor, unallowed_losses};
 pub use watchdog::WatchdogActions;
-pub use words::Statements;
+pub use words::{Statements, note_on_domains};
 
 /// One run, as far as a verdict needs it.
 #[derive(Clone, Debug, PartialEq)]

@@ -1,5 +1,7 @@
 //! The verdict in plain words.
 
+use std::collections::BTreeSet;
+
 use serde::Serialize;
 
 use super::ranking::{misses_more_by_less, note_on_pfc, note_on_unfinished, pauses_count};
@@ -394,6 +396,15 @@ fn notes(verdict: &Verdict, runs: &[RunResult]) -> Vec<String> {
     notes.extend(note_on_pfc(&verdict.schemes));
     notes.extend(sameness(verdict, runs));
     notes
+}
+
+/// Says that the loads with these `tags` stayed in a scale-up domain, lest their passes be credited to a scheme.
+pub fn note_on_domains(tags: &BTreeSet<String>) -> Option<String> {
+    let loads = listed_briefly(tags.iter().map(|tag| format!("`{tag}`")))?;
+    Some(format!(
+        "Some or all messages of {loads} stay in a scale-up domain, and so do not test the network \
+         or the scheme."
+    ))
 }
 
 /// A scenario keeps its requirements when `--flows` replaces the loads that they were about.

@@ -55,6 +55,7 @@ pub(super) fn of(mut driver: Driver, conclusion: Conclusion, reused_runs: u64) -
         trials: listed_trials(&trials),
         notes: notes(&trials, written, &conclusion),
     };
+    advice.notes.splice(..0, trials.note_on_domains([written], confirmer.next_seed));
     if open_purchases > 0 {
         let purchases = counted(open_purchases as u64, "cheaper purchase");
         advice.notes.insert(0, format!(

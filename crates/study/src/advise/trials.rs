@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use fabric_report::advice::Evaluation;
 use fabric_report::counted;
+use fabric_report::verdict::note_on_domains;
 
 use super::candidate::Candidate;
 use super::goal::{Goal, shortfall};
@@ -201,6 +202,16 @@ impl Trials {
             all.extend(own);
         }
         all
+    }
+
+    /// Names the loads that these trials leave in a scale-up domain on any of the seeds before `end`.
+    pub fn note_on_domains(
+        &self,
+        ids: impl IntoIterator<Item = TrialId>,
+        end: u64,
+    ) -> Option<String> {
+        let tags = |id: TrialId| self[id].candidate.scenario.loads_in_domains(self.first_seed..end);
+        note_on_domains(&ids.into_iter().flat_map(tags).collect())
     }
 
     /// The seed that a new candidate is run on first.

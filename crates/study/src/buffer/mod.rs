@@ -61,6 +61,8 @@ pub struct BufferSizes {
     pub schemes: Vec<SizedScheme>,
     /// What is odd about the placements on the seeds that were used, beyond the scenario's own warnings.
     pub warnings: Vec<String>,
+    /// Which loads stayed in a scale-up domain on any of those seeds, if any did.
+    pub note_on_domains: Option<String>,
 }
 
 /// What has been found for one scheme.
@@ -172,7 +174,8 @@ impl Sizer {
             });
         }
         let warnings = trials.warnings([], fresh_seeds.end);
+        let note_on_domains = trials.note_on_domains(found, fresh_seeds.end);
         let requirements = trials.goal.requirements;
-        Ok(BufferSizes { seeds, fresh_seeds, requirements, schemes, warnings })
+        Ok(BufferSizes { seeds, fresh_seeds, requirements, schemes, warnings, note_on_domains })
     }
 }

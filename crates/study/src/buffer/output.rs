@@ -19,7 +19,7 @@ impl BufferSizes {
         let fresh_seeds = name_seeds(&self.fresh_seeds);
         let parts =
             [heading].into_iter().chain(self.schemes.iter().map(|it| it.text(&fresh_seeds)));
-        parts.collect::<Vec<_>>().join("\n\n")
+        parts.chain(self.note_on_domains.clone()).collect::<Vec<_>>().join("\n\n")
     }
 
     /// Writes `buffer.json`.
@@ -28,7 +28,7 @@ impl BufferSizes {
             let SizedScheme { scheme, search, fresh_seed_failure, .. } = sized;
             let tried =
                 search.0.iter().map(|(size, failure)| json!({ "bytes": size.0, "fault": failure }));
-            json!({
+            let mut entry = json!({
                 "scheme": scheme,
                 "bytes": sized.smallest().map(|size| size.0),
                 "confirmed": sized.is_confirmed(),
@@ -36,7 +36,11 @@ impl BufferSizes {
                 "undelivered": sized.undelivered,
                 "reached_queue_limit": sized.has_reached_queue_limit,
                 "tried": Value::from_iter(tried),
-            })
+            });
+            if let Some(note) = &self.note_on_domains {
+                entry["note"] = json!(note);
+            }
+            entry
         };
         let json = Value::from_iter(self.schemes.iter().map(scheme)).to_string();
         Ok(SearchKind::Buffer.outputs(dir).write(&[("buffer.json", json)])?)

@@ -11,6 +11,7 @@ use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 
 use fabric_report::Requirement;
+use fabric_report::verdict::note_on_domains;
 
 pub use file::SweepFile;
 pub use folder::{SweepFolder, SweepLock};
@@ -43,8 +44,8 @@ pub struct Plan {
     pub batch: Batch,
     /// What was odd about the inputs, and which points were left out.
     pub warnings: Vec<String>,
-    /// Where each point's jobs are in the batch, and what is required there.
-    points: Vec<(Range<usize>, Vec<Requirement>)>,
+    /// Where each point's jobs are in the batch, what is required there, and the note on its loads that stay in a domain.
+    points: Vec<(Range<usize>, Vec<Requirement>, Option<String>)>,
 }
 
 /// The jobs of one point.
@@ -53,6 +54,7 @@ struct Point {
     jobs: Vec<Job>,
     requirements: Vec<Requirement>,
     warnings: Vec<String>,
+    note_on_domains: Option<String>,
 }
 
 impl Sweep {
@@ -96,6 +98,7 @@ impl Sweep {
             name: scenario.name().to_owned(),
             jobs: jobs.collect(),
             requirements: scenario.requirements().to_vec(),
+            note_on_domains: note_on_domains(&scenario.loads_in_domains(seeds.clone())),
             warnings: [scenario.warnings(), &scenario.warnings_of_seeds(seeds)].concat(),
         })
     }
@@ -144,7 +147,11 @@ impl Plan {
     fn add(&mut self, changes: &Overrides, point: Point) {
         let values: Vec<_> = changes.iter().map(|(_, value)| value.clone()).collect();
         let first = self.batch.jobs.len();
-        self.points.push((first..first + point.jobs.len(), point.requirements));
+        self.points.push((
+            first..first + point.jobs.len(),
+            point.requirements,
+            point.note_on_domains,
+        ));
         self.batch.name = point.name;
         self.batch.jobs.extend(point.jobs.into_iter().map(|job| (job, values.clone())));
         for warning in point.warnings {

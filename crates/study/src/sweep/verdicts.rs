@@ -22,28 +22,34 @@ pub struct PointVerdict {
     pub settings: BTreeMap<String, String>,
     /// The verdict on the point's runs.
     pub verdict: Verdict,
+    /// The verdict's note on the loads that stayed in a scale-up domain, if any did.
+    #[serde(skip)]
+    note_on_domains: Option<String>,
 }
 
 impl Verdicts {
     /// Judges the `outcomes` of the `plan`'s batch.
     pub fn of(plan: &Plan, outcomes: &[Outcome]) -> Self {
-        let verdicts = plan.points.iter().filter_map(|(jobs, requirements)| {
+        let verdicts = plan.points.iter().filter_map(|(jobs, requirements, note)| {
             let results =
                 outcomes[jobs.clone()].iter().map(|it| it.measured().map(MeasuredRun::result));
-            let verdict = Verdict::of(&results.collect::<Option<Vec<_>>>()?, requirements);
+            let mut verdict = Verdict::of(&results.collect::<Option<Vec<_>>>()?, requirements);
+            verdict.notes.splice(..0, note.clone());
             let (_, values) = &plan.batch.jobs[jobs.start];
             let settings = plan.batch.varied.iter().cloned().zip(values.clone()).collect();
-            Some(PointVerdict { settings, verdict })
+            Some(PointVerdict { settings, verdict, note_on_domains: note.clone() })
         });
         Self(verdicts.collect())
     }
 
     /// A paragraph for each, with a blank line after it.
     pub fn text(&self) -> String {
-        let paragraph = |PointVerdict { settings, verdict }: &PointVerdict| {
+        let paragraph = |PointVerdict { settings, verdict, note_on_domains }: &PointVerdict| {
             let heading: String =
                 settings.iter().map(|(key, value)| format!("{key}={value}\n")).collect();
-            format!("{heading}  {}\n\n", verdict.sentences.join(" "))
+            let sentences =
+                Vec::from_iter(verdict.sentences.iter().chain(note_on_domains).cloned());
+            format!("{heading}  {}\n\n", sentences.join(" "))
         };
         self.0.iter().map(paragraph).collect()
     }

@@ -65,6 +65,9 @@ pub struct Tuned {
     /// What is odd about the placements on the seeds that were used, beyond the scenario's own warnings.
     #[serde(skip)]
     pub warnings: Vec<String>,
+    /// The verdict's note on the loads that stayed in a scale-up domain, if any did.
+    #[serde(skip)]
+    note_on_domains: Option<String>,
     /// For each scheme, the scenario with what is kept.
     #[serde(skip)]
     scenarios: Vec<Scenario>,
@@ -189,9 +192,11 @@ impl Tuner {
             scenarios.push(trials.catalogues[candidate.scheme].load(&candidate.changes)?);
             results.extend(runs.iter().map(|run| run.result()));
         }
-        let verdict = Verdict::of(&results, scenarios[0].requirements());
+        let mut verdict = Verdict::of(&results, scenarios[0].requirements());
+        let note_on_domains = trials.note_on_domains(pairs.concat(), fresh_seeds.end);
+        verdict.notes.splice(..0, note_on_domains.clone());
         let warnings = trials.warnings(pairs.iter().map(|&[_, winner]| winner), fresh_seeds.end);
-        Ok(Tuned { seeds, fresh_seeds, schemes, verdict, warnings, scenarios })
+        Ok(Tuned { seeds, fresh_seeds, schemes, verdict, warnings, note_on_domains, scenarios })
     }
 }
 

@@ -33,6 +33,7 @@ impl Tuned {
     /// For a terminal: the verdict, then each scheme's gain and changes, and last NVIDIA's names.
     pub fn text(&self) -> String {
         let mut parts = vec![format!("Tuned against tuned: {}", self.verdict.sentences.join("\n"))];
+        parts.extend(self.note_on_domains.clone());
         parts.push(format!(
             "Searched on {}. Each winner against the defaults, on {}, with 95% intervals:",
             name_seeds(&self.seeds),
