@@ -32,3 +32,6 @@ before a message to a dead host fails.
 A reviewer read the fix and reran the bug's script, which passes.
 200 drawn scenarios with a permanent crash, freeze, storm or isolation of the receiver or of a leaf, under ten schemes, all three watchdogs, and
 timeouts from 30 µs to five times `nic.give_up_after`, all came to an end within three times `nic.give_up_after`. So no sender was found that waits for ever.
+
+With a link cut for good, 23 of 34 drawn GOAL schedules and htsim matrices have other digests than before all fixes. A reviewer compared their tables. Every message has the same times and outcome, and the drops are the same
+for the first 750 ms. From then on come the keepalives of [a sender whose receiver may be answering](bug-deep-queues-fail-messages-without-a-fault.md), resends at other times, and the last try. Every added transmission is dropped.

@@ -52,3 +52,6 @@ The test of the command line now also has a poor `credit`, to which the build wi
 
 The four schemes of that test got the same causes and evidence from `run` in two orders, from `report`, from `sweep --verdicts` when fresh and when repeated, from a run that was interrupted and resumed, and from a cluster. `serve` showed the same for `swift`.
 `advise` judges one configuration at a time, so its causes are those of a scheme that is run alone.
+
+Another reviewer read the change for figures that are zero or infinite. They make the closed share a NaN or an infinity, which is never shown and leaves the scheme's own cause in place. That reviewer's
+[drawn scenarios](bug-line-rate-is-blamed-for-the-backlog-of-a-fault.md#review) had limits on bandwidths too, but hardly ever blamed a scheme.
