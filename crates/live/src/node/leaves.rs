@@ -25,9 +25,8 @@ pub(super) struct Leaves {
 /// What has been said on the present connection to a leaf.
 #[derive(Default)]
 struct Leaf {
-    /// Whether the leaf has answered this process on an earlier connection.
-    is_known: bool,
-    /// Whether it has restarted since, and may have forgotten a successor of this process.
+    /// Whether the leaf has restarted, and may have forgotten a successor of this process. One that is
+    /// met for the first time may have too, if it was down when this process started.
     is_doubted: bool,
     /// The number of the last ping that it was sent, and that of the last which it has answered.
     ping_round: u64,
@@ -45,11 +44,9 @@ impl Leaves {
     pub fn handle_link_event(&mut self, peer: NodeId, event: &LinkEvent, endpoint: &mut Endpoint) {
         let Some(leaf) = self.each.get_mut(&peer) else { return };
         match *event {
-            LinkEvent::Joined => {
-                *leaf = Leaf { is_known: leaf.is_known || leaf.answer.is_some(), ..Leaf::default() }
-            }
+            LinkEvent::Joined => *leaf = Leaf::default(),
             LinkEvent::LeafProgress(answer) => {
-                if leaf.answer.replace(answer).is_none() && leaf.is_known && !answer.is_current {
+                if leaf.answer.replace(answer).is_none() && !answer.is_current {
                     leaf.is_doubted = endpoint.handle_restarted_leaf();
                 }
             }

@@ -212,6 +212,53 @@ fn a_replaced_nic_that_wakes_up_does_not_win_back_a_leaf_and_backups_with_empty_
 }
 
 #[test]
+fn a_replaced_nic_that_wakes_up_does_not_trust_a_leaf_that_was_down_when_it_started() {
+    let mut live = Live::new(TWO_PLANES, 2);
+    let [rest, old, new] = [1; 3].map(addresses);
+    let options = "--place 1-9=0 --place 0=1 --pace 200us";
+    live.up_on_machines(&format!("{rest},{old}"), &[("machine-0", 0), ("machine-1", 1)], options);
+    // Host 0's leaves are 4 and 6.
+    let (backups, second_plane) = (live.backups(0), [6, 7, 9]);
+    let forgetful = *backups.iter().find(|id| [5, 8].contains(id)).unwrap();
+    let knowing = *backups.iter().find(|id| [2, 3].contains(id)).unwrap();
+    live.deliver((1, 0), 0..1);
+    backups.iter().for_each(|&backup| live.wait_for_copy(backup, 0, 1));
+    live.kill(4);
+    live.test_dir.call("live restart 0 --dir machine-1").exits(0);
+    live.deliver((1, 0), 1..2);
+    let zombie = live.node(0)["pid"].as_u64().unwrap() as u32;
+    signal(zombie, Signal::STOP);
+    live.call("restart 4").exits(0);
+    // The second plane keeps running, and hears nothing of the successor.
+    second_plane.into_iter().for_each(|id| live.signal(id, Signal::STOP));
+
+    live.dirs.insert(0, "replacement".into());
+    let spread = format!("--machines {rest},{new} --machine 1 --base-port 20000 {options}");
+    // It never has all its links, so `up` is not left to wait for them.
+    live.test_dir.call(&format!("live up scenario.toml --dir replacement {spread} --wait 1s"));
+    live.expect(0, 0..2);
+    live.test_dir.call("live down --dir replacement").exits(0);
+    fs::remove_dir_all(live.test_dir.path(&live.dirs.remove(0))).unwrap();
+
+    live.kill(knowing);
+    live.kill_and_empty(&[4, forgetful]);
+    second_plane.into_iter().for_each(|id| live.signal(id, Signal::CONT));
+    live.restart_together(&[4, forgetful]);
+    let mut client = live.say(0, "recv\n");
+    signal(zombie, Signal::CONT);
+    live.wait_for_neighbours(4, 3);
+    let micros = |id| live.node(id)["fabric_time_ns"].as_u64().unwrap() / 1000;
+    let met_at = micros(4);
+    wait_for("time to pass", || (micros(0) > met_at + 600).then_some(()));
+
+    let _restart = live.test_dir.start(&format!("live restart {knowing} --dir machine-0"));
+    wait_for("it to stop", || (live.node(0)["state"] == "down").then_some(()));
+    let mut said = Vec::new();
+    _ = client.read_to_end(&mut said);
+    assert!(!String::from_utf8_lossy(&said).contains("receiving"), "it served an old inbox");
+}
+
+#[test]
 fn on_several_machines_an_unused_nic_outlasts_a_dead_backup_and_then_a_lost_link() {
     for is_leaf_restarted in [false, true] {
         let (live, addresses) = (Live::new(TWO_RACKS, 2), addresses(2));

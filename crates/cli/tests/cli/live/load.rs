@@ -135,7 +135,7 @@ const LATE_READ: &str = "[[reads]]
     start = '2ms'";
 
 impl Live {
-    fn restart_together(&self, ids: &[u32]) {
+    pub(super) fn restart_together(&self, ids: &[u32]) {
         let restart = |id| self.test_dir.start(&format!("live restart {id} --dir machine-0"));
         Vec::from_iter(ids.iter().map(restart)).into_iter().for_each(|it| _ = it.wait().exits(0));
     }
