@@ -31,3 +31,17 @@ In `crates/cli/tests/cli/live/confirming.rs`, `a_nic_restarts_with_any_disk_whil
 ## Cost
 
 None. The NIC still waits one `--silence` for its dead leaf. No format or digest changes.
+
+## Review
+
+A reviewer attacked the new proof by argument. It holds as long as a backup calls itself current only when it has all that it ever confirmed. One that was paused or cut off has that, and one that has restarted becomes current
+only by storing the whole journal of a NIC that has caught up. Three flaws were found around it, and each now has a test that failed before its fix. The proof stays.
+
+- On several machines, a fabric that starts without its disks has the backups store an empty change. An old copy that was then put back at a running backup passed for current, and two of those were proof. A copy is now current only if it is exactly as
+  the backup's last write left it (`crates/messaging/src/replication/mod.rs`).
+- A NIC kept its proof although the backup with the later copy had restarted with an old disk before that copy was fetched. If the third backup was old too, the NIC served without a warning, and without waiting for a host that was down.
+  The proof now lapses with the backups that gave it.
+- The proof lets a replacement serve without a whole plane hearing of it. That exposed [a gap in the fence against the process which it replaced](bug-replaced-nic-trusts-a-leaf-that-it-meets-late.md).
+
+The first two were shown on the state machine alone, by `old_copies_that_are_put_back_at_running_backups_are_no_proof_while_a_plane_is_dead` and `the_proof_from_two_backups_lapses_if_their_copy_is_lost_before_it_has_been_fetched`
+in `crates/messaging/src/state_machine/simulation/scripted.rs`.

@@ -41,8 +41,8 @@ pub enum BackupRequest {
 pub enum BackupResponse {
     Holds {
         progress: Progress,
-        /// Whether the backup has taken an `Append` since it started, and its copy still has that. If
-        /// not, the copy may be older than one that it has confirmed.
+        /// Whether the backup has taken an `Append` since it started, and its copy is as that left it. If
+        /// not, the copy may be older than one that it has confirmed, even if it has got further since.
         is_current: bool,
     },
     Copy(Box<DurableState>),
@@ -67,7 +67,7 @@ impl BackupRequest {
         Some(match self {
             Self::Query => {
                 let progress = copy.progress();
-                let is_current = last_stored.is_some_and(|last| progress.includes(last));
+                let is_current = *last_stored == Some(progress);
                 BackupResponse::Holds { progress, is_current }
             }
             Self::Ping => BackupResponse::Pong,

@@ -234,6 +234,8 @@ impl StateMachine {
             return Err(every_copy_is_lost(leaf.progress.lsn, best));
         }
         let has_proof = leaf.is_current || (self.is_a_leaf_down && self.has_two_current_copies());
+        // A backup may restart with an old disk before its copy has been fetched.
+        self.freshness.take_if(|it| *it == Freshness::Proven && !has_proof);
         let has_heard_enough = have_all_answered || (has_proof && self.has_heard_two_backups(leaf));
         if best < leaf.progress.lsn || !has_heard_enough {
             return Ok(false);

@@ -6,7 +6,7 @@ use crate::replication::{BackupRequest, BackupResponse};
 use crate::state::{DurableState, Entry, StreamId};
 use crate::state_machine::step_tests::TestEndpoint;
 use crate::state_machine::{Effect, StateMachine};
-use crate::{Config, Datagram, Error, LeafProgress};
+use crate::{Config, Datagram, Error, Freshness, LeafProgress, PeerAnswers};
 
 /// The places of the two backups in the configuration.
 const PEER: usize = 0;
@@ -559,4 +559,69 @@ fn a_nic_that_must_catch_up_again_has_nothing_to_report_that_would_make_an_old_l
     let old = LeafProgress { is_current: false, ..trio.leaf.leaf_progress() };
     successor.0.handle_leaf_progress(old).unwrap();
     assert_eq!((successor.0.has_caught_up(), successor.0.replicated()), (false, None));
+}
+
+impl Trio {
+    /// Has two messages accepted. The second backup and the leaf miss the second, which another plane's
+    /// leaf hears of. Returns the process, and its disk from before that message.
+    fn confirm_on_another_plane(&mut self) -> (Process, DurableState) {
+        let mut process = self.start(DurableState::default());
+        self.post(&mut process, "a").unwrap();
+        let (old_disk, old_progress) = (process.0.state().clone(), self.leaf.disk.read());
+        self.is_down = [false, true, false];
+        self.post(&mut process, "b").unwrap();
+        assert_eq!(self.replies.len(), 2);
+        self.is_down = [false; 3];
+        self.leaf.disk.write(old_progress);
+        self.leaf.is_current = false;
+        (process, old_disk)
+    }
+}
+
+#[test]
+fn old_copies_that_are_put_back_at_running_backups_are_no_proof_while_a_plane_is_dead() {
+    let mut trio = Trio { remote_backups: vec![2, 3, 4], ..Trio::default() };
+    let (process, old_disk) = trio.confirm_on_another_plane();
+
+    // Every node starts without its disk, so the backups are told that there is nothing to store.
+    (trio.backups, trio.leaf, trio.is_idle) = (Default::default(), Leaf::default(), true);
+    assert!(trio.start(DurableState::default()).0.is_unused());
+    for (backup, disk) in trio.backups.iter_mut().zip([&old_disk, &old_disk, process.0.state()]) {
+        backup.disk.write(disk.clone());
+    }
+
+    trio.is_down = [false, false, true];
+    let mut successor = trio.start(DurableState::default());
+    successor.0.set_is_a_leaf_down(true);
+    trio.settle(&mut successor).unwrap();
+    assert_eq!((successor.0.has_caught_up(), successor.0.awaited_backup()), (false, Some(4)));
+    trio.is_down = [false; 3];
+    trio.settle(&mut successor).unwrap();
+    assert_eq!(successor.0.state().outbox, process.0.state().outbox);
+}
+
+#[test]
+fn the_proof_from_two_backups_lapses_if_their_copy_is_lost_before_it_has_been_fetched() {
+    let mut trio = Trio::default();
+    let (process, old_disk) = trio.confirm_on_another_plane();
+    let mut successor = StateMachine::new(process.0.config.clone(), DurableState::default());
+    successor.set_is_a_leaf_down(true);
+    successor.set_peer_answers(PeerAnswers::FromAllThatAreUp);
+    successor.handle_leaf_progress(trio.leaf.leaf_progress()).unwrap();
+    for index in 0..2 {
+        let holds = trio.backups[index].serve(2, &BackupRequest::Query).unwrap();
+        successor.handle_backup_response(index, holds);
+    }
+    successor.handle_backup_disconnect(2);
+    successor.decide(0).unwrap();
+    assert_eq!(successor.freshness(), Some(Freshness::Proven));
+
+    for index in [0, 2] {
+        trio.backups[index].disk.write(old_disk.clone());
+        trio.backups[index].restart();
+    }
+    let mut successor = Process(successor, 2);
+    trio.settle(&mut successor).unwrap();
+    assert!(successor.0.is_asking_peers(), "only a host that is down can know of the loss");
+    assert_eq!(successor.0.freshness(), Some(Freshness::Doubtful));
 }
