@@ -29,3 +29,7 @@ The same argument covers a copy of a machine's whole folder that is started whil
 ## Cost
 
 None, since nothing has changed.
+
+## Review
+
+A reviewer read the proof, and agrees with it. The script failed as expected.

@@ -21,3 +21,7 @@ A throwaway script found the bug. It ran eight unusual topologies with a load on
 ## Cost
 
 None.
+
+## Review
+
+A reviewer read the fix, and ran its test. No flaw was found.

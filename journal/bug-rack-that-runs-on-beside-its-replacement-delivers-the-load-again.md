@@ -16,14 +16,13 @@ The replacement waits, so a part that is cut off still runs on by itself (P5.14)
 Leaving the first rack's deliveries out of the record would only hide the duplicate.
 
 A new folder already asks the other machines for the fabric's id. The answer now also says whether the fabric has got past its start, which it cannot do without all its machines. If it has, the new folder
-marks its nodes as replacements, in files outside their disks (`crates/live/src/node/founding.rs`).
+marks its hosts as replacements, in files outside their disks (`crates/live/src/node/founding.rs`).
 
 That alone missed a rack which was replaced in the fabric's first two round trips, as a script with long cables showed. So a folder is also a replacement if the id was chosen without it. The first machine knows that
 if it has to be told the id. Any other knows it if the first machine has never asked it, or says that it is a replacement itself.
 
-A leaf that is a replacement counts each host's predecessor among [the keepers that it has not heard](bug-load-is-delivered-again-after-old-disks.md). A NIC that is one too then holds its load as it does for any unheard keeper
-(`crates/live/src/node/outcomes.rs`). The two may be on different machines, and any one leaf is enough, since one plane can carry a message. `live gone HOST` on the NIC's new machine ends the wait for all the hosts there.
-A NIC whose leaves were not replaced does not wait, because its predecessor has lost its links and [waits itself](bug-replaced-node-seems-to-have-kept-a-link.md).
+A NIC that is a replacement counts its predecessor among [the keepers that it has not heard](bug-load-is-delivered-again-after-old-disks.md), and holds its load as it does for any of those
+(`crates/live/src/node/outcomes.rs`). `live gone HOST` on the NIC's new machine ends the wait for all the hosts there.
 
 The whole load of such a NIC waits, and not only the messages within its rack. That needs no new mechanism, and the first rack may also have delivered a message from outside that reached it just before the cut.
 
@@ -32,19 +31,33 @@ The whole load of such a NIC waits, and not only the messages within its rack. T
 In `crates/cli/tests/cli/live/load.rs`:
 
 - `a_rack_that_runs_on_beside_its_replacement_is_the_only_one_to_deliver` failed with a duplicate delivery without the fix. It also replaces two machines at once, and restarts the replacements.
-- `a_replaced_machines_load_waits_for_an_operator_only_if_it_has_a_leaf_of_its_hosts`
+- `a_replaced_machines_load_waits_for_an_operator_and_is_then_delivered_once`
+- `a_replaced_nic_that_returns_to_a_new_leaf_is_the_only_one_to_deliver`
 - `machines_that_are_replaced_before_the_fabric_has_got_past_its_start_know_what_they_are`
 
 The bug's script passes. A rack in a network namespace was also really cut off, replaced for 8 s, and then let back in. `check` found the promise of delivery broken without the fix, and kept with it. A throwaway script replaced one or two machines three times over, under background traffic or a collective, in three topologies. In 9 runs no message failed or was delivered twice.
 
-Two existing tests replace a leaf together with its hosts, and need the replacement to deliver. Their shared steps now run `live gone` for that. Their faults and assertions are the same.
+Three existing tests replace hosts, and need the replacement to deliver. Their shared steps now run `live gone` for that. Their faults and assertions are the same.
 
 ## Cost
 
-If a NIC and one of its leaves are both given a new folder, the NIC's load waits until an operator runs `live gone`, even if the earlier machine is really lost. Its clients do not wait for that.
-The default placement keeps a host and its first leaf apart, so with one plane this takes two machines. The answer to the question for the id has a new form, which earlier builds do not understand. Their folders are still read. No digest changes.
+If a NIC's machine is given a new folder, the NIC's load waits until an operator runs `live gone`, even if the earlier machine is really lost. Its clients do not wait for that.
+The answer to the question for the id has a new form, which earlier builds do not understand. Their folders are still read. No digest changes.
 
 The fix does not help in these cases:
 
 - The operator says that a rack is gone, and it is not.
 - The replacement is a copy of the machine's whole folder. That [cannot be told from a restart](bug-every-disk-that-knew-is-rolled-back-together.md).
+
+## Review
+
+At first a NIC waited only if one of its leaves was a replacement too. A reviewer had a message delivered twice under that rule, although nobody had run `live gone`. The hosts' machine was replaced, and the new NICs went on with the
+old leaf. Those were paused together, which stood in for a cut, and the leaf's machine was replaced. The first NICs then returned, met the new leaf, and delivered the message. So did their replacements, when they woke up.
+Neither side can tell that from an ordinary replacement of one machine. Every NIC that is a replacement now waits, and leaves no longer take part. `a_replaced_nic_that_returns_to_a_new_leaf_is_the_only_one_to_deliver` failed before that change.
+Its cost is that the default placement, which keeps a host and its first leaf apart, no longer spares the operator that command.
+
+The reviewer checked the added `live gone` in the shared steps of the existing tests, and found it needed and as strict: without it the replacement delivers nothing, and the first process would have nothing to repeat.
+For the same reason the third test of those steps now runs it too. The test that expected no wait with the default placement now expects the wait, and still expects exactly one delivery.
+
+Before that change, nothing waited after a first start in which each of three machines in turn came about 10 s late, after a rack had lost only its nodes' folders, or with folders of the previous build. After a machine had lost its whole folder,
+`up` and `status` said why its load waited, also after `down` and `up`, and `check` counted its messages as unfinished. After `live gone` they were delivered once.

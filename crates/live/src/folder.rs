@@ -143,8 +143,8 @@ impl Folder {
         if self.was_asked_for_id() { Ok(()) } else { mark(&self.path(ASKED_FOR_ID)) }
     }
 
-    /// Whether this folder was new when it joined a fabric that was under way, and nothing has shown
-    /// since that the process which was node `id` before cannot go on delivering the load.
+    /// Whether this folder was new when it joined a fabric that was under way, and no operator has
+    /// said since that the process which was host `id` before is gone.
     pub(crate) fn is_replacement(&self, id: NodeId) -> bool {
         self.replacement_marker(id).exists()
     }

@@ -192,7 +192,7 @@ impl Plan {
     }
 
     /// Makes `id` this machine's for good, unless another of its nodes has been quicker.
-    /// If the fabric `is_under_way`, or was made without this folder, its nodes are first marked as
+    /// If the fabric `is_under_way`, or was made without this folder, its hosts are first marked as
     /// replacements.
     pub(crate) fn agree_on_id(
         &mut self,
@@ -205,7 +205,9 @@ impl Plan {
             return Ok(());
         }
         if is_under_way {
-            self.local_nodes().try_for_each(|node| folder.mark_replacement(node))?;
+            for host in self.local_nodes().filter(|&id| self.fabric.topology.is_host(id)) {
+                folder.mark_replacement(host)?;
+            }
             folder.mark_under_way()?;
         }
         (self.id, self.is_id_agreed) = (id, true);

@@ -160,9 +160,9 @@ fn warning(folder: &Folder, plan: &Plan, id: NodeId, report: &StatusReport) -> O
     });
     let of_load = report.awaited_keeper.map(|keeper| match plan.name(keeper) {
         host if keeper == id => format!(
-            "This NIC and a leaf of it have replaced others, which may only be cut off and may go on \
-             delivering. So its part of the scenario's load waits for your word that they are gone. \
-             End their processes if they still run, and then run `live gone {host}` on this machine."
+            "This NIC has replaced another, which may only be cut off and may go on delivering. So \
+             its part of the scenario's load waits for your word that the other is gone. End that \
+             process if it still runs, and then run `live gone {host}` on this machine."
         ),
         node => format!(
             "This NIC has restarted, and its part of the scenario's load waits for {node}, which \

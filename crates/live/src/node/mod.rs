@@ -357,17 +357,7 @@ impl<'a> Process<'a> {
         if self.may_mark_under_way_at.take_if(is_due).is_some() {
             self.folder.mark_under_way()?;
         }
-        if !self.outcomes.is_replacement {
-            return Ok(());
-        }
-        let has_taken_over = match self.nic_adapter {
-            Some(_) => self.device.as_ref().is_some_and(|device| !device.awaits_history),
-            None => self.outcomes.has_every_host_told_all(),
-        };
-        if has_taken_over {
-            self.folder.unmark_replacement(self.id)?;
-        }
-        if has_taken_over || self.awaited_keeper() == Some(self.id) {
+        if self.outcomes.is_replacement && self.awaited_keeper() == Some(self.id) {
             self.outcomes.is_replacement = self.folder.is_replacement(self.id);
         }
         Ok(())

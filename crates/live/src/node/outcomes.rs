@@ -18,9 +18,8 @@
 //! silence, so a new one counts as a link that was kept only once an older one has been heard since.
 //!
 //! A NIC and a leaf that are cut off together keep their link, and run on. Neither can tell whether they
-//! have been replaced, but their replacements know what they are. So a leaf that is a replacement counts
-//! each host's predecessor among the unheard, and a NIC that is one too waits until an operator says that
-//! its predecessor is gone. With any other leaf, that predecessor has lost its link, and waits itself.
+//! have been replaced, and a NIC's replacement cannot tell whether its predecessor will meet a leaf of its
+//! own. So a NIC that is a replacement waits until an operator says that its predecessor is gone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration as WallTime;
@@ -50,7 +49,7 @@ pub(super) struct Outcomes<'a> {
     latest_forgotten: Option<Time>,
     /// When it began to hear its neighbours, by the node's waking time.
     listening_since: WallTime,
-    /// Whether it has taken the place of a process on another machine, which may only be cut off.
+    /// Whether it is a NIC that has taken the place of a process on another machine, which may only be cut off.
     pub is_replacement: bool,
 }
 
@@ -200,7 +199,7 @@ impl<'a> Outcomes<'a> {
         let peers = self.peers.iter();
         if host == self.node {
             let unheard = peers.flat_map(|(&id, it)| it.unheard.clone().unwrap_or(vec![id]));
-            return unheard.filter(|&id| id != host || self.is_replacement).collect();
+            return unheard.chain(self.is_replacement.then_some(host)).collect();
         }
         // A host with a cable to another is that one's leaf. Each then speaks only of the other.
         let is_switch = !self.plan.fabric.topology.is_host(self.node);
@@ -208,14 +207,7 @@ impl<'a> Outcomes<'a> {
             return Vec::new();
         }
         let keepers = peers.filter(|&(&id, it)| id != host && it.hosts.contains(&host));
-        let unheard = keepers.filter(|(_, it)| it.unheard.is_none()).map(|(&id, _)| id);
-        unheard.chain(self.is_replacement.then_some(host)).collect()
-    }
-
-    /// Whether each host among the neighbours has said that it has nobody left to hear.
-    pub fn has_every_host_told_all(&self) -> bool {
-        let mut hosts = self.peers.iter().filter(|&(&id, _)| self.plan.fabric.topology.is_host(id));
-        hosts.all(|(_, it)| is_nobody(&it.unheard))
+        keepers.filter(|(_, it)| it.unheard.is_none()).map(|(&id, _)| id).collect()
     }
 
     /// Sends each connected neighbour the outcomes that it keeps and has not been sent. A switch tells

@@ -214,12 +214,10 @@ impl Live {
 
         self.dirs.insert(0, "replacement".into());
         self.up_on_machines(&format!("{rest},{new}"), &[("replacement", 1)], options);
-        if ids.len() > 2 {
-            // A leaf is among them, so the replacement needs an operator's word, which is wrong here.
-            self.wait_until_load_waits(0, true);
-            self.test_dir.call("live gone 0 --dir replacement").exits(0);
-            [0, 1].into_iter().for_each(|host| self.wait_until_load_waits(host, false));
-        }
+        // The replacement needs an operator's word, which is wrong here.
+        self.wait_until_load_waits(0, true);
+        self.test_dir.call("live gone 0 --dir replacement").exits(0);
+        [0, 1].into_iter().for_each(|host| self.wait_until_load_waits(host, false));
         let micros = self.node(2)["fabric_time_ns"].as_u64().unwrap() / 1000;
         self.wait_for_clocks(&[0, 1, 6, 7], micros.max(2000) + 500);
         self.test_dir.call("live down --dir replacement").exits(0);
@@ -326,7 +324,7 @@ fn a_rack_that_runs_on_beside_its_replacement_is_the_only_one_to_deliver() {
 }
 
 #[test]
-fn a_replaced_machines_load_waits_for_an_operator_only_if_it_has_a_leaf_of_its_hosts() {
+fn a_replaced_machines_load_waits_for_an_operator_and_is_then_delivered_once() {
     for places in ["--place 4=1", ""] {
         let live = Live::new(&format!("{TWO_RACKS}{LATE_READ}"), 2);
         let (addresses, options) =
@@ -339,13 +337,11 @@ fn a_replaced_machines_load_waits_for_an_operator_only_if_it_has_a_leaf_of_its_h
         call("down").exits(0);
         std::fs::remove_dir_all(live.test_dir.path("machine-1")).unwrap();
         live.up_on_machines(&addresses, &folders[1..], &options);
-        if !places.is_empty() {
-            let asks = || live.node(0)["warning"].to_string().contains("`live gone host-0`");
-            wait_for("its warning", || asks().then_some(()));
-            // Clients need not wait.
-            live.deliver((1, 0), 0..1);
-            call("gone host-0").exits(0);
-        }
+        let asks = || live.node(0)["warning"].to_string().contains("`live gone host-0`");
+        wait_for("its warning", || asks().then_some(()));
+        // Clients need not wait.
+        live.deliver((1, 0), 0..1);
+        call("gone host-0").exits(0);
         let delivered = wait_for("the load to end", || {
             let micros = live.node(2)["fabric_time_ns"].as_u64().unwrap() / 1000;
             live.wait_for_simulated_time(micros.max(2000) + 500);
@@ -402,4 +398,48 @@ fn machines_that_are_replaced_before_the_fabric_has_got_past_its_start_know_what
         let asks = || live.node(0)["warning"].to_string().contains("`live gone host-0`");
         wait_for("its warning", || asks().then_some(()));
     }
+}
+
+#[test]
+fn a_replaced_nic_that_returns_to_a_new_leaf_is_the_only_one_to_deliver() {
+    let mut live = Live::new(&format!("{TWO_RACKS}{LATE_READ}"), 3);
+    live.dirs.extend(["new-hosts".into(), "new-leaf".into()]);
+    let [rest, hosts, leaf, new_hosts, new_leaf] = [1; 5].map(super::confirming::addresses);
+    // A pause that is shorter than the silence stands in for a cut.
+    let options = "--place 2-3,5-7=0 --place 0-1=1 --place 4=2 --pace 200us --silence 300s";
+    let call = |args: &str, dir: &str| live.test_dir.call(&format!("live {args} --dir {dir}"));
+    let nodes = |dir: &str| {
+        let status: Value = serde_json::from_str(&call("status --json", dir).stdout).unwrap();
+        status["nodes"].as_array().unwrap().clone()
+    };
+    let wait_for_clock = |dir: &str, micros: u64| {
+        let has_passed = |node: &Value| node["fabric_time_ns"].as_u64().unwrap() > micros * 1000;
+        wait_for("time to pass", || nodes(dir).iter().all(has_passed).then_some(()));
+    };
+    let deliveries_at = |dir: &str| {
+        wait_for_clock(dir, 2500);
+        call("down", dir).exits(0);
+        let table = live.test_dir.call(&format!("export {dir}/record deliveries")).exits(0).stdout;
+        table.lines().skip(1).count()
+    };
+    // The two leaves cannot share an address here, so the first hosts know only the second's.
+    for (machine, leaf) in [&leaf, &new_leaf, &leaf].into_iter().enumerate() {
+        let spread = format!("--machines {rest},{hosts},{leaf} --machine {machine}");
+        let up = format!("up scenario.toml {spread} --base-port 20000 {options} --wait 1s");
+        call(&up, &format!("machine-{machine}")).exits(3);
+    }
+    wait_for("the id", || live.test_dir.path("machine-1/nodes/0/marks").exists().then_some(()));
+    call("down", "machine-1");
+
+    live.up_on_machines(&format!("{rest},{new_hosts},{leaf}"), &[("new-hosts", 1)], options);
+    wait_for_clock("new-hosts", 50);
+    let cut_off = ["new-hosts", "machine-2"].into_iter().flat_map(nodes);
+    let cut_off = Vec::from_iter(cut_off.map(|node| node["pid"].as_u64().unwrap() as u32));
+    cut_off.iter().for_each(|&pid| signal(pid, Signal::STOP));
+    let returning = [("machine-1", 1), ("new-leaf", 2)];
+    live.up_on_machines(&format!("{rest},{hosts},{new_leaf}"), &returning, options);
+    let first = deliveries_at("machine-1");
+    ["new-leaf", "machine-0"].into_iter().for_each(|dir| _ = call("down", dir));
+    cut_off.into_iter().for_each(|pid| signal(pid, Signal::CONT));
+    assert!(first + deliveries_at("new-hosts") <= 1, "it was delivered twice");
 }
