@@ -20,3 +20,7 @@ A switch answers only if the XOFF that is in force had taken effect at its peer 
 ## Cost
 
 A cycle whose last XOFF is still on its way is left to a later probe.
+
+## Review
+
+A reviewer read the fix and found no fault. [The runs that judged the last probes](bug-deadlock-that-closes-just-before-a-release-is-not-reported.md#review) include it.

@@ -46,3 +46,14 @@ the bug. It now demands that there is no answer if the pause was broken after th
 Runs in which a switch releases another have more control frames, and so other digests. The pinned digests are unchanged. A sprayed 240-to-1 read at a slow receiver, with 108,000 releases, took about 7 to 9 s of CPU time in a development build, against 3 s in a
 release build of the code before. Without releases the two took 1.7 s and 1.5 s. A deadlock that closes late is reported up to five rounds after the release, where it used to be reported shortly before it, and under `drop` its flush may be reported as a storm too.
 PFC frames between processes and checkpoints have new fields.
+
+## Review
+
+A reviewer ran 18 variations of a ring of four with a crowded pool, half of them with a link that fails, and some under `drop`. Each had the same digest on one thread, on three, in two processes, and when it was killed and resumed.
+`check` objected only to a run under `drop`, for the packets that this watchdog discards. A live fabric of the ring reported a deadlock and broke it, had a switch restarted, delivered a client's message, and kept every promise that `check` could judge.
+The memory was only read: each history is cut to its last instants whenever it grows.
+
+The patched copy judged 442 of the campaign's scenarios from seed 12990000, half of them with small buffers. All 156 first reports were of cycles that stayed paused. In 1 of the 84 runs with releases between switches and no report, a deadlock was missed: a packet
+beyond a stuck queue's limit kept its port paused, and the switch did not know in which queue that packet was.
+
+Both replaced tests had to change, and are as strict. The first still compares every frame, and only the lossless watchdog's times differ. The second pinned the bug, and still demands silence about a pause that ended by itself.

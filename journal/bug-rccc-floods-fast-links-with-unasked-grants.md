@@ -31,3 +31,5 @@ A reviewer compared the builds before and after the fix. With default parameters
 The larger grant held up QPs that asked, and that wait grows with `max_credit_bdps`. At 1,000, the most that is allowed, and without speculation, a lone message of 10 kB took 30.3 µs in place of 16.9 µs, because its receiver was granting to an idle QP.
 A large unasked grant now holds up only other unasked grants for longer than usual. `a_large_unasked_grant_holds_up_a_qp_that_asks_no_longer_than_any_other_grant` failed without that, with a grant at 263 µs in place of 5 µs.
 Digests change only where grants are made larger.
+
+A second reviewer read that change, and found no fault. Where a grant is not made larger, the two times that it keeps are equal, so nothing else changes.
