@@ -39,3 +39,4 @@ stuck packets sufficed, between 0.9 and 18 ms later. A switch cannot know that t
 ## Cost
 
 Digests can change in runs in which a cycle is found, and in no others. A deadlock that depends on the pool may have a `slow_cycle` row first. Queries between processes, and checkpoints, have new fields.
+The sprayed read with 108,000 releases takes about 9.8 s of CPU time in a development build, in place of 6.5 s, and has the same digest.
