@@ -431,3 +431,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A result was lost if an earlier build had been started on its store without a ledger](bug-earlier-build-sets-a-renewed-record-aside.md)
 - [A disk that was put back cancelled a sweep that had been submitted again](bug-replaced-disk-cancels-a-sweep-submitted-again.md)
 - [A replaced NIC served an old inbox after it had met a restarted leaf for the first time](bug-replaced-nic-trusts-a-leaf-that-it-meets-late.md)
+- [A deadlock behind a queue's limit was not reported](bug-deadlock-behind-a-queue-limit-is-not-reported.md)

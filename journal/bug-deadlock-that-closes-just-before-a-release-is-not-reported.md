@@ -54,6 +54,6 @@ A reviewer ran 18 variations of a ring of four with a crowded pool, half of them
 The memory was only read: each history is cut to its last instants whenever it grows.
 
 The patched copy judged 442 of the campaign's scenarios from seed 12990000, half of them with small buffers. All 156 first reports were of cycles that stayed paused. In 1 of the 84 runs with releases between switches and no report, a deadlock was missed: a packet
-beyond a stuck queue's limit kept its port paused, and the switch did not know in which queue that packet was.
+beyond a stuck queue's limit kept its port paused, and the switch did not know in which queue that packet was. [That is fixed too](bug-deadlock-behind-a-queue-limit-is-not-reported.md).
 
 Both replaced tests had to change, and are as strict. The first still compares every frame, and only the lossless watchdog's times differ. The second pinned the bug, and still demands silence about a pause that ended by itself.

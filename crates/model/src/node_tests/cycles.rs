@@ -315,6 +315,19 @@ fn a_query_is_not_answered_if_the_peer_had_yet_to_obey_an_xon() {
     }
 }
 
+#[test]
+fn a_packet_beyond_a_stuck_queues_limit_keeps_its_port_paused_whatever_else_leaves() {
+    for (full, other) in [(3, 0), (0, 3)] {
+        let mut switch = NodeHarness::switch(|it| it.switch.queue_limit = Some(FRAME * 2));
+        switch.receive(3, pause()).receive(0, pause()).at(1).receive_data(2, 1, full);
+        switch.receive_data(1, 2, full).receive_data(2, 2, other);
+        switch.at(30).receive(2, last_probe(20, &[NEIGHBOUR]));
+        switch.at(40).receive(2, question(query(20)));
+        let sent = if full == 3 { "30 last-probe[5, 4], 40 query[5, 4, 6]" } else { "" };
+        assert_eq!(switch.at(50).sent_summary(3), sent);
+    }
+}
+
 /// Half of the pool waits at `Priority::TRIMMED` for the port that leads to `host`. That has lowered the
 /// threshold of port 2, which has paused without using its headroom. All its packets wait for port 3.
 fn crowded(host: u16) -> NodeHarness {

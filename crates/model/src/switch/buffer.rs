@@ -265,6 +265,11 @@ impl SharedBuffer {
         pg.shared_bytes + pg.in_headroom()
     }
 
+    /// The bytes that are in a PG's headroom until their own queues drain.
+    pub fn over_limit(&self, ingress: PgId) -> Bytes {
+        self.pgs[ingress].over_limit_bytes
+    }
+
     /// Counts a PG's over-limit bytes as ordinary headroom bytes, which any of its departures
     /// frees.
     ///

@@ -20,6 +20,7 @@ use super::pool_holders::PoolHolders;
 use super::port_priority_table::{PgId, QueueId};
 use crate::context::Context;
 use crate::control::PausedPort;
+use crate::ids::PortId;
 use crate::units::{Bytes, Time};
 
 /// Frames need up to four rounds to find and confirm a cycle, and a cycle may be several times as long
@@ -35,6 +36,7 @@ pub(super) struct Wait {
     /// When the PG's XOFF took effect. Until then its peer may have had an earlier XON to obey.
     since: Time,
     /// The paused ports to other switches that hold the PG's packets, each with the size of those.
+    /// One that keeps the PG paused by itself counts as at least `needed`.
     pub queues: Vec<(PausedPort, Bytes)>,
     /// The PG stays paused for as long as it holds this much.
     pub needed: Bytes,
@@ -132,6 +134,16 @@ impl Switch {
         self.contents_of(queue, cx).keys().map(|&ingress| (ingress, priority)).collect()
     }
 
+    /// Whether `pg` must use its headroom until the queue at `egress` drains, because it has packets
+    /// beyond that queue's limit.
+    fn pins_headroom(&self, egress: PortId, pg @ (ingress, priority): PgId) -> bool {
+        let beyond = |port| self.queues.over_limit_from((port, priority), ingress);
+        let elsewhere = self.port_ids().filter(|&port| port != egress).map(beyond);
+        // After a link credit, the buffer may count fewer such bytes than the queues do.
+        let counted = self.buffer.over_limit(pg);
+        counted > Bytes::ZERO && beyond(egress) > Bytes::ZERO && elsewhere.sum::<Bytes>() < counted
+    }
+
     /// Returns what holds the packets of `pg` now, if this switch is healthy and pauses another by it.
     fn present_wait(&mut self, pg @ (ingress, priority): PgId, cx: &Context<'_>) -> Option<Wait> {
         let link = &self.ports[ingress.index()].link;
@@ -150,6 +162,11 @@ impl Switch {
             }
         }
         let needed = self.buffer.least_to_stay_paused(pg, &cx.fabric.settings.switch);
+        for (paused, bytes) in &mut queues {
+            if *bytes < needed && self.pins_headroom(paused.port, pg) {
+                *bytes = needed;
+            }
+        }
         let own = Vec::from_iter(queues.iter().map(|(paused, _)| (paused.port, priority)));
         let is_held = queues.iter().map(|&(_, bytes)| bytes).sum::<Bytes>() >= needed;
         let pool_holders = if is_held { self.pool_holders(pg, &own, cx) } else { None };
