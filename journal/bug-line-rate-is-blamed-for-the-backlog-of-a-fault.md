@@ -49,6 +49,6 @@ stays slow after a fault. Leaving out every wait after the first fault mended fe
 The test is `a_fault_is_not_blamed_for_a_percentile_that_other_messages_miss_nearly_as_far`, whose second case the build before this change gives `fault`. Such a diagnosis takes up to three more passes over the messages, which were not timed.
 
 Another reviewer timed the worst case, which is one QP that is never idle, with a freeze and two missed limits on slowdowns. With 50,000 messages, `run` took 0.7 s of CPU before the fix, 3.5 s with it and 5.5 s now.
-With a million it took 14.5 s and 89 s, and now it was stopped after 129 s. The first figures are of a release build, and the others of the test profile. Memory stayed under 340 MB.
-Each sampled message is followed back through the whole backlog, so the time grows in proportion to that.
+With a million it took 14.5 s and 89 s, and now `report` alone takes 337 s, on several threads. The first figures are of a release build, and the others of the test profile on a very busy machine. Memory stayed under 340 MB.
+Each sampled message is followed back through the whole backlog, so the time grows at least in proportion to that. No bound has been put on it.
 In 147 drawn scenarios with lasting faults, failed and empty messages and three schemes, nothing crashed, no output had a NaN or an infinity, and `report` wrote the same verdict again.
