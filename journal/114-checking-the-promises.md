@@ -183,3 +183,52 @@ A developer ran these on release builds, after the attacks on that batch of fixe
 | The scripts of the 155 reviewed bugs, at df23e422 | All passed |
 
 The attacks found bugs that this check does not meet. Nine are open, and are in [the known issues](../README.md#known-issues). One of them loses data.
+
+## At commit 2063980c
+
+A reviewer who wrote none of the code checked a release build of commit 2063980c against the list of 122 promises. The machine has 32 cores, and its load was between 95 and 280.
+Nothing was run again to make it pass. The fixes that followed that commit are not covered.
+
+**The outside check, the audit and the bugs' scripts found no broken promise. A case made by hand found one, in the verdict on two seeds.**
+
+| Check | Command | Result |
+|---|---|---|
+| The outside check | `check/run --seed 2703051` | 71 promises kept, 0 broken, 0 untried. All 11 controls were caught. It took 8 min 11 s |
+| The project's audit | `scripts/audit local --seed 2703051` | 70 of 70 checks kept, and 104 of 104 forgeries caught, in 12 min 24 s |
+| The scripts of the 155 reviewed bugs | `bugs/run --jobs 4` | 154 passed. The library's script must be compiled, and was left out |
+| The campaign | `campaign --first N730000 --jobs 1 --seconds 120`, for each style N from 0 to 12 | 367 scenarios judged, and 22 refused. It flagged 1, which is traced below, and gave 5 leads |
+
+- **The outside check.** Its live fabric met 74 faults, the cluster 32 and `run --processes` 66.
+- **The audit** injected 50 faults into its main cluster, which confirmed 1,919 results, and 62 into its main live fabric, which delivered all of 27,043 messages.
+- **The campaign's** scenarios had 4,439 faults and 534,296 messages. It made 273 comparisons of placements and resumed 50 runs.
+
+### The bug
+
+**On two seeds, the verdict chooses one of two equal schemes "with 95% confidence" about one time in ten** (P8.5). Two reads share an uplink on half of all seeds, and DCQCN is compared with itself under another hash.
+Over 1,500 seeds the two are within 1%. Of 300 verdicts on two seeds each, 14 chose the one and 16 the other, as `--seed 1028` and `--seed 1064` do. The figure has only two values, so if the same scheme is unlucky twice,
+the ratios have no spread and Student's t is sure. [The guard against that](bug-confidence-is-below-95-percent.md) covers only counts and infinite figures. Drawn start times, which make the ratios differ a little, gave 21 clear calls in 200.
+
+Three seeds gave 10 clear calls in 300, and five gave 7, which keeps the promise. So did background traffic on five seeds, with 2 in 200.
+
+### What the campaign flagged
+
+**Seed 4730026 fails 264 of 510 messages, although all its faults heal.** It fails 258 without any fault. Under `credit`, 255 senders ask one receiver at once, and the scenario puts their requests in the trimmed packets' queue, which it limits to 1 kB.
+The senders ask again in step, so the switch drops nearly all of each round's requests, and half of them hear nothing for 1 s. None fails with a limit of 4 kB, with another priority for trimmed packets, or with 20 s to give up.
+That keeps the words of P3.6, so it is not counted as a broken promise. The build of 95afe40e fails 304.
+
+Four of the leads took over 2 s of simulated time, and the fifth resent a packet without a loss, under selective repeat. All five delivered every message, with the digests of d88f3357, and were not traced further.
+
+### Cases made by hand that kept the promises
+
+- **P2.2, P2.3, P6.1, P6.3, P6.9, P6.10, P6.13, P6.14.** 10 clusters of three or five servers (seeds 11 to 17 and 21 to 23) went on from an old disk 74 times, by `--trust-this-disk` or `--last-survivor`, while the servers that knew better were dead or paused.
+  The same few runs were saved or simulated 649 times and deleted 406 times, in both histories. Every cluster healed, and none of 49,182 reads denied a saved result. Once healed, no server gave a deleted run as finished.
+  15 were disputed, and each stayed settled through a loss of all power, some with an empty disk.
+- **P1.3, P1.4, P2.1, P2.2, P5.1 to P5.5, P5.9.** In 4 live fabrics (seeds 31 to 34) a NIC restarted 84 times with a good, old, empty or damaged disk while a plane was dead or paused, and carried on each time. In 4 more (seeds 61 to 64) one of its backups
+  lost its disk too, 38 times. In 9 of those the clients waited for the plane, as docs/live.md says. Each of 18,396 messages arrived once, whole and in order.
+- **P1.4, P5.19.** In 6 live fabrics (seeds 41 to 46) a rack was killed and replaced twice, with restarts and emptied disks before `live gone`. Each replacement asked for that word, and served its clients meanwhile. Every message was delivered once. The earlier rack did not run on in these cases.
+- **P6.16, P7.5.** One folder left three sweeps and a search in a cluster's queue. `sweep --cancel` exited with 3 without a quorum, and ended them all while a server with a new disk was paused. They stayed cancelled through a loss of all power, and another folder's overlapping sweep finished.
+- **P4.1 to P4.4.** 7 runs of 4,096 hosts at 800 Gb/s (seeds 51 to 57) were stopped or killed 35 times, and resumed on threads or in processes. Each stopped within 1 s, and ended with the digest and tables of an undisturbed run.
+  Two more signals had no effect. The script had started those commands with SIGINT ignored, which lasts until they install their handler. With the default disposition, SIGINT stopped the command at each of 11 moments from 2 ms on.
+- **P8.5.** In 200 verdicts on three schemes and five seeds, no gap was sure with the wrong sign. But in 145 the interval between DCQCN and TIMELY was exactly zero, since they differ only on some seeds, by 1.1% on average. docs/verdict.md warns of events that no seed drew.
+- **P8.8, in part.** The library's three examples, from a development build of the same code, gave the command's digests, figures and verdicts. A comparison that was cancelled half-way gave an error and no verdict in all of 26 tries, and the same results once resumed.
+  No new program was written against the library, so its folders and its other errors were not compared.
