@@ -478,9 +478,11 @@ fn crowded_ring(seed: u64) -> Setup {
 
 #[test]
 fn a_cycle_that_a_rising_threshold_ends_is_not_reported_as_a_deadlock() {
-    let unwatched = crowded_ring(4).set("watchdog.action", "off").run();
+    // Whether such a cycle forms depends on the hardware's latencies, so each profile has a seed.
+    let seed = if crate::PROFILE == Some("ideal") { 65 } else { 4 };
+    let unwatched = crowded_ring(seed).set("watchdog.action", "off").run();
     assert_eq!(unwatched.summary().reason, None);
-    let results = crowded_ring(4).deliver();
+    let results = crowded_ring(seed).deliver();
     assert_eq!(results.summary().watchdog.deadlocks, 0);
     assert!(results.rows::<WatchdogRow>().iter().any(|row| row.incident == Incident::SlowCycle));
 }
