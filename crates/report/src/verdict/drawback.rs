@@ -3,7 +3,7 @@
 //! Requirements come before everything else in the ranking, and room to spare counts for nothing.
 //! So a scheme can lead by being slightly nearer to one limit while it only just meets another.
 
-use super::ranking::log_utility;
+use super::gap::MIN_SEEDS_IF_SURE;
 use super::{Gap, RelativeRank, RequirementStatus, SchemeResult, Verdict};
 use crate::metrics::show_difference;
 use crate::{Figure, Unit, show};
@@ -14,20 +14,20 @@ const MIN_LOSS_FACTOR: f64 = 1.2;
 const MAX_NARROW_MARGIN: f64 = 0.1;
 
 /// A sentence about the leader's largest loss to a rival, if that exceeds all that it gains over
-/// the same rival. With several seeds, only losses that are more than luck count.
+/// the same rival. With three seeds or more, only losses that are more than luck count.
 pub(super) fn sentence(verdict: &Verdict, leader: &SchemeResult) -> Option<String> {
-    let is_quick = verdict.seeds.len() == 1;
+    let is_quick = verdict.seeds.len() < MIN_SEEDS_IF_SURE;
     let drawbacks = verdict.schemes.iter().filter_map(|rival| {
         let largest = |lead| {
             let gaps = rival.gaps.iter().filter(|gap| gap.lead == lead);
             let gaps = gaps.filter(|gap| lead == RelativeRank::Behind || gap.is_sure || is_quick);
-            gaps.max_by(|a, b| size(a).total_cmp(&size(b)))
+            gaps.max_by(|a, b| a.size().total_cmp(&b.size()))
         };
         let (gain, loss) = (largest(RelativeRank::Behind)?, largest(RelativeRank::Ahead)?);
-        (size(loss) > size(gain) && size(loss) >= MIN_LOSS_FACTOR.ln())
+        (loss.size() > gain.size() && loss.size() >= MIN_LOSS_FACTOR.ln())
             .then_some((rival, gain, loss))
     });
-    let (rival, gain, loss) = drawbacks.max_by(|a, b| size(a.2).total_cmp(&size(b.2)))?;
+    let (rival, gain, loss) = drawbacks.max_by(|a, b| a.2.size().total_cmp(&b.2.size()))?;
     let (scheme, rival) = (&leader.scheme, &rival.scheme);
     Some(format!(
         "That has a price: against {rival}, {scheme} is {} on {}, but {} on {}{}.",
@@ -37,11 +37,6 @@ pub(super) fn sentence(verdict: &Verdict, leader: &SchemeResult) -> Option<Strin
         with_figures(loss),
         narrow_pass(leader, loss).unwrap_or_default()
     ))
-}
-
-/// The logarithm of the factor between the two figures, as the ranking values it.
-fn size(gap: &Gap) -> f64 {
-    (log_utility(gap.metric, gap.figure.0) - log_utility(gap.metric, gap.leader.0)).abs()
 }
 
 /// "4% better" or "2.1 times worse". A ratio of counts or of shares means little near zero, so

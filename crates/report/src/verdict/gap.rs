@@ -6,6 +6,7 @@ use serde::Serialize;
 use statrs::distribution::{ContinuousCDF, StudentsT};
 use statrs::statistics::Statistics;
 
+use super::ranking::log_utility;
 use crate::{Figure, show, with_note};
 
 /// The chance that all of a verdict's intervals hold at once.
@@ -17,6 +18,14 @@ const TIE_TOLERANCE: f64 = 0.01;
 /// With few seeds Student's t is very large, and its exponential can reach any size. An interval that
 /// reaches beyond this many times the larger figure only shows that the seeds set no upper limit.
 const MAX_INTERVAL_FACTOR: f64 = 10.0;
+
+/// On fewer seeds no lead is sure, however large: one of two equal schemes can have the only collision of
+/// paths on both of two seeds one time in eight, and the figures are then those of a scheme that is slower.
+pub(super) const MIN_SEEDS_IF_SURE: usize = 3;
+
+/// From this many seeds on, Student's t alone decides. One scheme has the only collision on all of them at
+/// most one time in 512, which leaves room for 25 metrics.
+const AMPLE_SEEDS: usize = 5;
 
 /// A scheme against the leader, on one metric.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -33,12 +42,15 @@ pub struct Gap {
     /// The leader's.
     pub leader: Figure,
     /// The confidence interval of the first less the second. One seed gives none, and nor do
-    /// figures that are infinite, or counts that a few seeds repeat. Its upper end is infinite if the seeds are too few to set one.
+    /// figures that are infinite, or a lead that a few seeds may have repeated by luck. Its upper end is infinite if the seeds are too few to set one.
     pub interval: Option<[Figure; 2]>,
     /// Where the scheme stands.
     pub lead: RelativeRank,
     /// Whether it is ahead or behind by more than luck.
     pub is_sure: bool,
+    /// The largest difference on any seed, as the ranking values it, if the seeds disagree about the lead.
+    #[serde(skip)]
+    luck: f64,
 }
 
 /// Where one scheme stands against another.
@@ -72,13 +84,17 @@ impl Gap {
         let (figure, leader) = (typical(metric, figures), typical(metric, leaders));
         let lead = RelativeRank::of(metric, figure, leader);
         let pairs = figures.iter().zip(leaders);
-        let ratios: Vec<_> = pairs.map(|(&a, &b)| log(metric, a) - log(metric, b)).collect();
+        let ratios: Vec<_> =
+            pairs.clone().map(|(&a, &b)| log(metric, a) - log(metric, b)).collect();
         // A mishap that befalls the same scheme on every seed, such as a read that never finishes or one
         // lost message, leaves no spread for Student's t. Only the number of seeds can rule out luck.
         let is_mishap = ratios.iter().all(|&ratio| ratio == ratios[0] && ratio != 0.0)
             && (ratios[0].is_infinite() || metric.unit() == Unit::Count);
         let may_be_luck = is_mishap && chance_of_mishaps(ratios.len()) > allowed_error(family);
-        let interval = student_interval(&ratios, family).filter(|_| !may_be_luck);
+        let is_believable = |&[low, high]: &[f64; 2]| {
+            !may_be_luck && (ratios.len() >= MIN_SEEDS_IF_SURE || (low..=high).contains(&0.0))
+        };
+        let interval = student_interval(&ratios, family).filter(is_believable);
         let (interval, is_one_sided) = match interval {
             Some([low, high]) => {
                 let [least, most] = [low, high]
@@ -98,8 +114,40 @@ impl Gap {
             None => (None, is_mishap && !may_be_luck),
         };
         let is_sure = is_one_sided && lead != RelativeRank::Tied;
+        let luck = match pairs.clone().all(|(&a, &b)| RelativeRank::of(metric, a, b) == lead) {
+            true => 0.0,
+            false => pairs.map(|(&a, &b)| distance(metric, a, b)).fold(0.0, f64::max),
+        };
         let (figure, leader) = (Figure(figure), Figure(leader));
-        Self { metric, load, note: None, figure, leader, interval, lead, is_sure }
+        Self { metric, load, note: None, figure, leader, interval, lead, is_sure, luck }
+    }
+
+    /// Takes back the leads among two schemes' `gaps` that may be luck, if there are few `seeds`.
+    ///
+    /// A collision of paths that befalls one scheme on every seed leaves no spread for Student's t, and with
+    /// several metrics that is not rare. But the other metrics then show how much luck can do, so some
+    /// lead must be larger than that. All leads stand or fall together, lest a trade-off become a clear call.
+    pub fn allow_for_luck(gaps: &mut [Self], seeds: usize) {
+        if seeds >= AMPLE_SEEDS || chance_of_mishaps(seeds) <= allowed_error(gaps.len()) {
+            return;
+        }
+        let luck = gaps.iter().filter(|it| !it.is_sure).map(|it| it.luck).fold(0.0, f64::max);
+        let exceeds_luck = |gap: &Self| gap.is_sure && gap.size() >= luck + TIE_TOLERANCE;
+        if luck > 0.0 && !gaps.iter().any(exceeds_luck) {
+            for gap in gaps.iter_mut().filter(|it| it.is_sure) {
+                (gap.is_sure, gap.interval) = (false, None);
+            }
+        }
+    }
+
+    /// The logarithm of the factor between the two figures, as the ranking values it.
+    pub(super) fn size(&self) -> f64 {
+        distance(self.metric, self.figure.0, self.leader.0)
+    }
+
+    /// The same gap with this `note`.
+    pub fn with_note(self, note: Option<String>) -> Self {
+        Self { note, ..self }
     }
 
     /// The figure that is compared.
@@ -138,6 +186,10 @@ impl Gap {
             None => String::new(),
         }
     }
+}
+
+fn distance(metric: Metric, figure: f64, other: f64) -> f64 {
+    (log_utility(metric, figure) - log_utility(metric, other)).abs()
 }
 
 /// The chance of being wrong that each of a `family` of comparisons may have.

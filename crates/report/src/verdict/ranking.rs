@@ -227,13 +227,14 @@ pub(super) fn rank(rankable: &mut Vec<Candidate>, seeds: &[u64]) -> Option<Certa
                 let [ours, theirs] =
                     [&*leader, &*rival].map(|it| it.figures_of_finished(key, seeds));
                 let note = Some("of those that finished".to_owned());
-                return Some(Gap { note, ..Gap::paired(key, &theirs?, &ours?, family) });
+                return Some(Gap::paired(key, &theirs?, &ours?, family).with_note(note));
             }
             let figures = rival.figures(key, seeds)?;
             let gap = Gap::paired(key, &figures, &leader.figures(key, seeds)?, family);
-            Some(Gap { note: maximum_note(key, runs.iter().map(|run| &run.sources)), ..gap })
+            Some(gap.with_note(maximum_note(key, runs.iter().map(|run| &run.sources))))
         };
         rival.result.gaps = metrics.iter().filter_map(gap).collect();
+        Gap::allow_for_luck(&mut rival.result.gaps, seeds.len());
     }
     rivals.iter().map(|rival| criteria.certainty(&leader.result, &rival.result)).min()
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::Serialize;
 
+use super::gap::MIN_SEEDS_IF_SURE;
 use super::ranking::{misses_more_by_less, note_on_pfc, note_on_unfinished, pauses_count};
 use super::{
     Assessment, CONFIDENCE, Certainty, Grade, RelativeRank, RequirementStatus, RunResult,
@@ -284,8 +285,14 @@ fn how_sure(verdict: &Verdict, leader: &SchemeResult) -> String {
         Certainty::TooClose => {
             let close = rivals.iter().filter(|(_, certainty)| *certainty == Certainty::TooClose);
             let close = [scheme].into_iter().chain(close.map(|(rival, _)| &rival.scheme));
+            let reason = match verdict.seeds.len() {
+                ..MIN_SEEDS_IF_SURE => {
+                    format!(": no lead is sure on fewer than {MIN_SEEDS_IF_SURE}")
+                }
+                _ => String::new(),
+            };
             format!(
-                "Over {seeds}, {} are too close to call.",
+                "Over {seeds}, {} are too close to call{reason}.",
                 listed_briefly(close).unwrap_or_default()
             )
         }

@@ -570,3 +570,55 @@ fn another_schemes_cause_is_taken_only_if_its_run_shows_that_a_change_of_scheme_
         assert_eq!(cause_beside(others), CongestionControl, "another scheme {what}");
     }
 }
+
+/// The share of `clear` calls between two equal schemes, if a collision of paths doubles each of the
+/// `metrics` on half of all seeds. Every such outcome is judged once.
+fn share_of_clear_calls(seeds: usize, metrics: &[Metric], jitter: f64) -> f64 {
+    let outcomes = 1_u32 << (2 * seeds * metrics.len());
+    let is_clear = |&outcome: &u32| {
+        let mut times = (0..).map(|bit| f64::from(1 + (outcome >> bit & 1)) + jitter * bit as f64);
+        let mut runs = [reads("a", &vec![0.0; seeds]), reads("b", &vec![0.0; seeds])].concat();
+        for run in &mut runs {
+            run.metrics = metrics.iter().map(|&it| (it, times.next().unwrap() * 1e6)).collect();
+        }
+        Verdict::of(&runs, &[]).certainty == Certainty::Clear
+    };
+    (0..outcomes).filter(is_clear).count() as f64 / f64::from(outcomes)
+}
+
+#[test]
+fn collisions_that_happen_to_repeat_choose_between_equal_schemes_at_most_one_time_in_twenty() {
+    let (one, two) = (&[Metric::ReadP99][..], &[Metric::ReadP99, Metric::WriteP99][..]);
+    let mut too_often = Vec::new();
+    for (seeds, metrics) in [(2, one), (2, two), (3, one), (3, two), (4, one), (5, one)] {
+        for jitter in [0.0, 0.0005] {
+            let share = share_of_clear_calls(seeds, metrics, jitter);
+            too_often.extend((share > 0.05).then_some((seeds, metrics, jitter, share)));
+        }
+    }
+    assert_eq!(too_often, []);
+}
+
+#[test]
+fn a_steady_lead_is_named_on_two_seeds_and_is_sure_on_three() {
+    let on = |seeds| judge([reads("a", &vec![5.0; seeds]), reads("b", &vec![6.0; seeds])], &[]);
+    assert_eq!(on(2).best.as_deref(), Some("a"));
+    assert_eq!(on(2).schemes[1].gaps[0].finding(), "6 ms against 5 ms");
+    assert_eq!(
+        on(2).sentences[1],
+        "Over 2 seeds, a and b are too close to call: no lead is sure on fewer than 3."
+    );
+    assert_eq!(on(3).certainty, Certainty::Clear);
+}
+
+#[test]
+fn on_three_seeds_a_lead_must_exceed_the_luck_that_another_metric_shows() {
+    let call = |seeds, read_ms, first_write_ms: f64| {
+        let steady = with(reads("steady", &vec![1.0; seeds]), Metric::WriteP99, 1e6);
+        let mut other = with(reads("other", &vec![read_ms; seeds]), Metric::WriteP99, 1e6);
+        other[0] = with(vec![other[0].clone()], Metric::WriteP99, first_write_ms * 1e6).remove(0);
+        judge([steady, other], &[]).certainty
+    };
+    assert_eq!(call(3, 1.5, 2.0), Certainty::TooClose);
+    assert_eq!([call(3, 1.5, 1.0), call(3, 3.0, 2.0), call(5, 1.5, 2.0)], [Certainty::Clear; 3]);
+}

@@ -62,9 +62,10 @@ impl Confirmation {
             };
             let gap = Gap::paired(key, &figures(winner)?, &figures(defaults)?, metrics.len());
             let sources = defaults.iter().chain(winner).map(|run| &run.sources);
-            Some(Gap { note: maximum_note(key, sources), ..gap })
+            Some(gap.with_note(maximum_note(key, sources)))
         };
-        let gaps: Vec<_> = metrics.iter().filter_map(gap).collect();
+        let mut gaps: Vec<_> = metrics.iter().filter_map(gap).collect();
+        Gap::allow_for_luck(&mut gaps, winner.len());
         if goal.score(winner) >= goal.score(defaults) {
             return keeping(defaults, Gain::Lost, gaps);
         }
@@ -90,7 +91,7 @@ mod tests {
     use super::*;
     use crate::advise::goal::tests::run_with;
 
-    fn gain(defaults_ms: [f64; 4], winner_ms: [f64; 4]) -> Gain {
+    fn gain<const N: usize>(defaults_ms: [f64; N], winner_ms: [f64; N]) -> Gain {
         let run = |(seed, read_ms): (u64, f64)| {
             run_with(seed, [(Metric::ReadP99, read_ms * 1e6)].into_iter().collect())
         };
@@ -107,5 +108,11 @@ mod tests {
         assert_eq!(gain(defaults, [4.0, 7.3, 4.7, 9.8]), Gain::Holds);
         assert_eq!(gain(defaults, [6.0, 6.0, 7.0, 9.0]), Gain::Unsure);
         assert_eq!(gain(defaults, [4.0, 12.0, 5.0, 13.0]), Gain::Lost);
+    }
+
+    #[test]
+    fn a_collision_on_both_of_two_seeds_does_not_confirm_a_gain() {
+        assert_eq!(gain([2.0; 2], [1.0; 2]), Gain::Unsure);
+        assert_eq!(gain([2.0; 3], [1.0; 3]), Gain::Holds);
     }
 }
