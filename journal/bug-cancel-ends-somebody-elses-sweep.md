@@ -33,3 +33,6 @@ cancelled whoever owned it. Once that command is known to have ended, its sweep 
 
 A latest command that was killed is not known to have ended. From reading, `--cancel` in its folder still ends the sweep, even if `sweeps cancel` had ended it and somebody else has taken it up since.
 The change of owner was read, and its test run again. Nothing else was found.
+
+Another reviewer tried that change after a restart of every server. `--cancel` ended the sweeps of a waiting, a detached and a killed command. Given again after a second user had taken one up, it warned and left
+the sweep, which then finished. It did not mark a finished sweep as cancelled. Nothing was found.

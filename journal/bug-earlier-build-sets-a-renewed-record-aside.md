@@ -20,3 +20,8 @@ A store that is opened takes back each record that was set aside and whose check
 ## Cost
 
 A server lists its records once more when it starts. The earlier build still denies the result for as long as it runs.
+
+## Review
+
+A reviewer put the first records of four results into every store as `.damaged` files, before each of three restarts of every server, two of them with every ledger lost. One result had been deleted and was later
+saved again, two were renewed and deleted, and the record of the fourth was cut short. No deleted result came back, none was lost, and those that remained could be fetched. The earlier build itself was not run.

@@ -21,3 +21,9 @@ Deleting a sweep names every id that it has had, so that a backup from before a 
 ## Cost
 
 The first submission of a known sweep after a break writes it to the ledger again. Each time, its deletion grows by one key, and by one small file in each store.
+
+## Review
+
+A reviewer read the fix, and took five queued sweeps through three restarts of every server. Their commands were waiting, detached, watched or killed, and two more users attached to one after a restart.
+Three sweeps were cancelled and stayed so, and two of those were submitted again. Every command that still waited exited with 0, and no time of submission moved. All five sweeps were then deleted, stayed deleted after
+another restart, and one was run again. Nothing was found. No disk was put back in this trial.
