@@ -433,3 +433,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A replaced NIC served an old inbox after it had met a restarted leaf for the first time](bug-replaced-nic-trusts-a-leaf-that-it-meets-late.md)
 - [A deadlock behind a queue's limit was not reported](bug-deadlock-behind-a-queue-limit-is-not-reported.md)
 - [Two or three seeds chose one of two equal schemes](bug-two-seeds-choose-one-of-two-equal-schemes.md)
+- [A report followed one backlog again for every sampled message](bug-report-follows-one-backlog-for-every-sampled-message.md)

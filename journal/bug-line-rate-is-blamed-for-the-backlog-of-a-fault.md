@@ -48,7 +48,7 @@ stays slow after a fault. Leaving out every wait after the first fault mended fe
 
 The test is `a_fault_is_not_blamed_for_a_percentile_that_other_messages_miss_nearly_as_far`, whose second case the build before this change gives `fault`. Such a diagnosis takes up to three more passes over the messages, which were not timed.
 
-Another reviewer timed the worst case, which is one QP that is never idle, with a freeze and two missed limits on slowdowns. With 50,000 messages, `run` took 0.7 s of CPU before the fix, 3.5 s with it and 5.5 s now.
-With a million it took 14.5 s and 89 s, and now `report` alone takes 337 s, on several threads. The first figures are of a release build, and the others of the test profile on a very busy machine. Memory stayed under 340 MB.
-Each sampled message is followed back through the whole backlog, so the time grows at least in proportion to that. No bound has been put on it.
+Another reviewer timed the worst case, which is one QP that is never idle, with a freeze and two missed limits on slowdowns. With 50,000 messages, `run` took 0.7 s of CPU before the fix, 3.5 s with it and 5.5 s after the review.
+With a million it took 14.5 s and 89 s, and after the review `report` alone took 337 s, on several threads. The first figures are of a release build, and the others of the test profile on a very busy machine. Memory stayed under 340 MB.
+Each sampled message was followed back through the whole backlog. That has since been [fixed](bug-report-follows-one-backlog-for-every-sampled-message.md).
 In 147 drawn scenarios with lasting faults, failed and empty messages and three schemes, nothing crashed, no output had a NaN or an infinity, and `report` wrote the same verdict again.

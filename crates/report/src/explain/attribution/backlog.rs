@@ -6,7 +6,7 @@
 use fabric_records::Error;
 
 use super::costs::Costs;
-use super::critical_path::{self, CriticalPath};
+use super::critical_path::{self, Waits};
 use super::intervals::{self, IntervalKind, MeasuredInterval};
 use super::{Context, Miss, add_waits};
 use crate::Metric;
@@ -19,9 +19,8 @@ use crate::verdict::Cause;
 pub(super) fn earlier_waits(cx: &Context, messages: &[MeasuredInterval]) -> Result<Costs, Error> {
     let total_weight: f64 = messages.iter().map(|it| it.weight).sum();
     let mut waits = Vec::new();
-    for (message, path) in paths_since_idle(cx, messages)? {
+    for (message, mut earlier) in waits_since_idle(cx, messages)? {
         let start_ns = message.last.start_ns.unwrap_or(0);
-        let mut earlier = path.waits;
         earlier.retain(|(transfer, _)| transfer.span.from_ns < start_ns);
         for (transfer, time_ns) in &mut earlier {
             let before_ns = (start_ns - transfer.span.from_ns) as f64;
@@ -80,22 +79,22 @@ fn shares_of_faults<'a>(
     cx: &Context,
     messages: &'a [MeasuredInterval],
 ) -> Result<impl Iterator<Item = (&'a MeasuredInterval, f64)>, Error> {
-    Ok(paths_since_idle(cx, messages)?.into_iter().map(|(message, mut path)| {
+    Ok(waits_since_idle(cx, messages)?.into_iter().map(|(message, mut waits)| {
         // A fault can leave the scheme at a lower rate, so later waits may be its doing too.
-        let from_ns = path.waits.iter().map(|(it, _)| it.span.from_ns).min().unwrap_or(0);
-        path.waits.retain(|(it, _)| {
+        let from_ns = waits.iter().map(|(it, _)| it.span.from_ns).min().unwrap_or(0);
+        waits.retain(|(it, _)| {
             cx.run_index.faults_during(Span { from_ns, ..it.span }).next().is_some()
         });
-        let time_ns: f64 = path.waits.iter().map(|(_, time_ns)| time_ns).sum();
+        let time_ns: f64 = waits.iter().map(|(_, time_ns)| time_ns).sum();
         (message, (time_ns / message.time_ns.max(1.0)).min(1.0))
     }))
 }
 
-/// Those of the `messages` whose start the scenario fixes, each with its path since its QP was last idle.
-fn paths_since_idle<'a>(
+/// Those of the `messages` whose start the scenario fixes, each with the waits on its path since its QP was last idle.
+fn waits_since_idle<'a>(
     cx: &Context,
     messages: &'a [MeasuredInterval],
-) -> Result<Vec<(&'a MeasuredInterval, CriticalPath)>, Error> {
+) -> Result<Vec<(&'a MeasuredInterval, Waits)>, Error> {
     let loads = Loads::of(cx.run_index.summary);
     // A message that starts when another ends is no later for what happened before.
     let has_fixed_start = |it: &&MeasuredInterval| {
@@ -108,5 +107,5 @@ fn paths_since_idle<'a>(
     };
     let messages = Vec::from_iter(messages.iter().filter(has_fixed_start));
     let extended = Vec::from_iter(messages.iter().copied().map(since_start_of_run));
-    Ok(messages.into_iter().zip(critical_path::follow(cx, &extended)?).collect())
+    Ok(messages.into_iter().zip(critical_path::waits_since_idle(cx, &extended)?).collect())
 }

@@ -7,11 +7,14 @@
 
 mod nccl;
 mod simai;
+#[cfg(test)]
+mod tests;
 
 use std::cell::LazyCell;
 
 use fabric_model::workload::{Collective, Load};
 use fabric_records::{Error, MessageRow};
+use itertools::Itertools;
 use rustc_hash::FxHashMap;
 
 use super::Context;
@@ -35,9 +38,12 @@ const MAX_WAITS_HELD: usize = 2048;
 pub(super) struct CriticalPath {
     /// The time whose cause is plain without looking at any link.
     pub costs: Costs,
-    /// The transfers that waited, each with the waiting time that it stands for.
-    pub waits: Vec<(Transfer, f64)>,
+    /// The transfers that waited.
+    pub waits: Waits,
 }
+
+/// Transfers, from the latest to the earliest, each with the waiting time that it stands for.
+pub(super) type Waits = Vec<(Transfer, f64)>;
 
 /// What the walk looks at next.
 enum Cursor {
@@ -72,6 +78,8 @@ struct PathWalk<'a> {
     cursor: Cursor,
     remaining_ns: f64,
     path: CriticalPath,
+    /// The id of a message at which the walk ends, because another walk goes on from there.
+    joins_at: Option<u64>,
 }
 
 /// The QPs of one chunk, under both of their hosts.
@@ -83,6 +91,43 @@ pub(super) fn follow(
     intervals: &[MeasuredInterval],
 ) -> Result<Vec<CriticalPath>, Error> {
     let mut walks = Vec::from_iter(intervals.iter().map(|interval| PathWalk::new(cx, interval)));
+    advance(cx, &mut walks)?;
+    Ok(walks.into_iter().map(PathWalk::finish).collect())
+}
+
+/// The waits on the critical path of each of these `messages`, whose intervals must reach back to the start
+/// of the run. Messages in one backlog have the earlier part of it in common, and that is followed only once.
+pub(super) fn waits_since_idle(
+    cx: &Context,
+    messages: &[MeasuredInterval],
+) -> Result<Vec<Waits>, Error> {
+    let mut walks = Vec::from_iter(messages.iter().map(|message| PathWalk::new(cx, message)));
+    let row = |index: usize| &messages[index].last;
+    let qp_and_tag = |index| (row(index).connection, &row(index).tag);
+    // The interval of a message that failed is only its own attempt.
+    let neighbours = (0..messages.len())
+        .filter(|&it| delivered_ns(row(it)).and(row(it).acked_ns).is_some())
+        .sorted_by_key(|&it| (qp_and_tag(it), row(it).sequence))
+        .tuple_windows()
+        .filter(|&(earlier, later)| qp_and_tag(earlier) == qp_and_tag(later));
+    let neighbours = Vec::from_iter(neighbours);
+    for &(earlier, later) in &neighbours {
+        walks[later].joins_at = Some(row(earlier).id);
+    }
+    advance(cx, &mut walks)?;
+    for (earlier, later) in neighbours {
+        if walks[later].has_joined() {
+            // The later message waited for the earlier one's delivery, and not for its ACK.
+            let mut common = walks[earlier].path.waits.clone();
+            common.retain(|(it, _)| !(it.is_ack && it.message.id == row(earlier).id));
+            walks[later].add_waits(common);
+        }
+    }
+    Ok(walks.into_iter().map(|walk| walk.path.waits).collect())
+}
+
+/// Takes each of the `walks` to its end.
+fn advance(cx: &Context, walks: &mut [PathWalk]) -> Result<(), Error> {
     let run = Span { from_ns: 0, until_ns: cx.run_index.summary.simulated_time_ns };
     for part in Vec::from_iter(cx.row_source.chunks_of(run)).into_iter().rev() {
         if !walks.iter().any(|walk| walk.is_due_in(part)) {
@@ -90,11 +135,13 @@ pub(super) fn follow(
         }
         cx.row_source.during(part, |indexed| {
             let by_host = LazyCell::new(|| by_host(&indexed.qps));
-            for walk in &mut walks {
+            for walk in &mut *walks {
                 // Every step goes back in time or along a QP. Damaged records may not.
                 let mut steps_left = 4 * cx.run_index.records.messages.len() + 16;
                 while walk.is_due_in(part) && steps_left > 0 {
                     steps_left -= 1;
+                    #[cfg(test)]
+                    tests::count_step();
                     walk.cursor = match std::mem::replace(&mut walk.cursor, Cursor::Done) {
                         Cursor::Transfer(message) => walk.transfer(message, &indexed.qps),
                         Cursor::RankReady { message, at_ns, iterations_back } => {
@@ -116,7 +163,7 @@ pub(super) fn follow(
             }
         })?;
     }
-    Ok(walks.into_iter().map(PathWalk::finish).collect())
+    Ok(())
 }
 
 fn by_host<'a>(qps: &'a Qps) -> ByHost<'a> {
@@ -153,6 +200,7 @@ impl<'a> PathWalk<'a> {
             cursor: Cursor::Transfer(interval.last.clone()),
             remaining_ns: interval.time_ns,
             path: CriticalPath::default(),
+            joins_at: None,
         };
         if interval.ends_with_ack
             && let Some((from_ns, until_ns)) =
@@ -166,6 +214,7 @@ impl<'a> PathWalk<'a> {
     /// Whether the next step needs the records of `part` or of a later time.
     fn is_due_in(&self, part: Span) -> bool {
         let at_ns = match &self.cursor {
+            _ if self.has_joined() => None,
             Cursor::Transfer(message) | Cursor::Held(message) => message.start_ns,
             Cursor::RankReady { at_ns, .. }
             | Cursor::Dependency { at_ns, .. }
@@ -173,6 +222,10 @@ impl<'a> PathWalk<'a> {
             Cursor::Done => None,
         };
         self.remaining_ns > ROUNDING_NS as f64 && at_ns.is_some_and(|at_ns| at_ns >= part.from_ns)
+    }
+
+    fn has_joined(&self) -> bool {
+        matches!(&self.cursor, Cursor::Transfer(message) if Some(message.id) == self.joins_at)
     }
 
     fn finish(mut self) -> CriticalPath {
@@ -266,8 +319,12 @@ impl<'a> PathWalk<'a> {
         let excess_ns = (wait.excess_ns() * part).min(self.remaining_ns);
         if excess_ns > 0.0 {
             self.remaining_ns -= excess_ns;
-            self.path.waits.push((wait, excess_ns));
+            self.add_waits([(wait, excess_ns)]);
         }
+    }
+
+    fn add_waits(&mut self, waits: impl IntoIterator<Item = (Transfer, f64)>) {
+        self.path.waits.extend(waits);
         if self.path.waits.len() > MAX_WAITS_HELD {
             self.path.waits =
                 sample_by_weight(std::mem::take(&mut self.path.waits), MAX_WAITS_HELD / 2);
