@@ -29,3 +29,7 @@ They do so when the search ends, because only then are the seeds of `advise` kno
 
 Another reviewer found that the warnings went only to the terminal. A report, a `verdict.json` or an advice showed a pass with no word that its load had stayed in a domain. They now have a note that names those loads, for the seeds that they rest on,
 and so do the verdicts of a sweep and the answers of `tune` and `buffer`. Where there are domains, that draws each seed's loads once more. `scale_up::a_verdict_or_an_answer_says_which_loads_stayed_in_a_domain_on_its_seeds` failed first.
+
+A third reviewer found that the note could be false. It said that some or all of a load's messages stay in a domain, also when the only read had `fan_in = 1` and drew a server in another. The note now says that
+of any messages between hosts that share a domain. `scale_up::a_verdict_does_not_claim_that_a_read_which_crossed_the_network_stayed_in_a_domain` has that case, for which the build before printed the false note.
+Only two shipped scenarios have domains, and neither gets the warning from which the note comes on seeds 1 to 4. `report` read the run folders and the advice of two earlier builds.

@@ -168,3 +168,18 @@ fn a_verdict_or_an_answer_says_which_loads_stayed_in_a_domain_on_its_seeds() {
     test_dir.call("run scenario.toml --seeds 3 --threads 1 --out three").exits(0);
     assert!(read("three/verdict.json").contains("messages of `storage` stay"));
 }
+
+#[test]
+fn a_verdict_does_not_claim_that_a_read_which_crossed_the_network_stayed_in_a_domain() {
+    // Only server 71 is in the client's domain, and the one read draws another.
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['dcqcn']
+         servers = { gpu = 'gb200', count = 36 }
+         topology = { kind = 'rail-optimised', servers_per_leaf = 6 }
+         reads = [{ servers = '71-100', clients = '0', fan_in = 1, bytes = '1MB' }]
+         requirements = { read_p99 = '10us' }",
+    );
+    // Inside the domain, the read would take less than 3 µs and pass.
+    let ended = test_dir.call("run scenario.toml --threads 1 --out out");
+    ended.prints("FAIL").prints("Between hosts that share a scale-up domain, any messages");
+}

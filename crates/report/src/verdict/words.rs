@@ -405,12 +405,13 @@ fn notes(verdict: &Verdict, runs: &[RunResult]) -> Vec<String> {
     notes
 }
 
-/// Says that the loads with these `tags` stayed in a scale-up domain, lest their passes be credited to a scheme.
+/// Says that the loads with these `tags` have hosts in one scale-up domain, lest their passes be credited to a scheme.
+/// A read or a write may use only some of its load's servers, so those hosts need not have sent each other anything.
 pub fn note_on_domains(tags: &BTreeSet<String>) -> Option<String> {
     let loads = listed_briefly(tags.iter().map(|tag| format!("`{tag}`")))?;
     Some(format!(
-        "Some or all messages of {loads} stay in a scale-up domain, and so do not test the network \
-         or the scheme."
+        "Between hosts that share a scale-up domain, any messages of {loads} stay off the network, \
+         and so do not test it or the scheme."
     ))
 }
 
