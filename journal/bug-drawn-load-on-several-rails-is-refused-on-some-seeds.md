@@ -17,7 +17,7 @@ A read from 36 was moved into the client's domain, where it took 50.7 µs and pa
 That is worse than a refusal which names the two hosts.
 
 Only a domain can carry a checkpoint from ranks on every rail to one GPU, so no placement of that load uses the network. Refusing it on the lucky seeds too was not tried.
-Listing one side of a random or spread load, or both of a scheduled one, avoids the refusal.
+Listing both sides takes the decision from the seed. So does listing one side of a random or spread load, unless the other needs more hosts than a rail has.
 
 ## Test
 
@@ -28,3 +28,12 @@ Its warning for a job that only its domain joins stays, and `a_job_that_only_its
 ## Cost
 
 None.
+
+## Review
+
+A reviewer checked the removal of the attempt's four tests. The code that draws loads is again exactly what it was before the attempt, and no test from before it was changed. Three of the four ask for what the attempt did.
+The four scenarios of the second and third were tried on 12 seeds without it, and each is refused on 4 to 10. The first has the open bug's own case. So they could not stay. The fourth test's two refusals are kept as strictly, on a fabric of 36 servers instead of 54.
+
+One removed test covered a case that the open bug's script and description did not. A read from 36 random servers to host 82, on 36 servers, is refused on 7 of 12 seeds although one side is listed. The script now has it too.
+The other five seeds put 18 servers in the client's domain, with a warning. The test that replaced the attempt's pins the refusal on seed 1, so a fix must change that case into a check that the other 18 stay on the network.
+No second attempt was made.
