@@ -434,3 +434,6 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A deadlock behind a queue's limit was not reported](bug-deadlock-behind-a-queue-limit-is-not-reported.md)
 - [Two or three seeds chose one of two equal schemes](bug-two-seeds-choose-one-of-two-equal-schemes.md)
 - [A report followed one backlog again for every sampled message](bug-report-follows-one-backlog-for-every-sampled-message.md)
+- [A leader that woke appended its history to that of a trusted old disk](bug-old-disk-goes-on-in-the-absent-servers-term.md)
+- [Two trusted old disks waited for ever beside a later snapshot](bug-two-trusted-old-disks-wait-beside-a-later-snapshot.md)
+- [A server gave up its vote to a quorum that counted on a silent server's member of another history](bug-silent-servers-member-makes-a-false-quorum.md)

@@ -58,5 +58,9 @@ In 21 rounds on five servers and 20 on three, with some or all of the fixes belo
 Without the fixes, the first test failed in both of two runs, and the second, which depends on a moment, in one of two. The last three are unit tests of new code, so they were not seen to fail.
 `a_mark_is_taken_from_a_third_server_only_as_far_as_its_own_server_agrees` pinned the first of these. It keeps its two cases, with a healthy peer, and has two more.
 
-**What is left** needs an operator, and `docs/cluster.md` says what to do. If the absent server's snapshot is not of a lower term, the logs do not show whether the old disks have gone on.
-And if a member of the other history runs while its server stays silent, a server can still give up its log to a false quorum. One log of each history is then left.
+**A second reviewer** fixed what that left: [histories in one term](bug-old-disk-goes-on-in-the-absent-servers-term.md), [a later snapshot](bug-two-trusted-old-disks-wait-beside-a-later-snapshot.md) and [a member whose server is silent](bug-silent-servers-member-makes-a-false-quorum.md).
+With the first and the last three of the five fixes taken out, each one's unit test failed. The changed test of marks is stricter than it was: it checks both old cases, and that an unhealthy peer does not speak for a silent server.
+By reading, only the first two fixes act without an old disk. The first delays a mark until a peer is healthy, and the second has the cost that it states. The other three need logs that differ in a committed entry, or terms that fall along a log.
+
+The two tests that start servers passed 27 times on a very busy machine before those fixes. Four more runs waited in vain for server 1, all just as the program was replaced by another build under them.
+Which history had the later term had been left to chance in them. It is now always the trusted disks', and so it is in the two tests of the first fix, which had made it the absent server's.

@@ -164,9 +164,28 @@ pub(crate) fn commit_whole_log(dir: &Path, learner: Option<u64>) -> io::Result<(
     }
     let state = State { term: end.term, committed: end.index }.encode_to_vec();
     frames.extend(frame(STATE, state, &mut records.checksum));
-    let segment = File::options().write(true).open(last)?;
-    segment.set_len(records.sound_bytes)?;
-    segment.write_all_at(&frames, records.sound_bytes)?;
+    append(&last, records.sound_bytes, &frames)
+}
+
+/// Puts the member of the log in `dir` in `term`, unless it has reached that. Raft lets a member
+/// enter a later term at any time, and it has not voted there.
+pub(crate) fn raise_term(dir: &Path, term: u64) -> io::Result<()> {
+    let Some(last) = segments(dir)?.pop() else { return Ok(()) };
+    let mut records = SoundRecords::of(&last)?;
+    let state = records.by_ref().filter(|record| record.kind == STATE).last();
+    if records.is_damaged {
+        return Err(io::Error::other("the log is damaged, so its term cannot be raised"));
+    }
+    let state = state.map(|record| State::decode(&*record.data)).transpose()?;
+    let Some(state) = state.filter(|state| state.term < term) else { return Ok(()) };
+    let frame = frame(STATE, State { term, ..state }.encode_to_vec(), &mut records.checksum);
+    append(&last, records.sound_bytes, &frame)
+}
+
+fn append(segment: &Path, sound_bytes: u64, frames: &[u8]) -> io::Result<()> {
+    let segment = File::options().write(true).open(segment)?;
+    segment.set_len(sound_bytes)?;
+    segment.write_all_at(frames, sound_bytes)?;
     segment.sync_all()
 }
 
@@ -316,6 +335,17 @@ mod tests {
         for log in [segment(&whole), torn] {
             assert_eq!(after_committing(&log).unwrap(), [&whole[..], &[committed(3, 9)]].concat());
         }
+    }
+
+    #[test]
+    fn a_term_is_only_ever_raised_and_commits_nothing() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, log) = (dir.path().join("0.wal"), [entry(2, 8), committed(2, 8), entry(2, 9)]);
+        fs::write(&path, segment(&log)).unwrap();
+        [2, 70, 50].into_iter().for_each(|term| raise_term(dir.path(), term).unwrap());
+
+        let records = SoundRecords::of(&path).unwrap().skip(1).map(|it| (it.kind, it.data));
+        assert_eq!(Vec::from_iter(records), [&log[..], &[committed(70, 8)]].concat());
     }
 
     #[test]

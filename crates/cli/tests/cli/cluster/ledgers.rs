@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::PathBuf;
 use std::slice;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use fabric_cluster::api::{CancelSweep, DeleteRuns, FindRun, GetStatus, ListRuns, ListSweeps};
 use fabric_cluster::{Client, ClusterFile, Hash, Kind, RunRecord, State};
@@ -424,7 +424,7 @@ fn save_without_server_3(cluster: &Cluster) -> [Running; 2] {
     cluster.kill_server("server-3");
     cluster.snapshot("server-1");
     SERVERS[..2].iter().for_each(|server| cluster.kill_server(server));
-    // Each election gives their logs a later term, so that they stay the longest.
+    // Their logs go through several terms that the snapshot does not know of.
     (0..2).for_each(|_| cluster.save_on([0, 1]).into_iter().for_each(kill));
     let two = cluster.save_on([0, 1]);
     (0..3).for_each(|_| cluster.wait_for_marks(&[0, 1]));
@@ -490,7 +490,8 @@ fn a_server_that_wakes_with_another_history_does_not_stop_those_that_went_on_fro
 const MANY_RUNS: usize = 90;
 
 /// Pauses server 2, whose history is by far the longer, and has the others go on from an old disk.
-/// Server 3 leads, since server 1 is slow to stand. It gives server 2's processes, and the others.
+/// Server 3 leads if it can, since server 1 is slow to stand. It gives server 2's processes, and
+/// the others.
 fn go_on_beside_a_longer_history(cluster: &Cluster) -> ([u32; 2], [Running; 2]) {
     let run = format!("run scenario.toml --scheme hpcc --seeds {MANY_RUNS} --out local");
     cluster.test_dir.call(&run).exits(0);
@@ -512,6 +513,27 @@ fn go_on_beside_a_longer_history(cluster: &Cluster) -> ([u32; 2], [Running; 2]) 
     (pids, [first, third])
 }
 
+fn etcd_pid_of(cluster: &Cluster, index: usize, server: &Running) -> u32 {
+    wait_for(SERVERS[index], || {
+        let client = cluster.client_of(index);
+        let servers = cluster.remote.wait(client.call(&GetStatus {})).ok()?.servers;
+        servers.into_iter().find(|it| it.pid == server.child.id())?.etcd_pid
+    })
+}
+
+/// It is given server 2's processes.
+fn wake_until_it_ends_or_goes_on(cluster: &Cluster, second: [u32; 2]) {
+    let mark = || cluster.high_water_mark("c/server-2", 1);
+    let paused_at = mark();
+    second.iter().for_each(|&pid| signal(pid, Signal::CONT));
+    // If both histories were in the same term, Raft would append the one to the other.
+    wait_for("server 2 to end its etcd, or to go on", || {
+        let status = cluster.remote.wait(cluster.client_of(1).call(&GetStatus {}));
+        let has_ended = status.is_err_and(|error| error.message.contains("has another history"));
+        (has_ended || mark() > paused_at + 20).then_some(())
+    });
+}
+
 fn wait_until_all_list_the_many_runs(cluster: &Cluster) {
     for (index, name) in SERVERS.iter().enumerate().rev() {
         wait_for(name, || cluster.runs_at(index).filter(|runs| runs.len() == MANY_RUNS));
@@ -523,15 +545,7 @@ fn the_marks_of_another_history_do_not_make_a_server_that_was_down_look_old() {
     let cluster = Cluster::with_workers(0);
     let (second, [first, _third]) = go_on_beside_a_longer_history(&cluster);
     kill(first);
-    let mark = || cluster.high_water_mark("c/server-2", 1);
-    let paused_at = mark();
-    second.iter().for_each(|&pid| signal(pid, Signal::CONT));
-    // If both histories happen to be in the same term, Raft appends the one to the other.
-    wait_for("server 2 to end its etcd, or to go on", || {
-        let status = cluster.remote.wait(cluster.client_of(1).call(&GetStatus {}));
-        let has_ended = status.is_err_and(|error| error.message.contains("has another history"));
-        (has_ended || mark() > paused_at + 20).then_some(())
-    });
+    wake_until_it_ends_or_goes_on(&cluster, second);
 
     let _first = cluster.start_server("server-1");
     wait_until_all_list_the_many_runs(&cluster);
@@ -541,11 +555,7 @@ fn the_marks_of_another_history_do_not_make_a_server_that_was_down_look_old() {
 fn a_server_keeps_its_vote_if_one_of_another_history_wakes_while_it_looks_for_a_quorum() {
     let cluster = Cluster::with_workers(0);
     let (second, [first, third]) = go_on_beside_a_longer_history(&cluster);
-    let third = wait_for("server 3", || {
-        let client = cluster.client_of(2);
-        let servers = cluster.remote.wait(client.call(&GetStatus {})).ok()?.servers;
-        servers.into_iter().find(|server| server.pid == third.child.id())?.etcd_pid
-    });
+    let third = etcd_pid_of(&cluster, 2, &third);
     // A member that is paused does not learn that it has lost its quorum.
     signal(third, Signal::STOP);
     kill(first);
@@ -557,6 +567,56 @@ fn a_server_keeps_its_vote_if_one_of_another_history_wakes_while_it_looks_for_a_
     std::thread::sleep(Duration::from_millis(1500));
     second.iter().chain([&third]).for_each(|&pid| signal(pid, Signal::CONT));
     wait_until_all_list_the_many_runs(&cluster);
+}
+
+#[test]
+fn a_server_keeps_its_vote_if_a_member_of_another_history_wakes_without_its_server() {
+    let cluster = Cluster::with_workers(0);
+    let ([second, its_member], [first, _third]) = go_on_beside_a_longer_history(&cluster);
+    kill(first);
+    signal(its_member, Signal::CONT);
+    let _first = cluster.start_server("server-1");
+    let began = Instant::now();
+    wait_for("server 1 to see the false quorum", || {
+        let status = cluster.remote.wait(cluster.client_of(0).call(&GetStatus {}));
+        let has_seen = status.expect_err("it has rejoined").message.contains("another history");
+        // There is none if the new log has grown as long as the other, as it may on a busy machine.
+        (has_seen || began.elapsed() > Duration::from_secs(60)).then_some(())
+    });
+
+    signal(second, Signal::CONT);
+    wait_until_all_list_the_many_runs(&cluster);
+}
+
+#[test]
+fn a_leader_that_wakes_with_another_history_does_not_append_it_to_that_of_an_old_disk() {
+    let cluster = Cluster::with_workers(0);
+    let run = format!("run scenario.toml --scheme dcqcn --seeds {MANY_RUNS} --out local");
+    cluster.test_dir.call(&run).exits(0);
+    cluster.kill_server("server-3");
+    cluster.snapshot("server-1");
+    // Each history has one election, and server 2 wins the first.
+    SERVERS[..2].iter().for_each(|server| cluster.kill_server(server));
+    let slow = "export ETCD_ELECTION_TIMEOUT=10000";
+    let first = cluster.start_server_after("server-1", slow, "--trust-this-disk");
+    let second = cluster.start_server_with("server-2", "--trust-this-disk");
+    wait_for("their quorum", || cluster.runs_at(0).and(cluster.runs_at(1)));
+    cluster.call("save local").exits(0);
+    cluster.wait_for_marks(&[0, 1]);
+    let pids = [second.child.id(), etcd_pid_of(&cluster, 1, &second)];
+    kill(first);
+    pids.iter().for_each(|&pid| signal(pid, Signal::STOP));
+    let [first, _third] = queue_without_server_2(&cluster);
+
+    kill(first);
+    wake_until_it_ends_or_goes_on(&cluster, pids);
+    let _first = cluster.start_server("server-1");
+    for (index, name) in SERVERS.iter().enumerate().rev() {
+        let is_saved = |run: &&RunRecord| run.state == State::Finished;
+        let has_all = |runs: &Vec<RunRecord>| runs.iter().filter(is_saved).count() == MANY_RUNS;
+        let runs = wait_for(name, || cluster.runs_at(index).filter(has_all));
+        assert_eq!(runs.len(), MANY_RUNS + 1, "{name} has lost the queued run");
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::timeout;
 
-use super::{Member, QUORUM_KEY};
+use super::{Member, QUORUM_KEY, Quorum};
 use crate::api::{MAX_TEXT_BYTES, PeerStatus};
 use crate::error::{Kind, Result};
 use crate::etcd::{Entry, Etcd, Op, Range};
@@ -62,11 +62,36 @@ impl Member {
             > self.members.len()
     }
 
-    /// Whether the member of `server` is at the same revision as this one, unless it is silent. A
-    /// member with a wrong place in its log is not. Reads are linearizable, so in members that
-    /// agree, a later read never finds a lower revision.
+    /// A silent server cannot show its log. If its member runs all the same, `quorum` may count on
+    /// it, so it must show that it has the same database.
+    pub(super) async fn may_count_on_another_history(
+        &self,
+        quorum: Quorum,
+        others: &[Option<PeerStatus>],
+    ) -> bool {
+        if quorum.generation != self.folder.marks().generation || self.could_elect(others) {
+            return false;
+        }
+        let is_in_doubt = async |server: usize| {
+            let status = timeout(TIME_TO_COMPARE, self.members[server].status()).await;
+            let agrees = || timeout(TIME_TO_COMPARE, self.agree(quorum.server, server));
+            matches!(status, Ok(Ok(status)) if !status.is_learner)
+                && !matches!(agrees().await, Ok(Ok(Some(true))))
+        };
+        let silent = self.others().zip(others).filter(|(_, status)| status.is_none());
+        let silent = Vec::from_iter(silent.map(|(server, _)| server));
+        join_all(silent.into_iter().map(is_in_doubt)).await.contains(&true)
+    }
+
     async fn agrees_with(&self, server: usize) -> Result<Option<bool>> {
-        let (own, range) = (&self.members[self.file.index()], Range::only(QUORUM_KEY.into()));
+        self.agree(self.file.index(), server).await
+    }
+
+    /// Whether the member of `server` is at the same revision as that of `own`, unless it is silent.
+    /// A member with a wrong place in its log is not. Reads are linearizable, so in members that
+    /// agree, a later read never finds a lower revision.
+    async fn agree(&self, own: usize, server: usize) -> Result<Option<bool>> {
+        let (own, range) = (&self.members[own], Range::only(QUORUM_KEY.into()));
         let before = own.range(&range).await?.revision();
         let Ok(theirs) = self.members[server].range(&range).await else { return Ok(None) };
         let after = own.range(&range).await?.revision();

@@ -12,11 +12,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures_util::future::join_all;
 use tokio::time::timeout;
 
-use super::Member;
+use super::{Member, Start};
 use crate::api::{Call, CommittedEntry, GetCommitted, Log, PeerStatus};
 use crate::config::server_name;
 use crate::error::{At, Result};
-use crate::etcd::last_committed;
+use crate::etcd::{last_committed, raise_term};
 use crate::process::run_blocking;
 use crate::server::high_water_marks::{self, Marks, Verdict};
 
@@ -88,7 +88,7 @@ impl Histories {
     /// A member of another history acknowledges entries that it does not take. If this server gave
     /// up its vote to a quorum that counts on that, no true one would be left.
     ///
-    /// But if both histories are in the same term, Raft may join the one to the other. Most of the
+    /// But if an earlier build left both histories in one term, Raft may join them. Most of the
     /// `servers` then take entries, and it needs this one to show whose database is wrong.
     pub fn is_quorum_false(&self, marks: &Marks, servers: usize) -> bool {
         let growing = self.0.values().filter(|it| it.changes >= CHANGES_OF_A_GROWING_LOG);
@@ -124,6 +124,18 @@ impl Member {
         }
         let dir = data.log_dir();
         run_blocking(move || last_committed(&dir, up_to).at(&dir)).await
+    }
+
+    /// Starts from a disk on the operator's word. If it is old, a silent server may have led in the
+    /// terms that come next, and Raft would append the one history to the other. So the term is
+    /// numbered by the time, like a generation.
+    pub(super) async fn in_a_new_term(&self) -> Start {
+        let dir = self.folder.data().log_dir();
+        let now = jiff::Timestamp::now().as_millisecond().try_into().unwrap_or(0);
+        if let Err(error) = run_blocking(move || raise_term(&dir, now).at(&dir)).await {
+            tracing::warn!("{error}");
+        }
+        self.with_first_members()
     }
 
     /// Leaves out the peers that are silent, or of another generation.

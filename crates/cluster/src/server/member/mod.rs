@@ -194,11 +194,9 @@ impl Member {
 
     async fn decide(&self, is_first_try: bool, disk: Disk) -> Start {
         let index = self.file.index();
-        let is_trusted = match is_first_try {
-            true => disk == Disk::Trusted,
-            // Only etcd has ended, and this process remembers what the disk should say.
-            false => self.folder.is_as_left().await,
-        };
+        // On a later try only etcd has ended, and this process remembers what the disk should say.
+        let is_trusted =
+            if is_first_try { disk == Disk::Trusted } else { self.folder.is_as_left().await };
         let (mut could_elect_since, mut is_checked) = (None, false);
         let mut backoff_until = Instant::now() + self.backoff().unwrap_or_default();
         let mut histories = Histories::default();
@@ -216,9 +214,11 @@ impl Member {
                 return self.with_first_members();
             }
             let quorum = self.quorum_of_others(&others).await;
-            if quorum.is_some() && !could_elect {
+            let mut is_split = false;
+            if let Some(quorum) = quorum.filter(|_| !could_elect) {
                 // It may count on a server that has only just woken, with another history.
                 others = self.ask_others().await;
+                is_split = has_log && self.may_count_on_another_history(quorum, &others).await;
             }
             if quorum.is_none() && has_log && !is_checked && Instant::now() >= backoff_until {
                 if let Err(error) = self.check_data().await {
@@ -240,10 +240,9 @@ impl Member {
             let is_broken = Instant::now() < backoff_until || has_log && !is_checked;
             // An operator's word spares the wait for a silent server, and not for a longer log.
             let skips_gate = is_trusted && (!is_first_try || others.iter().any(Option::is_none));
+            let is_false = is_split || histories.is_quorum_false(&marks, others.len() + 1);
             let why = match (quorum, verdict) {
-                (Some(_), _) if histories.is_quorum_false(&marks, others.len() + 1) => {
-                    FALSE_QUORUM.to_owned()
-                }
+                (Some(_), _) if is_false => FALSE_QUORUM.to_owned(),
                 (Some(quorum), _) => match self.rejoin(quorum, &others).await {
                     Ok(start) => return start,
                     Err(error) => format!("cannot rejoin yet: {error}"),
@@ -255,6 +254,7 @@ impl Member {
                 },
                 (None, _) if is_electing => "the other servers are electing a leader".to_owned(),
                 (None, _) if is_broken => KEEPS_FAILING.to_owned(),
+                (None, _) if skips_gate && is_first_try => return self.in_a_new_term().await,
                 (None, _) if skips_gate => return self.with_first_members(),
                 (None, _) => match self.must_wait_at_gate(&histories).await {
                     Some(why) => why,

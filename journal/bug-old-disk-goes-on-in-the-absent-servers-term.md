@@ -1,0 +1,25 @@
+# A leader that woke appended its history to that of a trusted old disk
+
+## How it showed
+
+Server 2 led, and was paused. Servers 1 and 3 went on from an old disk with `--trust-this-disk`, and queued a sweep. Server 1 was killed and server 2 woke. Once server 1 was back, no server had the sweep.
+Until then, one server answered from a ledger with parts of both histories. A reviewer asked every server for each saved result throughout six runs of such faults. None was denied or lost, and the one server could not save a result alone.
+
+## Cause
+
+The old disks elected a leader in the next term that they knew of, and server 2 had already led in that term. Raft takes entries with one term and index to be the same, so it appended the rest of server 2's log to server 3's.
+Server 1 then rejoined with server 2's database, and server 3 was outvoted.
+
+## Fix
+
+A server that starts on the operator's word, while another is silent, first raises the term in its log to the time in milliseconds (`Member::in_a_new_term`). Raft lets a member enter a later term at any time.
+No entry and no commit index changes. The absent server's member can then neither lead nor take the others' entries, and it is found to have another history.
+
+## Test
+
+`a_leader_that_wakes_with_another_history_does_not_append_it_to_that_of_an_old_disk` lost the queued run in four of four runs without the fix. `a_term_is_only_ever_raised_and_commits_nothing` checks what is written to the log.
+
+## Cost
+
+Servers that start in different terms may need one more election. In eight starts each on a busy machine, the median time to a quorum went from 2.0 s to 2.5 s.
+The fix does nothing if the clock is behind the log's term, or for histories that parted under an earlier build.
