@@ -437,3 +437,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A leader that woke appended its history to that of a trusted old disk](bug-old-disk-goes-on-in-the-absent-servers-term.md)
 - [Two trusted old disks waited for ever beside a later snapshot](bug-two-trusted-old-disks-wait-beside-a-later-snapshot.md)
 - [A server gave up its vote to a quorum that counted on a silent server's member of another history](bug-silent-servers-member-makes-a-false-quorum.md)
+- [A leaf that knew only a successor's epoch vouched for the NIC that it had replaced](bug-leaf-that-knows-only-a-later-epoch-vouches-for-a-replaced-nic.md)

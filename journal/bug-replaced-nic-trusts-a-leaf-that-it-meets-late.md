@@ -22,3 +22,7 @@ Every leaf that says that it has not heard from the host since it started is dou
 ## Cost
 
 On several machines, such a leaf stores the NIC's position only once two backups that have kept running, or all three, have answered a ping. No format or digest changes.
+
+## Review
+
+A reviewer read the fix and ran its test, and found no flaw in it. Leaves that have kept running could [vouch wrongly too](bug-leaf-that-knows-only-a-later-epoch-vouches-for-a-replaced-nic.md).

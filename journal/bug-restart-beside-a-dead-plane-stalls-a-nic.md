@@ -45,3 +45,5 @@ only by storing the whole journal of a NIC that has caught up. Three flaws were 
 
 The first two were shown on the state machine alone, by `old_copies_that_are_put_back_at_running_backups_are_no_proof_while_a_plane_is_dead` and `the_proof_from_two_backups_lapses_if_their_copy_is_lost_before_it_has_been_fetched`
 in `crates/messaging/src/state_machine/simulation/scripted.rs`.
+
+A second reviewer read those three fixes, looked for orders of restarts that defeat them or make a sound NIC wait, and found none. The fence had [one more gap](bug-leaf-that-knows-only-a-later-epoch-vouches-for-a-replaced-nic.md), which is older than the proof.

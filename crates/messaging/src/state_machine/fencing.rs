@@ -10,6 +10,9 @@
 //! answered, on connections that have shown no later history, by nodes of which a successor would have
 //! called one: two backups that are not doubted, or all the leaves if none is. Failing that, all the
 //! backups must answer, as after a restart without proof.
+//!
+//! A leaf hears of a successor's epoch before anything is written in it, but may miss the writes. So
+//! the leaves show nothing while they know an epoch that this history has not begun.
 
 use super::StateMachine;
 use super::shipping::{Backup, QUORUM};
@@ -41,8 +44,9 @@ impl StateMachine {
         let Some(round) = self.doubt_round else { return };
         let has_answered = |backup: &Backup| backup.pong_round >= round;
         let trusted = self.backups.iter().filter(|it| has_answered(it) && !it.is_doubted);
+        let leaves_epoch = self.leaf_progress.unwrap_or_default().progress.epoch;
         if trusted.count() >= QUORUM
-            || self.leaves_pong_round >= round
+            || (self.leaves_pong_round >= round && self.state.progress().has_begun(leaves_epoch))
             || self.have_all_backups(has_answered)
         {
             self.doubt_round = None;

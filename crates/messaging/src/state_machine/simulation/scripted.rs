@@ -625,3 +625,43 @@ fn the_proof_from_two_backups_lapses_if_their_copy_is_lost_before_it_has_been_fe
     assert!(successor.0.is_asking_peers(), "only a host that is down can know of the loss");
     assert_eq!(successor.0.freshness(), Some(Freshness::Doubtful));
 }
+
+#[test]
+fn a_leaf_that_knows_only_a_successors_epoch_does_not_vouch_for_the_process_that_it_replaced() {
+    // The backup that still has its old copy has missed the successor, or has stored only its epoch.
+    for has_stored_epoch in [false, true] {
+        let mut trio = Trio { remote_backups: vec![2, 3, 4], ..Trio::default() };
+        let mut zombie = trio.start(DurableState::default());
+        trio.post(&mut zombie, "a").unwrap();
+        let mut leaf_progress = trio.leaf.disk.read();
+        trio.is_down = [true, false, false];
+        let mut successor = trio.start(DurableState::default());
+        leaf_progress.epoch = successor.0.state().epoch;
+        trio.leaf.disk.write(leaf_progress);
+        trio.is_leaf_down = true;
+        trio.now_ns = GIVE_UP_NS;
+        trio.settle(&mut successor).unwrap();
+        assert!(!successor.0.state().outbox.has_pending(), "it has failed the message");
+        if has_stored_epoch {
+            let reserve = BackupRequest::Append(vec![Entry::ReserveEpoch(leaf_progress.epoch)]);
+            trio.backups[0].serve(successor.1, &BackupRequest::Query).unwrap();
+            trio.backups[0].serve(successor.1, &reserve).unwrap();
+        }
+
+        // The first process calls the leaf and the backups again, of which one has lost its disk.
+        trio.backups[1] = Backup::default();
+        (trio.is_down, trio.is_leaf_down, trio.now_ns) = ([false, false, true], false, 0);
+        trio.processes += 1;
+        zombie.1 = trio.processes;
+        (0..3).for_each(|index| zombie.0.handle_backup_disconnect(index));
+        trio.replies.clear();
+        trio.post(&mut zombie, "b").unwrap();
+        assert_eq!((&trio.replies[..], zombie.0.awaited_backup()), (&[][..], Some(4)));
+        trio.is_down = [false; 3];
+        assert!(matches!(trio.settle(&mut zombie), Err(Error::Superseded { .. })));
+        assert_eq!(
+            trio.start(DurableState::default()).0.state().outbox,
+            successor.0.state().outbox
+        );
+    }
+}
