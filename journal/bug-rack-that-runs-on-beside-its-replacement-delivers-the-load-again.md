@@ -33,6 +33,8 @@ In `crates/cli/tests/cli/live/load.rs`:
 - `a_rack_that_runs_on_beside_its_replacement_is_the_only_one_to_deliver` failed with a duplicate delivery without the fix. It also replaces two machines at once, and restarts the replacements.
 - `a_replaced_machines_load_waits_for_an_operator_and_is_then_delivered_once`
 - `a_replaced_nic_that_returns_to_a_new_leaf_is_the_only_one_to_deliver`
+- `two_machines_that_each_go_on_with_a_replacement_for_the_other_deliver_only_once`
+- `a_machine_that_has_lost_only_its_nodes_folders_carries_its_load_without_an_operator`
 - `machines_that_are_replaced_before_the_fabric_has_got_past_its_start_know_what_they_are`
 
 The bug's script passes. A rack in a network namespace was also really cut off, replaced for 8 s, and then let back in. `check` found the promise of delivery broken without the fix, and kept with it. A throwaway script replaced one or two machines three times over, under background traffic or a collective, in three topologies. In 9 runs no message failed or was delivered twice.
@@ -61,3 +63,22 @@ For the same reason the third test of those steps now runs it too. The test that
 
 Before that change, nothing waited after a first start in which each of three machines in turn came about 10 s late, after a rack had lost only its nodes' folders, or with folders of the previous build. After a machine had lost its whole folder,
 `up` and `status` said why its load waited, also after `down` and `up`, and `check` counted its messages as unfinished. After `live gone` they were delivered once.
+
+### Why the ordinary replacement waits too
+
+A second reviewer looked for a narrower rule, under which one machine that has lost its `DIR` goes on by itself if all other nodes are up. The wait stays, for these reasons.
+
+- **On two machines no such rule exists.** Machine A goes on with a replacement for B, and B goes on with a replacement for A. Each pair is a whole fabric, sees exactly the ordinary case, and shares no node with the other.
+  So whatever lets the ordinary case go on lets both pairs deliver. It does not help to have every other node record the replacement, or to look for a later epoch at the backups, because the second pair has none of the disks that were told.
+  `two_machines_that_each_go_on_with_a_replacement_for_the_other_deliver_only_once` runs the two pairs in turn. It delivered twice with a build in which no replacement waits.
+- To hold the load of a replaced leaf's hosts instead would only move the wait. The default placement puts a leaf on the other machine, so its replacement would need the command.
+- On three or more machines, a third could say which host and leaf were last together. That takes an identity for each `DIR`, a durable and acknowledged vote on each new pair, and a rule for a witness that has lost its own disk.
+  It is a membership protocol, and was not built. The journal's epochs cannot stand in for it: a NIC without clients has none, and first hosts that return and restart catch up with a later epoch, as they do after an old disk.
+
+The present rule is short to prove: without an operator's word, only one `DIR` ever runs a host's load.
+
+That reviewer checked the two changed tests. `live gone` in the shared steps is needed, and their faults and assertions are the same. The test that expected no wait with the default placement ran on two machines, so by the first reason it cannot
+hold together with exactly-once delivery. Its replacement still demands one delivery, and that clients do not wait. A new test demands that a machine which has lost only its nodes' folders does not wait.
+
+With the wider rule, the load was delivered once and without the command in 13 runs. They had a lost `DIR` on one machine, a lost node's folder, lost folders of all a machine's nodes, every `DIR` lost, each of two or three machines about 6 s late
+at the first start, and a machine restarted or emptied while another was late. A machine that was emptied after it had answered the first, and returned only when the others had chosen the id, waited as a replacement. They cannot tell it from one.

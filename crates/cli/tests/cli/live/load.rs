@@ -443,3 +443,48 @@ fn a_replaced_nic_that_returns_to_a_new_leaf_is_the_only_one_to_deliver() {
     cut_off.into_iter().for_each(|pid| signal(pid, Signal::CONT));
     assert!(first + deliveries_at("new-hosts") <= 1, "it was delivered twice");
 }
+
+#[test]
+fn two_machines_that_each_go_on_with_a_replacement_for_the_other_deliver_only_once() {
+    let mut live = Live::new(&format!("{TWO_RACKS}{LATE_READ}"), 2);
+    live.dirs.extend(["new-0".into(), "new-1".into()]);
+    let addresses = super::confirming::addresses(2);
+    let call = |args: &str, dir: &str| live.test_dir.call(&format!("live {args} --dir {dir}"));
+    let run_until = |micros: u64, [first, second]: [&str; 2]| {
+        live.up_on_machines(&addresses, &[(first, 0), (second, 1)], "--pace 500us");
+        let has_passed = |node: &Value| node["fabric_time_ns"].as_u64().unwrap() > micros * 1000;
+        wait_for("time to pass", || {
+            let status = call("status --json", second).stdout;
+            let status: Value = serde_json::from_str(&status).unwrap();
+            status["nodes"].as_array().unwrap().iter().all(has_passed).then_some(())
+        });
+        [first, second].into_iter().for_each(|dir| _ = call("down", dir).exits(0));
+        let table = live.test_dir.call(&format!("export {second}/record deliveries")).exits(0);
+        Vec::from_iter(table.stdout.lines().skip(1).map(str::to_owned))
+    };
+    run_until(10, ["machine-0", "machine-1"]);
+    // Each pair sees only that one machine has lost its folder, and that all other nodes are up.
+    let mut deliveries = run_until(2500, ["machine-0", "new-1"]);
+    deliveries.extend(run_until(2500, ["new-0", "machine-1"]));
+    deliveries.dedup();
+    assert!(deliveries.len() <= 1, "it was delivered twice: {deliveries:?}");
+}
+
+#[test]
+fn a_machine_that_has_lost_only_its_nodes_folders_carries_its_load_without_an_operator() {
+    let live = Live::new(&format!("{TWO_RACKS}{LATE_READ}"), 2);
+    let (addresses, options) = (super::confirming::addresses(2), "--pace 500us");
+    let folders = [("machine-0", 0), ("machine-1", 1)];
+    live.up_on_machines(&addresses, &folders, options);
+    live.wait_for_simulated_time(10);
+    live.test_dir.call("live down --dir machine-1").exits(0);
+    std::fs::remove_dir_all(live.test_dir.path("machine-1/nodes")).unwrap();
+    live.up_on_machines(&addresses, &folders[1..], options);
+    live.test_dir.call("live gone 0 --dir machine-1").exits(2).complains("host-0 is running");
+    [0, 1].into_iter().for_each(|host| live.wait_until_load_waits(host, false));
+    let micros = live.node(2)["fabric_time_ns"].as_u64().unwrap() / 1000;
+    live.wait_for_clocks(&[0, 1], micros.max(2000) + 500);
+    live.test_dir.call("live down --dir machine-1").exits(0);
+    let table = live.test_dir.call("export machine-1/record deliveries").exits(0).stdout;
+    assert_eq!(table.lines().skip(1).count(), 1);
+}
