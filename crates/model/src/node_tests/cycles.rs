@@ -377,6 +377,17 @@ fn a_query_follows_the_queues_that_kept_a_threshold_low_even_if_a_release_has_si
 }
 
 #[test]
+fn a_query_follows_a_port_that_a_crowded_pool_keeps_paused_even_if_a_host_takes_some_of_its_packets()
+ {
+    for (holder, sent) in [(3, "40 query[5, 4, 6], 40 query[5, 4, 6]"), (0, "")] {
+        let mut switch = crowded(holder);
+        switch.receive(1, pause()).at(12).receive_data(1, 2, 1);
+        switch.at(40).receive(2, question(query(20)));
+        assert_eq!(switch.at(50).sent_summary(3), sent);
+    }
+}
+
+#[test]
 fn a_switch_that_is_told_of_a_cycle_frees_its_queue_and_reports_nothing() {
     let mut switch = holding(2, Lossless);
     switch.at(200).receive(2, control(Control::Cycle(chain(190, &ROUND[..1])))).at(210);

@@ -335,6 +335,20 @@ impl SharedBuffer {
         pg.may_resume(self.slices[usize::from(pg.slice)].pool.saturating_sub(taken), settings)
     }
 
+    /// Like [`Self::may_resume_at`], for a PG that has lost all but the `remaining` bytes.
+    pub fn may_resume_with(
+        &self,
+        ingress: PgId,
+        remaining: Bytes,
+        taken: Bytes,
+        settings: &SwitchSettings,
+    ) -> bool {
+        let mut pg = self.pgs[ingress].clone();
+        pg.shared_bytes = pg.shared_bytes.min(remaining.saturating_sub(pg.over_limit_bytes));
+        (pg.headroom_bytes, pg.over_limit_bytes) = (Bytes::ZERO, Bytes::ZERO);
+        pg.may_resume(self.slices[usize::from(pg.slice)].pool.saturating_sub(taken), settings)
+    }
+
     /// Returns how much of the shared pool a PG is sure to keep while it holds the `remaining` bytes.
     pub fn pool_kept(&self, ingress: PgId, remaining: Bytes, settings: &SwitchSettings) -> Bytes {
         let pg = &self.pgs[ingress];

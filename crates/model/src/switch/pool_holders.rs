@@ -30,6 +30,18 @@ impl Switch {
         {
             return false;
         }
+        let taken = self.pool_kept_by(stuck, pg, cx);
+        self.buffer.may_resume_at(pg, taken, settings)
+    }
+
+    /// Returns how much of the pool that `pg` draws on is sure to stay taken by the `stuck` queues.
+    fn pool_kept_by(
+        &mut self,
+        stuck: impl IntoIterator<Item = QueueId>,
+        pg: PgId,
+        cx: &Context<'_>,
+    ) -> Bytes {
+        let settings = &cx.fabric.settings.switch;
         let mut remaining = BTreeMap::<PgId, Bytes>::new();
         for queue @ (_, priority) in stuck {
             for (&ingress, &bytes) in self.contents_of(queue, cx) {
@@ -39,24 +51,49 @@ impl Switch {
             }
         }
         let kept = |(holder, bytes)| self.buffer.pool_kept(holder, bytes, settings);
-        self.buffer.may_resume_at(pg, remaining.into_iter().map(kept).sum(), settings)
+        remaining.into_iter().map(kept).sum()
     }
 
     /// Returns paused queues to other switches that keep the threshold of `pg` from ending its pause,
     /// together with the paused queues that hold its `own` packets. It returns `None` if all of them
     /// would not.
-    ///
-    /// Each further queue could lead to one that drains. So none is returned that can be done without,
-    /// and those that have been paused for longest are preferred.
     pub(super) fn pool_holders(
         &mut self,
         pg: PgId,
         own: &[QueueId],
         cx: &Context<'_>,
     ) -> Option<PoolHolders> {
+        self.fewest_holders(own, cx, |switch, stuck| !switch.threshold_may_rise(pg, stuck, cx))
+    }
+
+    /// Like [`Self::pool_holders`], for a PG that is sure to keep only the `part` of its packets that
+    /// is in its `own` queues.
+    pub(super) fn pool_holders_for_part(
+        &mut self,
+        pg: PgId,
+        part: Bytes,
+        own: &[QueueId],
+        cx: &Context<'_>,
+    ) -> Option<PoolHolders> {
+        self.fewest_holders(own, cx, |switch, stuck| {
+            let taken = switch.pool_kept_by(stuck, pg, cx);
+            !switch.buffer.may_resume_with(pg, part, taken, &cx.fabric.settings.switch)
+        })
+    }
+
+    /// Returns paused queues to other switches that `are_enough` together with the `own` ones.
+    ///
+    /// Each further queue could lead to one that drains. So none is returned that can be done without,
+    /// and those that have been paused for longest are preferred.
+    fn fewest_holders(
+        &mut self,
+        own: &[QueueId],
+        cx: &Context<'_>,
+        are_enough: impl Fn(&mut Self, Vec<QueueId>) -> bool,
+    ) -> Option<PoolHolders> {
         let suffice = |switch: &mut Self, others: &[(PausedPort, Priority)]| {
             let others = others.iter().map(|&(paused, priority)| (paused.port, priority));
-            !switch.threshold_may_rise(pg, own.iter().copied().chain(others), cx)
+            are_enough(switch, own.iter().copied().chain(others).collect())
         };
         let mut holders = Vec::new();
         if suffice(self, &holders) {

@@ -72,6 +72,26 @@ impl Switch {
         }
     }
 
+    /// Like [`Self::wait_at`], for a PG whose stuck packets would be too few to keep it paused in an
+    /// empty pool, but are enough in one that other stuck packets fill.
+    pub(super) fn crowded_wait_at(
+        &mut self,
+        pg: PgId,
+        time: Time,
+        cx: &Context<'_>,
+    ) -> Option<Wait> {
+        // A release may have added packets since then.
+        if self.probe_cache.waits.get(&pg).is_some_and(|it| it.range(time..).next().is_some()) {
+            return None;
+        }
+        let mut wait = self.present_wait(pg, cx)?;
+        wait.queues.retain(|(paused, _)| paused.since <= time);
+        wait.needed = wait.queues.iter().map(|&(_, bytes)| bytes).sum();
+        let own = Vec::from_iter(wait.queues.iter().map(|(paused, _)| (paused.port, pg.1)));
+        wait.pool_holders = self.pool_holders_for_part(pg, wait.needed, &own, cx);
+        wait.at(time).filter(|it| it.pool_holders.is_some())
+    }
+
     /// Remembers what holds the packets of `pg`, and returns it if it could be part of a deadlock.
     ///
     /// A wait that could not is remembered too, because a link credit may add packets to it.
