@@ -438,3 +438,6 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [Two trusted old disks waited for ever beside a later snapshot](bug-two-trusted-old-disks-wait-beside-a-later-snapshot.md)
 - [A server gave up its vote to a quorum that counted on a silent server's member of another history](bug-silent-servers-member-makes-a-false-quorum.md)
 - [A leaf that knew only a successor's epoch vouched for the NIC that it had replaced](bug-leaf-that-knows-only-a-later-epoch-vouches-for-a-replaced-nic.md)
+- [A deadlock in a crowded pool was not reported if a host could take some of its ports' packets](bug-deadlock-in-a-crowded-pool-is-not-reported.md)
+- [Open: a cycle that moving traffic keeps paused until it locks is not reported as a deadlock](bug-deadlock-that-moving-traffic-holds-is-not-reported.md)
+- [Open: last probes miss some deadlocks that a queue's limit or a crowded pool holds](bug-last-probes-miss-some-deadlocks.md)

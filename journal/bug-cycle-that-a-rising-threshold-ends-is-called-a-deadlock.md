@@ -40,3 +40,18 @@ stuck packets sufficed, between 0.9 and 18 ms later. A switch cannot know that t
 
 Digests can change in runs in which a cycle is found, and in no others. A deadlock that depends on the pool may have a `slow_cycle` row first. Queries between processes, and checkpoints, have new fields.
 The sprayed read with 108,000 releases takes about 9.8 s of CPU time in a development build, in place of 6.5 s, and has the same digest.
+
+## Review
+
+A second reviewer judged 337 variations of the ring with the patched copy. No first report was of a cycle that ended by itself, against 30 with the fix switched off. Comparing runs with and without a watchdog then showed two kinds of missed deadlock.
+[One is fixed](bug-deadlock-in-a-crowded-pool-is-not-reported.md). The other is the moving traffic described above, which this fix brought in. [It is open](bug-deadlock-that-moving-traffic-holds-is-not-reported.md), and is much rarer than the false reports were.
+The choice of the oldest queues as the pool's holders was only read.
+
+The engine's test failed under the `ideal` profile, where seed 4 deadlocks without a watchdog, so its premise did not hold. It now uses seed 65 there, on which the earlier build reports a false deadlock. No assertion changed.
+The other tests of deadlocks, cycles and the watchdog passed under that profile.
+
+Three sprayed incasts on 2,048 hosts had 54,000, 157,000 and 278,000 releases. They took 8.9, 32 and 35 s of CPU time in a development build, against 4.8, 12 and 14 s in a release build from before the last probes asked about an instant.
+In the second, which has a queue limit, about 40% of the time went to `contents_of` and to walking maps.
+
+With this fix, the one for a queue's limit and the one for a crowded pool, all four forms of `validate` print the same output, byte for byte, as that release build. The hardware has 61 of 61 figures within tolerance in gates, and 37 of 42 in guides. HPCC's ns-3 has 195 of 196,
+so `validate validation` exits with 1 as before. All of uet-htsim's times are within 10%. SimAI has 39 of 39 collectives with the same messages, and 26 of 26 times up to 16 MiB.

@@ -22,3 +22,9 @@ were of cycles that stayed paused, and none of the 24 runs with releases between
 ## Cost
 
 Last probes go further, so digests can change in runs with a queue limit in which a switch releases another, or pauses it for 0.49 of the bound under `drop`, or in which a cycle is found. Among those scenarios, no run without a cycle changed.
+
+## Review
+
+A reviewer judged 101 variations of a ring of four, with queue limits from 20 to 100 kB and bounds from 100 µs to 1 ms, by stopping the watchdog at the instant of the first report. None of those cycles ended by itself, though 2 moved before they locked.
+In 2 runs an earlier deadlock had been missed, because a link credit hides the packets that are beyond the limit. [That is open](bug-last-probes-miss-some-deadlocks.md).
+The cost on 2,048 hosts, and the result of `validate`, are in [the other fix's review](bug-cycle-that-a-rising-threshold-ends-is-called-a-deadlock.md#review).

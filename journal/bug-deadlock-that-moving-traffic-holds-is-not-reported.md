@@ -1,0 +1,32 @@
+# Open: a cycle that moving traffic keeps paused until it locks is not reported as a deadlock
+
+## How it showed
+
+On [the crowded ring](bug-cycle-that-a-rising-threshold-ends-is-called-a-deadlock.md), with seed 144, a cycle closes at 6.44 ms, and without a watchdog it never moves again. The dropping watchdog flushes it at 8.20 ms as a storm, and the run counts no deadlock.
+The build from before that fix reported it. We took 362 variations that deadlock without a watchdog, each with a bound that was chosen to flush soon after its cycle closes. This run and one other missed a deadlock in this way, and two more runs that reported none were refused because a pause overran.
+Under the lossless watchdog none of 409 did, but a patched copy that stops the watchdog found 1 in 337 other variations.
+
+## Cause
+
+When the watchdog acts, the stuck packets alone do not keep the cycle's thresholds low. Traffic of another priority does, and that still moves. It goes on crowding the pool until it locks too, at 11.9 ms.
+
+## Fix
+
+There is none. We tried two rules with the patched copy, on 161 variations.
+
+| Packets that are taken to stay in the pool | First reports of a cycle that ended by itself | Finds seed 144's cycle |
+|---|---|---|
+| Those that are stuck, as now | 0 | No |
+| Also all that wait for hosts | 8 | No |
+| All, as before that fix | 16 | Yes |
+
+No rule that looks only at the fabric's state can be right in every case. If the link of one slow receiver is cut at 8.30 ms, the run is the same until after the flush, and without a watchdog the same four pauses end by themselves at 9.3 ms.
+So whether the cycle is a deadlock depends on what happens after the watchdog must act. Only a run with `watchdog.action = "off"` shows it.
+
+## Test
+
+`known-issues/model/deadlock-that-moving-traffic-holds-is-not-reported/repro` is expected to fail.
+
+## Cost
+
+Nothing was changed.
