@@ -441,3 +441,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A deadlock in a crowded pool was not reported if a host could take some of its ports' packets](bug-deadlock-in-a-crowded-pool-is-not-reported.md)
 - [Open: a cycle that moving traffic keeps paused until it locks is not reported as a deadlock](bug-deadlock-that-moving-traffic-holds-is-not-reported.md)
 - [Open: last probes miss some deadlocks that a queue's limit or a crowded pool holds](bug-last-probes-miss-some-deadlocks.md)
+- [A backup forgot a new NIC's epoch before a leaf had heard of it, and an accepted message was overwritten](bug-backup-forgets-an-epoch-before-a-leaf-hears-of-it.md)

@@ -12,7 +12,8 @@
 //! backups must answer, as after a restart without proof.
 //!
 //! A leaf hears of a successor's epoch before anything is written in it, but may miss the writes. So
-//! the leaves show nothing while they know an epoch that this history has not begun.
+//! the leaves show nothing while they know an epoch that this history has not begun. Until a leaf has
+//! heard of it they do vouch for the first process, so the successor then asks its backups once more.
 
 use super::StateMachine;
 use super::shipping::{Backup, QUORUM};
@@ -38,6 +39,16 @@ impl StateMachine {
     /// No leaf is doubted, and each has answered a ping that was sent in this `round` or later.
     pub fn handle_leaves_pong(&mut self, round: u64) {
         self.leaves_pong_round = round;
+    }
+
+    /// Whether a quorum has held this process's epoch since a leaf has known it, which one now does.
+    /// Before that, a backup may have forgotten the epoch and gone back to the process that this one replaces.
+    pub(super) fn is_epoch_still_reserved(&mut self) -> bool {
+        if self.config.remote_backups.is_empty() {
+            return true;
+        }
+        let round = *self.epoch_known_round.get_or_insert(self.round);
+        self.is_round_confirmed(round)
     }
 
     pub(super) fn dispel_doubt(&mut self) {

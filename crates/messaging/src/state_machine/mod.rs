@@ -79,6 +79,8 @@ pub struct StateMachine {
     /// See [`Self::doubt_round`] and [`Self::handle_leaves_pong`].
     doubt_round: Option<u64>,
     leaves_pong_round: u64,
+    /// The round in which a leaf was found to know the epoch that is being reserved.
+    epoch_known_round: Option<u64>,
     /// The highest epoch that anyone knew of when the endpoint caught up.
     highest_epoch: u64,
     /// Whether a client or a peer is waiting for the endpoint to start serving.
@@ -127,6 +129,7 @@ impl StateMachine {
             replicated: None,
             doubt_round: None,
             leaves_pong_round: 0,
+            epoch_known_round: None,
             highest_epoch: 0,
             is_needed: false,
             early_datagrams: Vec::new(),

@@ -154,8 +154,10 @@ impl StateMachine {
         let replicated = self.replicated.unwrap_or_default();
         if self.stage == Stage::ReservingEpoch
             && replicated.epoch.min(leaf.progress.epoch) >= self.state.epoch
+            && self.is_epoch_still_reserved()
         {
             self.stage = Stage::Serving;
+            self.epoch_known_round = None;
             self.has_served = true;
             self.record(Entry::BeginEpoch);
             for id in self.state.outbox.stream_ids() {
@@ -181,6 +183,7 @@ impl StateMachine {
 
     fn reserve_epoch_after(&mut self, epoch: u64) {
         self.stage = Stage::ReservingEpoch;
+        self.epoch_known_round = None;
         self.record(Entry::ReserveEpoch(epoch + 1));
     }
 

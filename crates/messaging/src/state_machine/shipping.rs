@@ -128,7 +128,7 @@ impl StateMachine {
             Stage::CatchingUp => true,
             _ if self.doubt_round.is_some() => true,
             _ if self.replicated == Some(self.state.progress()) => {
-                !self.unconfirmed_replies.is_empty()
+                self.round_to_confirm().is_some()
                     && !self.is_quorum(|backup| !backup.is_unreachable, false)
             }
             _ => !self.is_quorum(|backup| !backup.is_unreachable, self.has_unconfirmed_arrival()),
@@ -179,6 +179,11 @@ impl StateMachine {
         self.is_quorum(|backup| backup.stored_round >= round, false)
     }
 
+    /// The latest round that a quorum must confirm, even if it has no entries.
+    fn round_to_confirm(&self) -> Option<u64> {
+        self.unconfirmed_replies.back().map(|reply| reply.round).max(self.epoch_known_round)
+    }
+
     /// Whether a change that has not reached a quorum will do so, once the backups' disks have done
     /// their work.
     pub(super) fn is_awaiting_disks(&self) -> bool {
@@ -222,7 +227,7 @@ impl StateMachine {
     }
 
     fn next_request(&mut self, index: usize) -> Option<BackupRequest> {
-        let needs_backups = self.needs_backups();
+        let (needs_backups, round_to_confirm) = (self.needs_backups(), self.round_to_confirm());
         let backup = &mut self.backups[index];
         if backup.is_response_due || !needs_backups {
             return None;
@@ -245,8 +250,7 @@ impl StateMachine {
             None => vec![Entry::Snapshot(Box::new(self.state.clone()))],
         };
         backup.backlog.get_or_insert_default();
-        let last_reply = self.unconfirmed_replies.back();
-        if entries.is_empty() && last_reply.is_none_or(|reply| reply.round <= backup.sent_round) {
+        if entries.is_empty() && round_to_confirm.is_none_or(|round| round <= backup.sent_round) {
             return None;
         }
         backup.sent_round = self.round;

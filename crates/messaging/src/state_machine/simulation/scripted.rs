@@ -665,3 +665,50 @@ fn a_leaf_that_knows_only_a_successors_epoch_does_not_vouch_for_the_process_that
         );
     }
 }
+
+#[test]
+fn an_epoch_that_a_backup_forgets_before_a_leaf_has_heard_of_it_is_not_begun() {
+    // The first process has a message accepted before the successor calls the backups again, or tries after.
+    for is_successor_first in [false, true] {
+        let mut trio = Trio { remote_backups: vec![2, 3, 4], ..Trio::default() };
+        let mut zombie = trio.start(DurableState::default());
+        trio.post(&mut zombie, "a").unwrap();
+        let call_again = |trio: &mut Trio, process: &mut Process| {
+            trio.processes += 1;
+            process.1 = trio.processes;
+            (0..3).for_each(|index| process.0.handle_backup_disconnect(index));
+        };
+
+        // The successor reserves its epoch at two backups, and is paused before it tells the leaf.
+        (trio.is_down, trio.is_leaf_down) = ([true, false, false], true);
+        let mut successor = trio.start(DurableState::default());
+        successor.0.handle_leaf_progress(trio.leaf.leaf_progress()).unwrap();
+        trio.settle(&mut successor).unwrap();
+
+        // One of them loses its disk, and the leaf vouches for the first process.
+        trio.backups[1] = Backup::default();
+        (trio.is_down, trio.is_leaf_down) = ([false, false, true], false);
+        call_again(&mut trio, &mut zombie);
+        trio.settle(&mut zombie).unwrap();
+
+        // The successor tells the leaf.
+        trio.is_down = [true; 3];
+        trio.settle(&mut successor).unwrap();
+        assert!(successor.0.awaited_backup().is_some());
+
+        trio.replies.clear();
+        let mut turns = [(&mut zombie, "b", 2), (&mut successor, "c", 0)];
+        turns.rotate_left(usize::from(is_successor_first));
+        for (process, key, unreachable) in turns {
+            trio.is_down = [0, 1, 2].map(|index| index == unreachable);
+            call_again(&mut trio, process);
+            let posted = trio.settle(process).and_then(|()| trio.post(process, key));
+            assert!(matches!(posted, Ok(()) | Err(Error::Superseded { .. })));
+        }
+        let accepted = |key: &str, sequence| Reply::Accepted { key: key.into(), sequence };
+        match is_successor_first {
+            true => assert_eq!(trio.replies, [accepted("c", 1)]),
+            false => assert_eq!(trio.replies, [accepted("b", 1), accepted("c", 2)]),
+        }
+    }
+}
