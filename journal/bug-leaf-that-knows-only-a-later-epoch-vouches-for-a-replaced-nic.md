@@ -22,3 +22,10 @@ It is not enough that its own epoch is as high, because a process outbids an epo
 ## Cost
 
 On several machines, a NIC whose leaves know an epoch that it has not begun waits for a dead backup if another has restarted. No format or digest changes.
+
+## Review
+
+A reviewer crashed a NIC on the state machine after its leaf had heard of its epoch and before it began it, and then restarted one backup while another was down. That was done in eight ways: idle or not, with or without an earlier message, and with the backup down before or after the restart.
+A NIC with an earlier message never waited. In three of the four cases without one it waited for the dead backup, named it, and went on when it returned. None waited for ever.
+
+The reviewer found a sibling, which is now fixed: [a backup can forget the epoch before a leaf hears of it](bug-backup-forgets-an-epoch-before-a-leaf-hears-of-it.md).

@@ -33,3 +33,5 @@ and so do the verdicts of a sweep and the answers of `tune` and `buffer`. Where 
 A third reviewer found that the note could be false. It said that some or all of a load's messages stay in a domain, also when the only read had `fan_in = 1` and drew a server in another. The note now says that
 of any messages between hosts that share a domain. `scale_up::a_verdict_does_not_claim_that_a_read_which_crossed_the_network_stayed_in_a_domain` has that case, for which the build before printed the false note.
 Only two shipped scenarios have domains, and neither gets the warning from which the note comes on seeds 1 to 4. `report` read the run folders and the advice of two earlier builds.
+
+A fourth reviewer only read the new wording beside the warnings from which it comes, and found it true. No document quotes the old wording.

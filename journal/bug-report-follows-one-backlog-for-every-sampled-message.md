@@ -31,3 +31,8 @@ Ctrl-C was obeyed in the larger case. `report` ended at once, even without this 
 
 A path with more than 2,048 waits is thinned to a sample, and that sample is now another. In 150 drawn runs with a freeze, up to three senders and three schemes, none of 165 causes changed.
 The shares of 14 moved, by at most 0.8 percentage points. The two cases above keep their causes too, and the larger one's shares moved by 0.5 points. Digests do not change.
+
+## Review
+
+A reviewer read the joins, and judged 613 drawn runs with the builds before and after the fix. They had up to 1,200 messages of mixed sizes, idle gaps, one or two flow files between the same hosts, up to two freezes, and one of three schemes.
+No cause changed. The shares were not compared, and these runs are too small to be thinned or streamed.

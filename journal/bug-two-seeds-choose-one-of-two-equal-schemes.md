@@ -33,3 +33,11 @@ A real lead needs a third seed, and a modest one beside an erratic metric may ne
 From five seeds on, Student's t alone still decides. By calculation, it would take over 25 independent metrics of this kind to make 5% of calls wrong there. The chances above are for schemes whose luck is independent.
 
 The prediction of `advise` was read and left as it is. Seeds that agree predict their own figure, but the answer only names the seeds that it passed on, and [its document](../docs/advise.md#how-an-answer-is-confirmed) says how often few seeds miss an event. `buffer` uses no interval.
+
+## Review
+
+A reviewer judged the same runs with the builds before and after the fix: `starter`, `victim`, `incast`, `trimming`, `pause-storm`, `deadlock` and `collectives`, on two, three and five seeds. On five seeds every `verdict.json` is the same.
+So is that of the first steps' `rail.toml` on its three seeds. The verdicts that the README and the guides quote are on five seeds or more, where none of the new code acts.
+
+On three seeds one verdict changes. In `trimming`, `trim` was a clear choice over `drop` by 5% of bus bandwidth, and is now too close to call, because the seeds disagree by more on other metrics. On five seeds, which that scenario asks for, it is `clear`.
+That is the cost named above. Its large leads on the victims' share stay sure. On two seeds, `starter` still says that `dcqcn` alone meets both requirements, and `victim` and `incast` are too close to call, with the reason. The new sentences agree with the code.
