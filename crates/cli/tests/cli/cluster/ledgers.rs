@@ -27,6 +27,11 @@ impl Cluster {
         self.test_dir.write("etcd", etcd + "PATH=${PATH#*:} exec etcd \"$@\"");
         fs::set_permissions(self.test_dir.path("etcd"), fs::Permissions::from_mode(0o755)).unwrap();
         self.test_dir.write("wrapper", "PATH=$PWD:$PATH exec \"$@\"");
+        self.start_server_likewise(name, flag)
+    }
+
+    /// Starts another with the same commands.
+    fn start_server_likewise(&self, name: &str, flag: &str) -> Running {
         self.test_dir.start_under(
             "sh wrapper",
             &format!("cluster server c/{name}.toml --dir c/{name} {flag}"),
@@ -435,6 +440,24 @@ fn save_without_server_3(cluster: &Cluster) -> [Running; 2] {
 fn queue_without_server_2(cluster: &Cluster) -> [Running; 2] {
     cluster.swap_in("snapshot", "server-1");
     let two = [0, 2].map(|index| cluster.start_server_with(SERVERS[index], "--trust-this-disk"));
+    queue_on(cluster, two)
+}
+
+/// As [`queue_without_server_2`], but their term is not raised, as with an earlier build or a clock
+/// that is behind. So server 2's history has the later term.
+fn queue_in_an_earlier_term(cluster: &Cluster) -> [Running; 2] {
+    cluster.swap_in("snapshot", "server-1");
+    for name in ["server-1", "server-3"] {
+        let log = format!("c/{name}/etcd/data/member/wal");
+        cluster.copy(&log, &format!("{log}.before"));
+    }
+    let put_back = r#"for flag; do case $flag in --data-dir=*) log=${flag#*=}/member/wal;; esac; done
+        [ ! -e "$log.before" ] || { rm -r "$log" && mv "$log.before" "$log"; }"#;
+    let first = cluster.start_server_after("server-1", put_back, "--trust-this-disk");
+    queue_on(cluster, [first, cluster.start_server_likewise("server-3", "--trust-this-disk")])
+}
+
+fn queue_on(cluster: &Cluster, two: [Running; 2]) -> [Running; 2] {
     wait_for("their quorum", || cluster.runs_at(0).and(cluster.runs_at(2)));
     let _command = cluster.start("run scenario.toml --scheme hpcc --seed 7 --out queued");
     cluster.sweep_of(1);
@@ -454,9 +477,18 @@ fn assert_all_have_both_histories(cluster: &Cluster) {
 
 #[test]
 fn servers_that_went_on_from_an_old_disk_go_on_after_a_loss_of_power_beside_the_absent_one() {
+    lose_power_after(queue_without_server_2);
+}
+
+#[test]
+fn servers_that_went_on_from_an_old_disk_go_on_after_a_loss_of_power_beside_a_later_term() {
+    lose_power_after(queue_in_an_earlier_term);
+}
+
+fn lose_power_after(queue: fn(&Cluster) -> [Running; 2]) {
     let cluster = Cluster::with_workers(0);
     save_without_server_3(&cluster).into_iter().for_each(kill);
-    queue_without_server_2(&cluster).into_iter().for_each(kill);
+    queue(&cluster).into_iter().for_each(kill);
 
     // With one log of each history, nothing says which is to go on.
     let _second = cluster.start_server_with("server-2", "--trust-this-disk");
@@ -469,6 +501,15 @@ fn servers_that_went_on_from_an_old_disk_go_on_after_a_loss_of_power_beside_the_
 
 #[test]
 fn a_server_that_wakes_with_another_history_does_not_stop_those_that_went_on_from_an_old_disk() {
+    wake_server_2_after(queue_without_server_2);
+}
+
+#[test]
+fn a_server_that_wakes_with_a_later_term_does_not_stop_those_that_went_on_from_an_old_disk() {
+    wake_server_2_after(queue_in_an_earlier_term);
+}
+
+fn wake_server_2_after(queue: fn(&Cluster) -> [Running; 2]) {
     let cluster = Cluster::with_workers(0);
     let [first, _second] = save_without_server_3(&cluster);
     let second = wait_for("server 2", || {
@@ -478,7 +519,7 @@ fn a_server_that_wakes_with_another_history_does_not_stop_those_that_went_on_fro
     let pids = [second.pid, second.etcd_pid.unwrap()];
     pids.iter().for_each(|&pid| signal(pid, Signal::STOP));
     kill(first);
-    let [first, _third] = queue_without_server_2(&cluster);
+    let [first, _third] = queue(&cluster);
 
     kill(first);
     pids.iter().for_each(|&pid| signal(pid, Signal::CONT));
