@@ -23,3 +23,15 @@ No entry and no commit index changes. The absent server's member can then neithe
 
 Servers that start in different terms may need one more election. In eight starts each on a busy machine, the median time to a quorum went from 2.0 s to 2.5 s.
 The fix does nothing if the clock is behind the log's term, or for histories that parted under an earlier build.
+
+## Review
+
+A reviewer found that the raised term made [an older race](bug-trusted-old-disk-wins-an-election-beside-the-good-one.md) go the old disk's way in every run, and fixed that race. These found nothing:
+
+- The flag was given at every start of three sound servers, for 24 rounds with a snapshot in the log and kills at random moments of a start. No log was damaged, no result was lost, and an earlier build then started from those logs.
+- Two trusted disks were full at the start, and were filled again later. Two others had a write torn at the end of the log, after the term was raised. Both clusters went on with every result.
+- Server 1's good disk was put back after its old one had been trusted, while server 3 ran on in the raised term. The history of the two good disks went on in six of six runs.
+
+Raising the term cuts off the zeros that etcd keeps at the end of a segment, so its room is no longer reserved. No harm from that was seen. Clocks were not set wrong, and damage in the middle of a log was only read about: the check of the data comes first.
+
+The absent server can still have the later term, after an earlier build or a clock that was ahead, and two tests had stopped covering that. Each now has a twin, `…_beside_a_later_term` and `…_wakes_with_a_later_term_…`, which puts the logs back as they were before the term was raised. Both pass.

@@ -20,3 +20,7 @@ If the servers that answer are too few to explain a quorum, a server asks the si
 ## Cost
 
 By the deadlines, a rejoin takes up to 3 s longer if its quorum counts on a server that cannot be reached. It waits for a silent server whose member runs and does not agree.
+
+## Review
+
+A reviewer read the fix and ran its test, and found nothing. The fix only delays a rejoin, and writes nothing. The test gives up its first check after 60 s, so on a very busy machine it may pass without having met a false quorum.

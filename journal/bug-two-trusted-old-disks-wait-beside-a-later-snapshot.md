@@ -20,3 +20,7 @@ A reviewer's script with real servers waited without the fix, and healed with ev
 ## Cost
 
 None beyond that of the fix above.
+
+## Review
+
+A reviewer attacked [the fix](bug-old-disk-goes-on-in-the-absent-servers-term.md#review) and reran the script, which passed. By reading, the wait remains where the absent server has the later term, as `docs/cluster.md` says.

@@ -20,8 +20,9 @@ pub(super) fn must_wait(
 ) -> Option<String> {
     let voters = (0..logs.len()).filter(|&server| !logs[server].is_joining);
     let minority = voters.clone().count() / 2;
-    let able = voters.filter(|&server| !is_known_stale(server, peer_statuses));
-    let mut ends: Vec<_> = able.filter_map(|server| Some((logs[server].end?, server))).collect();
+    let (old, mut ends): (Vec<_>, Vec<_>) = voters
+        .filter_map(|server| Some((logs[server].end?, server)))
+        .partition(|&(_, server)| is_known_stale(server, peer_statuses));
     let (longest, holder) = *ends.iter().max()?;
     let reason = format!("{} has a longer log, and must be in the quorum", server_name(holder));
     if logs[index].is_joining {
@@ -29,6 +30,12 @@ pub(super) fn must_wait(
         let is_behind = logs[index].end < Some(longest);
         return (is_behind && 2 * ends.len() > logs.len()).then_some(reason);
     }
+    // An old disk that was trusted before anybody knew better has its vote all the same.
+    let is_running = |server: usize| {
+        let status = &peer_statuses[server];
+        status.etcd_pid.is_some() && status.generation == peer_statuses[index].generation
+    };
+    ends.extend(old.into_iter().filter(|&(_, server)| is_running(server)));
     ends.retain(|&(end, _)| end < longest);
     // One that is running has taken its place already.
     ends.sort_by_key(|&(end, server)| (peer_statuses[server].etcd_pid.is_none(), Reverse(end)));
@@ -68,6 +75,16 @@ mod tests {
         let mut three = servers(&[(2, 20), (2, 30), (2, 10)]);
         three.0[2].etcd_pid = Some(1);
         assert_eq!(waiting(&three), [0]);
+    }
+
+    #[test]
+    fn an_old_disk_that_is_running_takes_a_place_unless_it_is_of_another_generation() {
+        let mut three = servers(&[(2, 20), (2, 30), (2, 10)]);
+        three.0[1].high_water_marks.insert(2, 25);
+        three.0[2].etcd_pid = Some(1);
+        assert_eq!(waiting(&three), [0]);
+        three.0[..2].iter_mut().for_each(|status| status.generation = 1);
+        assert!(waiting(&three).is_empty());
     }
 
     #[test]

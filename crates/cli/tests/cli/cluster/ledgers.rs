@@ -447,14 +447,15 @@ fn queue_without_server_2(cluster: &Cluster) -> [Running; 2] {
 /// that is behind. So server 2's history has the later term.
 fn queue_in_an_earlier_term(cluster: &Cluster) -> [Running; 2] {
     cluster.swap_in("snapshot", "server-1");
-    for name in ["server-1", "server-3"] {
-        let log = format!("c/{name}/etcd/data/member/wal");
-        cluster.copy(&log, &format!("{log}.before"));
-    }
+    let logs = ["server-1", "server-3"].map(|name| format!("c/{name}/etcd/data/member/wal"));
+    logs.iter().for_each(|log| cluster.copy(log, &format!("{log}.before")));
     let put_back = r#"for flag; do case $flag in --data-dir=*) log=${flag#*=}/member/wal;; esac; done
         [ ! -e "$log.before" ] || { rm -r "$log" && mv "$log.before" "$log"; }"#;
     let first = cluster.start_server_after("server-1", put_back, "--trust-this-disk");
-    queue_on(cluster, [first, cluster.start_server_likewise("server-3", "--trust-this-disk")])
+    let third = cluster.start_server_likewise("server-3", "--trust-this-disk");
+    let is_back = |log: &String| !cluster.test_dir.path(&format!("{log}.before")).exists();
+    wait_for("their logs to be put back", || logs.iter().all(is_back).then_some(()));
+    queue_on(cluster, [first, third])
 }
 
 fn queue_on(cluster: &Cluster, two: [Running; 2]) -> [Running; 2] {
@@ -658,6 +659,25 @@ fn a_leader_that_wakes_with_another_history_does_not_append_it_to_that_of_an_old
         let runs = wait_for(name, || cluster.runs_at(index).filter(has_all));
         assert_eq!(runs.len(), MANY_RUNS + 1, "{name} has lost the queued run");
     }
+}
+
+#[test]
+fn a_trusted_old_disk_that_has_no_quorum_yet_gives_way_to_the_good_one_that_returns() {
+    let cluster = Cluster::with_workers(0);
+    cluster.kill_server("server-3");
+    cluster.snapshot("server-1");
+    let command = cluster.start("run scenario.toml --scheme hpcc --out queued");
+    cluster.sweep_of(1);
+    kill(command);
+    cluster.wait_for_marks(&[0, 1]);
+    SERVERS[..2].iter().for_each(|server| cluster.kill_server(server));
+    cluster.swap_in("snapshot", "server-1");
+    let _third = cluster.start_server("server-3");
+    let _first = cluster.start_server_after("server-1", "touch started", "--trust-this-disk");
+    wait_for("its etcd", || cluster.test_dir.path("started").exists().then_some(()));
+
+    let _second = cluster.start_slow_server("server-2");
+    cluster.assert_all_list(&[1], State::Queued);
 }
 
 #[test]

@@ -1,0 +1,23 @@
+# A trusted old disk won the election although the good one was back
+
+## How it showed
+
+Server 3 was down while servers 1 and 2 queued a sweep. Server 1 was then started from an older disk with `--trust-this-disk`, and server 3 without the flag, so there was no quorum.
+When server 2 returned, servers 1 and 3 elected a leader, and the sweep was lost. That happened in 7 of 10 runs of a build from before trusted disks had [a term of their own](bug-old-disk-goes-on-in-the-absent-servers-term.md), and in 10 of 10 with it. No saved result was lost.
+
+## Cause
+
+The election gate lets fewer than a majority of the servers whose logs are behind start. It did not count a disk that is known to be old, since such a disk waits. But this one was running already, and so had a vote.
+
+## Fix
+
+An old disk of the same generation whose member is running takes one of those places. Server 3 then waits, and only server 2's log can win.
+
+## Test
+
+`a_trusted_old_disk_that_has_no_quorum_yet_gives_way_to_the_good_one_that_returns` lost the queued run without the fix. `an_old_disk_that_is_running_takes_a_place_unless_it_is_of_another_generation` checks the rule.
+With the fix, the script that showed the bug kept the sweep in 10 of 10 runs. So it did when each of the servers, or all, had rejoined as new members since the disk was copied.
+
+## Cost
+
+Server 3 waits for the other two to have a quorum, or for the old disk's member to end. If only those two are cut off from each other, it waits until that ends, as it does beside any running member that is behind.
