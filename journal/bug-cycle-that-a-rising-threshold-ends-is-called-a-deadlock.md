@@ -50,6 +50,9 @@ The choice of the oldest queues as the pool's holders was only read.
 The engine's test failed under the `ideal` profile, where seed 4 deadlocks without a watchdog, so its premise did not hold. It now uses seed 65 there, on which the earlier build reports a false deadlock. No assertion changed.
 The other tests of deadlocks, cycles and the watchdog passed under that profile.
 
+A third reviewer checked that change of seed, and it stands. Under `ideal` and without a watchdog, seed 4 ends as `incomplete` for `deadlock`, with the builds from before and after the fix alike. The ring's four ports are paused at priority 2 from 1.79 ms
+until the run gives up at 5.8 ms, so the test's first assertion, which involves no watchdog, could never hold. Seed 65 finishes without a watchdog. With one, the earlier build reports a deadlock and the present one reports none, so the test is as strict. The default hardware keeps seed 4.
+
 Three sprayed incasts on 2,048 hosts had 54,000, 157,000 and 278,000 releases. They took 8.9, 32 and 35 s of CPU time in a development build, against 4.8, 12 and 14 s in a release build from before the last probes asked about an instant.
 In the second, which has a queue limit, about 40% of the time went to `contents_of` and to walking maps.
 

@@ -26,5 +26,5 @@ Last probes go further, so digests can change in runs with a queue limit in whic
 ## Review
 
 A reviewer judged 101 variations of a ring of four, with queue limits from 20 to 100 kB and bounds from 100 µs to 1 ms, by stopping the watchdog at the instant of the first report. None of those cycles ended by itself, though 2 moved before they locked.
-In 2 runs an earlier deadlock had been missed, because a link credit hides the packets that are beyond the limit. [That is open](bug-last-probes-miss-some-deadlocks.md).
+In 2 runs an earlier deadlock had been missed, because a link credit hid the packets that are beyond the limit. [That has been fixed since](bug-last-probes-miss-some-deadlocks.md).
 The cost on 2,048 hosts, and the result of `validate`, are in [the other fix's review](bug-cycle-that-a-rising-threshold-ends-is-called-a-deadlock.md#review).

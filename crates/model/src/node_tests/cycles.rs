@@ -328,6 +328,17 @@ fn a_packet_beyond_a_stuck_queues_limit_keeps_its_port_paused_whatever_else_leav
     }
 }
 
+#[test]
+fn a_link_credit_does_not_hide_a_packet_beyond_a_queues_limit_from_the_last_probes() {
+    let mut switch = NodeHarness::switch(|it| it.switch.queue_limit = Some(FRAME * 2));
+    switch.receive(3, pause()).receive(0, pause()).at(1).receive_data(2, 1, 3);
+    switch.receive_data(1, 2, 3).receive_data(2, 2, 0);
+    let request = Control::CreditRequest { priority: Priority::ROCE, bytes: FRAME * 2 };
+    switch.at(30).receive(2, control(request));
+    switch.at(40).receive(2, question(query(20)));
+    assert_eq!(switch.at(50).sent_summary(3), "30 last-probe[4], 40 query[5, 4, 6]");
+}
+
 /// Half of the pool waits at `Priority::TRIMMED` for the port that leads to `host`. That has lowered the
 /// threshold of port 2, which has paused without using its headroom. All its packets wait for port 3.
 fn crowded(host: u16) -> NodeHarness {
@@ -385,6 +396,27 @@ fn a_query_follows_a_port_that_a_crowded_pool_keeps_paused_even_if_a_host_takes_
         switch.at(40).receive(2, question(query(20)));
         assert_eq!(switch.at(50).sent_summary(3), sent);
     }
+}
+
+#[test]
+fn a_last_probe_follows_a_port_that_a_crowded_pool_keeps_paused_too() {
+    for (holder, sent) in [(3, "40 last-probe[5, 4]"), (0, "")] {
+        let mut switch = crowded(holder);
+        switch.receive(1, pause()).at(12).receive_data(1, 2, 1);
+        switch.at(40).receive(2, last_probe(20, &[NEIGHBOUR]));
+        assert_eq!(switch.at(50).sent_summary(3), sent);
+    }
+}
+
+#[test]
+fn a_switch_remembers_that_a_crowded_pool_kept_a_port_paused_when_a_release_ends_that() {
+    let mut switch = crowded(3);
+    switch.receive(1, pause()).at(12).receive_data(1, 2, 1);
+    let resumed = PrioritySet::only(Priority::ROCE);
+    let xon = PfcFrame { resume: resumed, after_release: resumed, ..PfcFrame::default() };
+    switch.at(30).receive(3, Frame::Pfc(Box::new(xon)));
+    switch.at(40).receive(2, question(query(20)));
+    assert_eq!(switch.at(50).sent_summary(3).matches("query").count(), 2);
 }
 
 #[test]

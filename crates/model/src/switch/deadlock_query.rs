@@ -63,11 +63,12 @@ impl Switch {
         if cycle.sent_at < self.forget_old_queries(cx) {
             return;
         }
-        let wait = self.wait_at(pg, cycle.sent_at, cx);
-        let wait = wait.or_else(|| self.crowded_wait_at(pg, cycle.sent_at, cx));
-        let Some(mut wait) = wait else { return };
-        let remembered = || self.disturbed_pool_holders(pg, cycle.sent_at);
-        let Some(pool_holders) = wait.pool_holders.or_else(remembered) else { return };
+        let Some(mut wait) = self.wait_at(pg, cycle.sent_at, cx) else { return };
+        if wait.pool_holders.is_none() {
+            // Pool holders suffice only together with the queues for which they were chosen.
+            wait = self.disturbed_wait(pg, cycle.sent_at).unwrap_or(wait);
+        }
+        let Some(pool_holders) = wait.pool_holders else { return };
         // Each further queue could lead to one that drains, so as few as possible are asked.
         let is_on_cycle = |port| {
             query.priority == cycle.priority

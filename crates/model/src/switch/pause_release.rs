@@ -34,7 +34,7 @@ impl Switch {
             return;
         }
         let sizes = link.credit_sizes(cx);
-        self.buffer.begin_credits(pg, sizes.watchdog_memory());
+        self.begin_credits(pg, sizes.watchdog_memory(), cx);
         let needed = sizes.room_for(sizes.frame);
         if self.buffer.free_headroom(pg) >= needed || self.buffer.borrow_from_pool(pg, needed, 1) {
             self.give_credit(pg, sizes.frame, cx);
@@ -80,11 +80,20 @@ impl Switch {
         let link = &self.ports[port.index()].link;
         let Some(requested) = link.requested_credit(priority, cx) else { return };
         let sizes = link.credit_sizes(cx);
-        self.buffer.begin_credits(pg, sizes.watchdog_memory());
+        self.begin_credits(pg, sizes.watchdog_memory(), cx);
         if let Some(credit) = sizes.answer(requested, self.buffer.free_headroom(pg)) {
             self.give_credit(pg, credit, cx);
             self.serve(port, cx);
         }
+    }
+
+    /// Prepares the buffer for a link credit. That makes ordinary packets of those that are beyond a
+    /// queue's limit, so the switch first remembers that they kept `pg` paused.
+    fn begin_credits(&mut self, pg: PgId, memory: Bytes, cx: &Context<'_>) {
+        if self.buffer.over_limit(pg) > Bytes::ZERO {
+            self.remember_wait(pg, cx);
+        }
+        self.buffer.begin_credits(pg, memory);
     }
 
     fn give_credit(&mut self, pg @ (port, priority): PgId, bytes: Bytes, cx: &mut Context<'_>) {

@@ -68,35 +68,15 @@ impl Switch {
         let history = self.probe_cache.waits.get(&pg);
         match history.and_then(|it| it.range(time..).next()) {
             Some((_, wait)) => wait.clone().at(time),
-            None => self.present_wait(pg, cx)?.at(time),
+            None => self.present_wait(pg, time, cx)?.at(time),
         }
-    }
-
-    /// Like [`Self::wait_at`], for a PG whose stuck packets would be too few to keep it paused in an
-    /// empty pool, but are enough in one that other stuck packets fill.
-    pub(super) fn crowded_wait_at(
-        &mut self,
-        pg: PgId,
-        time: Time,
-        cx: &Context<'_>,
-    ) -> Option<Wait> {
-        // A release may have added packets since then.
-        if self.probe_cache.waits.get(&pg).is_some_and(|it| it.range(time..).next().is_some()) {
-            return None;
-        }
-        let mut wait = self.present_wait(pg, cx)?;
-        wait.queues.retain(|(paused, _)| paused.since <= time);
-        wait.needed = wait.queues.iter().map(|&(_, bytes)| bytes).sum();
-        let own = Vec::from_iter(wait.queues.iter().map(|(paused, _)| (paused.port, pg.1)));
-        wait.pool_holders = self.pool_holders_for_part(pg, wait.needed, &own, cx);
-        wait.at(time).filter(|it| it.pool_holders.is_some())
     }
 
     /// Remembers what holds the packets of `pg`, and returns it if it could be part of a deadlock.
     ///
     /// A wait that could not is remembered too, because a link credit may add packets to it.
     pub(super) fn remember_wait(&mut self, pg: PgId, cx: &Context<'_>) -> Option<Wait> {
-        let wait = self.present_wait(pg, cx)?;
+        let wait = self.present_wait(pg, cx.now, cx)?;
         let history = self.probe_cache.waits.entry(pg).or_default();
         *history = history.split_off(&remembered_from(cx));
         let wait = history.entry(cx.now).or_insert(wait).clone().at(cx.now)?;
@@ -122,11 +102,7 @@ impl Switch {
 
     /// Remembers the wait of `pg` if `queue` is one of its pool holders.
     fn remember_pool_wait(&mut self, pg: PgId, queue: QueueId, cx: &Context<'_>) {
-        let link = &self.ports[pg.0.index()].link;
-        if link.can_be_in_cycle(pg.1)
-            && link.is_pausing(pg.1)
-            && self.threshold_may_rise(pg, [], cx)
-            && let Some(wait) = self.present_wait(pg, cx)
+        if let Some(wait) = self.present_wait(pg, cx.now, cx)
             && wait
                 .pool_holders
                 .iter()
@@ -139,10 +115,10 @@ impl Switch {
         }
     }
 
-    /// Returns what kept the threshold of `pg` low at `time`, if a release has since disturbed that.
-    pub(super) fn disturbed_pool_holders(&self, pg: PgId, time: Time) -> Option<PoolHolders> {
+    /// Returns the wait of `pg` at `time`, if a release has since disturbed what kept its threshold low.
+    pub(super) fn disturbed_wait(&self, pg: PgId, time: Time) -> Option<Wait> {
         let (_, wait) = self.probe_cache.pool_waits.get(&pg)?.range(time..).next()?;
-        wait.clone().at(time)?.pool_holders
+        wait.clone().at(time)
     }
 
     /// Returns the PGs that have packets in `queue`, if that could be part of a cycle.
@@ -165,7 +141,13 @@ impl Switch {
     }
 
     /// Returns what holds the packets of `pg` now, if this switch is healthy and pauses another by it.
-    fn present_wait(&mut self, pg @ (ingress, priority): PgId, cx: &Context<'_>) -> Option<Wait> {
+    /// Only the queues that have been paused since `time` count.
+    fn present_wait(
+        &mut self,
+        pg @ (ingress, priority): PgId,
+        time: Time,
+        cx: &Context<'_>,
+    ) -> Option<Wait> {
         let link = &self.ports[ingress.index()].link;
         if !link.can_be_in_cycle(priority) || !link.is_pausing(priority) || !link.is_healthy() {
             return None;
@@ -176,6 +158,7 @@ impl Switch {
             let link = &self.ports[egress.index()].link;
             if link.can_be_in_cycle(priority)
                 && let Some(paused) = link.as_waiting(priority, cx)
+                && paused.since <= time
                 && let Some(&bytes) = self.contents_of((egress, priority), cx).get(&ingress)
             {
                 queues.push((paused, bytes));
@@ -188,8 +171,17 @@ impl Switch {
             }
         }
         let own = Vec::from_iter(queues.iter().map(|(paused, _)| (paused.port, priority)));
-        let is_held = queues.iter().map(|&(_, bytes)| bytes).sum::<Bytes>() >= needed;
-        let pool_holders = if is_held { self.pool_holders(pg, &own, cx) } else { None };
+        let held: Bytes = queues.iter().map(|&(_, bytes)| bytes).sum();
+        let (needed, pool_holders) = if held >= needed {
+            (needed, self.pool_holders(pg, &own, cx))
+        } else if held > Bytes::ZERO
+            && let Some(holders) = self.pool_holders_for_part(pg, held, &own, cx)
+        {
+            // These packets would be too few in an empty pool, but other stuck ones fill it.
+            (held, Some(holders))
+        } else {
+            (needed, None)
+        };
         Some(Wait { since, queues, needed, pool_holders })
     }
 }
