@@ -121,6 +121,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Searching the settings on each purchase](112-searching-each-purchase.md)
 - [Signals, kills and full disks, tried on the real program](121-signals-kills-and-full-disks.md)
 - [What became of each of the reviewers' leads](130-what-became-of-each-lead.md)
+- [The Kestrel study after the fixes](131-the-kestrel-study-after-the-fixes.md)
 
 ## Bugs
 
@@ -339,9 +340,6 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A receiver discarded the first part of a message that was only held up](bug-receiver-discards-part-of-a-waiting-message.md)
 - [The audit lacked the layouts in which the live fabric's bugs showed](bug-audit-lacks-the-live-layouts.md)
 - [A live fabric's load was delivered again after old disks, while the nodes that knew better were down](bug-load-is-delivered-again-after-old-disks.md)
-- [A live message failed behind data at a lossless CNP priority](bug-message-fails-behind-data-at-a-lossless-cnp-priority.md)
-- [A dropped live message waited for an unrelated slow receiver](bug-dropped-message-waits-for-an-unrelated-slow-receiver.md)
-- [The published audit was stale, and its history left out a loss](bug-audit-figures-are-stale-and-omit-a-failure.md)
 - [A link between the output folder and a run was followed](bug-link-above-a-run-is-followed.md)
 - [An edited report in an earlier build's folder was replaced](bug-edited-report-without-a-receipt-is-replaced.md)
 - [A command that was killed left an earlier command's reports](bug-killed-command-leaves-stale-reports.md)
