@@ -442,3 +442,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A backup forgot a new NIC's epoch before a leaf had heard of it, and an accepted message was overwritten](bug-backup-forgets-an-epoch-before-a-leaf-hears-of-it.md)
 - [A trusted old disk won the election although the good one was back](bug-trusted-old-disk-wins-an-election-beside-the-good-one.md)
 - [Last probes missed some deadlocks that a queue's limit or a crowded pool holds](bug-last-probes-miss-some-deadlocks.md)
+- [A server that was started just after a kill found its folder still locked, and ended](bug-restarted-server-finds-its-folder-still-locked.md)

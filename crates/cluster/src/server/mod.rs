@@ -25,12 +25,16 @@ mod unrecorded;
 
 use std::collections::BTreeSet;
 use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use axum::Router;
+use tokio::runtime::Runtime;
 use tokio::sync::{Notify, RwLock};
 
 use crate::api::PeerStatus;
@@ -50,6 +54,9 @@ use mirror::Mirror;
 
 /// Requests mostly wait, and a machine may have several servers and their etcd on it.
 const THREADS: usize = 4;
+/// A server that was killed lets go of its pid file, its folder and its port one after the other.
+const TIME_TO_LET_GO: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) struct Server {
     file: ServerFile,
@@ -98,15 +105,17 @@ pub fn serve(options: Options<'_>) -> Result<()> {
     let dir = options.dir.canonicalize().at(options.dir)?;
     let lock = File::open(&dir).at(&dir)?;
     let in_use = format!("another server is using {}", dir.display());
-    lock.try_lock().map_err(|_| Kind::Invalid.because(in_use))?;
+    once_free("folder", || Ok(lock.try_lock()?)).map_err(|_| Kind::Invalid.because(in_use))?;
     folder::claim(&dir, &options.file, options.disk)?;
 
     let server = Arc::new(Server::new(options.file, &dir)?);
     let runtime =
         start_runtime(tokio::runtime::Builder::new_multi_thread().worker_threads(THREADS))?;
+    // The member must not start while another server has this one's address.
+    let listener = bind(&runtime, listening_address(server.url()))?;
     let served = runtime.block_on(async {
         tokio::select! {
-            failed = listen(&server, options.pages) => failed,
+            failed = listen(&server, listener, options.pages) => failed,
             failed = server.member.supervise(options.disk, &server.ledger.etcd) => failed,
             _ = tokio::spawn(server.clone().run_background_tasks()) => Err(Kind::Local.because("a background task failed")),
             stopped = shutdown_signal() => stopped,
@@ -116,13 +125,32 @@ pub fn serve(options: Options<'_>) -> Result<()> {
     served
 }
 
-async fn listen(server: &Arc<Server>, pages: Router) -> Result<()> {
-    let address = listening_address(server.url());
+/// Tries to `take` the server's folder or port until the last server has had time to let go of it.
+fn once_free<T>(what: &str, take: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    let is_in_use =
+        |it: &io::Error| matches!(it.kind(), ErrorKind::WouldBlock | ErrorKind::AddrInUse);
+    let (began, mut taken) = (Instant::now(), take());
+    if taken.as_ref().is_err_and(is_in_use) {
+        tracing::info!("waiting for its {what} to be free");
+    }
+    while taken.as_ref().is_err_and(is_in_use) && began.elapsed() < TIME_TO_LET_GO {
+        std::thread::sleep(POLL_INTERVAL);
+        taken = take();
+    }
+    taken
+}
+
+fn bind(runtime: &Runtime, address: SocketAddr) -> Result<TcpListener> {
     // Tokio's listener has room for more callers to wait than the standard one.
-    let listener = tokio::net::TcpListener::bind(address).await.and_then(|it| it.into_std());
-    let refuse = |error| Kind::Local.because(format!("cannot listen on {address}: {error}"));
+    let take =
+        || runtime.block_on(async { tokio::net::TcpListener::bind(address).await?.into_std() });
+    once_free("port", take)
+        .map_err(|error| Kind::Local.because(format!("cannot listen on {address}: {error}")))
+}
+
+async fn listen(server: &Arc<Server>, listener: TcpListener, pages: Router) -> Result<()> {
     let (token, tls) = (server.file.cluster.token.clone(), server.file.tls.clone());
-    let http = HttpListener { listener: listener.map_err(refuse)?, token, tls };
+    let http = HttpListener { listener, token, tls };
     tracing::info!("listening on {}", server.url());
     http.serve(routes::all(server, pages)).await
 }

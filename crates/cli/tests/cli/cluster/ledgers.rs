@@ -1228,6 +1228,31 @@ fn a_member_that_skips_part_of_its_log_never_answers() {
 }
 
 #[test]
+fn a_server_starts_although_the_killed_one_has_yet_to_let_go_of_its_folder_and_port() {
+    let cluster = Cluster::with_workers(0);
+    cluster.kill_server("server-1");
+    let file = ClusterFile::read(&cluster.test_dir.path("c/cluster.toml")).unwrap();
+    let address = file.servers[0].strip_prefix("http://").unwrap();
+    let port = wait_for("its port", || std::net::TcpListener::bind(address).ok());
+    let folder = fs::File::open(cluster.test_dir.path("c/server-1")).unwrap();
+    folder.lock().unwrap();
+
+    let server = cluster.start_server("server-1");
+    let wait_until_it_waits_for = |what: &str| {
+        wait_for(what, || {
+            let said = server.complained();
+            assert!(!said.contains("another server") && !said.contains("cannot listen"), "{said}");
+            said.contains(&format!("waiting for its {what}")).then_some(())
+        });
+    };
+    wait_until_it_waits_for("folder");
+    drop(folder);
+    wait_until_it_waits_for("port");
+    drop(port);
+    wait_for("its answer", || cluster.runs_at(0));
+}
+
+#[test]
 fn a_changed_bit_in_the_key_of_a_deletion_does_not_bring_its_result_back() {
     let cluster = Cluster::with_workers(1);
     let run = cluster.finish_run(7);
