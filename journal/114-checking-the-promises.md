@@ -232,3 +232,13 @@ Four of the leads took over 2 s of simulated time, and the fifth resent a packet
 - **P8.5.** In 200 verdicts on three schemes and five seeds, no gap was sure with the wrong sign. But in 145 the interval between DCQCN and TIMELY was exactly zero, since they differ only on some seeds, by 1.1% on average. docs/verdict.md warns of events that no seed drew.
 - **P8.8, in part.** The library's three examples, from a development build of the same code, gave the command's digests, figures and verdicts. A comparison that was cancelled half-way gave an error and no verdict in all of 26 tries, and the same results once resumed.
   No new program was written against the library, so its folders and its other errors were not compared.
+
+## At commits 69796713 and c413d341
+
+A developer ran these on release builds, after the attacks on that batch of fixes, at a load of up to 360. The cases made by hand were not repeated.
+
+| Check | Result |
+|---|---|
+| `check/run --seed 2703052`, at 69796713 | 71 promises kept, 0 broken, 0 untried |
+| `scripts/audit local --seed 2703053`, at c413d341 | 70 of 70 checks kept, and 104 of 104 forgeries caught |
+| The scripts of the 155 reviewed bugs, at c413d341 | All passed |
