@@ -78,18 +78,23 @@ impl Etcd {
         }
     }
 
-    /// Whether the member itself has as many keys as `other` had at the same revision. It has more if
-    /// it was sent a database with a damaged deletion, which no checksum covers.
-    pub async fn verify_key_count(&self, other: &Self) -> Result<()> {
+    /// Whether the member itself has as many keys at its revision as the first of the `others` that
+    /// can tell. It has more if it was sent a database with a damaged deletion, which no checksum
+    /// covers. One that has skipped part of its log cannot tell, since it lacks that revision.
+    pub async fn verify_key_count(&self, others: &[&Self]) -> Result<()> {
         let mut request = Range::under("").keys(&self.prefix);
         (request["count_only"], request["serializable"]) = (json!(true), json!(true));
         let own: Page = self.post("kv/range", &request).await?;
         (request["revision"], request["serializable"]) = (json!(own.revision()), json!(false));
-        if other.post::<Page>("kv/range", &request).await?.count == own.count {
-            return Ok(());
+        for other in others {
+            let Ok(theirs) = other.post::<Page>("kv/range", &request).await else { continue };
+            if theirs.count == own.count {
+                return Ok(());
+            }
+            self.damage.notify_waiters();
+            return Err(etcd_error("two members have different keys"));
         }
-        self.damage.notify_waiters();
-        Err(etcd_error("two members have different keys"))
+        Err(etcd_error("no other member can count its keys at this revision"))
     }
 
     /// Returns when some read next meets damage, such as an entry that fails its checksum.

@@ -1228,6 +1228,44 @@ fn a_member_that_skips_part_of_its_log_never_answers() {
 }
 
 #[test]
+fn a_learner_gets_its_vote_although_the_first_member_to_answer_has_skipped_part_of_its_log() {
+    let cluster = Cluster::with_workers(0);
+    cluster.wait_until_every_log_has_it();
+    cluster.snapshot("server-1");
+    cluster.queue_run();
+    cluster.wait_until_database_has("server-1", r#""queued""#);
+    // Server 3 is left behind, so that the other two may elect a leader without it.
+    cluster.kill_server("server-3");
+    cluster.wait_for_marks(&[0, 1]);
+    cluster.kill_server("server-1");
+    cluster.kill_server("server-2");
+    let (key, new) = ("consistent_index", fs::read(cluster.database("server-1")).unwrap());
+    let index = places(&new, key).into_iter().map(|at| &new[at + key.len()..][..8]).max().unwrap();
+    let mut old = fs::read(cluster.test_dir.path("snapshot/etcd/data/member/snap/db")).unwrap();
+    for place in places(&old, key) {
+        old[place + key.len()..][..8].copy_from_slice(index);
+    }
+    fs::write(cluster.database("server-1"), old).unwrap();
+
+    let [_first, second] = ["server-1", "server-2"].map(|name| cluster.start_server(name));
+    let third = cluster.start_server_after("server-3", "until [ -e go ]; do sleep 0.05; done", "");
+    cluster.wait_until_it_says(1, "too few other servers");
+    kill(third);
+    let third = cluster.start_server_likewise("server-3", "");
+    wait_for("it to start etcd", || {
+        let said = third.complained();
+        (said.contains("rejoining etcd") || said.contains("starting etcd")).then_some(())
+    });
+    // The member of server 2 goes on, but only that of server 1 is asked for a quorum.
+    signal(second.child.id(), Signal::STOP);
+    cluster.test_dir.write("go", "");
+    let joining = cluster.test_dir.path("c/server-3/etcd/joining");
+    wait_for("its vote", || (!joining.exists()).then_some(()));
+    signal(second.child.id(), Signal::CONT);
+    cluster.assert_all_list(&[1], State::Queued);
+}
+
+#[test]
 fn a_server_starts_although_the_killed_one_has_yet_to_let_go_of_its_folder_and_port() {
     let cluster = Cluster::with_workers(0);
     cluster.kill_server("server-1");

@@ -437,7 +437,12 @@ impl Member {
         } else if let Some(quorum) = self.quorum_of_others(&others).await {
             // It may have been sent a copy of a leader's damaged database.
             ledger.verify_own_copy().await?;
-            ledger.verify_key_count(&self.members[quorum.server]).await?;
+            let rest = self.others().zip(&others).filter(|&(server, status)| {
+                let is_alike = status.as_ref().is_none_or(|it| it.generation == quorum.generation);
+                server != quorum.server && is_alike
+            });
+            let servers = std::iter::once(quorum.server).chain(rest.map(|(server, _)| server));
+            ledger.verify_key_count(&Vec::from_iter(servers.map(|it| &self.members[it]))).await?;
             self.members[quorum.server].promote(status.id()).await?;
         }
         Ok(!status.is_learner)
