@@ -444,3 +444,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [Last probes missed some deadlocks that a queue's limit or a crowded pool holds](bug-last-probes-miss-some-deadlocks.md)
 - [A server that was started just after a kill found its folder still locked, and ended](bug-restarted-server-finds-its-folder-still-locked.md)
 - [A learner waited for its vote while the leader had skipped part of its log](bug-learner-waits-behind-a-leader-that-skipped-its-log.md)
+- [Two tests of the headroom demanded a pause that HPCC does not always need](bug-headroom-tests-demand-a-pause-that-hpcc-does-not-need.md)

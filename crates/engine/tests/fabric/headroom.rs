@@ -2,11 +2,11 @@
 
 use fabric_model::ids::Priority;
 use fabric_model::units::Bytes;
-use fabric_records::{DropRow, NodeRow};
+use fabric_records::{DropRow, NodeRow, PortPriorityRow};
 use proptest::prelude::*;
 use proptest::sample::select;
 
-use crate::harness::{Setup, assert_within, flow};
+use crate::harness::{Results, Setup, assert_within, flow};
 
 /// Two leaves of three hosts under one spine, with any cables and frames.
 fn any_fabric() -> impl Strategy<Value = Setup> {
@@ -54,6 +54,25 @@ fn with_pool(setup: Setup, pool: u64) -> Setup {
     setup.set("switch.buffer", (neediest + Bytes(pool)) * fabric.settings.switch.slices.into())
 }
 
+/// Runs `setup`, and returns the results of one or two runs, of which the last has pauses.
+///
+/// Headroom is only put to the test by a pause. But on a path with a very short round trip, HPCC's
+/// windows are so small that all of them together fit in host 0's buffer. Such a run must have had no
+/// need to pause, and the same fabric is then also run without congestion control.
+fn deliver_with_pauses(setup: Setup) -> Vec<Results> {
+    let results = setup.deliver();
+    if results.summary().pause.frames > 0 {
+        return vec![results];
+    }
+    assert_eq!(results.summary().scheme, "hpcc", "nothing paused");
+    assert!(results.rows::<NodeRow>().iter().all(|it| it.peak_buffer_bytes <= it.buffer_bytes));
+    assert!(results.rows::<PortPriorityRow>().iter().all(|it| it.peak_headroom_bytes == 0));
+
+    let uncontrolled = setup.scheme("pfc-only").deliver();
+    assert_within(uncontrolled.summary().pause.frames, 1..);
+    vec![results, uncontrolled]
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { max_shrink_iters: 64, ..ProptestConfig::with_cases(64) })]
 
@@ -70,14 +89,14 @@ proptest! {
             .set("switch.alpha", alpha)
             .set("switch.pause_threshold", threshold)
             .set("switch.queue_limit", queue_limit);
-        let results = setup.deliver();
-        // CNPs have a lossy priority, which a full pool may refuse. Nothing else may be dropped.
-        let mut drops = results.rows::<DropRow>();
-        drops.retain(|drop| drop.priority != u8::from(Priority::CNP));
-        prop_assert!(drops.is_empty(), "{:?}", drops[0]);
-        prop_assert!(results.summary().pause.frames > 0);
-        for switch in results.rows::<NodeRow>().iter().filter(|node| node.node >= 6) {
-            prop_assert!(switch.peak_buffer_bytes <= switch.buffer_bytes);
+        for results in deliver_with_pauses(setup) {
+            // CNPs have a lossy priority, which a full pool may refuse. Nothing else may be dropped.
+            let mut drops = results.rows::<DropRow>();
+            drops.retain(|drop| drop.priority != u8::from(Priority::CNP));
+            prop_assert!(drops.is_empty(), "{:?}", drops[0]);
+            for switch in results.rows::<NodeRow>().iter().filter(|node| node.node >= 6) {
+                prop_assert!(switch.peak_buffer_bytes <= switch.buffer_bytes);
+            }
         }
     }
 
@@ -98,9 +117,9 @@ proptest! {
             .set("switch.shared_headroom", headroom.1)
             .set("switch.xon_offset_counts", xon)
             .set("switch.queue_limit", queue_limit);
-        let results = with_pool(setup, pool).deliver();
-        prop_assert_eq!(results.summary().drops.overflow, 0);
-        prop_assert!(results.summary().pause.frames > 0);
+        for results in deliver_with_pauses(with_pool(setup, pool)) {
+            prop_assert_eq!(results.summary().drops.overflow, 0);
+        }
     }
 
     #[test]
@@ -115,6 +134,25 @@ proptest! {
         drops.retain(|drop| drop.priority != u8::from(Priority::CNP));
         prop_assert!(drops.is_empty(), "{:?}", drops[0]);
     }
+}
+
+#[test]
+fn hpcc_needs_no_pause_if_all_its_windows_fit_in_the_receivers_buffer() {
+    let fabric = Setup::clos("hosts_per_leaf = 3, leaves = 2, aggregation = 1")
+        .ideal()
+        .scheme("hpcc")
+        .set("topology.leaf_uplinks", 1)
+        .set("packet.payload", "200B")
+        .set("switch.cell", "1B")
+        .set("pfc.reaction", "0ns")
+        .set("pfc.quanta", 400)
+        .set("topology.host_leaf.rate", "10Gbps")
+        .set("topology.host_leaf.delay", "1ns")
+        .set("topology.leaf_aggregation.rate", "25Gbps")
+        .set("topology.leaf_aggregation.delay", "1ns");
+    let runs = deliver_with_pauses(with_pool(congested(fabric, 1), 10_000));
+    assert_eq!(runs[0].summary().pause.frames, 0);
+    assert!(runs.iter().all(|results| results.summary().drops.overflow == 0));
 }
 
 #[test]
