@@ -389,8 +389,6 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A job with the tag of another job's part had too few undelivered messages](bug-job-with-the-tag-of-another-jobs-part-is-undercounted.md)
 - [An import let a hint in a script overrule a setting](bug-import-lets-a-hint-overrule-a-setting.md)
 - [A load of a GPU without a NIC was refused on some seeds](bug-load-of-a-gpu-without-a-nic-is-refused-on-some-seeds.md)
-- [Open: disks that were given up and then put back delete a result that was saved in between](bug-given-up-disks-delete-a-result-saved-since.md)
-- [Open: a deleted run comes back if the quorum is lost before an unheard server returns](bug-deleted-result-returns-after-a-loss-of-quorum.md)
 - [`advise` confirmed a scheme whose losses another scheme avoided](bug-advise-compares-losses-with-one-scheme-only.md)
 - [`buffer` recommended a size without saying that its queues reach their limit](bug-buffer-does-not-warn-of-the-queue-limit.md)
 - [The Kestrel study could call settings the best for HPCC although it had found better](bug-kestrel-study-overlooks-a-result-of-hpcc.md)
@@ -421,7 +419,6 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A deadlock query ignored an XON that was still to be obeyed](bug-deadlock-query-ignores-an-xon-on-its-way.md)
 - [A folder that was saved again after an upgrade was listed twice](bug-folder-saved-again-after-an-upgrade-is-listed-twice.md)
 - [After an old disk was trusted, the absent server's return stopped the cluster for good](bug-absent-server-with-another-history-stops-the-cluster.md)
-- [Open: a cycle that a rising threshold ends is called a deadlock](bug-cycle-that-a-rising-threshold-ends-is-called-a-deadlock.md)
 - [A returning deletion of a queued run took the result that the run had got since](bug-deletion-of-a-queued-run-takes-its-later-result.md)
 - [A replaced disk that was put back deleted a result that had been saved again](bug-replaced-disk-deletes-a-result-saved-again.md)
 - [Open: a short fault is blamed for a percentile that it hardly moves](bug-fault-is-blamed-for-a-percentile-that-it-hardly-moves.md)
@@ -438,7 +435,6 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A leaf that knew only a successor's epoch vouched for the NIC that it had replaced](bug-leaf-that-knows-only-a-later-epoch-vouches-for-a-replaced-nic.md)
 - [A deadlock in a crowded pool was not reported if a host could take some of its ports' packets](bug-deadlock-in-a-crowded-pool-is-not-reported.md)
 - [Open: a cycle that moving traffic keeps paused until it locks is not reported as a deadlock](bug-deadlock-that-moving-traffic-holds-is-not-reported.md)
-- [Open: last probes miss some deadlocks that a queue's limit or a crowded pool holds](bug-last-probes-miss-some-deadlocks.md)
 - [A backup forgot a new NIC's epoch before a leaf had heard of it, and an accepted message was overwritten](bug-backup-forgets-an-epoch-before-a-leaf-hears-of-it.md)
 - [A trusted old disk won the election although the good one was back](bug-trusted-old-disk-wins-an-election-beside-the-good-one.md)
 - [Last probes missed some deadlocks that a queue's limit or a crowded pool holds](bug-last-probes-miss-some-deadlocks.md)

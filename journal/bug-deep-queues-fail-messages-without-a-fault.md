@@ -24,7 +24,7 @@ Our first version sent a keepalive only with the last try. Seed 6701204 still fa
 ## Test
 
 `by_default_a_sender_waits_for_as_long_as_nccl_would_while_some_keepalives_are_answered` and `by_default_a_sender_whose_packets_are_all_trimmed_waits_for_as_long_as_nccl_would` in the model, and in the engine `a_message_outlasts_a_queue_that_takes_seconds_to_drain_under_every_watchdog` and
-`a_lossy_message_outlasts_a_strict_priority_that_starves_it_for_seconds`. All four were seen to fail without the fix. `a_time_to_give_up_that_the_scenario_chooses_is_not_stretched_for_a_deep_queue` pins what did not change.
+`a_lossy_message_outlasts_a_strict_priority_that_starves_it_for_seconds`. All four were seen to fail without the fix. A fifth pinned what did not change, and the later fix replaced it with `a_nic_that_only_counts_its_tries_gives_up_behind_a_deep_queue`.
 
 ## Cost
 

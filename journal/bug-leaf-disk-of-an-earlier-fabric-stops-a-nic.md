@@ -38,3 +38,4 @@ By reading, two ways in remain: a folder whose stamp is missing or damaged, and 
 The second reviewer accepts the two changed tests. Each differs only in the length of the `Hello`, and with the old length the forged one would have been refused as malformed, whatever its proof.
 
 Births and stamps have since been replaced by [an id that the machines agree on](bug-fabrics-with-the-same-options-look-alike.md), which closes both ways in.
+`lineage.rs` is therefore gone, and the second reviewer's test is now `a_new_machine_refuses_a_nodes_folder_of_an_earlier_fabric`.

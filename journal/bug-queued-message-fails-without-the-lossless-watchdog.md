@@ -17,7 +17,7 @@ hold. The messages of a scenario's load are as before. A message whose packets a
 ## Test
 
 `live::healthy::a_message_that_waits_in_a_queue_does_not_fail_without_the_lossless_watchdog` in the command's tests. It failed before the fix.
-`a_message_that_is_paused_for_ever_fails_although_its_keepalives_are_answered` shows that the time is limited.
+`a_message_that_is_paused_for_ever_fails_although_its_path_is_whole`, as it is now called, shows that the time is limited.
 
 ## Cost
 
