@@ -32,6 +32,9 @@ I first chose no LTO, because Kestrel's times could not tell the six apart: each
 At `f89c7e2` an ordinary user's first command, on two cores of an otherwise idle machine, took 8 min 19 s: 7 min 21 s to fetch and build, and 57 s for Kestrel.
 On all 32 cores that binary took 9.2 to 11.2 s in six runs, with 236 to 252 s of CPU. Fat LTO had taken 231 to 254 s of CPU an hour before. The host was noisy both times, and the [benchmarks](../docs/benchmarks.md) were not repeated.
 
+At commit 67b97388, with the crates already fetched, `cargo build --release` in a fresh clone took 21 min 26 s of CPU time. It was held to two cores of a machine whose load was between 40 and 750, and took 17 min 27 s there.
+Two free cores cannot take under half of that CPU time, which is the README's 11 minutes. The README's run of Kestrel then took 110 s of CPU time.
+
 ## What it costs
 
 - Servers, live nodes and the command's own code are built for size, and a few libraries are not optimised at all. The cluster's and the live fabric's published rates are from before.

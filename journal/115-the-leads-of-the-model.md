@@ -38,3 +38,17 @@ The pinned digests of `ideal` did not change with these fixes.
 
 A reviewer ran all four again with a build of f56597f5, which has [the last probes](bug-release-breaks-a-deadlock-without-a-report.md), and with that of 95afe40e.
 The table above holds as it stands. The outputs for hardware, HPCC's ns-3 and SimAI are the same as the old build's, byte for byte, and that for uet-htsim differs only in the same row.
+
+## Validation at commit 67b97388
+
+A reviewer ran all four with a release build of that commit, on a busy machine, and compared the output with the documents.
+
+| Command | Result | Against the documents | CPU time |
+|---|---|---|---|
+| `validate hardware` | 61 of 61 figures in gates, and 37 of 42 in guides | The same counts. A test compares the tables | 23 s |
+| `validate validation --page docs/validation.md` | 195 of 196 figures | It changed neither the page nor a plot | 135 s |
+| `validate simai` | 39 of 39 collectives, and 26 of 26 and 11 of 13 times | Every row is the same | 58 s |
+| `validate uet-htsim`, in all four modes | 114 of 114, 135 of 135 twice, and 37 of 54 | Every row of the page is the same | 87 s |
+
+The figures on the schemes' pages that no test prints were measured again with a build of c413d341, which has the same model. Those are the incasts of `credit`, `nscc` and `rccc`, the tables of `timely`, `dctcp` and `swift`,
+and `credit` and `nscc` on `kestrel-pinned`. They all stand. One figure of `powertcp` was 84.5 Gb/s and not 84.6, and `swift` with an `additive_increase` of 1 uses 99% of the link at its highest target, which its page had called not full.
