@@ -19,3 +19,7 @@ There is none, because only sentences changed. `fabric-bench validate uet-htsim 
 ## Cost
 
 None.
+
+## Review
+
+Another reviewer ran all four modes at commit 67b97388. They gave the same counts, which add up to 421 of 438, and every row of the page.
