@@ -441,3 +441,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A server that was started just after a kill found its folder still locked, and ended](bug-restarted-server-finds-its-folder-still-locked.md)
 - [A learner waited for its vote while the leader had skipped part of its log](bug-learner-waits-behind-a-leader-that-skipped-its-log.md)
 - [Two tests of the headroom demanded a pause that HPCC does not always need](bug-headroom-tests-demand-a-pause-that-hpcc-does-not-need.md)
+- [A command that a test had stopped died of SIGHUP](bug-stopped-command-of-a-test-dies-of-sighup.md)

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{Read, Seek, Write};
 use std::os::unix::fs::FileExt;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -141,7 +142,14 @@ impl TestDir {
         let mut words = wrapper.split_whitespace().chain([env!("CARGO_BIN_EXE_fabric-bench")]);
         // Files never fill up as pipes do, and stray children cannot hold them open against us.
         let [stdout, stderr] = [(); 2].map(|()| tempfile::tempfile().unwrap());
-        let child = Command::new(words.next().unwrap())
+        let mut command = Command::new(words.next().unwrap());
+        // A process that a test has stopped gets SIGHUP if its process group is orphaned, as the
+        // tests' own is when the shell that started them ends. A group whose parent is the test
+        // program cannot be. But at a terminal, the command must stay within reach of Ctrl-C.
+        if File::open("/dev/tty").is_err() {
+            command.process_group(0);
+        }
+        let child = command
             .args(words.chain(args.split_whitespace()))
             .current_dir(self.0.path())
             .env_remove("FABRIC_BENCH_CLUSTER")
