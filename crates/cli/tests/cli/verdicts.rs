@@ -625,6 +625,30 @@ fn a_short_last_packet_that_is_sprayed_onto_another_path_does_not_beat_the_ideal
     }
 }
 
+#[test]
+fn a_message_that_is_sprayed_between_hosts_with_several_links_does_not_beat_its_ideal_time() {
+    let two_links_to_the_receiver =
+        "{ a = 'a', b = 's' }, { a = 's', b = 'b' }, { a = 's', b = 'b' }";
+    // The way by `u` is the quicker for one packet, but only the fast link can fill both of `b`'s.
+    let fast_and_slow_from_the_sender = "{ a = 'a', b = 's', rate = '100Gbps', length = '10m' },
+        { a = 's', b = 't' }, { a = 's', b = 'v' }, { a = 't', b = 'b' }, { a = 'v', b = 'b' },
+        { a = 'a', b = 'u' }, { a = 'u', b = 't', rate = '400Gbps' }";
+    for (switches, cables, bytes) in [
+        ("'s'", two_links_to_the_receiver, 5_968),
+        ("'s', 't', 'u', 'v'", fast_and_slow_from_the_sender, 200_000),
+    ] {
+        let scenario = format!(
+            "nic = {{ recovery = 'selective-repeat', qps = 64 }}
+            routing.balance = 'spray'
+            [topology]\nkind = 'cables'\nrate = '10Gbps'\nlength = '1m'
+            devices = [{{ role = 'host', names = ['a', 'b'] }}, {{ role = 'switch', names = [{switches}] }}]
+            cables = [{cables}]"
+        );
+        let least = least_slowdown(&scenario, bytes);
+        assert!((0.999..1.1).contains(&least), "{bytes} bytes: {least}");
+    }
+}
+
 /// The least slowdown of 64 messages of this size from host 0 to host 1, each of which is alone.
 fn least_slowdown(scenario: &str, bytes: u64) -> f64 {
     let scenario = format!("schemes = ['pfc-only']\nflows = [{{ file = 'f.csv' }}]\n{scenario}");

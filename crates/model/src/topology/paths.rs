@@ -68,7 +68,8 @@ impl<'a> Paths<'a> {
 
     /// Returns, for each of the `cables` [between](Self::between) two hosts, how many of its kind the
     /// packets of one message can use at once. They take at most `max_width` paths. A QP
-    /// keeps to one port of its host, so it is worked out only if a later cable is slower than that.
+    /// keeps to one port of its host, so it is worked out only if a later cable is slower than that, or if
+    /// `dst` has several links to one network.
     pub fn widths(
         &self,
         (src, dst): (NodeId, NodeId),
@@ -76,13 +77,17 @@ impl<'a> Paths<'a> {
         max_width: f64,
     ) -> SmallVec<[f64; 8]> {
         let mut widths = SmallVec::from_elem(1.0, cables.len());
+        let topology = self.topology;
         if max_width <= 1.0
-            || cables.iter().all(|cable| cable.rate.as_bps() >= cables[0].rate.as_bps())
+            || (cables.iter().all(|cable| cable.rate >= cables[0].rate)
+                && topology.nic_ports(dst).count() <= topology.networks_of(&[dst]))
         {
             return widths;
         }
-        for port in self.topology.ports_towards(src, dst) {
-            let capacities = self.capacities(self.topology.ports(src)[port.index()].peer, dst);
+        let links = topology.ports_towards(src, dst).map(|port| topology.ports(src)[port.index()]);
+        for link in links.filter(|link| cables.first().is_some_and(|it| it.rate == link.cable.rate))
+        {
+            let capacities = self.capacities(link.peer, dst);
             for ((width, cable), bps) in widths.iter_mut().zip(cables).skip(1).zip(capacities) {
                 *width = (bps / cable.rate.as_bps()).min(max_width).max(*width);
             }
@@ -298,8 +303,8 @@ impl<'a> Paths<'a> {
             let is_better = new.slowest_bps > known.slowest_bps
                 || (new.slowest_bps == known.slowest_bps && new.delay < known.delay);
             has_unequal_rates |= previous[far].is_some()
-                && (new.slowest_bps, new.seconds_per_bit)
-                    != (known.slowest_bps, known.seconds_per_bit);
+                && (new.first_bps, new.slowest_bps, new.seconds_per_bit)
+                    != (known.first_bps, known.slowest_bps, known.seconds_per_bit);
             if previous[far].is_none() || is_better {
                 previous[far] = Some((near, port));
                 best[far] = new;
@@ -317,6 +322,8 @@ impl<'a> Paths<'a> {
 /// What the time of a message on a path depends on.
 #[derive(Clone, Copy)]
 struct Measures {
+    /// A message whose packets take many paths still keeps to its first cable.
+    first_bps: Option<f64>,
     slowest_bps: f64,
     /// The sum over all cables, because each switch stores and forwards.
     seconds_per_bit: f64,
@@ -324,12 +331,17 @@ struct Measures {
 }
 
 impl Measures {
-    const EMPTY: Self =
-        Self { slowest_bps: f64::INFINITY, seconds_per_bit: 0.0, delay: Duration::ZERO };
+    const EMPTY: Self = Self {
+        first_bps: None,
+        slowest_bps: f64::INFINITY,
+        seconds_per_bit: 0.0,
+        delay: Duration::ZERO,
+    };
 
     /// The measures of this path with one more `cable`.
     fn with(self, cable: &LinkProperties) -> Self {
         Self {
+            first_bps: self.first_bps.or(Some(cable.rate.as_bps())),
             slowest_bps: self.slowest_bps.min(cable.rate.as_bps()),
             seconds_per_bit: self.seconds_per_bit + cable.rate.as_bps().recip(),
             delay: self.delay + cable.delay,
@@ -342,7 +354,8 @@ impl Measures {
 fn add_contender(contenders: &mut Vec<Cables>, path: Cables) {
     let is_as_good = |a: &Cables, b: &Cables| {
         let [a, b] = [a, b].map(|cables| cables.iter().fold(Measures::EMPTY, Measures::with));
-        a.slowest_bps >= b.slowest_bps
+        a.first_bps >= b.first_bps
+            && a.slowest_bps >= b.slowest_bps
             && a.seconds_per_bit <= b.seconds_per_bit
             && a.delay <= b.delay
     };
