@@ -432,6 +432,79 @@ fn a_cycle_that_ends_by_itself_is_reported_but_not_as_a_deadlock() {
     assert!(found.count() > 0);
 }
 
+/// A ring of five, two of whose switches are joined by two links, which a random campaign drew.
+fn ring_with_parallel_links() -> Setup {
+    let names =
+        |kind, count| Vec::from_iter((0..count).map(|it| format!("'{kind}{it}'"))).join(", ");
+    let (hosts, switches) = (names('h', 20), names('s', 5));
+    let to_host = |(host, switch)| format!("{{ a = 'h{host}', b = 's{switch}' }}");
+    let ring = [0, 1, 2, 3, 4, 2].map(|it| format!("{{ a = 's{it}', b = 's{}' }}", (it + 1) % 5));
+    let second_links =
+        [(5, 3), (7, 3), (10, 1), (11, 2), (12, 4), (13, 3), (14, 3), (15, 2), (17, 2), (18, 1)];
+    let cables = (0..20).map(|host| to_host((host, host % 5))).chain(ring);
+    let cables = Vec::from_iter(cables.chain(second_links.map(to_host))).join(", ");
+    let read = "clients = '0-1', servers = '2-19', within = '100us'";
+    let background = "hosts = 'all', duration = '20us', load = 0.95";
+    Setup::new(&format!(
+        "seed = 12740115
+        priorities.lossless = [3, 4]
+        routing = {{ balance = 'flowlet', flowlet_gap = '10us' }}
+        switch = {{ buffer = '8MB', alpha = 0.02 }}
+        nic.slow_receivers = [{{ hosts = [0, 1], rate = '1Gbps' }}]
+        topology.kind = 'cables'
+        topology.rate = '800Gbps'
+        topology.delay = '10ns'
+        topology.devices = [
+            {{ role = 'host', names = [{hosts}] }},
+            {{ role = 'switch', names = [{switches}] }},
+        ]
+        topology.cables = [{cables}]
+        reads = [
+            {{ {read}, priority = 4, tag = 'reads0', count = 2, bytes = '37926B' }},
+            {{ {read}, priority = 3, tag = 'reads1', count = 1, bytes = '75852B' }},
+        ]
+        background = [
+            {{ {background}, priority = 3, bytes = '1228800B' }},
+            {{ {background}, priority = 4, bytes = '122880B' }},
+        ]"
+    ))
+    .load(
+        "training",
+        "priority = 4, tag = 'training3', collective = 'all-reduce', ranks = '0-19', \
+         iterations = 3, bytes = '11378B' }, \
+         { priority = 4, tag = 'training4', collective = 'all-reduce', ranks = '0-1', \
+         iterations = 1, bytes = ['17B', '100kB'], channels = 2, compute = '5us'",
+    )
+    .load(
+        "writes",
+        "priority = 4, tag = 'writes2', clients = '0-0', servers = '1-19', count = 1, depth = 2, \
+         within = '100us', bytes = '682667B', stripes = 1, replicas = 1, block = '32768B'",
+    )
+    .load(
+        "jobs",
+        "priority = 4, tag = 'jobs5', ranks = '0-7', iterations = 1, compute.forward = '1us', \
+         model = { parameters = 42666, layers = 4, hidden = 64, sequence = 8 }, \
+         parallelism = { pipeline = 2, micro_batches = 2, sequence = false, sharding = 'full' }",
+    )
+}
+
+#[test]
+fn a_deadlock_is_reported_although_a_cycle_by_a_parallel_link_ends_by_itself() {
+    if crate::PROFILE.is_some() {
+        // Whether these cycles form depends on the hardware's latencies.
+        return;
+    }
+    let unwatched = ring_with_parallel_links().set("watchdog.action", "off").run();
+    assert_eq!(unwatched.summary().reason.as_deref(), Some("deadlock"));
+    for action in ["lossless", "drop"] {
+        let rows =
+            ring_with_parallel_links().set("watchdog.action", action).run().rows::<WatchdogRow>();
+        let cycle = Vec::from_iter(rows.iter().filter(|row| row.incident == Incident::Deadlock));
+        assert_eq!(cycle.len(), 5, "{action}");
+        assert!(cycle.iter().all(|row| row.paused_since_ns < rows[0].at_ns));
+    }
+}
+
 /// A ring of four with a crowded pool and three lossless priorities, which a random campaign drew.
 fn crowded_ring(seed: u64) -> Setup {
     let hosts = (0..8).map(|host| (host, host % 4)).chain([(4, 2), (6, 2), (7, 3)]);

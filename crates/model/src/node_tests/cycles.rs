@@ -72,6 +72,24 @@ fn a_probe_is_passed_on_once_with_the_port_that_it_has_come_to() {
 }
 
 #[test]
+fn a_probe_whose_path_may_drain_does_not_stop_a_copy_whose_path_cannot() {
+    for (kind, name) in
+        [(Control::Probe as fn(_) -> _, "probe"), (Control::LastProbe, "last-probe")]
+    {
+        for (copies, forwarded) in [([true, true, false], 2), ([false, true, false], 1)] {
+            let mut switch = holding(2, Lossless);
+            switch.at(200).frames(3);
+            for may_drain in copies {
+                switch
+                    .receive(2, control(kind(PfcProbe { may_drain, ..chain(198, &[NEIGHBOUR]) })));
+            }
+            let expected = vec![format!("200 {name}[5, 4]"); forwarded].join(", ");
+            assert_eq!(switch.at(210).sent_summary(3), expected);
+        }
+    }
+}
+
+#[test]
 fn only_a_probes_first_receiver_answers_it() {
     let mut switch = holding(0, Lossless);
     assert_eq!(switch.receive(2, probe(0, &[(6, 1, 0), NEIGHBOUR])).at(10).sent_summary(2), "");
@@ -261,6 +279,16 @@ fn a_last_probe_that_comes_back_reports_nothing_until_its_query_is_answered() {
     switch.at(30).receive(2, last_probe(20, &ROUND)).at(40);
     assert_eq!(switch.sent_summary(3), "30 query[4, 6, 5]");
     switch.receive(3, answer(may_drain(20)));
+    assert_eq!(switch.incidents(), [(40, Deadlock)]);
+}
+
+#[test]
+fn a_last_probe_whose_path_cannot_drain_has_a_query_of_its_own() {
+    let mut switch = holding(2, Lossless);
+    switch.at(30).receive(2, last_probe(20, &ROUND));
+    switch.at(35).receive(2, control(Control::LastProbe(chain(20, &ROUND)))).at(40);
+    assert_eq!(switch.sent_summary(3), "30 query[4, 6, 5], 35 query[4, 6, 5]");
+    switch.receive(3, answer(chain(20, &ROUND)));
     assert_eq!(switch.incidents(), [(40, Deadlock)]);
 }
 

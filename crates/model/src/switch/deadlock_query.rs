@@ -28,9 +28,9 @@ use crate::control::{Control, PfcProbe, PfcQuery};
 use crate::ids::{NodeId, PortId, Priority};
 use crate::units::{Bytes, Time};
 
-/// Names a query by the probe that found its cycle: when that was sent, from which port, and for
-/// which priority.
-type QueryId = (Time, NodeId, PortId, Priority);
+/// Names a query by the probe that found its cycle: when that was sent, from which port, for which
+/// priority, and whether its path may drain. Two copies of a last probe that differ in that can return.
+type QueryId = (Time, NodeId, PortId, Priority, bool);
 
 /// The recent queries that have come through one switch.
 pub(super) type Queries = BTreeMap<QueryId, Query>;
@@ -46,7 +46,7 @@ pub(super) struct Query {
 }
 
 fn id_of(cycle: &PfcProbe) -> QueryId {
-    (cycle.sent_at, cycle.path[0].node, cycle.path[0].port, cycle.priority)
+    (cycle.sent_at, cycle.path[0].node, cycle.path[0].port, cycle.priority, cycle.may_drain)
 }
 
 impl Switch {

@@ -5,11 +5,10 @@
 //! (`wait_history.rs`). Young pauses may be passing ones, so a last probe that has gone round reports
 //! nothing by itself, and a query decides (`deadlock_query.rs`).
 
-use std::collections::BTreeSet;
-
 use super::Switch;
 use super::port_priority_table::{PgId, QueueId};
 use super::wait_history::{Wait, remembered_from};
+use super::watchdog::{Forwarded, note_probe};
 use crate::context::Context;
 use crate::control::{Control, PfcProbe};
 use crate::ids::{NodeId, PortId};
@@ -17,14 +16,15 @@ use crate::units::Time;
 
 /// The last probes that a switch has forwarded: when each was sent, its origin if it had one, and the
 /// queue that it was forwarded along.
-pub(super) type LastProbes = BTreeSet<(Time, Option<(NodeId, PortId)>, QueueId)>;
+pub(super) type LastProbes = Forwarded<(Time, Option<(NodeId, PortId)>, QueueId)>;
 
 impl Switch {
     /// Sends a last probe along each queue that keeps `pg` paused, because the watchdog is about to
     /// end that pause or to empty such a queue.
     pub(super) fn send_last_probes(&mut self, pg: PgId, cx: &mut Context<'_>) {
         if let Some(wait) = self.remember_wait(pg, cx) {
-            let probe = PfcProbe { priority: pg.1, sent_at: cx.now, path: vec![], may_drain: true };
+            let probe =
+                PfcProbe { priority: pg.1, sent_at: cx.now, path: vec![], may_drain: false };
             self.pass_on_last_probe(pg.0, &probe, wait, cx);
         }
     }
@@ -60,11 +60,12 @@ impl Switch {
         cx: &mut Context<'_>,
     ) {
         let passed_on = &mut self.probe_cache.last_probes;
-        while passed_on.first().is_some_and(|&(sent_at, ..)| sent_at < remembered_from(cx)) {
+        while passed_on.keys().next().is_some_and(|&(sent_at, ..)| sent_at < remembered_from(cx)) {
             passed_on.pop_first();
         }
         let origin = probe.path.first().copied();
-        for (here, _) in wait.queues {
+        let needs_pool_holders = wait.pool_holders.is_none_or(|holders| !holders.is_empty());
+        for (here, bytes) in wait.queues {
             if origin == Some(here) {
                 self.begin_query(probe, cx);
                 continue;
@@ -75,9 +76,11 @@ impl Switch {
             let path: Vec<_> = before.iter().copied().chain(added).collect();
             let first = path.first().map(|it| (it.node, it.port));
             let key = (probe.sent_at, first, (here.port, probe.priority));
-            if self.probe_cache.last_probes.insert(key) {
+            let may_drain =
+                is_lower && (probe.may_drain || bytes < wait.needed || needs_pool_holders);
+            if note_probe(&mut self.probe_cache.last_probes, key, may_drain) {
                 let link = &mut self.ports[here.port.index()].link;
-                link.send_control(Control::LastProbe(PfcProbe { path, ..*probe }));
+                link.send_control(Control::LastProbe(PfcProbe { path, may_drain, ..*probe }));
                 self.serve(here.port, cx);
             }
         }

@@ -33,13 +33,28 @@ use crate::units::{Bytes, Time};
 /// `nic.give_up_after`, or for the bound if that is longer.
 const SLOW_CYCLE_SHARE: f64 = 0.125;
 
-/// What a switch remembers about recent probes, so that it forwards each only once and does not
-/// walk its queues for every one.
+/// The probes that a switch has forwarded, each with whether its path may drain.
+pub(super) type Forwarded<K> = BTreeMap<K, bool>;
+
+/// Notes that a probe is to be forwarded, and returns false if a copy that is as good has been.
+///
+/// Copies that have come by different paths meet again. One whose path may drain must not stop one
+/// whose path cannot, because only the second is sure to show a deadlock.
+pub(super) fn note_probe<K: Ord>(forwarded: &mut Forwarded<K>, key: K, may_drain: bool) -> bool {
+    let is_news = forwarded.get(&key).is_none_or(|&earlier| earlier && !may_drain);
+    if is_news {
+        forwarded.insert(key, may_drain);
+    }
+    is_news
+}
+
+/// What a switch remembers about recent probes, so that it does not forward every copy of one, or
+/// walk its queues for each.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct ProbeCache {
     /// The probes that have been forwarded: when and from which port each began, and the queue that
     /// it was forwarded along.
-    passed_on: BTreeSet<(Time, NodeId, PortId, PortPriority)>,
+    passed_on: Forwarded<(Time, NodeId, PortId, PortPriority)>,
     pub last_probes: LastProbes,
     /// For each stuck queue: when its packets were last counted, and how many bytes are from each
     /// ingress port.
@@ -88,8 +103,9 @@ impl Switch {
             return;
         }
         let too_old = cx.now - cx.fabric.settings.watchdog.probe_period();
-        while self.probe_cache.passed_on.first().is_some_and(|&(sent_at, ..)| sent_at < too_old) {
-            self.probe_cache.passed_on.pop_first();
+        let passed_on = &mut self.probe_cache.passed_on;
+        while passed_on.keys().next().is_some_and(|&(sent_at, ..)| sent_at < too_old) {
+            passed_on.pop_first();
         }
         let pg = (ingress, priority);
         let holding = self.stuck_ports_holding(pg, cx);
@@ -107,12 +123,14 @@ impl Switch {
             if here == origin {
                 return self.on_cycle(PfcProbe { may_drain, ..probe.clone() }, cx);
             }
+            // A host has no use for a second copy.
+            let awaits_better = may_drain && link.can_be_in_cycle(priority);
             // Every port of a cycle sends probes. A probe is forwarded only through ports that are
             // lower than its origin, so only the highest gets its own back, and the cycle is
             // reported once.
             if (here.node, here.port) < (origin.node, origin.port)
                 && probe.sent_at >= too_old
-                && self.probe_cache.passed_on.insert(key)
+                && note_probe(&mut self.probe_cache.passed_on, key, awaits_better)
             {
                 let path = probe.path.iter().copied().chain([here]).collect();
                 link.send_control(Control::Probe(PfcProbe { path, may_drain, ..*probe }));
