@@ -122,6 +122,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Signals, kills and full disks, tried on the real program](121-signals-kills-and-full-disks.md)
 - [What became of each of the reviewers' leads](130-what-became-of-each-lead.md)
 - [The Kestrel study after the fixes](131-the-kestrel-study-after-the-fixes.md)
+- [A second campaign of hostile scenarios](132-a-second-campaign-of-hostile-scenarios.md)
 
 ## Bugs
 
@@ -442,3 +443,5 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A learner waited for its vote while the leader had skipped part of its log](bug-learner-waits-behind-a-leader-that-skipped-its-log.md)
 - [Two tests of the headroom demanded a pause that HPCC does not always need](bug-headroom-tests-demand-a-pause-that-hpcc-does-not-need.md)
 - [A command that a test had stopped died of SIGHUP](bug-stopped-command-of-a-test-dies-of-sighup.md)
+- [A cycle that may drain hid a deadlock that ran beside it](bug-slow-cycle-hides-a-deadlock-beside-it.md)
+- [A sprayed message between hosts with several links beat its ideal time](bug-sprayed-message-between-hosts-with-several-links-beats-its-ideal-time.md)

@@ -1,0 +1,26 @@
+# A sprayed message between hosts with several links beat its ideal time
+
+## How it showed
+
+In seeds 10740640 and 10741020 of [a reviewer's campaign](132-a-second-campaign-of-hostile-scenarios.md), messages took under 90% of their `ideal_ns`, also without the scenarios' faults.
+Reduced to lone messages, the two cases had slowdowns of 0.88 and 0.54.
+
+## Cause
+
+[The earlier fix](bug-messages-beat-their-ideal-time.md) left out two things.
+
+- A receiver with two links to one network can take a short last packet on one while the packet before it is on the other. The last hop's links were counted only if some cable was slower than the sender's.
+- A sender with a fast link and a slow one has paths from each. One from the slow link could be as good by every measure, and then stood for both, although only the fast link can fill several paths at once.
+
+## Fix
+
+`Paths::widths` counts the links of each hop if the receiver has several to one network, and does so from those of the sender's links that have the path's rate. A path no longer stands for one whose first cable is faster.
+The two lone messages now have slowdowns of 1.00, and neither seed is flagged.
+
+## Test
+
+`a_message_that_is_sprayed_between_hosts_with_several_links_does_not_beat_its_ideal_time`, in `crates/cli/tests/cli/verdicts.rs`, has both cases and failed without the fix.
+
+## Cost
+
+`ideal_ns` can change for messages that take many paths between such hosts. It did in 1 of 65 drawn runs, which had two NICs for each GPU. Digests are unchanged.
