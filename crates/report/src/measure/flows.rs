@@ -16,7 +16,7 @@ use crate::{Metric, Provenance};
 
 /// A part of the load that is measured on its own.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) struct Part {
+pub(crate) struct Part {
     pub tag: Arc<str>,
     /// The first id of the job or other generated load, if the messages belong to one.
     first_id: Option<u64>,

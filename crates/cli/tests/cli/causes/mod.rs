@@ -424,6 +424,23 @@ fn a_fault_is_not_blamed_for_a_percentile_that_other_messages_miss_nearly_as_far
 }
 
 #[test]
+fn a_short_fault_is_blamed_for_a_percentile_of_background_traffic_only_if_it_moves_it() {
+    let scenario = "seed = 2029
+        schemes = ['pfc-only']
+        requirements.slowdown_p99 = 'under 16.8x'
+        topology = { kind = 'star', hosts = 6 }
+        background = [{ hosts = '0-5', pairs = true, bytes = '250kB', load = 0.9, duration = '10ms' }]";
+    let without = assert_cause(&verdict(scenario, "", ""), "line_rate")["worst"].as_f64().unwrap();
+    for (length, cause, growth) in [("100us", "line_rate", 1.0..1.1), ("500us", "fault", 1.5..3.0)]
+    {
+        let fault =
+            format!("faults = [{{ kind = 'freeze', a = 6, at = '2460us', for = '{length}' }}]");
+        let failed = assert_cause(&verdict(&format!("{scenario}\n{fault}"), "", ""), cause);
+        assert!(growth.contains(&(failed["worst"].as_f64().unwrap() / without)), "{failed}");
+    }
+}
+
+#[test]
 fn a_load_that_starts_after_the_deadline_is_a_late_start() {
     let loads = [
         "[[reads]]\nservers = 2\nclients = 1\nbytes = '10kB'\nstart = '5ms'\n",

@@ -15,7 +15,7 @@ use crate::explain::headroom::HeadroomShortfalls;
 use crate::explain::pause_trees::PauseTrees;
 use crate::explain::row_source::RowSource;
 use crate::explain::run_index::{Pause, RunIndex, Span};
-use crate::measure::JobIterations;
+use crate::measure::{JobIterations, Loads};
 use crate::phrases::{counted, percent};
 
 pub(super) struct Context<'a> {
@@ -127,6 +127,11 @@ impl<'a> Context<'a> {
     pub fn is_under(&self, own: &str, tag: Option<&str>) -> bool {
         let Some(tag) = tag.filter(|&tag| tag != own) else { return true };
         self.jobs_tags.get(tag).is_some_and(|tags| tags.contains(&own))
+    }
+
+    /// Whether the scenario fixes when a message starts. One that starts when another ends inherits no backlog.
+    pub fn has_fixed_start(&self, loads: &Loads, id: u64) -> bool {
+        loads.owner(id).is_none() && !(self.fabric.has_dependencies && self.is_listed(id))
     }
 
     /// Whether a message is a block of a storage write or of a checkpoint.

@@ -329,29 +329,6 @@ pub(super) fn near_slowdown(cx: &Context, miss: &Miss) -> Result<Vec<MeasuredInt
     Ok(until_acknowledged(cx, sample))
 }
 
-/// A sample of the messages of a size `class` whose slowdown is above `least`, and their share of that class.
-pub(super) fn above_slowdown(
-    cx: &Context,
-    miss: &Miss,
-    class: SizeClass,
-    least: f64,
-) -> Result<(Vec<MeasuredInterval>, f64), Error> {
-    let (mut sample, mut above, mut all) = (Reservoir::default(), 0.0, 0.0);
-    cx.run_index.records.messages.for_each(|message| {
-        if SizeClass::of(message.bytes) == class
-            && message.uses_network()
-            && cx.is_under(&message.tag, miss.tag)
-        {
-            all += 1.0;
-            if slowdown(message).0 > least {
-                above += 1.0;
-                sample.offer(message, 1.0);
-            }
-        }
-    })?;
-    Ok((until_acknowledged(cx, sample), above / all))
-}
-
 fn until_acknowledged(cx: &Context, sample: Reservoir) -> Vec<MeasuredInterval> {
     let interval = |(row, ..): (MessageRow, _, _)| {
         let time_ns =

@@ -37,6 +37,7 @@ mod transfer;
 mod uneven_cuts;
 mod unsent;
 mod usage;
+mod without_faults;
 
 use std::collections::BTreeMap;
 
@@ -50,7 +51,7 @@ use crate::measure::JobIterations;
 use crate::phrases::{capitalised, listed, percent};
 use crate::units::Nanos;
 use crate::verdict::{Bound, Cause, Diagnoses, Diagnosis, allowed_share};
-use crate::{Better, Figure, Metric, Metrics, Provenances, Requirement, Setup};
+use crate::{Better, Figure, Metric, Metrics, Provenances, Requirement, Setup, show};
 use bottleneck::BottleneckAnalysis;
 use context::Context;
 use costs::{Costs, sample_by_weight};
@@ -159,10 +160,19 @@ pub(super) fn diagnose(
         if costs.total() == 0.0 && counts_failures {
             (costs, whole) = unsent::costs(cx, miss)?;
         }
+        let figure_without_faults = without_faults::limit_faults(cx, miss, &mut costs)?;
         let cause_shares = costs.shares();
-        let cause = Cause::main(&cause_shares, miss.requirement, miss.figure);
+        let cause = match figure_without_faults {
+            // The faults explain less than half of the gap, so the cause is that of the rest.
+            Some(figure) => {
+                let mut rest = costs.clone();
+                rest.take(Cause::Fault, f64::INFINITY);
+                Cause::main(&rest.shares(), miss.requirement, figure)
+            }
+            None => Cause::main(&cause_shares, miss.requirement, miss.figure),
+        };
         let allowed = allowed_share(miss.requirement, miss.figure);
-        let evidence = match cause_shares.get(&cause) {
+        let mut evidence = match cause_shares.get(&cause) {
             // Line rate can be a small part of the time and yet explain most of the gap.
             Some(&share)
                 if matches!(cause, Cause::LineRate | Cause::Compute)
@@ -186,6 +196,10 @@ pub(super) fn diagnose(
             ),
             None => "The records show nothing that explains it.".to_owned(),
         };
+        if let Some(figure) = figure_without_faults {
+            let figure = show(miss.requirement.metric.unit(), figure);
+            evidence += &format!(" Without faults, it would still be about {figure}.");
+        }
         let seed = cx.run_index.summary.seed;
         let best_possible =
             bound.map(|(figure, reason)| Bound { figure: Figure(figure), seed, reason });
@@ -412,14 +426,7 @@ fn of_slowdown(cx: &Context, miss: &Miss) -> Result<Breakdown, Error> {
     let mut costs = message_time_shares(cx, &intervals)?;
     let needed = serialisation_share(cx, &intervals);
     if costs.amount(Cause::LineRate) > needed + MIN_SURPLUS {
-        let mut earlier = backlog::earlier_waits(cx, &intervals)?;
-        if costs.amount(Cause::Fault) + earlier.amount(Cause::Fault) > 0.0
-            && let Some(figure) = backlog::slowdown_without_faults(cx, miss, &intervals)?
-        {
-            // The load makes such backlogs by itself.
-            earlier.take(Cause::Fault, f64::INFINITY);
-            backlog::limit_faults(cx, &intervals, 1.0 - figure / miss.figure, &mut costs)?;
-        }
+        let earlier = backlog::earlier_waits(cx, &intervals)?;
         charge_surplus(&mut costs, needed, earlier, Cause::Pauses);
     }
     // A slowdown is relative to the time alone, which already includes the latency.
