@@ -445,3 +445,6 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A command that a test had stopped died of SIGHUP](bug-stopped-command-of-a-test-dies-of-sighup.md)
 - [A cycle that may drain hid a deadlock that ran beside it](bug-slow-cycle-hides-a-deadlock-beside-it.md)
 - [A sprayed message between hosts with several links beat its ideal time](bug-sprayed-message-between-hosts-with-several-links-beats-its-ideal-time.md)
+- [`run` passed over an earlier run that it could not list](bug-run-passes-over-a-scheme-folder-that-it-cannot-list.md)
+- [A run was left out of the verdict after one failed read](bug-run-that-fails-one-read-is-left-out-of-the-verdict.md)
+- [`report` passed over a run that had been moved and left a link](bug-report-passes-over-a-linked-run.md)

@@ -107,7 +107,8 @@ impl Run {
     }
 
     /// Opens `dir` if it is a run, and otherwise every run below it, in order of parent folder and
-    /// then seed. Symbolic links below `dir` are not followed.
+    /// then seed. Symbolic links below `dir` are not followed, and one that stands in for the folder of a
+    /// seed or a scheme is an error, because a verdict would lack its runs.
     pub fn find(dir: &Path) -> Result<Vec<Self>, Error> {
         let runs = Self::find_folders(dir)?.into_iter().map(|dir| Self::open(&dir));
         let mut runs = runs.collect::<Result<Vec<_>, _>>()?;
@@ -117,9 +118,9 @@ impl Run {
 
     /// The folders that [`Self::find`] opens. Of those in one parent, shorter names come first, which
     /// puts `seed-2` before `seed-10`.
-    pub fn find_folders(dir: &Path) -> Result<Vec<PathBuf>, Error> {
+    pub fn find_folders(root: &Path) -> Result<Vec<PathBuf>, Error> {
         let mut folders = Vec::new();
-        let mut unvisited = vec![dir.to_owned()];
+        let mut unvisited = vec![root.to_owned()];
         while let Some(dir) = unvisited.pop() {
             if Self::is_run_folder(&dir) {
                 folders.push(dir);
@@ -128,8 +129,16 @@ impl Run {
             for entry in fs::read_dir(&dir).reading(&dir)? {
                 let entry = entry.reading(&dir)?;
                 let path = entry.path();
-                if !Self::is_staged(&path) && entry.file_type().reading(&path)?.is_dir() {
+                if Self::is_staged(&path) {
+                    continue;
+                }
+                let file_type = entry.file_type().reading(&path)?;
+                if file_type.is_dir() {
                     unvisited.push(path);
+                } else if file_type.is_symlink() && hides_runs(&path, root) {
+                    let problem = "it is a link to runs, and links are not followed; put the runs \
+                                   themselves in its place, or remove it";
+                    return Err(problem).reading(&path);
                 }
             }
         }
@@ -146,9 +155,15 @@ impl Run {
 
     /// Whether `dir` holds what is left of a run's tables. A user's own folder may well hold a copy
     /// of one table, so it takes half of them unless the folder has the name of a run.
+    /// A folder with such a name is also taken to have them if it cannot be searched.
     pub fn has_tables(dir: &Path) -> bool {
-        let is_there = |table: &&&str| table_path(dir, table).symlink_metadata().is_ok();
-        let enough = if has_name_of_run(dir) { 1 } else { TABLES.len() / 2 };
+        use io::ErrorKind::{NotADirectory, NotFound};
+        let is_named = has_name_of_run(dir);
+        let is_there = |table: &&&str| match table_path(dir, table).symlink_metadata() {
+            Ok(_) => true,
+            Err(error) => is_named && !matches!(error.kind(), NotFound | NotADirectory),
+        };
+        let enough = if is_named { 1 } else { TABLES.len() / 2 };
         TABLES.iter().filter(is_there).count() >= enough
     }
 
@@ -225,6 +240,18 @@ impl Run {
         }
         csv.flush().map_err(Error::Export)
     }
+}
+
+/// Whether a `link` stands in for the folder of a seed or a scheme that was moved out of `root`.
+fn hides_runs(link: &Path, root: &Path) -> bool {
+    let is_of_seed = |dir: &Path| {
+        let name = dir.file_name().unwrap_or_default();
+        name.as_encoded_bytes().starts_with(b"seed-") && Run::has_tables(dir)
+    };
+    let places = link.canonicalize().ok().zip(root.canonicalize().ok());
+    let leads_out = places.is_some_and(|(target, root)| !target.starts_with(root));
+    let entries = || fs::read_dir(link).into_iter().flatten().flatten();
+    leads_out && (is_of_seed(link) || entries().any(|it| is_of_seed(&it.path())))
 }
 
 fn read_summary(dir: &Path) -> Result<Vec<u8>, Error> {

@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
+use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, io};
 
-use fabric_records::{Run, Summary, read_plain};
+use fabric_records::{Error, Run, Summary, read_plain};
 use fabric_scenario::Resolved;
 use toml::{Table, Value};
 
@@ -29,7 +30,7 @@ struct Shared {
 #[derive(Default)]
 struct Group {
     runs: Vec<Run>,
-    /// `None` for a lone run whose inputs cannot be read.
+    /// `None` for a lone run whose inputs are missing or not understood.
     shared: Option<Shared>,
     /// For each label, its own settings and the seeds that it has.
     labels: BTreeMap<String, (Table, BTreeSet<u64>)>,
@@ -39,10 +40,13 @@ struct Group {
 ///
 /// They must be of the same version, build, profile, topology, servers, storage, load and faults. A label must mean the same settings
 /// on every seed, and have each seed once.
-pub fn comparable_groups(runs: impl IntoIterator<Item = Run>) -> Vec<Vec<Run>> {
+///
+/// # Errors
+/// If a read of a run's inputs fails. To leave that run out could turn a miss into a pass.
+pub fn comparable_groups(runs: impl IntoIterator<Item = Run>) -> Result<Vec<Vec<Run>>, Error> {
     let mut groups: Vec<Group> = Vec::new();
     for run in runs {
-        let Some((shared, own)) = inputs(&run) else {
+        let Some((shared, own)) = inputs(&run)? else {
             groups.push(Group { runs: vec![run], ..Group::default() });
             continue;
         };
@@ -59,7 +63,7 @@ pub fn comparable_groups(runs: impl IntoIterator<Item = Run>) -> Vec<Vec<Run>> {
         group.labels.entry(scheme.clone()).or_insert((own, BTreeSet::new())).1.insert(*seed);
         group.runs.push(run);
     }
-    groups.into_iter().map(|group| group.runs).collect()
+    Ok(groups.into_iter().map(|group| group.runs).collect())
 }
 
 /// The run that was asked for last, going by when its scenario was written.
@@ -77,19 +81,31 @@ pub fn latest_run(runs: &[Run]) -> Option<&Run> {
 }
 
 /// A run's resolved scenario in two parts. The second may differ between schemes.
-fn inputs(run: &Run) -> Option<(Shared, Table)> {
-    let mut text = String::from_utf8(read_plain(&run.scenario()).ok()?).ok()?;
-    if fabric_scenario::is_resolved_by_earlier_version(&text) {
-        text = resolve_again(run)?;
-    }
-    split(&text, &run.summary, input_files(run).ok()?)
+fn inputs(run: &Run) -> Result<Option<(Shared, Table)>, Error> {
+    let bytes = match read_plain(&run.scenario()) {
+        // With hashes, the file was there when the run was opened.
+        Err(error) if error.kind() == io::ErrorKind::NotFound && !run.has_hashes() => {
+            return Ok(None);
+        }
+        read => read.map_err(failed_read(&run.scenario()))?,
+    };
+    let files = input_files(run)?;
+    let text = String::from_utf8(bytes).ok().and_then(|text| {
+        let is_current = !fabric_scenario::is_resolved_by_earlier_version(&text);
+        if is_current { Some(text) } else { resolve_again(run) }
+    });
+    Ok(text.and_then(|text| split(&text, &run.summary, files)))
+}
+
+fn failed_read(path: &Path) -> impl Fn(io::Error) -> Error {
+    |error| Error::Read(path.to_owned(), error.into())
 }
 
 /// Whether a `run` had the fabric and load of a `resolved` scenario, which may be of another scheme.
 pub fn has_fabric_and_load(run: &Run, resolved: &Resolved) -> bool {
     let files = resolved.files.iter().map(|(name, bytes)| (name.into(), bytes.to_vec()));
     let planned = split(&resolved.toml, &run.summary, files.collect());
-    inputs(run).zip(planned).is_some_and(|((theirs, _), (ours, _))| theirs == ours)
+    inputs(run).ok().flatten().zip(planned).is_some_and(|((theirs, _), (ours, _))| theirs == ours)
 }
 
 /// Does the work of [`inputs`], for the `text` of a scenario and the `files` that it names.
@@ -117,12 +133,13 @@ fn resolve_again(run: &Run) -> Option<String> {
 }
 
 /// A run folder has a copy of each file that its scenario names, as `input-<n>`.
-fn input_files(run: &Run) -> io::Result<BTreeMap<OsString, Vec<u8>>> {
+fn input_files(run: &Run) -> Result<BTreeMap<OsString, Vec<u8>>, Error> {
     let mut files = BTreeMap::new();
-    for entry in fs::read_dir(&run.dir)? {
-        let name = entry?.file_name();
+    for entry in fs::read_dir(&run.dir).map_err(failed_read(&run.dir))? {
+        let name = entry.map_err(failed_read(&run.dir))?.file_name();
         if name.as_encoded_bytes().starts_with(b"input-") {
-            files.insert(name.clone(), read_plain(&run.dir.join(name))?);
+            let path = run.dir.join(&name);
+            files.insert(name, read_plain(&path).map_err(failed_read(&path))?);
         }
     }
     Ok(files)

@@ -64,7 +64,7 @@ impl Error {
 
 /// The report on some runs, unless they differ in a way that would make its verdict meaningless.
 pub fn report_on(runs: Vec<Run>) -> Result<String> {
-    match &comparable_groups(runs)[..] {
+    match &comparable_groups(runs).map_err(Error::unavailable)?[..] {
         [runs] => Ok(Comparison::of(runs).map_err(Error::unavailable)?.html()),
         _ => Err(Error::Refused(
             "These runs cannot share a verdict. They must have the same build, fabric and load, and \

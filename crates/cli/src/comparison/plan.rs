@@ -57,7 +57,7 @@ impl ComparisonPlan {
             outputs.check_no_link(run.dir.strip_prefix(out.path()).unwrap_or(&run.dir))?;
             ensure_usable(&run.dir, options.resume)?;
         }
-        let present = runs_in(out.path(), Error::InvalidInput)?;
+        let present = runs_in(out.path(), Error::InvalidInput)?.runs;
         if options.resume {
             ensure_all_resumable(&runs)?;
             ensure_begun_with(&runs, &present, out.path())?;
@@ -108,7 +108,7 @@ impl ComparisonPlan {
         let adds_results = !earlier_stages.iter().all(|&(_, has_result)| has_result);
         let are_runs_sound = || {
             let is_sound = |run: &Run| run.summary.can_resume() || run.verify().is_ok();
-            runs_in(out, Error::InvalidInput).is_ok_and(|runs| runs.iter().all(is_sound))
+            runs_in(out, Error::InvalidInput).is_ok_and(|it| it.runs.iter().all(is_sound))
         };
         let withdraw = || reports::Withdrawn::of_comparison(out, are_runs_sound);
         let earlier_reports = adds_results.then(withdraw).transpose()?;

@@ -78,7 +78,7 @@ impl Results {
                 })?)
             }
         };
-        let selection = Selection::like_the_latest(candidates, &all);
+        let selection = Selection::like_the_latest(candidates, &all)?;
         Self::of(selection, &OutputDir::Named(dir.to_owned()), &Setup::of)
     }
 

@@ -1,7 +1,7 @@
 //! Finds runs in a folder, and chooses those that may share a verdict.
 
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use fabric_records::Run;
 use fabric_report::{comparable_groups, latest_run};
@@ -52,11 +52,11 @@ pub(super) struct Selection {
 
 impl Selection {
     /// The latest of the `candidates`, and those of `all` that are comparable with it.
-    pub fn like_the_latest(candidates: &[Run], all: &[Run]) -> Self {
+    pub fn like_the_latest(candidates: &[Run], all: &[Run]) -> Result<Self> {
         let latest = Vec::from_iter(latest_run(candidates).cloned());
-        let mut selection = Self::with_comparable(&latest, all.to_vec());
+        let mut selection = Self::with_comparable(&latest, all.to_vec())?;
         selection.runs.sort_by_key(scheme_and_seed);
-        selection
+        Ok(selection)
     }
 
     /// The same runs, held to the requirements of the latest of them.
@@ -66,22 +66,30 @@ impl Selection {
 
     /// The `runs` that were just made in `out`, and the comparable ones that were there before.
     pub fn with_earlier_runs(runs: &[Run], out: &Path) -> Result<Self> {
-        let mut present = runs_in(out, Error::Incomplete)?;
+        let Present { runs: mut present, forbidden } = runs_in(out, Error::Incomplete)?;
         present.sort_by_key(scheme_and_seed);
-        Ok(Self::with_comparable(runs, present))
+        let mut selection = Self::with_comparable(runs, present)?;
+        if !forbidden.is_empty() {
+            let folders = Vec::from_iter(forbidden.iter().map(|it| it.display().to_string()));
+            selection.notes.push(format!(
+                "Any runs in these folders are left out, because you may not read them: {}.",
+                folders.join(", ")
+            ));
+        }
+        Ok(selection)
     }
 
     /// The `runs`, and those `others` that are comparable with them.
-    fn with_comparable(runs: &[Run], mut others: Vec<Run>) -> Self {
+    fn with_comparable(runs: &[Run], mut others: Vec<Run>) -> Result<Self> {
         others.retain(|other| runs.iter().all(|run| run.dir != other.dir));
         let judged_by = runs.first().cloned();
         if runs.is_empty() || others.is_empty() {
-            return Self {
+            return Ok(Self {
                 runs: runs.to_vec(),
                 judged_by,
                 left_out: others.len(),
                 notes: Vec::new(),
-            };
+            });
         }
         let build = &runs[0].summary.build;
         let (others, foreign): (Vec<_>, Vec<_>) =
@@ -95,27 +103,49 @@ impl Selection {
             ));
         }
         let count = runs.len() + others.len();
-        let runs = comparable_groups(runs.iter().cloned().chain(others)).swap_remove(0);
+        let runs = comparable_groups(runs.iter().cloned().chain(others));
+        let runs = runs.map_err(Error::incomplete)?.swap_remove(0);
         if build.is_none() && runs.len() > 1 {
             let doubt = "These runs do not say which build made them, so they may be of several.";
             notes.push(doubt.to_owned());
         }
-        Self { left_out: count - runs.len(), runs, judged_by, notes }
+        Ok(Self { left_out: count - runs.len(), runs, judged_by, notes })
     }
+}
+
+/// What [`runs_in`] finds.
+#[derive(Default)]
+pub(super) struct Present {
+    pub runs: Vec<Run>,
+    /// Folders that the user may not list. Each may be a scheme's, or have nothing to do with runs.
+    forbidden: Vec<PathBuf>,
 }
 
 /// The runs that commands have made in `out`. That may be any folder, such as a home folder, so only
 /// the places of runs are searched, and another program's `summary.json` is passed over.
 ///
-/// A verdict that lacked a damaged run could name another winner, so such a run is a `failure`.
-pub(super) fn runs_in(out: &Path, failure: fn(String) -> Error) -> Result<Vec<Run>> {
-    let below =
-        |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.path());
-    let places = below(out.to_owned()).flat_map(below);
-    let mut runs = Vec::new();
-    for dir in places.filter(|dir| !Run::is_staged(dir) && Run::is_run_folder(dir)) {
+/// A verdict that lacked a damaged run could name another winner, so such a run is a `failure`, and so is
+/// a read that fails.
+pub(super) fn runs_in(out: &Path, failure: fn(String) -> Error) -> Result<Present> {
+    let unlisted = |dir: &Path, error: io::Error| {
+        let (dir, out) = (dir.display(), out.display());
+        failure(format!("cannot read {dir}: {error}; the verdict covers the runs in {out}"))
+    };
+    let (mut present, mut places) = (Present::default(), Vec::new());
+    for dir in below(out).map_err(|error| unlisted(out, error))? {
+        match below(&dir) {
+            Ok(found) => places.extend(found),
+            Err(_) if Run::is_staged(&dir) || dir.ends_with("lost+found") => {}
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                present.forbidden.push(dir);
+            }
+            Err(_) if dir.is_symlink() && !dir.exists() => {}
+            Err(error) => return Err(unlisted(&dir, error)),
+        }
+    }
+    for dir in places.into_iter().filter(|dir| !Run::is_staged(dir) && Run::is_run_folder(dir)) {
         match Run::open(&dir) {
-            Ok(run) => runs.push(run),
+            Ok(run) => present.runs.push(run),
             Err(error) if Run::has_tables(&dir) => {
                 let out = out.display();
                 return Err(failure(format!(
@@ -125,7 +155,18 @@ pub(super) fn runs_in(out: &Path, failure: fn(String) -> Error) -> Result<Vec<Ru
             Err(_) => {}
         }
     }
-    Ok(runs)
+    Ok(present)
+}
+
+/// What is in `dir`, in order. That is nothing if it is no folder.
+fn below(dir: &Path) -> io::Result<Vec<PathBuf>> {
+    use io::ErrorKind::{NotADirectory, NotFound};
+    let mut paths = match fs::read_dir(dir) {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Vec::new(),
+        entries => entries?.map(|entry| Ok(entry?.path())).collect::<io::Result<_>>()?,
+    };
+    paths.sort();
+    Ok(paths)
 }
 
 fn scheme_and_seed(run: &Run) -> (String, u64) {

@@ -80,8 +80,8 @@ impl Simulated {
             None => Selection::with_earlier_runs(&self.runs, out.path())?,
             // The folder may hold the runs of several commands, which must not share a verdict.
             Some(ended) => match &self.runs[ended.len()..] {
-                [] => Selection::like_the_latest(&self.runs, &self.runs),
-                resumed => Selection::like_the_latest(resumed, &self.runs).judged_by_the_latest(),
+                [] => Selection::like_the_latest(&self.runs, &self.runs)?,
+                resumed => Selection::like_the_latest(resumed, &self.runs)?.judged_by_the_latest(),
             },
         };
         // A large flow file is slow to parse, so a scenario that is at hand is not read again.

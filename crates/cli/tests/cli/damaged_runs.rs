@@ -1,11 +1,12 @@
 //! No command reads a run folder that was damaged, or that has lost a file, as if it were sound.
 
 use std::fs;
-use std::os::unix::fs::{FileExt, symlink};
+use std::os::unix::fs::{FileExt, PermissionsExt, symlink};
+use std::process::Command;
 
 use serde_json::json;
 
-use crate::harness::{INCAST, TestDir, flip_after, names_in};
+use crate::harness::{INCAST, TestDir, flip_after, names_in, say_skipped};
 use crate::report::covered;
 
 const CHANGED: &str = "has changed since it was written";
@@ -82,6 +83,80 @@ fn run_gives_no_verdict_that_lacks_a_damaged_earlier_run() {
     let ended = test_dir.call(&format!("{add} --resume --verbose")).exits(0);
     assert!(!ended.stdout.contains("in this folder"), "{}", ended.stdout);
     assert_eq!(covered(&test_dir), json!({"dcqcn": [1], "swift": [1]}));
+}
+
+/// Whether a program can be started under this `wrapper`.
+fn works(wrapper: &str) -> bool {
+    let mut words = wrapper.split_whitespace();
+    let output = Command::new(words.next().unwrap()).args(words).arg("true").output();
+    output.is_ok_and(|it| it.status.success())
+}
+
+#[test]
+fn run_does_not_pass_over_an_earlier_run_that_it_may_not_read() {
+    let test_dir = with_runs();
+    let set_mode = |path, mode| {
+        fs::set_permissions(test_dir.path(path), fs::Permissions::from_mode(mode)).unwrap();
+    };
+    set_mode("o/hpcc/seed-1", 0);
+    // Root is held to the modes of files only without these capabilities.
+    let is_root = fs::read_dir(test_dir.path("o/hpcc/seed-1")).is_ok();
+    let without_rights = "setpriv --inh-caps=-all --bounding-set=-dac_override,-dac_read_search";
+    let wrapper = if is_root { without_rights } else { "env" };
+    let list = format!("{wrapper} ls {}", test_dir.path("o/hpcc/seed-1").display());
+    let mut words = list.split_whitespace();
+    let listed = Command::new(words.next().unwrap()).args(words).output();
+    if !works(wrapper) || listed.is_ok_and(|it| it.status.success()) {
+        set_mode("o/hpcc/seed-1", 0o755);
+        return say_skipped("no folder can be made unreadable");
+    }
+    let add = "run scenario.toml --flows flows.csv --scheme swift --out o";
+    let refused = test_dir.start_under(wrapper, add).wait();
+    set_mode("o/hpcc/seed-1", 0o755);
+    refused.exits(2).complains("o/hpcc/seed-1");
+
+    // The name of a scheme's folder does not show that it has runs, so that is only mentioned.
+    set_mode("o/hpcc", 0);
+    let ended = test_dir.start_under(wrapper, add).wait();
+    set_mode("o/hpcc", 0o755);
+    ended.exits(0).prints("o/hpcc.");
+    let verdict = fs::read_to_string(test_dir.path("o/verdict.json")).unwrap();
+    assert!(verdict.contains("because you may not read them: o/hpcc."), "{verdict}");
+}
+
+#[test]
+fn a_run_whose_inputs_cannot_be_read_again_is_not_taken_to_have_other_inputs() {
+    let test_dir = with_runs();
+    let runs = fabric_records::Run::find(&test_dir.path("o")).unwrap();
+    assert_eq!(fabric_report::comparable_groups(runs.clone()).unwrap().len(), 1);
+    for name in ["scenario.toml", "input-1.csv"] {
+        let path = test_dir.run_folder("o", "hpcc", 1).path(name);
+        fs::rename(&path, test_dir.path("aside")).unwrap();
+        fs::create_dir(&path).unwrap();
+        let error = fabric_report::comparable_groups(runs.clone()).unwrap_err().to_string();
+        assert!(error.contains(&format!("hpcc/seed-1/{name}")), "{error}");
+        fs::remove_dir(&path).unwrap();
+        fs::rename(test_dir.path("aside"), &path).unwrap();
+    }
+}
+
+#[test]
+fn report_does_not_pass_over_runs_that_were_moved_and_left_a_link() {
+    let test_dir = with_runs();
+    for name in ["o/hpcc/seed-1", "o/hpcc"] {
+        let (place, elsewhere) = (test_dir.path(name), test_dir.path("elsewhere"));
+        fs::rename(&place, &elsewhere).unwrap();
+        symlink(&elsewhere, &place).unwrap();
+        for command in ["report o", "check o", "run --resume o"] {
+            test_dir.call(command).exits(2).complains(&format!("{name}: it is a link to runs"));
+        }
+        fs::remove_file(&place).unwrap();
+        fs::rename(&elsewhere, &place).unwrap();
+    }
+    // Another name for runs that are found anyway hides nothing.
+    symlink("hpcc", test_dir.path("o/best")).unwrap();
+    test_dir.call("report o").exits(0);
+    assert_eq!(covered(&test_dir), json!({"dcqcn": [1], "hpcc": [1]}));
 }
 
 #[test]

@@ -44,7 +44,8 @@ fn explain_runs(mut runs: Vec<Run>) -> Outcome {
     };
     runs.sort_by_key(home);
     let together = runs.chunk_by(|a, b| home(a) == home(b));
-    for runs in together.flat_map(|runs| comparable_groups(runs.to_vec())) {
+    let groups: Result<Vec<_>, _> = together.map(|runs| comparable_groups(runs.to_vec())).collect();
+    for runs in groups.map_err(Failure::bad_input)?.into_iter().flatten() {
         print_line(Comparison::of(&runs).map_err(Failure::bad_input)?.explanations() + "\n")?;
     }
     Ok(Exit::Done)
