@@ -29,6 +29,21 @@ We also tried naming a second cause whenever its share is near that of the first
 
 So hundreds of right answers would be blurred, and some would still be wrong. It was not kept. The evidence already names further causes where the first does not close the gap.
 
+A last attempt timed the messages again with max-min fair rates that change whenever one starts or ends, in place of one count of sharers for each message. It was a prototype outside the program, which applied the same rules to the recorded shares.
+For the bug's script it gives 3.0 ms, which rules the requirement out. But `pfc-only` really takes 2.4 ms there, so that is no bound. We drew small collectives under ECMP with one QP, mostly of halving-doubling, and ran one scheme alone.
+Each limit was within 35% of what the best of `pfc-only`, `credit` and `hpcc` reaches.
+
+| What other runs show | Cases | Right now | Right with the attempt |
+|---|---|---|---|
+| None of the three meets the limit, and the scheme does if packets are sprayed | 89 | 68 | 71 |
+| One of the three meets it, and the scheme is at least 20% slower than that one | 71 | 52 | 44 |
+
+It mended 3 and broke 8, so it was not kept. The estimate was between 0.96 and 1.36 times the best scheme's time in nine cases of ten. Nor would a warning tell the two apart: collisions have a share of 3% or more
+in 16 of the 19 cases in which the scheme is wrongly named, and in 38 of the 52 in which it is rightly named.
+
+These cases are harder than the campaign's, whose plants harm a figure at least twofold. A quarter of their causes are not the one that the other runs point to. Of the 19 in the second row, 13 are given `path_collisions`,
+and 6 `latency`. Those 6 are `credit` held to a part of its links, where latency is given 44% to 48% of the time and the scheme 31% to 37%.
+
 ## Test
 
 `known-issues/verdict/scheme-is-blamed-for-a-collision-that-it-hides/repro` is expected to fail. Its comparison of four schemes is now right, so it goes on to run `swift` alone.
