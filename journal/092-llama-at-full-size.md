@@ -52,3 +52,10 @@ Two figures are easy to misread.
 - It called a block of the checkpoint "the slowest message outside reads, writes and collectives". A job's messages are now a kind of their own.
 - It did not say how long a job's checkpoint took. The table now does.
 - It said that a port reaches only its own slice of 86.6 MB, beside a peak queue of 104 MB. Both were right, because a packet is stored in the slice of its ingress port, and the sentence now says so.
+
+## The run again, after the fixes
+
+A release build of c413d341 repeated it with `--threads 4`, at a load average of 300 to 750. Its digest begins 7bb1686f57cd. It took 2,320 s, with 2,877 s of CPU time and 637 MB of memory, and its folder grew to 4.4 GB.
+
+The bytes of each kind, the iteration's 3,039 ms and the read p99 of 8.84 ms are the same. The most exposed rank is now one of the second stage, with 593 ms. The critical path has 110 ms of data collectives and 18 ms of
+pipeline sends, and the slowest part of the checkpoint takes 153 ms.
