@@ -412,7 +412,7 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A load stayed in a scale-up domain on a later seed, without a warning](bug-load-stays-in-a-domain-on-a-later-seed-without-a-warning.md)
 - [An import took the smallest MTU of a script in silence](bug-import-takes-the-smallest-mtu-in-silence.md)
 - [An import refused or misread ordinary values of NCCL's variables](bug-import-refuses-or-misreads-ordinary-values-of-nccl.md)
-- [Open: a drawn load on several rails of a rail-only fabric is refused on some seeds](bug-drawn-load-on-several-rails-is-refused-on-some-seeds.md)
+- [A drawn load on several rails of a rail-only fabric was refused on some seeds](bug-drawn-load-on-several-rails-is-refused-on-some-seeds.md)
 - [`--cancel` ended an earlier sweep of the folder that had become somebody else's](bug-cancel-ends-somebody-elses-sweep.md)
 - [A scheme was blamed although the other schemes in its verdict did little better](bug-scheme-is-blamed-although-no-other-does-much-better.md)
 - [Line rate was blamed for the backlog that a fault had left](bug-line-rate-is-blamed-for-the-backlog-of-a-fault.md)

@@ -1,39 +1,46 @@
-# Open: a drawn load on several rails of a rail-only fabric is refused on some seeds
+# A drawn load on several rails of a rail-only fabric was refused on some seeds
 
 ## How it showed
 
-Of 1,200 drawn scenarios on six seeds each, two were refused on some seeds and not on others. Both are rail-only. One has a random job with a number of checkpoint servers. The other has scheduled writes,
-whose servers move with those that spread loads take. The refusal names two hosts that no switch joins. Where such a load is accepted, it never reaches the network, and gets a warning.
+Of 1,200 drawn scenarios on six seeds each, two were refused on some seeds and not on others. One has a random job with a number of checkpoint servers. The other has scheduled writes,
+whose servers move with those that spread loads take. A reviewer found a third: on 36 GB200 servers, a read from 36 random servers to host 82 was refused on 7 of 12 seeds.
 
 ## Cause
 
-Ranks, and packed or scheduled hosts, fill their servers and so lie on every rail. Only a scale-up domain joins them to the other side, and nothing keeps two drawn sides in one.
+Only a scale-up domain joins two rails. Ranks, and packed or scheduled hosts, fill their servers and so lie on every rail, and the seed decided whether the other side was in their domain.
+A random or spread side with more hosts than servers took the rest from the next rail of any of its servers, in the other side's domain or not.
 
 ## Fix
 
-One was tried and undone. If every other way to draw the loads failed, it placed the refused table within one domain. Of 1,000 drawn scenarios on five seeds each, 29 had been refused on some seeds, and none was then.
-But 74 that had been refused on all five ran too, with a load off the network, and that gave wrong passes. With 36 GB200 servers, a read from 35 random servers to host 82 takes 375 µs and fails a limit of 200 µs.
-A read from 36 was moved into the client's domain, where it took 50.7 µs and passed, although 35 of its servers could have stayed where they were. A random job was likewise taken off the network for the sake of its checkpoint.
-That is worse than a refusal which names the two hosts.
+An earlier attempt placed every refused table within one domain, and was undone because it gave wrong passes. A read from 35 servers to host 82 takes 375 µs. That from 36 was moved into the client's domain, and took 50.7 µs.
 
-Only a domain can carry a checkpoint from ranks on every rail to one GPU, so no placement of that load uses the network. Refusing it on the lucky seeds too was not tried.
-Listing both sides takes the decision from the seed. So does listing one side of a random or spread load, unless the other needs more hosts than a rail has.
+Reads and writes with more hosts than their rail has now keep as many servers as they can outside the other side's domain, and take only the rest inside it (`HostPool::fit_to_rail`). If the other side is drawn too, it is drawn first,
+and at random from one domain. The read from 36 servers has the same 18 on the network as that from 35, and takes 375 µs too. Servers are moved into the domain only while most of the hosts stay outside, or all free servers outside are used.
+Where a server has several hosts on one rail, drawn hosts use those before another rail.
+
+The other loads have no placement on the network, and are now refused on every seed. Where reach depends on domains, reading a scenario places its loads on seeds 1 to 16, and refuses it if one of them fails.
+If none does, a later seed that fails gets the hosts of one of the 16. So the seed cannot decide, and nothing that every seed accepts is refused by this check. The scenario in a run's folder is not checked so, and earlier runs can still be reported.
+
+The checkpoint of a `[[jobs]]` table had no warning when it stayed in a domain. It has one now.
 
 ## Test
 
-`known-issues/scenario/drawn-load-on-several-rails-is-refused-on-some-seeds/repro` is expected to fail.
-In `crates/scenario/tests/scenario/placement.rs`, `a_load_that_is_out_of_reach_where_it_was_drawn_is_not_moved_off_the_network` failed with the attempt. The attempt's own tests went with it, and its two refusals are kept in that test.
-Its warning for a job that only its domain joins stays, and `a_job_that_only_its_domain_joins_gets_a_warning` covers that.
+These are in `crates/scenario/tests/scenario/placement.rs`, and failed first:
+
+- `reads_and_writes_with_more_hosts_than_a_rail_has_load_the_network_all_they_can_on_every_seed`
+- `a_load_that_is_out_of_reach_where_it_was_drawn_is_not_moved_off_the_network`
+- `a_scenario_that_is_accepted_runs_on_every_seed`
+- `the_checkpoint_of_a_whole_job_that_stays_in_its_domain_gets_a_warning`
+
+The second existed, and pinned the refusal of the read from 36 servers on seed 1, to keep that read from leaving the network. The first now demands that exactly 18 of its servers cross the network, on 24 seeds.
+The second keeps its other three refusals, on 24 seeds instead of one. `the_folder_of_a_run_is_read_although_other_seeds_could_not_place_its_load` guards what worked before.
+
+DIFF
 
 ## Cost
 
-None.
+Digests can change on rail-only fabrics, for drawn loads with more hosts than servers. A scenario that ran on a lucky seed, with a load in a domain, is refused. That includes fabrics with GPUs that have no NIC.
+Where only one seed in ten or twenty fails, the 16 seeds may or may not include one, so two similar scenarios can get different answers. Each gets the same answer on every seed.
+Reading such a scenario takes longer. With 2,016 GPUs, two large jobs and two schemes, `describe` took 4.5 s of CPU time in the test profile against 0.5 s in the earlier release build, when each scheme was checked by itself. Schemes with the same `[nccl]` now share the check.
 
-## Review
-
-A reviewer checked the removal of the attempt's four tests. The code that draws loads is again exactly what it was before the attempt, and no test from before it was changed. Three of the four ask for what the attempt did.
-The four scenarios of the second and third were tried on 12 seeds without it, and each is refused on 4 to 10. The first has the open bug's own case. So they could not stay. The fourth test's two refusals are kept as strictly, on a fabric of 36 servers instead of 54.
-
-One removed test covered a case that the open bug's script and description did not. A read from 36 random servers to host 82, on 36 servers, is refused on 7 of 12 seeds although one side is listed. The script now has it too.
-The other five seeds put 18 servers in the client's domain, with a warning. The test that replaced the attempt's pins the refusal on seed 1, so a fix must change that case into a check that the other 18 stay on the network.
-No second attempt was made.
+On other fabrics, a straggler that is named by its host is still refused on the seeds that give a random job no rank there. That is not a matter of reach.

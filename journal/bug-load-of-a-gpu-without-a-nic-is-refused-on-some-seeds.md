@@ -29,4 +29,4 @@ None for a seed whose first draw succeeds, which is placed as before. A load tha
 ## Review
 
 A reviewer described the 32 cases of `a_checkpoint_and_its_ranks_reach_each_other_on_every_seed` with the build from before the fix. It refused 30 of them, and the fixed build none.
-Loads with [no listed side](bug-drawn-load-on-several-rails-is-refused-on-some-seeds.md) have the same flaw, which is still open.
+Loads with [no listed side](bug-drawn-load-on-several-rails-is-refused-on-some-seeds.md) had the same flaw, which has been fixed since.

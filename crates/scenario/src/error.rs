@@ -51,6 +51,16 @@ impl Error {
         self
     }
 
+    /// Says `when` the problem arises, as in "on seed 2".
+    pub(crate) fn only(self, when: &str) -> Self {
+        Self { problem: format!("{when}, {}", self.problem), ..self }
+    }
+
+    /// Offers another `remedy` before its own.
+    pub(crate) fn offering(self, remedy: &str) -> Self {
+        Self { remedy: format!("{remedy}, or {}", self.remedy), ..self }
+    }
+
     /// What is wrong, without the location.
     pub fn problem(&self) -> &str {
         &self.problem

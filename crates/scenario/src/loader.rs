@@ -24,6 +24,8 @@ use crate::topology::{BuiltTopology, Servers, Storage, TopologySpec};
 #[derive(Debug, Default)]
 pub struct Loader {
     pub(crate) cache: Arc<FileCache>,
+    /// Whether the scenario is that of a run's folder, and so has to suit only the seed of that run.
+    pub(crate) is_for_one_run: bool,
     latest: Mutex<Option<Arc<StaticInputs>>>,
 }
 
@@ -59,13 +61,13 @@ impl Loader {
     /// A loader for untrusted scenarios. It knows these files, by exactly these names, and never
     /// opens one on the disk.
     pub fn sealed(files: impl IntoIterator<Item = (PathBuf, Bytes)>) -> Self {
-        Self { cache: Arc::new(FileCache::sealed(files)), latest: Mutex::default() }
+        Self { cache: Arc::new(FileCache::sealed(files)), ..Self::default() }
     }
 
     /// A loader for the scenario in a run's `folder`, which may have come from anyone. Errors quote
     /// what they find, so it opens no file outside.
     pub fn within(folder: &Path) -> Self {
-        Self { cache: Arc::new(FileCache::within(folder)), latest: Mutex::default() }
+        Self { cache: Arc::new(FileCache::within(folder)), is_for_one_run: true, ..Self::default() }
     }
 
     /// Reads every input, and checks it under every chosen scheme.

@@ -20,6 +20,7 @@ use crate::loader::{Loader, StaticInputs};
 use crate::profiles::uet_htsim;
 use crate::request::Request;
 use crate::requirements::{Requirement, check_named_loads};
+use crate::topology::reach;
 use crate::variant::Variant;
 use crate::warnings;
 
@@ -71,6 +72,7 @@ impl Scenario {
         file.generators.import(&root, &mut inputs)?;
 
         let faults = file.faults.import(&root, topology, &mut inputs)?;
+        let mut tried = Vec::new();
         for variant in &mut variants {
             if let Some(latency) = switch_latency.filter(|_| !variant.is_given("switch.latency")) {
                 variant.settings.switch.latency = latency;
@@ -81,6 +83,11 @@ impl Scenario {
             }
             variant.check_nccl()?;
             let settings = &variant.settings;
+            // Of all settings, only NCCL's decide which hosts send to each other.
+            if !loader.is_for_one_run && !tried.contains(&settings.nccl) {
+                tried.push(settings.nccl.clone());
+                file.generators.check_on_trial_seeds(&root, &static_inputs, settings)?;
+            }
             let generated = file.generators.generate(&root, &static_inputs, settings, file.seed)?;
             check_named_loads(&file.requirements.0, &root, &generated, listed)?;
             // Clients that bring their own load may send on any priority.
@@ -148,10 +155,7 @@ impl Scenario {
     pub fn warnings_of_seeds_beyond(&self, original: &Self, seeds: Range<u64>) -> Vec<String> {
         let topology = &self.static_inputs.topology;
         // Drawn loads get servers of their own, so the seed matters only if a domain has several.
-        let servers = BTreeSet::from_iter(topology.hosts().filter_map(|it| topology.server_of(it)));
-        let domains = BTreeSet::from_iter(topology.hosts().filter_map(|it| topology.domain_of(it)));
-        let is_shared = (1..servers.len()).contains(&domains.len());
-        if !is_shared {
+        if !reach::domains_join_servers(topology) {
             return Vec::new();
         }
         let known = original.drawn_loads(original.file.seed);

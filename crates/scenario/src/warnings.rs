@@ -247,6 +247,9 @@ fn storage_inside_domains(topology: &Topology, loads: &[Load], tags: &[String]) 
                 let keys: &[_] = if is_checkpoint { &["training"] } else { &["writes"] };
                 (keys, &plan.storage.hosts, load.hosts.iter().filter_map(domain).collect())
             }
+            LoadKind::Job(job) => {
+                (&["jobs"], &job.storage().hosts, load.hosts.iter().filter_map(domain).collect())
+            }
             _ => return None,
         };
         let inside = servers.iter().filter_map(domain).filter(|it| clients.contains(it)).count();

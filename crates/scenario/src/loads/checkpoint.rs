@@ -116,7 +116,10 @@ impl Checkpoint {
             Storage { hosts, block, depth, stripes, replicas, priority, ..Storage::default() };
         storage.add_relays(ranks, topology);
         let senders = Vec::from_iter(ranks.iter().map(|&rank| storage.sender_for(rank)));
-        reach::check_between(topology, &senders, &storage.hosts).map_err(at_servers)?;
+        let reached = reach::check_between(topology, &senders, &storage.hosts);
+        reached.map_err(|error| {
+            at_servers(error.offering("write to the hosts of a [storage] table"))
+        })?;
         check_storage(&storage, "checkpoint.").map_err(|invalid| table.locate_error(invalid))?;
         Ok(storage)
     }

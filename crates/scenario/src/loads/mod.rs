@@ -52,6 +52,18 @@ pub(crate) const LOAD_KEYS: [&str; 6] =
 /// all-reduce over 32,768 hosts.
 const MAX_MESSAGES: u64 = 1 << 32;
 
+/// Where the seed could decide whether drawn hosts reach each other, they must do so on the seeds from 1 to this.
+const TRIAL_SEEDS: u64 = 16;
+
+/// The seeds of one draw of the loads.
+#[derive(Clone, Copy)]
+struct Seeds {
+    /// The seed that chooses hosts.
+    placement: u64,
+    /// The seed that chooses all else, such as when reads start.
+    run: u64,
+}
+
 /// The loads that make their own messages.
 #[derive(Debug, Clone, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(default)]
@@ -93,7 +105,39 @@ impl Generators {
         loads.try_for_each(|(load, table)| load.import(table, inputs))
     }
 
+    /// Refuses loads that some of the [`TRIAL_SEEDS`] cannot place, whichever seed is to be run. On the other
+    /// seeds, only a scale-up domain would join the hosts that are then out of reach, and not the network.
+    pub fn check_on_trial_seeds(
+        &self,
+        root: &TomlNode,
+        inputs: &StaticInputs,
+        settings: &Settings,
+    ) -> Result<(), Error> {
+        if !self.needs_trial_seeds(&inputs.topology) {
+            return Ok(());
+        }
+        let refusal = |seed| {
+            let error =
+                self.place(root, inputs, settings, Seeds { placement: seed, run: seed }).err();
+            error.map(|error| (seed, error))
+        };
+        let Some((seed, error)) = (1..=TRIAL_SEEDS).find_map(refusal) else { return Ok(()) };
+        if seed == 1 && (2..=TRIAL_SEEDS).all(|seed| refusal(seed).is_some()) {
+            return Err(error);
+        }
+        let remedy = "the hosts are drawn and must suit every seed, so list them";
+        Err(error.only(&format!("on seed {seed}")).offering(remedy))
+    }
+
+    /// Returns whether the seed could decide if the hosts of a load reach each other.
+    fn needs_trial_seeds(&self, topology: &Topology) -> bool {
+        self.requests(&[], false).any(|it| matches!(it.hosts, Hosts::Count(_)))
+            && reach::depends_on_domains(topology)
+    }
+
     /// Draws the loads. Their ids and tags follow those of the `listed` flows, which are left out.
+    ///
+    /// A seed that draws hosts out of reach, although none of the [`TRIAL_SEEDS`] does, gets the hosts of one of those.
     pub fn generate(
         &self,
         root: &TomlNode,
@@ -101,10 +145,25 @@ impl Generators {
         settings: &Settings,
         seed: u64,
     ) -> Result<Traffic, Error> {
-        self.draw(root, inputs, settings, seed, false).or_else(|error| {
-            let listed = self.with_hosts_within_reach(inputs, seed);
+        let place = |placement| self.place(root, inputs, settings, Seeds { placement, run: seed });
+        match place(seed) {
+            Err(_) if self.needs_trial_seeds(&inputs.topology) => place(1 + seed % TRIAL_SEEDS),
+            placed => placed,
+        }
+    }
+
+    /// Draws the loads, and if that fails, tries the ways that give some of them first choice of hosts.
+    fn place(
+        &self,
+        root: &TomlNode,
+        inputs: &StaticInputs,
+        settings: &Settings,
+        seeds: Seeds,
+    ) -> Result<Traffic, Error> {
+        self.draw(root, inputs, settings, seeds, false).or_else(|error| {
+            let listed = self.with_hosts_within_reach(inputs, seeds.placement);
             let loads = listed.as_ref().unwrap_or(self);
-            let draw = |is_crowded| loads.draw(root, inputs, settings, seed, is_crowded).ok();
+            let draw = |is_crowded| loads.draw(root, inputs, settings, seeds, is_crowded).ok();
             // Background traffic may have taken the only servers that a listed host of another load can reach.
             let can_make_room = self.background.iter().any(|it| it.request(true).is_compact);
             let drawn = listed.as_ref().and_then(|_| draw(false));
@@ -166,7 +225,7 @@ impl Generators {
         root: &TomlNode,
         inputs: &StaticInputs,
         settings: &Settings,
-        seed: u64,
+        Seeds { placement, run: seed }: Seeds,
         is_crowded: bool,
     ) -> Result<Traffic, Error> {
         let StaticInputs { topology, listed, jobs: imported, load_scale, .. } = inputs;
@@ -175,7 +234,7 @@ impl Generators {
         let mut builder = TrafficBuilder {
             topology,
             scale: *load_scale,
-            pool: HostPool::new(topology, requests, Random::new(seed, "placement", 0)),
+            pool: HostPool::new(topology, requests, Random::new(placement, "placement", 0)),
             is_crowded,
             tags: Tags::starting_with(&listed.tags),
             loads: Vec::new(),

@@ -5,7 +5,7 @@
 //! hosts from each of more servers, if there are servers to spare. If the fabric has storage hosts,
 //! they are handed out separately.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use fabric_model::ids::NodeId;
 use fabric_model::invalid::{Invalid, require};
@@ -89,6 +89,8 @@ struct Sizing {
     leaves: usize,
     /// Whether a host reaches those of other units only on its own rail.
     are_rails_apart: bool,
+    /// How many hosts of a unit are on one rail, if the rails are apart.
+    on_rail: usize,
     /// No request gets more units than this, unless it needs them.
     limit: usize,
 }
@@ -103,13 +105,19 @@ impl Sizing {
         let peers = Vec::from_iter(free.iter().take(2).map(|it| Role::Peer.usable(it, topology)));
         let are_rails_apart =
             usable[Role::Peer as usize] > 1 && placement::are_rails_apart(&peers, topology);
+        let on_rail = match &peers[..] {
+            [first, second] if are_rails_apart => {
+                second.iter().filter(|&&host| topology.connects(first[0], host)).count()
+            }
+            _ => 0,
+        };
         let fits = |&limit: &usize| {
-            let sizing = Self { usable, leaves, are_rails_apart, limit };
+            let sizing = Self { usable, leaves, are_rails_apart, on_rail, limit };
             let units = requests.iter().map(|&it| sizing.units(it));
             units.fold(0, usize::saturating_add) <= free.len()
         };
         let limit = Vec::from_iter(1..=free.len()).partition_point(fits);
-        Self { usable, leaves, are_rails_apart, limit }
+        Self { usable, leaves, are_rails_apart, on_rail, limit }
     }
 
     /// Returns how many units `request` gets for all its copies.
@@ -145,6 +153,31 @@ impl Sizing {
     /// Returns whether the hosts of `request` can reach all that they send to only if they are on one rail.
     fn needs_one_rail(&self, request: HostRequest) -> bool {
         self.are_rails_apart && !request.fills_servers() && !request.in_pairs
+    }
+
+    /// Returns by how many the hosts of `request` exceed those that its units have on one rail, if it needs one rail.
+    fn excess(&self, request: HostRequest) -> usize {
+        match *request.hosts {
+            Hosts::Count(count) if self.needs_one_rail(request) => {
+                (count as usize).saturating_sub(self.units(request).saturating_mul(self.on_rail))
+            }
+            _ => 0,
+        }
+    }
+
+    /// For a `request` with an [excess](Self::excess), returns the most units that it can have outside the
+    /// scale-up domain of its partners, if so many free ones lie `inside` and `outside`. The excess has to
+    /// be inside, because nothing else reaches another rail.
+    ///
+    /// Returns `None` if that would keep most of its hosts off the network while units outside are left over.
+    fn most_outside(&self, request: HostRequest, inside: usize, outside: usize) -> Option<usize> {
+        let (units, excess) = (self.units(request), self.excess(request));
+        let off_rail =
+            self.usable[request.role as usize].checked_sub(self.on_rail).filter(|&it| it > 0)?;
+        let most = units.checked_sub(excess.div_ceil(off_rail))?.min(outside);
+        let are_most_outside = 2 * most * self.on_rail > units * self.on_rail + excess;
+        (most > 0 && units - most <= inside && (most == outside || are_most_outside))
+            .then_some(most)
     }
 
     /// Returns whether a packed `request` has too few servers for that or is compact, so that only a scale-up domain can carry it.
@@ -334,7 +367,9 @@ impl<'a> HostPool<'a> {
         request: HostRequest,
         others: &[NodeId],
     ) -> Result<Vec<NodeId>, Error> {
-        self.separate(request, None, others);
+        if self.fit_to_rail(request, others).is_none() {
+            self.separate(request, None, others);
+        }
         self.take_for(request, others.first().copied())
     }
 
@@ -348,12 +383,86 @@ impl<'a> HostPool<'a> {
             return [self.take_apart_from(first, second.as_deref().unwrap_or_default()), second];
         }
         if is_drawn(first) && first.supply(self.topology) == second.supply(self.topology) {
+            if let Some(side) = self.gather_smaller_side(requests) {
+                let few = self.take(requests[side]);
+                let many =
+                    self.take_apart_from(requests[1 - side], few.as_deref().unwrap_or_default());
+                return if side == 0 { [few, many] } else { [many, few] };
+            }
             self.separate(first, Some(second), &[]);
             return requests.map(|request| self.take(request));
         }
         let first = self.take(first);
         let second = self.take_apart_from(second, first.as_deref().unwrap_or_default());
         [first, second]
+    }
+
+    /// Chooses the next units for a `request` that has more hosts than they have on the rail of the `others`.
+    /// As many as possible lie outside the domain of the `others`, and give only their hosts on that rail.
+    ///
+    /// Returns `None`, and changes nothing, if the request is not such a one or cannot be placed so.
+    fn fit_to_rail(&mut self, request: HostRequest, others: &[NodeId]) -> Option<()> {
+        let (topology, (&peer, rest)) = (self.topology, others.split_first()?);
+        let free = &mut self.supplies[request.supply(topology) as usize];
+        let sizing = free.sizing;
+        let is_beside =
+            |&it: &NodeId| topology.share_domain(it, peer) && topology.connects(it, peer);
+        if sizing.excess(request) == 0 || !topology.has_nic(peer) || !rest.iter().all(is_beside) {
+            return None;
+        }
+        let (units, spare) = free.next_and_spare(sizing.units(request), request.placement)?;
+        // An exchange would leave spread units less even.
+        let spare = if request.placement == Placement::Random { spare } else { &mut [] };
+        let is_inside = |unit: &Unit| topology.share_domain(unit[0], peer);
+        let inside = units.iter().chain(&*spare).filter(|it| is_inside(it)).count();
+        let outside = sizing.most_outside(request, inside, units.len() + spare.len() - inside)?;
+        let mut wanted = [outside, units.len() - outside];
+        let (chosen, left): (Vec<_>, Vec<_>) =
+            units.iter().chain(&*spare).cloned().partition(|unit| {
+                let wanted = &mut wanted[usize::from(is_inside(unit))];
+                wanted.checked_sub(1).map(|fewer| *wanted = fewer).is_some()
+            });
+        units.clone_from_slice(&chosen);
+        spare.clone_from_slice(&left);
+        for unit in units.iter_mut().filter(|it| !is_inside(it)) {
+            unit.retain(|&host| topology.connects(host, peer));
+        }
+        Some(())
+    }
+
+    /// If just one of two drawn sides has more hosts than its units have on one rail, makes the units of the other
+    /// the next to be drawn, and returns its index. Random ones are exchanged so that they share a scale-up domain.
+    fn gather_smaller_side(&mut self, requests: [HostRequest; 2]) -> Option<usize> {
+        let topology = self.topology;
+        let free = &mut self.supplies[requests[0].supply(topology) as usize];
+        let sizing = free.sizing;
+        let side = match requests.map(|it| sizing.excess(it) > 0) {
+            [false, true] => 0,
+            [true, false] => 1,
+            _ => return None,
+        };
+        let (few, many) = (sizing.units(requests[side]), sizing.units(requests[1 - side]));
+        if requests[side].placement == Placement::Spread {
+            free.spread
+                .make_contiguous()
+                .get_mut(..few.checked_add(many)?)?
+                .rotate_right(few * side);
+            return Some(side);
+        }
+        let units = free.shuffled.make_contiguous();
+        let domain = |unit: &Unit| topology.domain_of(unit[0]);
+        let mut sizes = BTreeMap::<_, usize>::new();
+        units.iter().filter_map(domain).for_each(|it| *sizes.entry(it).or_default() += 1);
+        let has_room = |it: &_| {
+            let (size, larger) = (sizes[it], requests[1 - side]);
+            size >= few && sizing.most_outside(larger, size - few, units.len() - size).is_some()
+        };
+        let home = units.iter().filter_map(domain).find(has_room)?;
+        for place in 0..few {
+            let found = units[place..].iter().position(|it| domain(it) == Some(home))?;
+            units.swap(place, place + found);
+        }
+        Some(side)
     }
 
     /// Keeps the units that `first` is about to draw out of the domains of the `others`, and of the units
@@ -389,7 +498,10 @@ impl<'a> HostPool<'a> {
         if request.placement == Placement::Random && !free.is_connected {
             // Otherwise one seed could pass and the next fail. Servers are alike, so their first
             // hosts stand for them. Clients need to reach only the storage hosts.
-            let firsts = Vec::from_iter(free.shuffled.iter().map(|unit| unit[0]));
+            let first =
+                |&host| topology.server_of(host).map_or(host, |it| topology.hosts_of(it)[0]);
+            let firsts =
+                Vec::from_iter(free.shuffled.iter().filter_map(|it| it.first()).map(first));
             if supply != Supply::StorageClients {
                 reach::check_all(topology, &firsts)?;
             }
@@ -430,8 +542,11 @@ impl<'a> HostPool<'a> {
                 if pairs_by_rail || (request.in_pairs && !count.is_multiple_of(units.len())) {
                     placement::separate_servers(&mut units, topology);
                 }
-                if let Some(peer) = peer.filter(|_| are_rails_apart) {
-                    let is_cut_off = |&host: &NodeId| !topology.connects(host, peer);
+                // Without a peer, the first host gives the rail, of which a server may have several hosts.
+                let first = units[0].first().copied().filter(|_| !request.in_pairs);
+                if let Some(peer) = peer.or(first).filter(|_| are_rails_apart) {
+                    let is_cut_off =
+                        |&host: &NodeId| host != peer && !topology.connects(host, peer);
                     units.iter_mut().for_each(|unit| unit.sort_by_key(is_cut_off));
                 }
                 let is_even = request.placement == Placement::Spread;

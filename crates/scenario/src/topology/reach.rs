@@ -53,6 +53,24 @@ pub(crate) fn check_pair(topology: &Topology, src: NodeId, dst: NodeId) -> Resul
     }
 }
 
+/// Returns whether a scale-up domain has several servers.
+pub(crate) fn domains_join_servers(topology: &Topology) -> bool {
+    let servers = BTreeSet::from_iter(topology.hosts().filter_map(|it| topology.server_of(it)));
+    let domains = BTreeSet::from_iter(topology.hosts().filter_map(|it| topology.domain_of(it)));
+    (1..servers.len()).contains(&domains.len())
+}
+
+/// Returns whether some GPUs of two servers reach each other only if the servers share a scale-up domain,
+/// and only some servers do. Servers are alike, so the first two stand for all.
+pub(crate) fn depends_on_domains(topology: &Topology) -> bool {
+    let mut servers = topology.servers().map(|server| topology.hosts_of(server));
+    let (Some(first), Some(second)) = (servers.next(), servers.next()) else { return false };
+    let last = servers.last().unwrap_or(second);
+    first.iter().any(|&a| second.iter().any(|&b| !topology.connects(a, b)))
+        && topology.share_domain(first[0], second[0])
+        && !topology.share_domain(first[0], last[0])
+}
+
 /// Says why nothing can be sent from `src` to `dst`.
 fn unreachable(topology: &Topology, src: NodeId, dst: NodeId) -> Error {
     let problem = format!("{} is unreachable from {}", topology.name(dst), topology.name(src));

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use fabric_model::ids::NodeId;
 use fabric_model::workload::{Load, LoadKind};
+use fabric_scenario::Loader;
 
-use crate::{Folder, assert_refused, first_run, load};
+use crate::{Folder, assert_refused, first_run, load, request};
 
 /// Sixteen leaves of 32 hosts, three quarters of which train.
 const JOBS: &str = "[topology]\nkind = 'clos'\nhosts_per_leaf = 32\nleaves = 16\nspines = 4\n\
@@ -422,21 +423,113 @@ fn spread_pairs_that_do_not_divide_among_their_servers_reach_the_network_on_ever
     }
 }
 
+/// Two scale-up domains of 18 servers, with four rails of 36 hosts.
+const TWO_RACKS: &str = "schemes = ['dcqcn']\nservers = { gpu = 'gb200', count = 36 }\n\
+                         topology = { kind = 'rail-only', servers_per_leaf = 6 }\n";
+
 #[test]
 fn a_load_that_is_out_of_reach_where_it_was_drawn_is_not_moved_off_the_network() {
     let job = "[[training]]\nbytes = '1MB'\ncheckpoint = { servers = 1, bytes = '1MB' }";
     for table in [
-        // Each rail has 36 hosts. The client's domain has 72, and would answer seven times as fast.
-        "[[reads]]\nservers = 36\nclients = '82'\nbytes = '1MB'".to_owned(),
         format!("{job}\nranks = 64"),
         format!("{job}\nranks = 72"),
         format!("{job}\nranks = 32\nplacement = 'spread'"),
+        // One seed in two puts these ranks into one domain, and one in four their checkpoint too.
+        format!("{job}\nranks = 8"),
+        // The second job may take one of the two free servers that the client's domain has, and the read needs both.
+        "[[training]]\nranks = '12-135'\nbytes = '1MB'\n[[training]]\nranks = 4\nbytes = '1MB'\n\
+         [[reads]]\nservers = 8\nclients = '0'\nbytes = '1MB'"
+            .to_owned(),
     ] {
-        let toml = format!("schemes = ['dcqcn']\n{RACKS}{table}");
-        let refusal =
-            load(&toml, &["topology.kind=rail-only", "servers.count=36"]).expect_err(&toml);
-        assert!(refusal.to_string().contains("no switch joins their rails"), "{refusal}");
+        let refusals = BTreeSet::from_iter((1..=24).map(|seed| {
+            let toml = format!("seed = {seed}\n{TWO_RACKS}{table}");
+            load(&toml, &[]).expect_err(&toml).problem().to_owned()
+        }));
+        assert_eq!(refusals.len(), 1, "{refusals:?}");
+        assert!(
+            refusals.iter().all(|it| it.contains("no switch joins their rails")),
+            "{refusals:?}"
+        );
     }
+}
+
+#[test]
+fn reads_and_writes_with_more_hosts_than_a_rail_has_load_the_network_all_they_can_on_every_seed() {
+    let job = "[[training]]\nranks = '0-31,72-103'\nbytes = '1MB'\n";
+    // The last number says how many hosts of the larger side lie outside the other side's domain.
+    for (others, sides, sets, outside) in [
+        // The client's domain has 72 hosts, and would answer seven times as fast.
+        ("", ("36", "'82'"), &[][..], 18),
+        ("", ("86", "'82'"), &[], 18),
+        ("", ("'82,86'", "40"), &[], 18),
+        ("", ("40", "1"), &[], 18),
+        ("", ("4", "40"), &[], 18),
+        ("", ("70", "1"), &["topology.rails=2"], 36),
+        ("", ("80", "1"), &["topology.rails=2"], 36),
+        (job, ("24", "'143'"), &[], 10),
+    ] {
+        let placements = if sides.0 == "4" { &["random"][..] } else { &["random", "spread"] };
+        for (name, placement) in
+            ["reads", "writes"].iter().flat_map(|a| placements.iter().map(move |b| (a, b)))
+        {
+            let toml = format!(
+                "{TWO_RACKS}{others}[[{name}]]\nservers = {}\nclients = {}\nbytes = '1MB'\n\
+                 placement = '{placement}'\ncount = 40\nin_turn = true",
+                sides.0, sides.1
+            );
+            let scenario = load(&toml, sets).expect(&toml);
+            assert!(scenario.warnings().concat().contains("scale-up domain"), "{toml}");
+            for seed in 1..=24 {
+                let fabric = scenario.build("dcqcn", seed).expect(&toml).fabric;
+                let mut sides =
+                    servers_and_clients(fabric.loads.last().unwrap()).map(BTreeSet::from_iter);
+                sides.sort_by_key(BTreeSet::len);
+                let (topology, [few, many]) = (&fabric.topology, sides);
+                let crosses = |&&a: &&NodeId| {
+                    few.iter().all(|&b| topology.connects(a, b) && !topology.share_domain(a, b))
+                };
+                assert_eq!(many.iter().filter(crosses).count(), outside, "seed {seed} of {toml}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_scenario_that_is_accepted_runs_on_every_seed() {
+    // Few seeds give the job one of the servers of the small second domain.
+    let toml = format!(
+        "{TWO_RACKS}[[training]]\nranks = 2\nbytes = '1MB'\ncheckpoint = {{ servers = 1, bytes = '1MB' }}"
+    );
+    let mut accepted = 0;
+    for servers in 30..60 {
+        let sets =
+            [format!("servers.count={}", servers + 1), format!("servers.domain={}", servers * 4)];
+        if let Ok(scenario) = load(&toml, &[&sets[0], &sets[1]]) {
+            accepted += 1;
+            (17..=100).for_each(|seed| drop(scenario.build("dcqcn", seed).unwrap()));
+        }
+    }
+    assert!(accepted > 0);
+}
+
+#[test]
+fn the_folder_of_a_run_is_read_although_other_seeds_could_not_place_its_load() {
+    let job = "[[training]]\nranks = 8\nbytes = '1MB'\ncheckpoint = { servers = 1, bytes = '1MB' }";
+    let folder = Folder::new();
+    let path = folder.write("s.toml", format!("{TWO_RACKS}{job}"));
+    let is_read = |seed: u64| {
+        Loader::within(folder.0.path())
+            .load(&request(path.clone(), &[&format!("seed={seed}")]))
+            .is_ok()
+    };
+    assert!((1..=12).any(is_read));
+}
+
+#[test]
+fn the_checkpoint_of_a_whole_job_that_stays_in_its_domain_gets_a_warning() {
+    let job = "[[jobs]]\nranks = 4\nmodel = { name = 'llama-3-8b' }\ncheckpoint = { servers = 1 }";
+    let scenario = load(&format!("{TWO_RACKS}{job}"), &[]).unwrap();
+    assert!(scenario.warnings().concat().contains("1 of the 1 servers of `job` share"));
 }
 
 #[test]
