@@ -35,7 +35,8 @@ These are in `crates/scenario/tests/scenario/placement.rs`, and failed first:
 The second existed, and pinned the refusal of the read from 36 servers on seed 1, to keep that read from leaving the network. The first now demands that exactly 18 of its servers cross the network, on 24 seeds.
 The second keeps its other three refusals, on 24 seeds instead of one. `the_folder_of_a_run_is_read_although_other_seeds_could_not_place_its_load` guards what worked before.
 
-DIFF
+400 drawn scenarios were described on 12 seeds each, before and after. Half were drawn near the number of hosts that a rail has. The seed had decided for 46, and now decides for none: 39 of them are accepted and 7 refused.
+Each of those 7 had a load wholly in a domain on the seeds that accepted it. The 178 that every seed had accepted are described as before. Of 176 that every seed had refused, 29 now run.
 
 ## Cost
 
