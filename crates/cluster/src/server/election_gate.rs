@@ -25,17 +25,17 @@ pub(super) fn must_wait(
         .partition(|&(_, server)| is_known_stale(server, peer_statuses));
     let (longest, holder) = *ends.iter().max()?;
     let reason = format!("{} has a longer log, and must be in the quorum", server_name(holder));
-    if logs[index].is_joining {
-        // It is not counted, but it may have its vote back, so it leaves a quorum to those who are.
-        let is_behind = logs[index].end < Some(longest);
-        return (is_behind && 2 * ends.len() > logs.len()).then_some(reason);
-    }
     // An old disk that was trusted before anybody knew better has its vote all the same.
     let is_running = |server: usize| {
         let status = &peer_statuses[server];
         status.etcd_pid.is_some() && status.generation == peer_statuses[index].generation
     };
     ends.extend(old.into_iter().filter(|&(_, server)| is_running(server)));
+    if logs[index].is_joining {
+        // It is not counted, but it may have its vote back, so it leaves a quorum to those who are.
+        let is_behind = logs[index].end < Some(longest);
+        return (is_behind && 2 * ends.len() > logs.len()).then_some(reason);
+    }
     ends.retain(|&(end, _)| end < longest);
     // One that is running has taken its place already.
     ends.sort_by_key(|&(end, server)| (peer_statuses[server].etcd_pid.is_none(), Reverse(end)));
@@ -85,6 +85,16 @@ mod tests {
         assert_eq!(waiting(&three), [0]);
         three.0[..2].iter_mut().for_each(|status| status.generation = 1);
         assert!(waiting(&three).is_empty());
+    }
+
+    #[test]
+    fn a_server_that_is_joining_and_behind_leaves_the_quorum_to_an_old_disk_only_if_that_runs() {
+        let mut three = servers(&[(2, 20), (2, 30), (2, 10)]);
+        three.0[1].high_water_marks.insert(2, 25);
+        three.1[0].is_joining = true;
+        assert!(waiting(&three).is_empty());
+        three.0[2].etcd_pid = Some(1);
+        assert_eq!(waiting(&three), [0]);
     }
 
     #[test]
