@@ -62,14 +62,16 @@ impl Server {
 
     pub(super) async fn own_record_names(&self) -> Result<BTreeSet<RecordName>> {
         let store = self.store.clone();
-        run_blocking(move || Ok(store.records.list())).await
+        run_blocking(move || store.records.list()).await
     }
 
     /// Leaves out those that are missing or damaged.
     pub(super) async fn own_records(&self, names: Vec<RecordName>) -> Result<Vec<StoredRecord>> {
         let store = self.store.clone();
-        run_blocking(move || Ok(names.iter().filter_map(|&it| store.records.read(it)).collect()))
-            .await
+        run_blocking(move || {
+            names.iter().filter_map(|&it| store.records.read(it).transpose()).collect()
+        })
+        .await
     }
 
     pub(super) async fn store_records(

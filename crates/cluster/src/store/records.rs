@@ -4,7 +4,8 @@
 //! They are written only after the ledger's transaction, so each says something that did happen.
 
 use std::collections::BTreeSet;
-use std::fs;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use fabric_durable::{AtomicFile, STAGING_PREFIX};
@@ -73,29 +74,36 @@ impl Records {
     /// aside. An earlier build takes one that has been renewed for damaged.
     pub(super) fn open(dir: PathBuf) -> Self {
         let records = Self(dir);
-        for name in records.file_names().filter(|name| name.starts_with(STAGING_PREFIX)) {
+        let names = records.file_names().unwrap_or_default();
+        for name in names.iter().filter(|name| name.starts_with(STAGING_PREFIX)) {
             _ = fs::remove_file(records.0.join(name));
         }
-        let set_aside = records.file_names().filter(|name| name.ends_with(DAMAGED));
+        let set_aside = names.iter().filter(|name| name.ends_with(DAMAGED));
         for path in set_aside.map(|name| records.0.join(name)) {
-            if let Some(record) = read_intact(&path).filter(|it| !records.has(it.name())) {
+            if let Ok(Some(record)) = read_intact(&path)
+                && !records.has(record.name())
+            {
                 _ = fs::rename(path, records.path(record.name()));
             }
         }
         records
     }
 
-    pub fn list(&self) -> BTreeSet<RecordName> {
-        self.file_names().filter_map(|name| RecordName::of_file(&name)).collect()
+    /// It fails if the folder cannot be read, since a store that seems empty makes servers deny results.
+    pub fn list(&self) -> Result<BTreeSet<RecordName>> {
+        let names = self.file_names().at(&self.0)?;
+        Ok(names.iter().filter_map(|name| RecordName::of_file(name)).collect())
     }
 
     pub fn has(&self, name: RecordName) -> bool {
         self.path(name).exists()
     }
 
-    /// Returns `None` for a record that is missing or damaged.
-    pub fn read(&self, name: RecordName) -> Option<StoredRecord> {
-        read_intact(&self.path(name)).filter(|record| record.name() == name)
+    /// Returns `None` for a record that is missing or damaged. It fails for one that may be sound, but
+    /// cannot be opened, as when it has the wrong owner.
+    pub fn read(&self, name: RecordName) -> Result<Option<StoredRecord>> {
+        let path = self.path(name);
+        Ok(read_intact(&path).at(&path)?.filter(|record| record.name() == name))
     }
 
     /// Makes records durable. A deletion takes the place of the result that it names, and a result
@@ -125,15 +133,17 @@ impl Records {
     /// Renames the damaged results, so that the next comparison with the ledger writes them again.
     /// A damaged deletion stays, since its name says all that matters.
     pub fn set_damaged_results_aside(&self) {
-        let results = self.list().into_iter().filter(|it| matches!(it, RecordName::Result(_)));
-        for path in results.filter(|&name| self.read(name).is_none()).map(|name| self.path(name)) {
+        let names = self.list().unwrap_or_default().into_iter();
+        let results = names.filter(|it| matches!(it, RecordName::Result(_)));
+        let unsound = results.filter(|&name| !matches!(self.read(name), Ok(Some(_))));
+        for path in unsound.map(|name| self.path(name)) {
             if fs::rename(&path, path.with_extension(DAMAGED)).is_ok() {
                 tracing::warn!("{} is damaged", path.display());
             }
         }
     }
 
-    fn write_contents(&self, records: &[StoredRecord]) -> std::io::Result<()> {
+    fn write_contents(&self, records: &[StoredRecord]) -> io::Result<()> {
         let mut files = Vec::new();
         for record in records {
             let (path, json) = (self.path(record.name()), serde_json::to_string(record)?);
@@ -149,9 +159,9 @@ impl Records {
         files.into_iter().try_for_each(AtomicFile::commit_contents)
     }
 
-    fn file_names(&self) -> impl Iterator<Item = String> + use<> {
-        let entries = fs::read_dir(&self.0).into_iter().flatten();
-        entries.filter_map(|entry| entry.ok()?.file_name().into_string().ok())
+    fn file_names(&self) -> io::Result<Vec<String>> {
+        let Some(entries) = unless_missing(fs::read_dir(&self.0))? else { return Ok(Vec::new()) };
+        entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
     }
 
     fn path(&self, name: RecordName) -> PathBuf {
@@ -159,9 +169,50 @@ impl Records {
     }
 }
 
-fn read_intact(path: &Path) -> Option<StoredRecord> {
-    let text = fs::read_to_string(path).ok()?;
+fn unless_missing<T>(opened: io::Result<T>) -> io::Result<Option<T>> {
+    match opened {
+        Err(it) if matches!(it.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(None),
+        opened => opened.map(Some),
+    }
+}
+
+/// A file that is opened and then cannot be read has a bad sector, which is damage like any other.
+fn read_intact(path: &Path) -> io::Result<Option<StoredRecord>> {
+    let file = unless_missing(File::open(path))?;
+    Ok(file.and_then(|file| parse_intact(&io::read_to_string(file).ok()?)))
+}
+
+fn parse_intact(text: &str) -> Option<StoredRecord> {
     let (checksum, json) = text.split_once('\n')?;
     let is_intact = checksum.parse::<Hash>().ok()? == Hash::of(json.as_bytes());
     is_intact.then(|| serde_json::from_str(json).ok())?
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+
+    #[test]
+    fn records_that_cannot_be_opened_are_not_taken_to_be_missing() {
+        let dir = tempfile::tempdir().unwrap();
+        let records = Records::open(dir.path().join("records"));
+        let name = RecordName::Result(RecordId { key: Hash::of(b"run"), submitted_us: 1 });
+        assert!(records.list().unwrap().is_empty() && records.read(name).unwrap().is_none());
+
+        // Not even root can open a link to itself.
+        symlink(&records.0, &records.0).unwrap();
+        assert!(records.list().is_err());
+
+        fs::remove_file(&records.0).unwrap();
+        fs::create_dir(&records.0).unwrap();
+        symlink(records.path(name), records.path(name)).unwrap();
+        assert_eq!(records.list().unwrap(), [name].into());
+        assert!(records.read(name).is_err());
+
+        fs::remove_file(records.path(name)).unwrap();
+        fs::write(records.path(name), [0xff]).unwrap();
+        assert!(records.read(name).unwrap().is_none());
+    }
 }
