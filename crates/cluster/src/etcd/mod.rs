@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use tokio::sync::Notify;
 
 pub(crate) use database::Database;
-pub(crate) use wal::{commit_whole_log, last_committed, log_end, member_id, raise_term};
+pub(crate) use wal::{commit_whole_log, enter_unused_term, last_committed, log_end, member_id};
 pub(crate) use wire::{Entry, Event, Guard, Op, Page, Range};
 
 use crate::error::{Error, Kind, Result};

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -25,6 +26,8 @@ const CONF_CHANGE: i64 = 1;
 const HEAD_BYTES: usize = 8;
 /// What a disk writes whole or not at all.
 const SECTOR_BYTES: usize = 512;
+/// More than elections use, and so few that a clock in milliseconds makes up for them in minutes.
+const SKIPPED_TERMS: Range<u64> = 1_000..1_000_000;
 
 #[derive(Message)]
 struct Record {
@@ -167,9 +170,20 @@ pub(crate) fn commit_whole_log(dir: &Path, learner: Option<u64>) -> io::Result<(
     append(&last, records.sound_bytes, &frames)
 }
 
+/// Puts the member of the log in `dir` in a term that no member of another history has used. That is
+/// `now_ms`, unless the log has reached it, since a clock is or was wrong. It then skips a random
+/// number of terms.
+pub(crate) fn enter_unused_term(dir: &Path, now_ms: u64) -> io::Result<()> {
+    let Some(last) = segments(dir)?.pop() else { return Ok(()) };
+    let state = SoundRecords::of(&last)?.filter(|record| record.kind == STATE).last();
+    let term = state.map(|it| State::decode(&*it.data)).transpose()?.map_or(0, |it| it.term);
+    let skipped_to = term.saturating_add(fastrand::u64(SKIPPED_TERMS));
+    raise_term(dir, if term < now_ms { now_ms } else { skipped_to })
+}
+
 /// Puts the member of the log in `dir` in `term`, unless it has reached that. Raft lets a member
 /// enter a later term at any time, and it has not voted there.
-pub(crate) fn raise_term(dir: &Path, term: u64) -> io::Result<()> {
+fn raise_term(dir: &Path, term: u64) -> io::Result<()> {
     let Some(last) = segments(dir)?.pop() else { return Ok(()) };
     let mut records = SoundRecords::of(&last)?;
     let state = records.by_ref().filter(|record| record.kind == STATE).last();
@@ -346,6 +360,19 @@ mod tests {
 
         let records = SoundRecords::of(&path).unwrap().skip(1).map(|it| (it.kind, it.data));
         assert_eq!(Vec::from_iter(records), [&log[..], &[committed(70, 8)]].concat());
+    }
+
+    #[test]
+    fn the_next_terms_are_left_to_another_history_although_the_clock_is_behind() {
+        let term_at = |now_ms| {
+            let dir = tempfile::tempdir().unwrap();
+            let path = dir.path().join("0.wal");
+            fs::write(&path, segment(&[entry(70, 8), committed(70, 8)])).unwrap();
+            enter_unused_term(dir.path(), now_ms).unwrap();
+            State::decode(&*SoundRecords::of(&path).unwrap().last().unwrap().data).unwrap().term
+        };
+        assert_eq!(term_at(500), 500);
+        assert!(term_at(70) >= 1070 && term_at(0) >= 1070);
     }
 
     #[test]

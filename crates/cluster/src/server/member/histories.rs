@@ -16,7 +16,7 @@ use super::{Member, Start};
 use crate::api::{Call, CommittedEntry, GetCommitted, Log, PeerStatus};
 use crate::config::server_name;
 use crate::error::{At, Result};
-use crate::etcd::{last_committed, raise_term};
+use crate::etcd::{enter_unused_term, last_committed};
 use crate::process::run_blocking;
 use crate::server::high_water_marks::{self, Marks, Verdict};
 
@@ -132,7 +132,7 @@ impl Member {
     pub(super) async fn in_a_new_term(&self) -> Start {
         let dir = self.folder.data().log_dir();
         let now = jiff::Timestamp::now().as_millisecond().try_into().unwrap_or(0);
-        if let Err(error) = run_blocking(move || raise_term(&dir, now).at(&dir)).await {
+        if let Err(error) = run_blocking(move || enter_unused_term(&dir, now).at(&dir)).await {
             tracing::warn!("{error}");
         }
         self.with_first_members()
