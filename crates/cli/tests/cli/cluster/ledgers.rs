@@ -6,8 +6,11 @@ use std::path::PathBuf;
 use std::slice;
 use std::time::{Duration, Instant};
 
-use fabric_cluster::api::{CancelSweep, DeleteRuns, FindRun, GetStatus, ListRuns, ListSweeps};
-use fabric_cluster::{Client, ClusterFile, Hash, Kind, RunRecord, State};
+use fabric_cluster::api::{
+    CancelSweep, DeleteRuns, FindRun, FindSweep, GetStatus, Leave, ListRuns, ListSweeps, OpenSweep,
+};
+use fabric_cluster::{Client, ClusterFile, Hash, Kind, RunRecord, State, WorkerId};
+use fabric_study::BUILD;
 use rustix::process::Signal;
 
 use super::{Cluster, SERVERS, bundle, signal};
@@ -272,14 +275,19 @@ impl Cluster {
         fs::write(self.first_segment(name), log).unwrap();
     }
 
-    /// After 10,000 entries etcd sends a new member its database, and not its log.
+    /// After its first snapshot, at 5,000 entries, etcd sends a new member its database, and not its log.
     fn write_until_members_are_sent_the_database(&self) {
-        let cancel = CancelSweep { sweep: self.sweep_of(1) };
+        // There is no such worker, but each attempt to revoke its lease is an entry.
+        let leave = Leave { worker: WorkerId(1) };
         std::thread::scope(|scope| {
-            for _ in 0..16 {
-                scope.spawn(|| (0..650).for_each(|_| _ = self.remote.call(&cancel)));
+            for _ in 0..52 {
+                scope.spawn(|| (0..100).for_each(|_| _ = self.remote.call(&leave)));
             }
         });
+        for (index, name) in SERVERS.iter().enumerate() {
+            let mark = || self.high_water_mark(&format!("c/{name}"), index);
+            wait_for("a long log", || (mark() > 5100).then_some(()));
+        }
     }
 
     /// Changes one bit of its key. A deletion is a revision that ends in `t`, a tag, a length and the key.
@@ -1206,6 +1214,43 @@ fn a_member_that_applies_part_of_its_log_twice_is_outvoted_and_rejoins() {
     cluster.assert_all_list(&[1], State::Queued);
 }
 
+/// Gives server 1 the snapshot's database, with the place in the log that it has now.
+fn skip_the_log_since_the_snapshot(cluster: &Cluster) {
+    let (key, new) = ("consistent_index", fs::read(cluster.database("server-1")).unwrap());
+    let index = places(&new, key).into_iter().map(|at| &new[at + key.len()..][..8]).max().unwrap();
+    let mut old = fs::read(cluster.test_dir.path("snapshot/etcd/data/member/snap/db")).unwrap();
+    for place in places(&old, key) {
+        old[place + key.len()..][..8].copy_from_slice(index);
+    }
+    fs::write(cluster.database("server-1"), old).unwrap();
+}
+
+#[test]
+fn a_leader_that_skips_part_of_a_long_log_is_outvoted_by_a_server_that_starts_late() {
+    let cluster = Cluster::with_workers(0);
+    cluster.queue_run();
+    cluster.snapshot("server-1");
+    // Server 1 will be so many revisions behind that no slow read takes it to agree.
+    let sweep = cluster.remote.call(&FindSweep { id: cluster.sweep_of(1).short() }).unwrap();
+    let (cancel, open) =
+        (CancelSweep { sweep: sweep.id }, OpenSweep { build: BUILD.into(), sweep });
+    for _ in 0..100 {
+        wait_for("it to be opened", || cluster.remote.call(&open).ok());
+        wait_for("it to be cancelled", || cluster.remote.call(&cancel).ok());
+    }
+    cluster.write_until_members_are_sent_the_database();
+    cluster.wait_until_every_log_has_it();
+    ["server-2", "server-3", "server-1"].iter().for_each(|server| cluster.kill_server(server));
+    skip_the_log_since_the_snapshot(&cluster);
+
+    let _first = cluster.start_server_with("server-1", "--trust-this-disk");
+    let slow = "export ETCD_ELECTION_TIMEOUT=10000";
+    let _second = cluster.start_server_after("server-2", slow, "--trust-this-disk");
+    cluster.wait_until_it_says(1, "too few other servers");
+    let _third = cluster.start_server("server-3");
+    cluster.assert_all_list(&[1], State::Cancelled);
+}
+
 #[test]
 fn a_member_that_skips_part_of_its_log_never_answers() {
     let cluster = Cluster::with_workers(0);
@@ -1214,14 +1259,7 @@ fn a_member_that_skips_part_of_its_log_never_answers() {
     cluster.queue_run();
     cluster.wait_until_database_has("server-1", r#""queued""#);
     cluster.kill_all_servers();
-    // The database from before the run, with the place in the log that it has after it.
-    let (key, new) = ("consistent_index", fs::read(cluster.database("server-1")).unwrap());
-    let index = places(&new, key).into_iter().map(|at| &new[at + key.len()..][..8]).max().unwrap();
-    let mut old = fs::read(cluster.test_dir.path("snapshot/etcd/data/member/snap/db")).unwrap();
-    for place in places(&old, key) {
-        old[place + key.len()..][..8].copy_from_slice(index);
-    }
-    fs::write(cluster.database("server-1"), old).unwrap();
+    skip_the_log_since_the_snapshot(&cluster);
 
     let _servers = SERVERS.map(|name| cluster.start_server(name));
     cluster.assert_all_list(&[1], State::Queued);
@@ -1239,13 +1277,7 @@ fn a_learner_gets_its_vote_although_the_first_member_to_answer_has_skipped_part_
     cluster.wait_for_marks(&[0, 1]);
     cluster.kill_server("server-1");
     cluster.kill_server("server-2");
-    let (key, new) = ("consistent_index", fs::read(cluster.database("server-1")).unwrap());
-    let index = places(&new, key).into_iter().map(|at| &new[at + key.len()..][..8]).max().unwrap();
-    let mut old = fs::read(cluster.test_dir.path("snapshot/etcd/data/member/snap/db")).unwrap();
-    for place in places(&old, key) {
-        old[place + key.len()..][..8].copy_from_slice(index);
-    }
-    fs::write(cluster.database("server-1"), old).unwrap();
+    skip_the_log_since_the_snapshot(&cluster);
 
     let [_first, second] = ["server-1", "server-2"].map(|name| cluster.start_server(name));
     let third = cluster.start_server_after("server-3", "until [ -e go ]; do sleep 0.05; done", "");

@@ -1,5 +1,6 @@
 //! Compares a member with the others, which shows the damage that no checksum covers.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -7,11 +8,13 @@ use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::timeout;
 
-use super::{Member, QUORUM_KEY, Quorum};
+use super::histories::is_suspect;
+use super::{ENTRIES_PER_SNAPSHOT, Member, QUORUM_KEY, Quorum};
 use crate::api::{MAX_TEXT_BYTES, PeerStatus};
 use crate::error::{Kind, Result};
 use crate::etcd::{Entry, Etcd, Op, Range};
 use crate::ledger::keys;
+use crate::server::high_water_marks::{Verdict, judge};
 
 /// It takes three reads.
 const TIME_TO_COMPARE: Duration = Duration::from_secs(3);
@@ -81,6 +84,32 @@ impl Member {
         let silent = self.others().zip(others).filter(|(_, status)| status.is_none());
         let silent = Vec::from_iter(silent.map(|(server, _)| server));
         join_all(silent.into_iter().map(is_in_doubt)).await.contains(&true)
+    }
+
+    /// Whether this member must start from its own disk although the `others` have a `quorum`, to
+    /// show which of their databases is right. With a long log, a learner is sent the leader's, and
+    /// would side with that. A disk that is known to be old or broken shows nothing.
+    pub(super) async fn is_needed_as_witness(
+        &self,
+        quorum: Quorum,
+        others: &[Option<PeerStatus>],
+    ) -> bool {
+        let (index, marks) = (self.file.index(), self.folder.marks_on_disk());
+        let own = self.folder.data().has_log().then(|| marks.of(index));
+        let is_able = own >= Some(ENTRIES_PER_SNAPSHOT)
+            && quorum.generation == marks.generation
+            && !self.folder.is_joining()
+            && self.failures.load(Relaxed) == 0
+            && judge(index, marks.generation, own, true, others) == Verdict::Resume;
+        let is_any_healthy = others.iter().flatten().any(|it| it.is_healthy);
+        if !is_able || is_any_healthy && !others.iter().flatten().any(is_suspect) {
+            return false;
+        }
+        let rest = self.others().filter(|&server| server != quorum.server);
+        let answers = rest.map(|it| timeout(TIME_TO_COMPARE, self.agree(quorum.server, it)));
+        let answers = join_all(answers).await.into_iter().filter_map(|it| it.ok()?.ok()?);
+        let agreements = Vec::from_iter(answers);
+        agreements.contains(&false) || agreements.is_empty() && !is_any_healthy
     }
 
     async fn agrees_with(&self, server: usize) -> Result<Option<bool>> {

@@ -55,6 +55,10 @@ impl Histories {
         self.0.get(&server).is_some_and(|it| it.is_same == Some(false))
     }
 
+    pub fn any_differs(&self) -> bool {
+        self.0.keys().any(|&server| self.differs(server))
+    }
+
     /// As [`high_water_marks::judge`], but the marks of another history say nothing of this one.
     pub fn judge(
         &self,

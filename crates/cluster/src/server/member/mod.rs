@@ -3,8 +3,8 @@
 //! Raft is safe only if a member never forgets what it has acknowledged, and a disk that was
 //! restored cannot tell that it has. So whenever the others have a quorum, a member that starts
 //! does not trust its log at all: it is removed, added as a learner, and promoted once it has
-//! caught up. Only when they have none does it vote with its own log, and then every server's
-//! [`high_water_marks`] must agree, and the [`election_gate`] must let it vote. Its
+//! caught up. Only when they have none, or their databases differ, does it vote with its own log.
+//! Every server's [`high_water_marks`] must then agree, and the [`election_gate`] must let it vote. Its
 //! data is checked first, and the logs' [`histories`] are compared. Its server answers only when it
 //! is in [`agreement`] with the others. The [`watchdog`] ends an etcd that is of no use, and a
 //! [`rescue`] goes on when no quorum is possible.
@@ -52,7 +52,9 @@ const KEEPS_FAILING: &str = "etcd keeps ending or cannot start, and this server'
     its data is damaged, start the other servers: once they have a quorum, this one is made good. \
     If they cannot have one, see --last-survivor in docs/cluster.md";
 const FALSE_QUORUM: &str = "a member of another history has yet to end";
-const ETCD_FLAGS: [&str; 8] = [
+/// A learner replays at most about this many entries. Beyond them it is sent the leader's database.
+const ENTRIES_PER_SNAPSHOT: u64 = 5000;
+const ETCD_FLAGS: [&str; 7] = [
     // A member that comes back from a partition must not depose a leader that is well.
     "--pre-vote=true",
     // The check delays every rejoin by 5 s, and guards against changes that are never made here.
@@ -60,8 +62,6 @@ const ETCD_FLAGS: [&str; 8] = [
     "--auto-compaction-mode=periodic",
     "--auto-compaction-retention=2m",
     "--quota-backend-bytes=8589934592",
-    // A learner replays at most about this many entries.
-    "--snapshot-count=5000",
     "--logger=zap",
     "--log-level=warn",
 ];
@@ -213,7 +213,8 @@ impl Member {
             if verdict == Verdict::Bootstrap && is_first_try && !had_files {
                 return self.with_first_members();
             }
-            let quorum = self.quorum_of_others(&others).await;
+            let may_be_witness = is_first_try && !histories.any_differs();
+            let quorum = self.quorum_to_rejoin(&others, may_be_witness).await;
             let mut is_split = false;
             if let Some(quorum) = quorum.filter(|_| !could_elect) {
                 // It may count on a server that has only just woken, with another history.
@@ -448,6 +449,17 @@ impl Member {
         Ok(!status.is_learner)
     }
 
+    /// A member that is needed as a witness starts as if the `others` had no quorum.
+    async fn quorum_to_rejoin(
+        &self,
+        others: &[Option<PeerStatus>],
+        may_be_witness: bool,
+    ) -> Option<Quorum> {
+        let quorum = self.quorum_of_others(others).await?;
+        let is_witness = may_be_witness && self.is_needed_as_witness(quorum, others).await;
+        (!is_witness).then_some(quorum)
+    }
+
     /// One of the `others` that can make a linearizable read, of the latest generation that has one.
     async fn quorum_of_others(&self, others: &[Option<PeerStatus>]) -> Option<Quorum> {
         let candidates = self.others().zip(others).filter_map(|(server, status)| {
@@ -488,6 +500,7 @@ impl Member {
         let mut flags = vec![
             format!("--name={}", server_name(index)),
             format!("--data-dir={}", self.folder.data().0.display()),
+            format!("--snapshot-count={ENTRIES_PER_SNAPSHOT}"),
             format!("--initial-cluster-token={}", settings.prefix),
             format!("--advertise-client-urls={client}"),
             format!("--initial-advertise-peer-urls={peer}"),
