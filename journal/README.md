@@ -448,3 +448,6 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [`run` passed over an earlier run that it could not list](bug-run-passes-over-a-scheme-folder-that-it-cannot-list.md)
 - [A run was left out of the verdict after one failed read](bug-run-that-fails-one-read-is-left-out-of-the-verdict.md)
 - [`report` passed over a run that had been moved and left a link](bug-report-passes-over-a-linked-run.md)
+- [A store whose records could not be opened counted as empty, and its results were denied](bug-store-that-cannot-be-listed-counts-as-empty.md)
+- [A leader that had skipped part of a long log was copied to a server that started late](bug-leader-that-skipped-its-log-is-copied-to-a-late-server.md)
+- [Open: a leader that has skipped part of a long log is copied to an empty disk, and outvotes the sound one](bug-leader-that-skipped-its-log-is-copied-to-an-empty-disk.md)

@@ -34,3 +34,5 @@ and so is a worse consequence of this bug: [the deletion took a result that had 
 
 A second reviewer asked the same of [`disputed`](../docs/cluster.md#disputed-runs), by reading. The servers have nothing that sets the deleted result apart, so every result would be disputed after a rescue,
 and one of an earlier build could never be taken back. The argument stands. The script was run, and failed as expected.
+
+A third reviewer read the argument, and it is sound. A worker or a client might have seen the deletion, but none need be alive, so no fix can rest on one.

@@ -17,7 +17,7 @@ Deleting a result names its former ids, so a backup in which the run is still qu
 ## Test
 
 `an_unheard_stores_deletion_of_a_queued_run_spares_the_result_that_it_has_got_since` in `crates/cli/tests/cli/cluster/ledgers.rs`. With the build from before the fix, no run is listed.
-The result that is put back was found by reading. Its unit test, `a_result_that_answers_a_later_request_…`, was not run without the fix.
+The result that is put back was found by reading. Its unit test, `a_result_that_answers_a_later_request_…`, was later seen to fail with that renewal taken out.
 
 ## Cost
 

@@ -23,3 +23,12 @@ Without the fix the learner still had no vote when the test was ended by hand af
 ## Cost
 
 One more read for each other member, only when the first fails.
+
+## Review
+
+A reviewer ran the case with a long log, and found [an older and worse bug](bug-leader-that-skipped-its-log-is-copied-to-a-late-server.md): the learner is then a copy of the leader.
+
+That a silent server's member may be of another generation was only read about. It is asked only if the first member fails, and it counts only with a quorum of its own.
+A wrong count makes the learner rejoin again. One that is equal by chance skips the check for a damaged deletion once. Neither was seen.
+
+The lines that doctor the database moved from two tests into a helper, unchanged.

@@ -22,7 +22,7 @@ No entry and no commit index changes. The absent server's member can then neithe
 ## Cost
 
 Servers that start in different terms may need one more election. In eight starts each on a busy machine, the median time to a quorum went from 2.0 s to 2.5 s.
-The fix does nothing if the clock is behind the log's term, or for histories that parted under an earlier build.
+The fix does nothing for histories that parted under an earlier build.
 
 ## Review
 
@@ -35,3 +35,7 @@ A reviewer found that the raised term made [an older race](bug-trusted-old-disk-
 Raising the term cuts off the zeros that etcd keeps at the end of a segment, so its room is no longer reserved. No harm from that was seen. Clocks were not set wrong, and damage in the middle of a log was only read about: the check of the data comes first.
 
 The absent server can still have the later term, after an earlier build or a clock that was ahead, and two tests had stopped covering that. Each now has a twin, `…_beside_a_later_term` and `…_wakes_with_a_later_term_…`, which puts the logs back as they were before the term was raised. Both pass.
+
+A second reviewer set a clock wrong. After one trusted start with a clock that was an hour ahead, later ones with a true clock did not raise the term, and the queued run was lost in 4 of 4 runs, against none of 2 without that start.
+A log whose term has reached the time now skips a random number of terms, between a thousand and a million (`enter_unused_term`), and the run was kept in 4 of 4. The two histories can then meet in one term only by rare chance, but the absent server's term may be the later.
+`the_next_terms_are_left_to_another_history_although_the_clock_is_behind` fails without that.

@@ -22,3 +22,8 @@ A server waits up to 5 s for its folder, and as long for its port, and says so. 
 ## Cost
 
 A server whose folder or port really is in use is refused 5 s later.
+
+## Review
+
+A reviewer found nothing. A second server on a folder in use exited with 2 after 5 s, also with `--last-survivor`, and one on a port in use exited with 3 and had made no `etcd/`. The running server did not rejoin. SIGTERM ended a server that was waiting.
+In ten rounds, one or all servers were started before their predecessors were killed, and the cluster came back each time with its result. The test fails if the wait is taken out.

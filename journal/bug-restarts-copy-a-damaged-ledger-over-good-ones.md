@@ -39,3 +39,7 @@ The bug's script passes. A reviewer damaged one server's database, log or snapsh
   and after two failures has another member lead (`a_deletion_that_is_damaged_in_a_running_leader_is_not_copied_to_a_server_that_rejoins`). If there is no other voter, it must wait for a compaction. With such damage 3 of 6 rejoins had been stuck, and now 0 of 37 were.
 
 A sound database passed the stricter check after five minutes of sweeps, deletions and compaction.
+
+A later reviewer found that two of these tests and the bug's script no longer made a long log, so that no database was sent. They cancel one sweep 10,400 times, and since requests have been dated only the first of those writes: the script's log had 85 entries.
+With 10,968 entries the script still passes. The tests' helper now makes 5,200 entries in another way and waits until each member has them, and a learner was seen to be sent the database after as many. With the count of keys taken out,
+`a_deletion_that_is_damaged_in_a_running_leader_is_not_copied_to_a_server_that_rejoins` then fails.

@@ -26,3 +26,6 @@ None. The result is kept, and `runs list` finds it by its name.
 A reviewer checked the argument by reading. It holds for the id: the script's own store has an outline and a saved file of the same name, scheme and seed, which is not that run's result, so a guess would be wrong there.
 The denial could become "cannot tell" for every id that an outline lists and no file matches. That would not give the run its id, and would be the answer for ever for runs that were deleted or never finished. It was not tried.
 The script was run, and failed as expected.
+
+A second reviewer looked for the build elsewhere. No file of a run folder of commit 95afe40e has its build or commit, and an outline has no field for one. The argument holds for a build that is unknown, which is narrower than "no fix":
+a build's id can be worked out from its sources, so one whose sources are at hand could be tried beside that of 95afe40e. That was not done, since no earlier build was released.

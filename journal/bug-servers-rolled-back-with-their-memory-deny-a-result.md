@@ -29,3 +29,5 @@ None.
 
 A reviewer checked the argument by reading, and it holds. The two histories give the running servers the same state, so they must give the same answer. A dispute needs a record, and they have none.
 "Cannot tell" would be true in both, but it would then be the answer for every deleted or unknown run after any one crash, which breaks the promise that a majority goes on. The script was run, and failed as expected.
+
+A second reviewer read it, and agrees. The id in a request is no evidence of a lost result, since a caller can ask for one that never was. Only the absent server, or something outside the machines that were rolled back, can tell.

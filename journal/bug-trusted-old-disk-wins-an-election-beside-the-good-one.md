@@ -21,3 +21,13 @@ With the fix, the script that showed the bug kept the sweep in 10 of 10 runs. So
 ## Cost
 
 Server 3 waits for the other two to have a quorum, or for the old disk's member to end. If only those two are cut off from each other, it waits until that ends, as it does beside any running member that is behind.
+
+## Review
+
+A reviewer ran the case with real servers. The sweep was kept with three servers, with five of which two were old, and when server 3 had been killed as a learner. The unit test fails with the fix taken out.
+
+It was lost in 5 of 5 runs if server 3 was marked as joining and still had its vote, as a kill just before its removal or just after its promotion leaves it. The mark was put there by hand.
+The gate's rule for such a server did not count the running old disk. It now does, and the sweep was kept in 5 of 5 runs.
+`a_server_that_is_joining_and_behind_leaves_the_quorum_to_an_old_disk_only_if_that_runs` fails without that.
+
+By reading, an old disk's log ends later than the good one's only if a majority has already elected a leader without the good one. That is the loss of which `docs/cluster.md` warns for the flag.

@@ -1,0 +1,24 @@
+# A leader that had skipped part of a long log was copied to a server that started late
+
+## How it showed
+
+The log had over 5,000 entries, which an idle cluster writes in half an hour. Server 1's database skipped the entries that queued a run, and server 3 started once the other two had a quorum.
+In three of four tries the run was then lost on all three servers, although two disks had been sound. No saved result was lost.
+
+## Cause
+
+Servers 1 and 2 differed, and waited for a third. Server 3 rejoined, and since etcd had cut its log, it was sent the leader's database. That copy then outvoted server 2.
+The tests of a wrong place in the log had short logs, which a learner replays for itself.
+
+## Fix
+
+A server with a long log does not rejoin when it starts if the others' members differ, or if none of their servers answers callers and they cannot be compared (`Member::is_needed_as_witness`).
+It acts as if there were no quorum: its data is checked, every server must vouch for its disk, and it starts from its own log. A disk that is old, broken or of another history rejoins as before, and [that case is open](bug-leader-that-skipped-its-log-is-copied-to-an-empty-disk.md).
+
+## Test
+
+Without the fix, `a_leader_that_skips_part_of_a_long_log_is_outvoted_by_a_server_that_starts_late` found a cancelled run queued again.
+
+## Cost
+
+A server that starts while another runs its member but answers no caller makes three more reads for each further member, and waits up to 3 s for one that is silent. If members differ, it waits until every server answers, and 5 s before it starts its member.

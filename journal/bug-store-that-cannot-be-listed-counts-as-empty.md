@@ -1,0 +1,24 @@
+# A store whose records could not be opened counted as empty, and its results were denied
+
+## How it showed
+
+The ledger was lost, and the two servers that had a saved result could not list `store/records/`, as after a restore with the wrong owner. The cluster said that there was no such run, with no warning.
+So it did if the folder could be listed, but its files could not be opened.
+
+## Cause
+
+`Records::list` and `Records::read` took every error for "not there". The stores then counted as compared with the ledger, which allows a denial.
+
+## Fix
+
+Both now fail, unless the folder or file is missing. A server that cannot read its records does not catch up, and says why. One that cannot list them is unheard to the others.
+A file that is opened and then cannot be read still counts as damaged, so that one bad sector stops no server.
+
+## Test
+
+`records_that_cannot_be_opened_are_not_taken_to_be_missing` fails without the fix. A reviewer's script for each case denied the result before the fix, and does not now.
+With one store that could not be listed, the other two servers saved a result and warned of the third. It answered without a restart once its folder was back.
+
+## Cost
+
+A server whose records cannot be listed no longer answers from the ledger after a start. If the ledger lacks a record that a store lists and cannot open, a server without a copy of its own waits until that is put right.
