@@ -11,7 +11,7 @@ no message was delivered twice or out of order or failed without a reason, and n
 | Seeds | What was flagged | Why |
 |---|---|---|
 | 12740115 | No deadlock was reported, but the run locks without a watchdog | **A bug,** now [fixed](bug-slow-cycle-hides-a-deadlock-beside-it.md). The cycle had closed 7 ms before the watchdog first acted |
-| 12740001, 12740141, 12740802, 12740914 | The same | Those cycles close at 2.7, 12, 19 and 9.0 ms, by when the watchdog has acted at 274, 5,326, 8,701 and 189 instants, so the runs have long differed. The watched runs finish |
+| 12740001, 12740141, 12740802, 12740914 | The same | Those cycles close at 2.7, 12, 19 and 9.0 ms, by when the watchdog has acted at 274, 5,326, 8,701 and 189 instants, so the runs have long differed. The watched runs finish. We stopped their watchdogs at each of their 9 slow cycles and at 80 drawn releases, and no cycle was locked at any of those instants |
 | 12740040, 12740456, 12741015 | A deadlock was reported, but the run finishes without a watchdog | The deadlocks are real. In a patched copy whose watchdog stops at the instant that the report is about, no port of the cycle ever sent again, and each run ended as deadlocked. The watchdog had acted 3,492, 3,659 and 129 times by then, which gave the runs another course |
 | 6740501 | A port sent more than its rate allows | The judge's mistake, as before. The run was stopped for its bound, and a frame counts when it begins. The excess is 0.22 ms, a frame takes 0.33 ms at 100 Mb/s, and the judge allows 0.1 ms |
 | 6740183, 6740744 | Over 1.5 GB of memory | As before, links of 100 Mb/s that must not block hosts of 400 Gb/s make a huge fabric. The second finishes with 1.7 GB. We stopped the first at 6.8 GB, before it had begun to simulate, and it takes 0.5 GB with links of 100 Gb/s |
@@ -27,6 +27,6 @@ These break no promise.
   The other eight use selective repeat, which sends tail loss probes, and resend nothing under go-back-N.
 - **57 took over 2 s of simulated time.** Nineteen take under 1 s under `pfc-only`. Nine of those do so under their own scheme too, without the drawn settings of the scheme and of `nic.base_rtt`. The other ten are `swift`, and do so with `min_window = 0.5`
   in place of its paper's 0.001. Seed 1740222 then takes 0.9 s in place of 293 s. Of the remaining 38, 20 have links of at most 1 Gb/s, 14 have receivers of at most 2 Gb/s, three have links that lose packets, and one has too little headroom.
-- **24 took over 10 s of CPU time,** and were stopped before they were judged. With 150 s, 21 were judged and had no violation.
-  - Eleven spend the time on refreshing pauses of few quanta, and take at most 1 s with `pfc.expires = false`. Two have a `nic.base_rtt` of 1 ns, and take at most 0.3 s without it. Six send over ten million packets. We did not profile the other five.
+- **24 took over 10 s of CPU time,** and were stopped before they were judged. With 150 s, 21 were judged. Seed 3740320 needed 323 s, and 6740199 and 6740244 were judged with the settings below. None had a violation.
+  - Eleven spend the time on refreshing pauses, and take at most 1 s with `pfc.expires = false`. Two have a `nic.base_rtt` of 1 ns, and take at most 0.3 s without it. Six send over ten million packets. We did not profile the other five.
   - Seed 6740199 passed 1.5 GB of memory after its last message. It samples its queues for 50 s of simulated time, into a table of 89 MB, and takes 162 MB with a `records.queue_interval` of 1 ms.

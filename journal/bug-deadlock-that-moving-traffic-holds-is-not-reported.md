@@ -23,6 +23,24 @@ There is none. We tried two rules with the patched copy, on 161 variations.
 No rule that looks only at the fabric's state can be right in every case. If the link of one slow receiver is cut at 8.30 ms, the run is the same until after the flush, and without a watchdog the same four pauses end by themselves at 9.3 ms.
 So whether the cycle is a deadlock depends on what happens after the watchdog must act. Only a run with `watchdog.action = "off"` shows it.
 
+## Why the fix that caused it is kept
+
+The false reports that [that fix](bug-cycle-that-a-rising-threshold-ends-is-called-a-deadlock.md) cured were five times as common as the reports that it loses. A reviewer ran 173 new variations of the ring with the fix switched off and on, half of them under `drop`,
+and judged each first report by stopping the watchdog at its instant.
+
+| The first cycle that is reported without the fix | Runs | With the fix, a true deadlock is reported | With the fix, none is |
+|---|---|---|---|
+| Ends by itself | 15 | 6 | 9 |
+| Moves, and then locks | 17 | 15 | 2 |
+| Never moves again | 75 | 74 | 1 |
+| There is none | 66 | 0 | 66 |
+
+So undoing the fix would bring back 15 false reports, 9 of which would alone keep a scheme from being ranked, to gain 3 reports of cycles that lock. The two earlier trials had 14 false reports against 1 lost in 205 variations, and 30 against 1 in 337.
+All three used one ring, which was picked for its false report, so the proportions may differ elsewhere.
+
+The reviewer also took 124 of a campaign's cyclic fabrics that deadlock without a watchdog, and ran them 344 times with bounds that let the cycle close first. Every run reported a deadlock, though 2 did so late, for this reason.
+Of 43 variations of a ring of five with an `alpha` of 0.02, one reported none under `drop`, where it does with the fix switched off. No buffer was ever a fifth full there, so the pool need not be nearly full.
+
 ## Test
 
 `known-issues/model/deadlock-that-moving-traffic-holds-is-not-reported/repro` is expected to fail.
@@ -30,3 +48,8 @@ So whether the cycle is a deadlock depends on what happens after the watchdog mu
 ## Cost
 
 Nothing was changed.
+
+## Review
+
+A reviewer read the two attempts and agrees that no rule about the present state can decide this. Only simulating a second, unwatched copy of the whole fabric from each release could, and that was not tried.
+The README had said that the bug needs a nearly full pool, and was corrected.

@@ -36,3 +36,15 @@ These are in `node_tests/cycles.rs`, and each failed with its part of the fix sw
 Last probes go further. So digests can change in runs in which a switch releases another, or pauses it for 0.49 of the bound under `drop`, or in which a cycle is found. The changed code does not run in any others.
 
 Two sprayed incasts on 2,048 hosts kept their digests. In a development build on a busy machine, one with 54,000 releases took 10 s of CPU time in place of 9 s. One with 157,000 releases and a queue limit took 85 s in place of 56 s.
+
+## Review
+
+A reviewer read the fix and reran the bug's script, which passes. All earlier trials had used one ring, so they took the cyclic fabrics that a campaign draws.
+
+- **Missed deadlocks.** Of those that lock without a watchdog, 76 were run as drawn, and 48 with a queue limit, slow receivers and up to two more parallel links. Each had a bound that releases soon after the cycle closes, a long one, and one under `drop`.
+  All 344 runs that could be judged reported a deadlock. Two did so late, because [traffic that still moved](bug-deadlock-that-moving-traffic-holds-is-not-reported.md) held the pool.
+- **False ones.** None of 104 reports in 58 runs was of a cycle that ended by itself with the watchdog stopped. About half of the fabrics that were drawn for this had a queue limit.
+
+No flaw of this fix was found. [Another miss](bug-slow-cycle-hides-a-deadlock-beside-it.md), of probes of both kinds, came from the campaign itself and is fixed. The 48 fabrics and the 58 runs were tried with that fix.
+
+One weak spot was seen in a trace. A query uses the remembered pool holders only if the present ones do not suffice, so after a release it may follow others than those of its instant. We found no run that lost a report for that reason alone.
