@@ -3,7 +3,7 @@
 ## How it showed
 
 The log had over 5,000 entries, which an idle cluster writes in half an hour. Server 1's database skipped the entries that queued a run, and server 3 started once the other two had a quorum.
-In three of four tries the run was then lost on all three servers, although two disks had been sound. No saved result was lost.
+In three of four tries the run was then lost on all three servers, although two disks had been sound. In one more try the skipped entries had also saved a result, and that was put back from the stores.
 
 ## Cause
 
@@ -22,3 +22,5 @@ Without the fix, `a_leader_that_skips_part_of_a_long_log_is_outvoted_by_a_server
 ## Cost
 
 A server that starts while another runs its member but answers no caller makes three more reads for each further member, and waits up to 3 s for one that is silent. If members differ, it waits until every server answers, and 5 s before it starts its member.
+
+With a long log and sound disks, nine rounds of restarts, losses of power, an empty disk and both flags all came back with the queued run. With five servers the bug did not show in one try, before the fix or after it.
