@@ -183,7 +183,7 @@ impl StateMachine {
         {
             self.hold(lsn, Effect::Reply(client, reply));
         }
-        let later = self.held.split_off(&(self.committed_lsn() + 1));
+        let later = self.held.split_off(&(self.final_lsn() + 1));
         let mut effects = mem::take(&mut self.backup_requests);
         effects.extend(mem::replace(&mut self.held, later).into_values().flatten());
         Ok(effects)
@@ -192,6 +192,16 @@ impl StateMachine {
     /// The LSN up to which the journal is on this disk and on a quorum, and known to a leaf.
     fn committed_lsn(&self) -> u64 {
         self.leaf_progress.unwrap_or_default().progress.lsn
+    }
+
+    /// The LSN up to which no other process can replace the journal's entries with its own.
+    ///
+    /// Entries of an earlier epoch may be on a quorum, and still lose to the higher LSN of a process
+    /// that began an epoch in between. As in Raft, they are safe only once an entry of the present
+    /// epoch has followed them there.
+    fn final_lsn(&self) -> u64 {
+        let replicated = self.replicated.filter(|it| it.has_begun(self.state.epoch));
+        replicated.unwrap_or_default().lsn.min(self.committed_lsn())
     }
 
     /// Whether the durable state can be trusted, as far as anyone has said, and may be written to.

@@ -673,11 +673,6 @@ fn an_epoch_that_a_backup_forgets_before_a_leaf_has_heard_of_it_is_not_begun() {
         let mut trio = Trio { remote_backups: vec![2, 3, 4], ..Trio::default() };
         let mut zombie = trio.start(DurableState::default());
         trio.post(&mut zombie, "a").unwrap();
-        let call_again = |trio: &mut Trio, process: &mut Process| {
-            trio.processes += 1;
-            process.1 = trio.processes;
-            (0..3).for_each(|index| process.0.handle_backup_disconnect(index));
-        };
 
         // The successor reserves its epoch at two backups, and is paused before it tells the leaf.
         (trio.is_down, trio.is_leaf_down) = ([true, false, false], true);
@@ -688,7 +683,7 @@ fn an_epoch_that_a_backup_forgets_before_a_leaf_has_heard_of_it_is_not_begun() {
         // One of them loses its disk, and the leaf vouches for the first process.
         trio.backups[1] = Backup::default();
         (trio.is_down, trio.is_leaf_down) = ([false, false, true], false);
-        call_again(&mut trio, &mut zombie);
+        trio.call_again(&mut zombie);
         trio.settle(&mut zombie).unwrap();
 
         // The successor tells the leaf.
@@ -701,7 +696,7 @@ fn an_epoch_that_a_backup_forgets_before_a_leaf_has_heard_of_it_is_not_begun() {
         turns.rotate_left(usize::from(is_successor_first));
         for (process, key, unreachable) in turns {
             trio.is_down = [0, 1, 2].map(|index| index == unreachable);
-            call_again(&mut trio, process);
+            trio.call_again(process);
             let posted = trio.settle(process).and_then(|()| trio.post(process, key));
             assert!(matches!(posted, Ok(()) | Err(Error::Superseded { .. })));
         }
@@ -711,4 +706,67 @@ fn an_epoch_that_a_backup_forgets_before_a_leaf_has_heard_of_it_is_not_begun() {
             false => assert_eq!(trio.replies, [accepted("b", 1), accepted("c", 2)]),
         }
     }
+}
+
+impl Trio {
+    /// The process opens new connections to its backups, which end those of any other.
+    fn call_again(&mut self, process: &mut Process) {
+        self.processes += 1;
+        process.1 = self.processes;
+        (0..3).for_each(|index| process.0.handle_backup_disconnect(index));
+    }
+
+    /// Runs one round, in which the backups that are up answer, and the leaf hears nothing.
+    fn run_round(&mut self, Process(state_machine, connection): &mut Process) {
+        state_machine.decide(self.now_ns).unwrap();
+        for effect in state_machine.release().unwrap() {
+            match effect {
+                Effect::AskBackup(index, _) if self.is_down[index] => {
+                    state_machine.handle_backup_disconnect(index);
+                }
+                Effect::AskBackup(index, request) => {
+                    let response = self.backups[index].serve(*connection, &request).unwrap();
+                    state_machine.handle_backup_response(index, response);
+                }
+                Effect::Reply(_, reply) => self.replies.push(reply),
+                Effect::Datagram(_) => {}
+            }
+        }
+    }
+}
+
+#[test]
+fn a_message_of_an_epoch_that_was_outbid_is_not_accepted_before_the_next_epoch_has_begun() {
+    let mut trio = Trio { remote_backups: vec![2, 3, 4], ..Trio::default() };
+    let mut first = trio.start(DurableState::default());
+    trio.is_down = [true; 3];
+    trio.post(&mut first, "a").unwrap();
+
+    // The successor is paused when it has begun its epoch on its own disk alone.
+    (trio.is_down, trio.is_leaf_down) = ([false; 3], true);
+    let mut successor = trio.start(DurableState::default());
+    while !successor.0.is_open() {
+        successor.0.replicated().into_iter().for_each(|it| trio.leaf.hear(it));
+        successor.0.handle_leaf_progress(trio.leaf.leaf_progress()).unwrap();
+        successor.0.decide(0).unwrap();
+        if !successor.0.is_open() {
+            trio.run_round(&mut successor);
+        }
+    }
+
+    // The first process outbids it, and its message reaches every backup and the leaf.
+    trio.call_again(&mut first);
+    trio.settle(&mut first).unwrap();
+    trio.leaf.hear(first.0.replicated().unwrap());
+    first.0.handle_leaf_progress(trio.leaf.leaf_progress()).unwrap();
+    trio.is_down = [true; 3];
+    trio.settle(&mut first).unwrap();
+    assert!(trio.backups.iter().all(|it| it.disk.read().outbox.has_pending()));
+
+    // The successor's LSN is still the highest, so its history wins.
+    (trio.is_down, trio.is_leaf_down) = ([false; 3], false);
+    trio.call_again(&mut successor);
+    trio.settle(&mut successor).unwrap();
+    trio.post(&mut successor, "b").unwrap();
+    assert_eq!(trio.replies, [Reply::Accepted { key: "b".into(), sequence: 0 }]);
 }
