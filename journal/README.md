@@ -452,3 +452,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A leader that had skipped part of a long log was copied to a server that started late](bug-leader-that-skipped-its-log-is-copied-to-a-late-server.md)
 - [Open: a leader that has skipped part of a long log is copied to an empty disk, and outvotes the sound one](bug-leader-that-skipped-its-log-is-copied-to-an-empty-disk.md)
 - [A NIC that outbid its successor accepted a message which the successor then overwrote](bug-message-of-an-outbid-epoch-is-accepted-and-overwritten.md)
+- [A NIC said that every copy of its journal was lost, when another process had only written more](bug-nic-calls-copies-lost-that-another-process-has-extended.md)

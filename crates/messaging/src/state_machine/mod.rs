@@ -65,6 +65,8 @@ pub struct StateMachine {
     /// The furthest progress that a leaf has said that it stores, once one has answered.
     leaf_progress: Option<LeafProgress>,
     is_a_leaf_down: bool,
+    /// The leaves' LSN when the backups were last asked again, because no copy seemed to reach it.
+    sought_lsn: u64,
     /// The number of the present round, from 1.
     round: u64,
     /// Oldest first.
@@ -122,6 +124,7 @@ impl StateMachine {
             freshness: None,
             leaf_progress: None,
             is_a_leaf_down: false,
+            sought_lsn: 0,
             round: 1,
             unconfirmed_replies: VecDeque::new(),
             held: BTreeMap::new(),

@@ -234,6 +234,12 @@ impl StateMachine {
         let best = held.fold(self.state.lsn, u64::max);
         let have_all_answered = self.have_all_backups(|backup| backup.held.is_some());
         if best < leaf.progress.lsn && have_all_answered {
+            // On several machines, another process may have written more since the backups answered.
+            if !self.config.remote_backups.is_empty() && self.sought_lsn < leaf.progress.lsn {
+                self.sought_lsn = leaf.progress.lsn;
+                self.backups.iter_mut().for_each(Backup::reset);
+                return Ok(false);
+            }
             return Err(every_copy_is_lost(leaf.progress.lsn, best));
         }
         let has_proof = leaf.is_current || (self.is_a_leaf_down && self.has_two_current_copies());

@@ -770,3 +770,17 @@ fn a_message_of_an_epoch_that_was_outbid_is_not_accepted_before_the_next_epoch_h
     trio.post(&mut successor, "b").unwrap();
     assert_eq!(trio.replies, [Reply::Accepted { key: "b".into(), sequence: 0 }]);
 }
+
+#[test]
+fn copies_that_another_process_has_extended_since_they_were_heard_of_are_not_called_lost() {
+    let mut trio = Trio { remote_backups: vec![2, 3, 4], ..Trio::default() };
+    let mut first = trio.start(DurableState::default());
+    trio.is_leaf_down = true;
+    let mut successor = trio.start(DurableState::default());
+
+    trio.is_leaf_down = false;
+    trio.call_again(&mut first);
+    trio.post(&mut first, "a").unwrap();
+    trio.settle(&mut successor).unwrap();
+    assert_eq!(successor.0.state().outbox, first.0.state().outbox);
+}
