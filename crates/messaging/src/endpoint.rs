@@ -126,6 +126,11 @@ impl Endpoint {
         self.state_machine.handle_leaves_pong(round);
     }
 
+    /// Some leaf, which may be doubted, has answered the ping with this number.
+    pub fn handle_any_leaf_pong(&mut self, round: u64) {
+        self.state_machine.handle_any_leaf_pong(round);
+    }
+
     /// Whether any disk has shown that an earlier process has run as this endpoint.
     pub fn has_predecessor(&self) -> bool {
         self.state_machine.has_predecessor()

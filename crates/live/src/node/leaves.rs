@@ -81,6 +81,11 @@ impl Leaves {
         self.each.values().map(round).min()?
     }
 
+    /// The latest ping that any leaf has answered.
+    pub fn any_pong_round(&self) -> u64 {
+        self.each.values().map(|leaf| leaf.pong_round).max().unwrap_or(0)
+    }
+
     /// Pings the leaves while the endpoint has a `doubt_round`, and doubts none of them after that.
     pub fn ping(&mut self, doubt_round: Option<u64>, links: &mut Links<'_>) {
         for (&id, leaf) in &mut self.each {

@@ -240,6 +240,7 @@ impl<'a> NicAdapter<'a> {
         if let Some(leaf_progress) = self.leaves.progress(links.uptime) {
             self.endpoint.handle_leaf_progress(leaf_progress)?;
             self.endpoint.set_is_a_leaf_down(!self.leaves.have_all_answered());
+            self.endpoint.handle_any_leaf_pong(self.leaves.any_pong_round());
             if let Some(round) = self.leaves.pong_round() {
                 self.endpoint.handle_leaves_pong(round);
             }

@@ -9,7 +9,8 @@
 //! A backup and a leaf each keep only the latest connection from a host. So it is enough that a ping is
 //! answered, on connections that have shown no later history, by nodes of which a successor would have
 //! called one: two backups that are not doubted, or all the leaves if none is. Failing that, all the
-//! backups must answer, as after a restart without proof.
+//! backups must answer, as after a restart without proof. So must a leaf, since every backup that knew
+//! of a successor may be among the doubted.
 //!
 //! A leaf hears of a successor's epoch before anything is written in it, but may miss the writes. So
 //! the leaves show nothing while they know an epoch that this history has not begun. Until a leaf has
@@ -41,6 +42,11 @@ impl StateMachine {
         self.leaves_pong_round = round;
     }
 
+    /// Some leaf, which may be doubted, has answered a ping that was sent in this `round`.
+    pub fn handle_any_leaf_pong(&mut self, round: u64) {
+        self.any_leaf_pong_round = round;
+    }
+
     /// Whether a quorum has held this process's epoch since a leaf has known it, which one now does.
     /// Before that, a backup may have forgotten the epoch and gone back to the process that this one replaces.
     pub(super) fn is_epoch_still_reserved(&mut self) -> bool {
@@ -58,7 +64,7 @@ impl StateMachine {
         let leaves_epoch = self.leaf_progress.unwrap_or_default().progress.epoch;
         if trusted.count() >= QUORUM
             || (self.leaves_pong_round >= round && self.state.progress().has_begun(leaves_epoch))
-            || self.have_all_backups(has_answered)
+            || (self.any_leaf_pong_round >= round && self.have_all_backups(has_answered))
         {
             self.doubt_round = None;
             self.backups.iter_mut().for_each(|backup| backup.is_doubted = false);

@@ -81,6 +81,7 @@ pub struct StateMachine {
     /// See [`Self::doubt_round`] and [`Self::handle_leaves_pong`].
     doubt_round: Option<u64>,
     leaves_pong_round: u64,
+    any_leaf_pong_round: u64,
     /// The round in which a leaf was found to know the epoch that is being reserved.
     epoch_known_round: Option<u64>,
     /// The highest epoch that anyone knew of when the endpoint caught up.
@@ -132,6 +133,7 @@ impl StateMachine {
             replicated: None,
             doubt_round: None,
             leaves_pong_round: 0,
+            any_leaf_pong_round: 0,
             epoch_known_round: None,
             highest_epoch: 0,
             is_needed: false,

@@ -148,7 +148,7 @@ impl StateMachine {
             && !is_clock_behind
         {
             self.reserve_epoch_after(self.highest_epoch);
-        } else if let Some(epoch) = self.rival_epoch() {
+        } else if let Some(epoch) = self.rival_epoch(leaf) {
             self.reserve_epoch_after(epoch);
         }
         let replicated = self.replicated.unwrap_or_default();
@@ -188,9 +188,13 @@ impl StateMachine {
     }
 
     /// An epoch that another process has reserved at a backup, and that this one must exceed before
-    /// it may write there. Once this one has won its own epoch at a quorum, no other can.
-    fn rival_epoch(&self) -> Option<u64> {
-        let epoch = self.backups.iter().filter_map(Backup::epoch_before_first_write).max()?;
+    /// it may write there. Once this one has won its own epoch at a quorum, no other can. An epoch that a
+    /// leaf knows, and that this process has not reported, counts too. The backups may have forgotten it.
+    fn rival_epoch(&self, leaf: LeafProgress) -> Option<u64> {
+        let reported = self.replicated.unwrap_or_default().epoch;
+        let at_leaf = Some(leaf.progress.epoch).filter(|&epoch| epoch > reported);
+        let reserved = self.backups.iter().filter_map(Backup::epoch_before_first_write);
+        let epoch = reserved.chain(at_leaf).max()?;
         let is_rival = match self.stage {
             Stage::ReservingEpoch => epoch >= self.state.epoch,
             Stage::Serving => epoch > self.state.epoch,

@@ -3,7 +3,7 @@
 use super::disks::{Backup, Leaf};
 use crate::protocol::{Outcome, Outgoing, Reply, Request};
 use crate::replication::{BackupRequest, BackupResponse};
-use crate::state::{DurableState, Entry, StreamId};
+use crate::state::{DurableState, Entry, Progress, StreamId};
 use crate::state_machine::step_tests::TestEndpoint;
 use crate::state_machine::{Effect, StateMachine};
 use crate::{Config, Datagram, Error, Freshness, LeafProgress, PeerAnswers};
@@ -51,6 +51,9 @@ impl Star {
     fn settle(&mut self, state_machine: &mut StateMachine) {
         for _ in 0..20 {
             state_machine.handle_leaf_progress(self.leaf.leaf_progress()).unwrap();
+            if let Some(round) = state_machine.doubt_round().filter(|_| !self.is_leaf_down) {
+                state_machine.handle_any_leaf_pong(round);
+            }
             state_machine.decide(self.now_ns).unwrap();
             for effect in state_machine.release().unwrap() {
                 match effect {
@@ -210,6 +213,7 @@ impl Trio {
                     state_machine.doubt_round().filter(|_| *connection == self.processes)
                 {
                     state_machine.handle_leaves_pong(round);
+                    state_machine.handle_any_leaf_pong(round);
                 }
             }
             state_machine.decide(self.now_ns)?;
@@ -510,7 +514,7 @@ fn a_process_that_was_replaced_does_not_win_back_a_backup_with_an_old_disk() {
 }
 
 #[test]
-fn a_backup_that_has_restarted_counts_again_once_the_leaves_or_all_backups_have_answered() {
+fn a_backup_that_has_restarted_counts_again_once_the_leaves_or_one_and_all_backups_have_answered() {
     for (is_leaf_down, is_third_down) in [(false, true), (true, false)] {
         let mut trio = Trio { remote_backups: vec![2, 3, 4], ..Trio::default() };
         let mut process = trio.start(DurableState::default());
@@ -519,6 +523,12 @@ fn a_backup_that_has_restarted_counts_again_once_the_leaves_or_all_backups_have_
         trio.is_leaf_down = is_leaf_down;
         assert!(process.0.handle_request(0, &Request::Status { key: "a".into() }, 0));
         trio.settle(&mut process).unwrap();
+        if is_leaf_down {
+            // Only the two may have known of a successor. One leaf is enough, even if it is doubted.
+            assert_eq!(trio.replies, []);
+            process.0.handle_any_leaf_pong(process.0.doubt_round().unwrap());
+            trio.settle(&mut process).unwrap();
+        }
         assert_eq!(trio.replies.len(), 1);
     }
 }
@@ -783,4 +793,60 @@ fn copies_that_another_process_has_extended_since_they_were_heard_of_are_not_cal
     trio.post(&mut first, "a").unwrap();
     trio.settle(&mut successor).unwrap();
     assert_eq!(successor.0.state().outbox, first.0.state().outbox);
+}
+
+#[test]
+fn a_process_confirms_nothing_in_an_epoch_that_only_its_leaf_knows_to_be_outbid() {
+    let mut trio = Trio { remote_backups: vec![2, 3, 4], ..Trio::default() };
+    let mut first = trio.start(DurableState::default());
+    let leaf_progress = trio.leaf.disk.read();
+    let mut successor = trio.start(DurableState::default());
+
+    // The leaf has heard only of the successor's epoch, and every backup loses its disk.
+    trio.leaf.disk.write(Progress { epoch: successor.0.state().epoch, ..leaf_progress });
+    trio.backups = Default::default();
+    trio.call_again(&mut first);
+    trio.post(&mut first, "a").unwrap();
+    assert_eq!(trio.replies, [Reply::Accepted { key: "a".into(), sequence: 0 }]);
+
+    trio.call_again(&mut successor);
+    assert!(matches!(trio.settle(&mut successor), Err(Error::Superseded { .. })));
+}
+
+#[test]
+fn a_replaced_process_without_its_leaf_answers_nothing_if_every_backup_has_lost_its_disk() {
+    let mut trio = Trio { remote_backups: vec![2, 3, 4], ..Trio::default() };
+    let mut zombie = trio.start(DurableState::default());
+    let mut successor = trio.start(DurableState::default());
+    trio.post(&mut successor, "a").unwrap();
+
+    (trio.backups, trio.is_leaf_down) = (Default::default(), true);
+    trio.replies.clear();
+    assert!(zombie.0.handle_request(0, &Request::Status { key: "a".into() }, 0));
+    trio.settle(&mut zombie).unwrap();
+    assert_eq!(trio.replies, []);
+    trio.is_leaf_down = false;
+    assert!(matches!(trio.settle(&mut zombie), Err(Error::Superseded { .. })));
+}
+
+#[test]
+fn a_process_does_not_begin_an_epoch_that_only_its_leaf_knows_another_to_have_reserved() {
+    let mut trio = Trio { remote_backups: vec![2, 3, 4], ..Trio::default() };
+    let disk = trio.start(DurableState::default()).0.state().clone();
+
+    // One process is paused when it has reserved the next epoch on its own disk alone.
+    trio.is_leaf_down = true;
+    let mut paused = trio.start(disk.clone());
+    paused.0.handle_leaf_progress(trio.leaf.leaf_progress()).unwrap();
+    paused.0.decide(0).unwrap();
+
+    // Another begins that epoch. The leaf hears only of its reservation, and the backups lose all.
+    trio.is_leaf_down = false;
+    let epoch = trio.start(disk.clone()).0.state().epoch;
+    assert_eq!(paused.0.state().epoch, epoch);
+    trio.leaf.disk.write(Progress { epoch, lsn: disk.lsn });
+    trio.backups = Default::default();
+    trio.call_again(&mut paused);
+    trio.settle(&mut paused).unwrap();
+    assert!(paused.0.is_open() && paused.0.state().epoch > epoch);
 }
