@@ -2,12 +2,17 @@
 
 mod clients;
 mod disks;
+mod rivals;
 mod scripted;
 mod world;
 
+use std::ops::Range;
+
+use rivals::{Losses, Rivals};
 use world::{FaultProfile, World};
 
 const SEEDS: u64 = 200;
+const RIVALS_SEEDS: u64 = 500;
 
 const CRASHES_ONLY: FaultProfile = FaultProfile {
     give_up_after_ns: u64::MAX,
@@ -17,9 +22,12 @@ const CRASHES_ONLY: FaultProfile = FaultProfile {
     is_a_plane_dead: false,
 };
 
+fn seeds(by_default: u64) -> Range<u64> {
+    0..std::env::var("MESSAGING_SEEDS").map_or(by_default, |seeds| seeds.parse().unwrap())
+}
+
 fn campaign(profile: FaultProfile) -> Vec<World> {
-    let seeds = std::env::var("MESSAGING_SEEDS").map_or(SEEDS, |seeds| seeds.parse().unwrap());
-    (0..seeds).map(|seed| World::run(seed, profile)).collect()
+    seeds(SEEDS).map(|seed| World::run(seed, profile)).collect()
 }
 
 #[test]
@@ -82,5 +90,15 @@ fn a_nic_catches_up_from_any_old_or_empty_disk_while_a_plane_is_dead() {
             ..CRASHES_ONLY
         };
         assert!(campaign(profile).iter().all(|world| world.refusals == 0));
+    }
+}
+
+#[test]
+fn processes_that_run_as_one_host_at_once_never_contradict_each_other() {
+    for losses in
+        [Losses::OneBackupAndEveryLeaf, Losses::AllButTheLatestCopy, Losses::LeafOfTwoHosts]
+    {
+        let superseded = seeds(RIVALS_SEEDS).map(|seed| Rivals::run(seed, losses).superseded);
+        assert!(superseded.sum::<usize>() > 0);
     }
 }
