@@ -20,11 +20,17 @@ A client that remembers its position can notice the loss, since `recv` after a p
 
 The same argument covers a copy of a machine's whole folder that is started while the original is cut off, and runs on. To the copy and to the other machines, that is a restart after a power loss.
 
-[The live fabric](../docs/live.md#old-and-empty-disks) says how many disks this takes, and when a NIC warns. If any one node that knew has kept its disk, the NIC catches up or refuses.
+[The live fabric](../docs/live.md#old-and-empty-disks) says how many disks this takes, and when a NIC warns. If any one node that knew has kept its disk, the NIC catches up or refuses, with one exception.
+
+### A leaf that is down
+
+A host on several planes may have told only one of its leaves how far its journal has got. If that leaf is down, and the NIC and every backup that had the change are rolled back, the NIC serves its old journal unless another host knows better.
+The change is lost in any case, since a leaf keeps only a number, but the NIC does not say so. All that it can read is what it would read at an ordinary start with one dead plane, where it must serve.
 
 ## Test
 
 `known-issues/live/every-disk-that-knew-is-rolled-back-together/repro` is expected to fail. It has no race, since the fabric is down whenever its disks are touched.
+So is `a_nic_does_not_serve_if_every_copy_is_old_and_the_only_leaf_that_knows_is_down` in `crates/messaging/src/state_machine/simulation/scripted.rs`.
 
 ## Cost
 
@@ -32,4 +38,4 @@ None, since nothing has changed.
 
 ## Review
 
-A reviewer read the proof, and agrees with it. The script failed as expected.
+A reviewer read the proof, and agrees with it. The script failed as expected. A second reviewer found the exception of a leaf that is down, in a seeded simulation.
