@@ -20,4 +20,17 @@ From then on the leaves vouch for no earlier process. A backup that went back to
 
 ## Cost
 
-On several machines, each start of a NIC that is in use takes one more round trip to two backups, which write nothing for it. Its first write needs those backups anyway. No format or digest changes. Nobody else has reviewed this fix.
+On several machines, each start of a NIC that is in use takes one more round trip to two backups, which write nothing for it. Its first write needs those backups anyway. No format or digest changes.
+
+## Review
+
+A reviewer took the fix out, and saw its test fail. The same was done for the leaf that knows only a later epoch, and for the two corrections to the proof from two running backups.
+
+Fencing had only scripted tests, so the reviewer wrote a seeded simulation, `crates/messaging/src/state_machine/simulation/rivals.rs`. Up to three processes run as one host, with one or two leaves and two or three backups.
+They are paused, killed and cut off from each node at random, while those nodes restart and lose their disks. It found no flaw in this fix, but three other bugs, which are now fixed:
+
+- [A message of an epoch that was outbid was accepted, and then overwritten](bug-message-of-an-outbid-epoch-is-accepted-and-overwritten.md).
+- [Backups that had all forgotten a successor vouched for the first process](bug-backups-that-forgot-a-successor-vouch-for-a-replaced-nic.md).
+- [A NIC called copies lost that another process had only extended](bug-nic-calls-copies-lost-that-another-process-has-extended.md).
+
+With those fixes, each of its three kinds of loss passed 10,000 seeds. The suite runs the first 500, and `MESSAGING_SEEDS` sets another number. Those 500 do not draw this bug's own order of events.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-It was found by a seeded simulation of several processes that run as one host, in which every backup could lose its disk and the leaf kept its own. It was shown on the state machine alone, in three forms.
+It was found by a seeded simulation of several processes that run as one host, in which every backup could lose its disk and the leaf kept its own. It showed in three forms. The first was also reproduced with real processes, which gave no answer after the fix.
 
 - A NIC that had been replaced could not reach its leaf. All its backups answered, with old or empty disks. It then said that a message which its successor had accepted was `unknown`.
 - The leaf knew only the successor's epoch. The first process had a message accepted in its own, earlier epoch, and the successor later overwrote it.
@@ -23,6 +23,7 @@ That proof now also needs an answer from one leaf (`dispel_doubt` in `crates/mes
 
 Three tests in `crates/messaging/src/state_machine/simulation/scripted.rs` failed without their part of the fix: `a_replaced_process_without_its_leaf_answers_nothing_if_every_backup_has_lost_its_disk`,
 `a_process_confirms_nothing_in_an_epoch_that_only_its_leaf_knows_to_be_outbid` and `a_process_does_not_begin_an_epoch_that_only_its_leaf_knows_another_to_have_reserved`.
+The simulation with those losses found no wrong answer in 30,000 seeds after the fix. With the second form alone fixed, it found two in as many.
 
 One existing test demanded the bug: an answer after two backups had lost their disks while the leaf was down. It is now `a_backup_that_has_restarted_counts_again_once_the_leaves_or_one_and_all_backups_have_answered`,
 which demands that there is none until one leaf has answered, and the same answer then. Its other case is unchanged.
