@@ -316,7 +316,7 @@ fn stage(path: &Path) -> io::Result<AtomicFile> {
     AtomicFile::with_mode(path, if is_script { 0o777 } else { 0o666 })
 }
 
-fn hash_of(path: &Path) -> io::Result<Hash> {
+pub(crate) fn hash_of(path: &Path) -> io::Result<Hash> {
     Ok(blake3::Hasher::new().update_reader(File::open(path)?)?.finalize())
 }
 

@@ -4,14 +4,19 @@
 //! durable before its file gets its name, so no crash leaves a file without one. Receipts are only
 //! ever appended, so commands that share a folder need no lock. In a folder that several users share,
 //! one who may not write that file keeps receipts in the next, whose name ends in a number.
+//!
+//! In the place of an owner, a receipt may have `@` and the time at which the file was written, in
+//! nanoseconds since 1970. A copy of the folder keeps that, although its files get new times.
 
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use blake3::Hash;
 
+use crate::outputs::hash_of;
 use crate::sync;
 use crate::syncing::sync_open;
 
@@ -75,6 +80,35 @@ impl Receipts {
             }
         }
         Ok(())
+    }
+}
+
+/// When some files below a folder were written, as its receipts say.
+pub struct WriteTimes {
+    dir: PathBuf,
+    receipts: Receipts,
+}
+
+impl WriteTimes {
+    /// Reads those that were recorded in `dir`.
+    pub fn read(dir: &Path) -> Self {
+        Self { dir: dir.to_owned(), receipts: Receipts::read(dir) }
+    }
+
+    /// Durably records in `dir` that the files with these `names` had been written by `time`.
+    pub fn record(dir: &Path, names: &[PathBuf], time: SystemTime) -> io::Result<()> {
+        let hashes = names.iter().map(|name| Ok((name.as_path(), hash_of(&dir.join(name))?)));
+        let nanos = time.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
+        let files = hashes.collect::<io::Result<Vec<_>>>()?;
+        Receipts(HashMap::new()).add(dir, &format!("@{nanos}"), &files)
+    }
+
+    /// The time that was recorded last for the file `name`, with the contents that it has now.
+    pub fn of(&self, name: &Path) -> Option<SystemTime> {
+        let hash = self.receipts.has(name).then(|| hash_of(&self.dir.join(name)).ok())??;
+        let owners = self.receipts.owners(name, hash);
+        let nanos = owners.iter().rev().find_map(|it| it.strip_prefix('@')?.parse().ok())?;
+        UNIX_EPOCH.checked_add(Duration::from_nanos(nanos))
     }
 }
 

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::path::Path;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use std::{fs, io};
 
+use fabric_durable::WriteTimes;
 use fabric_records::{Error, Run, Summary, read_plain};
 use fabric_scenario::Resolved;
 use toml::{Table, Value};
@@ -66,18 +67,28 @@ pub fn comparable_groups(runs: impl IntoIterator<Item = Run>) -> Result<Vec<Vec<
     Ok(groups.into_iter().map(|group| group.runs).collect())
 }
 
-/// The run that was asked for last, going by when its scenario was written.
+/// The run that was asked for last, as the commands recorded it in their output folders.
+pub fn latest_run(runs: &[Run]) -> Option<&Run> {
+    let mut times_by_folder = BTreeMap::new();
+    let mut recorded = |run: &Run| {
+        // The path that was given may be `.`, or lead through a link.
+        let scenario = run.dir.canonicalize().ok()?.join(run.scenario().file_name()?);
+        let out = scenario.ancestors().nth(3)?;
+        let times = times_by_folder.entry(out.to_owned()).or_insert_with(|| WriteTimes::read(out));
+        times.of(scenario.strip_prefix(out).ok()?)
+    };
+    runs.iter().max_by_key(|run| recorded(run).or_else(|| time_of_scenario(run)))
+}
+
+/// When the scenario of a run was written, if no command recorded that.
 ///
 /// A copy of a folder may have later times, so a run that was simulated here is no later than it
 /// began. A cluster may answer with a result that it made long ago, so that does not hold for its runs.
-pub fn latest_run(runs: &[Run]) -> Option<&Run> {
-    runs.iter().max_by_key(|run| {
-        let written = fs::metadata(run.scenario()).and_then(|it| it.modified()).ok();
-        let began = run.summary.began_unix_seconds.filter(|_| !run.summary.saved);
-        let began =
-            began.and_then(|it| UNIX_EPOCH.checked_add(Duration::try_from_secs_f64(it).ok()?));
-        written.into_iter().chain(began).min()
-    })
+fn time_of_scenario(run: &Run) -> Option<SystemTime> {
+    let written = fs::metadata(run.scenario()).and_then(|it| it.modified()).ok();
+    let began = run.summary.began_unix_seconds.filter(|_| !run.summary.saved);
+    let began = began.and_then(|it| UNIX_EPOCH.checked_add(Duration::try_from_secs_f64(it).ok()?));
+    written.into_iter().chain(began).min()
 }
 
 /// A run's resolved scenario in two parts. The second may differ between schemes.

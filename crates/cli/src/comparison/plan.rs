@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use fabric_durable::{OutputError, WriteTimes};
 use fabric_records::{Run, RunWriter, Summary};
 use fabric_report::has_fabric_and_load;
 use fabric_scenario::{Loader, Request};
@@ -118,6 +119,9 @@ impl ComparisonPlan {
         }
         let plan_file = self.plan_file();
         let folders = backend.fill_folders(&self.runs, &self.options);
+        let runs = self.runs.iter().zip(&earlier_stages);
+        let new = runs.filter_map(|(run, (existed, _))| (!existed).then_some(run));
+        let recorded = self.record_when_asked(new);
         // A command that fails before any of its runs has begun leaves the folder as it was.
         let has_begun = self.runs.iter().any(|run| run.dir.exists());
         let is_cut_short = match &folders {
@@ -132,7 +136,26 @@ impl ComparisonPlan {
         if let Some(plan_file) = plan_file.filter(|_| !is_cut_short) {
             plan_file.remove();
         }
-        Ok(Simulated::new(self, folders?))
+        let folders = folders?;
+        recorded?;
+        Ok(Simulated::new(self, folders))
+    }
+
+    /// Records when the last of these `new` runs got its folder. The latest run's requirements hold for
+    /// all, and neither the times of a copy's files nor those of a cluster's results show which that is.
+    fn record_when_asked<'a>(&self, new: impl Iterator<Item = &'a PlannedRun>) -> Result<()> {
+        let out = self.out.path();
+        let written = |run: &PlannedRun| {
+            let scenario = Run::open_unverified(&run.dir).ok()?.scenario();
+            let time = scenario.metadata().and_then(|it| it.modified()).ok()?;
+            Some((scenario.strip_prefix(out).ok()?.to_owned(), time))
+        };
+        let (names, times): (Vec<_>, Vec<_>) = new.filter_map(written).unzip();
+        let Some(time) = times.into_iter().max().filter(|_| self.out.is_kept()) else {
+            return Ok(());
+        };
+        let recorded = WriteTimes::record(out, &names, time);
+        Ok(recorded.map_err(|error| OutputError::Failed(out.to_owned(), error))?)
     }
 
     /// Records the plan in its folder, if stopping between two runs, or two fetches, would leave no sign.

@@ -3,16 +3,18 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::net::TcpListener;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use fabric_cluster::State;
 use fabric_cluster::api::{DeleteRuns, ListSweeps, RunPage};
 
 use fabric_records::Run;
 use rustix::process::Signal;
+use serde_json::Value;
 
 use super::{Cluster, ENDLESS, SERVERS, THERE, bundle, reasons};
 use crate::harness::{Running, TestDir, names_in, signal, wait_for};
+use crate::verdicts::report;
 
 const FLOWS: &str = "id,src,dst,bytes,start_ns,priority,after,tag\n1,0,1,100000,0,3,,a\n";
 
@@ -566,4 +568,41 @@ fn a_sweep_that_is_given_again_does_not_take_an_attached_table_for_its_own() {
     let again = cluster.start(&sweep);
     wait_until_accepted(test_dir, &again);
     assert!(!test_dir.path("o/sweep.csv").exists());
+}
+
+/// Runs one scheme into `out` with this limit on the reads, and returns the verdict that it writes.
+fn verdict_under(cluster: &Cluster, scheme: &str, limit: &str, out: &str, flags: &str) -> Value {
+    let set = format!("--set requirements.read_p99={limit}");
+    let run = format!("run scenario.toml --scheme {scheme} {set} --out {out} --json {flags}");
+    let printed = cluster.test_dir.call(&run).exits(0).stdout;
+    serde_json::from_str::<Value>(&printed).unwrap()["verdict"].take()
+}
+
+#[test]
+fn report_repeats_the_verdict_of_a_command_that_a_cluster_answered_with_an_old_result() {
+    let cluster = Cluster::new("--servers 1 --workers 1");
+    verdict_under(&cluster, "dcqcn", "10us", "elsewhere", THERE);
+    verdict_under(&cluster, "hpcc", "8ms", "o", THERE);
+    let verdict = verdict_under(&cluster, "dcqcn", "10us", "o", THERE);
+
+    assert_eq!(cluster.test_dir.run_folder("o", "dcqcn", 1).summary()["saved"], false);
+    assert_eq!(report(&cluster.test_dir, ""), verdict);
+}
+
+#[test]
+fn a_plain_copy_of_a_saved_folder_is_judged_by_the_latest_commands_requirements() {
+    let cluster = Cluster::with_workers(1);
+    let test_dir = &cluster.test_dir;
+    verdict_under(&cluster, "hpcc", "8ms", "o", "");
+    verdict_under(&cluster, "dcqcn", "10us", "o", THERE);
+    cluster.call("save o/hpcc").exits(0);
+    let verdict = report(test_dir, "");
+    assert_eq!(verdict["standings"][0]["requirements"][0]["mark"], "fail");
+
+    for (scheme, later) in [("dcqcn", 100), ("hpcc", 200)] {
+        let copied = SystemTime::now() + Duration::from_secs(later);
+        let path = test_dir.run_folder("o", scheme, 1).path("scenario.toml");
+        fs::File::open(path).unwrap().set_modified(copied).unwrap();
+    }
+    assert_eq!(report(test_dir, ""), verdict);
 }
