@@ -455,3 +455,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A NIC said that every copy of its journal was lost, when another process had only written more](bug-nic-calls-copies-lost-that-another-process-has-extended.md)
 - [Backups that had all forgotten a NIC's successor vouched for the first process, although a leaf knew better](bug-backups-that-forgot-a-successor-vouch-for-a-replaced-nic.md)
 - [`report` judged a saved folder's copy, or a cluster's old result, by an earlier command's requirements](bug-copy-or-old-result-is-judged-by-earlier-requirements.md)
+- [A slow command replaced a later command's verdict](bug-slow-run-replaces-a-later-verdict.md)

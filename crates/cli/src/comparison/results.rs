@@ -1,7 +1,8 @@
 //! What a comparison found.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{fmt, io};
 
 use fabric_records::{Row, Run, Summary};
@@ -13,6 +14,9 @@ use super::selection::Selection;
 use crate::output::OutputDir;
 use crate::{Error, Result};
 
+/// How often a report is made again, while other commands keep adding runs to its folder.
+const MAX_REWRITES: usize = 8;
+
 /// The verdict on some schemes, and the runs behind it.
 ///
 /// It displays as the tables and the verdict that `fabric-bench run --verbose` prints.
@@ -22,6 +26,8 @@ use crate::{Error, Result};
 pub struct Results {
     comparison: Comparison,
     runs: Vec<RunResult>,
+    /// The folder of the run whose requirements all of them are held to.
+    judged_by: Option<PathBuf>,
     out: OutputDir,
 }
 
@@ -110,7 +116,7 @@ impl Results {
             _out: out.clone(),
         };
         let runs = runs.into_iter().map(with_metrics).collect();
-        Ok(Self { comparison, runs, out: out.clone() })
+        Ok(Self { comparison, runs, judged_by: judged_by.map(|run| run.dir), out: out.clone() })
     }
 
     /// Which scheme to choose, how sure that is, and why the others lost.
@@ -156,9 +162,33 @@ impl Results {
 
     /// Writes `report.html` and `verdict.json` into `dir`, over any earlier ones. It refuses to
     /// replace a file that is not an earlier report, or that has been changed since.
+    ///
+    /// In [`Self::dir`] the files also cover any comparable runs that have ended there since these were
+    /// chosen. The command that made those may have written its report already.
     pub fn write_report(&self, dir: impl AsRef<Path>) -> Result<()> {
-        let files = [(reports::PAGE, self.html()), (reports::VERDICT, self.verdict().json())];
-        Ok(reports::in_folder(dir.as_ref()).write(&files)?)
+        let (outputs, mut results) = (reports::in_folder(dir.as_ref()), Cow::Borrowed(self));
+        for _ in 0..=MAX_REWRITES {
+            let verdict = results.verdict().json();
+            outputs.write(&[(reports::PAGE, results.html()), (reports::VERDICT, verdict)])?;
+            if dir.as_ref() != self.dir() {
+                break;
+            }
+            let Some(selection) = results.with_later_runs()? else { break };
+            outputs.remove(&[reports::VERDICT, reports::PAGE])?;
+            results = Cow::Owned(Self::of(selection, &self.out, &Setup::of)?);
+        }
+        Ok(())
+    }
+
+    /// These runs and the comparable ones in their folder, if any of those has a result that these lack.
+    fn with_later_runs(&self) -> Result<Option<Selection>> {
+        let ended = self.runs.iter().map(|it| &it.run).filter(|run| !run.summary.can_resume());
+        let mut ended = Vec::from_iter(ended.cloned());
+        // The first run's requirements hold.
+        ended.sort_by_key(|run| Some(&run.dir) != self.judged_by.as_ref());
+        let selection = Selection::with_earlier_runs(&ended, self.dir())?;
+        let results = selection.runs.iter().filter(|run| !run.summary.can_resume());
+        Ok((results.count() > ended.len()).then_some(selection))
     }
 }
 

@@ -103,3 +103,23 @@ fn the_page_is_made_again_from_the_runs_alone() {
     std::fs::create_dir(test_dir.path("empty")).unwrap();
     test_dir.call("report empty").exits(2).complains("no runs");
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_slow_command_does_not_replace_the_verdict_of_one_that_added_a_run_meanwhile() {
+    let run = "run scenario.toml --scheme hpcc --threads 2 --out o";
+    for slow in [&format!("{run} --seed 2"), "run --resume o", "report o"] {
+        let test_dir = TestDir::with_scenario(INCAST);
+        test_dir.call(run).exits(0);
+        let library = test_dir.compile_library("hold_report", include_str!("hold_report.c"));
+        test_dir.write("hold", "");
+        let command = test_dir.start_under(&format!("env LD_PRELOAD={}", library.display()), slow);
+        crate::harness::wait_for("its report", || test_dir.path("held").exists().then_some(()));
+
+        test_dir.call(&format!("{run} --seed 3")).exits(0);
+        let latest = covered(&test_dir);
+        std::fs::remove_file(test_dir.path("hold")).unwrap();
+        command.wait().exits(0);
+        assert_eq!(covered(&test_dir), latest, "{slow}");
+    }
+}
