@@ -158,18 +158,34 @@ impl MeasuredRun {
         })
     }
 
-    /// Writes it to a file, with a checksum.
+    /// Writes it to a file, with a checksum and with the key that the file is named after.
     pub(crate) fn store(&self, path: &Path) -> Result<(), Error> {
-        files::write(path, &add_checksum(&serde_json::to_vec(self).at(path)?))
+        #[derive(Serialize)]
+        struct Stored<'a> {
+            #[serde(flatten)]
+            measured: &'a MeasuredRun,
+            key: Option<&'a str>,
+        }
+        let stored = Stored { measured: self, key: key_in_name(path) };
+        files::write(path, &add_checksum(&serde_json::to_vec(&stored).at(path)?))
     }
 
-    /// Reads a result that a sweep or a search has stored, unless that is damaged.
+    /// Reads a result that a sweep or a search has stored, unless that is damaged or is another job's.
     pub fn read_stored(path: &Path) -> Result<Self, Error> {
+        #[derive(Deserialize)]
+        struct Stored {
+            /// Earlier builds wrote none.
+            key: Option<String>,
+        }
         let json = read_plain(path).at(path)?;
         let measured: Self = serde_json::from_slice(&json).at(path)?;
         // The versions that wrote no checksum did not record their build either.
         if measured.summary.build.is_some() && !has_valid_checksum(&json) {
             return Err(io::Error::other("it has changed since it was written")).at(path);
+        }
+        let Stored { key } = serde_json::from_slice(&json).at(path)?;
+        if let Some(key) = key.filter(|key| key_in_name(path) != Some(key)) {
+            return Err(io::Error::other(format!("it is the result of run {key}"))).at(path);
         }
         Ok(measured)
     }
@@ -191,4 +207,8 @@ impl MeasuredRun {
         self.summary.digest.is_some()
             || self.summary.reason.as_deref() == Some(Summary::INVARIANT_VIOLATED)
     }
+}
+
+fn key_in_name(stored: &Path) -> Option<&str> {
+    stored.file_stem()?.to_str()
 }

@@ -87,7 +87,9 @@ impl LocalRunner {
     fn stored_result(&self, key: Key) -> Option<MeasuredRun> {
         let folder = self.folder(key);
         let measured = MeasuredRun::read_stored(&folder.with_extension("json")).ok()?;
-        let has_records = || Run::open(&folder).is_ok_and(|run| run.verify().is_ok());
+        let are_its_own = |run: &Run| run.summary.digest == measured.summary.digest;
+        let has_records =
+            || Run::open(&folder).is_ok_and(|run| are_its_own(&run) && run.verify().is_ok());
         let is_ours = measured.summary.build.as_deref() == Some(BUILD);
         (is_ours && (self.retention == Retention::Metrics || has_records())).then_some(measured)
     }

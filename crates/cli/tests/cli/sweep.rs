@@ -340,3 +340,20 @@ fn set_wins_over_a_plan_whose_paths_are_relative_to_itself() {
     assert_eq!(read(""), flows(1000));
     assert_eq!(read("--set flows.0.file=a.csv"), flows(9000));
 }
+
+#[test]
+fn a_stored_result_that_has_taken_the_name_of_another_is_made_again() {
+    for flags in ["", "--metrics-only"] {
+        let test_dir = TestDir::with_scenario(INCAST);
+        let vary = "--scheme hpcc --vary topology.rate=25Gbps,100Gbps";
+        let sweep = format!("sweep scenario.toml --out out --threads 2 {vary} {flags}");
+        test_dir.call(&sweep).exits(0);
+        let digests = column(&test_dir, "digest");
+        let runs = test_dir.path("out/runs");
+        let stored = Vec::from_iter(names_in(&runs).into_iter().filter(|it| it.ends_with(".json")));
+        std::fs::copy(runs.join(&stored[0]), runs.join(&stored[1])).unwrap();
+
+        test_dir.call(&sweep).exits(0);
+        assert_eq!(column(&test_dir, "digest"), digests, "{flags}");
+    }
+}

@@ -1,0 +1,21 @@
+# A sweep reused a stored result that had another's name
+
+## How it showed
+
+The check of the promises at 67b97388 copied one result's file in a sweep's `runs/` over another's, as a careless restore might. The repeated sweep gave links of 25 and of 100 Gb/s the same figures.
+
+## Cause
+
+Only the file's name said which job a result was of. Its checksum showed that it was whole, and no more.
+
+## Fix
+
+A stored result holds its job's key, under the checksum, and is made again if that is not its name. A run folder must also have the digest of the result beside it.
+
+## Test
+
+`a_stored_result_that_has_taken_the_name_of_another_is_made_again`, in `crates/cli/tests/cli/sweep.rs`, failed without the fix.
+
+## Cost
+
+A stored result has one more field, `key`. Results without it are still read.
