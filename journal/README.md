@@ -457,3 +457,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [`report` judged a saved folder's copy, or a cluster's old result, by an earlier command's requirements](bug-copy-or-old-result-is-judged-by-earlier-requirements.md)
 - [A slow command replaced a later command's verdict](bug-slow-run-replaces-a-later-verdict.md)
 - [A sweep reused a stored result that had another's name](bug-stored-result-under-another-key-is-reused.md)
+- [`check` called a sound run broken when a read failed](bug-check-blames-a-run-for-a-failed-read.md)

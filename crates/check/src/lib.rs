@@ -28,7 +28,8 @@ use folder::Totals;
 /// Judges a run.
 ///
 /// Tables that cannot be read are an error only where they break no promise and no interruption
-/// explains them, or where the machine is at fault and not the run, as when it lacks file descriptors.
+/// explains them, or where the machine is at fault and not the run, as when it lacks file descriptors
+/// or a read gives an I/O error.
 pub fn check(run: &Run) -> Result<CheckReport, Error> {
     let report = check_as_opened(run);
     // A run that has been resumed since it was opened has replaced the tables that its summary listed.
@@ -54,7 +55,7 @@ fn check_as_opened(run: &Run) -> Result<CheckReport, Error> {
     });
     let mut report = match judged {
         Ok(report) => report,
-        Err(error) if error.may_pass() => return Err(error),
+        Err(error) if error.leaves_files_unknown() => return Err(error),
         Err(Error::Unclosed(_)) if run.summary.status == Status::Incomplete => {
             CheckReport::new(run, vec![saving])
         }
@@ -66,7 +67,7 @@ fn check_as_opened(run: &Run) -> Result<CheckReport, Error> {
     };
     let status = report.findings.last_mut().expect("the last promise is always judged");
     for error in run.damage() {
-        if error.may_pass() {
+        if error.leaves_files_unknown() {
             return Err(error);
         }
         status.add_violation("files that are not as the run wrote them", || error.to_string());

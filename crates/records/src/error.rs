@@ -43,10 +43,21 @@ impl Error {
     /// Whether it says nothing against the run's files, because the system lacked something that it may
     /// have later, such as memory, file descriptors or room for temporary files.
     pub fn may_pass(&self) -> bool {
-        let is_of_file = |error: &io::Error| {
-            // These are ENOENT, EIO, EACCES, ENOTDIR, EISDIR and ELOOP.
-            error.raw_os_error().is_none_or(|code| [2, 5, 13, 20, 21, 40].contains(&code))
-        };
+        // These are ENOENT, EIO, EACCES, ENOTDIR, EISDIR and ELOOP.
+        self.is_of_system_but_not(&[2, 5, 13, 20, 21, 40])
+    }
+
+    /// Whether it leaves open what the run's files hold. That is so if it [may pass](Self::may_pass), and
+    /// also after an I/O error or a lack of permission.
+    pub fn leaves_files_unknown(&self) -> bool {
+        // These are ENOENT, ENOTDIR, EISDIR and ELOOP.
+        self.is_of_system_but_not(&[2, 20, 21, 40])
+    }
+
+    /// Whether it is a failed write, or a read that the system refused with none of these `codes`.
+    fn is_of_system_but_not(&self, codes: &[i32]) -> bool {
+        let is_of_file =
+            |error: &io::Error| error.raw_os_error().is_none_or(|code| codes.contains(&code));
         match self {
             Self::Write(..) => true,
             Self::Read(_, cause) => {

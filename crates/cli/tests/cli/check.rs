@@ -103,3 +103,15 @@ fn a_sound_run_is_not_called_broken_for_lack_of_file_descriptors() {
     };
     assert!(Vec::from_iter((4..12).map(check_with)).contains(&true));
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_sound_run_is_not_called_broken_because_a_read_fails() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.call("run scenario.toml --scheme hpcc --out o").exits(0);
+    for file in ["seed-1/messages.parquet", "seed-1/scenario.toml"] {
+        let checked = test_dir.call_with_unreadable(file, "check o");
+        checked.exits(2).complains(file).prints("1 unreadable");
+    }
+    test_dir.call("check o").exits(0);
+}

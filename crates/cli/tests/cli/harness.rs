@@ -132,6 +132,14 @@ impl TestDir {
         library
     }
 
+    /// Runs the command while the file or folder whose path has this `ending` gives I/O errors.
+    #[cfg(target_os = "linux")]
+    pub fn call_with_unreadable(&self, ending: &str, args: &str) -> Ended {
+        let library = self.compile_library("fail_reads", include_str!("fail_reads.c"));
+        let wrapper = format!("env LD_PRELOAD={} FAILING={ending}", library.display());
+        self.start_under(&wrapper, args).wait()
+    }
+
     /// Starts the command. `args` are split at spaces.
     pub fn start(&self, args: &str) -> Running {
         self.start_under("", args)
