@@ -458,3 +458,6 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A slow command replaced a later command's verdict](bug-slow-run-replaces-a-later-verdict.md)
 - [A sweep reused a stored result that had another's name](bug-stored-result-under-another-key-is-reused.md)
 - [`check` called a sound run broken when a read failed](bug-check-blames-a-run-for-a-failed-read.md)
+- [The import wrote another scenario when a look-up failed](bug-import-guesses-after-a-failed-look-up.md)
+- [The import mixed the channels of jobs on two priorities](bug-export-of-jobs-with-different-channels-cannot-be-imported.md)
+- [The import refused the export of a single GPU server](bug-export-of-one-server-cannot-be-imported.md)

@@ -220,6 +220,63 @@ fn a_script_that_lies_in_or_near_an_export_is_not_taken_for_a_part_of_it() {
     }
 }
 
+#[test]
+fn an_import_that_cannot_tell_whether_its_files_are_an_export_is_refused() {
+    for name in ["files/notes.md", "files/rounded.toml"] {
+        let test_dir = TestDir::with_scenario(crate::harness::INCAST);
+        test_dir.call("config export scenario.toml --scheme dcqcn --out files").exits(0);
+        // Not even root can look up a link to itself.
+        std::fs::remove_file(test_dir.path(name)).unwrap();
+        std::os::unix::fs::symlink(test_dir.path(name), test_dir.path(name)).unwrap();
+        let import = "config import files/topology.dot files/nccl.env --out imported.toml";
+        test_dir.call(import).exits(2).complains(name);
+        assert!(!test_dir.path("imported.toml").exists());
+    }
+}
+
+/// Exports and imports the scenario that has these `settings` and this `load`, and compares the digests.
+fn assert_comes_back(settings: &str, load: &str) {
+    let test_dir = TestDir::with_scenario(&format!("{settings}\n{load}"));
+    test_dir.call("config export scenario.toml --scheme dcqcn --out files").exits(0);
+    test_dir.call("config import files --out imported.toml").exits(0);
+    test_dir.call("run imported.toml --threads 1 --out example").exits(0);
+    replace_load(&test_dir, "imported.toml", load);
+
+    let sets = inexpressible(&test_dir, "dcqcn");
+    let sets = String::from_iter(sets.iter().map(|it| format!(" --set {it}")));
+    test_dir.call("run files/rounded.toml --threads 1 --out before").exits(0);
+    test_dir.call(&format!("run imported.toml{sets} --threads 1 --out after")).exits(0);
+    let [before, after] = ["before", "after"].map(|out| test_dir.run_folder(out, "dcqcn", 1));
+    assert_eq!(before.digest(), after.digest(), "{settings}\n{load}");
+}
+
+#[test]
+fn what_the_jobs_on_one_priority_choose_is_not_imported_for_the_others() {
+    let fabric = "topology = { kind = 'star', hosts = 8 }\npriorities.lossless = [3, 4]";
+    let plain = "[[training]]\nranks = '0-3'\nbytes = '1MiB'\n";
+    for (setting, choice) in [
+        ("nccl.min_nchannels = 4", "channels = 1"),
+        ("", "channels = 1"),
+        ("", "algorithm = 'tree'"),
+    ] {
+        let choosing = format!(
+            "[[training]]\nranks = '4-7'\nbytes = '1MiB'\npriority = 4\ntag = 'other'\n{choice}\n"
+        );
+        for load in [format!("{plain}{choosing}"), format!("{choosing}{plain}")] {
+            assert_comes_back(&format!("{fabric}\n{setting}"), &load);
+        }
+    }
+}
+
+#[test]
+fn the_export_of_a_single_server_is_imported() {
+    let load = "[[training]]\nranks = '0-3'\nbytes = '1MiB'\n";
+    for servers in ["domain = 1", "nics = 2", "nics = 1"] {
+        let topology = "topology = { kind = 'star', hosts = 4 }";
+        assert_comes_back(&format!("{topology}\nservers = {{ gpus = 4, {servers} }}"), load);
+    }
+}
+
 const GRAPH: &str = r#"graph rack {
   "tor-a":"swp1" -- "gpu01":"eth2"
   "tor-a":"swp2" -- "gpu02":"eth2"

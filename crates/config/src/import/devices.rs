@@ -78,7 +78,8 @@ impl Devices {
     ) -> Result<Self, Error> {
         remove_unused_cables(cabling, switches, notes)?;
         let mut roles = roles(cabling, switches, notes);
-        if roles.values().filter(|role| !role.is_switch()).count() < 2 {
+        let hosts = Vec::from_iter(roles.iter().filter(|it| !it.1.is_switch()).map(|it| it.0));
+        if hosts.len() < 2 && !hosts.iter().any(|name| is_exported_server(name, cabling)) {
             add_hosts(&mut cabling.cables, &mut roles, switches, notes)?;
         }
         let neighbours = neighbours(&cabling.cables);
@@ -273,6 +274,15 @@ fn part_at(port: &str) -> Option<(&'static str, usize)> {
         let number = port.strip_prefix(kind)?.split('p').next()?.parse::<u16>().ok()?;
         Some((kind, number.into()))
     })
+}
+
+/// Returns whether the device `name` is described as `config export` does a server of several GPUs.
+/// Each of those is a host of the scenario.
+fn is_exported_server(name: &str, cabling: &Cabling) -> bool {
+    let gpus = cabling.declared.get(name).and_then(|it| it.1.get("gpus"));
+    let mut ends = cabling.cables.iter().flat_map(|it| &it.ends).filter(|end| end.device == name);
+    gpus.is_some_and(|it| it.parse::<usize>().is_ok_and(|gpus| gpus > 1))
+        && ends.all(|end| part_at(end.port()).is_some())
 }
 
 /// Returns whether `name` is one that a scenario generates, such as `leaf-4`.

@@ -23,6 +23,8 @@ pub struct InputFile {
     pub contents: Vec<u8>,
     /// Whether to skip it if it is of no known kind, as befits a file that was only found in a folder.
     pub is_optional: bool,
+    /// Whether it is one of the files of NCCL's variables that `config export` writes, in its place.
+    pub is_exported_nccl: bool,
 }
 
 impl InputFile {
@@ -44,7 +46,7 @@ impl InputFile {
                 })?;
                 let is_named = entry.depth() == 0;
                 if entry.file_type().is_file() || (is_named && !entry.file_type().is_dir()) {
-                    let is_optional = !is_named || is_part_of_export(path);
+                    let is_optional = !is_named || is_part_of_export(path)?;
                     files.push(Self::read(entry.into_path(), is_optional)?);
                 }
             }
@@ -57,25 +59,37 @@ impl InputFile {
         File::open(&path)
             .and_then(|file| file.take(MAX_BYTES + 1).read_to_end(&mut contents))
             .map_err(|error| unreadable(&path, &error))?;
-        Ok(Self { path, contents, is_optional })
+        let is_exported_nccl = is_nccl_file_of_export(&path)?;
+        Ok(Self { path, contents, is_optional, is_exported_nccl })
     }
 }
 
 /// Returns whether `config export` wrote the folder of `path`. It adds files that are only for people, and
 /// a shell's `*` names those too.
-fn is_part_of_export(path: &Path) -> bool {
-    path.ancestors().skip(1).take(2).any(is_export)
+fn is_part_of_export(path: &Path) -> Result<bool, Error> {
+    for folder in path.ancestors().skip(1).take(2) {
+        if is_export(folder)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Returns whether `path` is one of the files of NCCL's variables that `config export` writes, in its place.
-pub(super) fn is_nccl_file_of_export(path: &Path) -> bool {
+fn is_nccl_file_of_export(path: &Path) -> Result<bool, Error> {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
-    (name == "nccl.env" || name.starts_with("nccl-priority-"))
-        && path.parent().is_some_and(is_export)
+    let has_name = name == "nccl.env" || name.starts_with("nccl-priority-");
+    path.parent().filter(|_| has_name).map_or(Ok(false), is_export)
 }
 
-fn is_export(folder: &Path) -> bool {
-    ["notes.md", "rounded.toml"].iter().all(|name| folder.join(name).exists())
+/// Returns whether `config export` wrote `folder`. That changes the scenario, so it is never guessed.
+fn is_export(folder: &Path) -> Result<bool, Error> {
+    for path in ["notes.md", "rounded.toml"].map(|name| folder.join(name)) {
+        if !path.try_exists().map_err(|error| unreadable(&path, &error))? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 fn unreadable(path: &Path, error: &io::Error) -> Error {
@@ -141,6 +155,8 @@ pub(super) struct Source {
     pub path: PathBuf,
     pub text: String,
     pub kind: Kind,
+    /// As [`InputFile::is_exported_nccl`].
+    pub is_exported_nccl: bool,
 }
 
 impl Source {
@@ -176,14 +192,14 @@ pub(super) fn lines_of(text: &str) -> impl Iterator<Item = (usize, &str)> {
 /// Returns the files that are of a known kind. Any other is an error, unless it is optional.
 pub(super) fn recognise(files: &[InputFile], notes: &mut Notes) -> Result<Vec<Source>, Error> {
     let (mut sources, mut skipped, mut nvue) = (Vec::new(), Vec::new(), Vec::new());
-    for InputFile { path, contents, is_optional } in files {
+    for &InputFile { ref path, ref contents, is_optional, is_exported_nccl } in files {
         let text = String::from_utf8_lossy(contents).trim_start_matches('\u{feff}').to_owned();
         let is_plausible = contents.len() as u64 <= MAX_BYTES && !contents.contains(&0);
         let has_nvue = lines_of(&text).any(|(_, line)| calls_nvue(line));
         nvue.extend(has_nvue.then(|| path.display()));
         if let Some(kind) = kind_of(&text).filter(|_| is_plausible) {
-            sources.push(Source { path: path.clone(), text, kind });
-        } else if !has_nvue && *is_optional {
+            sources.push(Source { path: path.clone(), text, kind, is_exported_nccl });
+        } else if !has_nvue && is_optional {
             skipped.push(path.display());
         } else if !has_nvue {
             let problem = "this is no kind of configuration that can be imported";

@@ -8,7 +8,7 @@ use fabric_model::settings::{NcclSettings, NicSettings};
 use fabric_model::units::{Bytes, Duration};
 
 use super::draft::Draft;
-use super::input::{Error, Source, is_nccl_file_of_export};
+use super::input::{Error, Source};
 use super::notes::{Notes, first_of};
 use super::shell::{self, Changes, Word, unquoted};
 
@@ -183,6 +183,40 @@ fn variables_of<'a>(source: &'a Source, notes: &mut Notes) -> Variables<'a> {
     Variables(set.into_iter().map(|(name, given)| (name, value(given))).collect())
 }
 
+/// Leaves in an export's `files` only the channels and the algorithm that are for all jobs.
+///
+/// Each file has the scenario's, unless the jobs on its priority choose their own. Such a choice fixes
+/// the number of channels or names an algorithm, so a file that does not has the scenario's. If all do,
+/// the first is taken.
+fn remove_choices_of_jobs(files: &mut [&mut Variables], notes: &mut Notes) {
+    let fixes_channels = |file: &Variables| {
+        let usual = NcclSettings::default();
+        let count =
+            |name: &str, usual: u8| file.0.get(name).map_or(Some(usual.into()), |it| it.number());
+        count("MIN_NCHANNELS", usual.min_nchannels) == count("MAX_NCHANNELS", usual.max_nchannels)
+    };
+    let for_channels = files.iter().position(|file| !fixes_channels(file)).unwrap_or(0);
+    let for_algorithm = files.iter().position(|file| !file.0.contains_key("ALGO")).unwrap_or(0);
+    let mut removed = Vec::new();
+    for (name, used) in
+        [("MIN_NCHANNELS", for_channels), ("MAX_NCHANNELS", for_channels), ("ALGO", for_algorithm)]
+    {
+        let used = files.get(used).and_then(|file| file.0.get(name)).map(|it| it.text);
+        for file in files.iter_mut().filter(|it| it.0.get(name).map(|it| it.text) != used) {
+            if let Some(Value { text, source, .. }) = file.0.remove(name) {
+                removed.push(format!("NCCL_{name}={text:.40} in {}", source.path.display()));
+            }
+        }
+    }
+    if !removed.is_empty() {
+        notes.check(format!(
+            "A scenario's [nccl] is for all jobs, so it lacks what only those on some priorities have. \
+             Give these jobs their own `channels` or `algorithm`: {}.",
+            first_of(24, removed)
+        ));
+    }
+}
+
 impl<'a> Variables<'a> {
     /// Reads all the `sources`. In one file the last value counts, and among files the first does.
     /// But one that may never be applied gives way to one that is.
@@ -190,7 +224,10 @@ impl<'a> Variables<'a> {
         let mut sources = Vec::from_iter(sources);
         // An export's `nccl.env` is for its first job, and `nccl-priority-4.env` for another.
         sources.sort_by_key(|source| source.path.as_os_str().len());
-        let mut values = Vec::from_iter(sources.iter().flat_map(|it| variables_of(it, notes).0));
+        let mut files = Vec::from_iter(sources.iter().map(|it| variables_of(it, notes)));
+        let exported = files.iter_mut().zip(&sources).filter(|it| it.1.is_exported_nccl);
+        remove_choices_of_jobs(&mut Vec::from_iter(exported.map(|it| it.0)), notes);
+        let mut values = Vec::from_iter(files.into_iter().flat_map(|it| it.0));
         values.sort_by_key(|(_, value)| !value.is_certain);
         let mut all = BTreeMap::new();
         for (name, found) in values {
@@ -265,7 +302,7 @@ impl<'a> Variables<'a> {
                         "NCCL_IB_TIMEOUT, which is applied to every load",
                     );
                     // Every export has a timeout, and its import must repeat the exported run.
-                    if !is_nccl_file_of_export(&source.path) {
+                    if !source.is_exported_nccl {
                         let origin = "NCCL_IB_TIMEOUT, since a real NIC only counts its tries";
                         draft.set("nic.waits_while_answered", false, origin);
                     }

@@ -49,14 +49,24 @@ pub(super) fn example_load(
         }
     }
     // Two GPUs of one server would not use the network, so each device takes part once.
-    let hosts =
-        by_network.into_values().map(|it| it.into_iter().unique_by(|it| it.0).collect_vec());
+    let hosts = by_network.values().map(|it| it.iter().unique_by(|it| it.0).collect_vec());
     let hosts = hosts.max_by_key(Vec::len).unwrap_or_default();
-    let [(_, client), servers @ ..] = &hosts[..] else { return Err(no_path()) };
+    let mut hosts = Vec::from_iter(hosts.into_iter().map(|(_, node)| node.clone()));
+    // A server that is alone has only its own GPUs. Without two NICs on one network, they share a domain.
+    let clients = devices.iter().filter(|it| matches!(it.role, Role::Server | Role::Host));
+    if let Ok(server) = clients.exactly_one()
+        && server.role == Role::Server
+        && hosts.len() < 2
+    {
+        let nics = by_network.into_values().map(|it| it.into_iter().map(|it| it.1).unique());
+        let nics = nics.map(Vec::from_iter).max_by_key(Vec::len).filter(|it| it.len() > 1);
+        hosts = nics.unwrap_or_else(|| [0, 1].map(|it| format!("{}/gpu-{it}", server.name)).into());
+    }
+    let [client, servers @ ..] = &hosts[..] else { return Err(no_path()) };
     if servers.is_empty() {
         return Err(no_path());
     }
-    let spread = servers.iter().step_by(servers.len().div_ceil(MAX_FAN_IN)).map(|(_, node)| node);
+    let spread = servers.iter().step_by(servers.len().div_ceil(MAX_FAN_IN));
     Ok(format!(
         "\n# AN EXAMPLE LOAD, which is not from the files: one host reads from others, all at once. Replace it\n\
          # with your own (see `fabric-bench settings`), or run with --flows FILE.\n\

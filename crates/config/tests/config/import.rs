@@ -20,6 +20,7 @@ fn try_import(files: &[(&str, &str)]) -> Result<Import, Error> {
         path: path.into(),
         contents: text.into(),
         is_optional: false,
+        is_exported_nccl: false,
     };
     import(&Vec::from_iter(files.iter().map(file)), "imported.toml".as_ref())
 }

@@ -42,6 +42,7 @@ fn run(input: &[u8]) {
         path: format!("file-{number}").into(),
         contents: contents.to_vec(),
         is_optional: false,
+        is_exported_nccl: false,
     };
     match import(
         &Vec::from_iter(input.split(|&byte| byte == 0).enumerate().map(file)),
