@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::io::ErrorKind::{NotADirectory, NotFound};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -130,10 +131,7 @@ impl DiskAccess {
 
 impl Cached {
     fn read(path: &Path) -> Result<Self, Error> {
-        let contents = read_from_disk(path).map_err(|error| {
-            let remedy = "check the path; in a scenario file it is relative to that file";
-            Error::new(format!("cannot read {}: {error}", path.display()), remedy)
-        })?;
+        let contents = read_from_disk(path).map_err(|error| unreadable(path, &error))?;
         Ok(match String::from_utf8(contents) {
             Ok(text) if text.starts_with(BYTE_ORDER_MARK) => Bytes::from(text).into(),
             Ok(text) => {
@@ -186,14 +184,22 @@ impl Inputs {
     }
 
     /// Lists what is in `folder`, unless it is no folder or the scenario is not trusted with the disk.
-    pub fn list(&self, folder: &Path) -> Option<Vec<PathBuf>> {
+    pub fn list(&self, folder: &Path) -> Result<Option<Vec<PathBuf>>, Error> {
         if !matches!(self.cache.reach, DiskAccess::Any) {
-            return None;
+            return Ok(None);
         }
-        let entries = Path::new(".").join(folder).read_dir().ok()?.flatten();
-        let mut paths = Vec::from_iter(entries.map(|entry| folder.join(entry.file_name())));
-        paths.sort();
-        Some(paths)
+        let listed = Path::new(".").join(folder).read_dir().and_then(|entries| {
+            entries.map(|entry| Ok(folder.join(entry?.file_name()))).collect::<io::Result<Vec<_>>>()
+        });
+        match listed {
+            Ok(mut paths) => {
+                paths.sort();
+                Ok(Some(paths))
+            }
+            Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(None),
+            Err(error) if folder.as_os_str().is_empty() => Err(unreadable(Path::new("."), &error)),
+            Err(error) => Err(unreadable(folder, &error)),
+        }
     }
 
     /// Each file's local name, and its contents as they were on disk.
@@ -236,6 +242,11 @@ pub(crate) fn unpack(path: &Path, contents: &Bytes) -> Result<Bytes, Error> {
 
 fn most_unpacked(contents: &[u8]) -> u64 {
     (contents.len() as u64 * MAX_GROWTH).clamp(HARMLESS_BYTES, MAX_BYTES)
+}
+
+fn unreadable(path: &Path, error: &io::Error) -> Error {
+    let remedy = "check the path; in a scenario file it is relative to that file";
+    Error::new(format!("cannot read {}: {error}", path.display()), remedy)
 }
 
 fn read_from_disk(path: &Path) -> io::Result<Vec<u8>> {

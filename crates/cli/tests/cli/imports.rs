@@ -51,6 +51,18 @@ fn a_workload_or_a_folder_of_traces_gives_one_result_in_processes_and_from_its_r
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn a_trace_is_not_taken_for_the_only_one_because_its_folder_cannot_be_listed() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    std::fs::create_dir(test_dir.path("traces")).unwrap();
+    test_dir.write("traces/t.0.et", include_bytes!("../../../fuzz/samples/chakra.0.et"));
+    test_dir.write("traces/t.1.et", include_bytes!("../../../fuzz/samples/chakra.1.et"));
+    let run = "run scenario.toml --flows traces/t.0.et --scheme hpcc --threads 1 --out out";
+    test_dir.call_with_unreadable("/traces", run).exits(2).complains("cannot read traces: ");
+    test_dir.call(run).exits(0);
+}
+
+#[test]
 fn a_truncated_matrix_or_schedule_exits_with_its_file_and_line() {
     let test_dir = TestDir::with_scenario(INCAST);
     for (name, text, place) in

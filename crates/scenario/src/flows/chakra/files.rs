@@ -38,11 +38,14 @@ pub(in crate::flows) fn import(
 }
 
 fn find(path: &Path, inputs: &Inputs) -> Result<Option<Vec<TraceFile>>, Error> {
-    let with_prefix = |wanted: &str| {
-        let siblings = inputs.list(path.parent().unwrap_or(path)).unwrap_or_default().into_iter();
-        Vec::from_iter(siblings.filter(|it| prefix_and_rank(it).is_some_and(|it| it.0 == wanted)))
+    let with_prefix = |wanted: &str| -> Result<Vec<PathBuf>, Error> {
+        let mut siblings = inputs.list(path.parent().unwrap_or(path))?.unwrap_or_default();
+        siblings.retain(|it| prefix_and_rank(it).is_some_and(|it| it.0 == wanted));
+        Ok(siblings)
     };
-    let paths = match (inputs.list(path), inputs.contents(path)) {
+    let contents = inputs.contents(path);
+    let listed = if contents.is_ok() { None } else { inputs.list(path)? };
+    let paths = match (listed, contents) {
         (Some(paths), _) => paths,
         (None, Ok(contents)) => {
             let head = inputs::head(&contents, TAR_HEADER_BYTES);
@@ -52,7 +55,7 @@ fn find(path: &Path, inputs: &Inputs) -> Result<Option<Vec<TraceFile>>, Error> {
             if !is_trace(&head) && prefix_and_rank(path).is_none() {
                 return Ok(None);
             }
-            let paths = prefix_and_rank(path).map_or_else(Vec::new, |it| with_prefix(it.0));
+            let paths = prefix_and_rank(path).map_or(Ok(Vec::new()), |it| with_prefix(it.0))?;
             if paths.len() <= 1 {
                 return Ok(Some(vec![TraceFile { path: path.to_owned(), contents }]));
             }
@@ -60,7 +63,7 @@ fn find(path: &Path, inputs: &Inputs) -> Result<Option<Vec<TraceFile>>, Error> {
         }
         (None, Err(error)) => {
             let name = path.file_name().unwrap_or_default().to_string_lossy();
-            Some(with_prefix(&name)).filter(|paths| !paths.is_empty()).ok_or(error)?
+            Some(with_prefix(&name)?).filter(|paths| !paths.is_empty()).ok_or(error)?
         }
     };
     let mut total_bytes = 0;
