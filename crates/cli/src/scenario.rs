@@ -82,7 +82,7 @@ impl Scenario {
 
     /// The paths of the files that were read for this scenario, or for a variation of it.
     pub fn input_files(&self) -> Vec<PathBuf> {
-        self.source.loader.files().into_iter().map(|(path, _)| path).collect()
+        self.source.input_files()
     }
 
     /// Runs every scheme on every seed, and judges them.
@@ -197,6 +197,11 @@ impl ScenarioBuilder {
     pub fn load(self) -> Result<Scenario> {
         let loaded = Arc::new(self.loader.load(&self.request)?);
         Ok(Scenario { loaded, source: self })
+    }
+
+    /// The paths of the files that this builder and its clones have read so far.
+    pub(crate) fn input_files(&self) -> Vec<PathBuf> {
+        self.loader.files().into_iter().map(|(path, _)| path).collect()
     }
 
     pub(crate) fn planner(&self) -> Planner {

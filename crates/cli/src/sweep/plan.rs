@@ -29,6 +29,12 @@ impl SweepPlan {
         &self.jobs.warnings
     }
 
+    /// The paths of the files that were read for its points.
+    #[doc(hidden)]
+    pub fn input_files(&self) -> Vec<PathBuf> {
+        self.sweep.scenario.input_files()
+    }
+
     /// As [`Options::out`], for a caller who names the folder after [`Self::name`].
     #[must_use]
     pub fn out(mut self, dir: impl Into<PathBuf>) -> Self {

@@ -186,6 +186,22 @@ fn a_detached_sweep_outlives_its_command_and_can_be_watched_and_cancelled() {
 }
 
 #[test]
+fn a_sweep_whose_input_is_a_pipe_is_not_detached_and_says_why() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.write("flows.csv", "src,dst,bytes,start_ns\n1,0,4096,0\n");
+    test_dir.write("piped.sh", "cat flows.csv | \"$@\" 3<&0");
+    test_dir.write("redirected.sh", "exec \"$@\" <flows.csv");
+    let sweep = "sweep scenario.toml --scheme hpcc --threads 1 --out out --flows";
+    for (script, path) in [("piped.sh", "/dev/fd/3"), ("redirected.sh", "/dev/stdin")] {
+        let call = |flag| {
+            test_dir.start_under(&format!("sh {script}"), &format!("{sweep} {path} {flag}")).wait()
+        };
+        call("--detach").exits(2).complains(&format!("{path} is a pipe"));
+        call("").exits(0).prints("1 of 1 runs done");
+    }
+}
+
+#[test]
 fn a_search_can_be_cancelled_as_a_sweep_can() {
     let test_dir = TestDir::with_scenario(
         "topology = { kind = 'star', hosts = 4 }\n\

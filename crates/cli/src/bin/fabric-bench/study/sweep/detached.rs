@@ -1,5 +1,7 @@
 //! Leaving a sweep in the background, and finding it again.
 
+use std::os::unix::fs::FileTypeExt;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::thread::sleep;
 
@@ -9,6 +11,26 @@ use fabric_study::SearchKind;
 
 use crate::exit::{Failure, Outcome, print_line, print_warnings};
 use crate::progress::BatchBar;
+
+/// Refuses any of the `inputs` that the new process could not read again: a pipe, which this one has
+/// emptied, and the standard input, which it does not inherit.
+pub fn ensure_readable_again<'a>(
+    mut inputs: impl Iterator<Item = &'a PathBuf>,
+) -> Result<(), Failure> {
+    let standard_input = ["/dev/stdin", "/dev/fd/0", "/proc/self/fd/0"].map(Path::new);
+    let is_read_once = |path: &&PathBuf| {
+        standard_input.contains(&path.as_path())
+            || path.metadata().is_ok_and(|it| it.file_type().is_fifo())
+    };
+    match inputs.find(is_read_once) {
+        Some(path) => Err(Failure::bad_input(format!(
+            "{} is a pipe or the standard input, which a detached sweep cannot read again; save it \
+             to a file, or leave out --detach",
+            path.display()
+        ))),
+        None => Ok(()),
+    }
+}
 
 /// Gives this same command to a new process, and returns once its runner has taken the sweep.
 pub fn start(sweep: &SweepHandle) -> Outcome {

@@ -79,6 +79,7 @@ pub fn sweep(args: &Args) -> Outcome {
     let dir = args.runner.dir(plan.name(), "sweep");
     choice::announce(args.runner.cluster.as_deref());
     if args.detach && !args.in_background {
+        detached::ensure_readable_again(plan.input_files().iter().chain(&args.plan))?;
         return detached::start(&SweepHandle::new(dir));
     }
     interrupts.install()?;
