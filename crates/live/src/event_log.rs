@@ -126,7 +126,10 @@ impl EventLog {
     /// The entries in `dir`, or nothing if that node never ran here.
     pub fn read(dir: &Path) -> Result<Option<Vec<Entry>>> {
         let path = dir.join(FILE);
-        path.exists().then(|| Ok(load(&path)?.0)).transpose()
+        let exists = path.try_exists().with_context(|| {
+            format!("cannot read {}. If its disk is lost, move its folder away", path.display())
+        })?;
+        exists.then(|| Ok(load(&path)?.0)).transpose()
     }
 
     /// Lets another thread sync it. That gets its own opening, as each hears of an error only once.

@@ -182,4 +182,19 @@ mod tests {
         event_log.flush().unwrap();
         assert!(gather(&folder, &plan).unwrap_err().to_string().contains("another fabric"));
     }
+
+    #[test]
+    fn a_folder_that_cannot_be_searched_is_not_taken_for_a_lost_disk() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::at(dir.path()).unwrap();
+        let plan = Plan::make(&folder, &crate::Options::default()).unwrap();
+        // Not even root can look below a link to itself.
+        let node = folder.node(NodeId(0));
+        std::fs::create_dir_all(node.parent().unwrap()).unwrap();
+        std::os::unix::fs::symlink(&node, &node).unwrap();
+        let error = format!("{:#}", gather(&folder, &plan).unwrap_err());
+        assert!(error.contains(&format!("cannot read {}", node.display())), "{error}");
+        std::fs::remove_file(&node).unwrap();
+        gather(&folder, &plan).unwrap();
+    }
 }
