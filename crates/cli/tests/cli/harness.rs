@@ -62,6 +62,12 @@ pub fn with_room_for(threads: u64) -> String {
     format!("env MALLOC_ARENA_MAX=1 RUST_MIN_STACK={stack} prlimit --as={room}")
 }
 
+/// Calls `report` on `o`, and returns the verdict that it writes.
+pub fn report(test_dir: &TestDir, flags: &str) -> Value {
+    test_dir.call(&format!("report o {flags}")).exits(0);
+    serde_json::from_slice(&std::fs::read(test_dir.path("o/verdict.json")).unwrap()).unwrap()
+}
+
 /// The names in a folder.
 pub fn names_in(dir: &Path) -> BTreeSet<String> {
     let entries = fs::read_dir(dir).into_iter().flatten().flatten();

@@ -5,9 +5,8 @@
 use fastrand::Rng;
 use serde_json::Value;
 
-use crate::harness::TestDir;
+use crate::harness::{TestDir, report};
 use crate::random_scenario::seeds;
-use crate::verdicts::report;
 
 const SCHEMES: [&str; 7] = ["dcqcn", "pfc-only", "timely", "dctcp", "swift", "credit", "hpcc"];
 

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use fabric_records::{MessageRow, Run};
 use serde_json::{Value, json};
 
-use crate::harness::{INCAST, TestDir, number};
+use crate::harness::{INCAST, TestDir, number, report};
 use crate::report::covered;
 
 /// Runs `scenario.toml` into `o`, and returns what `--json` prints.
@@ -16,12 +16,6 @@ fn run(test_dir: &TestDir, flags: &str) -> Value {
 
 fn verdict_of(scenario: &str, flags: &str) -> Value {
     run(&TestDir::with_scenario(scenario), flags)["verdict"].take()
-}
-
-/// Calls `report` on `o`, and returns the verdict that it writes.
-pub fn report(test_dir: &TestDir, flags: &str) -> Value {
-    test_dir.call(&format!("report o {flags}")).exits(0);
-    serde_json::from_slice(&std::fs::read(test_dir.path("o/verdict.json")).unwrap()).unwrap()
 }
 
 fn standing<'a>(verdict: &'a Value, scheme: &str) -> &'a Value {

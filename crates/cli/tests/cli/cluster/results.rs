@@ -13,8 +13,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 
 use super::{Cluster, ENDLESS, SERVERS, THERE, bundle, reasons};
-use crate::harness::{Running, TestDir, names_in, signal, wait_for};
-use crate::verdicts::report;
+use crate::harness::{Running, TestDir, names_in, report, signal, wait_for};
 
 const FLOWS: &str = "id,src,dst,bytes,start_ns,priority,after,tag\n1,0,1,100000,0,3,,a\n";
 
