@@ -19,3 +19,9 @@ After either error the run is unreadable, with exit code 2. A file that is missi
 ## Cost
 
 A table that a bad disk will never give back is reported as unreadable, and no longer as a broken promise.
+
+## Review
+
+At 9569014f a reviewer got exit code 2 for both files, after `EIO` and without permission, and 1 for a missing table and a changed scenario. A run with both a changed scenario and an unreadable table gave 2. The commit changes no earlier test's checks, and nothing in the new one depends on timing or chance.
+
+Calls on each file of a run were then made to give `EIO` in turn, in 298 trials. In 32, `check` still called the run broken. Those that were looked at had failed a `stat` of an open table, which the Parquet reader reports as a file that is too small.

@@ -24,3 +24,9 @@ one of an earlier build, one that `runs fetch` or a user put there, and one whos
 ## Cost
 
 `.fabric-bench-outputs` has a line for each run, and `run` syncs it once more. Run folders are unchanged.
+
+## Review
+
+A reviewer repeated both cases at 9569014f, on clusters of one and three servers. The miss stayed, also under `run --resume` and `report .` in the copy. The commit changes no earlier test's checks, and the new ones need only a clock that does not go back.
+
+The miss still became a pass, with exit code 0, if one read of `.fabric-bench-outputs` gave `EIO` or the user might not read it, because that counted as no record. A copy that leaves the hidden file out has none either.

@@ -19,3 +19,9 @@ If any file that was read, or the plan, is a pipe or the standard input, the com
 ## Cost
 
 None, since such a sweep did not start before either. It still works without `--detach`.
+
+## Review
+
+At 9569014f a reviewer gave the flows, the scenario, a profile, the plan and a varied file as a pipe or the standard input. All were refused with exit code 2, and a plain file on descriptor 3 still worked. The commit changes no earlier test's checks, and nothing in the new one depends on timing or chance.
+
+A symbolic link to `/dev/stdin` was not recognised if that was a plain file. The sweep did not start, and still called the file empty.

@@ -20,3 +20,8 @@ Among an export's own files, the two limits of channels come together from the f
 ## Cost
 
 None. If the scenario itself fixes the channels or the algorithm, and the jobs of the first file overrule that, the files do not show whose is whose. The first file's are taken, as before, and the note names the others.
+
+## Review
+
+At 9569014f a reviewer imported both scenarios above, and 80 drawn ones with two or three jobs on up to three priorities. None was refused, and 71 came back with the same digest.
+In the other nine the scenario itself fixed the channels, which is the limit above, and each had the note. The commit changes no earlier test's checks, and nothing in the new one depends on timing or chance.

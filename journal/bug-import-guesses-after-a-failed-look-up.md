@@ -20,3 +20,7 @@ Every other read and listing of the import already gave an error.
 ## Cost
 
 None.
+
+## Review
+
+At 9569014f a reviewer made the look-ups, opens, reads and listings of an export's folder, and of four of its files, give `EIO` in turn. All 26 imports were refused with exit code 2. The commit changes no earlier test's checks, and nothing in the new one depends on timing or chance.

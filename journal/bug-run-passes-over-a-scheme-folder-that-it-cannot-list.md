@@ -20,3 +20,8 @@ That may have nothing to do with runs, so the verdict names it in a note.
 ## Cost
 
 A verdict can still lack the runs of a scheme whose whole folder the user may not read, but says so.
+
+## Review
+
+At 9569014f a reviewer gave a seed's folder and a scheme's the modes 0, 444 and 111. `run` refused in four cases, and named the scheme's folder in a note in the other two. `report` refused in all six.
+No listing that was made to give `EIO`, at its start or later, led to a verdict that lacked a run. The commit changes no earlier test's checks, and nothing in the new one depends on timing or chance.

@@ -21,3 +21,11 @@ to the commands that are still adding runs. No lock is held, so a stopped comman
 ## Cost
 
 The summaries and inputs of a folder's runs are read once more. The older report stands for as long as that takes, and stays if its command is killed just then. What a command prints covers the runs that it first chose.
+
+## Review
+
+At 9569014f a reviewer held each of the three commands in its report while another added a seed. The verdict then had that seed, and it had all seeds after each of 25 arrays of six commands. The commit changes no earlier test. The review found two faults:
+
+- The slow command took in the later runs, but kept its own requirements. If the later command's were stricter, its miss became a pass, until `report` was given again. It was enough that two `run` commands overlapped.
+- Six of the arrays' 150 commands exited with 2 and "cannot write". A report that has the right contents already is only synced, and another command had just removed it.
+  That could also fail the new test on a loaded machine: its steps failed 9 times in 12 when the sync of `verdict.json` began 20 to 120 ms late.

@@ -19,3 +19,9 @@ A stored result holds its job's key, under the checksum, and is made again if th
 ## Cost
 
 A stored result has one more field, `key`. Results without it are still read.
+
+## Review
+
+At 9569014f a reviewer copied one result's file over another's, and the sweep made it again. Under `--metrics-only` it also did so if two were swapped. The commit changes no earlier test's checks, and nothing in the new one depends on timing or chance.
+
+The fix then missed a run folder under another's name, with or without its result's file. The sweep rejected the stored result, took the folder for one that it had not measured yet, and stored its figures under the wrong key. Both rates again had one digest.

@@ -19,3 +19,8 @@ Any error but "not there" or "not a folder" is refused with the folder's path.
 ## Cost
 
 A single trace that is named like `t.0.et` is refused in a folder that the user may not list.
+
+## Review
+
+At 9569014f a reviewer named two traces by the first, by their prefix and by their folder, and failed the listing at its opening, its first read and its second. All nine were refused with the folder's path.
+A flow file in a folder that may be searched but not listed was still read. The commit changes no earlier test's checks, and nothing in the new one depends on timing or chance.
